@@ -1,0 +1,121 @@
+package app
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"harbor/chain"
+)
+
+// BankNamespace holds the balances and the supply. Only this file writes there, so that no
+// application can make funds.
+const BankNamespace = "b/"
+
+const (
+	balancePrefix = BankNamespace + "/"
+	supplyKey     = BankNamespace + "supply"
+)
+
+func (v *View) balanceKey(account chain.Address) []byte {
+	return append(append(v.scratch[:0], balancePrefix...), account[:]...)
+}
+
+func (v *View) number(key []byte) uint64 {
+	value, _ := v.get(key)
+	n, _ := binary.Uvarint(value)
+	return n
+}
+
+// setNumber deletes a zero, so that an emptied account costs nothing.
+func (c *Context) setNumber(key []byte, n uint64) {
+	if n == 0 {
+		c.write(key, nil)
+		return
+	}
+	c.run.value = binary.AppendUvarint(c.run.value[:0], n)
+	c.write(key, c.run.value)
+}
+
+// Balance returns what an account holds.
+func (v *View) Balance(account chain.Address) uint64 { return v.number(v.balanceKey(account)) }
+
+// Supply returns the sum of all balances.
+func (v *View) Supply() uint64 { return v.number([]byte(supplyKey)) }
+
+// Balances yields the accounts that hold something, in order of address, starting at from.
+func (v *View) Balances(from chain.Address) iter.Seq2[chain.Address, uint64] {
+	return func(yield func(chain.Address, uint64) bool) {
+		for key, value := range v.scan([]byte(balancePrefix), append([]byte(balancePrefix), from[:]...)) {
+			amount, _ := binary.Uvarint(value)
+			if !yield(chain.Address(key[len(balancePrefix):]), amount) {
+				return
+			}
+		}
+	}
+}
+
+// Transfer moves funds. The application decides whose funds a sender may move.
+func (c *Context) Transfer(from, to chain.Address, amount uint64) error {
+	return c.move(chain.Event{Kind: chain.EventTransfer, From: from, To: to, Amount: amount})
+}
+
+// Burn destroys funds.
+func (c *Context) Burn(from chain.Address, amount uint64) error {
+	return c.move(chain.Event{Kind: chain.EventBurn, From: from, Amount: amount})
+}
+
+// PayFee moves a transaction's fee to the leader of its block.
+func (r *Run) PayFee(c *Context, from, to chain.Address, fee uint64) error {
+	return c.move(chain.Event{Kind: chain.EventFee, From: from, To: to, Amount: fee})
+}
+
+// move needs no overflow check: no balance exceeds the supply, which is below 2^53.
+func (c *Context) move(event chain.Event) error {
+	if event.Amount == 0 {
+		return nil
+	}
+	if event.To.IsZero() && event.Kind != chain.EventBurn {
+		return ErrInvalid.Because("the funds have no recipient")
+	}
+	held := c.Balance(event.From)
+	if held < event.Amount {
+		return ErrInsufficientFunds.Because("%v holds %d, not %d", event.From, held, event.Amount)
+	}
+	c.setNumber(c.balanceKey(event.From), held-event.Amount)
+	if event.Kind == chain.EventBurn {
+		c.setNumber([]byte(supplyKey), c.Supply()-event.Amount)
+	} else {
+		total := c.Balance(event.To) + event.Amount
+		c.setNumber(c.balanceKey(event.To), total)
+	}
+	c.emit(event)
+	return nil
+}
+
+// Fund gives an account new funds in a ledger's first state. It needs the Store itself, which no
+// running application has.
+func Fund(store Store, account chain.Address, amount uint64) error {
+	c := NewRun(store).Context(Namespace, Moment{})
+	supply := c.Supply()
+	switch {
+	case account.IsZero():
+		return ErrInvalid.Because("the funds have no recipient")
+	case amount > chain.MaxAmount-supply:
+		return ErrInvalid.Because("the supply would pass its limit of %d", chain.MaxAmount)
+	}
+	total := c.Balance(account) + amount
+	c.setNumber(c.balanceKey(account), total)
+	c.setNumber([]byte(supplyKey), supply+amount)
+	return nil
+}
+
+// A BalanceRequest asks for one account's balance.
+type BalanceRequest struct {
+	Account chain.Address `json:"account"`
+}
+
+// Balance and Supply are the queries that every ledger answers.
+var (
+	Balance = NewQuery("balance", func(v *View, r BalanceRequest) (uint64, error) { return v.Balance(r.Account), nil })
+	Supply  = NewQuery("supply", func(v *View, _ struct{}) (uint64, error) { return v.Supply(), nil })
+)

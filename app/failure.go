@@ -1,0 +1,75 @@
+package app
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// A Failure is a reason for which a transaction fails. Only its code goes in the receipt, so
+// wording can change without changing any block.
+type Failure struct{ code, detail string }
+
+// The failures that every ledger can give.
+var (
+	// ErrFailed stands for any error that is not a Failure.
+	ErrFailed            = NewFailure("failed")
+	ErrPanic             = NewFailure("application_panic")
+	ErrTooMuchWork       = NewFailure("too_much_work")
+	ErrInvalid           = NewFailure("invalid_argument")
+	ErrNotFound          = NewFailure("not_found")
+	ErrNotAllowed        = NewFailure("not_allowed")
+	ErrInsufficientFunds = NewFailure("insufficient_funds")
+	ErrAfterFailed       = NewFailure("earlier_transaction_failed")
+)
+
+var codePattern = regexp.MustCompile(`^[a-z][a-z0-9_]{0,31}$`)
+
+// NewFailure declares a failure. Its code is up to 32 lower-case letters, digits and underscores.
+func NewFailure(code string) *Failure {
+	if !codePattern.MatchString(code) {
+		panic(fmt.Sprintf("app: %q is not a failure code such as insufficient_funds", code))
+	}
+	return &Failure{code: code}
+}
+
+// Because returns the same failure with a detail for people.
+func (f *Failure) Because(format string, arguments ...any) *Failure {
+	return &Failure{code: f.code, detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (f *Failure) Error() string {
+	if f.detail != "" {
+		return f.detail
+	}
+	return strings.ReplaceAll(f.code, "_", " ")
+}
+
+// Is makes failures with one code equal for errors.Is.
+func (f *Failure) Is(target error) bool {
+	other, ok := target.(*Failure)
+	return ok && other.code == f.code
+}
+
+// FailureCode returns the code that a receipt shows for err, which is empty for nil.
+func FailureCode(err error) string {
+	if err == nil {
+		return ""
+	}
+	if failure, ok := errors.AsType[*Failure](err); ok && failure != nil && failure.code != "" {
+		return failure.code
+	}
+	return ErrFailed.code
+}
+
+// recoverInto turns a panic into an error. A meter that runs out panics with its Failure.
+func recoverInto(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case *Failure:
+		*err = cause
+	default:
+		*err = ErrPanic.Because("the application panicked: %v", cause)
+	}
+}

@@ -1,0 +1,85 @@
+package app
+
+import (
+	"math"
+
+	"harbor/chain"
+)
+
+// A Reader is ordered, read-only state. What it returns is valid until the next change.
+type Reader interface {
+	Get(key []byte) (value []byte, found bool)
+	// Seek returns the first entry whose key starts with prefix and is not before from.
+	Seek(prefix, from []byte) (key, value []byte, found bool)
+}
+
+// A Store is state that can change. It copies what it is given.
+type Store interface {
+	Reader
+	// Set and Delete append the value that the key had, if any, to old.
+	Set(key, value, old []byte) (previous []byte, existed bool)
+	Delete(key, old []byte) (previous []byte, existed bool)
+}
+
+// The limits of an application's state, and of the work of one transaction or query.
+const (
+	MaxKeyBytes   = 192
+	MaxValueBytes = 1 << 20
+	// TxWork is the budget of a transaction, and QueryWork that of a query or of EveryBlock. A
+	// read, a write or an event costs 1, and 1 more for each full 256 bytes.
+	TxWork    = 4_000
+	QueryWork = 20_000
+)
+
+// Namespace is the part of a ledger's state that belongs to its application.
+const Namespace = "a/"
+
+// A Moment is the block that is being run, or whose state is being read.
+type Moment struct {
+	chain.Domain
+	Height uint64
+	Time   chain.Time
+	// Version is the version of the application's rules that is in force. It is 0 in a query.
+	Version uint32
+}
+
+// A View reads one namespace of the state, and every balance.
+type View struct {
+	Moment
+	reader    Reader
+	namespace string
+	work      *uint64
+	// scratch holds keys while they are looked up, which saves an allocation for each.
+	scratch []byte
+}
+
+// NewView is for programs that run applications. Its budget is QueryWork.
+func NewView(reader Reader, namespace string, moment Moment) *View {
+	return &View{Moment: moment, reader: reader, namespace: namespace, work: new(uint64(QueryWork))}
+}
+
+// NewUnmeteredView is NewView for a ledger's own rules, which bound their work themselves.
+func NewUnmeteredView(reader Reader, namespace string, moment Moment) *View {
+	return &View{Moment: moment, reader: reader, namespace: namespace, work: new(uint64(math.MaxUint64))}
+}
+
+// State is a View or a Context.
+type State interface{ view() *View }
+
+func (v *View) view() *View { return v }
+
+func (v *View) spend(size int) {
+	cost := uint64(1 + size/256)
+	if *v.work < cost {
+		*v.work = 0
+		panic(ErrTooMuchWork.Because("it reads or writes more state than one call may"))
+	}
+	*v.work -= cost
+}
+
+func (v *View) get(key []byte) ([]byte, bool) {
+	v.scratch = key[:0]
+	value, found := v.reader.Get(key)
+	v.spend(len(value))
+	return value, found
+}

@@ -1,0 +1,121 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"harbor/codec"
+)
+
+// The limits of a block.
+const (
+	MaxBlockTxs     = 32_768
+	MaxBlockTxBytes = 5 << 20
+	// Deliveries have room of their own, which no flood of transactions can take.
+	MaxBlockDeliveries    = 64
+	MaxBlockDeliveryBytes = 2 << 20
+	// MaxBodyBytes adds the attendance and every length prefix.
+	MaxBodyBytes = MaxBlockTxBytes + MaxBlockDeliveryBytes + 256<<10
+)
+
+// A Header commits to a block and to everything that executing it gave.
+type Header struct {
+	Version uint8 `json:"version"`
+	Domain
+	Height uint64 `json:"height"`
+	Time   Time   `json:"time"`
+	// Parent is the hash of the previous header, or of the genesis.
+	Parent Hash `json:"parent"`
+	// Leader is the validator that built the block and receives its fees.
+	Leader  string `json:"leader" max:"32"`
+	Body    Hash   `json:"body"`
+	TxCount uint32 `json:"tx_count"`
+	// Results is the Merkle root of one result for each transaction, and last the block's own.
+	Results Hash `json:"results"`
+	State   Hash `json:"state"`
+	// Signers is the set that certifies this block. It is made from the stake after provider block
+	// ProviderHeight, and that is the stake on which an offence at this height is charged. On the
+	// provider, ProviderHeight is Height−1.
+	Signers        Hash   `json:"signers"`
+	ProviderHeight uint64 `json:"provider_height"`
+	// NextSigners and NextProviderHeight say the same of the next block.
+	NextSigners        Hash   `json:"next_signers"`
+	NextProviderHeight uint64 `json:"next_provider_height"`
+	// MaturedThrough is the provider height up to which a consumer has no more use for old stake.
+	// On the provider it is the horizon.
+	MaturedThrough uint64 `json:"matured_through"`
+	// Log is the end of the provider's update log, or of a consumer's outbox.
+	Log LogEnd `json:"log"`
+}
+
+// Hash returns the block's hash, which does not depend on the round.
+func (h *Header) Hash() Hash { return hashOf("header", h) }
+
+// A Body is a block's content.
+type Body struct {
+	// Attendance is a commit certificate of the parent with every signature that the leader got.
+	// The first block has none.
+	Attendance *Certificate
+	Deliveries []Delivery `max:"64"`
+	Txs        [][]byte   `max:"32768"`
+}
+
+// Encode returns the body's bytes.
+func (b *Body) Encode() []byte {
+	size := 16 << 10
+	for _, tx := range b.Txs {
+		size += len(tx) + 2
+	}
+	return codec.Append(make([]byte, 0, size), b)
+}
+
+// DecodeBody reads a body, which keeps raw.
+func DecodeBody(raw []byte) (*Body, error) {
+	if len(raw) > MaxBodyBytes {
+		return nil, fmt.Errorf("the body has %d bytes, over the limit of %d", len(raw), MaxBodyBytes)
+	}
+	body := new(Body)
+	if err := codec.DecodeInto(raw, body); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+// HashBody returns what a header calls a body's bytes.
+func HashBody(raw []byte) (sum Hash) {
+	hasher := sha256.New()
+	hasher.Write(labelled("body"))
+	hasher.Write(raw)
+	hasher.Sum(sum[:0])
+	return sum
+}
+
+// A Block is a header and its body's bytes.
+type Block struct {
+	Header Header
+	Body   []byte
+}
+
+// A CertifiedHeader is a header with the commit certificate that makes it final.
+type CertifiedHeader struct {
+	Header      Header      `json:"header"`
+	Certificate Certificate `json:"certificate"`
+}
+
+// Verify checks that the header belongs to domain, names set as its signers, and was committed by
+// a quorum of them. Whether set deserves trust is the caller's question; package light answers it.
+func (c *CertifiedHeader) Verify(domain Domain, set *Set) error {
+	switch {
+	case c.Header.Version != FormatVersion:
+		return fmt.Errorf("the header has format version %d, not %d", c.Header.Version, FormatVersion)
+	case c.Header.Domain != domain:
+		return errors.New("the header belongs to another ledger or network")
+	case c.Header.Signers != set.Hash():
+		return errors.New("the header names another validator set")
+	case c.Certificate.Kind != KindCommit || c.Certificate.Height != c.Header.Height ||
+		c.Certificate.Block != c.Header.Hash():
+		return errors.New("the certificate does not commit this header")
+	}
+	return c.Certificate.Verify(domain, set)
+}

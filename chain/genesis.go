@@ -1,0 +1,30 @@
+package chain
+
+// A Genesis is everything that a ledger starts from, apart from the content of its first state.
+// A consumer's is derived from its launch on the provider.
+type Genesis struct {
+	Domain
+	Name string `json:"name" max:"32"`
+	// Slot is the ledger's offset from each validator's base ports. The provider's is 0.
+	Slot uint8 `json:"slot"`
+	// Time and ProviderHeight are those of the provider block that launched the ledger. The provider
+	// and the consumers that are founded with it have height 0.
+	Time           Time   `json:"time"`
+	ProviderHeight uint64 `json:"provider_height"`
+	// Updates is the end of the provider's update log after that block.
+	Updates    LogEnd      `json:"updates"`
+	Validators []Validator `json:"validators" max:"256"`
+	Settings   Settings    `json:"settings"`
+	Terms      Terms       `json:"terms"`
+	// FirstState is the root of the state that the ledger is given: balances and application data.
+	FirstState Hash `json:"first_state"`
+}
+
+// Hash returns the parent hash of the ledger's first block.
+func (g *Genesis) Hash() Hash { return hashOf("genesis", g) }
+
+// NetworkID derives a network's id from its provider's genesis, whatever its Network field holds.
+func (g Genesis) NetworkID() Hash {
+	g.Network = Hash{}
+	return hashOf("network", &g)
+}

@@ -1,0 +1,113 @@
+package chain
+
+import (
+	"encoding"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+)
+
+// Settings are a network's rules. The provider holds them and passes changes to its consumers.
+type Settings struct {
+	BlockInterval   Duration `json:"block_interval"`
+	MaxValidators   uint64   `json:"max_validators"`
+	UnbondingPeriod Duration `json:"unbonding_period"`
+	MaturityPeriod  Duration `json:"maturity_period"`
+	TrustPeriod     Duration `json:"trust_period"`
+	RetireAfter     Duration `json:"retire_after"`
+	ClockAllowance  Duration `json:"clock_allowance"`
+	LaunchGrace     Duration `json:"launch_grace"`
+	DoubleSignSlash Fraction `json:"double_sign_slash"`
+	// DowntimeWindow is in blocks.
+	DowntimeWindow  uint64   `json:"downtime_window"`
+	DowntimeSlash   Fraction `json:"downtime_slash"`
+	DowntimeOutcome string   `json:"downtime_outcome" max:"8"`
+}
+
+// The values of DowntimeOutcome.
+const (
+	OutcomeBan  = "ban"
+	OutcomeJail = "jail"
+)
+
+// DefaultSettings are those of a real network.
+func DefaultSettings() Settings {
+	return Settings{
+		BlockInterval: Second, MaxValidators: 150, ClockAllowance: 2 * Second,
+		UnbondingPeriod: 21 * Day, MaturityPeriod: 5 * Day, TrustPeriod: Day, RetireAfter: 9 * Day,
+		LaunchGrace: 7 * Day, DoubleSignSlash: 5 * Percent,
+		DowntimeWindow: 86_400, DowntimeSlash: Percent / 100, DowntimeOutcome: OutcomeBan,
+	}
+}
+
+// DevnetSettings shorten the periods, so that a withdrawal or a halt can be watched.
+func DevnetSettings() Settings {
+	s := DefaultSettings()
+	s.UnbondingPeriod, s.MaturityPeriod, s.TrustPeriod = 2*Minute, 30*Second, Minute
+	s.RetireAfter, s.LaunchGrace, s.DowntimeWindow = 30*Minute, 0, 1800
+	return s
+}
+
+// Set changes the setting of that name from its text form. Call Check after the last change.
+func (s *Settings) Set(name, text string) error {
+	var names []string
+	for field, value := range reflect.ValueOf(s).Elem().Fields() {
+		if names = append(names, field.Tag.Get("json")); field.Tag.Get("json") != name {
+			continue
+		}
+		var err error
+		switch target := value.Addr().Interface().(type) {
+		case encoding.TextUnmarshaler:
+			err = target.UnmarshalText([]byte(text))
+		case *string:
+			*target = text
+		case *uint64:
+			if *target, err = strconv.ParseUint(text, 10, 64); err != nil {
+				err = fmt.Errorf("%q is not a whole number", text)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("setting %s: %w", name, err)
+		}
+		return nil
+	}
+	return fmt.Errorf("there is no setting %q; the settings are %s", name, strings.Join(names, ", "))
+}
+
+// Check refuses settings under which a promise could not hold, and names the one at fault.
+func (s *Settings) Check() error {
+	for _, rule := range []struct {
+		holds   bool
+		problem string
+	}{
+		{s.BlockInterval >= 10*Millisecond && s.BlockInterval <= 10*Second, "block_interval must be from 10ms to 10s"},
+		{s.MaxValidators >= 1 && s.MaxValidators <= MaxValidators, "max_validators must be from 1 to 256"},
+		{s.UnbondingPeriod > 0 && s.UnbondingPeriod <= longestSpan, "unbonding_period must be from 1ms to a century"},
+		{s.MaturityPeriod > 0, "maturity_period must be above zero"},
+		{s.MaturityPeriod <= s.UnbondingPeriod, "maturity_period must not be longer than unbonding_period"},
+		{s.TrustPeriod >= 3*s.BlockInterval, "trust_period must be at least three times block_interval"},
+		{s.TrustPeriod <= s.UnbondingPeriod, "trust_period must not be longer than unbonding_period"},
+		{s.RetireAfter > 0 && s.RetireAfter <= Never, "retire_after must be above zero, or never"},
+		{s.ClockAllowance >= 100*Millisecond && s.ClockAllowance <= Minute, "clock_allowance must be from 100ms to 1m"},
+		{s.LaunchGrace <= longestSpan, "launch_grace must be at most a century"},
+		{s.DoubleSignSlash <= Whole, "double_sign_slash must be at most 100%"},
+		{s.DowntimeSlash <= Whole, "downtime_slash must be at most 100%"},
+		{s.DowntimeWindow >= 10 && s.DowntimeWindow <= 1<<32, "downtime_window must be from 10 to 4294967296 blocks"},
+		{s.DowntimeOutcome == OutcomeBan || s.DowntimeOutcome == OutcomeJail, "downtime_outcome must be ban or jail"},
+	} {
+		if !rule.holds {
+			return fmt.Errorf("setting %s", rule.problem)
+		}
+	}
+	return nil
+}
+
+// Terms are the rules of one ledger alone.
+type Terms struct {
+	Application string `json:"application" max:"32"`
+	// Version is the version of the application's rules that is in force.
+	Version uint32 `json:"version"`
+	// Fee is what each transaction pays to its block's leader.
+	Fee uint64 `json:"fee"`
+}

@@ -1,0 +1,150 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"harbor/codec"
+)
+
+// The limits of a transaction.
+const (
+	MaxTxBytes    = 16 << 10
+	MaxOperations = 16
+	MaxMemoBytes  = 256
+	// MaxTxLifetime is how far ahead of its block a transaction may expire, and so how long a
+	// ledger remembers an id.
+	MaxTxLifetime = 2 * Minute
+)
+
+// A Scheme tags a kind of signer or of replay guard, so that others can be added.
+type Scheme uint8
+
+// The schemes of this format version.
+const (
+	SchemeEd25519 Scheme = 1
+	SchemeExpiry  Scheme = 1
+)
+
+// A Signer is who sends and pays for a transaction.
+type Signer struct {
+	Scheme Scheme    `json:"scheme"`
+	Key    PublicKey `json:"key"`
+}
+
+// A Guard keeps a transaction from applying twice. There is no nonce: a ledger remembers an id
+// until it has expired.
+type Guard struct {
+	Scheme Scheme `json:"scheme"`
+	// Expiry is the time of the last block that may hold the transaction.
+	Expiry Time `json:"expiry"`
+	// Salt tells apart transactions that are otherwise the same.
+	Salt uint32 `json:"salt"`
+}
+
+// An Operation is one step of a transaction. The ledger's application gives Body its meaning.
+type Operation struct {
+	Kind string `json:"kind" max:"32"`
+	Body Bytes  `json:"body"`
+}
+
+// A TxBody is the signed part of a transaction. Its operations succeed or fail together.
+type TxBody struct {
+	Version uint8    `json:"version"`
+	Ledger  LedgerID `json:"ledger_id"`
+	Signer  Signer   `json:"signer"`
+	Guard   Guard    `json:"guard"`
+	// MaxFee is the most that the sender will pay. The ledger charges its own flat fee.
+	MaxFee uint64 `json:"max_fee"`
+	// After names a transaction that must have succeeded within MaxTxLifetime before this one.
+	After      *TxID       `json:"after,omitempty"`
+	Memo       string      `json:"memo,omitempty" max:"256"`
+	Operations []Operation `json:"operations" max:"16"`
+}
+
+// A Tx is a parsed transaction. Its bytes are its body's and then the signature.
+type Tx struct {
+	TxBody
+	Raw    []byte
+	ID     TxID
+	Sender Address
+	digest Hash
+}
+
+// A TxID names a transaction: six bytes of its expiry, then 26 of the digest that was signed.
+// So an id alone tells which blocks could hold it, and when its absence is final.
+type TxID [32]byte
+
+// SignTx fills in the version, the signer and the schemes of body, and signs it.
+func SignTx(network Hash, key PrivateKey, body TxBody) (*Tx, error) {
+	body.Version = FormatVersion
+	body.Signer = Signer{Scheme: SchemeEd25519, Key: key.Public()}
+	body.Guard.Scheme = SchemeExpiry
+	raw := codec.Append(make([]byte, 0, 160), &body)
+	signature := key.Sign(txDigest(network, raw))
+	return ParseTx(network, append(raw, signature[:]...))
+}
+
+// ParseTx decodes a transaction, which keeps raw. It does not check the signature.
+func ParseTx(network Hash, raw []byte) (*Tx, error) {
+	tx := &Tx{Raw: raw}
+	size := len(raw) - len(Signature{})
+	switch {
+	case len(raw) > MaxTxBytes:
+		return nil, fmt.Errorf("the transaction has %d bytes, over the limit of %d", len(raw), MaxTxBytes)
+	case size <= 0:
+		return nil, errors.New("the transaction is too short to hold a signature")
+	case raw[0] != FormatVersion:
+		return nil, fmt.Errorf("the transaction has format version %d, not %d", raw[0], FormatVersion)
+	}
+	if err := codec.DecodeInto(raw[:size], &tx.TxBody); err != nil {
+		return nil, fmt.Errorf("the transaction has a %w", err)
+	}
+	switch {
+	case tx.Signer.Scheme != SchemeEd25519 || tx.Guard.Scheme != SchemeExpiry:
+		return nil, errors.New("the transaction has an unknown kind of signer or replay guard")
+	case len(tx.Operations) == 0:
+		return nil, errors.New("the transaction has no operation")
+	case tx.Guard.Expiry > EndOfTime:
+		return nil, errors.New("the transaction's expiry is not a time")
+	case tx.MaxFee > MaxAmount:
+		return nil, fmt.Errorf("the transaction's fee is over the limit of %d", MaxAmount)
+	}
+	tx.digest = txDigest(network, raw[:size])
+	tx.Sender = tx.Signer.Key.Address()
+	binary.BigEndian.PutUint64(tx.ID[:], uint64(tx.Guard.Expiry)<<16)
+	copy(tx.ID[6:], tx.digest[:])
+	return tx, nil
+}
+
+func txDigest(network Hash, body []byte) Hash {
+	return sha256.Sum256(append(append(labelled("tx"), network[:]...), body...))
+}
+
+// Signed returns the transaction's signature, ready to check.
+func (tx *Tx) Signed() Signed {
+	return Signed{tx.Signer.Key, tx.digest, Signature(tx.Raw[len(tx.Raw)-len(Signature{}):])}
+}
+
+// VerifyTxs checks the signatures of txs and returns the indexes of the bad ones, in order.
+func VerifyTxs(txs []*Tx) (bad []int) {
+	all := make([]Signed, len(txs))
+	for i, tx := range txs {
+		all[i] = tx.Signed()
+	}
+	return VerifyAll(all)
+}
+
+// Expiry returns the time of the last block that may hold the transaction.
+func (id TxID) Expiry() Time { return Time(binary.BigEndian.Uint64(id[:]) >> 16) }
+
+func (id TxID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText writes the id in hexadecimal.
+func (id TxID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText reads an id in hexadecimal.
+func (id *TxID) UnmarshalText(text []byte) error { return parseHex(id[:], text, "transaction id") }

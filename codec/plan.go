@@ -1,0 +1,296 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"strconv"
+	"sync"
+	"unicode/utf8"
+)
+
+// A plan encodes and decodes one type. It is built once, so no tag is parsed on a hot path.
+type plan struct {
+	encode func(out []byte, v reflect.Value) []byte
+	decode func(in []byte, v reflect.Value) (rest []byte, err error)
+	// minSize lets a slice refuse a length that its input cannot fill before it allocates.
+	minSize    int
+	holdsBytes bool
+}
+
+var (
+	plans    sync.Map
+	errShort = errors.New("it ends too soon")
+)
+
+func planFor(t reflect.Type) *plan {
+	if p, ok := plans.Load(t); ok {
+		return p.(*plan)
+	}
+	p := build(t, math.MaxInt32, nil)
+	plans.Store(t, p)
+	return p
+}
+
+func build(t reflect.Type, limit int, parents []reflect.Type) *plan {
+	if slices.Contains(parents, t) {
+		panic(fmt.Sprintf("codec: %v is recursive, so its depth has no bound", t))
+	}
+	parents = append(parents, t)
+	switch t.Kind() {
+	case reflect.Bool:
+		return boolPlan()
+	case reflect.Uint8:
+		return bytePlan()
+	case reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		return numberPlan()
+	case reflect.String:
+		return stringPlan(limit)
+	case reflect.Array:
+		if t.Elem().Kind() == reflect.Uint8 {
+			return byteArrayPlan(t.Len())
+		}
+		return sequencePlan(slices.Repeat([]*plan{build(t.Elem(), limit, parents)}, t.Len()))
+	case reflect.Slice:
+		if t.Elem().Kind() == reflect.Uint8 {
+			return bytesPlan(limit)
+		}
+		return slicePlan(build(t.Elem(), math.MaxInt32, parents), limit)
+	case reflect.Pointer:
+		return pointerPlan(build(t.Elem(), limit, parents))
+	case reflect.Struct:
+		return structPlan(t, parents)
+	default:
+		panic(fmt.Sprintf("codec: %v has no encoding; use unsigned integers, strings, slices and structs", t))
+	}
+}
+
+func readNumber(in []byte) (uint64, []byte, error) {
+	n, size := binary.Uvarint(in)
+	switch {
+	case size == 0:
+		return 0, nil, errShort
+	case size < 0:
+		return 0, nil, errors.New("a number overflows")
+	case size > 1 && in[size-1] == 0:
+		return 0, nil, errors.New("a number is not in its shortest form")
+	}
+	return n, in[size:], nil
+}
+
+func readLength(in []byte, limit, elementSize int) (int, []byte, error) {
+	n, in, err := readNumber(in)
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case n > uint64(limit):
+		return 0, nil, fmt.Errorf("length %d is over the limit of %d", n, limit)
+	case int(n) > len(in)/max(elementSize, 1):
+		return 0, nil, errShort
+	}
+	return int(n), in, nil
+}
+
+func readFlag(in []byte) (bool, []byte, error) {
+	if len(in) == 0 {
+		return false, nil, errShort
+	}
+	if in[0] > 1 {
+		return false, nil, errors.New("a flag is neither 0 nor 1")
+	}
+	return in[0] == 1, in[1:], nil
+}
+
+func appendFlag(out []byte, set bool) []byte {
+	if set {
+		return append(out, 1)
+	}
+	return append(out, 0)
+}
+
+func boolPlan() *plan {
+	return &plan{
+		minSize: 1,
+		encode:  func(out []byte, v reflect.Value) []byte { return appendFlag(out, v.Bool()) },
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			set, in, err := readFlag(in)
+			v.SetBool(set)
+			return in, err
+		},
+	}
+}
+
+func bytePlan() *plan {
+	return &plan{
+		minSize: 1,
+		encode:  func(out []byte, v reflect.Value) []byte { return append(out, byte(v.Uint())) },
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			if len(in) == 0 {
+				return nil, errShort
+			}
+			v.SetUint(uint64(in[0]))
+			return in[1:], nil
+		},
+	}
+}
+
+func numberPlan() *plan {
+	return &plan{
+		minSize: 1,
+		encode:  func(out []byte, v reflect.Value) []byte { return binary.AppendUvarint(out, v.Uint()) },
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			n, in, err := readNumber(in)
+			if v.OverflowUint(n) {
+				return nil, fmt.Errorf("%d does not fit a %v", n, v.Kind())
+			}
+			v.SetUint(n)
+			return in, err
+		},
+	}
+}
+
+func stringPlan(limit int) *plan {
+	return &plan{
+		minSize: 1,
+		encode: func(out []byte, v reflect.Value) []byte {
+			return append(binary.AppendUvarint(out, uint64(v.Len())), v.String()...)
+		},
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			n, in, err := readLength(in, limit, 1)
+			if err != nil {
+				return nil, err
+			}
+			if !utf8.Valid(in[:n]) {
+				return nil, errors.New("text is not valid UTF-8")
+			}
+			v.SetString(string(in[:n]))
+			return in[n:], nil
+		},
+	}
+}
+
+func byteArrayPlan(size int) *plan {
+	return &plan{
+		minSize: size,
+		encode:  func(out []byte, v reflect.Value) []byte { return append(out, v.Bytes()...) },
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			if len(in) < size {
+				return nil, errShort
+			}
+			return in[copy(v.Bytes(), in):], nil
+		},
+	}
+}
+
+func bytesPlan(limit int) *plan {
+	return &plan{
+		minSize:    1,
+		holdsBytes: true,
+		encode: func(out []byte, v reflect.Value) []byte {
+			return append(binary.AppendUvarint(out, uint64(v.Len())), v.Bytes()...)
+		},
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			n, in, err := readLength(in, limit, 1)
+			if n > 0 {
+				v.SetBytes(in[:n:n])
+			}
+			return in[n:], err
+		},
+	}
+}
+
+func slicePlan(element *plan, limit int) *plan {
+	return &plan{
+		minSize:    1,
+		holdsBytes: element.holdsBytes,
+		encode: func(out []byte, v reflect.Value) []byte {
+			out = binary.AppendUvarint(out, uint64(v.Len()))
+			for i := range v.Len() {
+				out = element.encode(out, v.Index(i))
+			}
+			return out
+		},
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			n, in, err := readLength(in, limit, element.minSize)
+			v.Grow(n)
+			v.SetLen(n)
+			for i := 0; i < n && err == nil; i++ {
+				in, err = element.decode(in, v.Index(i))
+			}
+			return in, err
+		},
+	}
+}
+
+func pointerPlan(element *plan) *plan {
+	return &plan{
+		minSize:    1,
+		holdsBytes: element.holdsBytes,
+		encode: func(out []byte, v reflect.Value) []byte {
+			if v.IsNil() {
+				return appendFlag(out, false)
+			}
+			return element.encode(appendFlag(out, true), v.Elem())
+		},
+		decode: func(in []byte, v reflect.Value) ([]byte, error) {
+			present, in, err := readFlag(in)
+			if !present {
+				return in, err
+			}
+			v.Set(reflect.New(v.Type().Elem()))
+			return element.decode(in, v.Elem())
+		},
+	}
+}
+
+// sequencePlan handles an array whose elements are not bytes.
+func sequencePlan(elements []*plan) *plan {
+	return partsPlan(elements, reflect.Value.Index, strconv.Itoa)
+}
+
+func structPlan(t reflect.Type, parents []reflect.Type) *plan {
+	fields := make([]*plan, t.NumField())
+	for i := range fields {
+		field := t.Field(i)
+		if !field.IsExported() {
+			// Leaving it out would lose a builder's data without a word.
+			panic(fmt.Sprintf("codec: field %s of %v is not exported", field.Name, t))
+		}
+		limit := math.MaxInt32
+		if tag, ok := field.Tag.Lookup("max"); ok {
+			var err error
+			if limit, err = strconv.Atoi(tag); err != nil {
+				panic(fmt.Sprintf("codec: field %s of %v: %v", field.Name, t, err))
+			}
+		}
+		fields[i] = build(field.Type, limit, parents)
+	}
+	return partsPlan(fields, reflect.Value.Field, func(i int) string { return t.Field(i).Name })
+}
+
+func partsPlan(parts []*plan, part func(reflect.Value, int) reflect.Value, name func(int) string) *plan {
+	p := &plan{
+		encode: func(out []byte, v reflect.Value) []byte {
+			for i, each := range parts {
+				out = each.encode(out, part(v, i))
+			}
+			return out
+		},
+		decode: func(in []byte, v reflect.Value) (_ []byte, err error) {
+			for i, each := range parts {
+				if in, err = each.decode(in, part(v, i)); err != nil {
+					return nil, fmt.Errorf("%s: %w", name(i), err)
+				}
+			}
+			return in, nil
+		},
+	}
+	for _, each := range parts {
+		p.minSize += each.minSize
+		p.holdsBytes = p.holdsBytes || each.holdsBytes
+	}
+	return p
+}
