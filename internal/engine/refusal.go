@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"fmt"
+
+	"harbor/chain"
+)
+
+// An Admission is a node's answer to a transaction. Without Err, it is pooled or already saved.
+type Admission struct {
+	ID  chain.TxID
+	Err *Refusal
+}
+
+// A Refusal says why a node did not take a transaction.
+type Refusal struct {
+	// Code is stable, for programs. Detail is for people.
+	Code   string
+	Detail string
+}
+
+// The codes of a Refusal. After the last three, another node or a later try may succeed.
+const (
+	RefusedMalformed     = "malformed"
+	RefusedSignature     = "bad_signature"
+	RefusedLedger        = "wrong_ledger"
+	RefusedExpired       = "expired"
+	RefusedExpiryTooFar  = "expiry_too_far"
+	RefusedUnknownSender = "unknown_sender"
+	RefusedFee           = "fee_too_low"
+	RefusedOperation     = "invalid_operation"
+	RefusedPoolFull      = "pool_full"
+	RefusedHalted        = "halted"
+	RefusedCatchingUp    = "catching_up"
+)
+
+func refuse(code, format string, arguments ...any) *Refusal {
+	return &Refusal{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (r *Refusal) Error() string { return r.Detail }

@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"harbor/app"
+	"harbor/chain"
+)
+
+// Rules are all that differs from one ledger to another.
+type Rules struct {
+	Role        Role
+	Application *app.Application
+}
+
+// A Head is the newest final block and what it fixes for the next. It never changes.
+type Head struct {
+	Domain chain.Domain
+	Height uint64
+	Time   chain.Time
+	// Hash is the header's, or at height 0 the genesis's.
+	Hash chain.Hash
+	// Header and Signers are nil at height 0.
+	Header  *chain.Header
+	Signers *chain.Set
+	Outcome
+	// Absent names the validators that the block's attendance record leaves out, in order.
+	Absent []string
+}
+
+// Moment describes the head's state to a query.
+func (h *Head) Moment() app.Moment {
+	return app.Moment{Domain: h.Domain, Height: h.Height, Time: h.Time}
+}
