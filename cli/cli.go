@@ -1,0 +1,85 @@
+// Package cli is the whole harbor command. A builder's program is harbor plus their own application:
+//
+//	func main() { cli.Main(guestbook.Application) }
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbor/app"
+	"harbor/internal/console"
+)
+
+// Main runs the command that the process's arguments name, and exits. The program can run the
+// built-in applications and the given ones. A given one replaces a built-in one of the same name.
+func Main(applications ...*app.Application) {
+	p := newProgram(console.Standard(), applications)
+	p.Main(p.root())
+}
+
+// A program is one run of the command. Each subcommand is built by one of its methods.
+type program struct {
+	*console.Console
+	// applications are those that a consumer can run here, the builder's own first.
+	applications []*app.Application
+}
+
+func newProgram(c *console.Console, own []*app.Application) *program {
+	return &program{Console: c, applications: slices.Concat(own, builtInApplications())}
+}
+
+func (p *program) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "harbor",
+		Short: "Use and run ledgers that share one set of validators",
+		Example: `  harbor devnet up --detach
+  harbor pay --ledger quill --from alice --to bob --amount 25
+  harbor status`,
+	}
+	root.AddCommand(p.userCommands()...)
+	root.AddCommand(p.keysCommand(), p.versionCommand())
+	root.AddCommand(
+		console.Group("validator", "Look at validators, or run one", p.validatorUserCommands()...),
+	)
+	describeCompletion(root)
+	return root
+}
+
+// application returns the application of a name, if this program holds it.
+func (p *program) application(name string) (*app.Application, error) {
+	for _, application := range p.applications {
+		if application.Name == name {
+			return application, application.Check()
+		}
+	}
+	return nil, fmt.Errorf("this program has no application %q, only %s; use the program that its builder provides",
+		name, strings.Join(p.applicationNames(), ", "))
+}
+
+func (p *program) applicationNames() []string {
+	var names []string
+	for _, application := range p.applications {
+		if !slices.Contains(names, application.Name) {
+			names = append(names, application.Name)
+		}
+	}
+	return names
+}
+
+// describeCompletion gives cobra's own completion commands the example that every command has.
+func describeCompletion(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	for _, command := range root.Commands() {
+		if command.Name() != "completion" {
+			continue
+		}
+		command.Example = "  source <(harbor completion bash)"
+		for _, shell := range command.Commands() {
+			shell.Example = fmt.Sprintf("  harbor completion %[1]s > harbor.%[1]s", shell.Name())
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"io"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+)
+
+// A build is what this program can run. A supervisor reads it from each program that it is given.
+type build struct {
+	Version      string            `json:"version"`
+	Go           string            `json:"go"`
+	Format       int               `json:"format"`
+	Applications map[string]uint32 `json:"applications"`
+}
+
+func (p *program) build() build {
+	b := build{Version: "unknown", Go: runtime.Version(), Format: int(chain.FormatVersion), Applications: map[string]uint32{}}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		b.Version = info.Main.Version
+	}
+	for _, name := range p.applicationNames() {
+		if application, err := p.application(name); err == nil {
+			b.Applications[name] = application.Version
+		}
+	}
+	return b
+}
+
+func (p *program) versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Show this program's version and the applications that it can run",
+		Example: "  harbor version",
+		RunE: func(*cobra.Command, []string) error {
+			b := p.build()
+			return p.Print(b, func(w io.Writer) {
+				console.Row(w, "Version", b.Version)
+				console.Row(w, "Built with", b.Go)
+				console.Row(w, "Format", b.Format)
+				for _, name := range p.applicationNames() {
+					console.Row(w, "Application "+name, b.Applications[name])
+				}
+			})
+		},
+	}
+}

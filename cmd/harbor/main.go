@@ -1,0 +1,6 @@
+// Harbor is everything that users and operators run. See `harbor --help`.
+package main
+
+import "harbor/cli"
+
+func main() { cli.Main() }
