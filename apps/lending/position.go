@@ -1,0 +1,86 @@
+package lending
+
+import (
+	"math/big"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+const year = 365 * chain.Day
+
+// A position is what the state holds for one account.
+type position struct {
+	Deposit   uint64
+	Principal uint64
+	// Interest is what had accrued and was unpaid at Since.
+	Interest uint64
+	Since    chain.Time
+}
+
+var positions = app.NewMap[chain.Address, position]("l")
+
+func (p *position) debt() uint64 { return p.Principal + p.Interest }
+
+// accrue adds the interest up to now and returns it. It rounds up, or frequent small changes
+// would avoid it. It stops when the debt reaches the deposit, since nothing more could be collected.
+func (p *position) accrue(rate chain.Fraction, now chain.Time) (added uint64) {
+	elapsed := now.Since(p.Since)
+	p.Since = now
+	if rate == 0 || p.Principal == 0 {
+		return 0
+	}
+	const divisor = int64(chain.Whole) * int64(year)
+	owed := new(big.Int).SetUint64(p.Principal)
+	owed.Mul(owed, big.NewInt(int64(rate))).Mul(owed, big.NewInt(int64(elapsed)))
+	owed.Add(owed, big.NewInt(divisor-1)).Div(owed, big.NewInt(divisor))
+	added = p.Deposit - p.debt()
+	if owed.IsUint64() {
+		added = min(added, owed.Uint64())
+	}
+	p.Interest += added
+	return added
+}
+
+// An account is a position that an operation is changing, with its interest brought up to date.
+type account struct {
+	position
+	address chain.Address
+	terms   Terms
+}
+
+func open(c *app.Context, address chain.Address) account {
+	a := account{address: address, terms: termsOf(c)}
+	a.position, _ = positions.Get(c, address)
+	if added := a.accrue(a.terms.Rate, c.Time); added > 0 {
+		c.Emit(chain.Event{Kind: EventInterest, From: address, Amount: added})
+	}
+	return a
+}
+
+func (a *account) isPastLimit() bool { return a.debt() > a.terms.Limit.Of(a.Deposit) }
+
+// collect takes up to most from the sender toward the debt, interest first, and returns what it took.
+func (a *account) collect(c *app.Context, most uint64) (paid uint64, err error) {
+	paid = min(most, a.debt())
+	interest := min(paid, a.Interest)
+	a.Interest -= interest
+	a.Principal -= paid - interest
+	if err := c.Transfer(c.Sender, a.terms.Treasury, interest); err != nil {
+		return 0, err
+	}
+	return paid, c.Transfer(c.Sender, Pool, paid-interest)
+}
+
+// save stores the position, in as few bytes as it needs, and records the change as an event.
+func (a *account) save(c *app.Context, kind string, amount uint64, liquidator chain.Address) {
+	if a.Principal == 0 {
+		a.Since = 0
+	}
+	if a.position == (position{}) {
+		positions.Delete(c, a.address)
+	} else {
+		positions.Set(c, a.address, a.position)
+	}
+	c.Emit(chain.Event{Kind: kind, From: a.address, To: liquidator, Amount: amount})
+}
