@@ -67,6 +67,8 @@ func (a *Application) Query(name string) AnyQuery {
 // AnyOperation is an Operation of any type.
 type AnyOperation interface {
 	Kind() string
+	// FirstVersion is the version of the application that brought the operation.
+	FirstVersion() uint32
 	// Decode reads and checks an operation's body, and returns the step that applies it.
 	Decode(body []byte) (Step, error)
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
@@ -82,6 +84,7 @@ type Step interface{ Apply(*Context) error }
 type Operation[T any] struct {
 	kind  string
 	apply func(*Context, T) error
+	since uint32
 }
 
 // NewOperation declares an operation. If apply returns an error or panics, its whole transaction is
@@ -89,8 +92,18 @@ type Operation[T any] struct {
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
 	codec.Check[T]()
-	return &Operation[T]{kind, apply}
+	return &Operation[T]{kind: kind, apply: apply, since: 1}
 }
+
+// Since marks an operation that a later version brought. Until that version is in force the
+// operation is unknown, as it is to nodes that still run the old program.
+func (o *Operation[T]) Since(version uint32) *Operation[T] {
+	o.since = version
+	return o
+}
+
+// FirstVersion implements AnyOperation.
+func (o *Operation[T]) FirstVersion() uint32 { return o.since }
 
 // Kind returns the operation's name.
 func (o *Operation[T]) Kind() string { return o.kind }

@@ -26,12 +26,8 @@ func (v *View) number(key []byte) uint64 {
 	return n
 }
 
-// setNumber deletes a zero, so that an emptied account costs nothing.
+// setNumber keeps a zero: an account that has staked or lent all its funds must still be known.
 func (c *Context) setNumber(key []byte, n uint64) {
-	if n == 0 {
-		c.write(key, nil)
-		return
-	}
 	c.run.value = binary.AppendUvarint(c.run.value[:0], n)
 	c.write(key, c.run.value)
 }
@@ -39,10 +35,16 @@ func (c *Context) setNumber(key []byte, n uint64) {
 // Balance returns what an account holds.
 func (v *View) Balance(account chain.Address) uint64 { return v.number(v.balanceKey(account)) }
 
+// HasAccount reports whether an account has ever held funds here. No other may send a transaction.
+func (v *View) HasAccount(account chain.Address) bool {
+	_, found := v.get(v.balanceKey(account))
+	return found
+}
+
 // Supply returns the sum of all balances.
 func (v *View) Supply() uint64 { return v.number([]byte(supplyKey)) }
 
-// Balances yields the accounts that hold something, in order of address, starting at from.
+// Balances yields every account, in order of address, starting at from.
 func (v *View) Balances(from chain.Address) iter.Seq2[chain.Address, uint64] {
 	return func(yield func(chain.Address, uint64) bool) {
 		for key, value := range v.scan([]byte(balancePrefix), append([]byte(balancePrefix), from[:]...)) {

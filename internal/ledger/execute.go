@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"harbor/chain"
+)
+
+// ErrDiverged means that a block is well formed, but running it gives another header than its own.
+var ErrDiverged = errors.New("running the block gives another result than its header states")
+
+// Trust says which signatures of a block need no check. The zero value checks them all.
+type Trust struct {
+	// Certified is for a block with a certificate: a quorum has checked its signatures.
+	Certified bool
+	// Checked reports the votes in the attendance that the caller has verified before.
+	Checked func(*chain.Vote) bool
+}
+
+// Execute checks that a block validly follows the head, and runs it.
+func (m *Machine) Execute(block *chain.Block, trust Trust) (*Executed, error) {
+	if block.Header.Parent != m.head.Hash {
+		return nil, errors.New("the block does not follow the newest final one")
+	}
+	body, err := chain.DecodeBody(block.Body)
+	if err != nil {
+		return nil, err
+	}
+	txs := make([]*chain.Tx, len(body.Txs))
+	for i, raw := range body.Txs {
+		if txs[i], err = chain.ParseTx(m.head.Domain.Network, raw); err != nil {
+			return nil, err
+		}
+	}
+	signaturesHold := func() bool { return true }
+	if !trust.Certified {
+		signaturesHold = verifyInBackground(txs)
+	}
+	x := m.newExecution(block.Header.Time)
+	executed, err := x.replay(block, body, txs, trust)
+	if !signaturesHold() {
+		err = errors.New("a transaction has a bad signature")
+	}
+	if err != nil {
+		x.draft.Discard()
+		return nil, err
+	}
+	return executed, nil
+}
+
+func (x *execution) replay(block *chain.Block, body *chain.Body, txs []*chain.Tx, trust Trust) (*Executed, error) {
+	if body.Attendance != nil && x.head.Height > 0 {
+		checked := func(vote *chain.Vote) bool { return trust.Certified || trust.Checked != nil && trust.Checked(vote) }
+		if err := body.Attendance.VerifyExcept(x.head.Domain, x.head.Signers, checked); err != nil {
+			return nil, fmt.Errorf("attendance: %w", err)
+		}
+	}
+	if err := x.begin(block.Header.Leader, body.Attendance); err != nil {
+		return nil, err
+	}
+	for i := range body.Deliveries {
+		if err := x.deliver(&body.Deliveries[i]); err != nil {
+			return nil, fmt.Errorf("delivery %d: %w", i, err)
+		}
+	}
+	x.expect(len(txs))
+	for i, tx := range txs {
+		if err := x.apply(tx); err != nil {
+			return nil, fmt.Errorf("transaction %d: %w", i, err)
+		}
+	}
+	executed, err := x.finish(block.Body)
+	if err != nil {
+		return nil, err
+	}
+	if got, want := &executed.Block.Header, &block.Header; *got != *want {
+		return nil, fmt.Errorf("%w: state %v against %v, results %v against %v",
+			ErrDiverged, got.State, want.State, got.Results, want.Results)
+	}
+	return executed, nil
+}
+
+// smallestShare keeps each processor's batch large enough to be cheap.
+const smallestShare = 700
+
+// verifyInBackground checks signatures on all processors while the caller runs the block. The
+// function that it returns waits for the answer.
+func verifyInBackground(txs []*chain.Tx) (allGood func() bool) {
+	var workers sync.WaitGroup
+	var bad atomic.Bool
+	shares := max(1, min(runtime.GOMAXPROCS(0), len(txs)/smallestShare))
+	for share := range slices.Chunk(txs, len(txs)/shares+1) {
+		workers.Go(func() {
+			if len(chain.VerifyTxs(share)) > 0 {
+				bad.Store(true)
+			}
+		})
+	}
+	return func() bool {
+		workers.Wait()
+		return !bad.Load()
+	}
+}

@@ -1,0 +1,239 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/state"
+)
+
+// A block takes no further transaction once it has done this much work or has this many bytes of
+// results. Both are far above what MaxBlockTxs payments need.
+const (
+	maxBlockWork        = 600_000
+	maxBlockResultBytes = 6 << 20
+)
+
+var (
+	errBlockFull = errors.New("the block is full")
+	// ErrHalted means that the lease has run out and there is no packet to hand over with.
+	ErrHalted = errors.New("the lease has run out and the block holds no packet")
+	// ErrRetired means that no further block is valid.
+	ErrRetired = errors.New("the ledger is retired")
+)
+
+// An Executed is a valid block and the state that it leads to, not yet final.
+type Executed struct {
+	Block *chain.Block
+	Body  *chain.Body
+	Hash  chain.Hash
+	// Results holds the encoded result of each transaction, and last the block's own.
+	Results [][]byte
+
+	draft            *state.Draft
+	head             *Head
+	saved, forgotten []savedTx
+}
+
+// Discard frees a block that will not be committed. After Commit it does nothing.
+func (e *Executed) Discard() { e.draft.Discard() }
+
+// An execution is a block on its way through the steps that Build and Execute share.
+type execution struct {
+	*Machine
+	draft  *state.Draft
+	run    *app.Run
+	role   *Block
+	app    *app.Context
+	leader chain.Validator
+	body   chain.Body
+
+	hasPacket                           bool
+	deliveryBytes, txBytes, resultBytes int
+	work                                uint64
+	steps                               []app.Step
+	results                             [][]byte
+	// resultSpace is carved into results, to spare an allocation for each.
+	resultSpace []byte
+	ownEvents   []chain.Event
+	saved       []savedTx
+	inBlock     recentTxs
+}
+
+func (m *Machine) newExecution(time chain.Time) *execution {
+	x := &execution{Machine: m, draft: m.tree.Draft()}
+	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version}
+	x.run = app.NewRun(x.draft)
+	x.app = x.run.Context(app.Namespace, moment)
+	x.role = &Block{Context: x.run.Context(m.rules.Role.Namespace(), moment), Previous: &m.head.Outcome}
+	return x
+}
+
+// begin checks all about the block that needs no signature, and lets the role begin.
+func (x *execution) begin(leader string, attendance *chain.Certificate) error {
+	head := x.head
+	index, isMember := head.NextSigners.ByName(leader)
+	switch {
+	case x.app.Time <= head.Time || x.app.Time >= chain.EndOfTime:
+		return errors.New("the block's time is not after its parent's")
+	case head.Retiring && x.app.Time > head.RetireAt:
+		return ErrRetired
+	case !isMember:
+		return fmt.Errorf("the block's leader %q is not in the set", leader)
+	case (attendance == nil) != (head.Height == 0):
+		return errors.New("every block but the first records its parent's attendance")
+	}
+	if err := x.Supported(); err != nil {
+		return err
+	}
+	if attendance != nil {
+		if attendance.Kind != chain.KindCommit || attendance.Height != head.Height || attendance.Block != head.Hash {
+			return errors.New("the attendance is not a commit certificate of the parent")
+		}
+		x.role.Attendance = &Attendance{head.Height, head.Time, head.Header.ProviderHeight, head.Signers, attendance}
+	}
+	x.leader, x.body.Attendance = head.NextSigners.Members()[index], attendance
+	x.rules.Role.Begin(x.role)
+	return nil
+}
+
+func (x *execution) deliver(delivery *chain.Delivery) error {
+	size := len(codec.Encode(delivery))
+	if (delivery.Packet == nil) == (delivery.Evidence == nil) {
+		return errors.New("a delivery is either a packet or evidence")
+	}
+	if len(x.body.Deliveries) == chain.MaxBlockDeliveries || x.deliveryBytes+size > chain.MaxBlockDeliveryBytes {
+		return errBlockFull
+	}
+	if _, err := x.run.Try(math.MaxUint64, func() error { return x.rules.Role.Deliver(x.role, delivery) }); err != nil {
+		return err
+	}
+	x.deliveryBytes += size
+	x.hasPacket = x.hasPacket || delivery.Packet != nil
+	x.body.Deliveries = append(x.body.Deliveries, *delivery)
+	return nil
+}
+
+func (x *execution) withinLease() bool { return x.app.Time <= x.head.LeaseEnd }
+
+// expect makes room for about count transactions, which follow all deliveries.
+func (x *execution) expect(count int) {
+	count = min(count, chain.MaxBlockTxs)
+	x.ownEvents = x.run.TakeEvents()
+	x.body.Txs, x.results = make([][]byte, 0, count), make([][]byte, 0, count+1)
+	x.saved, x.inBlock = make([]savedTx, 0, count), make(recentTxs, count)
+	x.resultSpace = make([]byte, 0, 96*count)
+}
+
+func (x *execution) outcomeOf(id chain.TxID) (succeeded, saved bool) {
+	if succeeded, saved = x.inBlock[id]; !saved {
+		succeeded, saved = x.recent[id]
+	}
+	return succeeded, saved
+}
+
+// apply runs a transaction. An error means that the block may not hold it, and nothing has changed.
+func (x *execution) apply(tx *chain.Tx) (err error) {
+	switch {
+	case !x.withinLease():
+		return errors.New("the block holds a transaction past the lease")
+	case len(x.saved) == chain.MaxBlockTxs || x.txBytes+len(tx.Raw) > chain.MaxBlockTxBytes ||
+		x.work >= maxBlockWork || x.resultBytes >= maxBlockResultBytes:
+		return errBlockFull
+	}
+	if _, saved := x.outcomeOf(tx.ID); saved {
+		return errRepeated
+	}
+	var failure error
+	if tx.After != nil {
+		if succeeded, saved := x.outcomeOf(*tx.After); !saved {
+			return errAfterMissing
+		} else if !succeeded {
+			failure = app.ErrAfterFailed
+		}
+	}
+	if x.steps, err = x.check(&x.role.View, tx, x.app.Time, x.app.Time, x.steps[:0]); err != nil {
+		return err
+	}
+	if err := x.run.PayFee(x.role.Context, tx.Sender, x.leader.Operator, x.head.Terms.Fee); err != nil {
+		return err
+	}
+	if failure == nil {
+		failure = x.runApplication(tx.Sender, app.TxWork, x.applySteps)
+	}
+	x.addResult(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
+	x.txBytes += len(tx.Raw)
+	x.body.Txs = append(x.body.Txs, tx.Raw)
+	x.saved = append(x.saved, savedTx{tx.ID, failure == nil})
+	x.inBlock[tx.ID] = failure == nil
+	return nil
+}
+
+func (x *execution) applySteps(c *app.Context) error {
+	for _, step := range x.steps {
+		if err := step.Apply(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runApplication sets the context's public fields afresh, since a handler could have changed them.
+func (x *execution) runApplication(sender chain.Address, budget uint64, handler func(*app.Context) error) error {
+	x.app.Sender = sender
+	work, err := x.run.Try(budget, func() error { return handler(x.app) })
+	x.app.Moment = x.role.Moment
+	x.work += work
+	return err
+}
+
+func (x *execution) addResult(result *chain.Result) {
+	start := len(x.resultSpace)
+	x.resultSpace = codec.Append(x.resultSpace, result)
+	x.results = append(x.results, x.resultSpace[start:len(x.resultSpace):len(x.resultSpace)])
+	x.resultBytes += len(x.resultSpace) - start
+}
+
+// finish ends the block and makes its header. body is the encoding of x.body.
+func (x *execution) finish(body []byte) (*Executed, error) {
+	if !x.withinLease() && !x.hasPacket {
+		return nil, ErrHalted
+	}
+	if everyBlock := x.rules.Application.EveryBlock; everyBlock != nil && x.withinLease() {
+		// A failure is undone, and must not stop the ledger.
+		_ = x.runApplication(chain.Address{}, app.QueryWork, everyBlock)
+	}
+	parent := x.head
+	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners}
+	head.Outcome = x.rules.Role.End(x.role)
+	x.addResult(&chain.Result{Events: append(x.ownEvents, x.run.TakeEvents()...)})
+	if attendance := x.body.Attendance; attendance != nil {
+		for index, member := range parent.Signers.Members() {
+			if !attendance.Has(index) {
+				head.Absent = append(head.Absent, member.Name)
+			}
+		}
+	}
+	own := x.run.Context(namespace, x.role.Moment)
+	head.store(own, parent)
+	forgotten := remember(own, x.saved)
+
+	block := &chain.Block{Body: body, Header: chain.Header{
+		Version: chain.FormatVersion, Domain: head.Domain, Height: head.Height, Time: head.Time,
+		Parent: parent.Hash, Leader: x.leader.Name, Body: chain.HashBody(body), TxCount: uint32(len(x.saved)),
+		Results: chain.NewResultTree(x.results).Root(), State: x.draft.Root(),
+		Signers: parent.NextSigners.Hash(), ProviderHeight: parent.NextProviderHeight,
+		NextSigners: head.NextSigners.Hash(), NextProviderHeight: head.NextProviderHeight,
+		MaturedThrough: head.MaturedThrough, Log: head.Log,
+	}}
+	head.Header = new(block.Header)
+	head.Hash = head.Header.Hash()
+	return &Executed{
+		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results,
+		draft: x.draft, head: head, saved: x.saved, forgotten: forgotten,
+	}, nil
+}

@@ -1,0 +1,132 @@
+// Package ledger runs blocks: it turns a state and a block into the next state, with the same result
+// on every node. It knows nothing of consensus, clocks, peers or disks.
+//
+// A block runs in this order: the role begins; deliveries; transactions and the application's
+// EveryBlock, unless the lease has run out; the role ends. A leader's Build and a voter's Execute
+// are the same code, and differ only in that Build leaves out what Execute would refuse.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/state"
+)
+
+// ErrUnsupportedVersion means that the ledger has moved to rules that this program lacks.
+var ErrUnsupportedVersion = errors.New("this program lacks the application's version")
+
+// namespace holds what the engine itself needs, so that a snapshot proves all of it.
+const namespace = "l/"
+
+var (
+	headCell        = app.NewCell[storedHead]("head")
+	signersCell     = app.NewCell[[]chain.Validator]("signers")
+	nextSignersCell = app.NewCell[[]chain.Validator]("next-signers")
+)
+
+type storedHead struct {
+	NextProviderHeight uint64
+	Standing           Standing
+	Absent             []string
+}
+
+// A Machine holds a ledger's final state. One goroutine at a time may use it.
+type Machine struct {
+	rules  Rules
+	tree   *state.Tree
+	head   *Head
+	recent recentTxs
+}
+
+// Start begins a ledger at height 0, from a tree that holds its first state.
+func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, error) {
+	draft := tree.Draft()
+	defer draft.Discard()
+	if draft.Root() != genesis.FirstState {
+		return nil, errors.New("the first state is not the one that the genesis names")
+	}
+	head := &Head{Domain: genesis.Domain, Time: genesis.Time, Hash: genesis.Hash()}
+	run, moment := app.NewRun(draft), head.Moment()
+	moment.Version = genesis.Terms.Version
+	var err error
+	if head.Outcome, err = rules.Role.Start(run.Context(rules.Role.Namespace(), moment), genesis); err != nil {
+		return nil, err
+	}
+	head.store(run.Context(namespace, moment), &Head{})
+	draft.Commit()
+	return &Machine{rules: rules, tree: tree, head: head, recent: recentTxs{}}, nil
+}
+
+// Resume continues a ledger from a tree that holds the state after header.
+func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain.Header) (*Machine, error) {
+	version := tree.Pin()
+	defer version.Release()
+	if header.Domain != genesis.Domain || version.Root() != header.State {
+		return nil, fmt.Errorf("the state is not that of block %d of %s", header.Height, genesis.Name)
+	}
+	head := &Head{Domain: header.Domain, Height: header.Height, Time: header.Time, Hash: header.Hash(), Header: header}
+	view := app.NewUnmeteredView(version, namespace, head.Moment())
+	stored := headCell.Get(view)
+	head.NextProviderHeight, head.Standing, head.Absent = stored.NextProviderHeight, stored.Standing, stored.Absent
+	var errSigners, errNext error
+	head.Signers, errSigners = chain.NewSet(signersCell.Get(view))
+	head.NextSigners, errNext = chain.NewSet(nextSignersCell.Get(view))
+	if err := errors.Join(errSigners, errNext); err != nil {
+		return nil, err
+	}
+	return &Machine{rules: rules, tree: tree, head: head, recent: loadRecent(view)}, nil
+}
+
+// store writes the head. A set is large and seldom changes, so it is written only when it does.
+func (h *Head) store(c *app.Context, parent *Head) {
+	headCell.Set(c, storedHead{h.NextProviderHeight, h.Standing, h.Absent})
+	if !sameSet(h.Signers, parent.Signers) {
+		signersCell.Set(c, h.Signers.Members())
+	}
+	if !sameSet(h.NextSigners, parent.NextSigners) {
+		nextSignersCell.Set(c, h.NextSigners.Members())
+	}
+}
+
+func sameSet(a, b *chain.Set) bool { return a == b || a != nil && b != nil && a.Hash() == b.Hash() }
+
+// Head returns the newest committed block.
+func (m *Machine) Head() *Head { return m.head }
+
+// Pin returns the head's state, which stays readable on any goroutine until it is released.
+func (m *Machine) Pin() *state.Version { return m.tree.Pin() }
+
+// Saved reports whether a transaction is in a block of the last MaxTxLifetime.
+func (m *Machine) Saved(id chain.TxID) bool {
+	_, saved := m.recent[id]
+	return saved
+}
+
+// Supported returns ErrUnsupportedVersion if this program cannot run the next block.
+func (m *Machine) Supported() error {
+	if terms, have := m.head.Terms, m.rules.Application.Version; terms.Version > have {
+		return fmt.Errorf("%w: block %d needs version %d of %s, and this program has %d; install the newer one",
+			ErrUnsupportedVersion, m.head.Height+1, terms.Version, terms.Application, have)
+	}
+	return nil
+}
+
+// Commit makes an executed block the head. Other blocks of its height can no longer be committed.
+func (m *Machine) Commit(e *Executed) {
+	if e.Block.Header.Parent != m.head.Hash {
+		panic("ledger: committed a block that does not follow the head")
+	}
+	e.draft.Commit()
+	m.recent.apply(e.saved, e.forgotten)
+	m.head = e.head
+}
+
+// TryDelivery returns the error that a block of that time would meet in applying a delivery.
+func (m *Machine) TryDelivery(delivery *chain.Delivery, now chain.Time) error {
+	x := m.newExecution(max(now, m.head.Time+1))
+	defer x.draft.Discard()
+	return x.deliver(delivery)
+}
