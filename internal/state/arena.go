@@ -1,0 +1,197 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A ref names a node: a branch by its number, or a leaf by its offset in units of leafUnit.
+type ref uint32
+
+const (
+	// none is the root of an empty tree. No leaf has offset 0.
+	none ref = 0
+	// branchFlag tells a branch from a leaf.
+	branchFlag ref = 1 << 31
+	// ownFlag marks a node that a draft made and may change or free. Because the mark is in the
+	// parent, a draft walks its own nodes without loading any other.
+	ownFlag ref = 1 << 30
+	maxRef      = ownFlag - 1
+)
+
+func (r ref) isBranch() bool { return r&branchFlag != 0 }
+func (r ref) isOwn() bool    { return r&ownFlag != 0 }
+func (r ref) index() uint32  { return uint32(r & maxRef) }
+
+// A branch parts the keys below it by their bit at one position.
+type branch struct {
+	child [2]ref
+	at    position
+	// stale says that the hash is out of date. Every branch above a stale one is stale too.
+	stale bool
+}
+
+// A leaf is the bytes of a page from one entry on: the key's length, the value's length in two
+// bytes, the key and the value. A large value has the length largeMark, and its blob's number.
+type leaf []byte
+
+const (
+	leafHeader = 3
+	largeMark  = 0xffff
+	blobNumber = 4
+)
+
+func (l leaf) isLarge() bool { return binary.LittleEndian.Uint16(l[1:]) == largeMark }
+func (l leaf) keyEnd() int   { return leafHeader + int(l[0]) }
+func (l leaf) key() []byte   { return l[leafHeader:l.keyEnd():l.keyEnd()] }
+func (l leaf) blob() uint32  { return binary.LittleEndian.Uint32(l[l.keyEnd():]) }
+
+func (l leaf) size() int {
+	if l.isLarge() {
+		return l.keyEnd() + blobNumber
+	}
+	return l.keyEnd() + int(binary.LittleEndian.Uint16(l[1:]))
+}
+
+func (l leaf) content() []byte {
+	end := l.size()
+	return l[l.keyEnd():end:end]
+}
+
+// A blob is a large value. In a Partial, value is nil if the proof held only the digest.
+type blob struct {
+	value  []byte
+	digest chain.Hash
+}
+
+// Pages are small, so that a tree of a few entries takes 40 KB.
+const (
+	pageBranches = 512
+	leafUnit     = 8
+	pageUnits    = 2048
+	maxLeafUnits = (leafHeader + app.MaxKeyBytes + maxSmallValue + leafUnit - 1) / leafUnit
+)
+
+// pages holds the nodes. A page never moves and a reachable node never changes, so a copy of this
+// struct serves a reader while the writer goes on. Hashes lie apart from branches, so that a lookup
+// walks 12 bytes a node and mostly stays in the processor's cache.
+type pages struct {
+	branches []*[pageBranches]branch
+	hashes   []*[pageBranches]chain.Hash
+	leaves   []*[pageUnits * leafUnit]byte
+	blobs    []blob
+}
+
+func (p *pages) branch(r ref) *branch {
+	return &p.branches[r.index()/pageBranches][r.index()%pageBranches]
+}
+
+func (p *pages) branchHash(r ref) *chain.Hash {
+	return &p.hashes[r.index()/pageBranches][r.index()%pageBranches]
+}
+
+func (p *pages) leaf(r ref) leaf {
+	return p.leaves[r.index()/pageUnits][r.index()%pageUnits*leafUnit:]
+}
+
+func (p *pages) value(l leaf) []byte {
+	if l.isLarge() {
+		return p.blobs[l.blob()].value
+	}
+	return l.content()
+}
+
+// An arena hands out the places in its pages, and takes them back. It is the writer's alone.
+type arena struct {
+	pages
+	nextBranch, nextUnit ref
+	freeBranches         []ref
+	// freeLeaves has one list for each size in units.
+	freeLeaves [maxLeafUnits + 1][]ref
+	freeBlobs  []uint32
+}
+
+func pop[T any](list *[]T) (last T, ok bool) {
+	if len(*list) == 0 {
+		return last, false
+	}
+	last, *list = (*list)[len(*list)-1], (*list)[:len(*list)-1]
+	return last, true
+}
+
+func unitsFor(size int) ref { return ref((size + leafUnit - 1) / leafUnit) }
+
+// newBranch stores a branch, whose hash is yet to be set.
+func (a *arena) newBranch(at position, child [2]ref) ref {
+	node, reused := pop(&a.freeBranches)
+	if !reused {
+		// There are fewer branches than leaves, so the limit on leaves covers these too.
+		if a.nextBranch%pageBranches == 0 {
+			a.branches = append(a.branches, new([pageBranches]branch))
+			a.hashes = append(a.hashes, new([pageBranches]chain.Hash))
+		}
+		node = a.nextBranch | branchFlag
+		a.nextBranch++
+	}
+	*a.branch(node) = branch{child: child, at: at, stale: true}
+	return node
+}
+
+// newLeaf stores a copy of an entry.
+func (a *arena) newLeaf(key, value []byte) ref {
+	if len(value) > maxSmallValue {
+		return a.newLargeLeaf(key, blob{value: bytes.Clone(value)[:len(value):len(value)], digest: sha256.Sum256(value)})
+	}
+	return a.placeLeaf(key, uint16(len(value)), value)
+}
+
+func (a *arena) newLargeLeaf(key []byte, value blob) ref {
+	number, reused := pop(&a.freeBlobs)
+	if !reused {
+		number = uint32(len(a.blobs))
+		a.blobs = append(a.blobs, blob{})
+	}
+	a.blobs[number] = value
+	return a.placeLeaf(key, largeMark, binary.LittleEndian.AppendUint32(make([]byte, 0, blobNumber), number))
+}
+
+func (a *arena) placeLeaf(key []byte, length uint16, content []byte) ref {
+	units := unitsFor(leafHeader + len(key) + len(content))
+	node, reused := pop(&a.freeLeaves[units])
+	if !reused {
+		if end := ref(len(a.leaves) * pageUnits); a.nextUnit+units > end {
+			if end > maxRef {
+				panic("state: the tree's keys and small values have outgrown 8 GiB")
+			}
+			a.leaves = append(a.leaves, new([pageUnits * leafUnit]byte))
+			a.nextUnit = max(end, none+1)
+		}
+		node = a.nextUnit
+		a.nextUnit += units
+	}
+	l := a.leaf(node)
+	l[0] = byte(len(key))
+	binary.LittleEndian.PutUint16(l[1:], length)
+	copy(l[leafHeader+copy(l[leafHeader:], key):], content)
+	return node
+}
+
+// free takes back the place of one node, but not of its children.
+func (a *arena) free(node ref) {
+	node &^= ownFlag
+	if node.isBranch() {
+		a.freeBranches = append(a.freeBranches, node)
+		return
+	}
+	l := a.leaf(node)
+	if l.isLarge() {
+		a.blobs[l.blob()] = blob{}
+		a.freeBlobs = append(a.freeBlobs, l.blob())
+	}
+	units := unitsFor(l.size())
+	a.freeLeaves[units] = append(a.freeLeaves[units], node)
+}

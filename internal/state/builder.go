@@ -1,0 +1,65 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+)
+
+// A Builder makes a tree from entries in order of key, several times faster than a Draft does: it
+// searches nothing, and hashes each branch once, while its children are in the processor's cache.
+type Builder struct {
+	tree *Tree
+	// edge holds the branches that await their right child, from the root down.
+	edge []unfinished
+	// last is the newest leaf, which is in no branch yet.
+	last ref
+}
+
+type unfinished struct {
+	at   position
+	left ref
+}
+
+// NewBuilder starts an empty tree.
+func NewBuilder() *Builder { return &Builder{tree: new(Tree)} }
+
+// Add stores a copy of an entry, whose key must be after all earlier ones.
+func (b *Builder) Add(key, value []byte) error {
+	if err := checkEntry(key, value); err != nil {
+		return err
+	}
+	if b.last != none {
+		previous := b.tree.arena.leaf(b.last).key()
+		if bytes.Compare(previous, key) >= 0 {
+			return errors.New("the entries are not in order of key")
+		}
+		fork := firstDifference(previous, key)
+		left := b.finish(fork)
+		b.edge = append(b.edge, unfinished{at: fork, left: left})
+	}
+	b.last = b.tree.arena.newLeaf(key, value)
+	return nil
+}
+
+// AddSpan adds the entries of the next span from its proof, which it does not check against any
+// root: compare the finished tree's.
+func (b *Builder) AddSpan(span Span, proof []byte) error { return span.entries(proof, b.Add) }
+
+// Tree ends the builder and returns what it built.
+func (b *Builder) Tree() *Tree {
+	tree := b.tree
+	tree.publish(b.finish(0))
+	*b = Builder{}
+	return tree
+}
+
+// finish completes the branches at or above a position, and returns the subtree that they make.
+func (b *Builder) finish(from position) ref {
+	node := b.last
+	for len(b.edge) > 0 && b.edge[len(b.edge)-1].at >= from {
+		branch, _ := pop(&b.edge)
+		node = b.tree.arena.newBranch(branch.at, [2]ref{branch.left, node})
+		b.tree.arena.rehash(node)
+	}
+	return node
+}

@@ -1,0 +1,16 @@
+// Package state holds a ledger's state in memory, as a crit-bit Merkle trie.
+//
+// Every leaf is one entry. Every branch has two children and names the first bit in which the keys
+// below it differ, so the shape of the trie, and with it the root hash, depends on the content
+// alone, and the leaves from left to right are in the order of their keys.
+//
+// A Tree is the committed state. A Draft changes it by copying the paths that it touches, and hashes
+// them only when asked for the root. A Version is a committed state that stays readable while
+// commits go on. A proof is the trie with every subtree that a reader did not enter replaced by its
+// hash, and a Partial runs the same lookup over it that a Version runs over the whole.
+//
+// Nodes live in pages without pointers and refer to each other by number. The garbage collector has
+// nothing to scan, and a replaced node's place is used again once no Version can reach it.
+//
+// docs/storage.md specifies the hashes and the bytes of a proof.
+package state

@@ -1,0 +1,209 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A Draft is the committed state with changes that nobody else sees. It ends with its Commit, its
+// Discard or another draft's Commit; after that only Discard may be called. What it returns must
+// not be changed, and is valid until its next change.
+type Draft struct {
+	// tree is nil once the draft has ended.
+	tree *Tree
+	view view
+	// replaced lists the committed nodes that the draft no longer holds.
+	replaced []ref
+	// path holds the branches above the leaf that is being changed, from the root down.
+	path []ref
+}
+
+func (d *Draft) open() *view {
+	if d.tree == nil {
+		panic("state: a draft is used after its end")
+	}
+	return &d.view
+}
+
+// Get returns the value at key.
+func (d *Draft) Get(key []byte) (value []byte, found bool) {
+	v := d.open()
+	return valueOf(v.entry(v.get(key)))
+}
+
+// Seek returns the first entry whose key starts with prefix and is not before from.
+func (d *Draft) Seek(prefix, from []byte) (key, value []byte, found bool) {
+	v := d.open()
+	return v.entry(v.seek(prefix, from))
+}
+
+// Set stores a copy of an entry, and appends the value that the key had, if any, to old. It panics
+// on a key over app.MaxKeyBytes or a value over app.MaxValueBytes.
+func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {
+	if err := checkEntry(key, value); err != nil {
+		panic("state: " + err.Error())
+	}
+	v, nearest := d.open(), d.trace(key)
+	arena := &d.tree.arena
+	if nearest == none {
+		v.root = arena.newLeaf(key, value) | ownFlag
+		return old, false
+	}
+	leaf := v.leaf(nearest)
+	if !bytes.Equal(leaf.key(), key) {
+		d.insert(key, arena.newLeaf(key, value)|ownFlag, nearest)
+		return old, false
+	}
+	if bytes.Equal(v.value(leaf), value) {
+		return append(old, value...), true
+	}
+	d.hang(len(d.path), key, arena.newLeaf(key, value)|ownFlag)
+	old = append(old, v.value(leaf)...)
+	d.drop(nearest)
+	return old, true
+}
+
+// Delete removes an entry, and appends the value that it had, if any, to old.
+func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
+	v, nearest := d.open(), d.trace(key)
+	if nearest == none || !bytes.Equal(v.leaf(nearest).key(), key) {
+		return old, false
+	}
+	if depth := len(d.path) - 1; depth < 0 {
+		v.root = none
+	} else {
+		parent := v.branch(d.path[depth])
+		d.hang(depth, key, parent.child[1-parent.at.side(key)])
+		d.drop(d.path[depth])
+	}
+	old = append(old, v.value(v.leaf(nearest))...)
+	d.drop(nearest)
+	return old, true
+}
+
+// Root returns the hash of the draft's state. It hashes only what has changed since the last call.
+func (d *Draft) Root() chain.Hash {
+	v := d.open()
+	v.rehashBelow(v.root)
+	return v.hashOf(v.root)
+}
+
+// Commit makes the draft the committed state, and ends every draft of the tree.
+func (d *Draft) Commit() {
+	v, t := d.open(), d.tree
+	v.rehashBelow(v.root)
+	d.disown(&v.root)
+	t.current.replaced = d.replaced
+	t.past = append(t.past, t.current)
+	t.publish(v.root)
+	d.end()
+	for len(t.drafts) > 0 {
+		t.drafts[0].Discard()
+	}
+	t.reclaim()
+}
+
+// Discard drops the draft's changes. It does nothing to a draft that has ended.
+func (d *Draft) Discard() {
+	if d.tree == nil {
+		return
+	}
+	d.freeOwn(d.view.root)
+	d.tree.spare = d.replaced[:0]
+	d.end()
+}
+
+func (d *Draft) end() {
+	d.tree.drafts = slices.DeleteFunc(d.tree.drafts, func(other *Draft) bool { return other == d })
+	*d = Draft{}
+}
+
+func checkEntry(key, value []byte) error {
+	if len(key) > app.MaxKeyBytes || len(value) > app.MaxValueBytes {
+		return fmt.Errorf("an entry has a key of %d bytes and a value of %d, but the limits are %d and %d",
+			len(key), len(value), app.MaxKeyBytes, app.MaxValueBytes)
+	}
+	return nil
+}
+
+// trace returns the leaf that key leads to, and leaves the way there in path.
+func (d *Draft) trace(key []byte) ref {
+	node, path := d.view.root, d.path[:0]
+	for node.isBranch() {
+		branch := d.view.branch(node)
+		path, node = append(path, node), branch.child[branch.at.side(key)]
+	}
+	d.path = path
+	return node
+}
+
+// insert adds the leaf of a new key, under a new branch where the key parts from the traced path.
+func (d *Draft) insert(key []byte, leaf, nearest ref) {
+	fork := firstDifference(key, d.view.leaf(nearest).key())
+	depth, sibling := len(d.path), nearest
+	for depth > 0 && d.view.branch(d.path[depth-1]).at > fork {
+		depth--
+		sibling = d.path[depth]
+	}
+	children := [2]ref{sibling, sibling}
+	children[fork.side(key)] = leaf
+	d.hang(depth, key, d.tree.arena.newBranch(fork, children)|ownFlag)
+}
+
+// hang puts node at some depth of the traced path. The committed branches above it are copied, and
+// the draft's own are changed in place.
+func (d *Draft) hang(depth int, key []byte, node ref) {
+	for _, parent := range slices.Backward(d.path[:depth]) {
+		branch := d.view.branch(parent)
+		if !parent.isOwn() {
+			children := branch.child
+			children[branch.at.side(key)] = node
+			node = d.tree.arena.newBranch(branch.at, children) | ownFlag
+			d.replaced = append(d.replaced, parent)
+			continue
+		}
+		branch.child[branch.at.side(key)] = node
+		if branch.stale {
+			return
+		}
+		branch.stale, node = true, parent
+	}
+	d.view.root = node
+}
+
+// drop disposes of a node that the draft no longer holds.
+func (d *Draft) drop(node ref) {
+	if node.isOwn() {
+		d.tree.arena.free(node)
+	} else {
+		d.replaced = append(d.replaced, node)
+	}
+}
+
+// disown turns the draft's own nodes, from *node down, into committed ones.
+func (d *Draft) disown(node *ref) {
+	if !node.isOwn() {
+		return
+	}
+	if *node &^= ownFlag; node.isBranch() {
+		branch := d.view.branch(*node)
+		d.disown(&branch.child[0])
+		d.disown(&branch.child[1])
+	}
+}
+
+func (d *Draft) freeOwn(node ref) {
+	if !node.isOwn() {
+		return
+	}
+	if node.isBranch() {
+		branch := d.view.branch(node)
+		d.freeOwn(branch.child[0])
+		d.freeOwn(branch.child[1])
+	}
+	d.tree.arena.free(node)
+}

@@ -1,0 +1,82 @@
+package state
+
+import "bytes"
+
+// A view is one trie in some pages. Drafts, versions, recorders and partial trees all look keys up
+// through it, which is why a proof gives the same answers as the tree that it was cut from.
+type view struct {
+	*pages
+	root ref
+}
+
+// A lookup is an answer and its grounds. It entered no node but those above its two leaves.
+type lookup struct {
+	// nearest is the leaf that the bits of the wanted key lead to.
+	nearest ref
+	// next is the leaf that is the answer if found is set. Otherwise it is none, or shows by its
+	// key that there is no answer.
+	next  ref
+	found bool
+}
+
+func (v *view) descend(key []byte) ref {
+	node := v.root
+	for node.isBranch() {
+		branch := v.branch(node)
+		node = branch.child[branch.at.side(key)]
+	}
+	return node
+}
+
+func (v *view) get(key []byte) lookup {
+	nearest := v.descend(key)
+	if nearest == none || !bytes.Equal(v.leaf(nearest).key(), key) {
+		return lookup{nearest: nearest}
+	}
+	return lookup{nearest: nearest, next: nearest, found: true}
+}
+
+func (v *view) seek(prefix, from []byte) lookup {
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	l := v.get(from)
+	if !l.found && l.nearest != none {
+		l.next = v.successor(from, firstDifference(from, v.leaf(l.nearest).key()))
+	}
+	l.found = l.next != none && bytes.HasPrefix(v.leaf(l.next).key(), prefix)
+	return l
+}
+
+// successor returns the first leaf after an absent key, which parts from the trie at fork.
+func (v *view) successor(key []byte, fork position) ref {
+	node, after := v.root, none
+	for node.isBranch() && v.branch(node).at < fork {
+		branch := v.branch(node)
+		side := branch.at.side(key)
+		if side == 0 {
+			after = branch.child[1]
+		}
+		node = branch.child[side]
+	}
+	// The keys under node agree at fork, so all of them are after key or all before.
+	if fork.side(key) == 0 {
+		after = node
+	}
+	for after.isBranch() {
+		after = v.branch(after).child[0]
+	}
+	return after
+}
+
+// entry returns what Seek returns for a lookup.
+func (v *view) entry(l lookup) (key, value []byte, found bool) {
+	if !l.found {
+		return nil, nil, false
+	}
+	leaf := v.leaf(l.next)
+	return leaf.key(), v.value(leaf), true
+}
+
+// valueOf turns what Seek returns into what Get returns.
+func valueOf(_, value []byte, found bool) ([]byte, bool) { return value, found }
