@@ -1,0 +1,96 @@
+// Package attendance finds validators that were in the set for a whole downtime window and attended
+// under 5% of it. The provider and every consumer use it on their own blocks.
+//
+// A sliding window would need a bit for every validator and block. Here a validator's window opens
+// at a block that it misses, and closes as soon as it has attended 5% of a window or left the set.
+// One that stays open to its end is reported. So every report is of a true window, a validator that
+// stops is reported within one window, and the state changes only when someone comes or goes.
+package attendance
+
+import (
+	"slices"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/ledger"
+)
+
+// A validator must attend one block in this many.
+const dutyDivisor = 20
+
+// A watch is one validator's open window.
+type watch struct {
+	Validator           string
+	FirstHeight         uint64
+	FirstProviderHeight uint64
+	FirstTime           chain.Time
+	// PresentSince is where its current run of attended blocks began, or 0 while it is absent.
+	// Attended counts the runs before that.
+	PresentSince uint64
+	Attended     uint64
+}
+
+// watches is in order of name, like a set, and has at most one entry for each member.
+var watches = app.NewCell[[]watch]("attendance")
+
+// Observe counts one block's record, and returns the windows that ended with it. It must see every
+// block, in order; a nil record, as in the first block, is ignored. No window begins before start.
+func Observe(c *app.Context, record *ledger.Attendance, window uint64, start chain.Time) (reports []chain.Downtime) {
+	if record == nil {
+		return nil
+	}
+	before := watches.Get(c)
+	var after []watch
+	if record.Time >= start {
+		after, reports = advance(before, record, window)
+	}
+	if !slices.Equal(before, after) {
+		watches.Set(c, after)
+	}
+	return reports
+}
+
+func advance(open []watch, record *ledger.Attendance, window uint64) (kept []watch, reports []chain.Downtime) {
+	members := record.Signers.Members()
+	for i := range members {
+		name, present := members[i].Name, record.Certificate.Has(i)
+		for len(open) > 0 && open[0].Validator < name {
+			open = open[1:]
+		}
+		var w watch
+		switch {
+		case len(open) > 0 && open[0].Validator == name:
+			w = open[0]
+		case present:
+			continue
+		default:
+			w = watch{Validator: name, FirstHeight: record.Height, FirstProviderHeight: record.ProviderHeight, FirstTime: record.Time}
+		}
+		switch attended := w.count(record.Height, present); {
+		case attended*dutyDivisor >= window:
+			// It has done its duty, whatever the rest of the window holds.
+		case record.Height-w.FirstHeight+1 >= window:
+			reports = append(reports, chain.Downtime{
+				Validator: name, FirstProviderHeight: w.FirstProviderHeight, FirstTime: w.FirstTime,
+				Height: record.Height, ProviderHeight: record.ProviderHeight,
+			})
+		default:
+			kept = append(kept, w)
+		}
+	}
+	return kept, reports
+}
+
+// count takes in one more block, and returns how many of the window's were attended.
+func (w *watch) count(height uint64, present bool) uint64 {
+	if present {
+		if w.PresentSince == 0 {
+			w.PresentSince = height
+		}
+		return w.Attended + height - w.PresentSince + 1
+	}
+	if w.PresentSince != 0 {
+		w.Attended, w.PresentSince = w.Attended+height-w.PresentSince, 0
+	}
+	return w.Attended
+}
