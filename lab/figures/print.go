@@ -1,0 +1,63 @@
+package figures
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// Print writes the report as tables for a person.
+func (r *Report) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	const columns = "sent\tsaved\tfailed\tp50 ms\tp99 ms\tmax ms\tlongest gap ms\t"
+	for _, ledger := range r.Ledgers {
+		if len(ledger.Timeline) == 0 {
+			continue
+		}
+		fmt.Fprintf(table, "%s\t%sblocks\t\n", ledger.Name, columns)
+		for _, moment := range ledger.Timeline {
+			fmt.Fprintf(table, "%v\t%s%d\t\n", moment.Time.Since(r.From), moment.cells(), moment.Blocks)
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintf(table, "ledger\t%sblocks/s\t\n", columns)
+	for _, ledger := range r.Ledgers {
+		fmt.Fprintf(table, "%s\t%s%.2f\t\n", ledger.Name, ledger.cells(), ledger.BlocksPerSecond)
+	}
+	for _, ledger := range r.Ledgers {
+		printCodes(table, ledger.Name+" refused", ledger.Refusals)
+		printCodes(table, ledger.Name+" failed", ledger.Failures)
+	}
+	if lag := r.StakeLag; lag != nil {
+		fmt.Fprintf(table, "%d stake changes were in force on every consumer after: p50 %s, p99 %s, max %s ms\n",
+			lag.Changes, milliseconds(lag.P50Ms), milliseconds(lag.P99Ms), milliseconds(lag.MaxMs))
+	}
+	fmt.Fprintf(table, "seed %d, %v from %v\n", r.Seed, r.To.Since(r.From), r.From)
+	return table.Flush()
+}
+
+func (s *Span) cells() string {
+	return fmt.Sprintf("%d\t%d\t%d\t%s\t%s\t%s\t%d\t", s.Sent, s.Saved, s.Failed,
+		milliseconds(s.P50Ms), milliseconds(s.P99Ms), milliseconds(s.MaxMs), s.LongestGapMs)
+}
+
+func milliseconds(wait uint64) string {
+	if wait == Endless {
+		return "endless"
+	}
+	return strconv.FormatUint(wait, 10)
+}
+
+func printCodes(w io.Writer, label string, counts map[string]uint64) {
+	var parts []string
+	for _, code := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %q", counts[code], code))
+	}
+	if len(parts) > 0 {
+		fmt.Fprintf(w, "%s: %s\n", label, strings.Join(parts, ", "))
+	}
+}
