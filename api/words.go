@@ -1,0 +1,31 @@
+package api
+
+// The states of a ledger.
+const (
+	StateLaunching = "launching"
+	// StateRunning means that the ledger takes transactions.
+	StateRunning = "running"
+	// StateHalted means that the lease has run out, and StateStalled that blocks have stopped for
+	// another reason.
+	StateHalted   = "halted"
+	StateStalled  = "stalled"
+	StateRetiring = "retiring"
+	StateRetired  = "retired"
+)
+
+// The statuses of a transaction. The first three are final.
+const (
+	StatusSucceeded = "succeeded"
+	StatusFailed    = "failed"
+	StatusExpired   = "expired"
+	StatusPending   = "pending"
+	StatusUnknown   = "unknown"
+)
+
+// SavedStatus returns the status of a saved transaction whose result has that failure code.
+func SavedStatus(failure string) string {
+	if failure == "" {
+		return StatusSucceeded
+	}
+	return StatusFailed
+}
