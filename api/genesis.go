@@ -54,11 +54,11 @@ func Settings(s *chain.Settings) *harborv1.Settings {
 	}
 }
 
-// ParseRules reads a network's settings and a ledger's terms.
-func ParseRules(s *harborv1.Settings, t *harborv1.Terms) (chain.Settings, chain.Terms, error) {
+// ParseSettings reads a network's settings.
+func ParseSettings(m *harborv1.Settings) (chain.Settings, error) {
 	var f fields
-	settings, terms := f.settings(s), f.terms(t)
-	return settings, terms, f.err
+	settings := f.settings(m)
+	return settings, f.err
 }
 
 func (f *fields) settings(m *harborv1.Settings) chain.Settings {
@@ -76,6 +76,13 @@ func (f *fields) settings(m *harborv1.Settings) chain.Settings {
 // Terms makes the message for a ledger's terms.
 func Terms(t chain.Terms) *harborv1.Terms {
 	return &harborv1.Terms{Application: t.Application, Version: t.Version, Fee: t.Fee}
+}
+
+// ParseTerms reads a ledger's terms.
+func ParseTerms(m *harborv1.Terms) (chain.Terms, error) {
+	var f fields
+	terms := f.terms(m)
+	return terms, f.err
 }
 
 func (f *fields) terms(m *harborv1.Terms) chain.Terms {

@@ -24,6 +24,4 @@ const (
 	MaxQueryBytes = 16 << 10
 	// FilePartBytes is the size of the parts in which a snapshot file travels.
 	FilePartBytes = 256 << 10
-	// MaxFirstStateBytes bounds a first state's file.
-	MaxFirstStateBytes = 512 << 20
 )

@@ -2464,8 +2464,11 @@ type GetInboxResponse struct {
 	// The acknowledgement that the provider has taken from that consumer.
 	MaturedThrough uint64       `protobuf:"varint,4,opt,name=matured_through,json=maturedThrough,proto3" json:"matured_through,omitempty"`
 	Trusted        []*Validator `protobuf:"bytes,5,rep,name=trusted,proto3" json:"trusted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of this ledger's own newest block, and its settings.
+	OwnTimeMs     uint64    `protobuf:"varint,6,opt,name=own_time_ms,json=ownTimeMs,proto3" json:"own_time_ms,omitempty"`
+	Settings      *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInboxResponse) Reset() {
@@ -2529,6 +2532,20 @@ func (x *GetInboxResponse) GetMaturedThrough() uint64 {
 func (x *GetInboxResponse) GetTrusted() []*Validator {
 	if x != nil {
 		return x.Trusted
+	}
+	return nil
+}
+
+func (x *GetInboxResponse) GetOwnTimeMs() uint64 {
+	if x != nil {
+		return x.OwnTimeMs
+	}
+	return 0
+}
+
+func (x *GetInboxResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -2623,13 +2640,16 @@ func (x *DeliverResponse) GetRedundant() bool {
 	return false
 }
 
+// The call returns once the node wants packets for a block above served_height, or its evidence
+// is not that of evidence_digest, or the wait is over.
 type WaitTurnRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tag of the last answer. The call waits for as long as the answer would be the same.
-	Tag           string `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ServedHeight uint64                 `protobuf:"varint,1,opt,name=served_height,json=servedHeight,proto3" json:"served_height,omitempty"`
+	// From the last answer.
+	EvidenceDigest string `protobuf:"bytes,2,opt,name=evidence_digest,json=evidenceDigest,proto3" json:"evidence_digest,omitempty"`
+	WaitMs         uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitTurnRequest) Reset() {
@@ -2662,9 +2682,16 @@ func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
 	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
-func (x *WaitTurnRequest) GetTag() string {
+func (x *WaitTurnRequest) GetServedHeight() uint64 {
 	if x != nil {
-		return x.Tag
+		return x.ServedHeight
+	}
+	return 0
+}
+
+func (x *WaitTurnRequest) GetEvidenceDigest() string {
+	if x != nil {
+		return x.EvidenceDigest
 	}
 	return ""
 }
@@ -2680,11 +2707,15 @@ type WaitTurnResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the node is about to lead, or is halted.
 	Wanted bool `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Halted bool `protobuf:"varint,2,opt,name=halted,proto3" json:"halted,omitempty"`
+	// The height of the next block.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Double-signs that the node detected lately, in the canonical encoding.
-	Evidence      [][]byte `protobuf:"bytes,2,rep,name=evidence,proto3" json:"evidence,omitempty"`
-	Tag           string   `protobuf:"bytes,3,opt,name=tag,proto3" json:"tag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Evidence [][]byte `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	// Empty if there are none.
+	EvidenceDigest string `protobuf:"bytes,5,opt,name=evidence_digest,json=evidenceDigest,proto3" json:"evidence_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitTurnResponse) Reset() {
@@ -2724,6 +2755,20 @@ func (x *WaitTurnResponse) GetWanted() bool {
 	return false
 }
 
+func (x *WaitTurnResponse) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
+func (x *WaitTurnResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 func (x *WaitTurnResponse) GetEvidence() [][]byte {
 	if x != nil {
 		return x.Evidence
@@ -2731,9 +2776,9 @@ func (x *WaitTurnResponse) GetEvidence() [][]byte {
 	return nil
 }
 
-func (x *WaitTurnResponse) GetTag() string {
+func (x *WaitTurnResponse) GetEvidenceDigest() string {
 	if x != nil {
-		return x.Tag
+		return x.EvidenceDigest
 	}
 	return ""
 }
@@ -3206,24 +3251,29 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\"Z\n" +
 	"\x0fGetInboxRequest\x12$\n" +
 	"\x0efrom_ledger_id\x18\x01 \x01(\rR\ffromLedgerId\x12!\n" +
-	"\fwith_trusted\x18\x02 \x01(\bR\vwithTrusted\"\xc1\x01\n" +
+	"\fwith_trusted\x18\x02 \x01(\bR\vwithTrusted\"\x92\x02\n" +
 	"\x10GetInboxResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12#\n" +
 	"\x03log\x18\x03 \x01(\v2\x11.harbor.v1.LogEndR\x03log\x12'\n" +
 	"\x0fmatured_through\x18\x04 \x01(\x04R\x0ematuredThrough\x12.\n" +
-	"\atrusted\x18\x05 \x03(\v2\x14.harbor.v1.ValidatorR\atrusted\",\n" +
+	"\atrusted\x18\x05 \x03(\v2\x14.harbor.v1.ValidatorR\atrusted\x12\x1e\n" +
+	"\vown_time_ms\x18\x06 \x01(\x04R\townTimeMs\x12/\n" +
+	"\bsettings\x18\a \x01(\v2\x13.harbor.v1.SettingsR\bsettings\",\n" +
 	"\x0eDeliverRequest\x12\x1a\n" +
 	"\bdelivery\x18\x01 \x01(\fR\bdelivery\"/\n" +
 	"\x0fDeliverResponse\x12\x1c\n" +
-	"\tredundant\x18\x01 \x01(\bR\tredundant\"<\n" +
-	"\x0fWaitTurnRequest\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"X\n" +
+	"\tredundant\x18\x01 \x01(\bR\tredundant\"x\n" +
+	"\x0fWaitTurnRequest\x12#\n" +
+	"\rserved_height\x18\x01 \x01(\x04R\fservedHeight\x12'\n" +
+	"\x0fevidence_digest\x18\x02 \x01(\tR\x0eevidenceDigest\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x9f\x01\n" +
 	"\x10WaitTurnResponse\x12\x16\n" +
-	"\x06wanted\x18\x01 \x01(\bR\x06wanted\x12\x1a\n" +
-	"\bevidence\x18\x02 \x03(\fR\bevidence\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\tR\x03tag\">\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted\x12\x16\n" +
+	"\x06halted\x18\x02 \x01(\bR\x06halted\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bevidence\x18\x04 \x03(\fR\bevidence\x12'\n" +
+	"\x0fevidence_digest\x18\x05 \x01(\tR\x0eevidenceDigest\">\n" +
 	"\x14PutFirstStateRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x17\n" +
@@ -3369,54 +3419,55 @@ var file_harbor_v1_ledger_proto_depIdxs = []int32{
 	57, // 30: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
 	57, // 31: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
 	56, // 32: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	51, // 33: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 34: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	3,  // 35: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	5,  // 36: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	6,  // 37: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	6,  // 38: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	10, // 39: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	14, // 40: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	16, // 41: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	18, // 42: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	21, // 43: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	23, // 44: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	25, // 45: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	28, // 46: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	31, // 47: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	34, // 48: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	36, // 49: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	38, // 50: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	40, // 51: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	42, // 52: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	44, // 53: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	46, // 54: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 55: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	4,  // 56: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	7,  // 57: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	7,  // 58: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	7,  // 59: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	11, // 60: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	15, // 61: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	17, // 62: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	19, // 63: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	22, // 64: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	24, // 65: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	26, // 66: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	29, // 67: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	32, // 68: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	35, // 69: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	37, // 70: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	39, // 71: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	41, // 72: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	43, // 73: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	45, // 74: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	47, // 75: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	55, // [55:76] is the sub-list for method output_type
-	34, // [34:55] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	49, // 33: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	51, // 34: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 35: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	3,  // 36: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	5,  // 37: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	6,  // 38: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	6,  // 39: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	10, // 40: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	14, // 41: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	16, // 42: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	18, // 43: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	21, // 44: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	23, // 45: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	25, // 46: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	28, // 47: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	31, // 48: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	34, // 49: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	36, // 50: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	38, // 51: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	40, // 52: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	42, // 53: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	44, // 54: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	46, // 55: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 56: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	4,  // 57: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	7,  // 58: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	7,  // 59: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	7,  // 60: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	11, // 61: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	15, // 62: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	17, // 63: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	19, // 64: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	22, // 65: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	24, // 66: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	26, // 67: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	29, // 68: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	32, // 69: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	35, // 70: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	37, // 71: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	39, // 72: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	41, // 73: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	43, // 74: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	45, // 75: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	47, // 76: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
