@@ -1,0 +1,76 @@
+package consumer
+
+import (
+	"fmt"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/light"
+)
+
+// applyPacket checks a packet from the provider and applies its updates in order.
+func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
+	header := &packet.Header
+	if header.Network != b.Network || header.Ledger != chain.ProviderID {
+		return fmt.Errorf("a consumer takes packets only from its own provider, not from ledger %d of network %v", header.Ledger, header.Network)
+	}
+	if header.Height <= p.Newest.Height {
+		return fmt.Errorf("provider block %d is %w", header.Height, ledger.ErrRedundant)
+	}
+	if header.Log == p.Updates && !p.isFresh(header, b.Time) {
+		// Were it taken, old heartbeats could make any number of hand-overs, which count toward maturity.
+		return fmt.Errorf("the heartbeat is older than trust_period, and all before it is %w", ledger.ErrRedundant)
+	}
+	trusted := b.Previous.NextSigners
+	if trusted.Hash() != p.Trusted {
+		trusted = trustedSet(b)
+	}
+	updates, set, err := light.VerifyUpdates(b.Network, p.Updates, trusted, packet)
+	if err != nil {
+		return err
+	}
+	for i := range updates {
+		p.takeNews(b.Ledger, &updates[i])
+	}
+	p.Newest, p.Updates, p.Horizon = providerBlock{header.Height, header.Time}, header.Log, header.MaturedThrough
+	p.trust(b.Context, set)
+	// An old packet's validators may have left since, and then could sign no block.
+	if p.isFresh(header, b.Time) {
+		p.moveP(b.Context, p.Newest, set)
+	}
+	return nil
+}
+
+// isFresh is true also of a header that is ahead of now. A quorum of the provider has checked its
+// time against their clocks, and it is this block's time that lags.
+func (p *progress) isFresh(header *chain.Header, now chain.Time) bool {
+	return now.Since(header.Time) <= p.Settings.TrustPeriod
+}
+
+// takeNews applies the part of an update that is not about the set.
+func (p *progress) takeNews(self chain.LedgerID, update *chain.Update) {
+	if update.Settings != nil {
+		p.Settings = *update.Settings
+	}
+	for _, notice := range update.Notices {
+		if notice.Ledger != self {
+			continue
+		}
+		switch notice.Kind {
+		case chain.NoticeRetiring:
+			p.retireBy(update.Time.Add(p.Settings.TrustPeriod))
+		case chain.NoticeRetired:
+			p.retireBy(update.Time)
+		case chain.NoticeTerms:
+			if notice.Terms != nil {
+				p.Terms = *notice.Terms
+			}
+		}
+	}
+}
+
+func (p *progress) retireBy(end chain.Time) {
+	if !p.Retiring || end < p.RetireAt {
+		p.Retiring, p.RetireAt = true, end
+	}
+}
