@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/ledger"
+)
+
+// A remote is a Node behind the API. With several clients it uses one until a call fails.
+type remote struct {
+	clients []harborv1.LedgerServiceClient
+	current atomic.Uint64
+}
+
+// Remote returns the Node behind a client of the API. Further clients are other nodes of the same
+// ledger, to move on to when a call fails.
+func Remote(client harborv1.LedgerServiceClient, spares ...harborv1.LedgerServiceClient) Node {
+	return &remote{clients: append([]harborv1.LedgerServiceClient{client}, spares...)}
+}
+
+func call[Request, Response any](ctx context.Context, r *remote,
+	method func(harborv1.LedgerServiceClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	current := r.current.Load()
+	response, err := method(r.clients[current%uint64(len(r.clients))], ctx, request)
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		// Calls that fail together move on only once.
+		r.current.CompareAndSwap(current, current+1)
+	}
+	return response, err
+}
+
+func (r *remote) Header(ctx context.Context, height uint64) (*chain.CertifiedHeader, error) {
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetHeader, &harborv1.GetHeaderRequest{Height: height})
+	if err != nil {
+		return nil, err
+	}
+	return api.ParseCertifiedHeader(response.GetBlock())
+}
+
+func (r *remote) Entries(ctx context.Context, after uint64) ([]chain.Bytes, error) {
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetLog, &harborv1.GetLogRequest{After: after})
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]chain.Bytes, len(response.GetEntries()))
+	for i, entry := range response.GetEntries() {
+		entries[i] = entry
+	}
+	return entries, nil
+}
+
+func (r *remote) Place(ctx context.Context, from chain.LedgerID) (Place, error) {
+	isConsumer := from == chain.ProviderID
+	request := &harborv1.GetInboxRequest{FromLedgerId: uint32(from), WithTrusted: isConsumer}
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetInbox, request)
+	if err != nil {
+		return Place{}, err
+	}
+	place := Place{Now: chain.Time(response.GetOwnTimeMs()), Inbox: ledger.Inbox{
+		Height: response.GetHeight(), Time: chain.Time(response.GetTimeMs()), MaturedThrough: response.GetMaturedThrough(),
+	}}
+	var errLog, errSettings, errTrusted error
+	place.Log, errLog = api.ParseLogEnd(response.GetLog())
+	place.Settings, errSettings = api.ParseSettings(response.GetSettings())
+	if isConsumer {
+		place.Trusted, errTrusted = api.ParseSet(response.GetTrusted())
+	}
+	return place, errors.Join(errLog, errSettings, errTrusted)
+}
+
+func (r *remote) Deliver(ctx context.Context, delivery *chain.Delivery) error {
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.Deliver, &harborv1.DeliverRequest{Delivery: codec.Encode(delivery)})
+	if response.GetRedundant() {
+		return ledger.ErrRedundant
+	}
+	return err
+}
+
+func (r *remote) AwaitTurn(ctx context.Context, last Turn, wait time.Duration) (Turn, error) {
+	request := &harborv1.WaitTurnRequest{ServedHeight: last.Height, EvidenceDigest: last.Digest, WaitMs: uint32(wait.Milliseconds())}
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.WaitTurn, request)
+	if err != nil {
+		return Turn{}, err
+	}
+	turn := Turn{Wanted: response.GetWanted(), Halted: response.GetHalted(), Height: response.GetHeight(), Digest: response.GetEvidenceDigest()}
+	for _, raw := range response.GetEvidence() {
+		evidence, err := codec.DecodeShared[chain.Evidence](raw)
+		if err != nil {
+			return Turn{}, err
+		}
+		turn.Evidence = append(turn.Evidence, &evidence)
+	}
+	return turn, nil
+}
+
+func (r *remote) AwaitHeight(ctx context.Context, last uint64, wait time.Duration) (uint64, error) {
+	// Height 0 asks for the newest, which is where a relay that has just started begins.
+	request := &harborv1.GetHeaderRequest{WaitMs: uint32(wait.Milliseconds())}
+	if last > 0 {
+		request.Height = last + 1
+	}
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetHeader, request)
+	if connect.CodeOf(err) == connect.CodeNotFound && last > 0 {
+		return 0, nil
+	}
+	return response.GetBlock().GetHeader().GetHeight(), err
+}
