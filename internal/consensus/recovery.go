@@ -1,0 +1,54 @@
+package consensus
+
+import "harbor/chain"
+
+// Recovery decides where a node that has just started, from a disk of any age, may sign.
+type Recovery struct {
+	answers map[chain.PublicKey]chain.Position
+	// clearFrom is the first height at which R2 held, or 0. The node's former self never reached
+	// that height, and so no later one either.
+	clearFrom uint64
+}
+
+// NewRecovery starts with the node's own disk as the answer of its own keys.
+func NewRecovery(own []chain.PublicKey, onDisk chain.Position) *Recovery {
+	r := &Recovery{answers: map[chain.PublicKey]chain.Position{}}
+	for _, key := range own {
+		r.answers[key] = onDisk
+	}
+	return r
+}
+
+// OnAnswer takes a position that the holder of key stated after this node started.
+func (r *Recovery) OnAnswer(key chain.PublicKey, position chain.Position) {
+	if lowest, answered := r.answers[key]; !answered || position.Before(lowest) {
+		r.answers[key] = position
+	}
+}
+
+// Forget drops an answer, which bounds what strangers can make a node remember. It is always safe.
+func (r *Recovery) Forget(key chain.PublicKey) { delete(r.answers, key) }
+
+// MaySign applies R1 and R2. set is that of the position's height, and previous that of the height
+// before, or nil at height 1.
+func (r *Recovery) MaySign(at chain.Position, set, previous *chain.Set) bool {
+	if r.clearFrom != 0 && at.Height >= r.clearFrom {
+		return true
+	}
+	if previous != nil && r.QuorumBefore(previous, chain.Position{Height: at.Height - 1}) { // R2
+		r.clearFrom = at.Height
+		return true
+	}
+	return at.Round >= 1 && r.QuorumBefore(set, chain.Position{Height: at.Height, Round: at.Round - 1}) // R1
+}
+
+// QuorumBefore reports whether a quorum of set answered with a position before limit.
+func (r *Recovery) QuorumBefore(set *chain.Set, limit chain.Position) bool {
+	var power uint64
+	for _, member := range set.Members() {
+		if answer, answered := r.answers[member.Key]; answered && answer.Before(limit) {
+			power += member.Power
+		}
+	}
+	return set.IsQuorum(power)
+}

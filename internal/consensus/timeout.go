@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"time"
+
+	"harbor/chain"
+)
+
+const (
+	// BasePatience covers building a full block and one crossing of the world, with room to spare.
+	BasePatience  = 700 * time.Millisecond
+	maxPatience   = 3 * time.Second
+	maxWait       = 10 * time.Second
+	firstRepeat   = time.Second
+	slowestRepeat = 4 * time.Second
+)
+
+// NextPatience returns the patience for the next height, from the last one and from how long the
+// last block took from its proposal until it was final. An overloaded network thus waits longer,
+// where skipping rounds would only add to its load.
+func NextPatience(last, took time.Duration) time.Duration {
+	return min(max(BasePatience, last*9/10, took*3/2), maxPatience)
+}
+
+// proposalWait is how long the current round waits for its proposal.
+func (r *Rules) proposalWait() time.Duration {
+	return min(r.Patience+r.Patience/2*time.Duration(min(r.round, 100)), maxWait)
+}
+
+// timeout is how long the current round lasts once it has a proposal.
+func (r *Rules) timeout() time.Duration { return 3 * r.proposalWait() }
+
+// deadline is when to give up on the current round.
+func (r *Rules) deadline(leader Presence) time.Duration {
+	switch {
+	case r.current.proposal != nil:
+		return r.current.start + r.timeout()
+	case leader == Gone:
+		return 0
+	case leader == Quiet:
+		return r.current.start + r.proposalWait()/3
+	default:
+		return r.current.start + r.proposalWait()
+	}
+}
+
+// skip sends skip once, and from then on repeats at growing intervals until the round ends.
+func (r *Rules) skip(s Situation) Action {
+	current := &r.current
+	switch {
+	case !current.signed[chain.KindSkip]:
+		return r.sign(chain.KindSkip, chain.Hash{})
+	case current.repeatAfter == 0:
+		current.repeatAfter, current.repeatAt = firstRepeat, s.Now+firstRepeat
+	case s.Now >= current.repeatAt:
+		current.repeatAfter = min(2*current.repeatAfter, slowestRepeat)
+		current.repeatAt = s.Now + current.repeatAfter
+		return Action{Repeat: true}
+	}
+	return Action{Wake: current.repeatAt}
+}

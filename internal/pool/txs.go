@@ -1,0 +1,115 @@
+// Package pool holds what waits for a block: transactions, and the packets and evidence that relays
+// bring. Both pools are bounded, and fair among those who fill them.
+package pool
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor/chain"
+)
+
+// minWeight stands for what a transaction costs in memory beyond its bytes.
+const minWeight = 256
+
+// Txs is a pool of checked transactions, in order of arrival.
+//
+// A sender may hold no more of it than is still free. So one heavy sender gets half, n of them
+// leave an (n+1)th for the rest, and nothing that was accepted is ever pushed out.
+type Txs struct {
+	capacity, used int
+	txs            []*chain.Tx
+	ids            map[chain.TxID]struct{}
+	bySender       map[chain.Address]int
+}
+
+// NewTxs makes a pool of that many bytes. A transaction counts as 256 at least.
+func NewTxs(capacity int) *Txs {
+	return &Txs{capacity: capacity, ids: map[chain.TxID]struct{}{}, bySender: map[chain.Address]int{}}
+}
+
+func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
+
+// Len returns the number of transactions.
+func (p *Txs) Len() int { return len(p.txs) }
+
+// Bytes returns how much of the capacity is used.
+func (p *Txs) Bytes() int { return p.used }
+
+// Has reports whether a transaction is in the pool.
+func (p *Txs) Has(id chain.TxID) bool {
+	_, held := p.ids[id]
+	return held
+}
+
+// HasRoom reports whether Add would succeed.
+func (p *Txs) HasRoom(tx *chain.Tx) bool {
+	return p.Has(tx.ID) || p.bySender[tx.Sender]+weight(tx) <= p.capacity-p.used
+}
+
+// Add puts a transaction in the pool, unless it is there, and reports whether it now is.
+func (p *Txs) Add(tx *chain.Tx) bool {
+	if !p.HasRoom(tx) {
+		return false
+	}
+	if !p.Has(tx.ID) {
+		p.ids[tx.ID] = struct{}{}
+		p.txs = append(p.txs, tx)
+		p.bySender[tx.Sender] += weight(tx)
+		p.used += weight(tx)
+	}
+	return true
+}
+
+// Remove takes out the transactions for which done is true, and returns how many.
+func (p *Txs) Remove(done func(*chain.Tx) bool) int {
+	before := len(p.txs)
+	p.txs = slices.DeleteFunc(p.txs, func(tx *chain.Tx) bool {
+		if !done(tx) {
+			return false
+		}
+		delete(p.ids, tx.ID)
+		p.used -= weight(tx)
+		if p.bySender[tx.Sender] -= weight(tx); p.bySender[tx.Sender] == 0 {
+			delete(p.bySender, tx.Sender)
+		}
+		return true
+	})
+	return before - len(p.txs)
+}
+
+// All returns the transactions in order of arrival. It is valid until the next Remove.
+func (p *Txs) All() []*chain.Tx { return p.txs }
+
+// Fairest returns txs if they fit a count and a block's bytes. Otherwise it returns as many as fit
+// when senders take turns, each in its own order.
+func Fairest(txs []*chain.Tx, count int) []*chain.Tx {
+	if fitting(txs, count) == len(txs) {
+		return txs
+	}
+	type turn struct {
+		tx     *chain.Tx
+		weight int
+	}
+	turns, bySender := make([]turn, len(txs)), map[chain.Address]int{}
+	for i, tx := range txs {
+		bySender[tx.Sender] += weight(tx)
+		turns[i] = turn{tx, bySender[tx.Sender]}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.weight, b.weight) })
+	ordered := make([]*chain.Tx, len(turns))
+	for i, turn := range turns {
+		ordered[i] = turn.tx
+	}
+	return ordered[:fitting(ordered, count)]
+}
+
+func fitting(txs []*chain.Tx, count int) int {
+	bytes := 0
+	for i, tx := range txs {
+		if bytes += len(tx.Raw); i >= count || bytes > chain.MaxBlockTxBytes {
+			return i
+		}
+	}
+	return len(txs)
+}
