@@ -1,0 +1,121 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// maxArrivals bounds the inbound handshakes in flight. A whole validator set fits three times.
+	maxArrivals = 512
+	// acceptPause follows a failure to accept, which mostly means that no file descriptor is left.
+	acceptPause = 100 * time.Millisecond
+)
+
+var errAccept = errors.New("cannot accept connections; check the limit on open files")
+
+// An arrival is an inbound connection that is not yet a link.
+type arrival struct {
+	source netip.Prefix
+	key    tag // from its knock; guarded by Mesh.mu
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+func listen(address string) (*net.TCPListener, error) {
+	// Pings do the work of TCP's keep-alive, and notice a frozen process too.
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+func (m *Mesh) acceptAll() {
+	for m.ctx.Err() == nil {
+		conn, err := m.listener.AcceptTCP()
+		if err == nil {
+			m.arrive(conn)
+		} else if m.ctx.Err() == nil {
+			m.log.report("peer not accepted", fmt.Errorf("%w: %w", errAccept, err))
+			pause(m.ctx, acceptPause, nil)
+		}
+	}
+}
+
+func (m *Mesh) arrive(conn *net.TCPConn) {
+	ctx, cancel := context.WithCancel(m.ctx)
+	a := &arrival{source: sourceOf(conn.RemoteAddr()), cancel: cancel, done: make(chan struct{})}
+	m.mu.Lock()
+	if len(m.arrivals) == maxArrivals {
+		m.dismiss(greediest(m.arrivals))
+	}
+	m.arrivals = append(m.arrivals, a)
+	m.mu.Unlock()
+
+	config := &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
+		return m.self.tls, m.answerKnock(a, parseKnock(first.ServerName))
+	}}
+	m.workers.Go(func() {
+		if _, err := m.handshake(ctx, conn, config, ""); err != nil {
+			m.log.report("peer not accepted", err, "address", conn.RemoteAddr())
+		}
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.dismiss(a)
+		close(a.done)
+	})
+}
+
+func (m *Mesh) dismiss(a *arrival) {
+	a.cancel()
+	m.arrivals = slices.DeleteFunc(m.arrivals, func(other *arrival) bool { return other == a })
+}
+
+// greediest returns the oldest arrival from the source that has the most. Nobody has proved a key at
+// this point, so this is how a flood is made to push out its own connections.
+func greediest(arrivals []*arrival) *arrival {
+	counts := map[netip.Prefix]int{}
+	for _, a := range arrivals {
+		counts[a.source]++
+	}
+	return slices.MaxFunc(arrivals, func(a, b *arrival) int { return counts[a.source] - counts[b.source] })
+}
+
+// answerKnock turns away a dialler to which this process has a link or is about to have one.
+func (m *Mesh) answerKnock(a *arrival, k knock) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !k.insists {
+		for id := range m.roster.links {
+			if tagOf(id) == k.process {
+				return errDuplicate
+			}
+		}
+		for _, t := range m.targets {
+			if t.connected && tagOf(t.Key) == k.key && dialsFirst(keyTag(m.self.keys), k.key) {
+				return errDuplicate
+			}
+		}
+	}
+	a.key = k.key
+	return nil
+}
+
+// sourceOf returns the addresses that one party is taken to control: one of IPv4, or a /64 of IPv6.
+func sourceOf(address net.Addr) netip.Prefix {
+	tcp, _ := address.(*net.TCPAddr)
+	ip := tcp.AddrPort().Addr().Unmap()
+	if ip.Is6() && !ip.IsLoopback() {
+		return netip.PrefixFrom(ip, 64).Masked()
+	}
+	return netip.PrefixFrom(ip, ip.BitLen())
+}

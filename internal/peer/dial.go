@@ -1,0 +1,170 @@
+package peer
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"harbor/chain"
+)
+
+const (
+	// secondDialDelay is the head start of the side that dials first. It is short because a restarted
+	// node's peers are deep in their back-off, so all its links depend on its own dials.
+	secondDialDelay = 25 * time.Millisecond
+	// maxArrivalWait bounds how long a dial waits for a connection that claims to come from its target.
+	maxArrivalWait = 2 * time.Second
+	connectTimeout = 3 * time.Second
+
+	firstBackOff  = 50 * time.Millisecond
+	backOffGrowth = 3
+	maxBackOff    = 2 * time.Second
+	// steadyAfter is how long a link must have lasted for its loss to start the back-off afresh.
+	steadyAfter = 5 * time.Second
+)
+
+// A target is a Target and how dialling it has gone. It has a goroutine only while it lacks a link.
+type target struct {
+	Target
+	ctx    context.Context // ends when the target is no longer wanted
+	cancel context.CancelFunc
+
+	// Guarded by Mesh.mu.
+	pursued   bool // a goroutine is at work on it
+	connected bool // its handshake is in flight
+	reached   ID   // who last answered at the address
+
+	// Used by that goroutine alone.
+	lastTry time.Time
+	backOff time.Duration
+	insists bool
+}
+
+// Want replaces the processes to stay linked to. A target is served by any link, inbound too, with
+// a process that holds its key or that answered at its address. A target with one of this process's
+// own keys is dialled like any other, so a twin that answers there is reported through Linked.
+func (m *Mesh) Want(targets []Target) {
+	wanted := setOf(targets)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, t := range m.targets {
+		if !wanted[t.Target] {
+			t.cancel()
+			delete(m.targets, t.Target)
+		}
+	}
+	for want := range wanted {
+		if m.targets[want] == nil && want.Address != "" {
+			t := &target{Target: want}
+			t.ctx, t.cancel = context.WithCancel(m.ctx)
+			m.targets[want] = t
+		}
+	}
+	m.roster.want(wanted)
+	m.dialMissing()
+}
+
+// dialMissing sets a goroutine to work on each target that lacks a link. The caller holds m.mu.
+func (m *Mesh) dialMissing() {
+	for _, t := range m.targets {
+		if !t.pursued && m.lacks(t) {
+			t.pursued = true
+			m.workers.Go(func() { m.pursue(t) })
+		}
+	}
+}
+
+func (m *Mesh) lacks(t *target) bool {
+	r := m.roster
+	return t.ctx.Err() == nil && t.reached != m.self.id && !r.blocked[t.Key] &&
+		r.links[t.reached] == nil && len(r.byKey[t.Key]) == 0
+}
+
+// pursue dials a target until it has a link or is no longer wanted.
+func (m *Mesh) pursue(t *target) {
+	if time.Since(t.lastTry) > steadyAfter {
+		t.backOff, t.insists = 0, false
+	}
+	if m.mayBeDialledBy(t) && !dialsFirst(keyTag(m.self.keys), tagOf(t.Key)) {
+		pause(t.ctx, secondDialDelay, nil)
+	}
+	for m.keepsPursuing(t) {
+		pause(t.ctx, t.backOff-rand.N(t.backOff/2+1), nil)
+		if arrived := m.arrivalFrom(t); arrived != nil {
+			pause(t.ctx, maxArrivalWait, arrived)
+		}
+		if !m.keepsPursuing(t) {
+			return
+		}
+		if err := m.dial(t); err != nil {
+			m.log.report("peer not reached", err, "address", t.Address)
+		}
+		t.lastTry = time.Now()
+		t.backOff = min(max(t.backOff*backOffGrowth, firstBackOff), maxBackOff)
+	}
+}
+
+// keepsPursuing reports whether t still lacks a link. If not, its goroutine must return at once.
+func (m *Mesh) keepsPursuing(t *target) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t.pursued = m.lacks(t)
+	return t.pursued
+}
+
+// mayBeDialledBy reports whether the target might be dialling this process too.
+func (m *Mesh) mayBeDialledBy(t *target) bool {
+	return m.listener != nil && len(m.self.keys) > 0 && t.Key != chain.PublicKey{} && !slices.Contains(m.self.keys, t.Key)
+}
+
+// arrivalFrom returns a channel that closes when a handshake that the target began is over, or nil.
+func (m *Mesh) arrivalFrom(t *target) <-chan struct{} {
+	if !m.mayBeDialledBy(t) {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, a := range m.arrivals {
+		if a.key == tagOf(t.Key) {
+			return a.done
+		}
+	}
+	return nil
+}
+
+func (m *Mesh) dial(t *target) error {
+	m.counters.dials.Add(1)
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(t.ctx, "tcp", t.Address)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	t.connected = true
+	m.mu.Unlock()
+
+	config := m.self.tls.Clone()
+	config.ServerName = knock{tagOf(m.self.id), keyTag(m.self.keys), t.insists || !m.mayBeDialledBy(t)}.serverName()
+	id, err := m.handshake(t.ctx, conn.(*net.TCPConn), config, t.Address)
+	// The knock may have been turned away for a connection that came to nothing.
+	t.insists = err != nil
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t.connected, t.reached = false, id
+	return err
+}
+
+// pause waits for a duration, unless the context ends or sooner closes first.
+func pause(ctx context.Context, duration time.Duration, sooner <-chan struct{}) {
+	if duration <= 0 {
+		return
+	}
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	case <-sooner:
+	}
+}

@@ -1,0 +1,76 @@
+package peer
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+)
+
+const (
+	// formatVersion covers the hello, the verdict and the frames. It is the first byte on a link, so
+	// that any two versions can tell that they differ.
+	formatVersion = 1
+	maxKeys       = 2
+)
+
+// A hello is sent after the version and its own length, one byte each.
+type hello struct {
+	Domain chain.Domain
+	Claims []claim `max:"2"`
+}
+
+// A claim is a signing key's word that a process speaks for it on one ledger. It is worthless to
+// anyone else, since only that process can complete a handshake under the ID.
+type claim struct {
+	Key       chain.PublicKey
+	Signature chain.Signature
+}
+
+func claimDigest(domain chain.Domain, id ID) chain.Hash {
+	return chain.KeyClaim("peer link", append(codec.Encode(&domain), id[:]...))
+}
+
+func encodeHello(domain chain.Domain, id ID, keys []chain.PrivateKey) []byte {
+	h := hello{Domain: domain}
+	for _, key := range keys {
+		h.Claims = append(h.Claims, claim{key.Public(), key.Sign(claimDigest(domain, id))})
+	}
+	body := codec.Encode(&h)
+	return append([]byte{formatVersion, byte(len(body))}, body...)
+}
+
+// readHello returns the signing keys that the process id proves to hold.
+func readHello(r io.Reader, domain chain.Domain, id ID) ([]chain.PublicKey, error) {
+	var prefix [2]byte
+	if _, err := io.ReadFull(r, prefix[:]); err != nil {
+		return nil, err
+	}
+	if prefix[0] != formatVersion {
+		return nil, fmt.Errorf("%w (it has %d, this node %d)", errVersion, prefix[0], formatVersion)
+	}
+	body := make([]byte, prefix[1])
+	if _, err := io.ReadFull(r, body); err != nil {
+		return nil, err
+	}
+	h, err := codec.Decode[hello](body)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: hello: %w", errGarbage, err)
+	case h.Domain.Network != domain.Network:
+		return nil, fmt.Errorf("%w (it has %v, this node %v)", errNetwork, h.Domain.Network, domain.Network)
+	case h.Domain.Ledger != domain.Ledger:
+		return nil, fmt.Errorf("%w (it has id %d, this node %d)", errLedger, h.Domain.Ledger, domain.Ledger)
+	}
+	var keys []chain.PublicKey
+	for _, c := range h.Claims {
+		// Anyone can sign for the zero key, which stands for "no key" in a Target.
+		if c.Key == (chain.PublicKey{}) || !c.Key.Verify(claimDigest(domain, id), c.Signature) {
+			return nil, fmt.Errorf("%w: it does not prove to hold key %v", errGarbage, c.Key)
+		}
+		keys = append(keys, c.Key)
+	}
+	return slices.Compact(keys), nil
+}

@@ -1,0 +1,125 @@
+package peer
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Health is counted in sweeps and never read from the clock, so a process that was itself paused
+// does not wake to find all its peers silent.
+const (
+	// patienceSweeps is how many sweeps may find a message unanswered before a ping follows it.
+	patienceSweeps = 2
+	// answerSweeps is how long a peer has to show any sign of life after a ping.
+	answerSweeps = 3
+	// restSweeps is the mean gap between routine pings, which find a dead link that nobody uses and
+	// keep the round trip current.
+	restSweeps = 60
+	// roundTripSamples is how many of the latest round trips the estimate is the least of.
+	roundTripSamples = 4
+)
+
+// A pulse tracks whether a link's peer is alive, and how far away it is.
+type pulse struct {
+	heard    atomic.Bool // a frame has come since the last sweep
+	expects  atomic.Bool // a message has gone since the last frame came
+	handling atomic.Bool // the reader is in the handler, and cannot hear
+
+	// Used by the sweep alone.
+	unanswered int // sweeps in a row that found a message unanswered
+	silent     int // sweeps since a ping after which nothing was heard, from 1; otherwise 0
+	rest       int // sweeps to go until a routine ping; the first comes at once, to better the handshake's sample
+
+	mu       sync.Mutex
+	pingedAt time.Time // zero when no pong is due
+	number   uint16
+	samples  []time.Duration // newest last
+}
+
+func (p *pulse) expectAnswer() { p.expects.Store(true) }
+
+func (p *pulse) hear() {
+	p.heard.Store(true)
+	p.expects.Store(false)
+}
+
+// sweep reports whether to ping the peer now, or to give it up.
+func (p *pulse) sweep() (ping, dead bool) {
+	p.rest--
+	heard := p.heard.Swap(false)
+	if heard || p.handling.Load() {
+		p.unanswered, p.silent = 0, 0
+		if !heard {
+			// Our own handler is slow. The peer's pings lie unread, so it needs another sign of life.
+			return true, false
+		}
+	}
+	if p.silent > 0 {
+		p.silent++
+		return false, p.silent > answerSweeps
+	}
+	if p.expects.Load() {
+		p.unanswered++
+	}
+	if p.unanswered < patienceSweeps && p.rest > 0 {
+		return false, false
+	}
+	p.silent, p.rest = 1, restSweeps/2+rand.N(restSweeps)
+	return true, false
+}
+
+// ask returns the number for a new ping. It is random so that a peer cannot look nearer than it is
+// by answering early.
+func (p *pulse) ask(now time.Time) uint16 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pingedAt, p.number = now, uint16(rand.Uint32())
+	return p.number
+}
+
+func (p *pulse) answer(number uint16, now time.Time) {
+	p.mu.Lock()
+	pingedAt, matches := p.pingedAt, number == p.number
+	p.pingedAt = time.Time{} // one guess a ping
+	p.mu.Unlock()
+	if matches && !pingedAt.IsZero() {
+		p.record(now.Sub(pingedAt))
+	}
+}
+
+func (p *pulse) record(sample time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.samples = append(p.samples[max(0, len(p.samples)+1-roundTripSamples):], max(sample, 1))
+}
+
+// roundTrip needs a sample, which every link has from its handshake.
+func (p *pulse) roundTrip() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Min(p.samples)
+}
+
+// sweepAll is the one timer that a mesh with all its links up has.
+func (m *Mesh) sweepAll() {
+	var links []*link
+	for m.ctx.Err() == nil {
+		pause(m.ctx, m.timing.sweep, nil)
+		m.mu.Lock()
+		m.roster.forgive(time.Now())
+		links = slices.AppendSeq(links[:0], maps.Values(m.roster.links))
+		m.mu.Unlock()
+		for _, l := range links {
+			if ping, dead := l.pulse.sweep(); dead {
+				l.end(errSilent)
+			} else if ping {
+				l.sendControl(kindPing, l.pulse.ask(time.Now()))
+			}
+		}
+		clear(links)
+	}
+}
