@@ -45,11 +45,11 @@ func (b *Builder) Add(key, value []byte) error {
 // root: compare the finished tree's.
 func (b *Builder) AddSpan(span Span, proof []byte) error { return span.entries(proof, b.Add) }
 
-// Tree ends the builder and returns what it built.
+// Tree returns what was built, and leaves the builder empty.
 func (b *Builder) Tree() *Tree {
 	tree := b.tree
 	tree.publish(b.finish(0))
-	*b = Builder{}
+	*b = *NewBuilder()
 	return tree
 }
 

@@ -1,0 +1,88 @@
+package memdisk
+
+import (
+	"bytes"
+	"io/fs"
+)
+
+// A file is a disk.File on a Disk.
+type file struct {
+	disk    *Disk
+	content *content
+	boot    int
+	closed  bool
+}
+
+// use runs do under the disk's lock, if the file still works.
+func (f *file) use(do func() error) error {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	switch {
+	case f.closed:
+		return fs.ErrClosed
+	case f.boot != f.disk.boot:
+		return ErrFailed
+	}
+	return do()
+}
+
+// change is use for what FailAfter counts.
+func (f *file) change(do func() error) error {
+	return f.use(func() error {
+		if err := f.disk.spendChange(); err != nil {
+			return err
+		}
+		return do()
+	})
+}
+
+func (f *file) ReadAt(into []byte, offset int64) (read int, err error) {
+	err = f.use(func() (err error) {
+		if len(into) > 0 {
+			read, err = bytes.NewReader(f.content.data).ReadAt(into, offset)
+		}
+		return err
+	})
+	return read, err
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (written int, err error) {
+	err = f.change(func() error {
+		fitting, err := f.disk.fit(f.content, data, offset)
+		if written = len(fitting); written > 0 {
+			f.content.change(offset, fitting)
+		}
+		return err
+	})
+	return written, err
+}
+
+func (f *file) Size() (size int64, err error) {
+	err = f.use(func() error {
+		size = int64(len(f.content.data))
+		return nil
+	})
+	return size, err
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.change(func() error {
+		f.content.change(size, nil)
+		return nil
+	})
+}
+
+func (f *file) Sync() error {
+	return f.change(func() error {
+		f.content.unflushed = nil
+		f.disk.flushes++
+		return nil
+	})
+}
+
+func (f *file) Close() error {
+	return f.use(func() error {
+		f.closed = true
+		return nil
+	})
+}
