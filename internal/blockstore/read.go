@@ -1,0 +1,180 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/chain"
+	"harbor/internal/disk"
+)
+
+// Header returns the certified header at a height. It does not read the body.
+func (s *Store) Header(height uint64) (*chain.CertifiedHeader, error) {
+	return read(s, height, func(r *Record) *chain.CertifiedHeader { return new(r.CertifiedHeader) }, (*reading).header)
+}
+
+// Signers returns the validator set that certified a height.
+func (s *Store) Signers(height uint64) (*chain.Set, error) {
+	return read(s, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
+}
+
+// Results returns the encoded results at a height. It does not read the body.
+func (s *Store) Results(height uint64) ([][]byte, error) {
+	return read(s, height, func(r *Record) [][]byte { return r.Results }, (*reading).results)
+}
+
+// Record returns all that is stored for a height.
+func (s *Store) Record(height uint64) (*Record, error) {
+	return read(s, height, func(r *Record) *Record { return r }, (*reading).record)
+}
+
+// A reading is one block's place, with its file open. It is used without the store's mutex.
+type reading struct {
+	store  *Store
+	height uint64
+	file   disk.File
+	block  frame
+	set    storedSet
+	// knownSet is the set that was decoded last, which is most often the one that is wanted.
+	knownSet *chain.Set
+}
+
+// read takes something of a block from its cached record, or else from its file.
+func read[T any](s *Store, height uint64, cached func(*Record) T, stored func(*reading) (T, error)) (value T, err error) {
+	record, r, err := s.locate(height)
+	switch {
+	case err != nil:
+		return value, err
+	case record != nil:
+		return cached(record), nil
+	}
+	value, err = stored(r)
+	return value, errors.Join(err, r.file.Close())
+}
+
+// locate returns a block's cached record, or else opens its file.
+func (s *Store) locate(height uint64) (*Record, *reading, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return nil, nil, ErrClosed
+	}
+	seg, e, err := s.entryOf(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	if record := s.records[height%cachedRecords]; record != nil && record.Header.Height == height {
+		return record, nil, nil
+	}
+	file, err := s.fs.Open(seg.name())
+	if err != nil {
+		return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
+	}
+	return nil, &reading{store: s, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set], knownSet: s.set}, nil
+}
+
+// entryOf returns the entry of a block that is there, and its segment with the index in memory.
+func (s *Store) entryOf(height uint64) (*segment, *entry, error) {
+	if place, found := s.search(height); found && height >= s.floor {
+		seg := s.segments[place]
+		x, err := s.indexOf(seg)
+		if err != nil {
+			return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
+		}
+		if e := &x.Blocks[height-seg.first]; e.Frame.exists() {
+			return seg, e, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("block %d is %w", height, ErrAbsent)
+}
+
+// lose forgets a frame that could not be read, be it the block's or its set's, unless it has been
+// replaced meanwhile. A sector that fails needs the same repair as one that lies.
+func (r *reading) lose(lost frame, cause error) error {
+	s := r.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if seg, e, err := s.entryOf(r.height); err == nil {
+		if set := &seg.index.Sets[e.Set]; set.Frame == lost {
+			set.Frame = frame{}
+		}
+		if e.Frame == lost {
+			*e = entry{}
+		}
+		s.findHole()
+	}
+	return fmt.Errorf("block %d is %w until it is fetched again: %w", r.height, ErrAbsent, cause)
+}
+
+func (r *reading) header() (*chain.CertifiedHeader, error) {
+	header, err := readValue[chain.CertifiedHeader](r.file, r.block.part(partHeader))
+	if err == nil && header.Header.Height != r.height {
+		err = errDamaged
+	}
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return header, nil
+}
+
+func (r *reading) signers() (*chain.Set, error) {
+	if r.knownSet != nil && r.knownSet.Hash() == r.set.Hash {
+		return r.knownSet, nil
+	}
+	set, err := readSet(r.file, r.set.Frame)
+	if err == nil && set.Hash() != r.set.Hash {
+		err = errDamaged
+	}
+	if err != nil {
+		return nil, r.lose(r.set.Frame, err)
+	}
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	r.store.set = set
+	return set, nil
+}
+
+func (r *reading) fingerprints() ([]byte, error) {
+	fingerprints, err := readPart(r.file, nil, r.block.part(partFingerprints))
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return fingerprints, nil
+}
+
+func (r *reading) results() ([][]byte, error) {
+	results, err := readValue[[][]byte](r.file, r.block.part(partResults))
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return *results, nil
+}
+
+func (r *reading) body() (body []byte, err error) {
+	stored, err := readValue[storedBody](r.file, r.block.part(partBody))
+	if err == nil {
+		body, err = stored.restore(r.file)
+	}
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return body, nil
+}
+
+func (r *reading) record() (*Record, error) {
+	header, err := r.header()
+	if err != nil {
+		return nil, err
+	}
+	record := &Record{CertifiedHeader: *header}
+	if record.Signers, err = r.signers(); err != nil {
+		return nil, err
+	}
+	if record.Results, err = r.results(); err != nil {
+		return nil, err
+	}
+	if record.Body, err = r.body(); err != nil {
+		return nil, err
+	}
+	return record, nil
+}
