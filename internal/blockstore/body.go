@@ -45,11 +45,10 @@ func (l lender) appendBody(out, body []byte) []byte {
 			kept, body = append(kept, body[:skip]...), body[skip+signatureBytes:]
 		}
 	}
-	// Rest is the last field and is as long as kept and body together, but joining them would copy
-	// the whole body once more. So its bytes follow the encoding of the other fields.
 	if len(stored.Loans) > 0 {
 		stored.Lender = l.at
 	}
+	// Rest is kept and body together. It is encoded by hand, since joining them would copy the block.
 	out = codec.Append(codec.Append(out, &stored.Lender), &stored.Loans)
 	out = codec.Append(out, new(uint64(len(kept)+len(body))))
 	return append(append(out, kept...), body...)

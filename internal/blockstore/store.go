@@ -109,16 +109,21 @@ func (s *Store) recover() error {
 			}
 		}
 	}
-	newest, _, err := s.atOrBelow(maxHeight)
-	if err != nil {
+	if err := s.findLast(); err != nil || s.last > 0 || s.floorName == "" {
 		return err
 	}
-	// With its newest files gone, a store may have to go on from below where it was pruned.
-	if s.last = newest; newest == 0 {
-		s.floor = 1
+	// Nothing above the floor is left, so the store has to go on from below it.
+	if err := s.fs.Remove(s.floorName); err != nil {
+		return err
 	}
+	s.floor, s.floorName = 1, ""
+	return s.findLast()
+}
+
+func (s *Store) findLast() (err error) {
+	s.last, _, err = s.atOrBelow(maxHeight)
 	s.findHole()
-	return nil
+	return err
 }
 
 func (s *Store) recoverSegment(seg *segment) error {

@@ -154,7 +154,8 @@ func (s *Store) publish(seg *segment, record *Record, block, set frame, end uint
 	if height > s.last {
 		s.last, s.records[height%cachedRecords] = height, record
 	}
-	if !follows || s.hole == height-1 {
+	// The next block with a known set, which is the usual case, neither opens nor closes a gap.
+	if !follows || set.exists() {
 		s.findHole()
 	}
 	return x.isComplete()
