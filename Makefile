@@ -1,7 +1,51 @@
 # build, demo and test need only Go and make.
 
-export CGO_ENABLED := 0
+GO_BUILD  := CGO_ENABLED=0 go build -trimpath
+BUF       := go tool -modfile=tools/go.mod buf
+LINT_TAG  := v2.15.0
+LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
+VERSION   ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unreleased)
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build
+.PHONY: build demo test race lint generate dist clean
+
+# bin/harbor and bin/harbor-lab.
 build:
-	go build -trimpath -o bin/ ./cmd/...
+	$(GO_BUILD) -o bin/ ./cmd/...
+
+# A devnet, a payment with its receipt, and a change of stake that the consumers follow.
+demo: build
+	@sh scripts/demo.sh
+
+test:
+	go test -timeout 20m ./...
+
+# The race detector needs a C compiler. -short leaves out the tests that start processes.
+race:
+	go test -timeout 20m -race -short ./...
+
+lint: $(LINT_DIR)/golangci-lint
+	go vet ./...
+	$< run ./...
+	$(BUF) lint
+
+$(LINT_DIR)/golangci-lint:
+	GOBIN=$(LINT_DIR) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_TAG)
+
+# The Go code of the API's schema.
+generate:
+	$(BUF) generate
+
+# An archive for each platform, in dist/.
+dist: $(PLATFORMS:%=dist-%)
+
+dist-%: ARCHIVE = harbor-$(VERSION)-$*
+dist-%:
+	rm -rf dist/$(ARCHIVE)
+	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -ldflags '-s -w' -o dist/$(ARCHIVE)/ ./cmd/...
+	cp -R $(wildcard LICENSE README.md CHANGELOG.md) deploy docs dist/$(ARCHIVE)/
+	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
+	rm -r dist/$(ARCHIVE)
+
+clean:
+	rm -rf bin dist .tools

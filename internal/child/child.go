@@ -1,0 +1,97 @@
+// Package child starts processes that do not outlive their parent, and lets the two talk.
+//
+// A child's standard input is one end of a socket, which carries JSON values both ways. When either
+// process ends, for whatever reason, the other reads the end of that socket. Waiting on it costs no
+// thread, which matters on a machine with thousands of children.
+package child
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// A Command says what to start.
+type Command struct {
+	Program string
+	Args    []string
+	// Env is the whole environment, or nil for the parent's.
+	Env []string
+	// Output takes the child's standard output and error.
+	Output *os.File
+	// Detach lets the child live on alone, in a session of its own.
+	Detach bool
+}
+
+// A Process is a running child.
+type Process struct {
+	*Link
+	process *os.Process
+	done    chan struct{}
+	err     error
+}
+
+// Start starts a child, and calls receive with each value that it sends, one at a time.
+func Start[Message any](command Command, receive func(Message)) (*Process, error) {
+	link, far, err := newLink()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(command.Program, command.Args...)
+	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = command.Env, far, command.Output, command.Output
+	cmd.SysProcAttr = tiedToParent()
+	if command.Detach {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	}
+	err = cmd.Start()
+	_ = far.Close() // The child has its own copy, and nothing was written through this one.
+	if err != nil {
+		return nil, errors.Join(err, link.conn.Close())
+	}
+	p := &Process{Link: link, process: cmd.Process, done: make(chan struct{})}
+	go func() {
+		for {
+			var message Message
+			if link.Receive(&message) != nil {
+				break
+			}
+			receive(message)
+		}
+		// Closing first also ends a child that is alive but sent something unreadable.
+		p.err = errors.Join(link.conn.Close(), cmd.Wait())
+		close(p.done)
+	}()
+	return p, nil
+}
+
+// PID returns the process id.
+func (p *Process) PID() int { return p.process.Pid }
+
+// Done is closed once the process has ended and all that it sent was received.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Err waits for the process to end, and says how it failed.
+func (p *Process) Err() error {
+	<-p.done
+	return p.err
+}
+
+// Kill ends the process at once, as a crash would, and waits until it is gone.
+func (p *Process) Kill() {
+	_ = p.process.Kill() // It fails only if the process has ended already.
+	<-p.done
+}
+
+// Stop asks the process to end, kills it if it has not after grace, and waits until it is gone.
+func (p *Process) Stop(grace time.Duration) {
+	// Both fail only if the process has ended already. A paused one must wake to hear the request.
+	_ = p.conn.CloseWrite()
+	_ = p.process.Signal(syscall.SIGCONT)
+	select {
+	case <-p.done:
+	case <-time.After(grace):
+		p.Kill()
+	}
+}
