@@ -12,6 +12,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
+	"harbor/client"
 	"harbor/internal/home"
 )
 
@@ -24,6 +25,19 @@ type Console struct {
 	Node string
 	// Home is set before any command runs.
 	Home home.Home
+
+	connection *home.Connection
+}
+
+// Connect returns the run's one client, for the home's network and the --node flag. What it learns
+// is saved when the command ends.
+func (c *Console) Connect() (_ *client.Client, err error) {
+	if c.connection == nil {
+		if c.connection, err = c.Home.Connect(client.Options{Node: c.Node}); err != nil {
+			return nil, err
+		}
+	}
+	return c.connection.Client, nil
 }
 
 // Print writes a command's result: with --json the value on one line, and otherwise what describe

@@ -33,7 +33,7 @@ func run(t *testing.T, line string) (code int, out, failure string) {
 
 func TestEveryFailureIsOneLineWithItsCause(t *testing.T) {
 	for line, want := range map[string]string{
-		"nothing":                `unknown command "nothing"; see ` + "`tool --help`",
+		"bogus":                  `unknown command "bogus"; see ` + "`tool --help`",
 		"thing shw --name x":     "did you mean show?",
 		"thing show":             "NAME is missing",
 		"thing show a b":         `unexpected argument "b"`,

@@ -50,6 +50,11 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	checkArguments(root)
 
 	err := root.ExecuteContext(ctx)
+	if c.connection != nil {
+		if err := c.connection.Close(); err != nil {
+			c.Progress("The profile's checkpoint could not be moved forward: %v", err)
+		}
+	}
 	if err == nil {
 		return 0
 	}
@@ -73,11 +78,11 @@ func checkArguments(command *cobra.Command) {
 		check = knownSubcommand
 		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 		// So that a mistyped verb is blamed, not the flags of the verb that was meant.
-		command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-			if unknown := knownSubcommand(command, command.Flags().Args()); unknown != nil {
+		command.SetFlagErrorFunc(func(failed *cobra.Command, err error) error {
+			if unknown := knownSubcommand(command, failed.Flags().Args()); failed == command && unknown != nil {
 				err = unknown
 			}
-			return misuse(command, err)
+			return misuse(failed, err)
 		})
 	case check == nil:
 		check = noArguments

@@ -1,0 +1,105 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"harbor/client"
+)
+
+// saveInterval spaces the saves of a program that runs for long, since each one is flushed.
+const saveInterval = time.Minute
+
+// ProfilePath returns the file of the network's profile.
+func (h Home) ProfilePath() string { return h.Path("profile.json") }
+
+// HasNetwork reports whether the home has a profile.
+func (h Home) HasNetwork() bool {
+	_, err := os.Stat(h.ProfilePath())
+	return err == nil
+}
+
+// Profile returns what the home knows of its network.
+func (h Home) Profile() (*client.Profile, error) {
+	profile, err := ReadJSON[client.Profile](h.ProfilePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, noNetwork(h)
+	}
+	if err == nil {
+		err = profile.Check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; correct %s, or delete it and run `harbor network join` again", err, h.ProfilePath())
+	}
+	return profile, nil
+}
+
+// SetProfile stores a profile. It keeps whatever is newer in the one that was there.
+func (h Home) SetProfile(profile client.Profile) error {
+	if !h.HasNetwork() {
+		return WriteJSON(h.ProfilePath(), profile)
+	}
+	return h.EditProfile(func(stored *client.Profile) {
+		profile.Merge(*stored)
+		*stored = profile
+	})
+}
+
+// EditProfile changes the stored profile under a lock, so that commands that run at once never
+// undo each other's progress.
+func (h Home) EditProfile(edit func(*client.Profile)) (err error) {
+	lock := flock.New(h.Path(".profile.lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	profile, err := h.Profile()
+	if err != nil {
+		return err
+	}
+	edit(profile)
+	return WriteJSON(h.ProfilePath(), profile)
+}
+
+// A Connection is a client that keeps the home's profile up to date.
+type Connection struct {
+	*client.Client
+	home Home
+	// saved is used only by the client's calls of Save, which never overlap.
+	saved time.Time
+}
+
+// Connect returns a client of the home's network. It sets options.Save.
+func (h Home) Connect(options client.Options) (*Connection, error) {
+	profile, err := h.Profile()
+	if err != nil {
+		return nil, err
+	}
+	c := &Connection{home: h, saved: time.Now()}
+	options.Save = func(learned client.Profile) {
+		if time.Since(c.saved) > saveInterval {
+			c.saved = time.Now()
+			_ = c.save(learned) // Close tries again, and reports a failure.
+		}
+	}
+	c.Client, err = client.New(*profile, options)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Connection) save(learned client.Profile) error {
+	return c.home.EditProfile(func(stored *client.Profile) { stored.Merge(learned) })
+}
+
+// Close saves what the client has learned, and ends its idle connections.
+func (c *Connection) Close() error {
+	c.Client.Close()
+	return c.save(c.Profile())
+}
