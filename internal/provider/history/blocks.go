@@ -1,0 +1,88 @@
+// Package history is the provider's memory of its past, from the horizon on: the time of each
+// block, the update log, and through the log the set after each block.
+package history
+
+import (
+	"sort"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A Block is what is remembered of one provider block.
+type Block struct {
+	Time chain.Time
+	// Unbonded is when the unbonding period that was in force ends for this block. It never falls
+	// from one block to the next, so a vote that shortens the period frees nothing early.
+	Unbonded chain.Time
+	// Updates is the length of the update log after the block.
+	Updates uint64
+}
+
+const (
+	// pageBlocks blocks share an entry, because three weeks of them would otherwise take 200 MB.
+	pageBlocks = 64
+	// dropsPerBlock bounds the entries of each kind that one block deletes.
+	dropsPerBlock = 256
+)
+
+var (
+	pages   = app.NewMap[uint64, []Block]("blocks")
+	horizon = app.NewCell[uint64]("horizon")
+)
+
+// Record remembers the block that is ending. It comes after that block's update, if there is one.
+func Record(c *app.Context, unbonding chain.Duration) {
+	block := Block{Time: c.Time, Unbonded: c.Time.Add(unbonding), Updates: LogEnd(c).Length}
+	if c.Height > 0 {
+		block.Unbonded = max(block.Unbonded, At(c, c.Height-1).Unbonded)
+	}
+	page, _ := pages.Get(c, c.Height/pageBlocks)
+	pages.Set(c, c.Height/pageBlocks, append(page, block))
+}
+
+// At returns a recorded block at or above the horizon. Any other may come back as the zero Block.
+func At(s app.State, height uint64) Block {
+	page, _ := pages.Get(s, height/pageBlocks)
+	if index := height % pageBlocks; index < uint64(len(page)) {
+		return page[index]
+	}
+	return Block{}
+}
+
+// UnbondingEnd is when stake that left in the block has waited out both the period of its own day
+// and the one now in force.
+func (b Block) UnbondingEnd(unbonding chain.Duration) chain.Time {
+	return max(b.Unbonded, b.Time.Add(unbonding))
+}
+
+// Horizon returns the provider height that divides the past in two. Stake that left at or below it
+// may be paid, and only the sets at or above it can be charged.
+func Horizon(s app.State) uint64 { return horizon.Get(s) }
+
+// Advance raises the horizon to the greatest height, up to limit, whose unbonding period has
+// ended, and drops some of the history below it.
+func Advance(c *app.Context, limit uint64, unbonding chain.Duration) uint64 {
+	height := Horizon(c)
+	tooYoung := func(step int) bool { return At(c, height+1+uint64(step)).UnbondingEnd(unbonding) > c.Time }
+	if limit > height && !tooYoung(0) {
+		height += uint64(sort.Search(int(limit-height), tooYoung))
+		horizon.Set(c, height)
+	}
+	firstNeeded := checkpointBefore(At(c, height).Updates)
+	dropBelow(c, pages, height/pageBlocks)
+	dropBelow(c, updates, firstNeeded)
+	dropBelow(c, checkpoints, firstNeeded)
+	return height
+}
+
+func dropBelow[V any](c *app.Context, entries app.Map[uint64, V], first uint64) {
+	dropped := 0
+	for key := range entries.All(c) {
+		if key >= first || dropped == dropsPerBlock {
+			return
+		}
+		entries.Delete(c, key)
+		dropped++
+	}
+}

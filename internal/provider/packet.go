@@ -1,0 +1,70 @@
+package provider
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/ledger"
+	"harbor/light"
+)
+
+// lookupsPerBlock bounds the work that one consumer's reports may cause in one block. It is enough
+// for a third of the largest set to be proven guilty at once. The rest of a packet waits for the
+// next block, and so does its acknowledgement.
+const lookupsPerBlock = 192
+
+// packet consumes a consumer's outbox in order, and then takes its acknowledgement.
+func (q *inquiry) packet(packet *chain.Packet) error {
+	header := &packet.Header
+	if header.Ledger == chain.ProviderID {
+		return errors.New("the provider takes no packets from itself")
+	}
+	from, err := q.secured(header.Ledger)
+	if err != nil {
+		return err
+	}
+	inbox := &from.Inbox
+	if inbox.LookupsAt != q.c.Height {
+		inbox.Lookups, inbox.LookupsAt = 0, q.c.Height
+	}
+	if header.Height <= inbox.Height || header.Log.Length < inbox.Log.Length {
+		return fmt.Errorf("%w: the provider has read %s past its height %d", ledger.ErrRedundant, from.Name, header.Height)
+	}
+	if inbox.Lookups >= lookupsPerBlock {
+		return fmt.Errorf("%w: %s has used its share of this block", ledger.ErrRedundant, from.Name)
+	}
+	signers, err := q.dutySet(from, header.ProviderHeight)
+	if err != nil {
+		return err
+	}
+	entries, err := light.Unread(packet, inbox.Log)
+	if err != nil {
+		return err
+	}
+	if err := packet.Verify(q.domain(from), signers); err != nil {
+		return err
+	}
+
+	q.lookups = inbox.Lookups
+	for ; len(entries) > 0 && q.lookups < lookupsPerBlock; entries = entries[1:] {
+		// An invalid report is consumed like any other, or it would block those behind it for ever.
+		switch report, err := codec.DecodeShared[chain.Report](entries[0]); {
+		case err != nil || (report.DoubleSign == nil) == (report.Downtime == nil):
+		case report.DoubleSign != nil:
+			_ = q.doubleSign(report.DoubleSign)
+		default:
+			_ = q.downtime(from, report.Downtime)
+		}
+		inbox.Log = inbox.Log.Append(entries[0])
+	}
+	inbox.Lookups = q.lookups
+	if len(entries) == 0 {
+		inbox.Height, inbox.Time = header.Height, header.Time
+		// No consumer can be done with stake that it has not yet signed with.
+		inbox.MaturedThrough = max(inbox.MaturedThrough, min(header.MaturedThrough, header.ProviderHeight))
+	}
+	from.Save(q.c)
+	return nil
+}

@@ -1,0 +1,68 @@
+package stake
+
+import (
+	"harbor/app"
+	"harbor/chain"
+)
+
+// PayoutsPerBlock bounds the holdings that one block pays or clears away.
+const PayoutsPerBlock = 2000
+
+// A visit is a holding to look at once the horizon has reached Height.
+type visit struct {
+	Height  uint64
+	Holding holdingKey
+}
+
+var (
+	queue       = app.NewMap[visit, struct{}]("q")
+	queueLength = app.NewCell[uint64]("queue-length")
+)
+
+func enqueue(c *app.Context, key holdingKey) {
+	if v := (visit{c.Height, key}); !queue.Has(c, v) {
+		queue.Set(c, v, struct{}{})
+		queueLength.Set(c, queueLength.Get(c)+1)
+	}
+}
+
+// BlocksToPayAll returns how many blocks the whole queue would take if it were all due.
+func BlocksToPayAll(s app.State) uint64 {
+	return (queueLength.Get(s) + PayoutsPerBlock - 1) / PayoutsPerBlock
+}
+
+// PayOut pays the oldest withdrawals that left at or below the horizon.
+func PayOut(c *app.Context, horizon uint64) error {
+	var visited uint64
+	for due := range queue.All(c) {
+		if due.Height > horizon || visited == PayoutsPerBlock {
+			break
+		}
+		visited++
+		queue.Delete(c, due)
+		if err := pay(c, due, horizon); err != nil {
+			return err
+		}
+	}
+	if visited > 0 {
+		queueLength.Set(c, queueLength.Get(c)-visited)
+	}
+	return nil
+}
+
+func pay(c *app.Context, due visit, horizon uint64) error {
+	e := open(c, due.Holding, horizon)
+	var amount uint64
+	for i := range e.Lots {
+		if l := &e.Lots[i]; l.Left == due.Height {
+			amount += l.Amount
+			l.Amount = 0
+		}
+	}
+	e.save(c)
+	if amount == 0 {
+		return nil
+	}
+	c.Emit(chain.Event{Kind: EventPayout, To: e.key.Holder, Amount: amount, Subject: e.key.Validator.Name(c)})
+	return c.Transfer(Pool, e.key.Holder, amount)
+}
