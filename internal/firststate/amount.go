@@ -1,0 +1,69 @@
+package firststate
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"harbor/chain"
+)
+
+var (
+	// ambiguous is a thousand times more in some countries than in others.
+	ambiguous = regexp.MustCompile(`^\+?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
+	// spellings capture the whole part and the decimals, for each way of marking them.
+	spellings = []*regexp.Regexp{
+		regexp.MustCompile(`^([0-9]+|[1-9][0-9]{0,2}(?:,[0-9]{3})+)(?:\.([0-9]+))?$`),
+		regexp.MustCompile(`^([0-9]+|[1-9][0-9]{0,2}(?:\.[0-9]{3})+)(?:,([0-9]+))?$`),
+		regexp.MustCompile(`^([1-9][0-9]{0,2}(?:[\p{Zs}'’_][0-9]{3})+)(?:[.,]([0-9]+))?$`),
+	}
+	scientific = regexp.MustCompile(`^[0-9.,]+[eE][-+]?[0-9]+$`)
+	numberLike = regexp.MustCompile(`^[-−+(]?[0-9][-+0-9.,'’_\p{Zs}eE)]*$`)
+	// date matches what a title may hold beside its words.
+	date = regexp.MustCompile(`^[0-9]{4}-[0-9]{2}-[0-9]{2}$`)
+)
+
+func looksLikeNumber(cell string) bool {
+	return numberLike.MatchString(cell) && !date.MatchString(cell)
+}
+
+// parseAmount reads a whole number, with any grouping and zero decimals that leave it in no doubt.
+func parseAmount(text string) (uint64, error) {
+	if amount, err := strconv.ParseUint(text, 10, 64); err == nil && amount <= chain.MaxAmount {
+		return amount, nil
+	}
+	switch {
+	case text == "":
+		return 0, errors.New("the amount is missing")
+	case strings.IndexAny(text, "-−(") == 0:
+		return 0, fmt.Errorf("amount %.40q is negative", text)
+	case ambiguous.MatchString(text):
+		return 0, fmt.Errorf("amount %q is ambiguous, as its separator may mark thousands or decimals; write digits alone", text)
+	case scientific.MatchString(text):
+		return 0, fmt.Errorf("amount %.40q may have been rounded by the spreadsheet; format the column as plain numbers", text)
+	}
+	for _, spelling := range spellings {
+		parts := spelling.FindStringSubmatch(strings.TrimPrefix(text, "+"))
+		if parts == nil {
+			continue
+		}
+		if strings.Trim(parts[2], "0") != "" {
+			return 0, fmt.Errorf("amount %.40q is not a whole number", text)
+		}
+		amount, err := strconv.ParseUint(strings.Map(keepDigit, parts[1]), 10, 64)
+		if err != nil || amount > chain.MaxAmount {
+			return 0, fmt.Errorf("amount %.40q is over the limit of %d", text, chain.MaxAmount)
+		}
+		return amount, nil
+	}
+	return 0, fmt.Errorf("amount %.40q is not a whole number; write digits alone", text)
+}
+
+func keepDigit(r rune) rune {
+	if r < '0' || r > '9' {
+		return -1
+	}
+	return r
+}

@@ -1,0 +1,149 @@
+// Package firststate makes and checks the state that a consumer ledger starts from.
+//
+// A first state is a snapshot that holds balances and an application's data, and nothing else.
+// Anyone may propose one, so a validator checks it with Load before it approves the launch.
+package firststate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/snapshot"
+	"harbor/internal/state"
+)
+
+// MaxBytes bounds a first state's file, since every validator must fetch it and hold it in memory.
+const MaxBytes = 256 << 20
+
+// A Grant is an account's first balance.
+type Grant struct {
+	Account chain.Address
+	Amount  uint64
+}
+
+// Build returns a state that holds the grants, and whatever each prepare adds. Grants to one
+// account add up.
+func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error) {
+	tree := state.New()
+	draft := tree.Draft()
+	defer draft.Discard()
+	for _, add := range prepare {
+		if err := add(draft); err != nil {
+			return nil, err
+		}
+	}
+	for _, grant := range grants {
+		if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {
+			return nil, err
+		}
+	}
+	draft.Commit()
+	return tree, nil
+}
+
+// Inherit is a prepare for Build that copies the balances and the application's data of a
+// consumer's state, and leaves behind what tied it to its validators and its transactions.
+func Inherit(predecessor app.Reader) func(app.Store) error {
+	return func(successor app.Store) error {
+		for _, namespace := range []string{app.Namespace, app.BankNamespace} {
+			for key, value := range entries(predecessor, namespace) {
+				successor.Set(key, value, nil)
+			}
+		}
+		return nil
+	}
+}
+
+// Write writes a first state's file and returns its root, by which a launch names it.
+func Write(w io.Writer, tree *state.Tree) (chain.Hash, error) {
+	version := tree.Pin()
+	defer version.Release()
+	return version.Root(), snapshot.Write(w, version, nil)
+}
+
+// Load reads a first state's file that anyone may have made, and checks all of it. The caller
+// compares the root with the one that it expects.
+func Load(file io.ReaderAt, size int64) (*state.Tree, chain.Hash, error) {
+	if size > MaxBytes {
+		return nil, chain.Hash{}, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
+	}
+	opened, err := snapshot.Open(file, size)
+	if err != nil {
+		return nil, chain.Hash{}, fmt.Errorf("the first state cannot be read: %w", err)
+	}
+	tree, err := opened.Load()
+	if err != nil {
+		return nil, chain.Hash{}, fmt.Errorf("the first state cannot be read: %w", err)
+	}
+	version := tree.Pin()
+	defer version.Release()
+	if err := Check(version); err != nil {
+		return nil, chain.Hash{}, fmt.Errorf("the first state is not valid: %w", err)
+	}
+	return tree, version.Root(), nil
+}
+
+// The bank's layout, which Check must know to refuse what the bank would never have written.
+const (
+	balancePrefix = app.BankNamespace + "/"
+	supplyKey     = app.BankNamespace + "supply"
+)
+
+// Check refuses a state with anything but an application's data and well-formed balances that add
+// up to the supply. The bank relies on that sum to rule out overflow.
+func Check(candidate app.Reader) error {
+	var supply, sum uint64
+	for key, value := range entries(candidate, "") {
+		var err error
+		account, isBalance := bytes.CutPrefix(key, []byte(balancePrefix))
+		switch {
+		case len(key) > app.MaxKeyBytes || len(value) > app.MaxValueBytes:
+			err = errors.New("its key or its value is too long")
+		case bytes.HasPrefix(key, []byte(app.Namespace)):
+		case string(key) == supplyKey:
+			supply, err = readAmount(value)
+		case isBalance && len(account) == len(chain.Address{}) && !chain.Address(account).IsZero():
+			var balance uint64
+			balance, err = readAmount(value)
+			if sum += balance; sum > chain.MaxAmount {
+				err = fmt.Errorf("it takes the sum of the balances past %d", chain.MaxAmount)
+			}
+		default:
+			err = errors.New("it is neither a balance nor an application's")
+		}
+		if err != nil {
+			return fmt.Errorf("entry %.40q: %w", key, err)
+		}
+	}
+	if sum != supply {
+		return fmt.Errorf("its balances add up to %d, but its supply is %d", sum, supply)
+	}
+	return nil
+}
+
+func readAmount(value []byte) (uint64, error) {
+	amount, _ := binary.Uvarint(value)
+	if amount > chain.MaxAmount || !bytes.Equal(value, binary.AppendUvarint(nil, amount)) {
+		return 0, errors.New("its value is not an amount")
+	}
+	return amount, nil
+}
+
+func entries(reader app.Reader, prefix string) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		within, from := []byte(prefix), []byte(prefix)
+		for {
+			key, value, found := reader.Seek(within, from)
+			if !found || !yield(key, value) {
+				return
+			}
+			from = append(append(from[:0], key...), 0)
+		}
+	}
+}
