@@ -110,7 +110,7 @@ var Vote = app.NewOperation("vote", func(c *app.Context, b Ballot) error {
 		return nil
 	}
 	carryOut, err := prepare(c, b.Motion)
-	if carryOut != nil {
+	if err == nil && (carryOut != nil || b.Motion.AtHeight > c.Height) {
 		votes.Cast(c, v.Name, b.Motion)
 	}
 	return err
@@ -201,11 +201,13 @@ func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
 // enact carries out the motions that are due. Each is checked again, as others may have come first.
 func enact(c *app.Context, signers *chain.Set) (n news) {
 	for _, motion := range votes.Decide(c, signers) {
+		event := chain.Event{Kind: EventEnacted, Subject: motion.ID().String()}
 		if carryOut, err := prepare(c, motion); err != nil {
-			c.Emit(chain.Event{Kind: EventVoid, Subject: motion.ID().String()})
+			event.Kind = EventVoid
 		} else if carryOut != nil {
 			carryOut(&n)
 		}
+		c.Emit(event)
 	}
 	return n
 }

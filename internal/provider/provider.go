@@ -63,7 +63,11 @@ const (
 	EventRedelegateFrom = stake.EventRedelegateFrom
 	EventRedelegateTo   = stake.EventRedelegateTo
 	EventPayout         = stake.EventPayout
-	EventCharge         = stake.EventCharge
+	// EventCharge is a holder's share of a slash of its Subject. The events after it say where that
+	// was taken: from a bond with their Subject, or from the withdrawal "validator/height".
+	EventCharge      = stake.EventCharge
+	EventChargedBond = stake.EventChargedBond
+	EventChargedExit = stake.EventChargedExit
 )
 
 // The kinds of event about a validator, which is their Subject. The first proof of an offence is
@@ -88,8 +92,10 @@ const (
 	EventLapsed    = ledgers.EventLapsed
 	EventTerms     = ledgers.EventTerms
 	EventSettings  = "settings"
-	// EventVoid marks a passed motion that others had made impossible. Its Subject is the motion's id.
-	EventVoid = "motion_void"
+	// EventEnacted marks a motion that took effect, and EventVoid one that passed but that others had
+	// made impossible. Their Subject is the motion's id.
+	EventEnacted = "motion_enacted"
+	EventVoid    = "motion_void"
 )
 
 // The offences.

@@ -18,7 +18,7 @@ type Overview struct {
 	Horizon  uint64         `json:"horizon"`
 	// HeldBy is why the horizon has not reached the next block. It is null until there is one.
 	HeldBy *Wait `json:"held_by"`
-	// Staked is all that is bonded or unbonding.
+	// Staked is the balance of StakePool: all that is bonded or unbonding, and any gift to it.
 	Staked uint64 `json:"staked"`
 	Supply uint64 `json:"supply"`
 }

@@ -25,9 +25,12 @@ const (
 	EventRedelegateTo   = "redelegate_to"
 	// EventPayout names the holder in To. All the others name it in From.
 	EventPayout = "payout"
-	// EventCharge is one holder's share of a slash. Its Subject is the offender, wherever the
-	// stake was found.
-	EventCharge = "charge"
+	// EventCharge is one holder's share of a slash, and its Subject the offender. The events after
+	// it say where the share was taken, lot by lot: from stake that is bonded to their Subject, or
+	// from the withdrawal "validator/height of the undelegation".
+	EventCharge      = "charge"
+	EventChargedBond = "charged_bond"
+	EventChargedExit = "charged_exit"
 )
 
 // Bond moves funds from the holder's balance into its holding. It leaves the validator's total to

@@ -1,6 +1,7 @@
 package stake
 
 import (
+	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -27,7 +28,10 @@ type Collection struct {
 // Collect charges holders of offender until they are all done or budget is used up. It takes from
 // budget about one for each holding.
 func (col *Collection) Collect(c *app.Context, offender *validators.Record, budget *int) (done bool, err error) {
-	round := charging{c: c, horizon: history.Horizon(c), height: col.Height, budget: budget, unbonded: make(map[validators.Number]uint64)}
+	round := charging{
+		c: c, offender: offender, horizon: history.Horizon(c), height: col.Height, budget: budget,
+		unbonded: make(map[validators.Number]uint64),
+	}
 	var burned uint64
 	done = true
 	for key, h := range holdings.Within(c, holdingKey{offender.Number, col.Next}, 1) {
@@ -38,10 +42,7 @@ func (col *Collection) Collect(c *app.Context, offender *validators.Record, budg
 		*budget -= h.weight()
 		before := col.Fraction.Of(col.Passed)
 		col.Passed += h.bondedAfter(col.Height)
-		if paid := round.charge(key, h, col.Fraction.Of(col.Passed)-before); paid > 0 {
-			burned += paid
-			c.Emit(chain.Event{Kind: EventCharge, From: key.Holder, Amount: paid, Subject: offender.Name})
-		}
+		burned += round.charge(key, h, col.Fraction.Of(col.Passed)-before)
 	}
 	for _, number := range slices.Sorted(maps.Keys(round.unbonded)) {
 		v := validators.Get(c, number.Name(c))
@@ -54,62 +55,84 @@ func (col *Collection) Collect(c *app.Context, offender *validators.Record, budg
 // charging is one block's part of a collection.
 type charging struct {
 	c               *app.Context
+	offender        *validators.Record
 	horizon, height uint64
 	budget          *int
 	// unbonded is what each validator's total has lost.
 	unbonded map[validators.Number]uint64
 }
 
-// charge takes share, or what is left, from the lots that backed the offender at the height.
+// A liability is a lot that backed the offender at the height, and the validator that it is with now.
+type liability struct {
+	*lot
+	validator validators.Number
+}
+
+// charge takes share, or what is left, from one holder.
 func (r *charging) charge(key holdingKey, h holding, share uint64) (paid uint64) {
 	if share == 0 {
 		return 0
 	}
-	own := editOf(key, h, r.horizon)
-	edits := []*edit{own}
-	var liable []*lot
+	edits, liable := r.trace(editOf(key, h, r.horizon))
+	var total, passed uint64
+	for _, l := range liable {
+		total += l.Amount
+	}
+	if share = min(share, total); share == 0 {
+		return 0
+	}
+	r.c.Emit(chain.Event{Kind: EventCharge, From: key.Holder, Amount: share, Subject: r.offender.Name})
+	// Like the holders, each lot pays the rise in a running total, so the parts add up exactly.
+	for _, l := range liable {
+		passed += l.Amount
+		high, low := bits.Mul64(share, passed)
+		owed, _ := bits.Div64(high, low, total)
+		r.take(key.Holder, l, owed-paid)
+		paid = owed
+	}
+	for _, e := range edits {
+		e.save(r.c)
+	}
+	return paid
+}
+
+// trace finds the holder's liable lots, here and wherever it has redelegated to since.
+func (r *charging) trace(own *edit) (edits []*edit, liable []liability) {
+	edits = append(edits, own)
 	for i := range own.Lots {
 		if l := &own.Lots[i]; l.Since <= r.height && (l.Left == 0 || l.Left > r.height) {
-			liable = append(liable, l)
+			liable = append(liable, liability{l, r.offender.Number})
 		}
 	}
 	for _, m := range own.Moves {
 		if m.Latest <= r.height {
 			continue
 		}
-		target := open(r.c, holdingKey{m.To, key.Holder}, r.horizon)
+		target := open(r.c, holdingKey{m.To, own.key.Holder}, r.horizon)
 		*r.budget -= target.weight()
 		edits = append(edits, target)
 		for i := range target.Lots {
-			if l := &target.Lots[i]; l.Origin == key.Validator && l.OriginSince <= r.height && l.Since > r.height {
-				liable = append(liable, l)
+			if l := &target.Lots[i]; l.Origin == r.offender.Number && l.OriginSince <= r.height && l.Since > r.height {
+				liable = append(liable, liability{l, m.To})
 			}
 		}
 	}
-	paid = spread(share, liable)
-	for _, e := range edits {
-		if lost := e.bondedBefore - e.bonded(); lost > 0 {
-			r.unbonded[e.key.Validator] += lost
-		}
-		e.save(r.c)
-	}
-	return paid
+	return edits, liable
 }
 
-// spread takes share from lots in proportion to their amounts, or all that they hold if that is
-// less. Each pays the rise in a running total, so the parts add up exactly.
-func spread(share uint64, lots []*lot) (paid uint64) {
-	var total, passed uint64
-	for _, l := range lots {
-		total += l.Amount
+func (r *charging) take(holder chain.Address, l liability, amount uint64) {
+	if amount == 0 {
+		return
 	}
-	share = min(share, total)
-	for _, l := range lots {
-		passed += l.Amount
-		high, low := bits.Mul64(share, passed)
-		owed, _ := bits.Div64(high, low, max(total, 1))
-		l.Amount -= owed - paid
-		paid = owed
+	l.Amount -= amount
+	event := chain.Event{Kind: EventChargedBond, From: holder, Amount: amount, Subject: r.offender.Name}
+	if l.validator != r.offender.Number {
+		event.Subject = l.validator.Name(r.c)
 	}
-	return paid
+	if l.Left == 0 {
+		r.unbonded[l.validator] += amount
+	} else {
+		event.Kind, event.Subject = EventChargedExit, fmt.Sprintf("%s/%d", event.Subject, l.Left)
+	}
+	r.c.Emit(event)
 }
