@@ -202,6 +202,9 @@ func decodeJSON[T any](text []byte) (value T, err error) {
 	if err := decoder.Decode(&value); err != nil {
 		return value, ErrInvalid.Because("%v", err)
 	}
+	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
+		return value, ErrInvalid.Because("text follows the JSON value")
+	}
 	return value, nil
 }
 

@@ -35,10 +35,18 @@ func (c *Context) setNumber(key []byte, n uint64) {
 // Balance returns what an account holds.
 func (v *View) Balance(account chain.Address) uint64 { return v.number(v.balanceKey(account)) }
 
-// HasAccount reports whether an account has ever held funds here. No other may send a transaction.
+// HasAccount reports whether an account was ever funded or opened here. No other may send a transaction.
 func (v *View) HasAccount(account chain.Address) bool {
 	_, found := v.get(v.balanceKey(account))
 	return found
+}
+
+// OpenAccount lets an account send transactions although it has never held funds, as the owner of
+// something else must.
+func (c *Context) OpenAccount(account chain.Address) {
+	if !account.IsZero() && !c.HasAccount(account) {
+		c.setNumber(c.balanceKey(account), 0)
+	}
 }
 
 // Supply returns the sum of all balances.

@@ -39,7 +39,11 @@ func (f *Failure) Because(format string, arguments ...any) *Failure {
 	return &Failure{code: f.code, detail: fmt.Sprintf(format, arguments...)}
 }
 
+// Error and Is allow a nil Failure, which a handler can return by an easy slip.
 func (f *Failure) Error() string {
+	if f == nil {
+		return ErrFailed.code
+	}
 	if f.detail != "" {
 		return f.detail
 	}
@@ -49,7 +53,7 @@ func (f *Failure) Error() string {
 // Is makes failures with one code equal for errors.Is.
 func (f *Failure) Is(target error) bool {
 	other, ok := target.(*Failure)
-	return ok && other.code == f.code
+	return ok && f != nil && other != nil && other.code == f.code
 }
 
 // FailureCode returns the code that a receipt shows for err, which is empty for nil.
