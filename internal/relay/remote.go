@@ -15,21 +15,23 @@ import (
 	"harbor/internal/ledger"
 )
 
-// A remote is a Node behind the API. With several clients it uses one until a call fails.
+// A remote is a Node behind the API. With several clients it uses one until a call fails, or its
+// height stands still.
 type remote struct {
 	clients []harborv1.LedgerServiceClient
 	current atomic.Uint64
+	height  atomic.Uint64
 }
 
-// Remote returns the Node behind a client of the API. Further clients are other nodes of the same
-// ledger, to move on to when a call fails.
-func Remote(client harborv1.LedgerServiceClient, spares ...harborv1.LedgerServiceClient) Node {
-	return &remote{clients: append([]harborv1.LedgerServiceClient{client}, spares...)}
-}
+// Remote returns the Node behind clients of the API, which all serve one ledger.
+func Remote(clients ...harborv1.LedgerServiceClient) Node { return &remote{clients: clients} }
 
 func call[Request, Response any](ctx context.Context, r *remote,
 	method func(harborv1.LedgerServiceClient, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
+	if len(r.clients) == 0 {
+		return nil, errors.New("no node of the ledger is known")
+	}
 	current := r.current.Load()
 	response, err := method(r.clients[current%uint64(len(r.clients))], ctx, request)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
@@ -93,6 +95,10 @@ func (r *remote) AwaitTurn(ctx context.Context, last Turn, wait time.Duration) (
 		return Turn{}, err
 	}
 	turn := Turn{Wanted: response.GetWanted(), Halted: response.GetHalted(), Height: response.GetHeight(), Digest: response.GetEvidenceDigest()}
+	if r.height.Swap(turn.Height) == turn.Height && turn.Digest == last.Digest {
+		// A node that is cut off from its peers answers every call, and is of no use.
+		r.current.Add(1)
+	}
 	for _, raw := range response.GetEvidence() {
 		evidence, err := codec.DecodeShared[chain.Evidence](raw)
 		if err != nil {
