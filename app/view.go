@@ -68,8 +68,11 @@ type State interface{ view() *View }
 
 func (v *View) view() *View { return v }
 
-func (v *View) spend(size int) {
-	cost := uint64(1 + size/256)
+func (v *View) spend(size int) { v.Spend(uint64(1 + size/256)) }
+
+// Spend charges for work that the state does not show, at about 1 for each microsecond of
+// computing, so that a block of such operations is as quick as any other.
+func (v *View) Spend(cost uint64) {
 	if *v.work < cost {
 		*v.work = 0
 		panic(ErrTooMuchWork.Because("it reads or writes more state than one call may"))
