@@ -29,3 +29,10 @@ func SavedStatus(failure string) string {
 	}
 	return StatusFailed
 }
+
+// The codes of refusal after which another node, or a later try, may succeed.
+const (
+	RefusedPoolFull   = "pool_full"
+	RefusedHalted     = "halted"
+	RefusedCatchingUp = "catching_up"
+)

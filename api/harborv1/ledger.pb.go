@@ -1256,7 +1256,9 @@ type GetBlocksRequest struct {
 	WithBody    bool `protobuf:"varint,3,opt,name=with_body,json=withBody,proto3" json:"with_body,omitempty"`
 	WithResults bool `protobuf:"varint,4,opt,name=with_results,json=withResults,proto3" json:"with_results,omitempty"`
 	// How long to wait for from_height. The page is empty if it is still not final.
-	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The hash of a validator set that the caller has, and need not be sent.
+	KnownSigners  string `protobuf:"bytes,6,opt,name=known_signers,json=knownSigners,proto3" json:"known_signers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1328,13 @@ func (x *GetBlocksRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *GetBlocksRequest) GetKnownSigners() string {
+	if x != nil {
+		return x.KnownSigners
+	}
+	return ""
+}
+
 type GetBlocksResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Blocks []*EncodedBlock        `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
@@ -1385,7 +1394,9 @@ type EncodedBlock struct {
 	// The attendance, the deliveries and the transactions.
 	Body []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	// One for each transaction, and last the block's own.
-	Results       [][]byte `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	Results [][]byte `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	// The set that signed, unless it is that of the block before in the page, or at first known_signers.
+	Signers       []*Validator `protobuf:"bytes,4,rep,name=signers,proto3" json:"signers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1448,13 @@ func (x *EncodedBlock) GetBody() []byte {
 func (x *EncodedBlock) GetResults() [][]byte {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *EncodedBlock) GetSigners() []*Validator {
+	if x != nil {
+		return x.Signers
 	}
 	return nil
 }
@@ -3159,21 +3177,23 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\"I\n" +
 	"\x15StreamHeadersResponse\x120\n" +
-	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"\xa2\x01\n" +
+	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"\xc7\x01\n" +
 	"\x10GetBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1b\n" +
 	"\twith_body\x18\x03 \x01(\bR\bwithBody\x12!\n" +
 	"\fwith_results\x18\x04 \x01(\bR\vwithResults\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMs\"\\\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
+	"\rknown_signers\x18\x06 \x01(\tR\fknownSigners\"\\\n" +
 	"\x11GetBlocksResponse\x12/\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x17.harbor.v1.EncodedBlockR\x06blocks\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"n\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\x9e\x01\n" +
 	"\fEncodedBlock\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
-	"\aresults\x18\x03 \x03(\fR\aresults\"^\n" +
+	"\aresults\x18\x03 \x03(\fR\aresults\x12.\n" +
+	"\asigners\x18\x04 \x03(\v2\x14.harbor.v1.ValidatorR\asigners\"^\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
@@ -3379,10 +3399,10 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*Genesis)(nil),                // 50: harbor.v1.Genesis
 	(*CertifiedHeader)(nil),        // 51: harbor.v1.CertifiedHeader
 	(*ProvenResult)(nil),           // 52: harbor.v1.ProvenResult
-	(*Result)(nil),                 // 53: harbor.v1.Result
-	(*Event)(nil),                  // 54: harbor.v1.Event
-	(*Certificate)(nil),            // 55: harbor.v1.Certificate
-	(*Validator)(nil),              // 56: harbor.v1.Validator
+	(*Validator)(nil),              // 53: harbor.v1.Validator
+	(*Result)(nil),                 // 54: harbor.v1.Result
+	(*Event)(nil),                  // 55: harbor.v1.Event
+	(*Certificate)(nil),            // 56: harbor.v1.Certificate
 	(*LogEnd)(nil),                 // 57: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
@@ -3402,72 +3422,73 @@ var file_harbor_v1_ledger_proto_depIdxs = []int32{
 	51, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
 	20, // 14: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
 	51, // 15: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	51, // 16: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	12, // 17: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	53, // 18: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	54, // 19: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	55, // 20: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	56, // 21: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	27, // 22: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	51, // 23: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	30, // 24: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	33, // 25: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	30, // 26: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	30, // 27: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	54, // 28: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	57, // 29: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	57, // 30: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	57, // 31: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	56, // 32: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	49, // 33: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	51, // 34: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 35: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	3,  // 36: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	5,  // 37: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	6,  // 38: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	6,  // 39: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	10, // 40: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	14, // 41: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	16, // 42: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	18, // 43: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	21, // 44: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	23, // 45: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	25, // 46: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	28, // 47: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	31, // 48: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	34, // 49: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	36, // 50: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	38, // 51: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	40, // 52: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	42, // 53: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	44, // 54: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	46, // 55: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 56: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	4,  // 57: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	7,  // 58: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	7,  // 59: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	7,  // 60: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	11, // 61: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	15, // 62: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	17, // 63: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	19, // 64: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	22, // 65: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	24, // 66: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	26, // 67: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	29, // 68: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	32, // 69: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	35, // 70: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	37, // 71: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	39, // 72: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	41, // 73: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	43, // 74: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	45, // 75: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	47, // 76: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	56, // [56:77] is the sub-list for method output_type
-	35, // [35:56] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	53, // 16: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	51, // 17: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	12, // 18: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	54, // 19: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	55, // 20: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	56, // 21: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	53, // 22: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	27, // 23: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	51, // 24: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	30, // 25: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	33, // 26: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	30, // 27: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	30, // 28: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	55, // 29: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	57, // 30: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	57, // 31: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	57, // 32: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	53, // 33: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	49, // 34: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	51, // 35: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 36: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	3,  // 37: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	5,  // 38: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	6,  // 39: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	6,  // 40: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	10, // 41: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	14, // 42: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	16, // 43: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	18, // 44: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	21, // 45: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	23, // 46: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	25, // 47: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	28, // 48: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	31, // 49: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	34, // 50: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	36, // 51: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	38, // 52: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	40, // 53: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	42, // 54: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	44, // 55: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	46, // 56: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 57: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	4,  // 58: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	7,  // 59: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	7,  // 60: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	7,  // 61: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	11, // 62: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	15, // 63: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	17, // 64: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	19, // 65: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	22, // 66: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	24, // 67: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	26, // 68: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	29, // 69: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	32, // 70: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	35, // 71: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	37, // 72: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	39, // 73: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	41, // 74: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	43, // 75: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	45, // 76: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	47, // 77: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	57, // [57:78] is the sub-list for method output_type
+	36, // [36:57] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbor/api/harborv1"
+)
+
+// NewHTTPClient returns a client that keeps one HTTP/2 connection to each node, with or without
+// TLS, and notices within half a minute when the other end has gone.
+func NewHTTPClient() *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{
+		Transport: &http.Transport{
+			Protocols:           &protocols,
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSHandshakeTimeout: 5 * time.Second,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 10 * time.Second},
+		},
+		// A node is not trusted to send its clients to other hosts.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// Dial returns the unverified API of the node at a URL. It connects at the first call.
+func Dial(client *http.Client, nodeURL string) harborv1.LedgerServiceClient {
+	// Hashes and signatures do not compress, so gzip would only cost both ends time.
+	return harborv1.NewLedgerServiceClient(client, strings.TrimRight(nodeURL, "/"),
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(MaxResponseBytes))
+}
+
+// ParseURL reads a node's URL.
+func ParseURL(text string) (*url.URL, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
+		return nil, fmt.Errorf("%.100q is not a node's URL, such as http://127.0.0.1:7200", text)
+	}
+	return parsed, nil
+}

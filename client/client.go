@@ -1,0 +1,98 @@
+package client
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harbor/api"
+	"harbor/chain"
+)
+
+// DefaultPatience is the default of Options.Patience.
+const DefaultPatience = 10 * time.Second
+
+// How many validator sets and verified headers a client keeps.
+const (
+	cachedSets    = 64
+	cachedHeaders = 512
+)
+
+// Options adjust a Client. The zero value is a good one.
+type Options struct {
+	// Node is the URL of the only node to ask. The provider's nodes are then needed only to prove
+	// what that node cannot: a validator set that has moved far, or a name without its first block.
+	Node string
+	// Save is given the profile whenever its checkpoint, ledgers or heights have moved forward. Calls
+	// do not overlap, and each ends before the answer that caused it is returned.
+	Save func(Profile)
+	// Patience is how long a call goes on while no node serves it.
+	Patience time.Duration
+}
+
+// A Client reaches the ledgers of one network. It is safe for concurrent use.
+type Client struct {
+	network chain.Hash
+	options Options
+	http    *http.Client
+	sets    *lru.Cache[chain.Hash, *chain.Set]
+	headers *lru.Cache[chain.Hash, *Header]
+	// provider is what the user gets. anyProvider ignores Options.Node, for the client's own proofs.
+	provider, anyProvider *Ledger
+
+	mu      sync.Mutex
+	profile Profile
+}
+
+// New returns a client. It makes no connection until the first call.
+func New(profile Profile, options Options) (*Client, error) {
+	if err := profile.Check(); err != nil {
+		return nil, err
+	}
+	options.Patience = cmp.Or(options.Patience, DefaultPatience)
+	c := &Client{network: profile.Network, options: options, http: api.NewHTTPClient(), profile: profile.clone()}
+	// Only a size below one is an error.
+	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)
+	c.headers, _ = lru.New[chain.Hash, *Header](cachedHeaders)
+
+	urls := profile.urlsOf(chain.ProviderName, 0)
+	if options.Node != "" {
+		if _, err := api.ParseURL(options.Node); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(urls, options.Node) {
+			urls = append(slices.Clone(urls), options.Node)
+		}
+	}
+	c.anyProvider = c.newLedger(chain.ProviderName, Known{}, urls)
+	if c.provider = c.anyProvider; options.Node != "" {
+		c.provider = c.anyProvider.At(options.Node)
+	}
+	return c, nil
+}
+
+// Close ends the connections that are not in use.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Provider returns the provider's ledger.
+func (c *Client) Provider() *Ledger { return c.provider }
+
+// Profile returns the profile with all that the client has learned.
+func (c *Client) Profile() Profile {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.profile.clone()
+}
+
+// update changes the profile, and saves it if change reports that it did.
+func (c *Client) update(change func(*Profile) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if change(&c.profile) && c.options.Save != nil {
+		c.options.Save(c.profile.clone())
+	}
+}

@@ -1,0 +1,16 @@
+// Package client uses a Harbor network without trusting any one node.
+//
+// A [Client] starts from a [Profile], whose checkpoint is all that it takes on trust. Receipts,
+// headers, blocks, validator sets, events, query answers and expiries are proven from there; the few
+// things that cannot be, such as [Ledger.Status], say so. When a node fails, hangs, lies or is
+// behind, the call moves to another.
+//
+//	c, err := client.New(profile, client.Options{})
+//	quill, err := c.Ledger(ctx, "quill")
+//	tx, err := quill.Sign(ctx, key, client.Draft{Operations: []chain.Operation{payments.Pay.With(payment)}})
+//	receipt, err := quill.Send(ctx, tx)
+//	balance, err := client.Query(ctx, quill, app.Balance, app.BalanceRequest{Account: payment.To})
+//
+// Sending the same transaction again is always safe. Signing a new one for the same purpose is safe
+// after [ErrExpired], or after a receipt that shows a failure.
+package client

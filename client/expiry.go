@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+// ErrExpired is a proven and final no: the transaction is in no block, and none can hold it any
+// more. It is safe to sign afresh.
+var ErrExpired = errors.New("the transaction expired without being saved; it is safe to send a new one")
+
+// settle decides each id that a final block has outlived: the map holds its receipt, or nil if it
+// expired. No node's word counts, or one lie could make a user pay twice. It reads the results of
+// every block that could hold the ids.
+func (l *Ledger) settle(ctx context.Context, ids []chain.TxID) (map[chain.TxID]*Receipt, error) {
+	newest, err := l.Header(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	settled := map[chain.TxID]*Receipt{}
+	earliest, latest := chain.EndOfTime, chain.Time(0)
+	for _, id := range ids {
+		if id.Expiry() < newest.Header.Time {
+			settled[id] = nil
+			earliest, latest = min(earliest, id.Expiry()), max(latest, id.Expiry())
+		}
+	}
+	if len(settled) == 0 {
+		return settled, nil
+	}
+	height, err := l.firstSince(ctx, earliest-min(earliest, chain.Time(chain.MaxTxLifetime)))
+	if err != nil {
+		return nil, err
+	}
+	// The newest block is later than every expiry, so the loop ends there at the latest.
+	for {
+		blocks, err := l.finalBlocks(ctx, BlockRange{From: height, Results: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			if block.Header.Time > latest {
+				return settled, nil
+			}
+			if err := l.collectReceipts(block, settled); err != nil {
+				return nil, err
+			}
+			height++
+		}
+	}
+}
+
+func (l *Ledger) collectReceipts(block *Block, wanted map[chain.TxID]*Receipt) error {
+	var tree chain.ResultTree
+	header := &Header{block.CertifiedHeader, block.Signers}
+	for index := range block.Header.TxCount {
+		// A result starts with its transaction's id.
+		var id chain.TxID
+		copy(id[:], block.Results[index])
+		if _, ok := wanted[id]; !ok {
+			continue
+		}
+		result, err := block.Result(int(index))
+		if err != nil {
+			return err
+		}
+		if tree == nil {
+			tree = chain.NewResultTree(block.Results)
+		}
+		wanted[id] = l.newReceipt(header, &chain.ProvenResult{Result: result, Index: index, Proof: tree.Prove(index)})
+	}
+	return nil
+}
+
+// firstSince returns the height of the first block that is not before a time. Its parent proves that.
+func (l *Ledger) firstSince(ctx context.Context, since chain.Time) (uint64, error) {
+	return ask(ctx, l, 0, func(ctx context.Context, n *node) (uint64, error) {
+		first, err := l.askHeader(ctx, n, &harborv1.GetHeaderRequest{SinceMs: uint64(max(since, 1))})
+		if err != nil {
+			return 0, err
+		}
+		height, isFirst := first.Header.Height, first.Header.Time >= since
+		if height > 1 {
+			parent, err := l.askHeader(ctx, n, &harborv1.GetHeaderRequest{Height: height - 1})
+			if err != nil {
+				return 0, err
+			}
+			isFirst = isFirst && parent.Header.Time < since
+		}
+		if !isFirst {
+			return 0, fmt.Errorf("it falsely named block %d as the first since %v", height, since)
+		}
+		return height, nil
+	})
+}
+
+// finalBlocks is Blocks for a height that is known to be final, so an empty page is the node's fault.
+func (l *Ledger) finalBlocks(ctx context.Context, span BlockRange) ([]*Block, error) {
+	span.Wait = hedgeAfter
+	for range max(len(l.nodes), opinions) {
+		if blocks, err := l.Blocks(ctx, span); err != nil || len(blocks) > 0 {
+			return blocks, err
+		}
+	}
+	return nil, fmt.Errorf("no node of %s has block %d, though it is final; try again shortly", l.name, span.From)
+}

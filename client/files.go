@@ -1,0 +1,164 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/google/renameio/v2"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/snapshot"
+)
+
+const (
+	// maxFileBytes keeps a node from filling the disk with a file that never ends.
+	maxFileBytes = 4 << 30
+	// partWithin is how long a transfer may stand still, which covers a node's check of a whole file.
+	partWithin = time.Minute
+)
+
+// A transfer moves a file to or from one node, and calls moved after each part.
+type transfer func(ctx context.Context, n *node, moved func()) error
+
+// eachNode tries a transfer on one node after another, until it has worked on so many or none are
+// left. Files are too large to ask two nodes at once, so a status call first passes over the frozen.
+func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
+	if err := l.checkUsable(); err != nil {
+		return err
+	}
+	failure, first, worked := &NodeError{Ledger: l.name}, int(l.preferred.Load()), 0
+	for ; failure.Asked < len(l.nodes) && worked < enough && ctx.Err() == nil; failure.Asked++ {
+		n := l.nodes[(first+failure.Asked)%len(l.nodes)]
+		attempt, cancel := context.WithCancelCause(ctx)
+		watchdog := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes)), 3*hedgeAfter), func() { cancel(errSilent) })
+		moved := func() { watchdog.Reset(partWithin) }
+		_, err := l.askStatus(attempt, n)
+		if err == nil {
+			moved()
+			err = do(attempt, n, moved)
+		}
+		switch watchdog.Stop(); {
+		case err == nil:
+			worked++
+		case attempt.Err() != nil:
+			failure.note(n, context.Cause(attempt))
+		default:
+			failure.note(n, err)
+		}
+		cancel(nil)
+	}
+	switch {
+	case worked > 0:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	}
+	return failure
+}
+
+// PutFirstState hands a first state's file to the provider's nodes, after the launch that names its
+// root is saved. It goes to two if it can, from which the others fetch it.
+func (l *Ledger) PutFirstState(ctx context.Context, root chain.Hash, file io.ReaderAt, size int64) error {
+	return l.eachNode(ctx, 2, func(ctx context.Context, n *node, moved func()) error {
+		stream, err := n.service().PutFirstState(ctx)
+		if err != nil {
+			return err
+		}
+		// When a send fails, the answer says why.
+		err = stream.Send(&harborv1.PutFirstStateRequest{Root: root.String()})
+		part := make([]byte, api.FilePartBytes)
+		for offset := int64(0); err == nil && offset < size; offset += int64(len(part)) {
+			part = part[:min(int64(len(part)), size-offset)]
+			if read, err := file.ReadAt(part, offset); read < len(part) {
+				return err
+			}
+			err = stream.Send(&harborv1.PutFirstStateRequest{Data: part})
+			moved()
+		}
+		_, err = stream.CloseAndReceive()
+		return err
+	})
+}
+
+// GetFirstState fetches the first state of a root from whichever of the provider's nodes has it. The
+// file appears at path only once it is verified.
+func (l *Ledger) GetFirstState(ctx context.Context, root chain.Hash, path string) error {
+	return l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func()) error {
+		stream, err := n.service().GetFirstState(ctx, &harborv1.GetFirstStateRequest{Root: root.String()})
+		if err != nil {
+			return err
+		}
+		return download(stream, (*harborv1.GetFirstStateResponse).GetData, moved, root, path)
+	})
+}
+
+// Export fetches the ledger's newest state as a snapshot file, and returns the header that proves it.
+// The file appears at path only once it is verified.
+func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err error) {
+	if header, err = l.Header(ctx, 0); err != nil {
+		return nil, err
+	}
+	floor := header.Header.Height
+	err = l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func()) error {
+		stream, err := n.service().Export(ctx, &harborv1.ExportRequest{MinHeight: floor})
+		if err != nil {
+			return err
+		}
+		if !stream.Receive() {
+			return cmp.Or(stream.Err(), errors.New("it sent no state"))
+		}
+		if header, err = l.believe(ctx, n, stream.Msg().Block); err != nil {
+			return err
+		}
+		if header.Header.Height < floor {
+			return fmt.Errorf("it offered the state of height %d, and %d has been seen", header.Header.Height, floor)
+		}
+		return download(stream, (*harborv1.ExportResponse).GetData, moved, header.Header.State, path)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return header, nil
+}
+
+// download keeps the rest of a stream at path, if it is a snapshot of the state with that root.
+func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(), root chain.Hash, path string) (err error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	var size int64
+	for stream.Receive() {
+		part := data(stream.Msg())
+		if size += int64(len(part)); size > maxFileBytes || len(part) == 0 {
+			return errors.New("it sent a file that does not end")
+		}
+		if _, err := file.Write(part); err != nil {
+			return err
+		}
+		moved()
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	opened, err := snapshot.Open(file, size)
+	if err == nil && opened.Root() != root {
+		err = errors.New("it has another root")
+	}
+	if err == nil {
+		_, err = opened.Load()
+	}
+	if err != nil {
+		return fmt.Errorf("it sent a false state: %w", err)
+	}
+	return file.CloseAtomicallyReplace()
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+// A Ledger is one ledger and the nodes that serve it. It is safe for concurrent use.
+type Ledger struct {
+	client *Client
+	name   string
+	slot   uint8
+	domain chain.Domain
+	nodes  []*node
+	// preferred is the node that answered last, where the next call starts.
+	preferred atomic.Int64
+	seen      *seen
+}
+
+// seen is the newest block that has been verified on a ledger, through any of its nodes.
+type seen struct {
+	// verifying makes the many nodes that bring one header at once cost one check of signatures.
+	verifying sync.Mutex
+	height    atomic.Uint64
+	newest    atomic.Pointer[Header]
+}
+
+type node struct {
+	url string
+	// service is made on first use: of 150 nodes, most commands ask one.
+	service func() harborv1.LedgerServiceClient
+}
+
+func (c *Client) newLedger(name string, known Known, urls []string) *Ledger {
+	l := &Ledger{
+		client: c, name: name, slot: known.Slot, seen: new(seen),
+		domain: chain.Domain{Network: c.network, Ledger: known.ID},
+	}
+	if remembered := c.Profile().Ledgers[name]; remembered.ID == known.ID {
+		l.seen.height.Store(remembered.Height)
+	}
+	return l.At(urls...)
+}
+
+// At returns the same ledger, served by those nodes alone. The two share what they have seen.
+func (l *Ledger) At(urls ...string) *Ledger {
+	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen}
+	for _, url := range urls {
+		dial := func() harborv1.LedgerServiceClient { return api.Dial(l.client.http, url) }
+		other.nodes = append(other.nodes, &node{url, sync.OnceValue(dial)})
+	}
+	// A random start spreads clients over the nodes.
+	other.preferred.Store(rand.Int64N(int64(max(len(urls), 1))))
+	return other
+}
+
+// Name returns the ledger's name.
+func (l *Ledger) Name() string { return l.name }
+
+// Domain returns the network's id and the ledger's.
+func (l *Ledger) Domain() chain.Domain { return l.domain }
+
+// Nodes returns the URLs of the ledger's nodes, in the profile's order.
+func (l *Ledger) Nodes() []string {
+	urls := make([]string, len(l.nodes))
+	for i, n := range l.nodes {
+		urls[i] = n.url
+	}
+	return urls
+}
+
+// Seen returns the highest height that has been verified. No query is answered from below it.
+func (l *Ledger) Seen() uint64 { return l.seen.height.Load() }

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/light"
+)
+
+// A Profile is what a client knows of a network. It is meant to be kept as JSON between runs.
+type Profile struct {
+	Network    chain.Hash       `json:"network"`
+	Checkpoint light.Checkpoint `json:"checkpoint"`
+	// TrustFor is how old the checkpoint may be. It should be well under the unbonding period, past
+	// which its validators have nothing left to lose. Zero is for ever, which suits only a devnet.
+	TrustFor chain.Duration `json:"trust_for"`
+	// Providers are API URLs of the provider's nodes. A consumer is at each one's port plus its slot.
+	Providers []string `json:"providers"`
+	// URLs, by ledger name, replace that rule for a consumer.
+	URLs map[string][]string `json:"urls,omitempty"`
+	// Ledgers, by name, is what the client has learned and proven.
+	Ledgers map[string]Known `json:"ledgers,omitempty"`
+}
+
+// Known is what a profile remembers of one ledger.
+type Known struct {
+	ID   chain.LedgerID `json:"id"`
+	Slot uint8          `json:"slot"`
+	// Height is the highest seen. No later answer is older.
+	Height uint64 `json:"height"`
+}
+
+// Check refuses a profile that a client could not start from.
+func (p *Profile) Check() error {
+	switch {
+	case p.Checkpoint.Set == nil:
+		return errors.New("the profile has no checkpoint")
+	case p.Checkpoint.Network != p.Network:
+		return errors.New("the profile's checkpoint belongs to another network")
+	}
+	for _, text := range slices.Concat(append(slices.Collect(maps.Values(p.URLs)), p.Providers)...) {
+		if _, err := api.ParseURL(text); err != nil {
+			return fmt.Errorf("in the profile, %w", err)
+		}
+	}
+	return nil
+}
+
+// Merge adds what another client has learned of the same network, so that programs that share a
+// stored profile never move it back.
+func (p *Profile) Merge(other Profile) {
+	if other.Network != p.Network {
+		return
+	}
+	if other.Checkpoint.ProviderHeight > p.Checkpoint.ProviderHeight {
+		p.Checkpoint = other.Checkpoint
+	}
+	for name, known := range other.Ledgers {
+		p.learn(name, known)
+	}
+}
+
+// learn keeps the newest ledger of a name, which has the highest id, and reports any change.
+func (p *Profile) learn(name string, news Known) bool {
+	old, had := p.Ledgers[name]
+	if had && (news.ID < old.ID || news.ID == old.ID && news.Height <= old.Height) {
+		return false
+	}
+	if p.Ledgers == nil {
+		p.Ledgers = map[string]Known{}
+	}
+	p.Ledgers[name] = news
+	return true
+}
+
+func (p *Profile) clone() Profile {
+	clone := *p
+	clone.Ledgers = maps.Clone(p.Ledgers)
+	return clone
+}
+
+// urlsOf returns where a ledger's nodes are. The profile has passed Check.
+func (p *Profile) urlsOf(name string, slot uint8) []string {
+	if urls := p.URLs[name]; len(urls) > 0 {
+		return urls
+	}
+	if slot == 0 {
+		return p.Providers
+	}
+	var urls []string
+	for _, text := range p.Providers {
+		base, _ := api.ParseURL(text)
+		if port, err := strconv.Atoi(base.Port()); err == nil {
+			base.Host = net.JoinHostPort(base.Hostname(), strconv.Itoa(port+int(slot)))
+			urls = append(urls, base.String())
+		}
+	}
+	return urls
+}

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"harbor/api/harborv1"
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/state"
+)
+
+// An Answer is a query's value, and the block whose state gave it.
+type Answer[T any] struct {
+	Value  T
+	Height uint64
+	Time   chain.Time
+}
+
+// Query runs a query on the newest state. A node sends a proof of what the query reads, and the
+// query runs here, over that proof. So its own errors, such as app.ErrNotFound, are proven too.
+func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[Request, Value], request Request) (Answer[Value], error) {
+	text, err := json.Marshal(request)
+	if err != nil {
+		return Answer[Value]{}, err
+	}
+	return prove(ctx, l, query.Name(), text, func(view *app.View) (Value, error) { return query.Answer(view, request) })
+}
+
+// QueryJSON is Query for a caller that finds the query by name, with app.Application.Query.
+func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []byte) (Answer[json.RawMessage], error) {
+	return prove(ctx, l, query.Name(), request, func(view *app.View) (json.RawMessage, error) {
+		return query.AnswerJSON(view, request)
+	})
+}
+
+// QueryUnverified takes a node's word for the answer. It is for a caller that lacks the
+// application's code, without which there is nothing to run over a proof.
+func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
+	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen()}
+	response, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (*harborv1.QueryResponse, error) {
+		response, err := n.service().Query(ctx, message)
+		if err == nil && (response.Height < message.MinHeight || response.Failure == "" && !json.Valid([]byte(response.AnswerJson))) {
+			return nil, errors.New("it sent an old or malformed answer")
+		}
+		return response, err
+	})
+	if err != nil {
+		return Answer[json.RawMessage]{}, err
+	}
+	if response.Failure != "" {
+		return Answer[json.RawMessage]{}, fmt.Errorf("%.400s (%.32s)", response.Detail, response.Failure)
+	}
+	return Answer[json.RawMessage]{json.RawMessage(response.AnswerJson), response.Height, chain.Time(response.TimeMs)}, nil
+}
+
+func prove[Value any](ctx context.Context, l *Ledger, name string, request []byte, run func(*app.View) (Value, error)) (Answer[Value], error) {
+	type outcome struct {
+		Answer[Value]
+		failure error
+	}
+	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen(), Prove: true}
+	known := l.seen.newest.Load()
+	if known != nil {
+		message.KnownHeight = known.Header.Height
+	}
+	best, err := askFresh(ctx, l, 0, func(ctx context.Context, n *node) (o outcome, _ error) {
+		response, err := n.service().Query(ctx, message)
+		if err != nil {
+			return o, err
+		}
+		verified := known
+		if response.Block != nil || known == nil {
+			if verified, err = l.believe(ctx, n, response.Block); err != nil {
+				return o, err
+			}
+		}
+		header := &verified.Header
+		if header.Height < message.MinHeight {
+			return o, fmt.Errorf("it answered from height %d, and %d has been seen", header.Height, message.MinHeight)
+		}
+		partial, err := state.OpenProof(header.State, response.Proof)
+		if err != nil {
+			return o, fmt.Errorf("it sent a false proof: %w", err)
+		}
+		o.Height, o.Time = header.Height, header.Time
+		o.Value, o.failure = run(app.NewView(partial, app.Namespace, app.Moment{Domain: l.domain, Height: o.Height, Time: o.Time}))
+		if err := partial.Err(); err != nil {
+			return o, fmt.Errorf("its proof lacks what query %s reads, so it lies or runs another version: %w", name, err)
+		}
+		return o, nil
+	}, func(o outcome) (uint64, bool) { return o.Height, isRecent(o.Time) })
+	if err != nil {
+		return Answer[Value]{}, err
+	}
+	return best.Answer, best.failure
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+// A Receipt proves that a transaction is saved, and what it did. Its JSON form holds all that
+// VerifyReceipt needs.
+type Receipt struct {
+	ID     chain.TxID `json:"id"`
+	Ledger string     `json:"ledger"`
+	Height uint64     `json:"height"`
+	Time   chain.Time `json:"time"`
+	// Status is api.StatusSucceeded, or api.StatusFailed with a code in Failure.
+	Status  string        `json:"status"`
+	Failure string        `json:"failure,omitempty"`
+	Events  []chain.Event `json:"events"`
+	// Index and Proof place the result under the header's results root.
+	Index uint32       `json:"index"`
+	Proof []chain.Hash `json:"proof"`
+	// These are shared by the receipts of one block, and must not be changed.
+	Header      *chain.Header      `json:"header"`
+	Certificate *chain.Certificate `json:"certificate"`
+	Signers     *chain.Set         `json:"signers"`
+}
+
+// Succeeded reports whether the transaction's operations took effect.
+func (r *Receipt) Succeeded() bool { return r.Failure == "" }
+
+func (l *Ledger) newReceipt(header *Header, result *chain.ProvenResult) *Receipt {
+	return &Receipt{
+		ID: result.Tx, Ledger: l.name, Height: header.Header.Height, Time: header.Header.Time,
+		Status: api.SavedStatus(result.Failure), Failure: result.Failure, Events: append([]chain.Event{}, result.Events...),
+		Index: result.Index, Proof: result.Proof,
+		Header: &header.Header, Certificate: &header.Certificate, Signers: header.Signers,
+	}
+}
+
+// believeResult verifies a result that a node sent under a verified header.
+func (l *Ledger) believeResult(header *Header, message *harborv1.ProvenResult) (*Receipt, error) {
+	result, err := api.ParseProvenResult(message)
+	if err == nil {
+		err = verifyResult(result, &header.Header)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("it sent a false receipt: %w", err)
+	}
+	return l.newReceipt(header, result), nil
+}
+
+func verifyResult(result *chain.ProvenResult, header *chain.Header) error {
+	if result.Index >= header.TxCount {
+		return errors.New("the block has no transaction at that index")
+	}
+	return result.Verify(header)
+}
+
+// ParseReceipt reads a receipt's JSON. It refuses anything that a reader could see in the text and
+// that VerifyReceipt would not, such as an added field or one in other capitals.
+func ParseReceipt(text []byte) (*Receipt, error) {
+	receipt := new(Receipt)
+	if err := json.Unmarshal(text, receipt); err != nil {
+		return nil, fmt.Errorf("this is not a receipt: %w", err)
+	}
+	if err := receipt.checkComplete(); err != nil {
+		return nil, err
+	}
+	again, err := json.Marshal(receipt)
+	if err != nil || !reflect.DeepEqual(looseJSON(text), looseJSON(again)) {
+		return nil, errors.New("the receipt has a field that was added, removed or rewritten; use it as it was printed")
+	}
+	return receipt, nil
+}
+
+func looseJSON(text []byte) (value any) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	// The text is known to be JSON.
+	_ = decoder.Decode(&value)
+	return value
+}
+
+func (r *Receipt) checkComplete() error {
+	if r.Header == nil || r.Certificate == nil || r.Signers == nil {
+		return errors.New("the receipt lacks its header, its certificate or its signers")
+	}
+	return nil
+}
+
+// VerifyReceipt checks every field of a receipt. It needs a node only if the profile does not know
+// the ledger yet, or the validator set has moved far from the checkpoint.
+func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
+	if err := r.checkComplete(); err != nil {
+		return err
+	}
+	switch {
+	case r.Header.Network != c.network:
+		return errors.New("the receipt belongs to another network")
+	case r.Height != r.Header.Height || r.Time != r.Header.Time:
+		return errors.New("the receipt's height or time is not its header's")
+	case r.Status != api.SavedStatus(r.Failure):
+		return errors.New("the receipt's status is not its result's")
+	}
+	result := chain.ProvenResult{Result: chain.Result{Tx: r.ID, Failure: r.Failure, Events: r.Events}, Index: r.Index, Proof: r.Proof}
+	if err := verifyResult(&result, r.Header); err != nil {
+		return fmt.Errorf("the receipt's id, events or proof are false: %w", err)
+	}
+	// This passes by the cache, because the receipt's own certificate must be good.
+	header := &Header{chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, r.Signers}
+	if err := c.newLedger("", Known{ID: r.Header.Ledger}, nil).advanceFar(ctx, header); err != nil {
+		return fmt.Errorf("the receipt's block does not verify: %w", err)
+	}
+	name, err := c.nameOf(ctx, r.Header.Ledger)
+	if err == nil && name != r.Ledger {
+		return fmt.Errorf("the receipt is from ledger %s, not %.40q", name, r.Ledger)
+	}
+	return err
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"harbor/chain"
+)
+
+// DefaultLifetime is how long a transaction stays valid unless its draft says otherwise.
+const DefaultLifetime = time.Minute
+
+// A Draft is a transaction before it is signed.
+type Draft struct {
+	// Operations succeed or fail together. Make each with app.Operation.With.
+	Operations []chain.Operation
+	Memo       string
+	// After names a transaction that must have succeeded first.
+	After *chain.TxID
+	// MaxFee is the most to pay. The ledger charges its own flat fee, however high this is.
+	MaxFee uint64
+	// Lifetime is from now to the expiry, up to chain.MaxTxLifetime. Zero is DefaultLifetime.
+	Lifetime time.Duration
+}
+
+// Sign signs a draft without any node. Each call makes a different transaction.
+func Sign(domain chain.Domain, key chain.PrivateKey, draft Draft) (*chain.Tx, error) {
+	lifetime := cmp.Or(draft.Lifetime, DefaultLifetime)
+	switch {
+	case lifetime < 0 || lifetime > chain.MaxTxLifetime.Std():
+		return nil, fmt.Errorf("a transaction's lifetime is at most %v, not %v", chain.MaxTxLifetime, lifetime)
+	case len(draft.Memo) > chain.MaxMemoBytes:
+		return nil, fmt.Errorf("the memo has %d bytes, over the limit of %d", len(draft.Memo), chain.MaxMemoBytes)
+	case len(draft.Operations) > chain.MaxOperations:
+		return nil, fmt.Errorf("a transaction has at most %d operations, not %d", chain.MaxOperations, len(draft.Operations))
+	}
+	return chain.SignTx(domain.Network, key, chain.TxBody{
+		Ledger: domain.Ledger,
+		Guard:  chain.Guard{Expiry: chain.TimeOf(time.Now().Add(lifetime)), Salt: rand.Uint32()},
+		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations,
+	})
+}
+
+// Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's fee, which
+// is safe because a false answer cannot raise what is charged.
+func (l *Ledger) Sign(ctx context.Context, key chain.PrivateKey, draft Draft) (*chain.Tx, error) {
+	if draft.MaxFee == 0 {
+		status, err := l.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		draft.MaxFee = min(status.Terms.Fee, chain.MaxAmount)
+	}
+	return Sign(l.domain, key, draft)
+}

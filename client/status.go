@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+// A Status is what one node says of itself and its ledger. None of it is proven.
+type Status struct {
+	// URL is the node that answered.
+	URL string
+	// State is one of api.StateRunning and the others.
+	State    string
+	Height   uint64
+	Time     chain.Time
+	Terms    chain.Terms
+	Settings chain.Settings
+	// LeaseEnd is zero on the provider, and RetireAt on a ledger that is not retiring.
+	LeaseEnd, RetireAt chain.Time
+	// ProviderHeight is the P of the next block's signers.
+	ProviderHeight uint64
+	MaturedThrough uint64
+	// Updates is how many a consumer has applied, or the provider has made.
+	Updates uint64
+	Node    *harborv1.NodeStatus
+}
+
+// Status asks a node how the ledger is. If that node sees trouble it asks a few others, since the
+// trouble may be the node's own.
+func (l *Ledger) Status(ctx context.Context) (*Status, error) {
+	return askFresh(ctx, l, 0, l.askStatus, func(s *Status) (uint64, bool) {
+		return s.Height, s.Node.GetCaughtUp() && isRecent(s.Time)
+	})
+}
+
+func (l *Ledger) askStatus(ctx context.Context, n *node) (*Status, error) {
+	m, err := n.service().GetStatus(ctx, &harborv1.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if m.Network != l.domain.Network.String() || chain.LedgerID(m.LedgerId) != l.domain.Ledger {
+		return nil, errOtherLedger
+	}
+	terms, termsErr := api.ParseTerms(m.Terms)
+	settings, settingsErr := api.ParseSettings(m.Settings)
+	if termsErr != nil || settingsErr != nil || m.Node == nil || chain.CheckName(m.State) != nil {
+		return nil, errors.New("it sent a malformed status")
+	}
+	return &Status{
+		URL: n.url, State: m.State, Height: m.Height, Time: chain.Time(m.TimeMs), Terms: terms, Settings: settings,
+		LeaseEnd: chain.Time(m.LeaseEndMs), RetireAt: chain.Time(m.RetireAtMs), ProviderHeight: m.ProviderHeight,
+		MaturedThrough: m.MaturedThrough, Updates: m.Updates, Node: m.Node,
+	}, nil
+}

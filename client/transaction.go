@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+// A Transaction is where one transaction stands.
+type Transaction struct {
+	// Status is proven and final if it is api.StatusSucceeded, StatusFailed or StatusExpired.
+	// StatusPending and StatusUnknown are the word of a few nodes.
+	Status string
+	// Receipt and Tx are set, and proven, if the transaction is saved.
+	Receipt *Receipt
+	Tx      *chain.Tx
+	// Arguments is a node's unproven reading of each operation, or null. With the application's code,
+	// use app.AnyOperation.ToJSON on Tx instead.
+	Arguments []json.RawMessage
+}
+
+// Transaction finds out where a transaction stands, waiting up to wait for that to become final.
+func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
+	wait = min(wait, api.MaxWait)
+	request := &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())}
+	lookUp := func(ctx context.Context, n *node) (*Transaction, error) {
+		response, err := n.service().GetTransaction(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return l.believeTransaction(ctx, n, id, response)
+	}
+	found, err := askFresh(ctx, l, wait, lookUp, func(t *Transaction) (uint64, bool) {
+		rank := map[string]uint64{api.StatusPending: 1, api.StatusExpired: 2, api.StatusFailed: 3, api.StatusSucceeded: 3}
+		return rank[t.Status], t.Receipt != nil
+	})
+	if err != nil || found.Status != api.StatusExpired {
+		return found, err
+	}
+	settled, err := l.settle(ctx, []chain.TxID{id})
+	receipt, final := settled[id]
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("a node says that the transaction expired, but that cannot be proven: %w", err)
+	case !final:
+		return &Transaction{Status: api.StatusUnknown}, nil
+	case receipt == nil:
+		return found, nil
+	}
+	return l.savedTransaction(ctx, receipt)
+}
+
+func (l *Ledger) believeTransaction(ctx context.Context, n *node, id chain.TxID, response *harborv1.GetTransactionResponse) (*Transaction, error) {
+	switch response.Status {
+	case api.StatusPending, api.StatusUnknown, api.StatusExpired:
+		return &Transaction{Status: response.Status}, nil
+	}
+	header, err := l.believe(ctx, n, response.Block)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := l.believeResult(header, response.Result)
+	if err != nil {
+		return nil, err
+	}
+	tx, err := chain.ParseTx(l.domain.Network, response.Transaction.GetRaw())
+	if err != nil || tx.ID != id || receipt.ID != id || len(chain.VerifyTxs([]*chain.Tx{tx})) > 0 {
+		return nil, errors.New("it sent another transaction than the one asked for")
+	}
+	found := &Transaction{Status: receipt.Status, Receipt: receipt, Tx: tx, Arguments: make([]json.RawMessage, len(tx.Operations))}
+	for i, operation := range response.Transaction.Operations {
+		if text := []byte(operation.ArgumentsJson); i < len(found.Arguments) && json.Valid(text) {
+			found.Arguments[i] = text
+		}
+	}
+	return found, nil
+}
+
+// savedTransaction reads a transaction from its block, when the nodes that were asked denied it.
+func (l *Ledger) savedTransaction(ctx context.Context, receipt *Receipt) (*Transaction, error) {
+	blocks, err := l.finalBlocks(ctx, BlockRange{From: receipt.Height, Count: 1, Body: true})
+	if err != nil {
+		return nil, err
+	}
+	tx, err := chain.ParseTx(l.domain.Network, blocks[0].Body.Txs[receipt.Index])
+	if err != nil {
+		return nil, err
+	}
+	return &Transaction{Status: receipt.Status, Receipt: receipt, Tx: tx, Arguments: make([]json.RawMessage, len(tx.Operations))}, nil
+}
