@@ -1,0 +1,106 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/codec"
+)
+
+const (
+	// maxMessageEvents bounds the events of one message.
+	maxMessageEvents = 1000
+	// progressEvery is how many old blocks without a match pass between two reports of the cursor.
+	progressEvery = 256
+)
+
+func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEventsRequest, stream *connect.ServerStream[harborv1.StreamEventsResponse]) error {
+	var account chain.Address
+	if err := account.UnmarshalText([]byte(request.Account)); err != nil {
+		return invalid("account", err)
+	}
+	if !request.Follow && !s.node.Status().CaughtUp {
+		return connect.NewError(connect.CodeUnavailable, ErrCatchingUp)
+	}
+	send, after := paced(ctx, stream.Send), request.After
+	if after.GetHeight() == 0 {
+		after = &harborv1.Cursor{Height: 1}
+	}
+	head, _ := s.node.Head()
+	if after.Height > head.Height {
+		if err := send(&harborv1.StreamEventsResponse{Cursor: after}); err != nil {
+			return err
+		}
+	}
+	for ; request.Follow || after.Height <= head.Height; after = (&harborv1.Cursor{Height: after.Height + 1}) {
+		if request.Follow {
+			head = s.awaitHeight(ctx, after.Height)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		var events []*harborv1.PlacedEvent
+		if err := s.workers.do(ctx, func() (err error) { events, err = s.eventsAfter(after, account); return err }); err != nil {
+			return err
+		}
+		if len(events) > 0 || after.Height == head.Height || after.Height%progressEvery == 0 {
+			if err := sendEvents(send, events, after.Height); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sendEvents sends a block's events. Only the last message's cursor is past the block.
+func sendEvents(send func(*harborv1.StreamEventsResponse) error, events []*harborv1.PlacedEvent, height uint64) error {
+	for ; len(events) > maxMessageEvents; events = events[maxMessageEvents:] {
+		part := events[:maxMessageEvents]
+		if err := send(&harborv1.StreamEventsResponse{Events: part, Cursor: part[len(part)-1].Cursor}); err != nil {
+			return err
+		}
+	}
+	return send(&harborv1.StreamEventsResponse{Events: events, Cursor: &harborv1.Cursor{Height: height + 1}})
+}
+
+// eventsAfter returns the matching events of the cursor's block that follow the cursor.
+func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (events []*harborv1.PlacedEvent, _ error) {
+	results, err := s.node.Blocks().Results(after.Height)
+	if err != nil {
+		return nil, s.storeError(after.Height, err)
+	}
+	// Most blocks do not mention the account, and need no decoding.
+	if !account.IsZero() && !slices.ContainsFunc(results, func(result []byte) bool { return bytes.Contains(result, account[:]) }) {
+		return nil, nil
+	}
+	header, err := s.header(after.Height)
+	if err != nil {
+		return nil, err
+	}
+	var index uint32
+	for _, encoded := range results {
+		result, err := codec.DecodeShared[chain.Result](encoded)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range result.Events {
+			if index++; index <= after.Index || !account.IsZero() && event.From != account && event.To != account {
+				continue
+			}
+			placed := &harborv1.PlacedEvent{
+				Cursor: &harborv1.Cursor{Height: after.Height, Index: index}, TimeMs: uint64(header.Header.Time), Event: api.Event(&event),
+			}
+			if result.Tx != (chain.TxID{}) {
+				placed.Id = result.Tx.String()
+			}
+			events = append(events, placed)
+		}
+	}
+	return events, nil
+}

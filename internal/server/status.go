@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+)
+
+func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harborv1.GetStatusResponse, error) {
+	genesis, status := s.node.Genesis(), s.node.Status()
+	head, updates := s.headAndUpdates()
+	response := &harborv1.GetStatusResponse{
+		Network: genesis.Network.String(), LedgerId: uint32(genesis.Ledger), Name: genesis.Name, Slot: uint32(genesis.Slot),
+		State: stateOf(head, status, chain.TimeOf(time.Now())), Height: head.Height, TimeMs: uint64(head.Time),
+		Terms: api.Terms(head.Terms), Settings: api.Settings(&head.Settings),
+		ProviderHeight: head.NextProviderHeight, MaturedThrough: head.MaturedThrough, Updates: updates,
+		FirstHeight: s.node.Blocks().First(),
+		Node: &harborv1.NodeStatus{
+			Round: status.Round, NetworkHeight: status.NetworkHeight, CaughtUp: status.CaughtUp,
+			Validator: status.Validator, Signing: status.Signing, Missed: status.Missed, Peers: uint32(status.Peers),
+			PoolTxs: uint32(status.PoolTxs), PoolBytes: uint32(status.PoolBytes), Problem: status.Problem,
+		},
+	}
+	if genesis.Ledger != chain.ProviderID {
+		response.LeaseEndMs = uint64(head.LeaseEnd)
+	}
+	if head.Retiring {
+		response.RetireAtMs = uint64(head.RetireAt)
+	}
+	return response, nil
+}
+
+// headAndUpdates counts no updates on a consumer that is catching up, whose state is not to be read.
+func (s *service) headAndUpdates() (*ledger.Head, uint64) {
+	head, _ := s.node.Head()
+	if head.Domain.Ledger == chain.ProviderID {
+		return head, head.Log.Length
+	}
+	pinned, version, err := s.node.Pin()
+	if err != nil {
+		return head, 0
+	}
+	defer version.Release()
+	inbox, _ := s.node.Rules().Role.Inbox(s.roleView(pinned, version), chain.ProviderID)
+	return pinned, inbox.Log.Length
+}
+
+func stateOf(head *ledger.Head, status engine.Status, now chain.Time) string {
+	switch {
+	case head.Retiring && now > head.RetireAt:
+		return api.StateRetired
+	case head.Retiring:
+		return api.StateRetiring
+	case status.Halted:
+		return api.StateHalted
+	case status.Stalled:
+		return api.StateStalled
+	case head.Height == 0:
+		return api.StateLaunching
+	}
+	return api.StateRunning
+}
+
+func (s *service) GetGenesis(context.Context, *harborv1.GetGenesisRequest) (*harborv1.GetGenesisResponse, error) {
+	return &harborv1.GetGenesisResponse{Genesis: api.Genesis(s.node.Genesis())}, nil
+}

@@ -1,0 +1,230 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/engine"
+)
+
+const (
+	// maxMessageOutcomes bounds the receipts and expiries of one message.
+	maxMessageOutcomes = 4096
+	// pipelineIdleAfter is how long a pipeline may go without a request. It outlasts any transaction.
+	pipelineIdleAfter = 5 * time.Minute
+)
+
+var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions and a node %d; wait for some, or ask another node", maxWatchedByCall, maxWatched)
+
+func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (*harborv1.Progress, error) {
+	wait, err := checkWait(request.WaitMs)
+	if err != nil {
+		return nil, err
+	}
+	var w *watcher
+	if wait > 0 {
+		w = newWatcher()
+		defer s.watchers.drop(w)
+	}
+	progress, err := s.admit(ctx, w, &harborv1.WatchRequest{Transactions: request.Transactions})
+	if err != nil || w == nil {
+		return progress, err
+	}
+	return progress, s.report(progress, s.collect(ctx, w, wait))
+}
+
+// collect returns a watcher's outcomes once it has all, or those that it has after a wait.
+func (s *service) collect(ctx context.Context, w *watcher, wait time.Duration) (all []outcome) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for {
+		news, done := s.watchers.take(w, maxMessageOutcomes)
+		if all = append(all, news...); done {
+			return all
+		}
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+			return all
+		}
+	}
+}
+
+func (s *service) Watch(ctx context.Context, request *harborv1.WatchRequest, stream *connect.ServerStream[harborv1.Progress]) error {
+	w, send := newWatcher(), paced(ctx, stream.Send)
+	defer s.watchers.drop(w)
+	progress, err := s.admit(ctx, w, request)
+	if err != nil {
+		return err
+	}
+	if err := send(progress); err != nil {
+		return err
+	}
+	noMore := make(chan struct{})
+	close(noMore)
+	return s.sendNews(ctx, w, send, noMore)
+}
+
+func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harborv1.WatchRequest, harborv1.Progress]) error {
+	w, sendAlone := newWatcher(), paced(ctx, stream.Send)
+	defer s.watchers.drop(w)
+	var sending sync.Mutex
+	send := func(progress *harborv1.Progress) error {
+		sending.Lock()
+		defer sending.Unlock()
+		return sendAlone(progress)
+	}
+	// Receipts have their own goroutine, so that none waits behind a batch of signatures.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	noMore, reported := make(chan struct{}), make(chan error, 1)
+	go func() {
+		err := s.sendNews(ctx, w, send, noMore)
+		cancel(err)
+		reported <- err
+	}()
+	if err := s.answerRequests(ctx, w, stream.Receive, send); !errors.Is(err, io.EOF) {
+		cancel(err)
+		<-reported
+		return context.Cause(ctx)
+	}
+	close(noMore)
+	return <-reported
+}
+
+func (s *service) answerRequests(ctx context.Context, w *watcher, receive func() (*harborv1.WatchRequest, error), send func(*harborv1.Progress) error) error {
+	for ctx.Err() == nil {
+		paceOf(ctx).readWithin(pipelineIdleAfter)
+		request, err := receive()
+		if err != nil {
+			return err
+		}
+		progress, err := s.admit(ctx, w, request)
+		if err != nil {
+			return err
+		}
+		if err := send(progress); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// sendNews sends a watcher's outcomes, until noMore has closed and it awaits none.
+func (s *service) sendNews(ctx context.Context, w *watcher, send func(*harborv1.Progress) error, noMore <-chan struct{}) error {
+	for {
+		news, done := s.watchers.take(w, maxMessageOutcomes)
+		if len(news) > 0 {
+			progress := new(harborv1.Progress)
+			if err := s.report(progress, news); err != nil {
+				return err
+			}
+			if err := send(progress); err != nil {
+				return err
+			}
+		}
+		if done && noMore == nil {
+			return nil
+		}
+		select {
+		case <-w.wake:
+		case <-noMore:
+			noMore = nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// admit hands a request's transactions to the node and, unless w is nil, watches them and its ids.
+func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.WatchRequest) (*harborv1.Progress, error) {
+	count := len(request.Transactions) + len(request.Ids)
+	if count > api.MaxBatch {
+		return nil, refuse(connect.CodeInvalidArgument, "the request has %d transactions and ids, over the limit of %d", count, api.MaxBatch)
+	}
+	named := make([]chain.TxID, len(request.Ids))
+	for i, text := range request.Ids {
+		if err := named[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, invalid(fmt.Sprintf("ids[%d]", i), err)
+		}
+	}
+	var admissions []engine.Admission
+	switch hasRoom := w == nil || s.watchers.hasRoom(w, count); {
+	case !hasRoom && len(named) > 0:
+		return nil, refuse(connect.CodeResourceExhausted, "%s", tooManyWatched)
+	case !hasRoom:
+		admissions = slices.Repeat([]engine.Admission{{Err: &engine.Refusal{Code: engine.RefusedPoolFull, Detail: tooManyWatched}}}, count)
+	case len(request.Transactions) > 0:
+		admissions = s.node.Submit(request.Transactions)
+	}
+	progress, accepted := answerOf(admissions)
+	if w != nil {
+		s.watchers.watch(w, accepted)
+	}
+	// A caller can name any old id, and a search for one reads the disk.
+	for _, id := range named {
+		if err := s.workers.do(ctx, func() error { s.watchers.watch(w, []chain.TxID{id}); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	return progress, s.report(progress, nil)
+}
+
+func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []chain.TxID) {
+	progress := &harborv1.Progress{AnswersRequest: true}
+	for index, admission := range admissions {
+		if admission.Err == nil {
+			accepted, progress.Accepted = append(accepted, admission.ID), append(progress.Accepted, admission.ID.String())
+			continue
+		}
+		refusal := &harborv1.Refusal{Index: uint32(index), Code: admission.Err.Code, Detail: validText(admission.Err.Detail)}
+		if admission.ID != (chain.TxID{}) {
+			refusal.Id = admission.ID.String()
+		}
+		progress.Refusals = append(progress.Refusals, refusal)
+	}
+	return progress, accepted
+}
+
+// report adds outcomes to a message, with each block's header and certificate once.
+func (s *service) report(progress *harborv1.Progress, news []outcome) error {
+	head, _ := s.node.Head()
+	progress.Height, progress.TimeMs = head.Height, uint64(head.Time)
+	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Compare(a.height, b.height) })
+	var block *provenBlock
+	var group *harborv1.Receipts
+	for i, o := range news {
+		switch {
+		case o.status == api.StatusExpired:
+			progress.Expired = append(progress.Expired, o.id.String())
+			continue
+		case o.status == api.StatusUnknown:
+			progress.Unknown = append(progress.Unknown, o.id.String())
+			continue
+		case i == 0 || o.height != news[i-1].height:
+			var err error
+			if block, err = s.proofs.block(o.height); err != nil {
+				return s.storeError(o.height, err)
+			}
+			group = &harborv1.Receipts{Block: block.header}
+			progress.Receipts = append(progress.Receipts, group)
+		}
+		result, err := block.prove(o.index)
+		if err != nil {
+			return err
+		}
+		group.Results = append(group.Results, result)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTransactionRequest) (*harborv1.GetTransactionResponse, error) {
+	id, err := api.ParseTxID(request.Id)
+	if err != nil {
+		return nil, invalid("id", err)
+	}
+	wait, err := checkWait(request.WaitMs)
+	if err != nil {
+		return nil, err
+	}
+	if wait > 0 {
+		w := newWatcher()
+		defer s.watchers.drop(w)
+		if _, err := s.admit(ctx, w, &harborv1.WatchRequest{Ids: []string{request.Id}}); err != nil {
+			return nil, err
+		}
+		s.collect(ctx, w, wait)
+	}
+	response := new(harborv1.GetTransactionResponse)
+	return response, s.workers.do(ctx, func() error {
+		// The pool is read first. A transaction reaches the store before it leaves the pool, so one on
+		// its way between them is never called unknown.
+		pending := s.node.Pending(id)
+		found, final := locate(s.node, id)
+		switch {
+		case found.height > 0:
+			return s.describeSaved(found, response)
+		case final:
+			response.Status = found.status
+		case pending:
+			response.Status = api.StatusPending
+		case !s.node.Status().CaughtUp:
+			return connect.NewError(connect.CodeUnavailable, ErrCatchingUp)
+		default:
+			response.Status = api.StatusUnknown
+		}
+		return nil
+	})
+}
+
+func (s *service) describeSaved(saved outcome, response *harborv1.GetTransactionResponse) error {
+	block, err := s.proofs.block(saved.height)
+	if err != nil {
+		return s.storeError(saved.height, err)
+	}
+	if response.Result, err = block.prove(saved.index); err != nil {
+		return err
+	}
+	_, body, err := s.block(saved.height)
+	if err != nil {
+		return err
+	}
+	response.Status, response.Block = api.SavedStatus(response.Result.Result.Failure), block.header
+	response.Transaction, err = s.decodeTx(body.Txs[saved.index])
+	return err
+}
+
+func (s *service) decodeTx(raw []byte) (*harborv1.Transaction, error) {
+	tx, err := chain.ParseTx(s.node.Genesis().Network, raw)
+	if err != nil {
+		return nil, err
+	}
+	return api.Transaction(tx, s.node.Rules().Application), nil
+}
