@@ -7,9 +7,8 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
-	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/provider/ledgers"
+	"harbor/internal/provider"
 )
 
 // refreshWithin is how long the provider gets to say that a remembered name has a new ledger.
@@ -17,18 +16,6 @@ const refreshWithin = 2 * hedgeAfter
 
 // ErrLaunching means that a ledger has no nodes yet, because validators have not approved it.
 var ErrLaunching = errors.New("the ledger is still launching")
-
-type ledgerRequest struct {
-	Name string         `json:"name,omitempty"`
-	ID   chain.LedgerID `json:"id,omitempty"`
-}
-
-var ledgerQuery = app.NewQuery("ledger", func(v *app.View, r ledgerRequest) (*ledgers.Record, error) {
-	if r.Name != "" {
-		return ledgers.Named(v, r.Name)
-	}
-	return ledgers.Get(v, r.ID)
-})
 
 // Ledger returns the newest ledger of a name. The provider proves which that is; while it is down,
 // what the profile remembers serves. With Options.Node, it is the one that the node serves.
@@ -48,9 +35,9 @@ func (c *Client) Ledger(ctx context.Context, name string) (*Ledger, error) {
 		ctx, cancel = context.WithTimeout(ctx, refreshWithin)
 		defer cancel()
 	}
-	record, err := c.lookUp(ctx, ledgerRequest{Name: name})
+	record, err := c.lookUp(ctx, provider.LedgerRequest{Name: name})
 	switch {
-	case err == nil && record.State != ledgers.Launching:
+	case err == nil && record.State != provider.StateLaunching:
 		known = Known{ID: record.ID, Slot: record.Slot}
 	case err == nil:
 		return nil, fmt.Errorf("%w: %s awaits its validators' approval", ErrLaunching, name)
@@ -73,8 +60,8 @@ func (c *Client) Open(name string, id chain.LedgerID, slot uint8) *Ledger {
 	return c.newLedger(name, Known{ID: id, Slot: slot}, urls)
 }
 
-func (c *Client) lookUp(ctx context.Context, request ledgerRequest) (*ledgers.Record, error) {
-	answer, err := Query(ctx, c.anyProvider, ledgerQuery, request)
+func (c *Client) lookUp(ctx context.Context, request provider.LedgerRequest) (provider.Ledger, error) {
+	answer, err := Query(ctx, c.anyProvider, provider.LedgerQuery, request)
 	return answer.Value, err
 }
 
@@ -115,7 +102,7 @@ func (c *Client) nameOf(ctx context.Context, id chain.LedgerID) (string, error) 
 			return c.Open(genesis.Name, id, genesis.Slot).name, nil
 		}
 	}
-	record, err := c.lookUp(ctx, ledgerRequest{ID: id})
+	record, err := c.lookUp(ctx, provider.LedgerRequest{ID: id})
 	if err != nil {
 		return "", fmt.Errorf("the provider is needed to prove the name of ledger %d: %w", id, err)
 	}

@@ -65,6 +65,9 @@ func (s *Sender) bench(lane *lane, fault error, now time.Time) {
 func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time) {
 	f.leaveLane()
 	f.trouble = refusal
+	if s.options.Refused != nil {
+		s.ended = append(s.ended, func() { s.options.Refused(refusal) })
+	}
 	mayPass := refusal.Code == api.RefusedPoolFull || refusal.Code == api.RefusedHalted
 	switch {
 	case isOverdue(f.tx.ID, now):

@@ -36,6 +36,8 @@ type SenderOptions struct {
 	Persist bool
 	// MaxPending bounds the transactions that await an outcome.
 	MaxPending int
+	// Refused, if set, sees every refusal that any node gives, also one that is tried again.
+	Refused func(*Refusal)
 }
 
 // A Sender has many transactions in flight, over one stream to each entry node. It sends the same
