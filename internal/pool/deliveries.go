@@ -72,6 +72,9 @@ func (p *Deliveries) Keep(check func(*chain.Delivery) error) {
 	p.held = slices.DeleteFunc(p.held, func(d *chain.Delivery) bool { return check(d) != nil })
 }
 
+// Len returns the number of deliveries.
+func (p *Deliveries) Len() int { return len(p.held) }
+
 // HasPacket reports whether the pool holds a packet.
 func (p *Deliveries) HasPacket() bool {
 	return slices.ContainsFunc(p.held, func(d *chain.Delivery) bool { return d.Packet != nil })

@@ -147,3 +147,6 @@ func (b *Body) Join(want chain.Hash) ([]byte, error) {
 	}
 	return body, nil
 }
+
+// Needed returns how many shards make the body whole.
+func (b *Body) Needed() int { return b.needed }

@@ -82,11 +82,12 @@ type Vote struct {
 	Vote chain.Vote
 }
 
-// Forward hands the leader of a position what it should put in its block.
+// Forward hands the leader of a position what it should put in its block. With the zero position,
+// it asks a validator to take that over from a node outside the set.
 type Forward struct {
 	chain.Position
-	Txs        [][]byte         `max:"4096"`
-	Deliveries []chain.Delivery `max:"64"`
+	Txs      [][]byte `max:"1024"`
+	Delivery *chain.Delivery
 }
 
 // WantCandidate asks for a block that was proposed at a height, and may not be final yet.

@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/blockstore"
+	"harbor/internal/consensus"
+	"harbor/internal/ledger"
+	"harbor/internal/wire"
+)
+
+// A Final describes a block that has just become the head.
+type Final struct {
+	Head  *ledger.Head
+	Round uint32
+	// Took is the time from when the round's proposal was due until the block was flushed here. It
+	// is 0 for a block that the node only caught up on.
+	Took time.Duration
+}
+
+// finalize saves the height's block once it has both a commit certificate and a body, and reports
+// whether it did.
+func (e *Engine) finalize(wake *alarm) bool {
+	h := e.height
+	commit := h.rules.Final()
+	if commit == nil {
+		if lock := h.rules.Lock(); lock != nil && h.rules.Leader() == h.rules.Self && h.blocks[lock.Block] == nil {
+			e.fetchCandidate(lock.Block, wake)
+		}
+		return false
+	}
+	block := h.blocks[commit.Block]
+	if block == nil {
+		e.fetchCandidate(commit.Block, wake)
+		return false
+	}
+	late, attends := h.rules.Attend(e.takesPart() && e.maySign())
+	if err := e.save(block, commit); err != nil {
+		e.fail(err)
+		return true
+	}
+	final := Final{Head: e.Head(), Round: commit.Round}
+	if h.round.transfer != nil && commit.Round == h.round.Round {
+		final.Took = max(e.now()-h.rules.RoundStart(), 0)
+	}
+	e.config.OnFinal(final)
+	if attends {
+		e.sign(late)
+	}
+	e.patience = consensus.NextPatience(e.patience, final.Took)
+	e.announce()
+	e.afterBlock()
+	e.enterHeight()
+	return true
+}
+
+// save runs a final block if it is not the one last run, flushes it, and makes it the head.
+func (e *Engine) save(block *chain.Block, commit *chain.Certificate) error {
+	h, number := e.height, block.Header.Height
+	if h.executed == nil || h.executed.Hash != commit.Block {
+		executed, err := e.machine.Execute(block, ledger.Trust{Certified: true})
+		if err != nil {
+			return fmt.Errorf("this node disagrees with certified block %d, so its program differs from the quorum's; "+
+				"install the version that they run: %w", number, err)
+		}
+		e.addCandidate(block, executed)
+	}
+	err := e.blocks.Append(&blockstore.Record{
+		CertifiedHeader: chain.CertifiedHeader{Header: block.Header, Certificate: *commit},
+		Body:            block.Body, Results: h.executed.Results, Signers: h.set,
+	})
+	if err != nil {
+		return fmt.Errorf("saving block %d: %w", number, err)
+	}
+	e.machine.Commit(h.executed)
+	e.upkeep.noteHorizon(h.executed)
+	h.executed, e.commit = nil, commit
+	return nil
+}
+
+// announce tells followers and standby validators of a new block, since they see no votes.
+func (e *Engine) announce() {
+	if e.standing.behind || e.Head().Height < e.blocks.Last() {
+		return
+	}
+	var status []byte
+	for _, l := range e.links.all {
+		if l.seat(e.height.set) < 0 {
+			if status == nil {
+				status = wire.Encode(&wire.Message{Status: e.ownStatus(false)})
+			}
+			e.config.Network.Send(l.id, status)
+		}
+	}
+}
+
+// afterBlock brings the pools and the disk up to date with a new head.
+func (e *Engine) afterBlock() {
+	head := e.Head()
+	saved := e.txs.Remove(func(tx *chain.Tx) bool { return e.machine.Saved(tx.ID) || tx.Guard.Expiry <= head.Time })
+	e.forwarding.afterBlock(saved, head)
+	e.deliveries.Keep(e.tryDelivery)
+	if self := e.signer.Seat(head.Signers); self >= 0 && slices.Contains(head.Absent, head.Signers.Members()[self].Name) {
+		e.standing.missed++
+	} else {
+		e.standing.missed = 0
+	}
+	e.considerSnapshot()
+}
+
+// catchUp finds the current height's block in the node's own log or among its peers, or else a
+// snapshot that is far ahead. It reports whether it found either.
+func (e *Engine) catchUp(wake *alarm) bool {
+	h := e.height
+	if !h.logRead && h.rules.Number <= e.blocks.Last() {
+		h.logRead = true
+		// A block that is absent or damaged comes from peers instead.
+		if record, err := e.blocks.Record(h.rules.Number); err == nil && record.Header.Parent == e.Head().Hash {
+			h.rules.OnCertificate(&record.Certificate, e.now())
+			e.addCandidate(&chain.Block{Header: record.Header, Body: record.Body}, nil)
+			return true
+		}
+	}
+	found, at, err := e.sync.Advance(e.Head(), h.round.transfer != nil, e.now())
+	wake.set(at)
+	switch {
+	case err != nil:
+		e.fail(err)
+	case found.Block != nil:
+		h.tally.AddCertificate(&found.Header.Certificate)
+		if final := h.rules.Final(); final != nil && final.Block != found.Header.Certificate.Block {
+			e.fail(fmt.Errorf("two blocks are certified at height %d: over a third of the power is faulty", final.Height))
+		}
+		e.accept(&found.Header.Certificate)
+		e.addCandidate(found.Block, nil)
+	case found.State != nil:
+		e.adopt(found.State, found.Header)
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/internal/pool"
+	"harbor/internal/spread"
+	"harbor/internal/wire"
+)
+
+// propose carries out C1: it builds a block unless the statement names one, and spreads it.
+func (e *Engine) propose(statement chain.Statement) {
+	h := e.height
+	if statement.Block == (chain.Hash{}) {
+		executed, err := e.build()
+		if errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrRetired) {
+			// The lease ended, or the packet went stale, since the rules were asked.
+			e.deliveries = pool.Deliveries{}
+			return
+		}
+		if err != nil {
+			e.fail(fmt.Errorf("building block %d: %w", statement.Height, err))
+			return
+		}
+		e.addCandidate(executed.Block, executed)
+		statement.Block = executed.Hash
+	}
+	block := h.blocks[statement.Block]
+	body, err := spread.Cut(block.Body, h.relayers)
+	if err != nil {
+		e.fail(fmt.Errorf("cutting block %d: %w", statement.Height, err))
+		return
+	}
+	vote, ok := e.sign(statement)
+	if !ok {
+		return
+	}
+	proposal := &wire.Proposal{Vote: vote, Header: block.Header, Lock: h.rules.Lock(), Layout: body.Layout()}
+	h.round.transfer = &transfer{proposal: proposal, body: body, done: true}
+	h.rules.OnProposal(&block.Header, block.Header.Time)
+	e.broadcast(&wire.Message{Proposal: proposal})
+	e.deal(body)
+}
+
+func (e *Engine) build() (*ledger.Executed, error) {
+	h := e.height
+	offer := ledger.Offer{
+		Time: e.blockTime(), Leader: h.set.Members()[h.rules.Self].Name,
+		Deliveries: e.deliveries.Fairest(h.rules.Number),
+		Txs:        pool.Fairest(slices.Concat(e.txs.All(), h.round.offered.txs), chain.MaxBlockTxs),
+	}
+	if e.commit != nil {
+		offer.Attendance = e.tallyAt(e.commit.Height).Attendance(e.commit)
+	}
+	return e.machine.Build(offer)
+}
+
+// deal sends each shard to one validator to pass on, or a small body whole to all.
+func (e *Engine) deal(body *spread.Body) {
+	h := e.height
+	shard := wire.Shard{Position: h.round.Position, Data: body.Shard(0)}
+	if body.IsWhole() {
+		e.broadcastBy(e.config.Network.SendBulk, &wire.Message{Shard: &shard})
+		return
+	}
+	shard.PassOn = true
+	index := 0
+	for _, relayer := range h.rules.Schedule.Attending(h.round.Round) {
+		links := e.linksTo(relayer)
+		if len(links) == 0 || links[0].heardAt < e.links.troubleAt {
+			continue
+		}
+		if shard.Index, shard.Data = uint8(index), body.Shard(index); shard.Data == nil {
+			return
+		}
+		e.config.Network.SendBulk(links[0].id, wire.Encode(&wire.Message{Shard: &shard}))
+		index++
+	}
+	// With too few relayers left to make the body whole, the leader sends the rest itself.
+	for shard.PassOn = false; index < body.Needed(); index++ {
+		shard.Index, shard.Data = uint8(index), body.Shard(index)
+		e.broadcastBy(e.config.Network.SendBulk, &wire.Message{Shard: &shard})
+	}
+}
