@@ -1,0 +1,261 @@
+// Package audit checks a network's promises from its nodes' public API and a load's history.
+//
+// It shares no rule with the node. It uses the formats, hashes and signature checks of package chain
+// and the argument types of operations, and does its own arithmetic for quorums, sets, stake, leases,
+// maturity, the horizon and penalties. A mistake would have to be made twice to go unseen.
+//
+// The provider is replayed first, into a timeline of the set after each of its blocks (checks.go).
+// The consumers are then checked against that, in parallel. Blocks are streamed, never all held.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor/api"
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/provider"
+	"harbor/internal/snapshot"
+	"harbor/lab/history"
+	"harbor/lab/network"
+)
+
+// Options say what to audit.
+type Options struct {
+	// Ledgers names the consumers to check, or none for all. The provider is always checked.
+	Ledgers []string
+	// History is what loads recorded. Without it, receipts and reads go unchecked.
+	History map[chain.Domain]*history.Batch
+}
+
+// catchUpWithin is how long the nodes get to show a block that the history has, as after a restart.
+const catchUpWithin = 15 * time.Second
+
+// A subject is one ledger under audit.
+type subject struct {
+	network.Ledger
+	history *history.Batch
+	survey  *survey
+	// latePath holds the ledger's state after lateHeader, if a node gave it.
+	latePath   string
+	lateHeader *client.Header
+	counts     []Count
+}
+
+type auditor struct {
+	net    *network.Network
+	http   *http.Client
+	folder string
+}
+
+// Run audits a network. The error is a *Violation if a promise was broken.
+func Run(ctx context.Context, net *network.Network, options Options) (_ *Report, err error) {
+	a := &auditor{net: net, http: api.NewHTTPClient()}
+	defer a.http.CloseIdleConnections()
+	if a.folder, err = os.MkdirTemp("", "harbor-audit-"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(a.folder)) }()
+	subjects, err := a.subjects(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	// The provider's end is fixed last, so that it reaches every height that a consumer names.
+	own, consumers := subjects[0], subjects[1:]
+	if err := each(ctx, consumers, a.fixEnd); err != nil {
+		return nil, err
+	}
+	if err := a.fixEnd(ctx, own); err != nil {
+		return nil, err
+	}
+	t, err := a.checkProvider(ctx, own)
+	if err != nil {
+		return nil, err
+	}
+	err = each(ctx, consumers, func(ctx context.Context, s *subject) error { return a.checkConsumer(ctx, s, t) })
+	if err != nil {
+		return nil, err
+	}
+	return reportOn(subjects), nil
+}
+
+// each runs on a few ledgers at once, since every one holds two whole states meanwhile.
+func each(ctx context.Context, subjects []*subject, do func(context.Context, *subject) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), 6))
+	for _, s := range subjects {
+		group.Go(func() error { return do(ctx, s) })
+	}
+	return group.Wait()
+}
+
+func (a *auditor) subjects(ctx context.Context, options Options) ([]*subject, error) {
+	ledgers, err := a.net.Ledgers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := network.Choose(ledgers, options.Ledgers); err != nil {
+		return nil, err
+	}
+	for domain := range options.History {
+		if !slices.ContainsFunc(ledgers, func(l network.Ledger) bool { return l.Domain() == domain }) {
+			return nil, errors.New("the history was recorded on another network; pass the --home that the load used")
+		}
+	}
+	var subjects []*subject
+	for _, ledger := range ledgers {
+		if ledger.Record.ID == chain.ProviderID || len(options.Ledgers) == 0 || slices.Contains(options.Ledgers, ledger.Name()) {
+			s := &subject{Ledger: ledger, history: options.History[ledger.Domain()]}
+			if subjects = append(subjects, s); s.history == nil {
+				s.history = new(history.Batch)
+			}
+		}
+	}
+	return subjects, nil
+}
+
+// fixEnd hears every node, and then takes the state that the audit will end with.
+func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
+	var known uint64
+	for _, seen := range s.history.Blocks {
+		known = max(known, seen.Height)
+	}
+	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
+		s.survey = surveyNodes(ctx, a.http, s.Name(), s.Nodes())
+		if s.survey.height() >= known || time.Now().After(deadline) || ctx.Err() != nil {
+			break
+		}
+	}
+	if len(s.survey.witnesses) == 0 {
+		// Nobody has to run a ledger that has had its notice.
+		if s.Record.State != provider.StateRunning && known == 0 {
+			return nil
+		}
+		return fmt.Errorf("none of the %d nodes of %s answers; start them, or name other ledgers with --ledger", s.survey.unreachable, s.Name())
+	}
+	urls := make([]string, len(s.survey.witnesses))
+	for i, w := range s.survey.witnesses {
+		urls[i] = w.url
+	}
+	// A node that has not caught up gives no state. The report then says that none was compared.
+	s.latePath = filepath.Join(a.folder, fmt.Sprintf("%d.late", s.Record.ID))
+	s.lateHeader, _ = s.At(urls...).Export(ctx, s.latePath)
+	return ctx.Err()
+}
+
+func (s *subject) end() uint64 {
+	if s.lateHeader == nil {
+		return s.survey.height()
+	}
+	return max(s.survey.height(), s.lateHeader.Header.Height)
+}
+
+func (a *auditor) open(ctx context.Context, s *subject) (r *record, err error) {
+	r = &record{history: s.history, sightings: s.survey.sightings, blocks: s.survey.blocks(ctx, s.end())}
+	if r.genesis, err = a.net.Genesis(ctx, s.Ledger); err != nil {
+		return nil, err
+	}
+	path := a.net.Home.StatePath(r.genesis.FirstState)
+	if _, err := os.Stat(path); err != nil {
+		path = filepath.Join(a.folder, fmt.Sprintf("%d.first", s.Record.ID))
+		if err := a.net.Provider().GetFirstState(ctx, r.genesis.FirstState, path); err != nil {
+			return nil, fmt.Errorf("the audit needs the first state of %s: %w", s.Name(), err)
+		}
+	}
+	if r.first, err = loadStatement(path, app.Moment{Domain: s.Domain()}); err != nil {
+		return nil, err
+	}
+	if r.first.root != r.genesis.FirstState {
+		return nil, fmt.Errorf("%s is not the first state of %s; delete it", path, s.Name())
+	}
+	if late := s.lateHeader; late != nil {
+		r.late, err = loadStatement(s.latePath, app.Moment{Domain: s.Domain(), Height: late.Header.Height, Time: late.Header.Time})
+	}
+	return r, err
+}
+
+func loadStatement(path string, at app.Moment) (_ *statement, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	opened, err := snapshot.Open(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	tree, err := opened.Load()
+	if err != nil {
+		return nil, err
+	}
+	state := tree.Pin()
+	defer state.Release()
+	return readStatement(state, state.Root(), at)
+}
+
+func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, error) {
+	// These are asked for after the end was fixed, so they cover every launch and penalty before it.
+	ledgers, err := a.net.Ledgers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := a.net.Penalties(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var launches []launch
+	for _, ledger := range ledgers[1:] {
+		launches = append(launches, launch{ledger.Record.ID, ledger.Name(), ledger.Record.LaunchHeight})
+	}
+	r, err := a.open(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	checkers, t, err := providerCheckers(r, launches, claims)
+	if err == nil {
+		s.counts, err = inspect(r, checkers)
+	}
+	return t, err
+}
+
+func (a *auditor) checkConsumer(ctx context.Context, s *subject, t *timeline) error {
+	if len(s.survey.witnesses) == 0 {
+		return nil
+	}
+	r, err := a.open(ctx, s)
+	if err != nil {
+		return err
+	}
+	checkers, err := consumerCheckers(r, t)
+	if err == nil {
+		s.counts, err = inspect(r, checkers)
+	}
+	return err
+}
+
+func reportOn(subjects []*subject) *Report {
+	report := &Report{Counts: slices.Clone(units)}
+	for _, s := range subjects {
+		report.Blocks += s.end()
+		report.Ledgers = append(report.Ledgers, LedgerReport{s.Name(), s.end(), len(s.survey.witnesses), s.survey.unreachable, s.lateHeader != nil})
+		for _, count := range s.counts {
+			report.Counts[slices.IndexFunc(units, func(c Count) bool { return c.Invariant == count.Invariant })].Checked += count.Checked
+		}
+	}
+	return report
+}

@@ -1,0 +1,71 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/codec"
+)
+
+// A block is a final block, decoded.
+type block struct {
+	chain.Header
+	hash        chain.Hash
+	certificate chain.Certificate
+	attendance  *chain.Certificate
+	deliveries  []chain.Delivery
+	txs         []*chain.Tx
+	// results has one for each transaction, and last the block's own.
+	results []chain.Result
+}
+
+// ownEvents are those that no transaction caused.
+func (b *block) ownEvents() []chain.Event { return b.results[len(b.txs)].Events }
+
+// packets returns the block's packets in order.
+func (b *block) packets() (packets []*chain.Packet) {
+	for _, delivery := range b.deliveries {
+		if delivery.Packet != nil {
+			packets = append(packets, delivery.Packet)
+		}
+	}
+	return packets
+}
+
+// decodeBlock refuses content that is not what the block's header commits to.
+func decodeBlock(message *harborv1.EncodedBlock) (*block, error) {
+	certified, err := api.ParseCertifiedHeader(message.Block)
+	if err != nil {
+		return nil, err
+	}
+	b := &block{Header: certified.Header, hash: certified.Header.Hash(), certificate: certified.Certificate}
+	if chain.HashBody(message.Body) != b.Body {
+		return nil, errors.New("the body is not the one that the header names")
+	}
+	body, err := chain.DecodeBody(message.Body)
+	if err != nil {
+		return nil, err
+	}
+	if len(body.Txs) != int(b.TxCount) || len(message.Results) != len(body.Txs)+1 || chain.NewResultTree(message.Results).Root() != b.Results {
+		return nil, errors.New("the results are not the ones that the header names")
+	}
+	b.attendance, b.deliveries = body.Attendance, body.Deliveries
+	b.txs, b.results = make([]*chain.Tx, len(body.Txs)), make([]chain.Result, len(message.Results))
+	for i, encoded := range message.Results {
+		if err := codec.DecodeInto(encoded, &b.results[i]); err != nil {
+			return nil, fmt.Errorf("result %d: %w", i, err)
+		}
+	}
+	for i, raw := range body.Txs {
+		if b.txs[i], err = chain.ParseTx(b.Network, raw); err != nil {
+			return nil, fmt.Errorf("transaction %d: %w", i, err)
+		}
+		if b.txs[i].ID != b.results[i].Tx {
+			return nil, fmt.Errorf("result %d is not that of transaction %d", i, i)
+		}
+	}
+	return b, nil
+}

@@ -1,0 +1,183 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+)
+
+const (
+	// headWithin is how long a node has to show its newest header before it counts as unreachable.
+	headWithin = 4 * time.Second
+	pageWithin = 20 * time.Second
+	// headerBudget bounds the older headers that are compared for one ledger, over all its nodes. A small
+	// network is compared at every height, and a large one at each node's newest and some before it.
+	headerBudget = 4096
+	askAtOnce    = 32
+)
+
+// A witness is a node that answered.
+type witness struct {
+	url     string
+	service harborv1.LedgerServiceClient
+	height  uint64
+}
+
+// A survey is what a ledger's nodes say of its blocks. Nothing in it is verified, because the
+// audit's own checkers are to judge it.
+type survey struct {
+	name string
+	// witnesses are in order of falling height.
+	witnesses   []witness
+	unreachable int
+	sightings   map[uint64][]sighting
+}
+
+func (s *survey) height() uint64 {
+	if len(s.witnesses) == 0 {
+		return 0
+	}
+	return s.witnesses[0].height
+}
+
+// surveyNodes asks every node for its newest header, and for as many before it as the budget allows.
+func surveyNodes(ctx context.Context, client *http.Client, name string, urls []string) *survey {
+	s := &survey{name: name, sightings: map[uint64][]sighting{}}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(askAtOnce)
+	for _, url := range urls {
+		group.Go(func() error {
+			w := witness{url: url, service: api.Dial(client, url)}
+			headers, err := w.headers(ctx, uint64(headerBudget/len(urls)))
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				s.unreachable++
+			} else {
+				s.witnesses = append(s.witnesses, w)
+			}
+			for _, header := range headers {
+				s.sightings[header.Height] = append(s.sightings[header.Height], sighting{header.Hash(), "the node at " + url})
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+	slices.SortFunc(s.witnesses, func(a, b witness) int { return int(b.height) - int(a.height) })
+	return s
+}
+
+// headers sets the node's height, and returns up to count of its headers that end there.
+func (w *witness) headers(ctx context.Context, count uint64) (headers []chain.Header, err error) {
+	brief, cancel := context.WithTimeout(ctx, headWithin)
+	defer cancel()
+	status, err := w.service.GetStatus(brief, &harborv1.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	w.height = status.Height
+	for from := max(status.FirstHeight, w.height-min(w.height, count-1), 1); from <= w.height; {
+		page, err := w.page(ctx, &harborv1.GetBlocksRequest{FromHeight: from, Count: uint32(min(w.height-from+1, api.MaxPageBlocks))})
+		if err != nil {
+			return headers, err
+		}
+		for _, message := range page {
+			certified, err := api.ParseCertifiedHeader(message.Block)
+			if err != nil {
+				return headers, err
+			}
+			headers = append(headers, certified.Header)
+		}
+		from += uint64(len(page))
+	}
+	return headers, nil
+}
+
+func (w *witness) page(ctx context.Context, request *harborv1.GetBlocksRequest) ([]*harborv1.EncodedBlock, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageWithin)
+	defer cancel()
+	request.WaitMs = uint32(headWithin.Milliseconds())
+	answer, err := w.service.GetBlocks(ctx, request)
+	if err == nil && len(answer.Blocks) == 0 {
+		return nil, errors.New("the node does not have it")
+	}
+	return answer.GetBlocks(), err
+}
+
+// blocks streams the ledger from height 1 to last. The next page is fetched and decoded while the
+// one before is checked, and no more than that is held.
+func (s *survey) blocks(ctx context.Context, last uint64) iter.Seq2[*block, error] {
+	type page struct {
+		blocks []*block
+		err    error
+	}
+	return func(yield func(*block, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		pages := make(chan page)
+		go func() {
+			for from, turn := uint64(1), 0; from <= last; turn++ {
+				blocks, err := s.fetch(ctx, from, last, turn)
+				select {
+				case pages <- page{blocks, err}:
+				case <-ctx.Done():
+					return
+				}
+				from += uint64(len(blocks))
+			}
+		}()
+		for height := uint64(0); height < last; {
+			var next page
+			select {
+			case next = <-pages:
+			case <-ctx.Done():
+				next.err = ctx.Err()
+			}
+			if next.err != nil {
+				yield(nil, next.err)
+				return
+			}
+			for _, b := range next.blocks {
+				if height++; !yield(b, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// fetch gets a page of whole blocks. Nodes take turns, so that the stored bodies of many are read.
+func (s *survey) fetch(ctx context.Context, from, last uint64, turn int) ([]*block, error) {
+	var err error
+	for i := range s.witnesses {
+		w := &s.witnesses[(turn+i)%len(s.witnesses)]
+		if w.height < min(from, s.height()) {
+			continue
+		}
+		var page []*harborv1.EncodedBlock
+		request := &harborv1.GetBlocksRequest{FromHeight: from, Count: uint32(min(last-from+1, api.MaxPageBlocks)), WithBody: true, WithResults: true}
+		if page, err = w.page(ctx, request); err != nil {
+			continue
+		}
+		blocks := make([]*block, len(page))
+		for j, message := range page {
+			if blocks[j], err = decodeBlock(message); err != nil {
+				return nil, &Violation{OneBlock, s.name, from + uint64(j), fmt.Sprintf("at the node at %s, %v", w.url, err)}
+			}
+		}
+		return blocks, nil
+	}
+	return nil, fmt.Errorf("no node served it (%w); the audit needs one that keeps every block", err)
+}

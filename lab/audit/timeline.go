@@ -1,0 +1,69 @@
+package audit
+
+import (
+	"fmt"
+
+	"harbor/chain"
+)
+
+// A moment is the provider after one of its blocks, as the audit has worked it out.
+type moment struct {
+	hash chain.Hash
+	time chain.Time
+	log  chain.LogEnd
+	// set is made from the stake after the block, and settings are those in force after it.
+	set      *chain.Set
+	settings *chain.Settings
+}
+
+// A timeline is what the audit of the provider leaves for that of the consumers.
+type timeline struct {
+	// moments has one for each height from 0, the genesis.
+	moments   []moment
+	consumers map[chain.LedgerID]*consumer
+}
+
+// A consumer is a ledger as the provider's blocks show it.
+type consumer struct {
+	name string
+	// launched, noticed and retired are provider heights. The last two are 0 until they happen.
+	launched, noticed, retired uint64
+	// acknowledged is the highest maturity that a packet has brought with all of its outbox.
+	acknowledged uint64
+	// outbox is how far the provider has been shown the consumer's outbox.
+	outbox chain.LogEnd
+	// headers are those of its packets, and downtimes the reports in them, for its own audit to confirm.
+	headers   map[uint64]chain.Hash
+	downtimes []chain.Downtime
+}
+
+func (t *timeline) newest() *moment { return &t.moments[len(t.moments)-1] }
+
+func (t *timeline) at(height uint64) (*moment, error) {
+	if height >= uint64(len(t.moments)) {
+		return nil, fmt.Errorf("it names provider block %d, which does not exist", height)
+	}
+	return &t.moments[height], nil
+}
+
+// certified checks a header of any ledger against the stake that it names, and returns its signers.
+func (t *timeline) certified(c *chain.CertifiedHeader) (*chain.Set, error) {
+	m, err := t.at(c.Header.ProviderHeight)
+	if err != nil {
+		return nil, err
+	}
+	if c.Header.Signers != m.set.Hash() {
+		return nil, fmt.Errorf("the header's signers are not the stake after provider block %d", c.Header.ProviderHeight)
+	}
+	return m.set, checkCommit(c.Header.Domain, m.set, &c.Certificate, c.Header.Height, c.Header.Hash())
+}
+
+// blocksIn returns a period's worth of blocks.
+func blocksIn(period chain.Duration, settings *chain.Settings) uint64 {
+	return uint64(period / settings.BlockInterval)
+}
+
+// isSecured reports whether the provider's stake answers for the ledger after a provider block.
+func (c *consumer) isSecured(height uint64) bool {
+	return c.launched <= height && (c.retired == 0 || c.retired > height)
+}

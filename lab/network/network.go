@@ -1,0 +1,132 @@
+// Package network is the laboratory's view of a running network: its ledgers, the nodes that serve
+// them, and what the provider says of its validators.
+package network
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/devnet"
+	"harbor/internal/home"
+	"harbor/internal/provider"
+)
+
+// A Network is the one that a home's profile names.
+type Network struct {
+	*client.Client
+	Home home.Home
+	// entries, unless empty, are the only hosts or URLs to use.
+	entries []string
+}
+
+// Open reaches a home's network through the nodes on some hosts or at some URLs, or with none
+// through all that it knows. It leaves the home's profile as it is.
+func Open(h home.Home, entries ...string) (*Network, error) {
+	profile, err := h.Profile()
+	if err != nil {
+		return nil, err
+	}
+	// A profile may name only some nodes, and a devnet's plan names all.
+	if plan, err := devnet.Load(h); err == nil {
+		profile.Providers = nil
+		for _, host := range plan.Hosts {
+			profile.Providers = append(profile.Providers, host.API.URL(0))
+		}
+	}
+	c, err := client.New(*profile, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return &Network{c, h, entries}, nil
+}
+
+// A Ledger is one that has launched, served by the chosen nodes.
+type Ledger struct {
+	*client.Ledger
+	Record provider.Ledger
+}
+
+// Ledgers lists the ledgers that have launched, retired ones too. The provider is first.
+func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
+	var ledgers []Ledger
+	for request := new(provider.LedgersRequest); request != nil; {
+		page, err := client.Query(ctx, n.Provider(), provider.LedgersQuery, *request)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range page.Value.Ledgers {
+			if record.State == provider.StateLaunching {
+				continue
+			}
+			ledger := n.Open(record.Name, record.ID, record.Slot)
+			if len(n.entries) > 0 {
+				ledger = ledger.At(slices.DeleteFunc(ledger.Nodes(), func(node string) bool { return !n.isEntry(node) })...)
+			}
+			ledgers = append(ledgers, Ledger{ledger, record})
+		}
+		request = page.Value.Next
+	}
+	return ledgers, nil
+}
+
+func (n *Network) isEntry(node string) bool {
+	parsed, err := url.Parse(node)
+	return err == nil && (slices.Contains(n.entries, parsed.Hostname()) || slices.Contains(n.entries, node))
+}
+
+// Choose returns the newest ledger of each name.
+func Choose(ledgers []Ledger, names []string) ([]Ledger, error) {
+	newest, known := map[string]Ledger{}, []string{}
+	for _, ledger := range ledgers {
+		newest[ledger.Name()], known = ledger, append(known, ledger.Name())
+	}
+	var chosen []Ledger
+	for i, name := range names {
+		ledger, found := newest[name]
+		if !found {
+			return nil, fmt.Errorf("there is no ledger %.40q; the ledgers are %s", name, strings.Join(known, ", "))
+		}
+		if !slices.Contains(names[:i], name) {
+			chosen = append(chosen, ledger)
+		}
+	}
+	return chosen, nil
+}
+
+// Genesis returns what a ledger started from, proven even if it has no block yet.
+func (n *Network) Genesis(ctx context.Context, ledger Ledger) (*chain.Genesis, error) {
+	if ledger.Record.ID == chain.ProviderID {
+		return n.Provider().Genesis(ctx)
+	}
+	answer, err := client.Query(ctx, n.Provider(), provider.GenesisQuery, provider.LedgerRequest{ID: ledger.Record.ID})
+	return answer.Value, err
+}
+
+// Validators lists all that have ever registered.
+func (n *Network) Validators(ctx context.Context) (all []provider.Validator, _ error) {
+	for request := new(provider.ValidatorsRequest); request != nil; {
+		page, err := client.Query(ctx, n.Provider(), provider.ValidatorsQuery, *request)
+		if err != nil {
+			return nil, err
+		}
+		all, request = append(all, page.Value.Validators...), page.Value.Next
+	}
+	return all, nil
+}
+
+// Penalties lists the provider's records of all penalties, newest first.
+func (n *Network) Penalties(ctx context.Context) (all []provider.Penalty, _ error) {
+	for request := new(provider.PenaltiesRequest); request != nil; {
+		page, err := client.Query(ctx, n.Provider(), provider.PenaltiesQuery, *request)
+		if err != nil {
+			return nil, err
+		}
+		all, request = append(all, page.Value.Penalties...), page.Value.Next
+	}
+	return all, nil
+}
