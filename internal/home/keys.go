@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -66,6 +67,23 @@ func (h Home) KeyNames() ([]string, error) {
 		}
 	}
 	return names, nil
+}
+
+// KeyName returns the name of the key that controls an account.
+func (h Home) KeyName(account chain.Address) (string, error) {
+	names, err := h.KeyNames()
+	if err != nil {
+		return "", err
+	}
+	var unread error
+	for _, name := range names {
+		key, err := h.Key(name)
+		if err == nil && key.Address() == account {
+			return name, nil
+		}
+		unread = cmp.Or(unread, err)
+	}
+	return "", cmp.Or(unread, fmt.Errorf("the key of %v is not in %s", account, h))
 }
 
 // Account resolves a key's name or an address. No name is as long as an address.

@@ -17,18 +17,19 @@ func (h Home) States() string { return h.Path("states") }
 // StatePath returns the file of the first state with that root, which may be absent.
 func (h Home) StatePath(root chain.Hash) string { return h.Path("states", root.String()) }
 
-func (h Home) genesisPath(id chain.LedgerID) string {
+// GenesisPath returns the file of a ledger's genesis, which may be absent.
+func (h Home) GenesisPath(id chain.LedgerID) string {
 	return h.Path("genesis", fmt.Sprintf("%d.json", id))
 }
 
 // SaveGenesis keeps a verified genesis, so that its ledger's node can start without the provider.
 func (h Home) SaveGenesis(genesis *chain.Genesis) error {
-	return WriteJSON(h.genesisPath(genesis.Ledger), genesis)
+	return WriteJSON(h.GenesisPath(genesis.Ledger), genesis)
 }
 
 // Genesis returns what SaveGenesis kept.
 func (h Home) Genesis(id chain.LedgerID) (*chain.Genesis, error) {
-	genesis, err := ReadJSON[chain.Genesis](h.genesisPath(id))
+	genesis, err := ReadJSON[chain.Genesis](h.GenesisPath(id))
 	if errors.Is(err, fs.ErrNotExist) && id == chain.ProviderID {
 		return nil, noNetwork(h)
 	}

@@ -1,0 +1,90 @@
+package supervisor
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+// maxControlRequest has room for the keys of the largest set.
+const maxControlRequest = 64 << 10
+
+// listenForControl serves the controls until the returned server is closed.
+func (s *supervisor) listenForControl() (*http.Server, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	access := controlAccess{PID: os.Getpid(), Address: listener.Addr().String(), Token: rand.Text()}
+	text, err := json.Marshal(access)
+	if err == nil {
+		err = renameio.WriteFile(accessPath(s.Home), text, 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(s.Home.Path("run")))
+	}
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST /{verb}", func(w http.ResponseWriter, r *http.Request) {
+		answer, code := s.answerControl(w, r, access.Token)
+		w.WriteHeader(code)
+		_ = json.NewEncoder(w).Encode(answer) // It fails only if the caller has gone.
+	})
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			s.Log.Error("the controls have stopped; restart the validator to get them back", "cause", err)
+		}
+	}()
+	return server, nil
+}
+
+func (s *supervisor) answerControl(w http.ResponseWriter, r *http.Request, token string) (controlAnswer, int) {
+	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
+		return controlAnswer{Error: "only the owner of the validator's home may control it"}, http.StatusUnauthorized
+	}
+	var request controlRequest
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxControlRequest)).Decode(&request); err != nil {
+		return controlAnswer{Error: "the order cannot be read: " + err.Error()}, http.StatusBadRequest
+	}
+	verb := r.PathValue("verb")
+	if err := s.obey(r.Context(), verb, request); err != nil {
+		return controlAnswer{Error: err.Error()}, http.StatusConflict
+	}
+	return controlAnswer{Status: s.status(r.Context(), verb == "status")}, http.StatusOK
+}
+
+func (s *supervisor) obey(ctx context.Context, verb string, request controlRequest) error {
+	if verb == "nodes" || verb == "status" {
+		return nil
+	}
+	chosen, err := s.choose(request.Ledgers)
+	if err != nil {
+		return err
+	}
+	s.Log.Info("order from the operator", "order", verb, "ledgers", request.Ledgers)
+	switch verb {
+	case "hold":
+		return each(chosen, func(_ int, l *ledger) error { l.hold(); return nil })
+	case "release":
+		return each(chosen, func(_ int, l *ledger) error { return l.release() })
+	case "roll":
+		return s.roll(ctx, chosen)
+	case "pause-relay", "resume-relay":
+		s.pauseRelays(chosen, verb == "pause-relay")
+		return nil
+	case "block":
+		s.block(ctx, chosen, request.Keys, len(request.Ledgers) == 0)
+		return nil
+	default:
+		return fmt.Errorf("the running supervisor knows no order %q; restart it with this program", verb)
+	}
+}

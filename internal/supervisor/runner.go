@@ -1,0 +1,170 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"harbor/chain"
+)
+
+const (
+	// A node that crashes is started again after firstDelay. Each crash that comes within steadyRun of
+	// a start doubles the delay, up to longestDelay.
+	firstDelay   = 200 * time.Millisecond
+	longestDelay = 15 * time.Second
+	steadyRun    = 3 * time.Second
+	// stopGrace is how long a node may take to close its files before it is killed.
+	stopGrace = 10 * time.Second
+)
+
+// A runner keeps one ledger's node running.
+type runner struct {
+	genesis *chain.Genesis
+	log     *slog.Logger
+	spawn   func(blocked []chain.PublicKey) (*process, error)
+
+	// acting is held throughout a start or a stop, so that two processes never share the folder.
+	acting sync.Mutex
+	delay  time.Duration
+	retry  *time.Timer
+	closed bool
+
+	// mu is held only briefly, so that a listing never waits for a stop.
+	mu sync.Mutex
+	runnerState
+}
+
+type runnerState struct {
+	// process is nil while the node is down, which it has been since downSince.
+	process   *process
+	downSince time.Time
+	held      bool
+	blocked   []chain.PublicKey
+	crashes   int
+	lastCrash string
+}
+
+func (r *runner) state() runnerState {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.runnerState
+}
+
+func (r *runner) change(apply func(*runnerState)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	apply(&r.runnerState)
+}
+
+// release starts the node now, unless it runs.
+func (r *runner) release() error {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	r.change(func(s *runnerState) { s.held = false })
+	r.delay = 0
+	return r.start()
+}
+
+// hold kills the node and keeps it down.
+func (r *runner) hold() {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	r.change(func(s *runnerState) { s.held = true })
+	r.end((*process).Kill)
+}
+
+// restart stops the node cleanly and starts it again, unless it is held.
+func (r *runner) restart() error {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	r.end(stopCleanly)
+	r.delay = 0
+	return r.start()
+}
+
+// close stops the node for good.
+func (r *runner) close() {
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	r.closed = true
+	r.end(stopCleanly)
+}
+
+func stopCleanly(p *process) { p.Stop(stopGrace) }
+
+// block sets whom the node refuses, and waits until it has heard or ctx ends.
+func (r *runner) block(ctx context.Context, keys []chain.PublicKey) {
+	r.acting.Lock()
+	r.change(func(s *runnerState) { s.blocked = keys })
+	p := r.state().process
+	if p != nil {
+		p.block(keys)
+	}
+	r.acting.Unlock()
+	p.ask(ctx)
+}
+
+// The methods below need acting, or take it.
+
+func (r *runner) end(how func(*process)) {
+	if r.retry != nil {
+		r.retry.Stop()
+	}
+	if p := r.state().process; p != nil {
+		how(p)
+		r.change(func(s *runnerState) { s.process, s.downSince = nil, time.Now() })
+	}
+}
+
+func (r *runner) start() error {
+	state := r.state()
+	if r.closed || state.held || state.process != nil && !state.process.ended() {
+		return nil
+	}
+	p, err := r.spawn(state.blocked)
+	if err != nil {
+		r.crashed(err.Error(), 0)
+		return err
+	}
+	r.change(func(s *runnerState) { s.process = p })
+	go r.await(p, time.Now())
+	return nil
+}
+
+func (r *runner) await(p *process, started time.Time) {
+	cause := p.cause()
+	r.acting.Lock()
+	defer r.acting.Unlock()
+	if r.state().process == p {
+		r.crashed(cause, time.Since(started))
+	}
+}
+
+func (r *runner) crashed(cause string, ran time.Duration) {
+	r.change(func(s *runnerState) {
+		if s.process != nil {
+			s.process, s.downSince = nil, time.Now()
+		}
+		s.crashes, s.lastCrash = s.crashes+1, cause
+	})
+	r.delay = nextDelay(r.delay, ran)
+	r.log.Error("the node is down", "cause", cause, "retry_in", r.delay)
+	if r.retry != nil {
+		r.retry.Stop()
+	}
+	r.retry = time.AfterFunc(r.delay, func() {
+		r.acting.Lock()
+		defer r.acting.Unlock()
+		_ = r.start() // A failure is logged, and tried again.
+	})
+}
+
+func nextDelay(last, ran time.Duration) time.Duration {
+	if ran >= steadyRun {
+		return firstDelay
+	}
+	return min(cmp.Or(2*last, firstDelay), longestDelay)
+}

@@ -1,0 +1,102 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"harbor/chain"
+)
+
+const (
+	watchInterval = 10 * time.Second
+	// warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.
+	warnAfterBlocks = 30
+)
+
+// A drift follows one ledger for signs of a downtime penalty.
+type drift struct {
+	// last is the newest report, from heardAt. It is nil if the node has never made one.
+	last    *Report
+	heardAt time.Time
+}
+
+// missed estimates the blocks in a row that the validator has not attended, and those after which
+// it can be punished. A node that says nothing is taken to miss one each block interval.
+func (d *drift) missed(genesis *chain.Genesis, now time.Time) (missed, limit uint64) {
+	last := cmp.Or(d.last, &Report{DowntimeWindow: genesis.Settings.DowntimeWindow, BlockInterval: genesis.Settings.BlockInterval})
+	if d.last != nil && (last.Key == nil || last.Ended) {
+		return 0, 0
+	}
+	silent := uint64(now.Sub(d.heardAt) / max(last.BlockInterval.Std(), time.Millisecond))
+	return last.Missed + silent, last.DowntimeWindow - last.DowntimeWindow/20
+}
+
+// watch is silent while all is well, and otherwise says so every watchInterval until it is put right.
+func (s *supervisor) watch(ctx context.Context) {
+	drifts := map[chain.LedgerID]*drift{}
+	announced := map[chain.LedgerID]bool{}
+	for sleep(ctx, watchInterval) {
+		now := time.Now()
+		for _, node := range s.status(ctx, true).Nodes {
+			l := s.ledger(node.LedgerID)
+			if l == nil || node.Retired {
+				continue
+			}
+			if node.SafeToStop && !announced[node.LedgerID] {
+				announced[node.LedgerID] = true
+				l.log.Info("this validator has left the ledger's set for good, so its node may stop")
+			}
+			if drifts[node.LedgerID] == nil {
+				drifts[node.LedgerID] = &drift{heardAt: now.Add(-watchInterval)}
+			}
+			d := drifts[node.LedgerID]
+			// A node that is still catching up knows only old blocks, and votes on none.
+			if node.Report != nil && node.Report.CaughtUp {
+				d.last, d.heardAt = node.Report, now
+			}
+			if missed, limit := d.missed(l.genesis, now); missed > 0 && missed >= min(warnAfterBlocks, limit/4) {
+				l.log.Error("DOWNTIME PENALTY AHEAD: this validator is missing blocks; see `harbor validator status`",
+					"missed_in_a_row", missed, "penalty_after", limit, "node", node.Condition())
+			}
+		}
+	}
+}
+
+// Condition says in a few words how a node from Status is doing.
+func (n *Node) Condition() string {
+	switch r := n.Report; {
+	case n.Held:
+		return "held"
+	case n.PID == 0:
+		return "down: " + n.LastCrash
+	case r == nil:
+		return "starting or paused"
+	case r.Problem != "":
+		return r.Problem
+	case n.Retired || r.Ended:
+		return "retired"
+	case !r.CaughtUp:
+		return "catching up"
+	case r.Halted:
+		return "halted"
+	case r.Stalled:
+		return "stalled"
+	case r.Key == nil:
+		return "following"
+	case !r.Signing:
+		return "waiting to sign"
+	default:
+		return "signing"
+	}
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, span time.Duration) bool {
+	select {
+	case <-time.After(span):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
