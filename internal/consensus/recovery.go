@@ -5,9 +5,9 @@ import "harbor/chain"
 // Recovery decides where a node that has just started, from a disk of any age, may sign.
 type Recovery struct {
 	answers map[chain.PublicKey]chain.Position
-	// clearFrom is the first height at which R2 held, or 0. The node's former self never reached
-	// that height, and so no later one either.
-	clearFrom uint64
+	// cleared is the last position found safe. A verdict is never carried to another height: a set
+	// that left long ago may since have wiped its disks, and would vouch for anything.
+	cleared chain.Position
 }
 
 // NewRecovery starts with the node's own disk as the answer of its own keys.
@@ -32,14 +32,12 @@ func (r *Recovery) Forget(key chain.PublicKey) { delete(r.answers, key) }
 // MaySign applies R1 and R2. set is that of the position's height, and previous that of the height
 // before, or nil at height 1.
 func (r *Recovery) MaySign(at chain.Position, set, previous *chain.Set) bool {
-	if r.clearFrom != 0 && at.Height >= r.clearFrom {
-		return true
+	if at == r.cleared ||
+		previous != nil && r.QuorumBefore(previous, chain.Position{Height: at.Height - 1}) || // R2
+		at.Round >= 1 && r.QuorumBefore(set, chain.Position{Height: at.Height, Round: at.Round - 1}) { // R1
+		r.cleared = at
 	}
-	if previous != nil && r.QuorumBefore(previous, chain.Position{Height: at.Height - 1}) { // R2
-		r.clearFrom = at.Height
-		return true
-	}
-	return at.Round >= 1 && r.QuorumBefore(set, chain.Position{Height: at.Height, Round: at.Round - 1}) // R1
+	return at == r.cleared
 }
 
 // QuorumBefore reports whether a quorum of set answered with a position before limit.

@@ -142,7 +142,8 @@ type Situation struct {
 	MaySign bool
 	// CanBuild is false when no new block could be valid, as on a halted ledger without a packet.
 	CanBuild bool
-	// OthersSkip means that over a third of the power has sent skip for this round.
+	// OthersSkip means that some have sent skip for this round, and that they and those out of
+	// reach hold over a third of the power.
 	OthersSkip bool
 	Leader     Presence
 }

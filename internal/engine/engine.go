@@ -109,7 +109,7 @@ const (
 	stepsPerCall = 32
 )
 
-// Open recovers a node from its disk, whatever that holds. The first Tick sets it going.
+// Open recovers a node from its disk, whatever that holds. It does not use the network yet.
 func Open(config Config) (_ *Engine, err error) {
 	e := &Engine{
 		config: config, log: config.Log, links: newLinks(), txs: pool.NewTxs(poolBytes),
@@ -137,11 +137,20 @@ func Open(config Config) (_ *Engine, err error) {
 		Disk: config.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: config.Network, Log: e.log,
 	})
 	e.recovery = consensus.NewRecovery(e.ownKeys(), e.flushedPosition())
-	e.enterHeight()
 	return e, nil
 }
 
-// Close closes the engine's files. Background work must have ended.
+// Start sets the engine going. It comes before any other event.
+func (e *Engine) Start() {
+	e.standing.startHeight, e.standing.startTime = e.flushedPosition().Height, e.config.Clock.Now()
+	e.enterHeight()
+	e.advance()
+}
+
+// Stop makes the engine ignore every further event.
+func (e *Engine) Stop() { e.fail(errors.New("the node has stopped")) }
+
+// Close closes the files of an engine that has stopped, and whose background work has ended.
 func (e *Engine) Close() error {
 	var errs []error
 	if e.sync != nil {
@@ -156,7 +165,6 @@ func (e *Engine) Close() error {
 	if e.blocks != nil {
 		errs = append(errs, e.blocks.Close())
 	}
-	e.fail(errors.New("the node has stopped"))
 	return errors.Join(errs...)
 }
 

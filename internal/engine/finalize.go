@@ -19,6 +19,8 @@ type Final struct {
 	// Took is the time from when the round's proposal was due until the block was flushed here. It
 	// is 0 for a block that the node only caught up on.
 	Took time.Duration
+	// LongestWait is the longest that one of the block's transactions spent in this node's pool.
+	LongestWait time.Duration
 }
 
 // finalize saves the height's block once it has both a commit certificate and a body, and reports
@@ -46,6 +48,7 @@ func (e *Engine) finalize(wake *alarm) bool {
 	if h.round.transfer != nil && commit.Round == h.round.Round {
 		final.Took = max(e.now()-h.rules.RoundStart(), 0)
 	}
+	final.LongestWait = e.sweepTxs()
 	e.config.OnFinal(final)
 	if attends {
 		e.sign(late)
@@ -97,11 +100,23 @@ func (e *Engine) announce() {
 	}
 }
 
-// afterBlock brings the pools and the disk up to date with a new head.
+// sweepTxs drops the transactions that are saved or expired, and returns the longest wait of the saved.
+func (e *Engine) sweepTxs() (longest time.Duration) {
+	head, now := e.Head(), e.now()
+	gone := e.txs.Remove(func(tx *chain.Tx) bool {
+		if !e.machine.Saved(tx.ID) {
+			return tx.Guard.Expiry <= head.Time
+		}
+		longest = max(longest, now-e.txs.Arrival(tx.ID))
+		return true
+	})
+	e.forwarding.afterBlock(gone, head)
+	return longest
+}
+
+// afterBlock does the chores that can wait until clients have their receipts.
 func (e *Engine) afterBlock() {
 	head := e.Head()
-	saved := e.txs.Remove(func(tx *chain.Tx) bool { return e.machine.Saved(tx.ID) || tx.Guard.Expiry <= head.Time })
-	e.forwarding.afterBlock(saved, head)
 	e.deliveries.Keep(e.tryDelivery)
 	if self := e.signer.Seat(head.Signers); self >= 0 && slices.Contains(head.Absent, head.Signers.Members()[self].Name) {
 		e.standing.missed++

@@ -68,6 +68,8 @@ func (e *Engine) enterHeight() {
 	}
 	e.links.newHeight()
 	e.standing.progressAt = e.now()
+	// The word of an old set, which may have wiped its disks, counts only for its own height.
+	e.standing.joined = e.standing.joined && head.Time >= e.standing.startTime
 	e.weighClaims()
 	e.recall()
 	e.enterRound()

@@ -43,11 +43,11 @@ func (e *Engine) onStatus(l *link, status *wire.Status) {
 
 func (e *Engine) sendCertificates(l *link, status *wire.Status) {
 	rules := e.height.rules
-	if opening := rules.Opening(); opening != nil && status.Position.Round <= opening.Round {
-		e.send(l, &wire.Message{Certificate: opening})
-	}
 	if lock := rules.Lock(); lock != nil && status.Locked <= lock.Round {
 		e.send(l, &wire.Message{Certificate: lock})
+	}
+	if opening := rules.Opening(); opening != nil && status.Position.Round <= opening.Round {
+		e.send(l, &wire.Message{Certificate: opening})
 	}
 	if final := rules.Final(); final != nil {
 		e.send(l, &wire.Message{Certificate: final})

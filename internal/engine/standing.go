@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/wire"
 )
 
 // standing is the node's view of its own health.
@@ -15,7 +16,9 @@ type standing struct {
 	// behind means that the current height is already decided, if that third is to be believed.
 	behind bool
 	// joined means that the node has, since it started, reached the height that its peers were at.
-	joined bool
+	joined      bool
+	startHeight uint64
+	startTime   chain.Time
 	// twin says how the node learnt that another process uses its key.
 	twin   string
 	missed uint64
@@ -57,7 +60,13 @@ func (e *Engine) weighClaims() {
 			break
 		}
 	}
-	s.joined = s.joined || e.hasJoined()
+	if !s.joined && e.hasJoined() {
+		s.joined = true
+		// Peers sent no lock or vote while this node stood at an older height.
+		if h.rules.Number > s.startHeight {
+			e.broadcast(&wire.Message{Status: e.ownStatus(true)})
+		}
+	}
 }
 
 // hasJoined reports whether the node holds every block that peers had finished with when it started.

@@ -120,7 +120,7 @@ func (e *Engine) Admit(b *Batch) {
 
 func (e *Engine) pool(b *Batch) {
 	b.filter(func(tx *chain.Tx) *Refusal {
-		if e.machine.Saved(tx.ID) || e.txs.Add(tx) {
+		if e.machine.Saved(tx.ID) || e.txs.Add(tx, e.now()) {
 			return nil
 		}
 		return refusedPoolFull

@@ -26,6 +26,9 @@ const pullAfter = 250 * time.Millisecond
 
 func (e *Engine) onProposal(l *link, p *wire.Proposal, arrived chain.Time) error {
 	h := e.height
+	if p.Vote.Kind != chain.KindProposal {
+		return errors.New("a proposal is signed as something else")
+	}
 	if ok, err := e.atPosition(l, p.Vote.Position); !ok {
 		if tally := e.tallyAt(p.Vote.Height); err == nil && tally != nil && l.speaksFor(tally.Set(), int(p.Vote.Signer)) {
 			tally.Add(&p.Vote)
@@ -34,7 +37,7 @@ func (e *Engine) onProposal(l *link, p *wire.Proposal, arrived chain.Time) error
 	}
 	leader := h.rules.Leader()
 	switch {
-	case p.Vote.Kind != chain.KindProposal || int(p.Vote.Signer) != leader || !l.speaksFor(h.set, leader):
+	case int(p.Vote.Signer) != leader || !l.speaksFor(h.set, leader):
 		return errors.New("a proposal came from another than the round's leader")
 	case p.Vote.Block != p.Header.Hash() || p.Lock != nil && p.Lock.Kind != chain.KindPrepare:
 		return errors.New("a proposal's parts do not match")

@@ -19,7 +19,7 @@ func (e *Engine) vote(wake *alarm) bool {
 	h := e.height
 	action := h.rules.Next(consensus.Situation{
 		Now: e.now(), Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(),
-		OthersSkip: h.set.IsOverThird(h.tally.Power(h.skip())), Leader: e.leaderPresence(),
+		OthersSkip: e.othersSkip(), Leader: e.leaderPresence(),
 	})
 	switch {
 	case action.Sign.Kind == chain.KindProposal:
@@ -54,6 +54,21 @@ func (e *Engine) blockTime() chain.Time { return max(e.config.Clock.Now(), e.Hea
 
 func (h *height) skip() chain.Statement {
 	return chain.Statement{Kind: chain.KindSkip, Position: h.round.Position}
+}
+
+// othersSkip counts the validators out of reach with those that skip, since no quorum can then form.
+func (e *Engine) othersSkip() bool {
+	h := e.height
+	power := h.tally.Power(h.skip())
+	if power == 0 {
+		return false
+	}
+	for index, member := range h.set.Members() {
+		if _, skipped := h.tally.Vote(h.skip(), index); !skipped && index != h.rules.Self && len(e.linksTo(index)) == 0 {
+			power += member.Power
+		}
+	}
+	return h.set.IsOverThird(power)
 }
 
 func (e *Engine) leaderPresence() consensus.Presence {
@@ -143,6 +158,9 @@ func (e *Engine) onVote(l *link, m *wire.Vote) error {
 	}
 	tally.Add(vote)
 	if current {
+		if round := &e.height.round; vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
+			round.firstSkip = l.heardAt
+		}
 		e.collect(vote.Statement)
 	}
 	return nil
@@ -151,9 +169,6 @@ func (e *Engine) onVote(l *link, m *wire.Vote) error {
 // collect makes the certificate for a statement as soon as its votes allow.
 func (e *Engine) collect(statement chain.Statement) {
 	h := e.height
-	if statement == h.skip() && h.round.firstSkip == 0 && h.tally.Power(statement) > 0 {
-		h.round.firstSkip = e.now()
-	}
 	if !h.rules.Needs(statement) {
 		return
 	}

@@ -5,6 +5,7 @@ package pool
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harbor/chain"
 )
@@ -19,13 +20,13 @@ const minWeight = 256
 type Txs struct {
 	capacity, used int
 	txs            []*chain.Tx
-	ids            map[chain.TxID]struct{}
+	arrivals       map[chain.TxID]time.Duration
 	bySender       map[chain.Address]int
 }
 
 // NewTxs makes a pool of that many bytes. A transaction counts as 256 at least.
 func NewTxs(capacity int) *Txs {
-	return &Txs{capacity: capacity, ids: map[chain.TxID]struct{}{}, bySender: map[chain.Address]int{}}
+	return &Txs{capacity: capacity, arrivals: map[chain.TxID]time.Duration{}, bySender: map[chain.Address]int{}}
 }
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
@@ -38,9 +39,12 @@ func (p *Txs) Bytes() int { return p.used }
 
 // Has reports whether a transaction is in the pool.
 func (p *Txs) Has(id chain.TxID) bool {
-	_, held := p.ids[id]
+	_, held := p.arrivals[id]
 	return held
 }
+
+// Arrival returns when a transaction in the pool was added.
+func (p *Txs) Arrival(id chain.TxID) time.Duration { return p.arrivals[id] }
 
 // HasRoom reports whether Add would succeed.
 func (p *Txs) HasRoom(tx *chain.Tx) bool {
@@ -48,12 +52,12 @@ func (p *Txs) HasRoom(tx *chain.Tx) bool {
 }
 
 // Add puts a transaction in the pool, unless it is there, and reports whether it now is.
-func (p *Txs) Add(tx *chain.Tx) bool {
+func (p *Txs) Add(tx *chain.Tx, now time.Duration) bool {
 	if !p.HasRoom(tx) {
 		return false
 	}
 	if !p.Has(tx.ID) {
-		p.ids[tx.ID] = struct{}{}
+		p.arrivals[tx.ID] = now
 		p.txs = append(p.txs, tx)
 		p.bySender[tx.Sender] += weight(tx)
 		p.used += weight(tx)
@@ -68,7 +72,7 @@ func (p *Txs) Remove(done func(*chain.Tx) bool) int {
 		if !done(tx) {
 			return false
 		}
-		delete(p.ids, tx.ID)
+		delete(p.arrivals, tx.ID)
 		p.used -= weight(tx)
 		if p.bySender[tx.Sender] -= weight(tx); p.bySender[tx.Sender] == 0 {
 			delete(p.bySender, tx.Sender)

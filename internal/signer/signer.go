@@ -1,5 +1,6 @@
 // Package signer is the only code that signs votes. It enforces rule C6 whatever its caller does:
-// no signature before the flush, none at an earlier position, and never two that conflict.
+// no signature before the flush, none at an earlier position or under a lower lock, and never two
+// that conflict.
 package signer
 
 import (
@@ -117,7 +118,7 @@ func (s *Signer) Sign(set *chain.Set, statement chain.Statement, grounds Grounds
 		return chain.Vote{}, fmt.Errorf("%w: no key of this node is in the set", ErrUnsafe)
 	}
 	if !slices.Contains(s.memory.Statements, statement) {
-		if err := s.check(statement); err != nil {
+		if err := s.check(statement, grounds.Lock); err != nil {
 			return chain.Vote{}, err
 		}
 		if err := s.flush(statement, grounds); err != nil {
@@ -127,9 +128,12 @@ func (s *Signer) Sign(set *chain.Set, statement chain.Statement, grounds Grounds
 	return chain.SignVote(s.domain, key, index, statement), nil
 }
 
-func (s *Signer) check(statement chain.Statement) error {
+func (s *Signer) check(statement chain.Statement, lock *chain.Certificate) error {
 	if statement.Before(s.memory.Position) {
 		return fmt.Errorf("%w: %v is before the flushed position %v", ErrUnsafe, statement.Position, s.memory.Position)
+	}
+	if held := s.memory.Lock; held != nil && held.Height == statement.Height && (lock == nil || lock.Round < held.Round) {
+		return fmt.Errorf("%w: the lock of round %d would be given up", ErrUnsafe, held.Round)
 	}
 	for _, signed := range s.memory.Statements {
 		if signed.Position == statement.Position && signed.Kind == statement.Kind {

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/provider"
+)
+
+// metrics counts events as they happen. Everything else is read only when Prometheus asks.
+type metrics struct {
+	registry *prometheus.Registry
+
+	blockInterval, consensus, wait prometheus.Histogram
+	saved, skipped                 prometheus.Counter
+	submitted                      *prometheus.CounterVec
+
+	lastBlock chain.Time
+}
+
+func newMetrics(n *Node) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": n.config.Genesis.Name}, m.registry)
+	labelled.MustRegister(gauges{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	with := promauto.With(labelled)
+	histogram := func(name, help string) prometheus.Histogram {
+		buckets := []float64{.05, .1, .2, .3, .5, .75, .95, 1.05, 1.25, 1.5, 2, 3, 5, 10}
+		return with.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
+	}
+	m.blockInterval = histogram("harbor_block_interval_seconds", "Time between blocks.")
+	m.consensus = histogram("harbor_consensus_seconds", "Time from when a proposal was due until its block was flushed here.")
+	m.wait = histogram("harbor_longest_wait_seconds", "For each block, the longest that one of its transactions waited in this node's pool.")
+	m.saved = with.NewCounter(prometheus.CounterOpts{Name: "harbor_transactions_saved_total", Help: "Transactions in final blocks."})
+	m.skipped = with.NewCounter(prometheus.CounterOpts{Name: "harbor_rounds_skipped_total", Help: "Rounds that ended without a block."})
+	m.submitted = with.NewCounterVec(prometheus.CounterOpts{
+		Name: "harbor_transactions_submitted_total", Help: "Transactions that clients sent here, by outcome.",
+	}, []string{"outcome"})
+	return m
+}
+
+func (m *metrics) observe(final engine.Final) {
+	m.saved.Add(float64(final.Head.Header.TxCount))
+	m.skipped.Add(float64(final.Round))
+	if m.lastBlock != 0 {
+		m.blockInterval.Observe(final.Head.Time.Since(m.lastBlock).Std().Seconds())
+	}
+	m.lastBlock = final.Head.Time
+	if final.Took > 0 {
+		m.consensus.Observe(final.Took.Seconds())
+	}
+	if final.LongestWait > 0 {
+		m.wait.Observe(final.LongestWait.Seconds())
+	}
+}
+
+func (m *metrics) admitted(admissions []engine.Admission) {
+	for _, admission := range admissions {
+		outcome := "accepted"
+		if admission.Err != nil {
+			outcome = admission.Err.Code
+		}
+		m.submitted.WithLabelValues(outcome).Inc()
+	}
+}
+
+// gauges reads the node's present state. It describes nothing in advance, since which consumers hold
+// the horizon is known only then.
+type gauges struct{ *Node }
+
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("harbor_"+name, help, nil, nil), kind, value)
+	}
+	gauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value) }
+	flag := func(name, help string, set bool) { gauge(name, help, map[bool]float64{true: 1}[set]) }
+
+	status, links := service(g).Status(), g.mesh.Stats()
+	head, _ := service(g).Head()
+	gauge("height", "The newest final block.", float64(status.Height))
+	gauge("network_height", "The newest block that over a third of the power claims.", float64(status.NetworkHeight))
+	gauge("block_age_seconds", "The age of the newest final block.", time.Since(status.Time.Std()).Seconds())
+	flag("caught_up", "Whether the node answers queries.", status.CaughtUp)
+	flag("halted", "Whether the lease has run out.", status.Halted)
+	flag("stalled", "Whether blocks have stopped for another reason.", status.Stalled)
+	flag("in_set", "Whether this node's validator is in the set.", status.Validator != "")
+	flag("signing", "Whether this node may vote.", status.Signing)
+	flag("problem", "Whether the node's status names a problem, such as its key running twice.", status.Problem != "")
+	gauge("missed_blocks", "Blocks in a row that this validator did not attend.", float64(status.Missed))
+	gauge("downtime_window_blocks", "The window in which a validator must attend 5% of blocks.", float64(head.Settings.DowntimeWindow))
+	gauge("absent_validators", "Validators that the newest block's attendance leaves out.", float64(len(head.Absent)))
+	gauge("peers", "Links to other nodes.", float64(status.Peers))
+	gauge("pool_transactions", "Transactions that wait in this node's pool.", float64(status.PoolTxs))
+	gauge("pool_bytes", "The part of the pool that is in use.", float64(status.PoolBytes))
+	gauge("disk_bytes", "The size of the data folder.", float64(g.diskBytes()))
+	emit(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to peers.", float64(links.BytesSent))
+	emit(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from peers.", float64(links.BytesReceived))
+	emit(prometheus.CounterValue, "peer_sent_messages_total", "Messages sent to peers.", float64(links.MessagesSent))
+	if head.Domain.Ledger == chain.ProviderID {
+		gauge("horizon", "The provider height up to which withdrawals are paid.", float64(head.MaturedThrough))
+		g.collectHolders(out)
+		return
+	}
+	left := time.Until(head.LeaseEnd.Std())
+	gauge("provider_height", "The provider block whose stake signs the next block.", float64(head.NextProviderHeight))
+	gauge("matured_through", "The provider height that this consumer has acknowledged.", float64(head.MaturedThrough))
+	gauge("lease_left_seconds", "Time until the ledger halts without a further packet.", max(left, 0).Seconds())
+	gauge("update_lag_seconds", "The age of the newest packet applied.", max(head.Settings.TrustPeriod.Std()-left, 0).Seconds())
+}
+
+var holdsHorizon = prometheus.NewDesc("harbor_horizon_held_by",
+	"1 for each consumer whose acknowledgement alone keeps the horizon from rising.", []string{"consumer"}, nil)
+
+func (g gauges) collectHolders(out chan<- prometheus.Metric) {
+	head, version, err := service(g).Pin()
+	if err != nil {
+		return
+	}
+	defer version.Release()
+	overview, err := provider.OverviewQuery.Answer(app.NewView(version, app.Namespace, head.Moment()), struct{}{})
+	if err != nil || overview.HeldBy == nil || overview.HeldBy.Earliest > head.Time {
+		return
+	}
+	for _, name := range overview.HeldBy.WaitingFor {
+		out <- prometheus.MustNewConstMetric(holdsHorizon, prometheus.GaugeValue, 1, name)
+	}
+}
+
+// diskBytes leaves out a file that is removed while it is counted.
+func (g gauges) diskBytes() (total int64) {
+	entries, _ := os.ReadDir(g.config.Dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}

@@ -1,0 +1,236 @@
+// Package node runs one ledger's engine on real sockets, a real disk and the real clock, and serves
+// its API.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/consumer"
+	"harbor/internal/disk"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+	"harbor/internal/peer"
+	"harbor/internal/provider"
+	"harbor/internal/server"
+	"harbor/internal/snapshot"
+	"harbor/internal/state"
+	"harbor/internal/wire"
+	"harbor/light"
+)
+
+// Config is what a node needs to start.
+type Config struct {
+	// Dir holds only what the node can get back from its peers.
+	Dir     string
+	Genesis *chain.Genesis
+	// FirstState is the path of a snapshot file. It is read only while Dir holds no later snapshot.
+	FirstState string
+	// Application is nil on the provider.
+	Application *app.Application
+	// Keys are none for a follower, and two around a rotation.
+	Keys []chain.PrivateKey
+	// PeerListen is empty for outbound links only, and APIListen for no API.
+	PeerListen, APIListen string
+	Seeds                 []string
+	Checkpoint            *light.Checkpoint
+	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
+	KeepBlocks uint64
+	// FirstStates is the folder from which a provider node serves new ledgers' first states.
+	FirstStates string
+	Blocked     []chain.PublicKey
+	Log         *slog.Logger
+}
+
+// A Node is one running ledger.
+type Node struct {
+	config  Config
+	rules   ledger.Rules
+	started time.Time
+	dir     *disk.Dir
+	mesh    *peer.Mesh
+	metrics *metrics
+	api     *server.Server
+
+	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
+	// which spares a hand-over to another for each message.
+	mutex      sync.Mutex
+	engine     *engine.Engine
+	timer      *time.Timer
+	background sync.WaitGroup
+
+	head, turn signal
+	// verifying admits one batch of signatures at a time, so that a flood leaves consensus its share.
+	verifying sync.Mutex
+
+	done     chan struct{}
+	stopOnce sync.Once
+	err      error
+}
+
+// RulesFor returns the rules of the provider, or of a consumer that runs application.
+func RulesFor(genesis *chain.Genesis, application *app.Application) (ledger.Rules, error) {
+	if genesis.Ledger == chain.ProviderID {
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, nil
+	}
+	if application == nil || application.Name != genesis.Terms.Application {
+		return ledger.Rules{}, fmt.Errorf("%s runs the application %q, which this program lacks", genesis.Name, genesis.Terms.Application)
+	}
+	return ledger.Rules{Role: consumer.NewRole(), Application: application}, application.Check()
+}
+
+// Start recovers a node from its folder and sets it going.
+func Start(config Config) (_ *Node, err error) {
+	n := &Node{config: config, started: time.Now(), done: make(chan struct{})}
+	if n.config.Log == nil {
+		n.config.Log = slog.Default()
+	}
+	if n.rules, err = RulesFor(config.Genesis, config.Application); err != nil {
+		return nil, err
+	}
+	if n.dir, err = disk.OpenDir(config.Dir); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, n.Close())
+		}
+	}()
+	n.metrics = newMetrics(n)
+	if err := n.startEngine(); err != nil {
+		return nil, err
+	}
+	if config.APIListen != "" {
+		if err := n.startAPI(); err != nil {
+			return nil, err
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) startEngine() (err error) {
+	n.mutex.Lock()
+	defer n.unlock()
+	n.timer = time.AfterFunc(0, func() { n.with((*engine.Engine).Tick) })
+	// The mesh starts last, so that peers do not count on a node that is still loading its state.
+	network := &lateMesh{}
+	opened, err := engine.Open(engine.Config{
+		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
+		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
+		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.inBackground, Log: n.config.Log,
+		OnFinal: n.onFinal, OnTurn: n.turn.raise,
+	})
+	if err != nil {
+		return err
+	}
+	n.mesh, err = peer.Start(peer.Config{
+		Domain: n.config.Genesis.Domain, Keys: n.config.Keys, Listen: n.config.PeerListen,
+		MaxMessage: wire.MaxMessageBytes, Handler: handler{n}, Log: n.config.Log,
+	})
+	if err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	n.mesh.Block(n.config.Blocked)
+	n.engine, network.Mesh = opened, n.mesh
+	n.engine.Start()
+	return nil
+}
+
+func (n *Node) loadFirstState() (*state.Tree, error) {
+	file, err := os.Open(n.config.FirstState)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close() //nolint:errcheck // It is only read.
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	opened, err := snapshot.Open(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	return opened.Load()
+}
+
+// with calls the engine under the hold, unless it never opened.
+func (n *Node) with(call func(*engine.Engine)) {
+	n.mutex.Lock()
+	defer n.unlock()
+	if n.engine != nil {
+		call(n.engine)
+	}
+}
+
+func (n *Node) unlock() {
+	if n.engine != nil && n.engine.Err() != nil {
+		n.stop(n.engine.Err())
+	}
+	n.mutex.Unlock()
+}
+
+func (n *Node) stop(err error) {
+	n.stopOnce.Do(func() {
+		n.err = err
+		close(n.done)
+	})
+}
+
+func (n *Node) inBackground(work, done func()) {
+	n.background.Go(func() {
+		work()
+		n.with(func(*engine.Engine) { done() })
+	})
+}
+
+func (n *Node) onFinal(final engine.Final) {
+	n.head.raise()
+	n.metrics.observe(final)
+}
+
+// Block replaces the keys whose holders get no link.
+func (n *Node) Block(keys []chain.PublicKey) { n.mesh.Block(keys) }
+
+// Done is closed when the node can go no further, or has been closed.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns why the node stopped by itself, once Done is closed, and otherwise nil.
+func (n *Node) Err() error {
+	select {
+	case <-n.done:
+		return n.err
+	default:
+		return nil
+	}
+}
+
+// Close stops the node. Nothing is lost by killing it instead.
+func (n *Node) Close() error {
+	n.stop(nil)
+	var errs []error
+	if n.api != nil {
+		errs = append(errs, n.api.Close())
+	}
+	n.with((*engine.Engine).Stop)
+	if n.mesh != nil {
+		n.mesh.Close()
+	}
+	n.timer.Stop()
+	n.background.Wait()
+	n.with(func(e *engine.Engine) { errs = append(errs, e.Close()) })
+	return errors.Join(append(errs, n.dir.Close())...)
+}
+
+func (n *Node) startAPI() (err error) {
+	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
+		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Metrics: n.metrics.registry, Log: n.config.Log,
+	})
+	return err
+}

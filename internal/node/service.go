@@ -1,0 +1,75 @@
+package node
+
+import (
+	"errors"
+
+	"harbor/chain"
+	"harbor/internal/blockstore"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+	"harbor/internal/server"
+	"harbor/internal/state"
+)
+
+// service is the server.Node of a running node.
+type service struct{ *Node }
+
+func (s service) Genesis() *chain.Genesis   { return s.config.Genesis }
+func (s service) Rules() ledger.Rules       { return s.rules }
+func (s service) Blocks() *blockstore.Store { return s.engine.Blocks() }
+
+func (s service) Head() (head *ledger.Head, next <-chan struct{}) {
+	s.with(func(e *engine.Engine) { head, next = e.Head(), s.head.next() })
+	return head, next
+}
+
+func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
+	err = server.ErrCatchingUp
+	s.with(func(e *engine.Engine) {
+		if e.CaughtUp() {
+			head, version, err = e.Head(), e.Pin(), nil
+		}
+	})
+	return head, version, err
+}
+
+func (s service) Status() (status engine.Status) {
+	s.with(func(e *engine.Engine) { status = e.Status() })
+	return status
+}
+
+func (s service) Submit(raw [][]byte) []engine.Admission {
+	batch := engine.ParseBatch(s.config.Genesis.Network, raw)
+	s.verifying.Lock()
+	s.with(func(e *engine.Engine) { e.Screen(batch) })
+	batch.Verify()
+	s.verifying.Unlock()
+	s.with(func(e *engine.Engine) { e.Admit(batch) })
+	s.metrics.admitted(batch.Admissions)
+	return batch.Admissions
+}
+
+func (s service) Pending(id chain.TxID) (pending bool) {
+	s.with(func(e *engine.Engine) { pending = e.Pending(id) })
+	return pending
+}
+
+func (s service) Deliver(delivery *chain.Delivery) (err error) {
+	s.verifying.Lock()
+	defer s.verifying.Unlock()
+	s.with(func(e *engine.Engine) { err = e.Deliver(delivery) })
+	if errors.Is(err, engine.ErrCatchingUp) {
+		return server.ErrCatchingUp
+	}
+	return err
+}
+
+func (s service) Evidence() (evidence []*chain.Evidence) {
+	s.with(func(e *engine.Engine) { evidence = e.Evidence() })
+	return evidence
+}
+
+func (s service) Turn() (wanted bool, changed <-chan struct{}) {
+	s.with(func(e *engine.Engine) { wanted, changed = e.Turn(), s.turn.next() })
+	return wanted, changed
+}
