@@ -167,13 +167,14 @@ func (r *reading) record() (*Record, error) {
 		return nil, err
 	}
 	record := &Record{CertifiedHeader: *header}
-	if record.Signers, err = r.signers(); err != nil {
-		return nil, err
-	}
 	if record.Results, err = r.results(); err != nil {
 		return nil, err
 	}
 	if record.Body, err = r.body(); err != nil {
+		return nil, err
+	}
+	// The set comes last, so that its loss hides no damage of the block's own from the repair.
+	if record.Signers, err = r.signers(); err != nil {
 		return nil, err
 	}
 	return record, nil

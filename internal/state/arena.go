@@ -23,9 +23,10 @@ const (
 	maxRef      = ownFlag - 1
 )
 
-func (r ref) isBranch() bool { return r&branchFlag != 0 }
-func (r ref) isOwn() bool    { return r&ownFlag != 0 }
-func (r ref) index() uint32  { return uint32(r & maxRef) }
+func (r ref) isBranch() bool    { return r&branchFlag != 0 }
+func (r ref) isOwn() bool       { return r&ownFlag != 0 }
+func (r ref) isOwnBranch() bool { return r >= branchFlag|ownFlag }
+func (r ref) index() uint32     { return uint32(r & maxRef) }
 
 // A branch parts the keys below it by their bit at one position.
 type branch struct {
@@ -113,6 +114,9 @@ type arena struct {
 	// freeLeaves has one list for each size in units.
 	freeLeaves [maxLeafUnits + 1][]ref
 	freeBlobs  []uint32
+	// queue is the room in which a walk lists a draft's branches.
+	queue      []ref
+	prefetched byte
 }
 
 func pop[T any](list *[]T) (last T, ok bool) {

@@ -18,8 +18,9 @@ type Draft struct {
 	view view
 	// replaced lists the committed nodes that the draft no longer holds.
 	replaced []ref
-	// path holds the branches above the leaf that is being changed, from the root down.
-	path []ref
+	// path holds the branches above the leaf traced, from the root down. A change clears traced.
+	path   []ref
+	traced ref
 }
 
 func (d *Draft) open() *view {
@@ -32,7 +33,7 @@ func (d *Draft) open() *view {
 // Get returns the value at key.
 func (d *Draft) Get(key []byte) (value []byte, found bool) {
 	v := d.open()
-	return valueOf(v.entry(v.get(key)))
+	return valueOf(v.entry(v.match(key, d.trace(key))))
 }
 
 // Seek returns the first entry whose key starts with prefix and is not before from.
@@ -74,7 +75,7 @@ func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
 		return old, false
 	}
 	if depth := len(d.path) - 1; depth < 0 {
-		v.root = none
+		d.hang(0, key, none)
 	} else {
 		parent := v.branch(d.path[depth])
 		d.hang(depth, key, parent.child[1-parent.at.side(key)])
@@ -88,15 +89,15 @@ func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
 // Root returns the hash of the draft's state. It hashes only what has changed since the last call.
 func (d *Draft) Root() chain.Hash {
 	v := d.open()
-	v.rehashBelow(v.root)
+	d.tree.arena.rehashBelow(v.root)
 	return v.hashOf(v.root)
 }
 
 // Commit makes the draft the committed state, and ends every draft of the tree.
 func (d *Draft) Commit() {
 	v, t := d.open(), d.tree
-	v.rehashBelow(v.root)
-	d.disown(&v.root)
+	t.arena.rehashBelow(v.root)
+	d.disown()
 	t.current.replaced = d.replaced
 	t.past = append(t.past, t.current)
 	t.publish(v.root)
@@ -130,14 +131,18 @@ func checkEntry(key, value []byte) error {
 	return nil
 }
 
-// trace returns the leaf that key leads to, and leaves the way there in path.
+// trace is descend, but leaves the way in path. Most writes follow a read of the same key, and need
+// not walk again.
 func (d *Draft) trace(key []byte) ref {
+	if d.traced != none && bytes.Equal(d.view.leaf(d.traced).key(), key) {
+		return d.traced
+	}
 	node, path := d.view.root, d.path[:0]
 	for node.isBranch() {
 		branch := d.view.branch(node)
 		path, node = append(path, node), branch.child[branch.at.side(key)]
 	}
-	d.path = path
+	d.path, d.traced = path, node
 	return node
 }
 
@@ -157,6 +162,7 @@ func (d *Draft) insert(key []byte, leaf, nearest ref) {
 // hang puts node at some depth of the traced path. The committed branches above it are copied, and
 // the draft's own are changed in place.
 func (d *Draft) hang(depth int, key []byte, node ref) {
+	d.traced = none
 	for _, parent := range slices.Backward(d.path[:depth]) {
 		branch := d.view.branch(parent)
 		if !parent.isOwn() {
@@ -184,16 +190,23 @@ func (d *Draft) drop(node ref) {
 	}
 }
 
-// disown turns the draft's own nodes, from *node down, into committed ones.
-func (d *Draft) disown(node *ref) {
-	if !node.isOwn() {
-		return
+// disown turns the draft's own nodes into committed ones, level by level as rehashBelow does.
+func (d *Draft) disown() {
+	arena := &d.tree.arena
+	own := arena.queue[:0]
+	visit := func(node *ref) {
+		if node.isOwnBranch() {
+			own = append(own, *node)
+		}
+		*node &^= ownFlag
 	}
-	if *node &^= ownFlag; node.isBranch() {
-		branch := d.view.branch(*node)
-		d.disown(&branch.child[0])
-		d.disown(&branch.child[1])
+	visit(&d.view.root)
+	for i := 0; i < len(own); i++ {
+		branch := arena.branch(own[i])
+		visit(&branch.child[0])
+		visit(&branch.child[1])
 	}
+	arena.queue = own
 }
 
 func (d *Draft) freeOwn(node ref) {

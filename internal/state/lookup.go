@@ -28,8 +28,9 @@ func (v *view) descend(key []byte) ref {
 	return node
 }
 
-func (v *view) get(key []byte) lookup {
-	nearest := v.descend(key)
+func (v *view) get(key []byte) lookup { return v.match(key, v.descend(key)) }
+
+func (v *view) match(key []byte, nearest ref) lookup {
 	if nearest == none || !bytes.Equal(v.leaf(nearest).key(), key) {
 		return lookup{nearest: nearest}
 	}

@@ -1,0 +1,200 @@
+package blockstore_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/blockstore"
+	"harbor/internal/disk"
+	"harbor/internal/disk/memdisk"
+)
+
+// A shape says what a made-up ledger looks like. Its signatures are noise, which the store never checks.
+type shape struct {
+	blocks, validators, txs, txBytes int
+	// setEvery is how many blocks a validator set lasts.
+	setEvery int
+	interval chain.Duration
+}
+
+// small has spans of expiry that cover four or five blocks, so that they cross tiny segments.
+func small(blocks int) shape {
+	return shape{blocks: blocks, validators: 2, txs: 2, txBytes: 4, setEvery: 3, interval: 30 * chain.Second}
+}
+
+const (
+	tinySegment = 4
+	startTime   = chain.Time(1_800_000_000_000)
+)
+
+// A ledger is records by height, with nil at 0.
+type ledger []*blockstore.Record
+
+func (s shape) ledger(t require.TestingT) ledger {
+	noise := rand.NewChaCha8([32]byte{})
+	fill := func(into []byte) { _, _ = noise.Read(into) }
+	records := ledger{nil}
+	var set *chain.Set
+	for height := 1; height <= s.blocks; height++ {
+		if (height-1)%s.setEvery == 0 {
+			members := make([]chain.Validator, s.validators)
+			for i := range members {
+				members[i] = chain.Validator{Name: fmt.Sprint("v", i), Power: uint64(height), Key: chain.PublicKey{byte(i)}}
+			}
+			var err error
+			set, err = chain.NewSet(members)
+			require.NoError(t, err)
+		}
+		r, body := &blockstore.Record{Signers: set}, chain.Body{}
+		r.Header = chain.Header{Height: uint64(height), Time: startTime.Add(chain.Duration(height) * s.interval), Signers: set.Hash()}
+		r.Certificate.Signatures = make([]chain.Signature, s.validators*2/3+1)
+		for i := range r.Certificate.Signatures {
+			fill(r.Certificate.Signatures[i][:])
+		}
+		if parent := records[height-1]; parent != nil {
+			r.Header.Parent, body.Attendance = parent.Header.Hash(), attendance(parent, fill)
+		}
+		for i := range s.txs {
+			id := idExpiring(r.Header.Time.Add(chain.MaxTxLifetime * chain.Duration((i+height)%5) / 4))
+			fill(id[6:])
+			tx := make([]byte, s.txBytes)
+			fill(tx)
+			events := []chain.Event{{Kind: chain.EventTransfer, Amount: 25}}[:min(s.txBytes/100, 1)]
+			body.Txs, r.Results = append(body.Txs, tx), append(r.Results, codec.Encode(&chain.Result{Tx: id, Events: events}))
+		}
+		r.Header.TxCount, r.Body = uint32(s.txs), body.Encode()
+		r.Results = append(r.Results, codec.Encode(&chain.Result{}))
+		records = append(records, r)
+	}
+	return records
+}
+
+// attendance is the parent's certificate with the late votes among its signatures.
+func attendance(parent *blockstore.Record, fill func([]byte)) *chain.Certificate {
+	all, early := make([]chain.Signature, parent.Signers.Len()), parent.Certificate.Signatures
+	for i := range all {
+		if i%3 == 1 && len(early) < len(all)-i {
+			fill(all[i][:])
+		} else {
+			all[i], early = early[0], early[1:]
+		}
+	}
+	return &chain.Certificate{Signatures: all}
+}
+
+func idExpiring(expiry chain.Time) (id chain.TxID) {
+	binary.BigEndian.PutUint64(id[:], uint64(expiry)<<16)
+	return id
+}
+
+func (l ledger) last() uint64 { return uint64(len(l) - 1) }
+
+func open(t require.TestingT, folder disk.FS) *blockstore.Store {
+	store, err := blockstore.Open(folder, blockstore.Options{SegmentBlocks: tinySegment})
+	require.NoError(t, err)
+	return store
+}
+
+func (l ledger) appendTo(t require.TestingT, store *blockstore.Store, first, last uint64) {
+	for _, record := range l[first : last+1] {
+		require.NoError(t, store.Append(record))
+	}
+}
+
+func (l ledger) stored(t require.TestingT) *memdisk.Disk {
+	folder := memdisk.New()
+	l.appendTo(t, open(t, folder), 1, l.last())
+	return folder
+}
+
+// holds reads a block every way, and fails the test if anything that comes back is wrong.
+func (l ledger) holds(t require.TestingT, store *blockstore.Store, height uint64) bool {
+	want := l[height]
+	for index, result := range want.Results[:want.Header.TxCount] {
+		foundHeight, foundIndex, err := store.Find(chain.TxID(result))
+		switch {
+		case err == nil:
+			require.Equal(t, []uint64{height, uint64(index)}, []uint64{foundHeight, uint64(foundIndex)})
+		case height <= store.Last():
+			require.ErrorIs(t, err, blockstore.ErrIncomplete, "a transaction of block %d", height)
+		}
+	}
+	got, err := store.Record(height)
+	if err != nil {
+		require.ErrorIs(t, err, blockstore.ErrAbsent)
+		return false
+	}
+	header, err := store.Header(height)
+	require.NoError(t, err)
+	signers, err := store.Signers(height)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+	require.Equal(t, &want.CertifiedHeader, header)
+	require.Equal(t, want.Signers, signers)
+	return true
+}
+
+// held returns the heights that can be read.
+func (l ledger) held(t require.TestingT, store *blockstore.Store) []uint64 {
+	held := []uint64{}
+	for height := uint64(1); height <= l.last(); height++ {
+		if l.holds(t, store, height) {
+			held = append(held, height)
+		}
+	}
+	return held
+}
+
+func heights(first, last uint64) []uint64 {
+	all := []uint64{}
+	for height := first; height <= last; height++ {
+		all = append(all, height)
+	}
+	return all
+}
+
+// repair does what a node does with its peers' help, and returns the heights that it had to fill.
+func (l ledger) repair(t require.TestingT, store *blockstore.Store) (filled []uint64) {
+	for height, hash, ok := store.Missing(); ok; height, hash, ok = store.Missing() {
+		require.Equal(t, l[height].Header.Hash(), hash)
+		require.NoError(t, store.Fill(l[height]))
+		filled = append(filled, height)
+		require.LessOrEqual(t, len(filled), 2*len(l), "the repair does not end")
+	}
+	l.appendTo(t, store, store.Last()+1, l.last())
+	return filled
+}
+
+func names(t require.TestingT, folder disk.FS) []string {
+	all, err := folder.List()
+	require.NoError(t, err)
+	return all
+}
+
+func readFile(t testing.TB, folder disk.FS, name string) []byte {
+	file, err := folder.Open(name)
+	require.NoError(t, err)
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	return data
+}
+
+// withFile returns a copy of a disk in which one file has other bytes.
+func withFile(t testing.TB, folder *memdisk.Disk, name string, data []byte) *memdisk.Disk {
+	clone := folder.Clone()
+	file, err := clone.Open(name)
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(0))
+	_, err = file.WriteAt(data, 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	return clone
+}
