@@ -121,7 +121,15 @@ func register(c *app.Context, operator chain.Address, r *Registration) (*validat
 	if err := validators.Register(c, v); err != nil {
 		return nil, err
 	}
-	return v, r.Verify(c.Network, r.Name, operator)
+	return v, r.verifyFor(c, v)
+}
+
+// keyProofWork is what checking a key and its proof costs, in the units of app.TxWork.
+const keyProofWork = 150
+
+func (k SigningKey) verifyFor(c *app.Context, v *validators.Record) error {
+	c.Spend(keyProofWork)
+	return k.Verify(c.Network, v.Name, v.Operator)
 }
 
 // Update moves a validator to new addresses. Even a banned one may, since a consumer that lags can
@@ -147,7 +155,7 @@ var RotateKey = app.NewOperation("rotate-key", func(c *app.Context, r KeyRotatio
 		return err
 	}
 	c.Emit(chain.Event{Kind: EventRotateKey, From: c.Sender, Subject: v.Name})
-	return r.Verify(c.Network, v.Name, v.Operator)
+	return r.verifyFor(c, v)
 })
 
 // Leave takes a validator out of the running for good. Its stake stays until its holders move it.
