@@ -4,14 +4,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/app"
+	"harbor/apps/items"
+	"harbor/apps/lending"
 	"harbor/apps/payments"
 )
 
 // builtInApplications are those that every build of the program can run.
-func builtInApplications() []*app.Application { return []*app.Application{payments.Application} }
+func builtInApplications() []*app.Application {
+	return []*app.Application{payments.Application, items.Application, lending.Application}
+}
 
 // userCommands are the commands that use the ledgers.
-func (p *program) userCommands() []*cobra.Command { return nil }
-
-// validatorUserCommands are the verbs of `validator` that need no validator's host.
-func (p *program) validatorUserCommands() []*cobra.Command { return nil }
+func (p *program) userCommands() []*cobra.Command {
+	return []*cobra.Command{
+		p.statusCommand(), p.payCommand(), p.balanceCommand(), p.txCommand(), p.queryCommand(),
+		p.eventsCommand(), p.receiptCommand(), p.itemCommand(), p.loanCommand(),
+		p.stakeCommand(), p.consumerCommand(), p.settingsCommand(), p.evidenceCommand(),
+	}
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harbor/app"
+	"harbor/apps/lending"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/provider"
+)
+
+// ledger returns the ledger of a name.
+func (p *program) ledger(ctx context.Context, name string) (*client.Ledger, error) {
+	c, err := p.Connect()
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := c.Ledger(ctx, name)
+	switch {
+	case errors.Is(err, app.ErrNotFound):
+		return nil, unknownLedger(name, err)
+	case errors.Is(err, client.ErrLaunching):
+		return nil, fmt.Errorf("%w; `harbor consumer show %s` lists the approvals", err, name)
+	}
+	return ledger, err
+}
+
+// ask runs a verified query on the ledger of a name.
+func ask[Request, Value any](ctx context.Context, p *program, name string, query *app.Query[Request, Value], request Request) (client.Answer[Value], error) {
+	ledger, err := p.ledger(ctx, name)
+	if err != nil {
+		return client.Answer[Value]{}, err
+	}
+	return client.Query(ctx, ledger, query, request)
+}
+
+func askProvider[Request, Value any](ctx context.Context, p *program, query *app.Query[Request, Value], request Request) (Value, error) {
+	answer, err := ask(ctx, p, chain.ProviderName, query, request)
+	return answer.Value, err
+}
+
+// askAll follows a paged query from a first request to its end. Take is given each page, and
+// returns the request for the next, or nil.
+func askAll[Request, Page any](ctx context.Context, p *program, name string, query *app.Query[Request, Page], first Request, take func(client.Answer[Page]) *Request) error {
+	ledger, err := p.ledger(ctx, name)
+	if err != nil {
+		return err
+	}
+	for request := &first; request != nil; {
+		page, err := client.Query(ctx, ledger, query, *request)
+		if err != nil {
+			return err
+		}
+		request = take(page)
+	}
+	return nil
+}
+
+// ledgerRecords returns every ledger that the provider knows, the provider itself first.
+func (p *program) ledgerRecords(ctx context.Context) (all []provider.Ledger, err error) {
+	err = askAll(ctx, p, chain.ProviderName, provider.LedgersQuery, provider.LedgersRequest{},
+		func(page client.Answer[provider.LedgerList]) *provider.LedgersRequest {
+			all = append(all, page.Value.Ledgers...)
+			return page.Value.Next
+		})
+	return all, err
+}
+
+// ledgerRecord returns what the provider knows of the newest ledger of a name.
+func (p *program) ledgerRecord(ctx context.Context, name string) (provider.Ledger, error) {
+	if err := chain.CheckName(name); err != nil {
+		return provider.Ledger{}, fmt.Errorf("ledger %w", err)
+	}
+	record, err := askProvider(ctx, p, provider.LedgerQuery, provider.LedgerRequest{Name: name})
+	if errors.Is(err, app.ErrNotFound) {
+		err = unknownLedger(name, err)
+	}
+	return record, err
+}
+
+// An absence is a proven app.ErrNotFound in a command's own words.
+type absence struct {
+	message string
+	cause   error
+}
+
+func (a absence) Error() string { return a.message }
+
+func (a absence) Unwrap() error { return a.cause }
+
+func unknownLedger(name string, cause error) error {
+	return absence{fmt.Sprintf("there is no ledger %q; `harbor status` lists them", name), cause}
+}
+
+func (p *program) validatorRecords(ctx context.Context) (all []provider.Validator, err error) {
+	err = askAll(ctx, p, chain.ProviderName, provider.ValidatorsQuery, provider.ValidatorsRequest{},
+		func(page client.Answer[provider.ValidatorList]) *provider.ValidatorsRequest {
+			all = append(all, page.Value.Validators...)
+			return page.Value.Next
+		})
+	return all, err
+}
+
+func (p *program) validatorRecord(ctx context.Context, name string) (provider.ValidatorDetail, error) {
+	if err := chain.CheckName(name); err != nil {
+		return provider.ValidatorDetail{}, fmt.Errorf("validator %w", err)
+	}
+	detail, err := askProvider(ctx, p, provider.ValidatorQuery, provider.ValidatorName{Validator: name})
+	if errors.Is(err, app.ErrNotFound) {
+		err = absence{fmt.Sprintf("there is no validator %q; `harbor validator list` shows them", name), err}
+	}
+	return detail, err
+}
+
+// pollInterval spaces the questions of a command that waits for a block to do something.
+const pollInterval = 150 * time.Millisecond
+
+// poll calls isDone until it says yes or fails, or the context ends.
+func poll(ctx context.Context, isDone func() (bool, error)) error {
+	for {
+		if done, err := isDone(); done || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// An addressBook holds the names by which a person knows some accounts.
+type addressBook map[chain.Address]string
+
+// addressBook names this home's keys and the built-in pools. A key that cannot be read goes unnamed.
+func (p *program) addressBook() addressBook {
+	book := addressBook{
+		{}: "-", provider.StakePool: "(stake pool)", provider.DepositPool: "(launch deposits)", lending.Pool: "(lending pool)",
+	}
+	names, _ := p.Home.KeyNames()
+	for _, name := range names {
+		if key, err := p.Home.Key(name); err == nil {
+			book[key.Address()] = name
+		}
+	}
+	return book
+}
+
+func (b addressBook) name(account chain.Address) string {
+	if name, known := b[account]; known {
+		return name
+	}
+	return account.String()
+}

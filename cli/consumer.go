@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/provider"
+)
+
+func (p *program) consumerCommand() *cobra.Command {
+	return console.Group("consumer", "Launch, change and retire the ledgers that the validators secure",
+		p.launchCommand(), p.approveCommand(),
+		&cobra.Command{
+			Use:     "list",
+			Short:   "List the consumers, as the provider knows them",
+			Example: "  harbor consumer list",
+			RunE:    func(command *cobra.Command, _ []string) error { return p.listConsumers(command.Context()) },
+		},
+		&cobra.Command{
+			Use:     "show NAME",
+			Short:   "Show a consumer's state, terms, approvals and acknowledgements",
+			Example: "  harbor consumer show quill",
+			Args:    console.Arguments("NAME"),
+			RunE:    func(command *cobra.Command, args []string) error { return p.showConsumer(command.Context(), args[0]) },
+		},
+		p.upgradeCommand(),
+		p.voteCommand(&cobra.Command{
+			Use:     "retire NAME",
+			Short:   "Vote, as a validator, to retire a consumer",
+			Long:    "Once the motion passes it cannot be undone.",
+			Example: "  harbor consumer retire quill --from v0",
+			Args:    console.Arguments("NAME"),
+		}, p.proposeRetirement),
+		p.exportCommand(),
+	)
+}
+
+// launchedConsumer returns the record of a consumer that has, or had, nodes.
+func (p *program) launchedConsumer(ctx context.Context, name string) (provider.Ledger, error) {
+	record, err := p.ledgerRecord(ctx, name)
+	switch {
+	case err != nil:
+	case record.ID == chain.ProviderID:
+		err = errors.New("the provider is not a consumer; `harbor consumer list` shows those")
+	case record.State == provider.StateLaunching:
+		err = fmt.Errorf("%s has not launched yet; see `harbor consumer show %[1]s`", name)
+	}
+	return record, err
+}
+
+func (p *program) proposeRetirement(ctx context.Context, args []string) (provider.Motion, error) {
+	record, err := p.launchedConsumer(ctx, args[0])
+	return provider.Motion{Retire: &record.ID}, err
+}
+
+func (p *program) upgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "upgrade NAME",
+		Short:   "Vote, as a validator, for a new version of a ledger's application, or a new fee",
+		Long:    "Install the version first: a node that lacks it stops when it comes into force.",
+		Example: "  harbor consumer upgrade quill --fee 2 --from v0\n  harbor consumer upgrade bazaar --version 2 --at-height 5000 --from v0",
+		Args:    console.Arguments("NAME"),
+	}
+	version, fee := numberFlag(command, "version", "the application's new version"), numberFlag(command, "fee", "the new fee of each transaction")
+	force := command.Flags().Bool("force", false, "vote even though this program has only an older version")
+	command.MarkFlagsOneRequired("version", "fee")
+	return p.voteCommand(command, func(ctx context.Context, args []string) (provider.Motion, error) {
+		record, err := p.ledgerRecord(ctx, args[0])
+		if err != nil {
+			return provider.Motion{}, err
+		}
+		change := &provider.TermsChange{Ledger: record.ID, Version: uint32(min(*version, math.MaxUint32))}
+		if command.Flags().Changed("fee") {
+			change.Fee = fee
+		}
+		held, _ := p.application(record.Terms.Application)
+		if record.ID == chain.ProviderID {
+			held = provider.Application
+		}
+		if held != nil && uint64(held.Version) < *version && !*force {
+			return provider.Motion{}, fmt.Errorf("this program has only version %d of %s, and nodes without version %d would stop; "+
+				"vote with the new program, or pass --force", held.Version, held.Name, *version)
+		}
+		if _, err := change.Amend(record.Terms); err != nil {
+			return provider.Motion{}, fmt.Errorf("%w; see `harbor consumer show %s`", err, record.Name)
+		}
+		return provider.Motion{Terms: change}, nil
+	})
+}
+
+func (p *program) listConsumers(ctx context.Context) error {
+	records, err := p.ledgerRecords(ctx)
+	if err != nil {
+		return err
+	}
+	consumers := records[1:]
+	return p.Print(map[string]any{"consumers": consumers}, func(w io.Writer) {
+		console.Row(w, "NAME", "ID", "STATE", "APPLICATION", "VERSION", "FEE", "MATURED THROUGH")
+		for _, c := range consumers {
+			console.Row(w, c.Name, c.ID, c.State, c.Terms.Application, c.Terms.Version, console.Amount(c.Terms.Fee), c.MaturedThrough)
+		}
+	})
+}
+
+// A consumerReport is the provider's record, with the state that the consumer's own nodes show.
+type consumerReport struct {
+	provider.Ledger
+	Height         uint64     `json:"height"`
+	ProviderHeight uint64     `json:"provider_height"`
+	LeaseEnd       chain.Time `json:"lease_end,omitzero"`
+	Problem        string     `json:"problem,omitempty"`
+}
+
+func (p *program) showConsumer(ctx context.Context, name string) error {
+	record, err := p.ledgerRecord(ctx, name)
+	if err != nil {
+		return err
+	}
+	report := consumerReport{Ledger: record}
+	// With --node only the provider's node may be asked.
+	if record.State != provider.StateLaunching && record.ID != chain.ProviderID && p.Node == "" {
+		ledger, err := p.ledger(ctx, name)
+		if err != nil {
+			return err
+		}
+		live := inspect(ctx, ledger)
+		live.add(record)
+		report.State, report.Height, report.ProviderHeight = live.State, live.Height, *live.ProviderHeight
+		report.LeaseEnd, report.Problem = live.LeaseEnd, live.Problem
+	}
+	return p.Print(report, func(w io.Writer) { report.describe(w, record.State) })
+}
+
+var deadlineTitles = map[string]string{
+	provider.StateLaunching: "Lapses",
+	provider.StateRunning:   "Overdue if silent",
+	provider.StateRetiring:  "Retires",
+	provider.StateRetired:   "Retired",
+}
+
+func (r *consumerReport) describe(w io.Writer, recordedState string) {
+	now := chain.TimeOf(time.Now())
+	console.Row(w, "Name", fmt.Sprintf("%s (id %d)", r.Name, r.ID))
+	console.Row(w, "State", r.State)
+	console.Row(w, "Application", fmt.Sprintf("%s, version %d", r.Terms.Application, r.Terms.Version))
+	console.Row(w, "Fee", console.Amount(r.Terms.Fee))
+	console.Row(w, "First state", r.FirstState)
+	if recordedState == provider.StateLaunching {
+		console.Row(w, "Launcher", r.Launcher)
+		console.Row(w, "Approved by", describeApprovals(r.Ledger))
+	} else {
+		console.Row(w, "Launched", fmt.Sprintf("at provider height %d", r.LaunchHeight))
+		console.Row(w, "Acknowledged", fmt.Sprintf("through provider height %d", r.MaturedThrough))
+	}
+	if r.Height > 0 {
+		console.Row(w, "Height", fmt.Sprintf("%d, with the stake after provider height %d", r.Height, r.ProviderHeight))
+	}
+	if r.LeaseEnd > 0 {
+		console.Row(w, "Lease ends", describeMoment(r.LeaseEnd, now))
+	}
+	if r.Deadline != nil {
+		console.Row(w, deadlineTitles[recordedState], describeMoment(r.Deadline.Time, now))
+	}
+	if r.Problem != "" {
+		console.Row(w, "Problem", r.Problem)
+	}
+}
+
+func describeApprovals(record provider.Ledger) string {
+	return fmt.Sprintf("%s (%s of the power, of over two thirds needed)",
+		cmp.Or(strings.Join(record.Approvals, ", "), "nobody"), percentage(record.ApprovedPower, record.SetPower))
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"harbor/app"
+	"harbor/apps/lending"
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/firststate"
+	"harbor/internal/state"
+)
+
+// A funding is the flags that say what a new ledger starts with.
+type funding struct {
+	p           *program
+	command     *cobra.Command
+	grants      []string
+	files       []string
+	predecessor string
+	terms       lending.Terms
+}
+
+func (p *program) funding(command *cobra.Command) *funding {
+	f, flags, terms := &funding{p: p, command: command}, command.Flags(), lending.DefaultTerms()
+	flags.StringArrayVar(&f.grants, "fund", nil, "an `account=amount` to start with; may be repeated")
+	flags.StringArrayVar(&f.files, "fund-file", nil, "a `CSV` file of accounts and amounts to start with")
+	flags.StringVar(&f.predecessor, "state", "", "start from this `file` of harbor consumer export")
+	flags.TextVar(&f.terms.Rate, "interest-rate", terms.Rate, "lending: the yearly interest, a `percentage`, which is paid to --from")
+	flags.TextVar(&f.terms.Limit, "loan-limit", terms.Limit, "lending: the `percentage` of a deposit that may be owed")
+	flags.TextVar(&f.terms.Bonus, "liquidation-bonus", terms.Bonus, "lending: the `percentage` that a liquidator gains")
+	return f
+}
+
+// build returns the first state's file and its root.
+func (f *funding) build(application *app.Application, launcher chain.Address) (file []byte, root chain.Hash, err error) {
+	grants, err := f.readGrants()
+	if err != nil {
+		return nil, root, err
+	}
+	var prepare []func(app.Store) error
+	switch flags := f.command.Flags(); {
+	case flags.Changed("interest-rate") || flags.Changed("loan-limit") || flags.Changed("liquidation-bonus"):
+		// New terms on inherited loans would reach back to before the launch.
+		if application.Name != lending.Application.Name || f.predecessor != "" {
+			return nil, root, errors.New("a loan's terms can be set only with --app lending and without --state; leave them out")
+		}
+		f.terms.Treasury = launcher
+		prepare = append(prepare, func(store app.Store) error { return lending.SetTerms(store, f.terms) })
+	case f.predecessor != "":
+		tree, err := loadFirstState(f.predecessor)
+		if err != nil {
+			return nil, root, fmt.Errorf("--state: %w; make the file with `harbor consumer export`", err)
+		}
+		prepare = append(prepare, firststate.Inherit(tree.Pin()))
+	}
+	if len(grants) == 0 && f.predecessor == "" {
+		f.p.Progress("Without --fund the ledger has no funds, and only the launcher has an account.")
+		grants = []firststate.Grant{{Account: launcher}}
+	}
+	tree, err := firststate.Build(grants, prepare...)
+	if err != nil {
+		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)
+	}
+	var written bytes.Buffer
+	if root, err = firststate.Write(&written, tree); err == nil && written.Len() > firststate.MaxBytes {
+		err = fmt.Errorf("the first state is over the limit of %d MiB; fund fewer accounts, and pay the rest later", firststate.MaxBytes>>20)
+	}
+	return written.Bytes(), root, err
+}
+
+func (f *funding) readGrants() (grants []firststate.Grant, _ error) {
+	for _, text := range f.grants {
+		grant, err := firststate.ParseGrant(text, f.p.Home.Account)
+		if err != nil {
+			return nil, fmt.Errorf("--fund: %w", err)
+		}
+		grants = append(grants, grant)
+	}
+	for _, path := range f.files {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, fmt.Errorf("--fund-file: %w", err)
+		}
+		listed, err := firststate.ReadFunding(file, f.p.Home.Account)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		var total uint64
+		for _, grant := range listed {
+			total += grant.Amount
+		}
+		f.p.Progress("%s funds %s accounts with %s in all.", path, console.Amount(uint64(len(listed))), console.Amount(total))
+		grants = append(grants, listed...)
+	}
+	return grants, nil
+}
+
+// loadFirstState reads and checks a first state's file.
+func loadFirstState(path string) (tree *state.Tree, err error) {
+	err = readWhole(path, func(file *os.File, size int64) (err error) {
+		tree, _, err = firststate.Load(file, size)
+		return err
+	})
+	return tree, err
+}
+
+func readWhole(path string, read func(file *os.File, size int64) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = read(file, info.Size())
+	}
+	return errors.Join(err, file.Close())
+}

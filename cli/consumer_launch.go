@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/api"
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+	"harbor/internal/provider"
+)
+
+// A launch is one run of `consumer launch`.
+type launch struct {
+	*sending
+	funding     *funding
+	application *string
+	version     *uint64
+	fee         *uint64
+	deposit     *uint64
+	wait        time.Duration
+}
+
+func (p *program) launchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "launch NAME",
+		Short: "Start a new ledger on the provider's validators",
+		Long: `Start a new ledger: build its first state, ask the validators to approve it, hand them the
+state, and wait until the ledger takes transactions. Its funds are its own, and cost
+nothing on the provider. If the command is cut short, run it again: it carries on.`,
+		Example: `  harbor consumer launch mint --app payments --from alice --fund alice=1000 --fund bob=500
+  harbor consumer launch airdrop --app payments --from alice --fund-file accounts.csv
+  harbor consumer launch credit --app lending --from alice --fund alice=1000 --interest-rate 8%
+  harbor consumer launch quill2 --app payments --from alice --state quill.state`,
+		Args: console.Arguments("NAME"),
+	}
+	l := &launch{
+		sending: p.sending(command), funding: p.funding(command),
+		application: requiredFlag(command, "app", "the `application`: payments, items, lending or a builder's own"),
+		version:     numberFlag(command, "version", "the application's version (default the newest in this program)"),
+		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays"),
+		deposit:     numberFlag(command, "deposit", "funds to hold while the launch waits, to outbid another for its name or place"),
+	}
+	command.Flags().DurationVar(&l.wait, "wait", time.Minute, "how long to wait for approval and the first block; with 0, do not wait")
+	command.RunE = func(command *cobra.Command, args []string) error { return l.run(command.Context(), args[0]) }
+	return command
+}
+
+func (l *launch) run(ctx context.Context, name string) error {
+	request, firstState, err := l.prepare(name)
+	if err != nil {
+		return err
+	}
+	receipt, record, err := l.enter(ctx, request)
+	if err != nil || l.signOnly {
+		return err
+	}
+	providerLedger, err := l.p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return err
+	}
+	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(request.FirstStateBytes))
+	if err := providerLedger.PutFirstState(ctx, request.FirstState, bytes.NewReader(firstState), int64(len(firstState))); err != nil {
+		return fmt.Errorf("the launch of %s is entered, but no validator took its first state (%w); run the same command again", name, err)
+	}
+	summary := fmt.Sprintf("The launch of %s awaits approval; see `harbor consumer show %[1]s`", name)
+	if l.wait > 0 {
+		if err := l.await(ctx, &record); err != nil {
+			return err
+		}
+		summary = fmt.Sprintf("Launched %s, which runs %s and takes transactions", name, request.Terms.Application)
+	}
+	if receipt == nil {
+		return l.p.Printf(record, "%s.", summary)
+	}
+	return l.p.printReceipt(receipt, summary)
+}
+
+// prepare checks all that needs no network, and builds the first state's file.
+func (l *launch) prepare(name string) (request provider.NewLedger, firstState []byte, err error) {
+	key, err := l.key()
+	if err != nil {
+		return request, nil, err
+	}
+	request = provider.NewLedger{Name: name, Deposit: *l.deposit, Terms: chain.Terms{
+		Application: *l.application, Version: uint32(min(*l.version, math.MaxUint32)), Fee: *l.fee,
+	}}
+	application, err := l.p.application(*l.application)
+	switch {
+	case err != nil:
+		return request, nil, fmt.Errorf("unknown application: %w", err)
+	case request.Terms.Version > application.Version:
+		return request, nil, fmt.Errorf("this program has only version %d of %s; use the newer program", application.Version, application.Name)
+	case request.Terms.Version == 0:
+		request.Terms.Version = application.Version
+	}
+	if err := request.Check(); err != nil {
+		return request, nil, fmt.Errorf("the ledger cannot launch: %w", err)
+	}
+	firstState, request.FirstState, err = l.funding.build(application, key.Address())
+	request.FirstStateBytes = uint64(len(firstState))
+	return request, firstState, err
+}
+
+// enter sends the launch, unless this very one is waiting already. Then there is no receipt.
+func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client.Receipt, provider.Ledger, error) {
+	var record provider.Ledger
+	if !l.signOnly {
+		var err error
+		switch record, err = l.p.ledgerRecord(ctx, request.Name); {
+		case errors.Is(err, app.ErrNotFound) || err == nil && record.State == provider.StateRetired:
+		case err != nil:
+			return nil, record, err
+		case record.State != provider.StateLaunching:
+			return nil, record, fmt.Errorf("the name %s is in use by a ledger that is %s; choose another", record.Name, record.State)
+		case record.FirstState == request.FirstState && record.Terms == request.Terms && record.Deposit >= request.Deposit:
+			l.p.Progress("This launch is entered already, so it carries on.")
+			return nil, record, nil
+		}
+	}
+	receipt, err := l.submit(ctx, chain.ProviderName, provider.Launch.With(request))
+	if receipt == nil {
+		return nil, record, err
+	}
+	record, err = l.p.ledgerRecord(ctx, request.Name)
+	return receipt, record, err
+}
+
+// await returns once the ledger takes transactions, and keeps its record up to date meanwhile.
+func (l *launch) await(ctx context.Context, record *provider.Ledger) error {
+	patient, cancel := context.WithTimeout(ctx, l.wait)
+	defer cancel()
+	l.p.Progress("Waiting for the validators to approve it.")
+	err := poll(patient, func() (bool, error) {
+		newer, err := askProvider(patient, l.p, provider.LedgerQuery, provider.LedgerRequest{ID: record.ID})
+		if errors.Is(err, app.ErrNotFound) {
+			return false, fmt.Errorf("the launch of %s lapsed or was outbid; launch it again, with a higher --deposit", record.Name)
+		}
+		if err == nil {
+			*record = newer
+		}
+		return record.State != provider.StateLaunching, nil
+	})
+	// With --node, the new ledger's nodes may not be asked.
+	if err == nil && l.p.Node == "" {
+		l.p.Progress("Approved at provider height %d. Waiting for its first block.", record.LaunchHeight)
+		err = l.awaitFirstBlock(patient, record.Name)
+	}
+	switch {
+	case err == nil || ctx.Err() != nil || patient.Err() == nil:
+		return err
+	case record.State == provider.StateLaunching:
+		return fmt.Errorf("%s still awaits approval after %v, and has that of %s; the launch stands, so ask validators to install %s and run `harbor consumer approve %[1]s`",
+			record.Name, l.wait, describeApprovals(*record), record.Terms.Application)
+	default:
+		return fmt.Errorf("%s is approved, but has made no block after %v; see `harbor status`", record.Name, l.wait)
+	}
+}
+
+func (l *launch) awaitFirstBlock(ctx context.Context, name string) error {
+	ledger, err := l.p.ledger(ctx, name)
+	if err != nil {
+		return err
+	}
+	return poll(ctx, func() (bool, error) {
+		// Errors are expected while the nodes start.
+		status, _ := ledger.Status(ctx)
+		return status != nil && status.Height > 0 && status.State == api.StateRunning, nil
+	})
+}

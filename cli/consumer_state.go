@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+	"harbor/internal/firststate"
+	"harbor/internal/home"
+	"harbor/internal/provider"
+	"harbor/internal/snapshot"
+	"harbor/internal/state"
+)
+
+func (p *program) approveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "approve NAME",
+		Short: "Approve a launch, as a validator that has installed its application",
+		Long: `Approve a launch, as a validator. This fetches and checks the ledger's first state. Install
+its application first: once over two thirds of the power approve, every validator must run it.`,
+		Example: "  harbor consumer approve mint --from v0",
+		Args:    console.Arguments("NAME"),
+	}
+	o := p.operating(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx := command.Context()
+		record, err := p.ledgerRecord(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		v, err := o.identify(ctx)
+		if err != nil {
+			return err
+		}
+		if record.State == provider.StateLaunching {
+			if err := p.checkFirstState(ctx, record.FirstState); err != nil {
+				return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", record.Name, err)
+			}
+		}
+		summary := fmt.Sprintf("%s approved %s, which runs version %d of %s", v.Name, record.Name, record.Terms.Version, record.Terms.Application)
+		return o.send(ctx, chain.ProviderName, summary, provider.Approve.With(provider.Approval{Validator: v.Name, Ledger: record.ID}))
+	}
+	return command
+}
+
+func (p *program) checkFirstState(ctx context.Context, root chain.Hash) error {
+	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return err
+	}
+	return withScratchFile(func(path string) error {
+		if err := ledger.GetFirstState(ctx, root, path); err != nil {
+			return err
+		}
+		_, err := loadFirstState(path)
+		return err
+	})
+}
+
+func withScratchFile(use func(path string) error) error {
+	folder, err := os.MkdirTemp("", "harbor-")
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(filepath.Join(folder, "state")), os.RemoveAll(folder))
+}
+
+// An export is the file that `consumer export` wrote.
+type export struct {
+	File       string     `json:"file"`
+	FirstState chain.Hash `json:"first_state"`
+	// Final means that the ledger is retired, so no later block will change its state.
+	Final bool `json:"final"`
+	reading
+}
+
+func (p *program) exportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export NAME",
+		Short: "Save a consumer's last certified state, to launch a successor from",
+		Long: `Save a consumer's newest balances and application data, verified against its certified header,
+as a file for harbor consumer launch --state. The state is final once the ledger is retired.`,
+		Example: "  harbor consumer export quill --out quill.state",
+		Args:    console.Arguments("NAME"),
+	}
+	out := command.Flags().String("out", "", "the `file` to write (default NAME.state)")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx, name := command.Context(), args[0]
+		e := export{File: cmp.Or(*out, name+".state")}
+		if name == chain.ProviderName {
+			return errors.New("the provider is not a consumer; `harbor consumer list` shows those")
+		}
+		// The state comes from the consumer alone, which may outlive the provider's nodes.
+		brief, cancel := context.WithTimeout(ctx, statusWithin)
+		defer cancel()
+		record, _ := p.ledgerRecord(brief, name)
+		e.Final = record.State == provider.StateRetired
+		ledger, err := p.ledger(ctx, name)
+		if err != nil {
+			return err
+		}
+		if err := withScratchFile(func(path string) error { return e.write(ctx, ledger, path) }); err != nil {
+			return err
+		}
+		return p.Print(e, func(w io.Writer) {
+			fmt.Fprintf(w, "Wrote the state of %s at height %d to %s.\n", name, e.Height, console.Text(e.File))
+			if !e.Final {
+				fmt.Fprintf(w, "%s is not known to be retired, so later blocks may change what it holds.\n", name)
+			}
+		})
+	}
+	return command
+}
+
+func (e *export) write(ctx context.Context, ledger *client.Ledger, scratch string) error {
+	header, err := ledger.Export(ctx, scratch)
+	if err != nil {
+		return err
+	}
+	e.reading = reading{ledger.Name(), header.Header.Height, header.Header.Time}
+	var whole *state.Tree
+	err = readWhole(scratch, func(file *os.File, size int64) error {
+		opened, err := snapshot.Open(file, size)
+		if err == nil {
+			whole, err = opened.Load()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	successor, err := firststate.Build(nil, firststate.Inherit(whole.Pin()))
+	if err != nil {
+		return err
+	}
+	var file bytes.Buffer
+	if e.FirstState, err = firststate.Write(&file, successor); err != nil {
+		return err
+	}
+	return home.WriteFile(e.File, file.Bytes())
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+)
+
+func (p *program) eventsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "events",
+		Short: "List what has happened on a ledger, or follow it",
+		Long: `List a ledger's events in order. Each is verified, and none can be left out.
+Store an event's cursor together with its effect and resume with --after, and each
+event takes effect exactly once.`,
+		Example: `  harbor events --ledger quill --account bob
+  harbor events --ledger quill --account bob --after 12:3 --follow --json`,
+	}
+	var filter client.EventFilter
+	name := ledgerFlag(command)
+	account := command.Flags().String("account", "", "only events from or to this `account`")
+	after := command.Flags().String("after", "", "start after the event with this `cursor` (default the ledger's start)")
+	command.Flags().BoolVar(&filter.Follow, "follow", false, "go on with new blocks until interrupted")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if *after != "" {
+			if err := filter.After.UnmarshalText([]byte(*after)); err != nil {
+				return err
+			}
+		}
+		// An empty --account is refused, since a script that lost it would credit everyone's deposits.
+		if command.Flags().Changed("account") {
+			if filter.Account, err = p.Home.Account(*account); err != nil {
+				return err
+			}
+		}
+		err = p.printEvents(command.Context(), *name, filter)
+		switch {
+		case filter.Follow && command.Context().Err() != nil:
+			return nil
+		case errors.Is(err, client.ErrPruned):
+			return fmt.Errorf("%w; ask a node that keeps every block, with --node", err)
+		}
+		return err
+	}
+	return command
+}
+
+func (p *program) printEvents(ctx context.Context, name string, filter client.EventFilter) error {
+	ledger, err := p.ledger(ctx, name)
+	if err != nil {
+		return err
+	}
+	book, count := p.addressBook(), 0
+	for page, err := range ledger.Events(ctx, filter) {
+		if err != nil {
+			return err
+		}
+		for _, event := range page.Events {
+			count++
+			if err := p.Printf(event, "%-10v %v  %s", event.Cursor, event.Time, describeEvent(event.Event, book)); err != nil {
+				return err
+			}
+		}
+	}
+	if count == 0 {
+		p.Progress("There are no such events on %s yet.", name)
+	}
+	return nil
+}
+
+func describeEvent(event chain.Event, book addressBook) string {
+	text := event.Kind
+	if event.Subject != "" {
+		text += " [" + event.Subject + "]"
+	}
+	if event.Amount > 0 {
+		text += " " + console.Amount(event.Amount)
+	}
+	if !event.From.IsZero() {
+		text += " from " + book.name(event.From)
+	}
+	if !event.To.IsZero() {
+		text += " to " + book.name(event.To)
+	}
+	return console.Text(text)
+}

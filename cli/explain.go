@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"harbor/app"
+	"harbor/apps/items"
+	"harbor/apps/lending"
+	"harbor/client"
+	"harbor/internal/provider"
+)
+
+// A receipt holds only a failure's code. These are the words and the next step for each.
+var failureAdvice = map[*app.Failure]string{
+	app.ErrInsufficientFunds: "the sender has insufficient funds; see `harbor balance`",
+	app.ErrAfterFailed:       "the transaction named by --after failed; send this one again without it if it should run anyway",
+	app.ErrPanic:             "the ledger's application has a fault; tell its builder",
+	app.ErrTooMuchWork:       "it needs more work than one transaction may do; split it",
+	app.ErrNotFound:          "something that it names does not exist; check the names",
+	app.ErrNotAllowed:        "the ledger's rules do not allow it for this sender, or not now",
+
+	items.ErrTaken:        "an item with that id has been minted before; choose another id",
+	items.ErrNoItem:       "that item was never minted, or was burned; check the id",
+	items.ErrNotOwner:     "the sender does not own that item; `harbor item show` names its owner",
+	items.ErrNotForSale:   "that item is not for sale, or someone bought it first; see `harbor item show`",
+	items.ErrPriceDiffers: "that is not the item's price; see `harbor item show`",
+	items.ErrOwnItem:      "the sender owns that item already; `harbor item cancel` ends its offer",
+
+	lending.ErrOverLimit:    "the debt would be over the limit that the deposit allows; see `harbor loan show`",
+	lending.ErrOverDeposit:  "that is more than the deposit; see `harbor loan show`",
+	lending.ErrDepositLimit: "the deposit would pass the largest amount there is; deposit less",
+	lending.ErrNoDebt:       "the sender has no debt; see `harbor loan show`",
+	lending.ErrWithinLimit:  "that loan is within its limit, so nobody may liquidate it; see `harbor loan show`",
+
+	provider.ErrInsufficientStake: "the sender has less than that staked with the validator; see `harbor stake show`",
+	provider.ErrStillMoving:       "some of that stake was redelegated lately and cannot move again yet; see `harbor stake show`",
+	provider.ErrTooManyEntries:    "the sender has too many withdrawals or redelegations under way; wait for some to end",
+	provider.ErrUnsettled:         "the validator's penalty is being collected; try again in a few blocks",
+	provider.ErrLastValidator:     "the last validator and its stake stay until another is eligible",
+	provider.ErrValidatorGone:     "that validator is banned or has left; see `harbor validator list`",
+	provider.ErrNotOperator:       "only the validator's operator may do that; sign with its key",
+	provider.ErrNotSeated:         "only a validator in the set may vote; see `harbor validator list`",
+	provider.ErrNameTaken:         "a validator has that name, or once had it; choose another",
+	provider.ErrKeyUsed:           "that signing key has served before; make a new one",
+	provider.ErrBadKeyProof:       "the signing key's proof is not for this validator and network; make it again",
+	provider.ErrNameInUse:         "a ledger has that name; choose another",
+	provider.ErrNoRoom:            "the network has no room for another launch; wait, or outbid a waiting one with --deposit",
+}
+
+func explainFailure(receipt *client.Receipt) error {
+	advice := "the application says " + strings.ReplaceAll(receipt.Failure, "_", " ")
+	for failure, known := range failureAdvice {
+		if app.FailureCode(failure) == receipt.Failure {
+			advice = known
+		}
+	}
+	return fmt.Errorf("the transaction failed (%s): %s (saved as %v in block %d of %s)",
+		receipt.Failure, advice, receipt.ID, receipt.Height, receipt.Ledger)
+}
+
+var refusalAdvice = map[string]string{
+	"unknown_sender":    "pay that account something on this ledger first",
+	"fee_too_low":       "fund the sender, or raise --max-fee",
+	"invalid_operation": "check the arguments, and the ledger's application in `harbor consumer list`",
+	"pool_full":         "try again shortly",
+	"halted":            "see `harbor status`, and try again when the ledger is running",
+	"expired":           "sign it again",
+}
+
+func explainRefusal(err error) error {
+	// An undecided transaction may hold a refusal too, but trying that one again could pay twice.
+	if _, undecided := errors.AsType[*client.Undecided](err); undecided {
+		return fmt.Errorf("%w, with `harbor tx show`", err)
+	}
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusalAdvice[refusal.Code] != "" {
+		return fmt.Errorf("%w; %s", err, refusalAdvice[refusal.Code])
+	}
+	return err
+}

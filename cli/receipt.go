@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+)
+
+func (p *program) receiptCommand() *cobra.Command {
+	return console.Group("receipt", "Check the proof that a transaction is saved", &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check every field of a receipt against its proof",
+		Long: `Check every field of a receipt, as a transaction command prints it with --json, from this
+home's checkpoint. FILE may be - for standard input. A genuine receipt of a failed
+transaction verifies too, so read its status.`,
+		Example: `  harbor receipt verify receipt.json
+  harbor pay --ledger quill --from alice --to bob --amount 25 --json | harbor receipt verify -`,
+		Args: console.Arguments("FILE"),
+		RunE: func(command *cobra.Command, args []string) error { return p.verifyReceipt(command.Context(), args[0]) },
+	})
+}
+
+func (p *program) verifyReceipt(ctx context.Context, path string) error {
+	text, err := p.readDocument(path)
+	if err != nil {
+		return err
+	}
+	receipt, err := client.ParseReceipt(text)
+	if err != nil {
+		return fmt.Errorf("%w; a receipt is what a transaction command prints with --json", err)
+	}
+	c, err := p.Connect()
+	if err != nil {
+		return err
+	}
+	if err := c.VerifyReceipt(ctx, receipt); err != nil {
+		return fmt.Errorf("%w; do not rely on it, and see `harbor tx show`", err)
+	}
+	return p.Print(struct {
+		Valid  bool       `json:"valid"`
+		ID     chain.TxID `json:"id"`
+		Status string     `json:"status"`
+		reading
+	}{true, receipt.ID, receipt.Status, reading{receipt.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
+		fmt.Fprintf(w, "The receipt is valid: transaction %v %s in block %d of %s.\n", receipt.ID, receipt.Status, receipt.Height, receipt.Ledger)
+		book := p.addressBook()
+		for _, event := range receipt.Events {
+			fmt.Fprintln(w, "  "+describeEvent(event, book))
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/client"
+)
+
+// A sending is the flags and the steps that every transaction command shares.
+type sending struct {
+	p        *program
+	command  *cobra.Command
+	from     string
+	after    string
+	draft    client.Draft
+	signOnly bool
+}
+
+// sending gives a command the flags of a transaction.
+func (p *program) sending(command *cobra.Command) *sending {
+	s := &sending{p: p, command: command}
+	flags := command.Flags()
+	flags.StringVar(&s.from, "from", "", "the `name` of the key that signs")
+	flags.StringVar(&s.draft.Memo, "memo", "", "public `text` to save with the transaction")
+	flags.StringVar(&s.after, "after", "", "run only after the transaction with this `id` has succeeded")
+	flags.DurationVar(&s.draft.Lifetime, "expires-in", client.DefaultLifetime, "how long the transaction stays valid, at most 2m")
+	flags.Var(number{&s.draft.MaxFee, 0}, "max-fee", "the highest fee to accept (default the ledger's fee)")
+	flags.BoolVar(&s.signOnly, "sign-only", false, "print the signed transaction, for harbor tx send, and do not send it")
+	return s
+}
+
+// key returns the key that signs.
+func (s *sending) key() (chain.PrivateKey, error) {
+	if s.from == "" {
+		return chain.PrivateKey{}, errors.New("--from is missing; name the key that signs, one of `harbor keys list`")
+	}
+	address, err := chain.ParseAddress(s.from)
+	if err != nil {
+		return s.p.Home.Key(s.from)
+	}
+	key, err := s.p.Home.Key(s.p.addressBook().name(address))
+	if err != nil {
+		return key, fmt.Errorf("no key in %s signs for %v; add it with `harbor keys import`", s.p.Home, address)
+	}
+	return key, nil
+}
+
+// send signs the operations, waits for their verified receipt and prints it. Summary says what they
+// did, for a person. If they failed, so does the command.
+func (s *sending) send(ctx context.Context, ledgerName, summary string, operations ...chain.Operation) error {
+	receipt, err := s.submit(ctx, ledgerName, operations...)
+	if receipt == nil || err != nil {
+		return err
+	}
+	return s.p.printReceipt(receipt, summary)
+}
+
+// submit is send for a command that has more to do before it prints. With --sign-only it prints the
+// signed transaction and returns no receipt.
+func (s *sending) submit(ctx context.Context, ledgerName string, operations ...chain.Operation) (*client.Receipt, error) {
+	key, err := s.key()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.completeDraft(operations); err != nil {
+		return nil, err
+	}
+	ledger, err := s.p.ledger(ctx, ledgerName)
+	if err != nil {
+		return nil, err
+	}
+	tx, err := s.sign(ctx, ledger, key)
+	if err != nil {
+		return nil, err
+	}
+	if s.signOnly {
+		return nil, s.p.printSigned(ledgerName, tx)
+	}
+	return s.p.transact(ctx, ledger, tx)
+}
+
+func (s *sending) completeDraft(operations []chain.Operation) error {
+	switch {
+	case s.draft.Lifetime <= 0 || s.draft.Lifetime > chain.MaxTxLifetime.Std():
+		return fmt.Errorf("--expires-in must be above zero and at most %v", chain.MaxTxLifetime)
+	case len(s.draft.Memo) > chain.MaxMemoBytes:
+		return fmt.Errorf("--memo has %d bytes, over the limit of %d; shorten it", len(s.draft.Memo), chain.MaxMemoBytes)
+	case !utf8.ValidString(s.draft.Memo):
+		return errors.New("--memo is not UTF-8 text; check the terminal's encoding")
+	case s.after != "":
+		s.draft.After = new(chain.TxID)
+		if err := s.draft.After.UnmarshalText([]byte(s.after)); err != nil {
+			return fmt.Errorf("--after: %w; copy the id from a receipt", err)
+		}
+	}
+	s.draft.Operations = operations
+	return nil
+}
+
+// offlineAfter is how long --sign-only waits for a node to tell it the fee.
+const offlineAfter = 2 * time.Second
+
+func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key chain.PrivateKey) (*chain.Tx, error) {
+	switch {
+	case s.command.Flags().Changed("max-fee"):
+		return client.Sign(ledger.Domain(), key, s.draft)
+	case !s.signOnly:
+		return ledger.Sign(ctx, key, s.draft)
+	}
+	brief, cancel := context.WithTimeout(ctx, offlineAfter)
+	defer cancel()
+	if status, err := ledger.Status(brief); err == nil {
+		s.draft.MaxFee = status.Terms.Fee
+	} else {
+		s.p.Progress("No node told the fee, so this transaction accepts none. If %s charges one, pass --max-fee.", ledger.Name())
+	}
+	return client.Sign(ledger.Domain(), key, s.draft)
+}
+
+// transact sends a signed transaction and returns its receipt if it succeeded. A script also gets
+// the receipt of one that failed, since that proves it can never succeed.
+func (p *program) transact(ctx context.Context, ledger *client.Ledger, tx *chain.Tx) (*client.Receipt, error) {
+	receipt, err := ledger.Send(ctx, tx)
+	if err != nil {
+		return nil, explainRefusal(err)
+	}
+	if receipt.Succeeded() {
+		return receipt, nil
+	}
+	if p.JSON {
+		err = p.Print(receipt, nil)
+	}
+	return nil, errors.Join(explainFailure(receipt), err)
+}
+
+func (p *program) printReceipt(receipt *client.Receipt, summary string) error {
+	return p.Printf(receipt, "%s.\nSaved in block %d of %s, and verified. Transaction %v", summary, receipt.Height, receipt.Ledger, receipt.ID)
+}

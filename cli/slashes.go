@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+	"harbor/internal/provider"
+)
+
+// A loss is one account's part of a penalty.
+type loss struct {
+	Amount  uint64           `json:"amount"`
+	Penalty provider.Penalty `json:"penalty"`
+}
+
+func (p *program) slashesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "slashes ACCOUNT",
+		Short:   "Show what an account has lost to validators' penalties",
+		Example: "  harbor stake slashes alice",
+		Args:    console.Arguments("ACCOUNT"),
+		RunE: func(command *cobra.Command, args []string) error {
+			account, err := p.Home.Account(args[0])
+			if err != nil {
+				return err
+			}
+			losses, err := p.lossesOf(command.Context(), account)
+			if err != nil {
+				return err
+			}
+			return p.Print(map[string]any{"account": account, "slashes": losses}, func(w io.Writer) {
+				if len(losses) == 0 {
+					fmt.Fprintf(w, "%s has lost nothing to a penalty.\n", args[0])
+				}
+				for _, l := range losses {
+					fmt.Fprintf(w, "%s lost %s with %s: %s\n", args[0], console.Amount(l.Amount), l.Penalty.Validator, describePenalty(l.Penalty))
+				}
+			})
+		},
+	}
+}
+
+// lossesOf reads each penalty's charges from the blocks that collected it, since the state keeps
+// only their sum.
+func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, error) {
+	var penalties []provider.Penalty
+	err := askAll(ctx, p, chain.ProviderName, provider.PenaltiesQuery, provider.PenaltiesRequest{},
+		func(page client.Answer[provider.PenaltyList]) *provider.PenaltiesRequest {
+			penalties = append(penalties, page.Value.Penalties...)
+			return page.Value.Next
+		})
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return nil, err
+	}
+	// Penalties are collected one after another, oldest first, so each starts where the last ended.
+	losses, cursor := []loss{}, client.Cursor{}
+	for i := len(penalties) - 1; i >= 0; i-- {
+		if cursor.Height < penalties[i].SlashHeight {
+			cursor = client.Cursor{Height: penalties[i].SlashHeight}
+		}
+		amount, err := chargedTo(ctx, ledger, account, penalties[i].Burned, &cursor)
+		if err != nil {
+			return nil, err
+		}
+		if amount > 0 {
+			losses = append(losses, loss{amount, penalties[i]})
+		}
+	}
+	return losses, nil
+}
+
+// chargedTo moves a cursor over charges that add up to burned, and returns one account's part of them.
+func chargedTo(ctx context.Context, ledger *client.Ledger, account chain.Address, burned uint64, cursor *client.Cursor) (part uint64, _ error) {
+	if burned == 0 {
+		return 0, nil
+	}
+	var sum uint64
+	for page, err := range ledger.Events(ctx, client.EventFilter{After: *cursor}) {
+		if err != nil {
+			return 0, err
+		}
+		for _, event := range page.Events {
+			if event.Kind != provider.EventCharge {
+				continue
+			}
+			if *cursor = event.Cursor; event.From == account {
+				part += event.Amount
+			}
+			if sum += event.Amount; sum >= burned {
+				return part, nil
+			}
+		}
+	}
+	return part, nil
+}
+
+func describePenalty(penalty provider.Penalty) string {
+	text := fmt.Sprintf("%s on %s at height %d, for %v of the stake of %s after provider block %d = %s",
+		penalty.Offence, penalty.Ledger, penalty.Height, penalty.Fraction,
+		console.Amount(penalty.Stake), penalty.ProviderHeight, console.Amount(penalty.Amount))
+	if !penalty.Settled {
+		text += fmt.Sprintf(" (collected from provider block %d)", penalty.SlashHeight)
+	}
+	return text
+}

@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+)
+
+func (p *program) txCommand() *cobra.Command {
+	return console.Group("tx", "Look up a transaction, or send any", p.txShowCommand(), p.txSendCommand(), p.txCallCommand())
+}
+
+// A signedTx is what --sign-only prints. The fields before Bytes repeat what it holds, for a reader.
+type signedTx struct {
+	ID     chain.TxID    `json:"id"`
+	Ledger string        `json:"ledger"`
+	Sender chain.Address `json:"sender"`
+	Expiry chain.Time    `json:"expiry"`
+	Bytes  chain.Bytes   `json:"transaction"`
+}
+
+// printSigned prints JSON with or without --json, since the output is for a file.
+func (p *program) printSigned(ledger string, tx *chain.Tx) error {
+	return json.NewEncoder(p.Out).Encode(signedTx{tx.ID, ledger, tx.Sender, tx.Guard.Expiry, tx.Raw})
+}
+
+func (s *signedTx) parse(network chain.Hash) (*chain.Tx, error) {
+	tx, err := chain.ParseTx(network, s.Bytes)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(chain.VerifyTxs([]*chain.Tx{tx})) > 0:
+		return nil, errors.New("its signature is bad, so it was altered or is for another network")
+	case tx.ID != s.ID || tx.Sender != s.Sender || tx.Guard.Expiry != s.Expiry:
+		return nil, errors.New("its id, sender or expiry is not the one that was signed")
+	}
+	return tx, nil
+}
+
+func (p *program) txSendCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "send FILE",
+		Short: "Send a transaction that was signed with --sign-only",
+		Long: `Send a transaction that was signed with --sign-only. FILE may be - for standard input.
+Sending the same file again is safe: it applies once, and gives the same receipt.`,
+		Example: `  harbor tx send payment.json
+  harbor pay --ledger quill --from alice --to bob --amount 25 --sign-only | harbor tx send -`,
+		Args: console.Arguments("FILE"),
+	}
+	expected := command.Flags().String("ledger", "", "refuse a transaction that is not for the ledger of this `name`")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		text, err := p.readDocument(args[0])
+		if err != nil {
+			return err
+		}
+		signed, err := decodeExactly[signedTx](text)
+		if err != nil || len(signed.Bytes) == 0 {
+			return fmt.Errorf("%s is not a signed transaction (%w); write one with --sign-only", args[0], cmp.Or(err, errors.New("it holds none")))
+		}
+		ledger, err := p.ledger(command.Context(), cmp.Or(*expected, signed.Ledger))
+		if err != nil {
+			return err
+		}
+		tx, err := signed.parse(ledger.Domain().Network)
+		if err != nil {
+			return fmt.Errorf("%s cannot be sent: %w; sign it again", args[0], err)
+		}
+		if tx.Ledger != ledger.Domain().Ledger {
+			return fmt.Errorf("%s was signed for another ledger than %s; send it there, or sign it again", args[0], ledger.Name())
+		}
+		receipt, err := p.transact(command.Context(), ledger, tx)
+		if err != nil {
+			return err
+		}
+		return p.printReceipt(receipt, "The transaction succeeded")
+	}
+	return command
+}
+
+// A txReport is where a transaction stands and, once it is saved, what it said and did.
+type txReport struct {
+	ID         chain.TxID      `json:"id"`
+	Ledger     string          `json:"ledger"`
+	Status     string          `json:"status"`
+	Expiry     chain.Time      `json:"expiry"`
+	Height     uint64          `json:"height,omitempty"`
+	Failure    string          `json:"failure,omitempty"`
+	Sender     chain.Address   `json:"sender,omitzero"`
+	Memo       string          `json:"memo,omitempty"`
+	Operations []operationText `json:"operations,omitempty"`
+	Receipt    *client.Receipt `json:"receipt,omitempty"`
+}
+
+type operationText struct {
+	Kind      string          `json:"kind"`
+	Arguments json.RawMessage `json:"arguments"`
+}
+
+func (p *program) txShowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "show ID",
+		Short: "Show whether a transaction succeeded, failed, is pending or has expired",
+		Long: `Show where a transaction stands. Succeeded, failed and expired are proven and final.
+After pending or unknown it may still be saved, so do not sign it afresh yet.`,
+		Example: "  harbor tx show $ID --ledger quill",
+		Args:    console.Arguments("ID"),
+	}
+	name := ledgerFlag(command)
+	wait := command.Flags().Duration("wait", 0, "how long to wait for a final status, at most 30s")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx := command.Context()
+		id, err := api.ParseTxID(args[0])
+		if err != nil {
+			return fmt.Errorf("%w; copy the id from a receipt", err)
+		}
+		ledger, err := p.ledger(ctx, *name)
+		if err != nil {
+			return err
+		}
+		found, err := ledger.Transaction(ctx, id, max(*wait, 0))
+		if err != nil {
+			return err
+		}
+		report := txReport{ID: id, Ledger: *name, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt}
+		if found.Receipt != nil {
+			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
+			report.Sender, report.Memo = found.Tx.Sender, found.Tx.Memo
+			// Without the application's code the arguments are null, rather than a node's word.
+			application, _ := p.applicationOf(ctx, ledger)
+			for _, operation := range found.Tx.Operations {
+				text := operationText{Kind: operation.Kind}
+				if application != nil && application.Operation(operation.Kind) != nil {
+					text.Arguments, _ = application.Operation(operation.Kind).ToJSON(operation.Body)
+				}
+				report.Operations = append(report.Operations, text)
+			}
+		}
+		return p.Print(report, func(w io.Writer) { report.describe(w, p.addressBook()) })
+	}
+	return command
+}
+
+func (r *txReport) describe(w io.Writer, book addressBook) {
+	console.Row(w, "Status", r.Status)
+	if r.Receipt == nil {
+		console.Row(w, "Expiry", r.Expiry)
+		return
+	}
+	if r.Failure != "" {
+		console.Row(w, "Failure", r.Failure)
+	}
+	console.Row(w, "Block", fmt.Sprintf("%d of %s, at %v", r.Height, r.Ledger, r.Receipt.Time))
+	console.Row(w, "Sender", book.name(r.Sender))
+	if r.Memo != "" {
+		console.Row(w, "Memo", r.Memo)
+	}
+	for _, operation := range r.Operations {
+		console.Row(w, "Operation", operation.Kind+" "+string(operation.Arguments))
+	}
+	for _, event := range r.Receipt.Events {
+		console.Row(w, "Event", describeEvent(event, book))
+	}
+}

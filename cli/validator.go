@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/provider"
+)
+
+// validatorUserCommands are the verbs of `validator` that need no validator's host.
+func (p *program) validatorUserCommands() []*cobra.Command {
+	return []*cobra.Command{
+		{
+			Use:     "list",
+			Short:   "List the validators, by stake",
+			Example: "  harbor validator list",
+			RunE:    func(command *cobra.Command, _ []string) error { return p.listValidators(command.Context()) },
+		},
+		{
+			Use:     "show NAME",
+			Short:   "Show a validator's stake, status and penalties",
+			Example: "  harbor validator show v1",
+			Args:    console.Arguments("NAME"),
+			RunE:    func(command *cobra.Command, args []string) error { return p.showValidator(command.Context(), args[0]) },
+		},
+		p.unjailCommand(),
+	}
+}
+
+func (p *program) listValidators(ctx context.Context) error {
+	all, err := p.validatorRecords(ctx)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(all, func(a, b provider.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
+	var power uint64
+	for _, v := range all {
+		if v.InSet {
+			power += v.Stake
+		}
+	}
+	return p.Print(map[string]any{"validators": all}, func(w io.Writer) {
+		console.Row(w, "NAME", "STATUS", "STAKE", "POWER", "ADDRESS")
+		for _, v := range all {
+			share := "-"
+			if v.InSet {
+				share = percentage(v.Stake, power)
+			}
+			console.Row(w, v.Name, v.Status, console.Amount(v.Stake), share, v.Address)
+		}
+	})
+}
+
+func percentage(part, whole uint64) string {
+	return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(max(whole, 1)))
+}
+
+func (p *program) showValidator(ctx context.Context, name string) error {
+	v, err := p.validatorRecord(ctx, name)
+	if err != nil {
+		return err
+	}
+	return p.Print(v, func(w io.Writer) {
+		console.Row(w, "Name", v.Name)
+		console.Row(w, "Status", v.Status)
+		console.Row(w, "Stake", console.Amount(v.Stake))
+		console.Row(w, "Holders", console.Amount(v.Holders))
+		console.Row(w, "Operator", v.Operator)
+		console.Row(w, "Signing key", v.Key)
+		console.Row(w, "Address", v.Address)
+		console.Row(w, "API", cmp.Or(v.API, "-"))
+		for _, penalty := range v.Penalties {
+			console.Row(w, "Penalty", describePenalty(penalty))
+		}
+		if len(v.Penalties) > 0 {
+			fmt.Fprintln(w, "`harbor stake slashes ACCOUNT` shows one delegator's part.")
+		}
+	})
+}
+
+func (p *program) unjailCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "unjail [NAME]",
+		Short:   "Return a validator that was jailed for downtime; start its nodes first",
+		Example: "  harbor validator unjail --from v1",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	o := p.operating(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		o.validator = append(args, o.validator)[0]
+		v, err := o.identify(command.Context())
+		if err != nil {
+			return err
+		}
+		if v.Status != provider.StatusJailed {
+			return fmt.Errorf("%s is %s, not jailed; see `harbor validator show %[1]s`", v.Name, v.Status)
+		}
+		return o.send(command.Context(), chain.ProviderName, "Unjailed "+v.Name, provider.Unjail.With(provider.ValidatorName{Validator: v.Name}))
+	}
+	return command
+}
+
+// An operating is a sending in a validator's name, signed by its operator.
+type operating struct {
+	*sending
+	validator string
+}
+
+func (p *program) operating(command *cobra.Command) *operating {
+	o := &operating{sending: p.sending(command)}
+	command.Flags().StringVar(&o.validator, "validator", "", "the validator's `name` (default the one that --from operates)")
+	return o
+}
+
+// identify returns the validator that acts. Either of --from and --validator implies the other.
+func (o *operating) identify(ctx context.Context) (provider.Validator, error) {
+	if o.validator != "" {
+		v, err := o.p.validatorRecord(ctx, o.validator)
+		o.from = cmp.Or(o.from, v.Operator.String())
+		return v.Validator, err
+	}
+	key, err := o.key()
+	if err != nil {
+		return provider.Validator{}, err
+	}
+	all, err := o.p.validatorRecords(ctx)
+	if err != nil {
+		return provider.Validator{}, err
+	}
+	switch own := slices.DeleteFunc(all, func(v provider.Validator) bool { return v.Operator != key.Address() }); len(own) {
+	case 0:
+		return provider.Validator{}, fmt.Errorf("%s operates no validator; pass an operator's key with --from", o.from)
+	case 1:
+		return own[0], nil
+	default:
+		return provider.Validator{}, fmt.Errorf("%s operates %d validators; name one with --validator", o.from, len(own))
+	}
+}
