@@ -39,10 +39,10 @@ event takes effect exactly once.`,
 				return err
 			}
 		}
-		err = p.printEvents(command.Context(), *name, filter)
-		switch {
+		switch err = p.printEvents(command.Context(), *name, filter); {
 		case filter.Follow && command.Context().Err() != nil:
-			return nil
+			// An interrupt is the way to stop following.
+			err = nil
 		case errors.Is(err, client.ErrPruned):
 			return fmt.Errorf("%w; ask a node that keeps every block, with --node", err)
 		}

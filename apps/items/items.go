@@ -112,4 +112,6 @@ func handOver(c *app.Context, item Item, to chain.Address, kind string, paid uin
 	item.Owner, item.Price = to, 0
 	catalogue.Set(c, item.ID, item.Properties)
 	holdings.Set(c, holding{to, item.ID}, struct{}{})
+	// Without an account, an owner who has never held funds could not pass the item on.
+	c.OpenAccount(to)
 }

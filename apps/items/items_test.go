@@ -42,6 +42,12 @@ func TestAnItemKeepsItsMinterAndAttributesWhenGiven(t *testing.T) {
 	require.JSONEq(t, fmt.Sprintf(`{"item": 7, "owner": "%v", "minter": "%v", "attributes": {"kind": "sword"}}`, bob, alice), string(text))
 }
 
+func TestAnOwnerWhoNeverHeldFundsCanPassAnItemOn(t *testing.T) {
+	l := newLedger(t, nil)
+	l.Must("alice", items.Give.With(items.Gift{Item: 7, To: apptest.Address("newcomer")}))
+	l.Must("newcomer", items.Give.With(items.Gift{Item: 7, To: bob}))
+}
+
 func TestOnlyTheOwnerMayGiveBurnOrSell(t *testing.T) {
 	l := newLedger(t, nil)
 	for _, operation := range []chain.Operation{
