@@ -68,7 +68,7 @@ func NextPacket(ctx context.Context, source Source, place *Place) (*chain.Packet
 	if !place.wants(&newest.Header) {
 		return nil, nil
 	}
-	b := backlog{source: source, place: place, newest: newest}
+	b := backlog{source: source, place: place}
 	if missing := newest.Header.Log.Length - place.Log.Length; missing > 0 {
 		entries, err := source.Entries(ctx, place.Log.Length)
 		if err != nil {
@@ -78,10 +78,15 @@ func NextPacket(ctx context.Context, source Source, place *Place) (*chain.Packet
 			return nil, fmt.Errorf("the source does not have entry %d of its log", place.Log.Length+1)
 		}
 	}
-	if newest.Header.Ledger == chain.ProviderID {
-		return b.updates(ctx)
+	if packet, err := b.upTo(newest); !isTooAmbitious(err) {
+		return packet, err
 	}
-	return b.outbox(ctx)
+	if newest.Header.Ledger == chain.ProviderID {
+		// A step of one update always holds, because the set that the consumer trusts signed its block.
+		return b.longestStep(ctx, 0, uint64(len(b.entries))+1, b.updateHeight)
+	}
+	// Reports do not name their block, so every height is a candidate.
+	return b.longestStep(ctx, place.Height, newest.Header.Height, func(height uint64) (uint64, error) { return height, nil })
 }
 
 func (p *Place) wants(header *chain.Header) bool {
@@ -112,83 +117,66 @@ func fitPacket(entries []chain.Bytes) []chain.Bytes {
 type backlog struct {
 	source  Source
 	place   *Place
-	newest  *chain.CertifiedHeader
 	entries []chain.Bytes
 }
 
-// reaches reports whether the entries go as far as the log under header.
-func (b *backlog) reaches(header *chain.CertifiedHeader) bool {
-	return header.Header.Log.Length <= b.place.Log.Length+uint64(len(b.entries))
+// errTooLong means that a header's log goes further than one packet can.
+var errTooLong = errors.New("the entries do not fit one packet")
+
+func isTooAmbitious(err error) bool {
+	return errors.Is(err, errTooLong) || errors.Is(err, light.ErrTooFar)
 }
 
+// upTo returns the packet that ends at header, if the receiver could take it.
 func (b *backlog) upTo(header *chain.CertifiedHeader) (*chain.Packet, error) {
-	if !b.reaches(header) || header.Header.Log.Length < b.place.Log.Length {
-		return nil, fmt.Errorf("the source's header %d does not agree with its log", header.Header.Height)
+	read := b.place.Log
+	if header.Header.Log.Length > read.Length+uint64(len(b.entries)) {
+		return nil, errTooLong
 	}
-	count := header.Header.Log.Length - b.place.Log.Length
-	return &chain.Packet{CertifiedHeader: *header, After: b.place.Log, Entries: b.entries[:count]}, nil
-}
-
-// updates returns the whole backlog if the consumer could trust it, and otherwise halves the step.
-// A step of one update always holds, because the set that the consumer trusts signed its block.
-func (b *backlog) updates(ctx context.Context) (*chain.Packet, error) {
-	if b.place.Trusted == nil {
-		return nil, errors.New("the consumer does not say which set it trusts")
-	}
-	err := light.ErrTooFar
-	var packet *chain.Packet
-	if b.reaches(b.newest) {
-		packet, err = b.trustworthy(b.newest)
-	}
-	for count := len(b.entries); count > 0 && errors.Is(err, light.ErrTooFar); count /= 2 {
-		var header *chain.CertifiedHeader
-		if header, err = b.headerOf(ctx, b.entries[count-1]); err == nil {
-			packet, err = b.trustworthy(header)
+	// A provider that has consumed part of a packet is ahead of that consumer's earlier headers.
+	count := header.Header.Log.Length - min(read.Length, header.Header.Log.Length)
+	packet := &chain.Packet{CertifiedHeader: *header, After: read, Entries: b.entries[:count]}
+	if b.place.Trusted != nil {
+		if _, _, err := light.VerifyUpdates(header.Header.Network, read, b.place.Trusted, packet); err != nil {
+			return nil, fmt.Errorf("the packet of provider block %d: %w", header.Header.Height, err)
 		}
-	}
-	return packet, err
-}
-
-func (b *backlog) headerOf(ctx context.Context, entry []byte) (*chain.CertifiedHeader, error) {
-	update, err := codec.DecodeShared[chain.Update](entry)
-	if err != nil {
-		return nil, fmt.Errorf("an update from the source has a %w", err)
-	}
-	return b.source.Header(ctx, update.Height)
-}
-
-func (b *backlog) trustworthy(header *chain.CertifiedHeader) (*chain.Packet, error) {
-	packet, err := b.upTo(header)
-	if err != nil {
-		return nil, err
-	}
-	if _, _, err := light.VerifyUpdates(header.Header.Network, b.place.Log, b.place.Trusted, packet); err != nil {
-		return nil, fmt.Errorf("the packet of provider block %d: %w", header.Header.Height, err)
 	}
 	return packet, nil
 }
 
-// outbox returns the packet of the newest header whose outbox fits. The provider knows every set, so
-// trust is no limit; but reports do not name their block, so that header has to be searched for.
-func (b *backlog) outbox(ctx context.Context) (*chain.Packet, error) {
-	if b.reaches(b.newest) {
-		return b.upTo(b.newest)
-	}
-	var best *chain.CertifiedHeader
-	for low, high := b.place.Height, b.newest.Header.Height; high-low > 1; {
+// longestStep bisects for the last of the candidates between low and high, both left out, whose packet
+// the receiver could take. Each step costs the receiver a block, so it is worth the search.
+func (b *backlog) longestStep(ctx context.Context, low, high uint64, heightOf func(candidate uint64) (uint64, error)) (best *chain.Packet, _ error) {
+	for high-low > 1 {
 		middle := low + (high-low)/2
-		header, err := b.source.Header(ctx, middle)
+		height, err := heightOf(middle)
 		if err != nil {
-			return nil, fmt.Errorf("reading header %d: %w", middle, err)
+			return nil, err
 		}
-		if b.reaches(header) {
-			low, best = middle, header
-		} else {
+		header, err := b.source.Header(ctx, height)
+		if err != nil {
+			return nil, fmt.Errorf("reading header %d: %w", height, err)
+		}
+		switch packet, err := b.upTo(header); {
+		case err == nil:
+			low, best = middle, packet
+		case isTooAmbitious(err):
 			high = middle
+		default:
+			return nil, err
 		}
 	}
 	if best == nil {
-		return nil, fmt.Errorf("the reports of block %d do not fit a packet", b.place.Height+1)
+		return nil, errors.New("the receiver could not take even the source's next block")
 	}
-	return b.upTo(best)
+	return best, nil
+}
+
+// updateHeight returns the provider block that made the count-th update of the backlog.
+func (b *backlog) updateHeight(count uint64) (uint64, error) {
+	update, err := codec.DecodeShared[chain.Update](b.entries[count-1])
+	if err != nil {
+		return 0, fmt.Errorf("an update from the source has a %w", err)
+	}
+	return update.Height, nil
 }

@@ -1,0 +1,159 @@
+package crosschain
+
+import (
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/provider"
+)
+
+type consumer struct {
+	ledger *ledgertest.Ledger
+	launch uint64
+
+	// What the provider knows. Notice is the block that made it retiring.
+	state                          string
+	votedOut                       bool
+	notice, acknowledged, consumed uint64
+
+	// What the consumer knows: the newest packet applied, the next block's P, and that of each so far.
+	newest, p uint64
+	signedBy  []uint64
+}
+
+func (m *model) launched(l *ledgertest.Ledger) {
+	launch := l.Genesis.ProviderHeight
+	m.consumers[l.ID()] = &consumer{ledger: l, launch: launch, state: provider.StateRunning, acknowledged: launch, newest: launch, p: launch}
+}
+
+func (m *model) takePacket(packet *chain.Packet) {
+	c := m.consumers[packet.Header.Ledger]
+	require.NotEqual(m.t, provider.StateRetired, c.state)
+	require.LessOrEqual(m.t, packet.After.Length, c.consumed, "block %d skips reports", m.height())
+	for _, entry := range packet.Entries[c.consumed-packet.After.Length:] {
+		report, err := codec.Decode[chain.Report](entry)
+		require.NoError(m.t, err)
+		if report.Downtime != nil {
+			m.checkDowntime(c, report.Downtime)
+			m.takeDowntime(c, report.Downtime)
+			continue
+		}
+		require.GreaterOrEqual(m.t, m.offences[report.DoubleSign.First.Signature].anchoredAt, m.horizon, "an acknowledgement overtook evidence")
+		m.takeEvidence(report.DoubleSign)
+		m.seen["evidence by outbox"]++
+	}
+	c.consumed, c.acknowledged = packet.Header.Log.Length, max(c.acknowledged, packet.Header.MaturedThrough)
+}
+
+// checkDowntime reads a report's window from the certificates themselves.
+func (m *model) checkDowntime(c *consumer, report *chain.Downtime) {
+	window := c.ledger.Blocks[report.Height-m.settings.DowntimeWindow : report.Height]
+	attended := 0
+	for _, block := range window {
+		index, seated := block.Signers.ByName(report.Validator)
+		require.True(m.t, seated, "%+v covers a block without duty", report)
+		if block.Certificate.Has(index) {
+			attended++
+		}
+	}
+	require.Less(m.t, 100*attended, 5*len(window))
+	require.Equal(m.t, chain.Downtime{
+		Validator: report.Validator, FirstProviderHeight: window[0].Header.ProviderHeight, FirstTime: window[0].Header.Time,
+		Height: report.Height, ProviderHeight: c.signedBy[report.Height-1],
+	}, *report)
+}
+
+// waited reports whether a period has passed since a provider block, in time and in blocks: just
+// about, which permits what waits for it, or with a block to spare, which requires it.
+func (m *model) waited(since uint64, now chain.Time, period chain.Duration) (may, must bool) {
+	if since >= m.height() {
+		return false, false
+	}
+	least := min(now.Since(m.past[since].time), chain.Duration(m.height()-since)*m.settings.BlockInterval)
+	return least >= period, least > period
+}
+
+func (m *model) followLifecycles(block *ledgertest.Block) {
+	s := m.settings
+	for _, l := range m.network.Consumers {
+		c := m.consumers[l.ID()]
+		if c == nil {
+			require.Equal(m.t, m.height(), l.Genesis.ProviderHeight)
+			m.launched(l)
+			m.seen["launches"]++
+			continue
+		}
+		var may, must bool
+		next := provider.StateRetired
+		switch c.state {
+		case provider.StateRunning:
+			may, must = m.waited(c.acknowledged+1, block.Header.Time, s.MaturityPeriod+s.RetireAfter)
+			may, next = may || c.votedOut, provider.StateRetiring
+		case provider.StateRetiring:
+			may, must = m.waited(c.notice, block.Header.Time, s.TrustPeriod+s.ClockAllowance+s.MaturityPeriod)
+		}
+		state := ledgertest.Ask(m.network.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: l.ID()}).State
+		if state == c.state {
+			require.False(m.t, must, "%s is still %s after block %d", l.Genesis.Name, state, m.height())
+			continue
+		}
+		require.True(m.t, may && state == next, "%s became %s in block %d", l.Genesis.Name, state, m.height())
+		if c.state = state; state == provider.StateRetiring {
+			c.notice = m.height()
+		}
+		m.seen[state]++
+	}
+}
+
+func (m *model) consumerBlock(c *consumer, block *ledgertest.Block) {
+	m.seen["consumer blocks"]++
+	header, trust := &block.Header, m.settings.TrustPeriod
+	require.Equal(m.t, c.p, header.ProviderHeight)
+	require.Equal(m.t, m.past[c.p].set, header.Signers)
+	c.signedBy = append(c.signedBy, c.p)
+	if c.notice > 0 && c.newest >= c.notice {
+		require.LessOrEqual(m.t, header.Time, m.past[c.notice].time.Add(trust), "a block after the end of a retiring ledger")
+	}
+	if header.Time > m.past[c.p].time.Add(trust) {
+		require.Empty(m.t, block.Body.Txs, "a transaction past the lease")
+		require.True(m.t, slices.ContainsFunc(block.Body.Deliveries, func(d chain.Delivery) bool { return d.Packet != nil }))
+		m.seen["hand-overs"]++
+	}
+	if len(block.Body.Txs) > 0 {
+		require.GreaterOrEqual(m.t, c.p, m.horizon, "a transaction saved by stake that may have been paid")
+	}
+	for _, delivery := range block.Body.Deliveries {
+		if delivery.Packet != nil {
+			m.applyPacket(c, delivery.Packet, header.Time)
+		}
+	}
+	inbox, _ := c.ledger.Inbox(chain.ProviderID)
+	require.Equal(m.t, m.past[c.newest].log, inbox.Log)
+	require.Equal(m.t, c.p, header.NextProviderHeight)
+	require.Equal(m.t, m.maturedThrough(c), header.MaturedThrough, "block %d of %s", header.Height, c.ledger.Genesis.Name)
+}
+
+func (m *model) applyPacket(c *consumer, packet *chain.Packet, now chain.Time) {
+	require.Greater(m.t, packet.Header.Height, c.newest)
+	require.LessOrEqual(m.t, packet.After.Length, m.past[c.newest].log.Length, "an update was skipped")
+	if c.newest = packet.Header.Height; now <= m.past[c.newest].time.Add(m.settings.TrustPeriod) {
+		c.p = c.newest
+	} else {
+		m.seen["old packets"]++
+	}
+}
+
+// maturedThrough is the P of the newest block that is a period behind, in time and in blocks.
+func (m *model) maturedThrough(c *consumer) uint64 {
+	period, blocks := m.settings.MaturityPeriod, c.ledger.Blocks
+	for i := len(blocks) - 1 - int(period/m.settings.BlockInterval); i >= 0; i-- {
+		if c.ledger.Head().Time.Since(blocks[i].Header.Time) >= period {
+			return c.signedBy[i]
+		}
+	}
+	return c.launch
+}

@@ -1,0 +1,251 @@
+package crosschain
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/provider"
+)
+
+// A world does random things to a network, and shows every block to the model. The validator v0
+// never offends or withdraws, so that there is always one to take a seat.
+type world struct {
+	*ledgertest.Network
+	model      *model
+	random     *rand.Rand
+	validators []string
+	inFlight   []flight
+	// relayDown holds the consumers whose relays carry nothing at present.
+	relayDown map[chain.LedgerID]bool
+	launches  int
+}
+
+type flight struct {
+	delivery *chain.Delivery
+	to       *ledgertest.Ledger
+	due      chain.Time
+}
+
+func newWorld(t require.TestingT, seed uint64) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), relayDown: map[chain.LedgerID]bool{}}
+	s := chain.DevnetSettings()
+	s.UnbondingPeriod = w.seconds(12, 40)
+	s.MaturityPeriod, s.TrustPeriod, s.RetireAfter = w.seconds(3, 12), w.seconds(4, 12), w.seconds(15, 60)
+	s.LaunchGrace, s.MaxValidators, s.DowntimeWindow = w.seconds(0, 20), 6, pick[uint64](w, 10, 25)
+	s.DoubleSignSlash = pick(w, 5*chain.Percent, 5*chain.Percent, 333_333, chain.Whole)
+	s.DowntimeSlash = pick(w, chain.Percent/100, 7*chain.Percent, 60*chain.Percent)
+	s.DowntimeOutcome = pick(w, chain.OutcomeBan, chain.OutcomeJail)
+
+	config := ledgertest.Config{Settings: s, Accounts: []string{"alice", "bob", "carol"}, Consumers: []string{"quill", "tessel", "brightwater"}}
+	for i := range 10 {
+		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
+	}
+	w.Network = ledgertest.New(t, config)
+	// The world's own relays take the place of the harness's.
+	w.Provider.Cut = true
+	w.model = newModel(t, w.Network, config.Stakes, slices.Concat(config.Accounts, w.validators))
+	return w
+}
+
+func pick[T any](w *world, options ...T) T { return options[w.random.IntN(len(options))] }
+
+func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
+
+func (w *world) seconds(least, most int) chain.Duration {
+	return chain.Duration(least+w.random.IntN(most-least+1)) * chain.Second
+}
+
+// flip turns a fault on about once in every steps, and off again after about lasting.
+func (w *world) flip(on bool, every, lasting int) bool {
+	if on {
+		return !w.oneIn(lasting)
+	}
+	return w.oneIn(every)
+}
+
+func (w *world) secured() []*ledgertest.Ledger {
+	return slices.DeleteFunc(slices.Clone(w.Consumers), func(l *ledgertest.Ledger) bool {
+		return w.model.consumers[l.ID()].state == provider.StateRetired
+	})
+}
+
+func (w *world) run(steps int) {
+	for range steps {
+		w.disrupt()
+		for range w.random.IntN(4) {
+			w.stake()
+		}
+		w.govern()
+		if w.oneIn(45) {
+			w.offend()
+		}
+		w.relay()
+		w.Step()
+		w.model.observe()
+	}
+}
+
+func (w *world) disrupt() {
+	if w.oneIn(150) {
+		w.Now = w.Now.Add(w.seconds(5, 100))
+	}
+	w.Provider.Stopped = w.flip(w.Provider.Stopped, 120, 10)
+	if w.oneIn(60) {
+		w.Provider.Restart()
+		w.model.offered = nil
+	}
+	for _, l := range w.Consumers {
+		l.Stopped, w.relayDown[l.ID()] = w.flip(l.Stopped, 150, 15), w.flip(w.relayDown[l.ID()], 70, 15)
+		if down := w.flip(l.Absent != nil, 100, 20); !down {
+			l.Absent = nil
+		} else if l.Absent == nil {
+			l.Absent = []string{pick(w, w.validators[1:]...)}
+		}
+		if w.oneIn(100) {
+			l.Restart()
+		}
+		if w.oneIn(3) && !l.Stopped && !l.Head().Retiring {
+			l.Send("alice", payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 1}))
+		}
+	}
+}
+
+func (w *world) stake() {
+	i := intent{position: position{pick(w, "alice", "bob", "carol"), pick(w, w.validators...)}}
+	if w.oneIn(8) && i.validator != "v0" {
+		i.holder = i.validator
+	}
+	held := w.model.bonded[i.position]
+	i.amount = max(1, pick(w, 1, held/3, held/2, held, held+1))
+	var operation chain.Operation
+	switch i.to = pick(w, w.validators...); {
+	case held == 0 || w.oneIn(3):
+		// Now and then one delegation dwarfs the set, so that relays must take smaller steps.
+		i.amount = 1 + w.random.Uint64N(pick[uint64](w, 3, 50, 900, 900, 900, 900, 900, 900, 900, 40_000))
+		operation = provider.Delegate.With(provider.StakeChange{Validator: i.validator, Amount: i.amount})
+	case w.oneIn(2) && i.to != i.validator:
+		operation = provider.Redelegate.With(provider.Redelegation{Validator: i.validator, To: i.to, Amount: i.amount})
+	default:
+		operation = provider.Undelegate.With(provider.StakeChange{Validator: i.validator, Amount: i.amount})
+	}
+	w.send(i, operation)
+}
+
+func (w *world) send(i intent, operation chain.Operation) {
+	i.kind = operation.Kind
+	w.model.intents[w.Provider.Send(i.holder, operation).Tx.ID] = i
+}
+
+func (w *world) govern() {
+	name := pick(w, w.validators...)
+	if w.model.standings[name].jailed || w.oneIn(50) {
+		w.send(intent{position: position{name, name}}, provider.Unjail.With(provider.ValidatorName{Validator: name}))
+	}
+	if w.oneIn(20) {
+		key := ledgertest.SigningKey(fmt.Sprint(name, w.Now))
+		proof := provider.ProveKey(key, w.Provider.Genesis.Network, name, ledgertest.Address(name))
+		w.Provider.Send(name, provider.RotateKey.With(provider.KeyRotation{Validator: name, SigningKey: proof}))
+	}
+	secured := w.secured()
+	if len(secured) > 0 && w.oneIn(250) {
+		id := pick(w, secured...).ID()
+		w.model.consumers[id].votedOut = true
+		w.SendFromEach(func(v string) chain.Operation {
+			return provider.Vote.With(provider.Ballot{Validator: v, Motion: provider.Motion{Retire: &id}})
+		})
+	}
+	if len(secured) < 4 && w.oneIn(60) {
+		w.launches++
+		w.Provider.Send("alice", provider.Launch.With(w.NewLedger(fmt.Sprintf("ledger%d", w.launches))))
+	}
+	if w.oneIn(5) {
+		for _, l := range ledgertest.Ask(w.Provider, provider.LedgersQuery, provider.LedgersRequest{}).Ledgers {
+			if l.State == provider.StateLaunching {
+				w.SendFromEach(func(v string) chain.Operation {
+					return provider.Approve.With(provider.Approval{Validator: v, Ledger: l.ID})
+				})
+			}
+		}
+	}
+}
+
+// offend has one validator double-sign at several heights of several ledgers. Copies of the evidence
+// go to those ledgers and straight to the provider, each with a delay of its own.
+func (w *world) offend() {
+	name := pick(w, w.validators[1:]...)
+	for range 1 + w.random.IntN(5) {
+		l := pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...)
+		head := l.Head()
+		height := head.Height + 1 - min(head.Height, w.random.Uint64N(pick[uint64](w, 1, 10, 10, 60)))
+		set, o := head.NextSigners, offence{name, head.NextProviderHeight, head.NextProviderHeight}
+		if height <= head.Height {
+			set, o.providerHeight = l.Blocks[height-1].Signers, l.Blocks[height-1].Header.ProviderHeight
+		}
+		if _, seated := set.ByName(name); !seated {
+			continue
+		}
+		delivery := l.DoubleSign(name, height)
+		if anchor := delivery.Evidence.Anchor; anchor != nil {
+			o.anchoredAt = anchor.Header.ProviderHeight
+		}
+		// The same votes with another anchor would need another record.
+		if _, repeat := w.model.offences[delivery.Evidence.First.Signature]; repeat {
+			continue
+		}
+		w.model.offences[delivery.Evidence.First.Signature] = o
+		for range 1 + w.random.IntN(3) {
+			w.inFlight = append(w.inFlight, flight{delivery, pick(w, l, w.Provider), w.Now.Add(w.seconds(0, 8))})
+		}
+	}
+}
+
+// relay has each route lose some packets, and delay and repeat others.
+func (w *world) relay() {
+	for _, l := range w.secured() {
+		for _, route := range [][2]*ledgertest.Ledger{{w.Provider, l}, {l, w.Provider}} {
+			if w.relayDown[l.ID()] || w.oneIn(4) {
+				continue
+			}
+			for packet := route[0].PacketFor(route[1]); packet != nil; {
+				w.inFlight = append(w.inFlight, flight{packet, route[1], w.Now.Add(w.seconds(0, pick(w, 0, 0, 0, 3, 25)))})
+				if !w.oneIn(5) {
+					break
+				}
+			}
+		}
+	}
+	w.random.Shuffle(len(w.inFlight), func(i, j int) { w.inFlight[i], w.inFlight[j] = w.inFlight[j], w.inFlight[i] })
+	w.inFlight = slices.DeleteFunc(w.inFlight, func(f flight) bool {
+		if f.due <= w.Now && !f.to.Stopped {
+			if f.to.Offer(f.delivery); f.to == w.Provider && f.delivery.Evidence != nil {
+				w.model.offered = append(w.model.offered, f.delivery.Evidence)
+			}
+		}
+		return f.due <= w.Now
+	})
+}
+
+// heal ends every fault, and demands that all withdrawals are paid within the published bound.
+func (w *world) heal() {
+	w.Provider.Stopped, w.Provider.Cut = false, false
+	for _, l := range w.Consumers {
+		l.Stopped, l.Absent = false, nil
+	}
+	s := w.model.settings
+	bound := max(s.UnbondingPeriod, 2*s.MaturityPeriod+s.RetireAfter+s.TrustPeriod+s.ClockAllowance)
+	// The first step saves what was pooled, and each of the two waits ends in the block after its last.
+	for range bound/s.BlockInterval + 3 {
+		w.Step()
+		w.model.observe()
+	}
+	require.Empty(w.model.t, w.model.unbonding)
+	for _, l := range w.secured() {
+		require.True(w.model.t, l.Head().Retiring || !l.Halted(), "%s has not resumed", l.Genesis.Name)
+	}
+}
