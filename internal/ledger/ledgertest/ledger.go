@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/ledger"
@@ -89,6 +88,12 @@ func (l *Ledger) ID() chain.LedgerID { return l.Genesis.Ledger }
 // Head returns the newest block's outcome.
 func (l *Ledger) Head() *ledger.Head { return l.machine.Head() }
 
+// Machine returns what runs the ledger, until its next Restart.
+func (l *Ledger) Machine() *ledger.Machine { return l.machine }
+
+// Rules returns the ledger's role and application.
+func (l *Ledger) Rules() ledger.Rules { return l.rules }
+
 // Last returns the newest block.
 func (l *Ledger) Last() *Block { return l.Blocks[len(l.Blocks)-1] }
 
@@ -103,6 +108,11 @@ func (l *Ledger) Send(from string, operations ...chain.Operation) *Sent {
 		Guard: chain.Guard{Expiry: l.network.Now.Add(chain.Minute), Salt: l.salt},
 	})
 	require.NoError(l.network.t, err)
+	return l.Pool(tx)
+}
+
+// Pool is Send for a transaction that is already signed. Its signature is not checked.
+func (l *Ledger) Pool(tx *chain.Tx) *Sent {
 	sent := &Sent{Tx: tx}
 	l.sent = append(l.sent, sent)
 	return sent
@@ -200,40 +210,6 @@ func (l *Ledger) Replay(restart func(height uint64) bool) {
 			machine = l.restarted(machine)
 		}
 	}
-}
-
-// Read calls read with an unmetered view of one namespace of the newest state.
-func (l *Ledger) Read(namespace string, read func(*app.View)) {
-	version := l.machine.Pin()
-	defer version.Release()
-	read(app.NewUnmeteredView(version, namespace, l.Head().Moment()))
-}
-
-// StateSize returns the number of entries whose keys start with prefix, and the bytes of their values.
-func (l *Ledger) StateSize(prefix string) (entries, size int) {
-	version := l.machine.Pin()
-	defer version.Release()
-	for from := []byte(prefix); ; entries++ {
-		key, value, found := version.Seek([]byte(prefix), from)
-		if !found {
-			return entries, size
-		}
-		from, size = append(bytes.Clone(key), 0), size+len(value)
-	}
-}
-
-// Balance returns what Address(name) holds.
-func (l *Ledger) Balance(name string) uint64 {
-	return Ask(l, app.Balance, app.BalanceRequest{Account: Address(name)})
-}
-
-// Ask runs a query on the newest state, within a node's budget. It fails the test if the query fails.
-func Ask[Request, Answer any](l *Ledger, query *app.Query[Request, Answer], request Request) Answer {
-	version := l.machine.Pin()
-	defer version.Release()
-	answer, err := query.Answer(app.NewView(version, app.Namespace, l.Head().Moment()), request)
-	require.NoError(l.network.t, err, "query %s", query.Name())
-	return answer
 }
 
 // DoubleSign returns evidence that a validator prepared two blocks at a height: any so far, or the

@@ -8,6 +8,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,11 +27,13 @@ import (
 // Funds is what each account and each operator holds on every ledger, apart from its founding stake.
 const Funds = 1_000_000_000
 
-// Epoch is the time of the provider's genesis.
+// Epoch is the usual time of the provider's genesis.
 const Epoch chain.Time = 1_800_000_000_000
 
 // A Config describes a network at its founding. The zero value is four validators and no consumer.
 type Config struct {
+	// Start is the time of the provider's genesis; Epoch unless set.
+	Start chain.Time
 	// Settings are Settings() unless set.
 	Settings chain.Settings
 	// Stakes are the own stakes of the validators v0, v1, …; four of 1,000 unless set.
@@ -80,7 +83,7 @@ func New(t require.TestingT, config Config) *Network {
 	if config.Accounts == nil {
 		config.Accounts = []string{"alice", "bob", "carol"}
 	}
-	n := &Network{Now: Epoch, t: t, accounts: slices.Clone(config.Accounts)}
+	n := &Network{Now: cmp.Or(config.Start, Epoch), t: t, accounts: slices.Clone(config.Accounts)}
 	for i := range config.Stakes {
 		n.accounts = append(n.accounts, Validator(i))
 	}
