@@ -1,0 +1,209 @@
+package ledger_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/consumer"
+	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/state"
+)
+
+// A pair is a leader's machine and a voter's, on one consumer with a fee of 1 and a long lease.
+type pair struct {
+	t             testing.TB
+	genesis       *chain.Genesis
+	leader, voter *ledger.Machine
+	now           chain.Time
+	commit        *chain.Certificate
+}
+
+var (
+	alice, bob = ledgertest.Key("alice"), ledgertest.Key("bob")
+	rules      = ledger.Rules{Role: consumer.NewRole(), Application: payments.Application}
+)
+
+func newPair(t testing.TB, funded ...chain.Address) *pair {
+	p := &pair{t: t, now: ledgertest.Epoch, genesis: &chain.Genesis{
+		Domain: chain.Domain{Network: chain.Hash{1}, Ledger: 1}, Name: "quill", Time: ledgertest.Epoch,
+		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1, Fee: 1},
+		Validators: []chain.Validator{{Name: "v0", Power: 1, Key: ledgertest.SigningKey("v0").Public(), Operator: ledgertest.Address("v0")}},
+	}}
+	for _, machine := range []**ledger.Machine{&p.leader, &p.voter} {
+		tree := state.New()
+		draft := tree.Draft()
+		for _, account := range append(funded, alice.Address()) {
+			require.NoError(t, app.Fund(draft, account, 1_000_000))
+		}
+		p.genesis.FirstState = draft.Root()
+		draft.Commit()
+		var err error
+		*machine, err = ledger.Start(rules, p.genesis, tree)
+		require.NoError(t, err)
+	}
+	return p
+}
+
+func (p *pair) pay(from chain.PrivateKey, to chain.Address, amount uint64, change ...func(*chain.TxBody)) *chain.Tx {
+	body := chain.TxBody{
+		Ledger: 1, MaxFee: 5, Guard: chain.Guard{Expiry: p.now.Add(chain.MaxTxLifetime), Salt: rand.Uint32()},
+		Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: to, Amount: amount})},
+	}
+	for _, each := range change {
+		each(&body)
+	}
+	tx, err := chain.SignTx(p.genesis.Network, from, body)
+	require.NoError(p.t, err)
+	return tx
+}
+
+func after(first *chain.Tx) func(*chain.TxBody) { return func(b *chain.TxBody) { b.After = &first.ID } }
+
+func (p *pair) build(txs ...*chain.Tx) *ledger.Executed {
+	p.now = p.now.Add(chain.Second)
+	built, err := p.leader.Build(ledger.Offer{Time: p.now, Leader: "v0", Attendance: p.commit, Txs: txs})
+	require.NoError(p.t, err)
+	return built
+}
+
+func (p *pair) finalize(built, executed *ledger.Executed) {
+	p.commit = new(ledgertest.Certify(&built.Block.Header, p.leader.Head().NextSigners).Certificate)
+	p.leader.Commit(built)
+	p.voter.Commit(executed)
+}
+
+// block makes a final block, and returns the failure code of each transaction that it holds.
+func (p *pair) block(txs ...*chain.Tx) map[chain.TxID]string {
+	built := p.build(txs...)
+	executed, err := p.voter.Execute(built.Block, ledger.Trust{})
+	require.NoError(p.t, err)
+	p.finalize(built, executed)
+	outcomes := map[chain.TxID]string{}
+	for _, raw := range executed.Results[:len(executed.Results)-1] {
+		result, err := codec.Decode[chain.Result](raw)
+		require.NoError(p.t, err)
+		outcomes[result.Tx] = result.Failure
+	}
+	return outcomes
+}
+
+func (p *pair) balance(account chain.Address) uint64 {
+	version := p.voter.Pin()
+	defer version.Release()
+	return app.NewView(version, app.Namespace, app.Moment{}).Balance(account)
+}
+
+func TestAFailedTransactionChangesNothingButTheFee(t *testing.T) {
+	p := newPair(t)
+	tx := p.pay(alice, bob.Address(), 10, func(b *chain.TxBody) {
+		b.Operations = append(b.Operations, payments.Pay.With(payments.Payment{To: bob.Address(), Amount: chain.MaxAmount}))
+	})
+	require.Equal(t, map[chain.TxID]string{tx.ID: "insufficient_funds"}, p.block(tx))
+	require.Equal(t, []uint64{999_999, 0, 1}, []uint64{p.balance(alice.Address()), p.balance(bob.Address()), p.balance(ledgertest.Address("v0"))})
+}
+
+func TestATransactionAppliesOnceUntilItExpiresAndIsThenForgotten(t *testing.T) {
+	p := newPair(t)
+	tx := p.pay(alice, bob.Address(), 10)
+	require.Len(t, p.block(tx, tx), 1)
+	for range 125 {
+		require.Empty(t, p.block(tx))
+	}
+	require.Equal(t, uint64(10), p.balance(bob.Address()))
+	require.False(t, p.voter.Saved(tx.ID))
+}
+
+func TestAfterWaitsForTheEarlierTransactionAndSharesItsFailure(t *testing.T) {
+	p := newPair(t)
+	funds := p.pay(alice, bob.Address(), 10)
+	spends := p.pay(bob, alice.Address(), 5, after(funds))
+	fails := p.pay(alice, bob.Address(), chain.MaxAmount)
+	follows := p.pay(alice, bob.Address(), 1, after(fails))
+	require.Empty(t, p.block(spends, follows))
+	require.Equal(t, map[chain.TxID]string{funds.ID: "", spends.ID: "", fails.ID: "insufficient_funds"}, p.block(spends, funds, fails))
+	require.Equal(t, map[chain.TxID]string{follows.ID: "earlier_transaction_failed"}, p.block(follows))
+}
+
+func TestWhatALeaderLeavesOutAVoterRefuses(t *testing.T) {
+	p := newPair(t)
+	saved := p.pay(alice, bob.Address(), 1)
+	p.block(saved)
+	forged := p.pay(alice, bob.Address(), 1)
+	forged.Raw[len(forged.Raw)-40] ^= 1
+	with := func(change func(*chain.TxBody)) *chain.Tx { return p.pay(alice, bob.Address(), 1, change) }
+	for cause, tx := range map[string]*chain.Tx{
+		"already saved":  saved,
+		"another ledger": with(func(b *chain.TxBody) { b.Ledger = 2 }),
+		"has expired":    with(func(b *chain.TxBody) { b.Guard.Expiry = p.now }),
+		"too far ahead":  with(func(b *chain.TxBody) { b.Guard.Expiry = p.now.Add(chain.Hour) }),
+		"fee cannot":     with(func(b *chain.TxBody) { b.MaxFee = 0 }),
+		"no operation":   with(func(b *chain.TxBody) { b.Operations[0].Kind = "mint" }),
+		"not between":    p.pay(alice, bob.Address(), 0),
+		"is unknown":     p.pay(ledgertest.Key("stranger"), bob.Address(), 1),
+	} {
+		built := p.build(tx)
+		require.Zero(t, built.Block.Header.TxCount, cause)
+		block := *built.Block
+		block.Body = (&chain.Body{Attendance: p.commit, Txs: [][]byte{tx.Raw}}).Encode()
+		_, err := p.voter.Execute(&block, ledger.Trust{})
+		require.ErrorContains(t, err, cause)
+	}
+	_, err := p.voter.Execute(p.build(forged).Block, ledger.Trust{})
+	require.ErrorContains(t, err, "bad signature")
+}
+
+func TestAHeaderMustStateWhatRunningItsBlockGives(t *testing.T) {
+	p := newPair(t)
+	p.block()
+	built := p.build(p.pay(alice, bob.Address(), 1))
+	for _, alter := range []func(*chain.Header){
+		func(h *chain.Header) { h.State[0]++ }, func(h *chain.Header) { h.Results[0]++ },
+		func(h *chain.Header) { h.NextSigners[0]++ }, func(h *chain.Header) { h.MaturedThrough++ },
+		func(h *chain.Header) { h.ProviderHeight++ }, func(h *chain.Header) { h.Height++ },
+	} {
+		block := *built.Block
+		alter(&block.Header)
+		_, err := p.voter.Execute(&block, ledger.Trust{})
+		require.ErrorIs(t, err, ledger.ErrDiverged)
+	}
+}
+
+// BenchmarkExecute is a voter's work on 2,000 Zipf payments among a million accounts.
+func BenchmarkExecute(b *testing.B) {
+	accounts, keys := make([]chain.Address, 1_000_000), make([]chain.PrivateKey, 50_000)
+	random := rand.NewChaCha8([32]byte{})
+	for i := range accounts {
+		if _, _ = random.Read(accounts[i][:]); i < len(keys) {
+			keys[i] = chain.KeyFromSeed([32]byte(slices.Concat(accounts[i][:], accounts[i][:12])))
+			accounts[i] = keys[i].Address()
+		}
+	}
+	p := newPair(b, accounts...)
+	zipf := rand.NewZipf(rand.New(random), 1.01, 10, uint64(len(accounts)-1))
+	for name, trust := range map[string]ledger.Trust{"with signatures": {}, "certified": {Certified: true}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				txs := make([]*chain.Tx, 2000)
+				for i := range txs {
+					txs[i] = p.pay(keys[zipf.Uint64()%uint64(len(keys))], accounts[zipf.Uint64()], 1)
+				}
+				built := p.build(txs...)
+				b.StartTimer()
+				executed, err := p.voter.Execute(built.Block, trust)
+				b.StopTimer()
+				require.NoError(b, err)
+				p.finalize(built, executed)
+				b.StartTimer()
+			}
+		})
+	}
+}
