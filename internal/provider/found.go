@@ -1,9 +1,11 @@
 package provider
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -70,7 +72,7 @@ func Found(store app.Store, founding Founding) (*chain.Genesis, error) {
 	if err := foundStake(run, c, &founding); err != nil {
 		return nil, err
 	}
-	set, err := validators.Elect(c, nil, settings.MaxValidators)
+	set, err := validators.Elect(c, nil, settings.MaxValidators, true)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +110,9 @@ func foundStake(run *app.Run, c *app.Context, founding *Founding) error {
 			return fmt.Errorf("validator %.40q: %w", founder.Name, err)
 		}
 	}
-	for _, d := range founding.Delegations {
+	// In order of address, each delegation walks much the same paths of the state as the last.
+	byAddress := func(a, b FoundingDelegation) int { return bytes.Compare(a.Delegator[:], b.Delegator[:]) }
+	for _, d := range slices.SortedFunc(slices.Values(founding.Delegations), byAddress) {
 		if err := bond(d); err != nil {
 			return fmt.Errorf("the delegation of %v to %.40q: %w", d.Delegator, d.Validator, err)
 		}

@@ -192,7 +192,6 @@ func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
 	return func(n *news) {
 		ledgers.ChangePeriods(c, before, &after)
 		settingsCell.Set(c, after)
-		validators.CallElection(c)
 		c.Emit(chain.Event{Kind: EventSettings})
 		n.settings = &after
 	}, nil

@@ -76,7 +76,7 @@ func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
 		told.notices = append(told.notices, chain.Notice{Ledger: r.ID, Kind: chain.NoticeLaunched})
 	}
 
-	if next, err = validators.Elect(c, signers, settings.MaxValidators); err != nil {
+	if next, err = validators.Elect(c, signers, settings.MaxValidators, told.settings != nil); err != nil {
 		return nil, err
 	}
 	history.Append(c, signers, next, told.settings, told.notices)

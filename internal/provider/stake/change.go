@@ -118,6 +118,8 @@ func (e *edit) take(amount uint64, evenMoving bool) (taken []lot, err error) {
 
 // saveWithinCap relies on the failure of the transaction to undo a save that passed the cap.
 func (e *edit) saveWithinCap(c *app.Context) error {
+	// Its bytes alone understate what a large holding costs to decode and sort.
+	c.Spend(uint64(e.weight()))
 	e.save(c)
 	if max(len(e.Lots), len(e.Past), len(e.Moves)) > MaxEntries {
 		return ErrTooManyEntries.Because("the account has %d open entries with that validator; wait until the horizon passes some", MaxEntries)

@@ -54,7 +54,18 @@ type move struct {
 	Latest uint64
 }
 
-var holdings = app.NewMap[holdingKey, holding]("h")
+var (
+	// holdings are in order of validator, as a slash needs them. There is no index by account: it
+	// would slow every new delegation, and listing one account's stake can try each validator.
+	holdings = app.NewMap[holdingKey, holding]("h")
+	holders  = app.NewMap[validators.Number, uint64]("n")
+)
+
+// Holders counts the accounts that have stake with a validator, or had since the horizon.
+func Holders(s app.State, validator validators.Number) uint64 {
+	count, _ := holders.Get(s, validator)
+	return count
+}
 
 func (h *holding) bonded() (sum uint64) {
 	for _, l := range h.Lots {
@@ -128,11 +139,11 @@ func (e *edit) save(c *app.Context) {
 	if len(e.Lots)+len(e.Past)+len(e.Moves) > 0 {
 		holdings.Set(c, e.key, e.holding)
 		if !e.existed {
-			addToIndex(c, e.key)
+			holders.Set(c, e.key.Validator, Holders(c, e.key.Validator)+1)
 		}
 	} else if e.existed {
 		holdings.Delete(c, e.key)
-		removeFromIndex(c, e.key)
+		holders.Set(c, e.key.Validator, Holders(c, e.key.Validator)-1)
 	}
 }
 

@@ -17,10 +17,28 @@ type rank struct {
 var (
 	// ranking holds the eligible validators alone, so an election reads only its winners.
 	ranking = app.NewMap[rank, struct{}]("r")
-	called  = app.NewCell[bool]("election")
+	changed = app.NewMap[string, struct{}]("changed")
 )
 
-func (r *Record) rank() rank { return rank{^r.Stake, r.Name} }
+func (r *Record) rerank(c *app.Context) {
+	ranking.Delete(c, rank{^r.RankedStake, r.Name})
+	if r.RankedStake = 0; r.IsEligible() {
+		r.RankedStake = r.Stake
+		ranking.Set(c, rank{^r.RankedStake, r.Name}, struct{}{})
+	}
+}
+
+// rerankChanged brings the ranking up to date, and reports whether any validator had changed.
+func rerankChanged(c *app.Context) (some bool) {
+	for name := range changed.All(c) {
+		r := Get(c, name)
+		r.rerank(c)
+		r.Changed, some = false, true
+		records.Set(c, name, *r)
+		changed.Delete(c, name)
+	}
+	return some
+}
 
 // IsEligible reports whether the validator competes for a seat.
 func (r *Record) IsEligible() bool { return r.Stake > 0 && !r.Banned && !r.Jailed && !r.Left }
@@ -33,16 +51,12 @@ func AnyEligible(s app.State) bool {
 	return false
 }
 
-// CallElection makes this block's Elect choose afresh.
-func CallElection(c *app.Context) { called.Set(c, true) }
-
 // Elect returns the set after this block: previous itself, unless something in it has changed.
 // Previous is nil at the founding, when some validator must be eligible.
-func Elect(c *app.Context, previous *chain.Set, seats uint64) (*chain.Set, error) {
-	if !called.Get(c) {
+func Elect(c *app.Context, previous *chain.Set, seats uint64, seatsChanged bool) (*chain.Set, error) {
+	if !rerankChanged(c) && !seatsChanged {
 		return previous, nil
 	}
-	called.Set(c, false)
 	var winners []*Record
 	for place := range ranking.All(c) {
 		if winners = append(winners, Get(c, place.Name)); uint64(len(winners)) == seats {

@@ -36,6 +36,10 @@ type Record struct {
 	// DoubleSignPenalty and DowntimePenalty number the penalty that already answers that offence,
 	// or are 0. An unjailing clears the second.
 	DoubleSignPenalty, DowntimePenalty uint64
+	// RankedStake is the stake that it has in the ranking, or 0 if it is not there. Changed means
+	// that this block's election has to look at it.
+	RankedStake uint64
+	Changed     bool
 }
 
 var (
@@ -99,19 +103,24 @@ func (n Number) Name(s app.State) string {
 	return name
 }
 
+// Last returns the number of the newest validator.
+func Last(s app.State) Number { return lastNumber.Get(s) }
+
 // From yields the validators in order of name, starting at first.
 func From(s app.State, first string) iter.Seq2[string, Record] { return records.From(s, first) }
 
-// Change stores the record after edit has changed it, and keeps the ranking in step. The record
-// must have been read since the last change of that validator.
+// Change stores the record after edit has changed it. The record must have been read since the last
+// change of that validator.
 func (r *Record) Change(c *app.Context, edit func()) {
-	if r.IsEligible() {
-		ranking.Delete(c, r.rank())
-	}
 	edit()
-	if r.IsEligible() {
-		ranking.Set(c, r.rank(), struct{}{})
+	// Who is in the ranking is always current, but the order can wait for the election. So a
+	// thousand changes of one validator's stake move it once.
+	if r.IsEligible() != (r.RankedStake > 0) {
+		r.rerank(c)
+	}
+	if !r.Changed {
+		r.Changed = true
+		changed.Set(c, r.Name, struct{}{})
 	}
 	records.Set(c, r.Name, *r)
-	CallElection(c)
 }
