@@ -17,7 +17,7 @@ var ErrCatchingUp = errors.New("this node has not caught up; try another, or aga
 
 // Deliver takes a packet or evidence from a relay, and sends it on toward a leader.
 func (e *Engine) Deliver(delivery *chain.Delivery) error {
-	if e.err != nil || !e.CaughtUp() {
+	if e.stopped() || !e.CaughtUp() {
 		return ErrCatchingUp
 	}
 	defer e.advance()

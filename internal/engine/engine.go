@@ -171,8 +171,10 @@ func (e *Engine) Close() error {
 // Err returns why the engine has stopped for good, or nil. A stopped engine ignores every event.
 func (e *Engine) Err() error { return e.err }
 
+func (e *Engine) stopped() bool { return e.err != nil }
+
 func (e *Engine) fail(err error) {
-	if e.err == nil {
+	if !e.stopped() {
 		e.err = err
 	}
 }
@@ -206,7 +208,7 @@ func (e *Engine) Tick() {
 // here, so none can be missed by an event that comes in an odd order.
 func (e *Engine) advance() {
 	var wake alarm
-	for steps := 0; e.err == nil; steps++ {
+	for steps := 0; !e.stopped(); steps++ {
 		wake = alarm(consensus.Forever)
 		if steps == stepsPerCall {
 			wake.set(e.now())
@@ -221,7 +223,7 @@ func (e *Engine) advance() {
 		}
 	}
 	// A wake that comes too soon costs less than moving the timer at every message.
-	if time.Duration(wake) < e.wake && e.err == nil {
+	if time.Duration(wake) < e.wake && !e.stopped() {
 		e.wake = time.Duration(wake)
 		e.config.Clock.WakeAt(e.wake)
 	}

@@ -68,7 +68,7 @@ func (l *link) speaksFor(set *chain.Set, index int) bool {
 
 // Linked takes the news of a link to a process that holds keys.
 func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
-	if e.err != nil {
+	if e.stopped() {
 		return
 	}
 	l := &link{id: id, keys: keys, heardAt: e.now()}
@@ -89,7 +89,7 @@ func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 // Unlinked takes the news that a link has ended.
 func (e *Engine) Unlinked(id peer.ID) {
 	l := e.links.byID[id]
-	if e.err != nil || l == nil {
+	if e.stopped() || l == nil {
 		return
 	}
 	isLink := func(other *link) bool { return other == l }

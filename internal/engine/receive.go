@@ -29,7 +29,7 @@ const (
 // Receive takes a peer's message. An error means that no honest peer would have sent it.
 func (e *Engine) Receive(id peer.ID, raw []byte) error {
 	l := e.links.byID[id]
-	if e.err != nil || l == nil {
+	if e.stopped() || l == nil {
 		return nil
 	}
 	message, err := wire.Decode(raw)

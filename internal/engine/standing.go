@@ -146,14 +146,14 @@ func (e *Engine) Status() Status {
 	status := Status{
 		Height: head.Height, Time: head.Time, Round: h.round.Round, NetworkHeight: e.standing.networkHeight - 1,
 		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.halted(), Missed: e.standing.missed,
-		Signing: e.err == nil && e.takesPart() && e.maySign(),
+		Signing: !e.stopped() && e.takesPart() && e.maySign(),
 		Peers:   len(e.links.all), PoolTxs: e.txs.Len(), PoolBytes: e.txs.Bytes(), Problem: e.standing.twin,
 	}
 	status.Stalled = !status.Halted && e.stalled()
 	if h.rules.Self >= 0 {
 		status.Validator = h.set.Members()[h.rules.Self].Name
 	}
-	if e.err != nil {
+	if e.stopped() {
 		status.Problem = e.err.Error()
 	}
 	return status

@@ -76,7 +76,7 @@ func (e *Engine) Screen(b *Batch) {
 
 func (e *Engine) closedToTxs() *Refusal {
 	switch head := e.Head(); {
-	case e.err != nil || !e.CaughtUp():
+	case e.stopped() || !e.CaughtUp():
 		return refuse(RefusedCatchingUp, "this node is at block %d and has not caught up; try another, or again shortly", head.Height)
 	case head.Retiring && e.blockTime() > head.RetireAt:
 		return refuse(RefusedHalted, "%s is halted for good: it was retired at %v", e.config.Genesis.Name, head.RetireAt)

@@ -116,7 +116,7 @@ func (e *Engine) writeSnapshot() {
 		err = e.snapshots.Write(header, version)
 	}, func() {
 		e.upkeep.writing = false
-		if e.err != nil {
+		if e.stopped() {
 			return
 		}
 		if err == nil {

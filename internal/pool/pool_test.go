@@ -37,7 +37,7 @@ func TestHeavySendersLeaveRoomForOthers(t *testing.T) {
 func TestInAFullBlockSendersTakeTurns(t *testing.T) {
 	heavy := []*chain.Tx{txOf(1, 0), txOf(1, 1), txOf(1, 2)}
 	light := txOf(2, 0)
-	all := append(heavy[:3:3], light)
+	all := []*chain.Tx{heavy[0], heavy[1], heavy[2], light}
 	require.Equal(t, all, Fairest(all, 4))
 	require.Equal(t, []*chain.Tx{heavy[0], light, heavy[1]}, Fairest(all, 3))
 }
@@ -76,5 +76,6 @@ func TestAFloodFromOneLedgerDelaysNoOther(t *testing.T) {
 	}
 	require.NoError(t, p.Add(evidence(2, 7), passes))
 	require.NoError(t, p.Add(packet(1, 3), passes))
-	require.Subset(t, p.Fairest(0)[:3], []*chain.Delivery{evidence(2, 7), packet(1, 3)})
+	require.NoError(t, p.Add(packet(3, 3), passes))
+	require.Subset(t, p.Fairest(0)[:4], []*chain.Delivery{evidence(2, 7), packet(1, 3), packet(3, 3)})
 }
