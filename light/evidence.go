@@ -56,10 +56,10 @@ func (c *Charge) findSets(launch uint64, setAt SetAt) (err error) {
 	}
 	anchor := &c.evidence.Anchor.Header
 	named := anchor.Signers
-	switch {
-	case anchor.Height == c.Height:
+	switch anchor.Height {
+	case c.Height:
 		c.ProviderHeight = anchor.ProviderHeight
-	case anchor.Height == c.Height-1:
+	case c.Height - 1:
 		c.ProviderHeight, named = anchor.NextProviderHeight, anchor.NextSigners
 	default:
 		return fmt.Errorf("a header of height %d does not fix the set of height %d", anchor.Height, c.Height)

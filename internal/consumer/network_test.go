@@ -38,9 +38,9 @@ func pay(l *ledgertest.Ledger) *ledgertest.Sent {
 	return l.Send("alice", payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 1}))
 }
 
-// reports decodes the entries that are in a consumer's outbox, from the one after the first `after`.
-func reports(t require.TestingT, l *ledgertest.Ledger, after uint64) (list []chain.Report) {
-	entries, err := l.Entries(context.Background(), after)
+// reports decodes the entries of a consumer's outbox. There are none once its first is dropped.
+func reports(t require.TestingT, l *ledgertest.Ledger) (list []chain.Report) {
+	entries, err := l.Entries(context.Background(), 0)
 	require.NoError(t, err)
 	for _, entry := range entries {
 		report, err := codec.Decode[chain.Report](entry)

@@ -29,7 +29,7 @@ func TestRecordedEvidenceBansInTheProvidersNextBlock(t *testing.T) {
 		}
 		quill.Offer(evidence)
 		n.Step()
-		require.Equal(t, []chain.Report{{DoubleSign: evidence.Evidence}}, reports(t, quill, 0), name)
+		require.Equal(t, []chain.Report{{DoubleSign: evidence.Evidence}}, reports(t, quill), name)
 		n.Step()
 		require.Equal(t, provider.StatusBanned, status(n, "v2"), name)
 	}
@@ -87,7 +87,7 @@ func TestAFlawedCopyCannotKeepSoundEvidenceOut(t *testing.T) {
 	relabelled.Evidence.Ledger = quill.ID()
 	quill.Offer(badAnchor, badVote, elsewhere, relabelled, sound)
 	n.Step()
-	require.Equal(t, []chain.Report{{DoubleSign: sound.Evidence}}, reports(t, quill, 0))
+	require.Equal(t, []chain.Report{{DoubleSign: sound.Evidence}}, reports(t, quill))
 }
 
 func TestEvidenceIsRecordedUntilTheAcknowledgementPassesItsP(t *testing.T) {
@@ -121,7 +121,7 @@ func TestAHandOverMayCarryEvidence(t *testing.T) {
 	quill.Offer(evidence)
 	n.Provider.Relay(quill)
 	require.NoError(t, quill.MakeBlock())
-	require.Len(t, reports(t, quill, 0), 1)
+	require.Len(t, reports(t, quill), 1)
 }
 
 func TestAnEntryIsDroppedOnlyAfterTheProviderHasReadIt(t *testing.T) {
@@ -134,12 +134,12 @@ func TestAnEntryIsDroppedOnlyAfterTheProviderHasReadIt(t *testing.T) {
 		n.Provider.Relay(quill)
 		n.Step()
 	}
-	require.Len(t, reports(t, quill, 0), 1)
+	require.Len(t, reports(t, quill), 1)
 
 	quill.Cut = false
 	n.Run(3 * chain.Second)
 	require.Equal(t, provider.StatusBanned, status(n, "v1"))
-	n.RunUntil(10*chain.Second, func() bool { return len(reports(t, quill, 0)) == 0 })
+	n.RunUntil(10*chain.Second, func() bool { return len(reports(t, quill)) == 0 })
 }
 
 func TestDowntimeIsReportedAfterAWholeWindowOfDuty(t *testing.T) {
@@ -152,7 +152,7 @@ func TestDowntimeIsReportedAfterAWholeWindowOfDuty(t *testing.T) {
 	require.Equal(t, uint64(600), quill.Head().Height, "its duty began at 500")
 	require.Equal(t, []chain.Report{{Downtime: &chain.Downtime{
 		Validator: "v4", FirstProviderHeight: p, FirstTime: quill.Blocks[499].Header.Time, Height: 599, ProviderHeight: 598,
-	}}}, reports(t, quill, 0))
+	}}}, reports(t, quill))
 	n.Step()
 	require.Equal(t, provider.StatusBanned, status(n, "v4"))
 }
@@ -161,5 +161,5 @@ func TestTheFirstWindowBeginsWhenLaunchGraceEnds(t *testing.T) {
 	n, quill := start(t, 4, "launch_grace", "25s", "downtime_window", "20")
 	quill.Absent = []string{"v3"}
 	n.RunUntil(46*chain.Second, func() bool { return status(n, "v3") == provider.StatusBanned })
-	require.Equal(t, ledgertest.Epoch.Add(25*chain.Second), reports(t, quill, 0)[0].Downtime.FirstTime)
+	require.Equal(t, ledgertest.Epoch.Add(25*chain.Second), reports(t, quill)[0].Downtime.FirstTime)
 }
