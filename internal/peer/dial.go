@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -17,6 +18,9 @@ const (
 	// maxArrivalWait bounds how long a dial waits for a connection that claims to come from its target.
 	maxArrivalWait = 2 * time.Second
 	connectTimeout = 3 * time.Second
+	// maxYields is how often in a row a dial gives way to another connection. That one may be
+	// hanging on an old address, or be a lie.
+	maxYields = 3
 
 	firstBackOff  = 50 * time.Millisecond
 	backOffGrowth = 3
@@ -39,7 +43,7 @@ type target struct {
 	// Used by that goroutine alone.
 	lastTry time.Time
 	backOff time.Duration
-	insists bool
+	yields  int
 }
 
 // Want replaces the processes to stay linked to. A target is served by any link, inbound too, with
@@ -85,15 +89,18 @@ func (m *Mesh) lacks(t *target) bool {
 // pursue dials a target until it has a link or is no longer wanted.
 func (m *Mesh) pursue(t *target) {
 	if time.Since(t.lastTry) > steadyAfter {
-		t.backOff, t.insists = 0, false
+		t.backOff, t.yields = 0, 0
 	}
 	if m.mayBeDialledBy(t) && !dialsFirst(keyTag(m.self.keys), tagOf(t.Key)) {
 		pause(t.ctx, secondDialDelay, nil)
 	}
 	for m.keepsPursuing(t) {
 		pause(t.ctx, t.backOff-rand.N(t.backOff/2+1), nil)
-		if arrived := m.arrivalFrom(t); arrived != nil {
-			pause(t.ctx, maxArrivalWait, arrived)
+		m.mu.Lock()
+		a := m.arrivalFrom(t)
+		m.mu.Unlock()
+		if a != nil {
+			pause(t.ctx, maxArrivalWait, a.done)
 		}
 		if !m.keepsPursuing(t) {
 			return
@@ -119,16 +126,11 @@ func (m *Mesh) mayBeDialledBy(t *target) bool {
 	return m.listener != nil && len(m.self.keys) > 0 && t.Key != chain.PublicKey{} && !slices.Contains(m.self.keys, t.Key)
 }
 
-// arrivalFrom returns a channel that closes when a handshake that the target began is over, or nil.
-func (m *Mesh) arrivalFrom(t *target) <-chan struct{} {
-	if !m.mayBeDialledBy(t) {
-		return nil
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// arrivalFrom returns a handshake that the target seems to have begun, or nil. The caller holds m.mu.
+func (m *Mesh) arrivalFrom(t *target) *arrival {
 	for _, a := range m.arrivals {
-		if a.key == tagOf(t.Key) {
-			return a.done
+		if a.key == tagOf(t.Key) && m.mayBeDialledBy(t) {
+			return a
 		}
 	}
 	return nil
@@ -136,21 +138,28 @@ func (m *Mesh) arrivalFrom(t *target) <-chan struct{} {
 
 func (m *Mesh) dial(t *target) error {
 	m.counters.dials.Add(1)
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: sharePort}
 	conn, err := dialer.DialContext(t.ctx, "tcp", t.Address)
 	if err != nil {
 		return err
 	}
+	insists := t.yields >= maxYields || !m.mayBeDialledBy(t)
+	t.yields++
+	// Under the lock, either this sees the target's knock or answerKnock sees this connection.
 	m.mu.Lock()
-	t.connected = true
+	proceeds := m.lacks(t) && (insists || m.arrivalFrom(t) == nil)
+	t.connected = proceeds
 	m.mu.Unlock()
+	if !proceeds {
+		return errors.Join(errDuplicate, conn.Close())
+	}
 
 	config := m.self.tls.Clone()
-	config.ServerName = knock{tagOf(m.self.id), keyTag(m.self.keys), t.insists || !m.mayBeDialledBy(t)}.serverName()
+	config.ServerName = knock{tagOf(m.self.id), keyTag(m.self.keys), insists}.serverName()
 	id, err := m.handshake(t.ctx, conn.(*net.TCPConn), config, t.Address)
-	// The knock may have been turned away for a connection that came to nothing.
-	t.insists = err != nil
-
+	if err == nil {
+		t.yields = 0
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t.connected, t.reached = false, id

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"harbor/chain"
@@ -158,6 +159,17 @@ func TestLinkEndsOnceItIsNeitherWantedNorKnown(t *testing.T) {
 	a.Want(nil)
 	await(t, "the seed is unlinked", func() bool { return !a.has(seed.ID()) })
 	require.True(t, a.has(member.ID()))
+}
+
+// Listening on the port would be a better proof, but any other program may hold that port too.
+func TestOutboundLinkSharesItsPort(t *testing.T) {
+	a, b := newNode(t), newNode(t)
+	linkUp(a, b)
+	require.NoError(t, a.link(b.ID()).socket.raw.Control(func(fd uintptr) {
+		shared, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR)
+		require.NoError(t, err)
+		require.NotZero(t, shared)
+	}))
 }
 
 func TestExactlyOneOfTwoKeysDialsFirst(t *testing.T) {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -179,6 +180,12 @@ func (n *node) stall() (resume func()) {
 	resume = sync.OnceFunc(func() { close(gate) })
 	n.t.Cleanup(resume)
 	return resume
+}
+
+func randomBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
 }
 
 func await(t testing.TB, what string, holds func() bool) {

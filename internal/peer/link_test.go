@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,12 +12,6 @@ import (
 
 	"harbor/chain"
 )
-
-func randomBytes(size int) []byte {
-	data := make([]byte, size)
-	rand.Read(data)
-	return data
-}
 
 func TestMessagesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
 	a, b := newNode(t), newNode(t)

@@ -53,16 +53,24 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	var optionErr error
-	err = raw.Control(func(fd uintptr) {
-		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
-	})
-	if err = errors.Join(err, optionErr); err != nil {
+	if err := setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes); err != nil {
 		return nil, fmt.Errorf("limiting the socket's unsent bytes: %w", err)
 	}
 	s := &socket{TCPConn: conn, raw: raw, counters: counters}
 	s.tryRead, s.tryFlush = s.readFrom, s.flushTo
 	return s, nil
+}
+
+// sharePort lets a node listen on a port that the kernel has meanwhile given to an outbound link.
+// Where many nodes share a machine, every port that it hands out is soon in use.
+func sharePort(_, _ string, raw syscall.RawConn) error {
+	return setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+}
+
+func setOption(raw syscall.RawConn, level, option, value int) error {
+	var refusal error
+	err := raw.Control(func(fd uintptr) { refusal = unix.SetsockoptInt(int(fd), level, option, value) })
+	return errors.Join(err, refusal)
 }
 
 // open ends the handshake. It is called before any other goroutine reads or writes.
