@@ -1,0 +1,245 @@
+/*
+ * Harbor's consensus rules C1 to C6 and restart rules R1 to R3, numbered as in internal/consensus.
+ * README.md says what is abstracted. check.sh sets these:
+ *
+ *   HEIGHTS, ROUNDS  how many of each are voted on
+ *   HONEST           validators 0 to HONEST-1 follow the rules
+ *   BYZANTINE        the power of the rest, who have signed every possible message
+ *   RESTARTS         how many restarts there may be, in all
+ *   DISK             the worst that a restart may find: INTACT or LOST
+ *   SET              who has which power
+ *   FLAW             a mistake to plant, or NONE
+ */
+
+#if ROUNDS > 4 || HEIGHTS * ROUNDS > 8 || HONEST > 5 || RESTARTS > 2
+#error "the masks and macros below are too small for these bounds"
+#endif
+
+#define INTACT 0
+#define LOST   1
+
+#define EQUAL    0 /* one each */
+#define UNEVEN   1 /* validator 0 has one, and the others two each */
+#define HANDOVER 2 /* equal, until the last validator, a standby, takes over from all but 0 at height 2 */
+
+#define NONE           0
+#define WEAK_QUORUM    1 /* half the power is a quorum */
+#define NO_LOCK        2 /* C2 ignores the lock */
+#define UNFLUSHED_LOCK 3 /* C6 leaves the lock off the disk */
+#define NO_R1          4 /* any round but 0 may be signed in */
+#define EARLY_R1       5 /* R1 is one round short */
+#define NO_R2          6 /* round 0 may be signed in */
+#define EARLY_R2       7 /* R2 is one height short */
+#define WRONG_SET      8 /* R2 asks the set of h */
+
+/*
+ * A position is one number. Height 0 stands for the past: it is final, and everyone starts in it.
+ * Nobody votes there, or in the height after the last.
+ */
+#define AT(h, r)  ((h) * ROUNDS + (r))
+#define HEIGHT(p) ((p) / ROUNDS)
+#define ROUND(p)  ((p) % ROUNDS)
+#define FIRST     AT(1, 0)
+#define END       AT(HEIGHTS + 1, 0)
+
+/* A group of honest validators is a bit mask. The Byzantine ones are counted into every group. */
+#define BIT(n)       (1 << (n))
+#define HAS(mask, n) (((mask) >> (n)) & 1)
+#define EVERYONE     (BIT(HONEST) - 1)
+#define COUNT(g)     (HAS(g, 0) + HAS(g, 1) + HAS(g, 2) + HAS(g, 3) + HAS(g, 4))
+#if SET == EQUAL
+#define POWER(g, h) (BYZANTINE + COUNT(g))
+#elif SET == UNEVEN
+#define POWER(g, h) (BYZANTINE + 2 * COUNT(g) - HAS(g, 0))
+#else
+#define POWER(g, h) (BYZANTINE + ((h) < 2 -> COUNT(g) - HAS(g, HONEST - 1) : HAS(g, 0) + 3 * HAS(g, HONEST - 1)))
+#endif
+#if FLAW == WEAK_QUORUM
+#define IS_QUORUM(power, h) (2 * (power) >= POWER(EVERYONE, h))
+#else
+#define IS_QUORUM(power, h) (3 * (power) > 2 * POWER(EVERYONE, h))
+#endif
+#define QUORUM(g, h) IS_QUORUM(POWER(g, h), h)
+
+/*
+ * The network is how much honest power has ever signed what. Any of it can reach anyone at any later
+ * time, or never, and a certificate exists as soon as its votes do. The last height has two blocks,
+ * 0 and 1. Any before it has only block 0.
+ */
+#define PREPARE 0
+#define COMMIT  1
+#define VOTES(kind, p, block)     votes[(((p) - FIRST) * 2 + (kind)) * 2 + (block)]
+#define CERTIFIED(kind, p, block) IS_QUORUM(BYZANTINE + VOTES(kind, p, block), HEIGHT(p))
+byte votes[HEIGHTS * ROUNDS * 4];
+byte final[HEIGHTS + 1]; /* the blocks that have a commit certificate, as a mask */
+bool begun;              /* the last height has a vote: its blocks are alike, so the first is called 0 */
+
+/*
+ * C5 and R3. A skip is always allowed and stops nothing else, so everyone sends one on entering a
+ * round. Its skip certificate then exists once a quorum has reached it.
+ */
+byte reached[HONEST];
+
+/* C6: all of this is on a validator's disk before any signature that rests on it leaves. */
+byte position[HONEST];
+byte lock_at[HONEST]; /* the position of the lock, or 0 for none */
+bit lock_on[HONEST];
+byte voted[HONEST];   /* the kinds signed at the position, as a mask */
+
+byte barred[HONEST]; /* the positions, from FIRST, that R1 and R2 deny since the last start, as a mask */
+byte restarts;
+byte forgetful;      /* who lost data last, or will first */
+byte owed;           /* the height that it has to finish before it counts as recovered */
+byte watched;        /* one vote, picked at will, that its signer must never contradict */
+
+hidden byte p, v, box, spare, group, conflict, forked; /* scratch, inside one step */
+
+#define me                _pid
+#define here              position[me]
+#define OWN_POWER         (POWER(BIT(me), HEIGHT(here)) - BYZANTINE)
+#define VOTING            (here >= FIRST && here < END)
+#define MAY_SIGN(kind)    (VOTING && OWN_POWER > 0 && !HAS(barred[me], here - FIRST) && !HAS(voted[me], kind))
+#define VOTE(kind, block) (((here * 2 + me) * 2 + (kind)) * 2 + (block))
+#define MAY_LOSE_DISK(v)  (DISK == LOST && (v) < RESTARTS && restarts < RESTARTS)
+
+/*
+ * A validator learns a lock only at the moment that it needs one, which gives it most freedom. So
+ * it is free to prepare a block if any later round than its lock's has a certificate for that block,
+ * even a round ahead of its own.
+ */
+#define RELOCKS(r, block) ((r) < ROUNDS && AT(HEIGHT(here), r) > lock_at[me] && CERTIFIED(PREPARE, AT(HEIGHT(here), r), block))
+#define LOCK_ALLOWS(block) \
+	(lock_at[me] == 0 || lock_on[me] == block || RELOCKS(1, block) || RELOCKS(2, block) || RELOCKS(3, block) || FLAW == NO_LOCK)
+
+/* Sets group to the validators v for whom condition holds. */
+inline those(condition) {
+	group = 0;
+	for (v : 0 .. HONEST - 1) {
+		group = group | ((condition) << v)
+	}
+}
+
+#include "reductions.pml"
+
+inline unlock() {
+	lock_at[me] = 0;
+	lock_on[me] = 0
+}
+
+inline move_to(next) {
+	here = next;
+	voted[me] = 0;
+	reached[me] = (here > reached[me] -> here : reached[me])
+}
+
+inline sign(kind, block) {
+	d_step {
+		conflict = (me < 2 && watched == VOTE(kind, 1 - block));
+		assert(!conflict); /* PROPERTY: no honest validator signs two conflicting messages */
+		voted[me] = voted[me] | BIT(kind);
+		begun = begun || HEIGHT(here) == HEIGHTS;
+		if
+		:: !CERTIFIED(kind, here, block) -> VOTES(kind, here, block) = VOTES(kind, here, block) + OWN_POWER
+		:: else
+		fi;
+		final[HEIGHT(here)] = final[HEIGHT(here)] | (CERTIFIED(COMMIT, here, block) << block);
+		forked = (final[HEIGHT(here)] == 3);
+		assert(!forked) /* PROPERTY: no height has two final blocks */
+	}
+	if
+	:: watched == 0 && MAY_LOSE_DISK(me) -> watched = VOTE(kind, block)
+	:: true
+	fi;
+	d_step { reduce() }
+}
+
+/* C1 and C2. Any leader may be Byzantine, so either block may be the first proposal that is seen. */
+inline prepare(block) {
+	atomic { MAY_SIGN(PREPARE) && LOCK_ALLOWS(block) && (block == 0 || begun && HEIGHT(here) == HEIGHTS) -> sign(PREPARE, block) }
+}
+
+/* C3 */
+inline commit(block) {
+	atomic {
+		MAY_SIGN(COMMIT) && CERTIFIED(PREPARE, here, block) ->
+		lock_at[me] = here;
+		lock_on[me] = block;
+		sign(COMMIT, block)
+	}
+}
+
+/* A commit that is added to a certificate of the current round, for attendance. It takes no lock. */
+inline attend(block) {
+	atomic { MAY_SIGN(COMMIT) && CERTIFIED(COMMIT, here, block) -> sign(COMMIT, block) }
+}
+
+/*
+ * R1 and R2, for every position at once. Positions only rise, so the lowest answer that a peer can
+ * give is its position now, and the validator's own disk is one of them. The Byzantine answer
+ * whatever permits most. Fewer answers, or later ones, would only bar more.
+ */
+inline apply_restart_rules() {
+	barred[me] = 0;
+	for (p : FIRST .. END - 1) {
+		those(position[v] < p - 1 + (FLAW == EARLY_R1));
+		if
+		:: ROUND(p) >= 1 && (QUORUM(group, HEIGHT(p)) || FLAW == NO_R1) /* R1 */
+		:: else ->
+			those(HEIGHT(position[v]) < HEIGHT(p) - 1 + (FLAW == EARLY_R2));
+			if
+			:: QUORUM(group, HEIGHT(p) - (FLAW != WRONG_SET)) || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
+			:: else -> barred[me] = barred[me] | BIT(p - FIRST)
+			fi
+		fi
+	}
+	restarts++;
+	reduce()
+}
+
+active [HONEST] proctype validator() {
+end:
+	do
+	:: prepare(0)
+	:: prepare(1)
+	:: commit(0)
+	:: commit(1)
+	:: attend(0)
+	:: attend(1)
+
+	/* C4 */
+	:: d_step { here < FIRST || here < END && final[HEIGHT(here)] -> unlock(); move_to(AT(HEIGHT(here) + 1, 0)); reduce() }
+
+	/* C5 */
+	:: d_step {
+		VOTING && ROUND(here) < ROUNDS - 1 ->
+		those(reached[v] >= here);
+		if
+		:: QUORUM(group, HEIGHT(here)) -> move_to(here + 1); reduce()
+		:: else
+		fi
+	}
+
+	/* A crash that keeps the disk. */
+	:: d_step {
+		DISK == INTACT && restarts < RESTARTS && me == 0 ->
+		if
+		:: FLAW == UNFLUSHED_LOCK -> unlock()
+		:: else
+		fi;
+		apply_restart_rules()
+	}
+
+	/*
+	 * A start from an empty disk, which allows all that an old one would. One who has lost data counts
+	 * as faulty until it has recovered, so nobody else may lose any before then.
+	 */
+	:: d_step {
+		MAY_LOSE_DISK(me) && (me == forgetful || restarts > 0 && HEIGHT(position[forgetful]) > owed) ->
+		forgetful = me;
+		owed = (restarts + 1 < RESTARTS -> HEIGHT(reached[me]) : 0);
+		unlock();
+		move_to(0);
+		apply_restart_rules()
+	}
+	od
+}
