@@ -74,14 +74,17 @@ func (b *batch) add(kind byte, parts ...func(out []byte) []byte) frame {
 		b.bytes = append(b.bytes, disk.Checksum(b.bytes[start:], int64(offset))...)
 		f.Sizes[i] = uint32(len(b.bytes) - start)
 	}
+	copy(b.bytes[heads:], f.heads(kind))
+	return f
+}
+
+func (f frame) heads(kind byte) []byte {
 	head := append([]byte(frameMagic), formatVersion, kind)
 	for _, size := range f.Sizes {
 		head = binary.BigEndian.AppendUint32(head, size)
 	}
 	head = append(head, disk.Checksum(head, int64(f.Offset))...)
-	copy(b.bytes[heads:], head)
-	copy(b.bytes[heads+headBytes:], head)
-	return f
+	return append(head, head...)
 }
 
 // readHead returns the frame at offset, or errDamaged if neither of its heads is intact.

@@ -21,7 +21,7 @@ type index struct {
 	End uint64
 }
 
-// An entry locates a block. The zero value is a block that is absent.
+// An entry locates a block. One without a frame is absent.
 type entry struct {
 	Frame frame
 	Time  chain.Time

@@ -1,10 +1,12 @@
 package blockstore_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,7 +123,7 @@ func (l ledger) holds(t require.TestingT, store *blockstore.Store, height uint64
 		foundHeight, foundIndex, err := store.Find(chain.TxID(result))
 		switch {
 		case err == nil:
-			require.Equal(t, []uint64{height, uint64(index)}, []uint64{foundHeight, uint64(foundIndex)})
+			require.True(t, foundHeight == height && int(foundIndex) == index, "a transaction of block %d", height)
 		case height <= store.Last():
 			require.ErrorIs(t, err, blockstore.ErrIncomplete, "a transaction of block %d", height)
 		}
@@ -135,9 +137,12 @@ func (l ledger) holds(t require.TestingT, store *blockstore.Store, height uint64
 	require.NoError(t, err)
 	signers, err := store.Signers(height)
 	require.NoError(t, err)
-	require.Equal(t, want, got)
-	require.Equal(t, &want.CertifiedHeader, header)
-	require.Equal(t, want.Signers, signers)
+	// Comparing by reflection would take most of the tests' time.
+	for _, certified := range []*chain.CertifiedHeader{header, &got.CertifiedHeader} {
+		require.True(t, certified.Header == want.Header && slices.Equal(certified.Certificate.Signatures, want.Certificate.Signatures))
+	}
+	require.True(t, bytes.Equal(got.Body, want.Body) && slices.EqualFunc(got.Results, want.Results, bytes.Equal))
+	require.True(t, signers.Hash() == want.Header.Signers && got.Signers.Hash() == want.Header.Signers)
 	return true
 }
 

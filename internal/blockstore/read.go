@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -30,13 +31,19 @@ func (s *Store) Record(height uint64) (*Record, error) {
 
 // A reading is one block's place, with its file open. It is used without the store's mutex.
 type reading struct {
-	store  *Store
-	height uint64
-	file   disk.File
-	block  frame
-	set    storedSet
-	// knownSet is the set that was decoded last, which is most often the one that is wanted.
-	knownSet *chain.Set
+	store   *Store
+	segment *segment
+	height  uint64
+	file    disk.File
+	block   frame
+	set     storedSet
+}
+
+// A decodedSet is the set that was read last, which is most often the one that is wanted next.
+type decodedSet struct {
+	segment *segment
+	frame   frame
+	set     *chain.Set
 }
 
 // read takes something of a block from its cached record, or else from its file.
@@ -70,7 +77,7 @@ func (s *Store) locate(height uint64) (*Record, *reading, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
 	}
-	return nil, &reading{store: s, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set], knownSet: s.set}, nil
+	return nil, &reading{store: s, segment: seg, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
 }
 
 // entryOf returns the entry of a block that is there, and its segment with the index in memory.
@@ -94,12 +101,12 @@ func (r *reading) lose(lost frame, cause error) error {
 	s := r.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if seg, e, err := s.entryOf(r.height); err == nil {
-		if set := &seg.index.Sets[e.Set]; set.Frame == lost {
-			set.Frame = frame{}
-		}
-		if e.Frame == lost {
-			*e = entry{}
+	if seg, e, err := s.entryOf(r.height); err == nil && lost.exists() {
+		switch set := &seg.index.Sets[e.Set]; lost {
+		case e.Frame:
+			*e, seg.suspects = entry{}, append(seg.suspects, suspect{kindBlock, lost})
+		case set.Frame:
+			set.Frame, seg.suspects = frame{}, append(seg.suspects, suspect{kindSet, lost})
 		}
 		s.findHole()
 	}
@@ -118,8 +125,8 @@ func (r *reading) header() (*chain.CertifiedHeader, error) {
 }
 
 func (r *reading) signers() (*chain.Set, error) {
-	if r.knownSet != nil && r.knownSet.Hash() == r.set.Hash {
-		return r.knownSet, nil
+	if known := r.store.set.Load(); known != nil && known.segment == r.segment && known.frame == r.set.Frame {
+		return known.set, nil
 	}
 	set, err := readSet(r.file, r.set.Frame)
 	if err == nil && set.Hash() != r.set.Hash {
@@ -128,9 +135,7 @@ func (r *reading) signers() (*chain.Set, error) {
 	if err != nil {
 		return nil, r.lose(r.set.Frame, err)
 	}
-	r.store.mutex.Lock()
-	defer r.store.mutex.Unlock()
-	r.store.set = set
+	r.store.set.Store(&decodedSet{r.segment, r.set.Frame, set})
 	return set, nil
 }
 
@@ -161,21 +166,14 @@ func (r *reading) body() (body []byte, err error) {
 	return body, nil
 }
 
+// record reads every part even if one fails, so that one repair mends all the damage.
 func (r *reading) record() (*Record, error) {
-	header, err := r.header()
-	if err != nil {
+	signers, signersErr := r.signers()
+	header, headerErr := r.header()
+	results, resultsErr := r.results()
+	body, bodyErr := r.body()
+	if err := cmp.Or(signersErr, headerErr, resultsErr, bodyErr); err != nil {
 		return nil, err
 	}
-	record := &Record{CertifiedHeader: *header}
-	if record.Results, err = r.results(); err != nil {
-		return nil, err
-	}
-	if record.Body, err = r.body(); err != nil {
-		return nil, err
-	}
-	// The set comes last, so that its loss hides no damage of the block's own from the repair.
-	if record.Signers, err = r.signers(); err != nil {
-		return nil, err
-	}
-	return record, nil
+	return &Record{CertifiedHeader: *header, Body: body, Results: results, Signers: signers}, nil
 }

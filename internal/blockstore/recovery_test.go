@@ -25,6 +25,7 @@ func (l ledger) requireMends(t *testing.T, folder *memdisk.Disk) (held []uint64)
 }
 
 func TestALogCutAtAnyByteKeepsItsWholeBlocks(t *testing.T) {
+	t.Parallel()
 	l, folder := small(tinySegment-1).ledger(t), memdisk.New()
 	var ends []int64
 	for height := range l.last() {
@@ -40,6 +41,7 @@ func TestALogCutAtAnyByteKeepsItsWholeBlocks(t *testing.T) {
 }
 
 func TestDamageAtAnyByteOfTheNewestSegmentIsFoundByOpen(t *testing.T) {
+	t.Parallel()
 	l := small(tinySegment - 1).ledger(t)
 	folder := l.stored(t)
 	name := names(t, folder)[0]
@@ -62,6 +64,7 @@ func TestDamageAtAnyByteOfTheNewestSegmentIsFoundByOpen(t *testing.T) {
 }
 
 func TestDamageOrACutAtAnyByteOfAnOldSegmentIsFoundOnReadAndRepaired(t *testing.T) {
+	t.Parallel()
 	l := small(tinySegment + 1).ledger(t)
 	folder := l.stored(t)
 	name := names(t, folder)[0]
@@ -74,6 +77,21 @@ func TestDamageOrACutAtAnyByteOfAnOldSegmentIsFoundOnReadAndRepaired(t *testing.
 			require.Contains(t, l.requireMends(t, withFile(t, folder, name, data[:at])), l.last(), "cut at %d", at)
 		}
 	}
+}
+
+func TestALastBlockThatRotsWhileTheStoreIsOpenIsMissing(t *testing.T) {
+	l := small(6).ledger(t)
+	folder := l.stored(t)
+	store := open(t, folder)
+	for _, name := range names(t, folder) {
+		file, err := folder.Open(name)
+		require.NoError(t, err)
+		require.NoError(t, file.Truncate(0))
+	}
+	require.Empty(t, l.held(t, store))
+	require.Equal(t, []uint64{6, 5, 4, 3, 2, 1}, l.repair(t, store))
+	require.Equal(t, heights(1, 6), l.held(t, store))
+	require.Equal(t, heights(1, 6), l.held(t, open(t, folder)))
 }
 
 func TestLostFilesAreFetchedAgain(t *testing.T) {
@@ -121,6 +139,7 @@ func TestABlockThatHoldsAFrameIsNeverTakenForOne(t *testing.T) {
 }
 
 func TestAppendedBlocksSurviveACrashAtAnyMoment(t *testing.T) {
+	t.Parallel()
 	l := small(60).ledger(t)
 	for seed := range uint64(150) {
 		folder, rng := memdisk.New(), rand.New(rand.NewPCG(seed, 0))
@@ -158,9 +177,10 @@ func TestAppendedBlocksSurviveACrashAtAnyMoment(t *testing.T) {
 }
 
 func TestManyDamagedBytesAreAllRepaired(t *testing.T) {
+	t.Parallel()
 	l := small(90).ledger(t)
 	whole := l.stored(t)
-	for seed := range uint64(20) {
+	for seed := range uint64(60) {
 		folder, rng := whole.Clone(), rand.New(rand.NewPCG(seed, 0))
 		for range 30 {
 			folder.Damage(rng)

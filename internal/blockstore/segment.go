@@ -21,6 +21,13 @@ type segment struct {
 	sealed bool
 	// index is nil only if the segment is sealed and not known to be damaged.
 	index *index
+	// suspects lists the frames that reads have found damaged since the last write.
+	suspects []suspect
+}
+
+type suspect struct {
+	kind  byte
+	frame frame
 }
 
 func (seg *segment) name() string { return segmentName(seg.first, seg.last, seg.sealed) }

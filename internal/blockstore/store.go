@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"harbor/chain"
 	"harbor/internal/disk"
@@ -62,6 +63,7 @@ const (
 type Store struct {
 	fs            disk.FS
 	segmentBlocks uint64
+	set           atomic.Pointer[decodedSet]
 
 	// These are the writer's alone.
 	buffer []byte
@@ -74,6 +76,8 @@ type Store struct {
 	// loaded lists the sealed segments whose index is in memory, the least recently used first.
 	loaded []*segment
 	last   uint64
+	// lastHash lets Missing name the last block, which has no successor to vouch for it.
+	lastHash chain.Hash
 	// floor is the lowest height that is not pruned, and floorName the file that says so, if any.
 	floor     uint64
 	floorName string
@@ -81,7 +85,6 @@ type Store struct {
 	hole         uint64
 	records      [cachedRecords]*Record
 	fingerprints [cachedFingerprints]blockFingerprints
-	set          *chain.Set
 	closed       bool
 }
 
@@ -120,10 +123,22 @@ func (s *Store) recover() error {
 	return s.findLast()
 }
 
+// findLast takes the highest block whose header is intact. The loop ends since a read that fails
+// forgets its block.
 func (s *Store) findLast() (err error) {
-	s.last, _, err = s.atOrBelow(maxHeight)
-	s.findHole()
-	return err
+	defer s.findHole()
+	for {
+		if s.last, _, err = s.atOrBelow(maxHeight); err != nil || s.last == 0 {
+			return err
+		}
+		last, err := s.Header(s.last)
+		if err == nil {
+			s.lastHash = last.Header.Hash()
+		}
+		if !errors.Is(err, ErrAbsent) {
+			return err
+		}
+	}
 }
 
 func (s *Store) recoverSegment(seg *segment) error {
@@ -155,22 +170,23 @@ func (s *Store) First() uint64 {
 	return s.hole + 1
 }
 
-// Missing returns the highest height below Last that is absent or damaged but not pruned, and the
-// hash that its block must have. It returns Last itself if only its validator set is lost.
+// Missing returns the highest height up to Last that is absent or damaged but not pruned, and the
+// hash that its block must have.
 func (s *Store) Missing() (height uint64, hash chain.Hash, ok bool) {
+	// Reading the successor may reveal more damage. The hole then moves up, but not past Last.
 	for tried := uint64(0); ; tried = height {
 		s.mutex.Lock()
-		height, ok = s.hole, s.hole >= s.floor
+		height, hash = s.hole, s.lastHash
+		isPruned, isLast := height < s.floor, height == s.last
 		s.mutex.Unlock()
-		// Reading a header may reveal more damage. The hole then moves up, which it cannot do for ever.
-		if !ok || height == tried {
+		switch {
+		case isPruned || height == tried:
 			return 0, chain.Hash{}, false
+		case isLast:
+			return height, hash, true
 		}
-		if child, err := s.Header(height + 1); err == nil {
-			return height, child.Header.Parent, true
-		}
-		if own, err := s.Header(height); err == nil {
-			return height, own.Header.Hash(), true
+		if successor, err := s.Header(height + 1); err == nil {
+			return height, successor.Header.Parent, true
 		}
 	}
 }

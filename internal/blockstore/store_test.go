@@ -3,6 +3,7 @@ package blockstore_test
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -222,7 +223,10 @@ func TestReadersRunBesideTheWriterOnARealDisk(t *testing.T) {
 			for turn := reader; store.Last() < l.last() && !t.Failed(); turn += 7 {
 				last := store.Last()
 				assert.True(t, l.holds(t, store, 60+turn%(last-59)))
-				l.holds(t, store, 1+turn%60)
+				// An old block comes with a Fill and goes with a Prune at any moment.
+				if old, err := store.Record(1 + turn%60); !errors.Is(err, blockstore.ErrAbsent) {
+					assert.Equal(t, l[1+turn%60], old, err)
+				}
 				store.Missing()
 			}
 		})

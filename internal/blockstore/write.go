@@ -117,6 +117,10 @@ func (s *Store) plan(record *Record) (plan, error) {
 		segment: seg, offset: x.End,
 		lacksBlock: !x.Blocks[height-seg.first].Frame.exists(), lacksSet: !x.Sets[set].Frame.exists(),
 	}
+	// Where there is damage, a block that is stored again does not rely on a set that nobody has checked.
+	if p.lacksBlock && !p.lacksSet && len(seg.suspects) > 0 {
+		p.lacksSet, seg.suspects = true, append(seg.suspects, suspect{kindSet, x.Sets[set].Frame})
+	}
 	if seg.sealed && (p.lacksBlock || p.lacksSet) {
 		return p, s.rename(seg, false)
 	}
@@ -127,7 +131,17 @@ func (s *Store) writeBatch(seg *segment, b *batch, flush bool) error {
 	if len(b.bytes) > maxFrameBytes {
 		return fmt.Errorf("a block of %d bytes is over the limit of %d", len(b.bytes), maxFrameBytes)
 	}
+	s.mutex.Lock()
+	suspects := seg.suspects
+	seg.suspects = nil
+	s.mutex.Unlock()
 	return s.withFile(seg, func(file disk.File) error {
+		// The damage may have taken both heads of a frame, and a scan must get past it to the new ones.
+		for _, old := range suspects {
+			if _, err := file.WriteAt(old.frame.heads(old.kind), int64(old.frame.Offset)); err != nil {
+				return err
+			}
+		}
 		if err := disk.CutTo(file, int64(b.offset)); err != nil {
 			return err
 		}
@@ -152,7 +166,7 @@ func (s *Store) publish(seg *segment, record *Record, block, set frame, end uint
 	}
 	follows := height == s.last+1
 	if height > s.last {
-		s.last, s.records[height%cachedRecords] = height, record
+		s.last, s.lastHash, s.records[height%cachedRecords] = height, record.Header.Hash(), record
 	}
 	// The next block with a known set, which is the usual case, neither opens nor closes a gap.
 	if !follows || set.exists() {

@@ -201,8 +201,9 @@ func (d *Draft) disown() {
 		*node &^= ownFlag
 	}
 	visit(&d.view.root)
-	for i := 0; i < len(own); i++ {
-		branch := arena.branch(own[i])
+	for done := 0; done < len(own); {
+		branch := arena.branch(own[done])
+		done++
 		visit(&branch.child[0])
 		visit(&branch.child[1])
 	}

@@ -73,7 +73,8 @@ func (a *arena) rehashBelow(root ref) {
 	if !isStale(root) {
 		return
 	}
-	stale := append(a.queue[:0], root)
+	stale := a.queue[:0]
+	stale = append(stale, root)
 	for i := 0; i < len(stale); i++ {
 		for _, child := range a.branch(stale[i]).child {
 			if isStale(child) {

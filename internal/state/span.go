@@ -21,7 +21,7 @@ func (v *Version) Spans(size int) iter.Seq2[Span, []byte] {
 		for {
 			c.span, c.proof, c.full = Span{First: c.span.Next}, c.proof[:0], false
 			if c.view.root != none {
-				c.cut(c.view.root, true)
+				c.cut(c.view.root, 0, true)
 			}
 			if !yield(c.span, c.proof) || len(c.span.Next) == 0 {
 				return
@@ -37,29 +37,60 @@ type cutter struct {
 	span  Span
 	proof []byte
 	full  bool
+	// queue and prefetched are for prefetch.
+	queue      []ref
+	prefetched byte
 }
 
 // cut writes one subtree. atEdge says that the span's first entry is in it.
-func (c *cutter) cut(node ref, atEdge bool) {
+func (c *cutter) cut(node ref, depth int, atEdge bool) {
 	switch {
 	case len(c.span.Next) > 0:
 		c.proof = c.view.appendPruned(c.proof, node)
 	case node.isBranch():
+		if depth%prefetchLevels == 0 {
+			c.prefetch(node)
+		}
 		branch := c.view.branch(node)
 		c.proof = appendBranch(c.proof, branch.at)
 		if atEdge && branch.at.side(c.span.First) == 1 {
 			c.proof = c.view.appendPruned(c.proof, branch.child[0])
-			c.cut(branch.child[1], true)
+			c.cut(branch.child[1], depth+1, true)
 			return
 		}
-		c.cut(branch.child[0], atEdge)
-		c.cut(branch.child[1], false)
+		c.cut(branch.child[0], depth+1, atEdge)
+		c.cut(branch.child[1], depth+1, false)
 	case c.full:
 		c.proof, c.span.Next = c.view.appendLeaf(c.proof, node, false), c.view.leaf(node).key()
 	default:
 		c.proof = c.view.appendLeaf(c.proof, node, true)
 		c.full = len(c.proof) >= c.size
 	}
+}
+
+// prefetchLevels is how far below a branch the cutter reads ahead.
+const prefetchLevels = 8
+
+// prefetch reads the next few levels below a branch, one level at a time. The processor then fetches
+// many nodes from memory at once, where the walk in order of key would wait for each in turn.
+func (c *cutter) prefetch(root ref) {
+	queue, done := c.queue[:0], 0
+	queue = append(queue, root)
+	for range prefetchLevels {
+		level := queue[done:]
+		done = len(queue)
+		for _, node := range level {
+			if node.isBranch() {
+				queue = append(queue, c.view.branch(node).child[0], c.view.branch(node).child[1])
+			}
+		}
+	}
+	for _, node := range queue {
+		if !node.isBranch() {
+			c.prefetched += c.view.leaf(node)[0]
+		}
+	}
+	c.queue = queue
 }
 
 // Verify checks that untrusted bytes show every entry that the span has in the state of root.
