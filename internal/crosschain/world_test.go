@@ -179,6 +179,7 @@ func (w *world) govern() {
 // go to those ledgers and straight to the provider, each with a delay of its own.
 func (w *world) offend() {
 	name := pick(w, w.validators[1:]...)
+	w.flee(name)
 	for range 1 + w.random.IntN(5) {
 		l := pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...)
 		head := l.Head()
@@ -201,6 +202,19 @@ func (w *world) offend() {
 		w.model.offences[delivery.Evidence.First.Signature] = o
 		for range 1 + w.random.IntN(3) {
 			w.inFlight = append(w.inFlight, flight{delivery, pick(w, l, w.Provider), w.Now.Add(w.seconds(0, 8))})
+		}
+	}
+}
+
+// flee has some of a validator's delegators move their stake elsewhere, and withdraw part of it there.
+func (w *world) flee(validator string) {
+	for _, holder := range []string{"alice", "bob", "carol"} {
+		from, to := position{holder, validator}, pick(w, w.validators...)
+		if amount := w.model.bonded[from] / 2; amount > 1 && to != validator && w.oneIn(2) {
+			w.send(intent{position: from, to: to, amount: amount}, provider.Redelegate.With(provider.Redelegation{Validator: validator, To: to, Amount: amount}))
+			there := position{holder, to}
+			amount = w.model.bonded[there] + amount/2
+			w.send(intent{position: there, amount: amount}, provider.Undelegate.With(provider.StakeChange{Validator: to, Amount: amount}))
 		}
 	}
 }
