@@ -7,7 +7,7 @@ LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
 VERSION   ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unreleased)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build demo test race lint generate dist clean
+.PHONY: build demo test race model lint generate dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -23,6 +23,10 @@ test:
 # The race detector needs a C compiler. -short leaves out the tests that start processes.
 race:
 	go test -timeout 20m -race -short ./...
+
+# The model of the consensus rules. It needs Spin and a C compiler.
+model:
+	model/check.sh
 
 lint: $(LINT_DIR)/golangci-lint
 	go vet ./...

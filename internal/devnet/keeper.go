@@ -73,8 +73,8 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	var ports reservation
-	defer ports.release()
+	var ports Reservation
+	defer ports.Release()
 	plan, err := k.plan(options, &ports)
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 }
 
 // plan returns the home's devnet, which it makes if there is none, with its ports reserved.
-func (k *keeper) plan(options Options, ports *reservation) (*Plan, error) {
+func (k *keeper) plan(options Options, ports *Reservation) (*Plan, error) {
 	plan, err := Load(k.home)
 	switch {
 	case err == nil && plan.Spread:
@@ -117,7 +117,7 @@ func (k *keeper) plan(options Options, ports *reservation) (*Plan, error) {
 	}
 	plan = &Plan{Options: options, Time: chain.TimeOf(time.Now())}
 	rand.Read(plan.Seed[:])
-	if plan.Hosts, err = ports.choose(k.home, plan.Operators()); err != nil {
+	if plan.Hosts, err = ports.Choose(k.home, plan.Operators()); err != nil {
 		return nil, err
 	}
 	k.progress("Making the genesis, with %d accounts and %d delegations", plan.Accounts, plan.Delegations)

@@ -58,18 +58,18 @@ func TestADevnetTooLargeForItsMachineIsRefusedWithTheReason(t *testing.T) {
 }
 
 func TestDevnetsNeverShareAPort(t *testing.T) {
-	var first, second, again reservation
-	defer second.release()
-	defer again.release()
+	var first, second, again Reservation
+	defer second.Release()
+	defer again.Release()
 	h := home.Home(t.TempDir())
 	require.NoError(t, os.Mkdir(h.Path("devnet"), 0o700))
-	hosts, err := first.choose(h, 4)
+	hosts, err := first.Choose(h, 4)
 	require.NoError(t, err)
 	require.ErrorContains(t, again.retake(hosts), "ports are in use")
 
 	// The ports of a devnet that has stopped are left for its next start.
-	first.release()
-	others, err := second.choose(home.Home(t.TempDir()), 20)
+	first.Release()
+	others, err := second.Choose(home.Home(t.TempDir()), 20)
 	require.NoError(t, err)
 	for _, host := range hosts {
 		require.True(t, claimed(host.Peer.Port))

@@ -22,11 +22,11 @@ const (
 	loopback   = "127.0.0.1"
 )
 
-// A reservation keeps other devnets off blocks of ports, those of ledgers yet to launch included.
+// A Reservation keeps other devnets off blocks of ports, those of ledgers yet to launch included.
 // It is a UDP socket on each block's first port, which the kernel frees however this process ends.
-type reservation []io.Closer
+type Reservation []io.Closer
 
-func (r *reservation) take(base uint16) error {
+func (r *Reservation) take(base uint16) error {
 	marker, err := net.ListenPacket("udp", net.JoinHostPort(loopback, strconv.Itoa(int(base))))
 	if err != nil {
 		return err
@@ -44,14 +44,15 @@ func (r *reservation) take(base uint16) error {
 	return nil
 }
 
-func (r *reservation) release() {
+// Release frees the blocks.
+func (r *Reservation) Release() {
 	for _, marker := range *r {
 		_ = marker.Close() // Nothing was ever sent on it.
 	}
 }
 
-// choose reserves a free block for each validator of a new devnet.
-func (r *reservation) choose(h home.Home, count int) ([]Host, error) {
+// Choose reserves a free block for each validator of a new network in a home.
+func (r *Reservation) Choose(h home.Home, count int) ([]Host, error) {
 	var bases, lastResort []uint16
 	start := rand.N(portBlocks)
 	for i := range portBlocks {
@@ -76,7 +77,7 @@ func (r *reservation) choose(h home.Home, count int) ([]Host, error) {
 }
 
 // retake reserves the blocks that a devnet had. It cannot move, since the provider has its addresses.
-func (r *reservation) retake(hosts []Host) error {
+func (r *Reservation) retake(hosts []Host) error {
 	for _, host := range hosts {
 		if err := r.take(host.Peer.Port); err != nil {
 			return fmt.Errorf("this devnet's ports are in use (%w); stop the program or devnet that has them", err)

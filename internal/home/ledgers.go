@@ -17,6 +17,12 @@ func (h Home) States() string { return h.Path("states") }
 // StatePath returns the file of the first state with that root, which may be absent.
 func (h Home) StatePath(root chain.Hash) string { return h.Path("states", root.String()) }
 
+// HasState reports whether the home holds the first state with that root.
+func (h Home) HasState(root chain.Hash) bool {
+	_, err := os.Stat(h.StatePath(root))
+	return err == nil
+}
+
 // GenesisPath returns the file of a ledger's genesis, which may be absent.
 func (h Home) GenesisPath(id chain.LedgerID) string {
 	return h.Path("genesis", fmt.Sprintf("%d.json", id))

@@ -2,8 +2,6 @@ package network
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -46,8 +44,8 @@ func PublishedURLs(ctx context.Context, from *client.Ledger, names ...string) ([
 
 // FetchState gets a first state into a home from any of the provider's nodes, unless it is there.
 func FetchState(ctx context.Context, h home.Home, from *client.Ledger, root chain.Hash) error {
-	if _, err := os.Stat(h.StatePath(root)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if h.HasState(root) {
+		return nil
 	}
 	if err := os.MkdirAll(h.States(), 0o700); err != nil {
 		return err

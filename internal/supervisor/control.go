@@ -57,6 +57,8 @@ type Status struct {
 	PID      int      `json:"pid"`
 	Nodes    []Node   `json:"nodes"`
 	Launches []Launch `json:"launches"`
+	// Ready means that there is a node for every live ledger on the provider, and that each is at work.
+	Ready bool `json:"ready"`
 }
 
 // A Control gives orders to the supervisor of one home. Where a method takes ledgers' names, none

@@ -3,7 +3,6 @@ package supervisor
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +18,6 @@ const (
 	// The provider's node says when there is something to see. The slow look keeps the profile fresh.
 	lookInterval = 10 * time.Minute
 	lookRetry    = 2 * time.Second
-	// strayStateAge spares a first state that has arrived since the list of ledgers was read.
-	strayStateAge = time.Hour
 )
 
 // follow keeps the supervisor in step with the provider until ctx ends.
@@ -85,8 +82,12 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	if err != nil {
 		return nil, err
 	}
+	var live []chain.LedgerID
 	for _, listed := range ledgers {
 		retired := listed.State == provider.StateRetired
+		if !retired && listed.State != provider.StateLaunching {
+			live = append(live, listed.ID)
+		}
 		if l := s.ledger(listed.ID); l != nil {
 			l.retired.Store(retired)
 		} else if !retired {
@@ -94,6 +95,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		}
 	}
 	s.mu.Lock()
+	s.live = live
 	if gone := self.Status == provider.StatusLeft || self.Status == provider.StatusBanned; gone && !self.InSet {
 		s.leftBy = max(self.LeftSetAt, 1)
 	}
@@ -130,23 +132,4 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 		stored.Merge(learned)
 		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
 	})
-}
-
-// dropStrayStates deletes the first states of launches that have lapsed.
-func (s *supervisor) dropStrayStates(ledgers []provider.Ledger) error {
-	needed := map[chain.Hash]bool{s.all()[0].genesis.FirstState: true}
-	for _, listed := range ledgers {
-		needed[listed.FirstState] = true
-	}
-	// A home that has never held a first state has no folder for them.
-	entries, _ := os.ReadDir(s.Home.States())
-	var failures []error
-	for _, entry := range entries {
-		var root chain.Hash
-		info, err := entry.Info()
-		if err == nil && root.UnmarshalText([]byte(entry.Name())) == nil && !needed[root] && time.Since(info.ModTime()) > strayStateAge {
-			failures = append(failures, os.Remove(s.Home.StatePath(root)))
-		}
-	}
-	return errors.Join(failures...)
 }

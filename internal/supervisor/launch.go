@@ -22,10 +22,7 @@ const (
 	// A launcher hands its first state over just after the launch is saved, so the first tries are close.
 	firstLaunchRetry   = 200 * time.Millisecond
 	longestLaunchRetry = time.Minute
-	// lateFetch is how long the node of a running ledger waits for its first state. Without it, the
-	// node starts from a peer's snapshot.
-	lateFetch      = 20 * time.Second
-	programTimeout = 10 * time.Second
+	programTimeout     = 10 * time.Second
 	// maxChecks bounds the first states in transit or in memory, since anyone may propose a launch.
 	maxChecks = 2
 )
@@ -155,8 +152,7 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 	}
 	defer l.checks.Release(1)
 	if err := l.fetchState(ctx, c, listed); err != nil {
-		l.Log.Debug("no validator served the first state", "ledger", l.name, "cause", err)
-		return errors.New("waiting for a validator that has its first state")
+		return err
 	}
 	file, err := os.Open(l.Home.StatePath(listed.FirstState))
 	if err != nil {
@@ -176,6 +172,9 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 
 // fetchState asks those who have approved, if any will serve it, since they must hold it.
 func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *provider.Ledger) (err error) {
+	if l.Home.HasState(listed.FirstState) {
+		return nil
+	}
 	for _, holders := range slices.CompactFunc([][]string{listed.Approvals, nil}, slices.Equal) {
 		var urls []string
 		if urls, err = network.PublishedURLs(ctx, c.Provider(), holders...); err != nil {
@@ -185,7 +184,8 @@ func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *pro
 			return nil
 		}
 	}
-	return err
+	l.Log.Debug("no validator served the first state", "ledger", l.name, "cause", err)
+	return errors.New("waiting for a validator that has its first state")
 }
 
 func (l *launcher) approve(ctx context.Context, c *client.Client, config *Config) error {
@@ -219,12 +219,10 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 	if err != nil {
 		return err
 	}
-	fetching, cancel := context.WithTimeout(ctx, lateFetch)
-	defer cancel()
-	if err := l.fetchState(fetching, c, listed); err != nil && ctx.Err() == nil {
-		l.Log.Warn("the node starts without the first state, from a peer's snapshot", "ledger", l.name, "cause", err)
+	if err := l.fetchState(ctx, c, listed); err != nil {
+		return err
 	}
-	if err := errors.Join(ctx.Err(), l.Home.SaveGenesis(genesis.Value)); err != nil {
+	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
 		return err
 	}
 	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)

@@ -56,6 +56,13 @@ func (s *supervisor) add(geneses ...*chain.Genesis) {
 	}
 }
 
+var nodeCommand = []string{"node", "run", "--supervised"}
+
+// StartsNode reports whether a program's arguments are those with which a supervisor starts a node.
+func StartsNode(arguments []string) bool {
+	return slices.Equal(arguments[:min(len(arguments), len(nodeCommand))], nodeCommand)
+}
+
 func (s *supervisor) spawn(genesis *chain.Genesis, blocked []chain.PublicKey) (*process, error) {
 	program := s.Program
 	if genesis.Ledger != chain.ProviderID {
@@ -64,9 +71,13 @@ func (s *supervisor) spawn(genesis *chain.Genesis, blocked []chain.PublicKey) (*
 			return nil, err
 		}
 	}
+	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
+	if s.JSON {
+		args = append(args, "--json")
+	}
 	return startProcess(child.Command{
 		Program: program,
-		Args:    []string{"node", "run", "--supervised", "--ledger", genesis.Name, "--home", string(s.Home)},
+		Args:    args,
 		Env:     Tuning(1),
 		Output:  s.Output,
 	}, order{Config: s.config.Load(), Ledger: genesis.Ledger, Blocked: blocked}, func() { nudge(s.changed) })

@@ -32,10 +32,9 @@ type Report struct {
 	CaughtUp       bool   `json:"caught_up"`
 	Halted         bool   `json:"halted"`
 	Stalled        bool   `json:"stalled"`
-	// Retiring means that the ledger has applied its notice, and Ended that no more blocks can follow.
-	Retiring bool `json:"retiring"`
-	Ended    bool `json:"ended"`
-	Peers    int  `json:"peers"`
+	// Ended means that the ledger was given notice, and no more blocks can follow.
+	Ended bool `json:"ended"`
+	Peers int  `json:"peers"`
 	// Key is the signing key that the ledger's set gives this validator. It is nil outside the set.
 	Key     *chain.PublicKey `json:"key,omitempty"`
 	Signing bool             `json:"signing"`

@@ -14,7 +14,7 @@ const askTimeout = time.Second
 func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	config := s.config.Load()
 	s.mu.Lock()
-	ledgers, leftBy := slices.Clone(s.ledgers), s.leftBy
+	ledgers, live, leftBy := slices.Clone(s.ledgers), s.live, s.leftBy
 	status := &Status{Validator: config.Name, PID: os.Getpid(), Launches: []Launch{}}
 	for _, id := range slices.Sorted(maps.Keys(s.launches)) {
 		status.Launches = append(status.Launches, s.launches[id])
@@ -38,6 +38,12 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		status.Nodes[i] = node
 		return nil
 	})
+	status.Ready = live != nil
+	for _, id := range live {
+		status.Ready = status.Ready && slices.ContainsFunc(status.Nodes, func(node Node) bool {
+			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended)
+		})
+	}
 	return status
 }
 

@@ -33,8 +33,9 @@ type Options struct {
 	Program      string
 	Applications map[string]uint32
 	Log          *slog.Logger
-	// Output takes the nodes' logs.
+	// Output takes the nodes' logs, which are in JSON if JSON is set.
 	Output *os.File
+	JSON   bool
 }
 
 type supervisor struct {
@@ -57,6 +58,8 @@ type supervisor struct {
 	pausedAll  bool
 	blockedAll []chain.PublicKey
 	launches   map[chain.LedgerID]Launch
+	// live is the running and retiring ledgers when the provider was last read, or nil if it never was.
+	live []chain.LedgerID
 	// leftBy is a provider height by which the validator had left for good, or 0.
 	leftBy uint64
 }
@@ -88,6 +91,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	s.config.Store(config)
 	defer s.close()
+	restored := s.restoreStates(ctx, known)
 	s.add(known...)
 	s.reconnect()
 	controls, err := s.listenForControl()
@@ -99,6 +103,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
+	tasks.Go(func() {
+		for !restored && sleep(ctx, longestDelay) {
+			restored = s.restoreStates(ctx, known)
+		}
+	})
 	tasks.Wait()
 	s.Log.Info("stopping the nodes")
 	return controls.Close()

@@ -1,0 +1,89 @@
+# Prometheus alert rules for a validator. Scrape every node's API under the job name "harbor".
+groups:
+  - name: harbor-validator
+    rules:
+      - alert: HarborNodeDown
+        expr: up{job="harbor"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The node at {{ $labels.instance }} does not answer."
+          action: "Run `harbor validator status`. A retired ledger's node may simply have given up its slot."
+
+      - alert: HarborMissingBlocks
+        expr: harbor_missed_blocks >= 30 and harbor_in_set == 1
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.ledger }}: this validator has missed {{ $value }} blocks in a row."
+          action: "Check the node's peers, its disk and the host's clock."
+
+      - alert: HarborDowntimePenaltyAhead
+        expr: harbor_missed_blocks / harbor_downtime_window_blocks > 0.02 and harbor_in_set == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: {{ $value | humanizePercentage }} of the downtime window is missed. The penalty comes at 95%."
+          action: "Bring the node back now. By default the penalty is a permanent ban."
+
+      - alert: HarborNotSigning
+        expr: harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: the node is in the set, and does not vote."
+          action: "It signs once it has caught up and heard from a quorum. Check its peers."
+
+      - alert: HarborNodeProblem
+        expr: harbor_problem == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: the node reports a problem, such as its key running on two hosts."
+          action: "`harbor validator status` says what it is."
+
+      - alert: HarborFallingBehind
+        expr: harbor_network_height - harbor_height > 30
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.ledger }}: the node is {{ $value }} blocks behind."
+          action: "Unless it is still syncing, the host lacks cores, disk speed or bandwidth."
+
+      - alert: HarborPoolFull
+        expr: rate(harbor_transactions_submitted_total{outcome="pool_full"}[5m]) > 0
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.ledger }}: the node keeps turning transactions away."
+          action: "The ledger is overloaded or stalled."
+
+  - name: harbor-network
+    rules:
+      - alert: HarborLedgerStalled
+        expr: harbor_stalled == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }} makes no blocks."
+          action: "A third of the power is down or cut off, or this node is. Compare with another validator's API."
+
+      - alert: HarborLeaseRunningOut
+        expr: harbor_update_lag_seconds > harbor_lease_left_seconds / 3 and harbor_halted == 0
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.ledger }} has had no update for over a quarter of the trust period."
+          action: "Check that the provider makes blocks. `harbor relay` brings updates from any machine."
+
+      - alert: HarborLedgerHalted
+        expr: harbor_halted == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }} has run out of lease, and takes no transactions."
+          action: "Unless it is retired, it resumes by itself when a relay brings a fresh update."
+
+      - alert: HarborWithdrawalsHeld
+        expr: harbor_horizon_held_by == 1
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: "Withdrawals that are due wait for {{ $labels.consumer }}."
+          action: "`harbor consumer show {{ $labels.consumer }}` says until when at most."
