@@ -3,6 +3,7 @@ package provider_test
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/ledger"
@@ -50,7 +52,7 @@ func validatorOf(delegator int) string {
 	return ledgertest.Validator(1 + delegator%(largeValidators-1))
 }
 
-func largeFounding(b *testing.B, unbonding chain.Duration) (*state.Tree, provider.Founding) {
+func largeFounding(b *testing.B, delegators int, unbonding chain.Duration) (*state.Tree, provider.Founding) {
 	f := founding(largeValidators)
 	f.Settings.UnbondingPeriod = unbonding
 	tree := state.New()
@@ -58,7 +60,7 @@ func largeFounding(b *testing.B, unbonding chain.Duration) (*state.Tree, provide
 	for _, founder := range f.Validators {
 		require.NoError(b, app.Fund(draft, founder.Operator, founder.Stake))
 	}
-	for i := range largeDelegators {
+	for i := range delegators {
 		address := delegatorKey(i).Address()
 		f.Delegations = append(f.Delegations, provider.FoundingDelegation{Delegator: address, Validator: validatorOf(i), Amount: 10_000})
 		require.NoError(b, app.Fund(draft, address, 1_000_000))
@@ -78,7 +80,11 @@ func foundOn(b *testing.B, tree *state.Tree, f provider.Founding) *chain.Genesis
 }
 
 func newLarge(b *testing.B, unbonding chain.Duration) *large {
-	tree, f := largeFounding(b, unbonding)
+	tree, f := largeFounding(b, largeDelegators, unbonding)
+	return startOn(b, tree, f)
+}
+
+func startOn(b *testing.B, tree *state.Tree, f provider.Founding) *large {
 	machine, err := ledger.Start(ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, foundOn(b, tree, f), tree)
 	require.NoError(b, err)
 	l := &large{b: b, machine: machine, now: f.Time}
@@ -170,7 +176,7 @@ func heapBytes() float64 {
 func BenchmarkFoundingWithAMillionDelegations(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
-		tree, f := largeFounding(b, 21*chain.Day)
+		tree, f := largeFounding(b, largeDelegators, 21*chain.Day)
 		before := heapBytes()
 		b.StartTimer()
 		foundOn(b, tree, f)
@@ -192,6 +198,49 @@ func BenchmarkABlockOf5000StakeChanges(b *testing.B) {
 			}
 			l.report()
 		})
+	}
+}
+
+// Payments among the same accounts show how much of a block's cost is the state's, not the stake's.
+func BenchmarkABlockOf5000Payments(b *testing.B) {
+	l, rng := newLarge(b, 21*chain.Day), rand.New(rand.NewPCG(1, 2))
+	txs := make([]*chain.Tx, 5000)
+	for b.Loop() {
+		for i := range txs {
+			to := delegatorKey(rng.IntN(largeDelegators)).Address()
+			txs[i] = l.tx(rng.IntN(largeDelegators), payments.Pay.With(payments.Payment{To: to, Amount: 1}))
+		}
+		l.block(txs)
+	}
+	l.report()
+}
+
+func BenchmarkAnIdleBlockWithTwelveConsumers(b *testing.B) {
+	tree, f := largeFounding(b, 0, 21*chain.Day)
+	f.Settings.RetireAfter = chain.Never
+	for i := range 12 {
+		f.Consumers = append(f.Consumers, provider.NewLedger{Name: fmt.Sprintf("c%d", i), Terms: chain.Terms{Application: "payments", Version: 1}})
+	}
+	l := startOn(b, tree, f)
+	for b.Loop() {
+		l.block(nil)
+	}
+	l.report()
+}
+
+// The offence's set is the furthest that one can be from a whole one: 31 updates of every power.
+func BenchmarkTurningAwayRepeatedEvidence(b *testing.B) {
+	l, rng := newLarge(b, 21*chain.Day), rand.New(rand.NewPCG(1, 2))
+	for range 31 {
+		l.storm(rng)
+	}
+	l.block(nil)
+	evidence := l.doubleSign()
+	l.block(nil, evidence)
+	for b.Loop() {
+		if err := l.machine.TryDelivery(evidence, l.now); !errors.Is(err, ledger.ErrRedundant) {
+			b.Fatal(err)
+		}
 	}
 }
 

@@ -116,3 +116,21 @@ func TestAJailedValidatorThatDoubleSignedStaysOut(t *testing.T) {
 	w.punish(evidence)
 	w.requireFails(provider.ErrValidatorGone, "v1", unjail("v1"))
 }
+
+func TestAValidatorThatIsJailedOverAndOverStaysThereUntilTheHorizonCatchesUp(t *testing.T) {
+	w := newWorld(t, consumers("quill"), setting("downtime_outcome", "jail"))
+	w.follow()
+	quill, failure, outages := w.forge("quill"), "", 0
+	for ; failure == ""; outages++ {
+		quill.add(w.outage("v1", w.height()))
+		w.punish(quill.packet(outages))
+		failure = w.Attempt("v1", unjail("v1"))
+	}
+	require.Equal(t, app.FailureCode(app.ErrNotAllowed), failure)
+	require.Equal(t, 32, outages)
+
+	quill.header.MaturedThrough = w.height()
+	w.Provider.Offer(quill.packet(outages))
+	w.Step()
+	w.Do("v1", unjail("v1"))
+}

@@ -35,6 +35,9 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 	if inbox.Lookups >= lookupsPerBlock {
 		return fmt.Errorf("%w: %s has used its share of this block", ledger.ErrRedundant, from.Name)
 	}
+	if header.ProviderHeight < inbox.ProviderHeight {
+		return fmt.Errorf("the header of %s is signed by an older set than one before it", from.Name)
+	}
 	signers, err := q.dutySet(from, header.ProviderHeight)
 	if err != nil {
 		return err
@@ -54,14 +57,14 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 		case err != nil || (report.DoubleSign == nil) == (report.Downtime == nil):
 		case report.DoubleSign != nil:
 			_ = q.doubleSign(report.DoubleSign)
-		default:
+		case report.Downtime.ProviderHeight <= header.ProviderHeight:
 			_ = q.downtime(from, report.Downtime)
 		}
 		inbox.Log = inbox.Log.Append(entries[0])
 	}
 	inbox.Lookups = q.lookups
 	if len(entries) == 0 {
-		inbox.Height, inbox.Time = header.Height, header.Time
+		inbox.Height, inbox.ProviderHeight, inbox.Time = header.Height, header.ProviderHeight, header.Time
 		// No consumer can be done with stake that it has not yet signed with.
 		inbox.MaturedThrough = max(inbox.MaturedThrough, min(header.MaturedThrough, header.ProviderHeight))
 	}

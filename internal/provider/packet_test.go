@@ -85,6 +85,31 @@ func TestOverlappingPacketsConsumeEachEntryOnceInvalidOnesIncluded(t *testing.T)
 	require.ErrorIs(t, w.Provider.Try(first), ledger.ErrRedundant)
 }
 
+func TestASetSpeaksForAConsumerOnlyWithinItsOwnTime(t *testing.T) {
+	w := newWorld(t)
+	w.follow()
+	late := w.Launch("late")
+	w.Step()
+	forged := w.forge("late")
+	signedAs := func(providerHeight uint64) *chain.Delivery {
+		delivery := forged.packet(0)
+		delivery.Packet.Header.ProviderHeight = providerHeight
+		delivery.Packet.CertifiedHeader = ledgertest.Certify(&delivery.Packet.Header, late.Head().Signers)
+		return delivery
+	}
+	w.requireRefused(signedAs(late.Genesis.ProviderHeight-1), "a set from before the launch")
+
+	forged.add(w.outage("v1", w.height()))
+	w.Provider.Offer(signedAs(late.Genesis.ProviderHeight))
+	w.Step()
+	require.EqualValues(t, 1, w.ledger("late").Reports)
+	require.Empty(t, w.validator("v1").Penalties, "a report about a later set than its signers")
+
+	w.Provider.Offer(forged.packet(0))
+	w.Step()
+	w.requireRefused(signedAs(late.Genesis.ProviderHeight), "a set that the consumer has left behind")
+}
+
 func TestAConsumerCannotAcknowledgeStakeThatItHasNotSignedWith(t *testing.T) {
 	w := newWorld(t)
 	w.follow()

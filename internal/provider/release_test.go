@@ -344,3 +344,12 @@ func TestStakeIsShownWithTheFieldsThatScriptsRelyOn(t *testing.T) {
 		"withdrawals": [{"validator": "v1", "amount": 100, "height": 1, "reason": "unbonding_period",
 			"waiting_for": ["quill", "tessel", "brightwater"], "earliest": "2027-01-15T08:01:41.000Z", "latest": null}]}`, string(shown))
 }
+
+func TestALongerTrustPeriodPutsOffARetirementThatIsUnderWay(t *testing.T) {
+	w := newWorld(t)
+	w.Pass(retire(w.Consumer("quill")))
+	w.Pass(retire(w.Consumer("quill")))
+	require.Len(t, w.events(provider.EventRetiring), 1)
+	w.Pass(change("trust_period", "90s"))
+	require.Equal(t, w.Now.Add((90+2+60)*chain.Second), w.ledger("quill").Deadline.Time)
+}

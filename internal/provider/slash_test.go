@@ -212,3 +212,26 @@ func TestWhenAllAreBannedAndSlashedToNothingOneStillKeepsTheNetworkRunning(t *te
 	require.Zero(t, w.overview().Staked)
 	w.requireLogLeadsToEverySet()
 }
+
+func TestSlashesThatFallDueTogetherAreAllFixedInTheirBlockAndShareItsWork(t *testing.T) {
+	_, holders := crowd(penalty.HoldingsPerBlock, "v1", 40)
+	w := newWorld(t, holders)
+	w.follow()
+	w.punish(w.doubleSign("v1", "quill"), w.doubleSign("v2", "quill"))
+	require.Len(t, w.events(provider.EventSlash), 2)
+	require.Zero(t, w.onlyPenalty("v2").Burned)
+	w.Step()
+	require.True(t, w.onlyPenalty("v1").Settled)
+	require.EqualValues(t, 50, w.onlyPenalty("v2").Burned)
+}
+
+func TestStakeThatWasRedelegatedByBlockPIsNotLiable(t *testing.T) {
+	w := newWorld(t, delegation("alice", "v1", 1000))
+	w.Do("alice", redelegate("v1", "v2", 600))
+	w.follow()
+	evidence := w.doubleSign("v1", "quill")
+	w.Do("alice", redelegate("v1", "v3", 400))
+	w.punish(evidence)
+	require.EqualValues(t, 600, w.bonded("alice", "v2"))
+	require.EqualValues(t, 380, w.bonded("alice", "v3"))
+}

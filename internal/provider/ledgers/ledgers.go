@@ -42,8 +42,9 @@ type Record struct {
 
 // An Inbox is how far the provider has read a consumer.
 type Inbox struct {
-	// Height and Time are those of the newest header whose outbox is wholly consumed.
+	// Height, ProviderHeight and Time are those of the newest header whose outbox is wholly consumed.
 	Height         uint64
+	ProviderHeight uint64
 	Time           chain.Time
 	Log            chain.LogEnd
 	MaturedThrough uint64
