@@ -106,7 +106,10 @@ func (c *Client) nameOf(ctx context.Context, id chain.LedgerID) (string, error) 
 	if err != nil {
 		return "", fmt.Errorf("the provider is needed to prove the name of ledger %d: %w", id, err)
 	}
-	return c.Open(record.Name, id, record.Slot).name, nil
+	if record.State != provider.StateLaunching {
+		c.Open(record.Name, id, record.Slot)
+	}
+	return record.Name, nil
 }
 
 // Genesis returns what the ledger started from. The network's id proves the provider's, and the

@@ -28,13 +28,13 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 	if !request.Follow && !s.node.Status().CaughtUp {
 		return connect.NewError(connect.CodeUnavailable, ErrCatchingUp)
 	}
-	send, after := paced(ctx, stream.Send), request.After
+	after := request.After
 	if after.GetHeight() == 0 {
 		after = &harborv1.Cursor{Height: 1}
 	}
 	head, _ := s.node.Head()
 	if after.Height > head.Height {
-		if err := send(&harborv1.StreamEventsResponse{Cursor: after}); err != nil {
+		if err := stream.Send(&harborv1.StreamEventsResponse{Cursor: after}); err != nil {
 			return err
 		}
 	}
@@ -50,7 +50,7 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 			return err
 		}
 		if len(events) > 0 || after.Height == head.Height || after.Height%progressEvery == 0 {
-			if err := sendEvents(send, events, after.Height); err != nil {
+			if err := sendEvents(stream.Send, events, after.Height); err != nil {
 				return err
 			}
 		}

@@ -79,7 +79,6 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 
 func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[harborv1.PutFirstStateRequest], file io.Writer, limit int64) (size int64, _ error) {
 	pace, end := paceOf(ctx), time.Now().Add(uploadWithin)
-	pace.writeWithin(2 * uploadWithin)
 	for more := true; more; more = stream.Receive() {
 		if size += int64(len(stream.Msg().Data)); size > limit {
 			return 0, refuse(connect.CodeInvalidArgument, "the file is over the %d bytes that its launch allows", limit)
@@ -115,7 +114,7 @@ func (s *service) launchedSize(ctx context.Context, root chain.Hash) (size int64
 	return size, err
 }
 
-func (s *service) GetFirstState(ctx context.Context, request *harborv1.GetFirstStateRequest, stream *connect.ServerStream[harborv1.GetFirstStateResponse]) error {
+func (s *service) GetFirstState(_ context.Context, request *harborv1.GetFirstStateRequest, stream *connect.ServerStream[harborv1.GetFirstStateResponse]) error {
 	root, path, err := s.firstStatePath(request.Root)
 	if err != nil {
 		return err
@@ -127,12 +126,10 @@ func (s *service) GetFirstState(ctx context.Context, request *harborv1.GetFirstS
 	if err != nil {
 		return s.diskError(err)
 	}
-	send := paced(ctx, stream.Send)
-	return s.sendFile(file, func(data []byte) error { return send(&harborv1.GetFirstStateResponse{Data: data}) })
+	return s.sendFile(file, func(data []byte) error { return stream.Send(&harborv1.GetFirstStateResponse{Data: data}) })
 }
 
 func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, stream *connect.ServerStream[harborv1.ExportResponse]) error {
-	send := paced(ctx, stream.Send)
 	// The state goes to a file first, because a slow reader would otherwise keep it pinned.
 	file, err := os.CreateTemp(s.options.Scratch, "export-")
 	if err != nil {
@@ -149,13 +146,13 @@ func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, s
 		})
 	}
 	if err == nil {
-		err = send(&harborv1.ExportResponse{Block: api.CertifiedHeader(header)})
+		err = stream.Send(&harborv1.ExportResponse{Block: api.CertifiedHeader(header)})
 	}
 	if err != nil {
 		_ = file.Close()
 		return err
 	}
-	return s.sendFile(file, func(data []byte) error { return send(&harborv1.ExportResponse{Data: data}) })
+	return s.sendFile(file, func(data []byte) error { return stream.Send(&harborv1.ExportResponse{Data: data}) })
 }
 
 // sendFile sends a whole file in parts, and closes it.

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -11,12 +10,8 @@ import (
 	"harbor/api/harborv1"
 )
 
-const (
-	// maxSmallRequestBytes bounds the requests that carry no transaction, delivery or file.
-	maxSmallRequestBytes = 64 << 10
-	// slowAfter is how long a client may take to send a request, or to take one message.
-	slowAfter = 20 * time.Second
-)
+// maxSmallRequestBytes bounds the requests that carry no transaction, delivery or file.
+const maxSmallRequestBytes = 64 << 10
 
 // A class is calls that cost alike, and so share a limit on how many run at once.
 type class struct {
@@ -29,6 +24,7 @@ var (
 	smallCalls  = &class{name: "small calls", limit: 2048}
 	submissions = &class{name: "submissions", limit: 1024, largeRequests: true}
 	deliveries  = &class{name: "deliveries", limit: 64, largeRequests: true}
+	queries     = &class{name: "queries", limit: 512}
 	bulkReads   = &class{name: "reads of blocks, events and logs", limit: 256}
 	uploads     = &class{name: "uploads", limit: 4, largeRequests: true}
 	downloads   = &class{name: "downloads", limit: 32}
@@ -41,6 +37,7 @@ var classes = map[string]*class{
 	harborv1.LedgerServiceWatchProcedure:         submissions,
 	harborv1.LedgerServicePipelineProcedure:      submissions,
 	harborv1.LedgerServiceDeliverProcedure:       deliveries,
+	harborv1.LedgerServiceQueryProcedure:         queries,
 	harborv1.LedgerServiceGetBlocksProcedure:     bulkReads,
 	harborv1.LedgerServiceGetBlockProcedure:      bulkReads,
 	harborv1.LedgerServiceStreamEventsProcedure:  bulkReads,
@@ -83,30 +80,4 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer release()
 	g.next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), paceKey{}, pace)))
-}
-
-// A pace sets a request's deadlines, which streams move as they go. Setting one fails only if the
-// client has gone, and the next read or write reports that.
-type pace struct{ control *http.ResponseController }
-
-type paceKey struct{}
-
-func paceOf(ctx context.Context) pace { return ctx.Value(paceKey{}).(pace) }
-
-func (p pace) readWithin(limit time.Duration) { _ = p.control.SetReadDeadline(time.Now().Add(limit)) }
-
-func (p pace) writeWithin(limit time.Duration) { _ = p.control.SetWriteDeadline(time.Now().Add(limit)) }
-
-// rest lets a stream stay quiet for as long as it has nothing to send.
-func (p pace) rest() { _ = p.control.SetWriteDeadline(time.Time{}) }
-
-// paced returns a stream's send function, made to cut off a client that does not take a message.
-func paced[Message any](ctx context.Context, send func(*Message) error) func(*Message) error {
-	pace := paceOf(ctx)
-	pace.rest()
-	return func(message *Message) error {
-		pace.writeWithin(slowAfter)
-		defer pace.rest()
-		return send(message)
-	}
 }

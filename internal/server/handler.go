@@ -33,7 +33,7 @@ func New(node Node, options Options) http.Handler {
 	service := newService(node, options)
 	mux := http.NewServeMux()
 	// Hashes and signatures do not compress, so gzip would only cost time.
-	common := connect.WithHandlerOptions(connect.WithCompression("gzip", nil, nil),
+	common := connect.WithHandlerOptions(connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(streamPacer{}),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	path, small := harborv1.NewLedgerServiceHandler(service, common, connect.WithReadMaxBytes(maxSmallRequestBytes))
 	_, large := harborv1.NewLedgerServiceHandler(service, common, connect.WithReadMaxBytes(api.MaxRequestBytes))

@@ -64,7 +64,7 @@ func (s *service) firstSince(since chain.Time, newest uint64) (uint64, error) {
 }
 
 func (s *service) StreamHeaders(ctx context.Context, request *harborv1.StreamHeadersRequest, stream *connect.ServerStream[harborv1.StreamHeadersResponse]) error {
-	send, height := paced(ctx, stream.Send), request.FromHeight
+	height := request.FromHeight
 	if height == 0 {
 		height = max(s.awaitHeight(ctx, 1).Height, 1)
 	}
@@ -73,7 +73,7 @@ func (s *service) StreamHeaders(ctx context.Context, request *harborv1.StreamHea
 		if err != nil {
 			return err
 		}
-		if err := send(&harborv1.StreamHeadersResponse{Block: api.CertifiedHeader(header)}); err != nil {
+		if err := stream.Send(&harborv1.StreamHeadersResponse{Block: api.CertifiedHeader(header)}); err != nil {
 			return err
 		}
 	}

@@ -61,11 +61,16 @@ func signal(wake chan<- struct{}) {
 	}
 }
 
-// hasRoom reports whether w may watch so many more ids.
-func (h *hub) hasRoom(w *watcher, count int) bool {
+// hasRoom reports whether w may watch so many more ids. Bare ids cost nothing to make up, so half of
+// the room is kept for transactions that the pool has taken.
+func (h *hub) hasRoom(w *watcher, count int, bare bool) bool {
+	limit := maxWatched
+	if bare {
+		limit /= 2
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(w.ids)+len(w.news)+count <= maxWatchedByCall && h.held+count <= maxWatched
+	return len(w.ids)+len(w.news)+count <= maxWatchedByCall && h.held+count <= limit
 }
 
 // watch adds ids. They are in the hub before the store is searched, so no block falls in between.

@@ -25,7 +25,8 @@ const (
 	pipelineIdleAfter = 5 * time.Minute
 )
 
-var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions and a node %d; wait for some, or ask another node", maxWatchedByCall, maxWatched)
+var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions, and a node %d of which half by id alone; wait for some, or ask another node",
+	maxWatchedByCall, maxWatched)
 
 func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (*harborv1.Progress, error) {
 	wait, err := checkWait(request.WaitMs)
@@ -62,45 +63,44 @@ func (s *service) collect(ctx context.Context, w *watcher, wait time.Duration) (
 }
 
 func (s *service) Watch(ctx context.Context, request *harborv1.WatchRequest, stream *connect.ServerStream[harborv1.Progress]) error {
-	w, send := newWatcher(), paced(ctx, stream.Send)
+	w := newWatcher()
 	defer s.watchers.drop(w)
 	progress, err := s.admit(ctx, w, request)
 	if err != nil {
 		return err
 	}
-	if err := send(progress); err != nil {
+	if err := stream.Send(progress); err != nil {
 		return err
 	}
 	noMore := make(chan struct{})
 	close(noMore)
-	return s.sendNews(ctx, w, send, noMore)
+	return s.sendNews(ctx, w, stream.Send, noMore)
 }
 
 func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harborv1.WatchRequest, harborv1.Progress]) error {
-	w, sendAlone := newWatcher(), paced(ctx, stream.Send)
+	w := newWatcher()
 	defer s.watchers.drop(w)
 	var sending sync.Mutex
 	send := func(progress *harborv1.Progress) error {
 		sending.Lock()
 		defer sending.Unlock()
-		return sendAlone(progress)
+		return stream.Send(progress)
 	}
 	// Receipts have their own goroutine, so that none waits behind a batch of signatures.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	noMore, reported := make(chan struct{}), make(chan error, 1)
-	go func() {
-		err := s.sendNews(ctx, w, send, noMore)
-		cancel(err)
-		reported <- err
-	}()
+	var reporting sync.WaitGroup
+	noMore := make(chan struct{})
+	reporting.Go(func() { cancel(cmp.Or(s.sendNews(ctx, w, send, noMore), io.EOF)) })
 	if err := s.answerRequests(ctx, w, stream.Receive, send); !errors.Is(err, io.EOF) {
 		cancel(err)
-		<-reported
-		return context.Cause(ctx)
 	}
 	close(noMore)
-	return <-reported
+	reporting.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
 }
 
 func (s *service) answerRequests(ctx context.Context, w *watcher, receive func() (*harborv1.WatchRequest, error), send func(*harborv1.Progress) error) error {
@@ -160,7 +160,7 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 		}
 	}
 	var admissions []engine.Admission
-	switch hasRoom := w == nil || s.watchers.hasRoom(w, count); {
+	switch hasRoom := w == nil || s.watchers.hasRoom(w, count, len(named) > 0); {
 	case !hasRoom && len(named) > 0:
 		return nil, refuse(connect.CodeResourceExhausted, "%s", tooManyWatched)
 	case !hasRoom:

@@ -1,0 +1,244 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/client"
+	"harbor/internal/engine"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/server/servertest"
+)
+
+func onProgress(change func(*harborv1.Progress)) func(proto.Message) {
+	return func(answer proto.Message) {
+		if progress, ok := answer.(*harborv1.Progress); ok {
+			change(progress)
+		}
+	}
+}
+
+func onReceipts(change func(*harborv1.Receipts)) func(*servertest.Port) {
+	return func(p *servertest.Port) {
+		p.Lie(onProgress(func(progress *harborv1.Progress) {
+			for _, group := range progress.Receipts {
+				change(group)
+			}
+		}))
+	}
+}
+
+func refusing(code string) servertest.Conduct {
+	return servertest.Conduct{Refusal: &engine.Refusal{Code: code, Detail: "because of " + code}}
+}
+
+func TestPaymentIsSavedOnceWhateverTheEntryNodeDoes(t *testing.T) {
+	for name, spoil := range map[string]func(*servertest.Port){
+		"is well":         func(*servertest.Port) {},
+		"is dead":         (*servertest.Port).Kill,
+		"is frozen":       (*servertest.Port).Freeze,
+		"drops it":        func(p *servertest.Port) { p.Behave(servertest.Conduct{Swallowing: true}) },
+		"is cut off":      func(p *servertest.Port) { p.Behave(servertest.Conduct{Lagging: true}) },
+		"is catching up":  func(p *servertest.Port) { p.Behave(refusing(engine.RefusedCatchingUp)) },
+		"has a full pool": func(p *servertest.Port) { p.Behave(refusing(engine.RefusedPoolFull)) },
+		"forges a failure": onReceipts(func(r *harborv1.Receipts) {
+			r.Results[0].Result.Failure = "insufficient_funds"
+		}),
+		"forges an amount":      onReceipts(func(r *harborv1.Receipts) { r.Results[0].Result.Events[0].Amount++ }),
+		"forges a certificate":  onReceipts(func(r *harborv1.Receipts) { r.Block.Certificate.Signatures[0]++ }),
+		"sends half of a proof": onReceipts(func(r *harborv1.Receipts) { r.Results[0].Proof = r.Results[0].Proof[:16] }),
+		"saves it and says that it refused": func(p *servertest.Port) {
+			p.Lie(onProgress(func(progress *harborv1.Progress) {
+				progress.Receipts, progress.Accepted = nil, nil
+				progress.Refusals = []*harborv1.Refusal{{Code: engine.RefusedUnknownSender}}
+			}))
+		},
+		"saves it and says that it expired": func(p *servertest.Port) {
+			p.Lie(onProgress(func(progress *harborv1.Progress) {
+				for _, group := range progress.Receipts {
+					progress.Expired = append(progress.Expired, group.Results[0].Result.Id)
+				}
+				progress.Receipts = nil
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t)
+			quill := w.quill()
+			spoil(w.bad)
+			receipt := w.mustPay(quill, 25)
+			require.Equal(t, uint64(25), receipt.Events[0].Amount)
+			require.NoError(t, w.connect(w.profile(), client.Options{}).VerifyReceipt(t.Context(), receipt))
+			require.Equal(t, uint64(25), w.paid(quill))
+		})
+	}
+}
+
+func TestFailedTransactionStillHasAReceipt(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	receipt, err := quill.Send(t.Context(), w.payment(quill, ledgertest.Funds+1, 0))
+	require.NoError(t, err)
+	require.Equal(t, []string{api.StatusFailed, "insufficient_funds"}, []string{receipt.Status, receipt.Failure})
+}
+
+func TestRefusalThatTwoNodesGiveIsReported(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	tx, err := quill.Sign(t.Context(), ledgertest.Key("stranger"), client.Draft{Operations: pay(bob, 1)})
+	require.NoError(t, err)
+	_, err = quill.Send(t.Context(), tx)
+	require.IsType(t, &client.Refusal{}, err)
+	require.ErrorContains(t, err, "never held funds")
+}
+
+func TestHaltIsReportedUnlessTheSenderPersists(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	w.bad.Behave(refusing(engine.RefusedHalted))
+	w.good.Behave(refusing(engine.RefusedHalted))
+	_, err := quill.Send(t.Context(), w.payment(quill, 1, 0))
+	require.Equal(t, &client.Refusal{Code: api.RefusedHalted, Detail: "because of halted"}, err)
+
+	var refusals atomic.Int64
+	sender := quill.NewSender(client.SenderOptions{Persist: true, Refused: func(*client.Refusal) {
+		if refusals.Add(1) == 4 {
+			w.good.Behave(servertest.Conduct{})
+		}
+	}})
+	defer sender.Close()
+	done := make(chan error)
+	require.NoError(t, sender.Send(w.payment(quill, 7, 0), 0, func(_ *client.Receipt, err error) { done <- err }))
+	require.NoError(t, <-done)
+	require.Equal(t, uint64(7), w.paid(quill))
+}
+
+func TestSendToADeadNetworkSaysThatNothingWasSent(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	w.bad.Kill()
+	w.good.Kill()
+	_, err := quill.Send(t.Context(), w.payment(quill, 1, 0))
+	require.IsType(t, &client.NodeError{}, err)
+	require.ErrorContains(t, err, "check that the network is up")
+}
+
+func TestSendToAFrozenNodeAloneIsUndecided(t *testing.T) {
+	w := runningWorld(t)
+	c := w.connect(w.profile(), client.Options{Patience: time.Second})
+	quill := c.Open("quill", 1, 1).At(w.bad.URL)
+	w.bad.Freeze()
+	_, err := quill.Send(t.Context(), w.payment(quill, 1, 0))
+	require.IsType(t, &client.Undecided{}, err)
+}
+
+func TestDroppedTransactionIsProvenExpired(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	w.bad.Behave(servertest.Conduct{Swallowing: true})
+	w.good.Behave(servertest.Conduct{Swallowing: true})
+	tx := w.payment(quill, 1, 500*time.Millisecond)
+	_, err := quill.Send(t.Context(), tx)
+	require.ErrorIs(t, err, client.ErrExpired)
+	found, err := quill.Transaction(t.Context(), tx.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, api.StatusExpired, found.Status)
+}
+
+func TestTransactionIsNotExpiredByTheClockAlone(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Step()
+	quill := w.connect(w.profile(), client.Options{Patience: 2 * time.Second}).Open("quill", 1, 1)
+	_, err := quill.Send(t.Context(), w.payment(quill, 1, 300*time.Millisecond))
+	require.IsType(t, &client.Undecided{}, err)
+}
+
+func TestResendLongAfterTheExpiryFindsTheReceipt(t *testing.T) {
+	w := newWorld(t, 10*time.Minute)
+	var sent *ledgertest.Sent
+	w.Edit(func(n *ledgertest.Network) {
+		n.Step()
+		sent = n.Consumer("quill").Send("alice", pay(bob, 9)...)
+		n.Run(300_000)
+	})
+	w.Run()
+	quill := w.quill()
+	receipt, err := quill.Send(t.Context(), sent.Tx)
+	require.NoError(t, err)
+	require.Equal(t, sent.Height, receipt.Height)
+	require.Equal(t, uint64(9), w.paid(quill))
+}
+
+func TestSenderSavesThousandsOnceWhileEntryNodesFreezeAndDie(t *testing.T) {
+	w := runningWorld(t)
+	doomed := w.Serve("quill")
+	quill := w.quill().At(w.bad.URL, doomed.URL, w.good.URL)
+	sender := quill.NewSender(client.SenderOptions{Persist: true})
+	defer sender.Close()
+	const count = 1500
+	var outcomes sync.WaitGroup
+	failures := make([]error, count)
+	for i := range count {
+		switch i {
+		case count / 3:
+			w.bad.Freeze()
+		case count / 2:
+			doomed.Kill()
+		}
+		tx := w.payment(quill, 1, 0)
+		outcomes.Add(1)
+		require.NoError(t, sender.Send(tx, i%3, func(receipt *client.Receipt, err error) {
+			if failures[i] = err; err == nil && receipt.ID != tx.ID {
+				failures[i] = errors.New("another transaction's receipt")
+			}
+			outcomes.Done()
+		}))
+	}
+	outcomes.Wait()
+	require.NoError(t, errors.Join(failures...))
+	require.Equal(t, uint64(count), w.paid(quill))
+}
+
+func TestSenderReturnsToANodeThatRecovers(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	sender := quill.NewSender(client.SenderOptions{Persist: true})
+	defer sender.Close()
+	send := func() {
+		done := make(chan error)
+		require.NoError(t, sender.Send(w.payment(quill, 1, 0), 0, func(_ *client.Receipt, err error) { done <- err }))
+		require.NoError(t, <-done)
+	}
+	w.bad.Freeze()
+	send()
+	w.bad.Thaw()
+	w.good.Kill()
+	send()
+	require.Equal(t, uint64(2), w.paid(quill))
+}
+
+func TestSenderBoundsWhatIsPendingAndReportsItOnClose(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Step()
+	quill := w.quill()
+	sender := quill.NewSender(client.SenderOptions{MaxPending: 2})
+	outcomes := make(chan error, 2)
+	report := func(_ *client.Receipt, err error) { outcomes <- err }
+	first := w.payment(quill, 1, 0)
+	require.NoError(t, sender.Send(first, 0, report))
+	require.ErrorIs(t, sender.Send(first, 0, report), client.ErrDuplicate)
+	require.NoError(t, sender.Send(w.payment(quill, 2, 0), 1, report))
+	require.ErrorIs(t, sender.Send(w.payment(quill, 3, 0), 1, report), client.ErrBusy)
+	sender.Close()
+	require.IsType(t, &client.Undecided{}, <-outcomes)
+	require.IsType(t, &client.Undecided{}, <-outcomes)
+	require.ErrorIs(t, sender.Send(first, 0, report), client.ErrClosed)
+}
