@@ -71,6 +71,7 @@ func TestADoubtfulFundingFileIsRefusedWithTheRowAndTheCause(t *testing.T) {
 		"alice,1\nbob":                      "row 2: the amount is missing",
 		"alice,1\n,2":                       "row 2: the account is missing",
 		"alice,1\n" + mistyped + ",2":       "row 2: .* wrong checksum",
+		"Konto;Betrag\nbob;2":               "row 1: .* titles account and amount",
 		"alice,ten\nbob,2":                  "row 1: .* not a whole number",
 		"alice,1\naccount,amount\nbob,2":    "row 2: ",
 		"alice,1\n\"bob,2\n":                "row 2: a quotation mark",

@@ -61,5 +61,9 @@ func (l layout) grant(r row, resolve Resolver) (Grant, error) {
 		return Grant{}, fmt.Errorf("there are %d columns, not %d; write amounts without separators, "+
 			"and put a header such as account,amount,note above any other columns", len(r.cells), l.width)
 	}
-	return parseGrant(r.cell(l.account), r.cell(l.amount), resolve)
+	grant, err := parseGrant(r.cell(l.account), r.cell(l.amount), resolve)
+	if err != nil && r.number == 1 && !slices.ContainsFunc(r.cells, looksLikeNumber) {
+		err = fmt.Errorf("%w (a header must have the titles account and amount)", err)
+	}
+	return grant, err
 }
