@@ -28,7 +28,7 @@ import (
 	"harbor/internal/provider"
 	"harbor/internal/snapshot"
 	"harbor/lab/history"
-	"harbor/lab/network"
+	"harbor/lab/netview"
 )
 
 // Options say what to audit.
@@ -44,9 +44,11 @@ const catchUpWithin = 15 * time.Second
 
 // A subject is one ledger under audit.
 type subject struct {
-	network.Ledger
+	netview.Ledger
 	history *history.Batch
-	survey  *survey
+	// known is the highest height that is known to be final before the nodes are asked.
+	known  uint64
+	survey *survey
 	// latePath holds the ledger's state after lateHeader, if a node gave it.
 	latePath   string
 	lateHeader *client.Header
@@ -54,13 +56,13 @@ type subject struct {
 }
 
 type auditor struct {
-	net    *network.Network
+	net    *netview.Network
 	http   *http.Client
 	folder string
 }
 
 // Run audits a network. The error is a *Violation if a promise was broken.
-func Run(ctx context.Context, net *network.Network, options Options) (_ *Report, err error) {
+func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report, err error) {
 	a := &auditor{net: net, http: api.NewHTTPClient()}
 	defer a.http.CloseIdleConnections()
 	if a.folder, err = os.MkdirTemp("", "harbor-audit-"); err != nil {
@@ -75,6 +77,11 @@ func Run(ctx context.Context, net *network.Network, options Options) (_ *Report,
 	own, consumers := subjects[0], subjects[1:]
 	if err := each(ctx, consumers, a.fixEnd); err != nil {
 		return nil, err
+	}
+	for _, s := range consumers {
+		if s.lateHeader != nil {
+			own.known = max(own.known, s.lateHeader.Header.NextProviderHeight)
+		}
 	}
 	if err := a.fixEnd(ctx, own); err != nil {
 		return nil, err
@@ -105,11 +112,11 @@ func (a *auditor) subjects(ctx context.Context, options Options) ([]*subject, er
 	if err != nil {
 		return nil, err
 	}
-	if _, err := network.Choose(ledgers, options.Ledgers); err != nil {
+	if _, err := netview.Choose(ledgers, options.Ledgers); err != nil {
 		return nil, err
 	}
 	for domain := range options.History {
-		if !slices.ContainsFunc(ledgers, func(l network.Ledger) bool { return l.Domain() == domain }) {
+		if !slices.ContainsFunc(ledgers, func(l netview.Ledger) bool { return l.Domain() == domain }) {
 			return nil, errors.New("the history was recorded on another network; pass the --home that the load used")
 		}
 	}
@@ -127,19 +134,18 @@ func (a *auditor) subjects(ctx context.Context, options Options) ([]*subject, er
 
 // fixEnd hears every node, and then takes the state that the audit will end with.
 func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
-	var known uint64
 	for _, seen := range s.history.Blocks {
-		known = max(known, seen.Height)
+		s.known = max(s.known, seen.Height)
 	}
 	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
 		s.survey = surveyNodes(ctx, a.http, s.Name(), s.Nodes())
-		if s.survey.height() >= known || time.Now().After(deadline) || ctx.Err() != nil {
+		if s.survey.height() >= s.known || time.Now().After(deadline) || ctx.Err() != nil {
 			break
 		}
 	}
 	if len(s.survey.witnesses) == 0 {
 		// Nobody has to run a ledger that has had its notice.
-		if s.Record.State != provider.StateRunning && known == 0 {
+		if s.Record.State != provider.StateRunning && s.known == 0 {
 			return nil
 		}
 		return fmt.Errorf("none of the %d nodes of %s answers; start them, or name other ledgers with --ledger", s.survey.unreachable, s.Name())

@@ -136,7 +136,9 @@ func (p *penalties) checkDeadlines(b *block) error {
 			return fmt.Errorf("%d holders have still not paid their share of the slash of %s", o.firm, o.validator)
 		}
 	}
-	p.open = slices.DeleteFunc(p.open, func(o *penalty) bool { return o.collection != nil && o.firm == 0 && b.MaturedThrough > o.providerHeight })
+	p.open = slices.DeleteFunc(p.open, func(o *penalty) bool {
+		return o.collection != nil && o.firm == 0 && b.MaturedThrough > o.providerHeight
+	})
 	for c, proofs := range p.inbox.proofs {
 		if height, answered := p.answered[c]; answered && b.Height >= height+slashDelay {
 			delete(p.inbox.proofs, c)

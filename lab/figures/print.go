@@ -7,26 +7,24 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 )
 
-// Print writes the report as tables for a person.
-func (r *Report) Print(w io.Writer) error {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+// Describe writes the report for a person, with tabs between columns.
+func (r *Report) Describe(table io.Writer) {
 	const columns = "sent\tsaved\tfailed\tp50 ms\tp99 ms\tmax ms\tlongest gap ms\t"
 	for _, ledger := range r.Ledgers {
 		if len(ledger.Timeline) == 0 {
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%sblocks\t\n", ledger.Name, columns)
+		fmt.Fprintf(table, "%s\t%sblocks\n", ledger.Name, columns)
 		for _, moment := range ledger.Timeline {
-			fmt.Fprintf(table, "%v\t%s%d\t\n", moment.Time.Since(r.From), moment.cells(), moment.Blocks)
+			fmt.Fprintf(table, "%v\t%s%d\n", moment.Time.Since(r.From), moment.cells(), moment.Blocks)
 		}
 		fmt.Fprintln(table)
 	}
-	fmt.Fprintf(table, "ledger\t%sblocks/s\t\n", columns)
+	fmt.Fprintf(table, "ledger\t%sblocks/s\n", columns)
 	for _, ledger := range r.Ledgers {
-		fmt.Fprintf(table, "%s\t%s%.2f\t\n", ledger.Name, ledger.cells(), ledger.BlocksPerSecond)
+		fmt.Fprintf(table, "%s\t%s%.2f\n", ledger.Name, ledger.cells(), ledger.BlocksPerSecond)
 	}
 	for _, ledger := range r.Ledgers {
 		printCodes(table, ledger.Name+" refused", ledger.Refusals)
@@ -37,7 +35,6 @@ func (r *Report) Print(w io.Writer) error {
 			lag.Changes, milliseconds(lag.P50Ms), milliseconds(lag.P99Ms), milliseconds(lag.MaxMs))
 	}
 	fmt.Fprintf(table, "seed %d, %v from %v\n", r.Seed, r.To.Since(r.From), r.From)
-	return table.Flush()
 }
 
 func (s *Span) cells() string {

@@ -27,14 +27,15 @@ const MaxRate = 1_000_000
 type Target struct {
 	Ledger *client.Ledger
 	Terms  chain.Terms
+	// Accounts send the transactions.
+	Accounts *Accounts
 	// Rate is the transactions a second of all shares together.
 	Rate float64
 }
 
 // A Config describes a load.
 type Config struct {
-	Targets  []Target
-	Accounts *Accounts
+	Targets []Target
 	// Validators take the provider's stake changes. Without any, it is sent payments alone.
 	Validators []string
 	Seed       uint64
@@ -46,24 +47,27 @@ type Config struct {
 	// Lifetime is how long after its planned time a transaction expires, and Drain how long the load
 	// waits for receipts after the last planned time.
 	Lifetime, Drain time.Duration
-	History         *history.Writer
+	// Impatient gives up on a transaction that two nodes refuse, where a user would try again.
+	Impatient bool
+	History   *history.Writer
 }
 
-// DefaultConfig has all but the targets, the accounts and the seed.
+// DefaultConfig has all but the targets and the seed.
 func DefaultConfig() Config {
 	return Config{Duration: time.Minute, Shares: 1, Lifetime: time.Minute, Drain: 30 * time.Second}
 }
 
-func (c *Config) check() error {
+// Check refuses a load that could not run.
+func (c *Config) Check() error {
 	switch {
+	case len(c.Targets) == 0:
+		return errors.New("no ledger is served there; pass a URL from `harbor devnet nodes`")
 	case c.Duration <= 0:
 		return errors.New("the duration must be above zero, as in --duration 60s")
 	case c.Shares < 1 || c.Share < 0 || c.Share >= c.Shares:
 		return fmt.Errorf("share %d of %d does not exist; count shares from 0", c.Share, c.Shares)
 	case c.Lifetime <= 0 || c.Lifetime >= chain.MaxTxLifetime.Std():
 		return fmt.Errorf("the lifetime must be above zero and under %v", chain.MaxTxLifetime)
-	case c.Accounts.Len() < 2:
-		return errors.New("a load needs two funded accounts or more; start a devnet with --accounts 10000")
 	case !c.Start.IsZero() && time.Since(c.Start) > 0:
 		return fmt.Errorf("the start time passed %v ago; choose a later one", time.Since(c.Start).Round(time.Millisecond))
 	}
@@ -72,7 +76,7 @@ func (c *Config) check() error {
 			return fmt.Errorf("the rate of %s must be above 0 and at most %d a second", target.Ledger.Name(), MaxRate)
 		}
 		if len(target.Ledger.Nodes()) == 0 {
-			return fmt.Errorf("%s has no entry node; see `harbor devnet nodes`", target.Ledger.Name())
+			return fmt.Errorf("%s has no entry node; pass hosts or URLs from `harbor devnet nodes`", target.Ledger.Name())
 		}
 	}
 	return nil
@@ -103,7 +107,7 @@ const (
 
 // Start begins a load. The caller must call Wait. Ending ctx abandons what is in flight.
 func Start(ctx context.Context, config Config) (*Run, error) {
-	if err := config.check(); err != nil {
+	if err := config.Check(); err != nil {
 		return nil, err
 	}
 	if config.Start.IsZero() {

@@ -80,7 +80,7 @@ func (d *driver) sample(id chain.TxID, now time.Time) {
 func (d *driver) askAround(http *http.Client) {
 	ctx, config, ledger := d.run.ctx, &d.run.config, d.target.Ledger
 	rng := rand.New(rand.NewPCG(^config.Seed, uint64(ledger.Domain().Ledger)<<32|uint64(config.Share)))
-	choices, urls := newDraw(rng, config.Accounts, nil), ledger.Nodes()
+	choices, urls := newDraw(rng, d.target.Accounts, nil), ledger.Nodes()
 	var sample chain.TxID
 	for pause(ctx, askEvery*time.Duration(config.Shares)) {
 		node := api.Dial(http, urls[rng.IntN(len(urls))])

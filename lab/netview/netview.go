@@ -1,6 +1,6 @@
-// Package network is the laboratory's view of a running network: its ledgers, the nodes that serve
+// Package netview is the laboratory's view of a running network: its ledgers, the nodes that serve
 // them, and what the provider says of its validators.
-package network
+package netview
 
 import (
 	"context"

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/lab/figures"
+	"harbor/lab/history"
+	"harbor/lab/load"
+)
+
+type loadFlags struct {
+	load.Config
+	rate             float64
+	rates            map[string]string
+	ledgers, entries []string
+	start            moment
+	history, summary string
+	timeline         bool
+}
+
+func (l lab) loadCommand() *cobra.Command {
+	f := loadFlags{Config: load.DefaultConfig()}
+	command := &cobra.Command{
+		Use:   "load",
+		Short: "Send open-loop traffic and time it from planned send to verified receipt",
+		Example: `  harbor-lab load --rate 2000 --duration 60s --ledger quill
+  harbor-lab load --rate 200 --rate-of quill=20000 --share 3 --shares 150 --start 1800000000 --summary share.summary`,
+		RunE: func(command *cobra.Command, _ []string) error { return l.load(command.Context(), &f) },
+	}
+	flags := command.Flags()
+	flags.Float64Var(&f.rate, "rate", 100, "transactions a second on each ledger, over all shares")
+	flags.StringToStringVar(&f.rates, "rate-of", nil, "another rate for one ledger, as `name=rate`")
+	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for")
+	flags.StringSliceVar(&f.ledgers, "ledger", nil, "the ledgers to load, by `name` (default all)")
+	flags.StringVar(&f.history, "history", "", "record every outcome in this `file`, for audit")
+	flags.StringVar(&f.summary, "summary", "", "write per-second figures to this `file`, for report")
+	flags.BoolVar(&f.timeline, "timeline", false, "also show each second")
+	flags.IntVar(&f.Share, "share", 0, "which of --shares this process sends, from 0")
+	flags.IntVar(&f.Shares, "shares", f.Shares, "how many processes share the load")
+	flags.Var(&f.start, "start", "the first planned send time, the same for all shares (default now)")
+	flags.DurationVar(&f.Lifetime, "lifetime", f.Lifetime, "how long each transaction stays valid")
+	flags.DurationVar(&f.Drain, "drain", f.Drain, "how long to wait for the last receipts")
+	entryFlag(command, &f.entries)
+	seedFlag(command, &f.Seed)
+	return command
+}
+
+func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
+	net, err := l.network(f.entries)
+	if err != nil {
+		return err
+	}
+	defer net.Close()
+	if err := f.Aim(ctx, net, f.ledgers, f.rate); err != nil {
+		return err
+	}
+	if l.Node != "" && len(f.ledgers) == 0 {
+		f.Targets = slices.DeleteFunc(f.Targets, func(t load.Target) bool { return len(t.Ledger.Nodes()) == 0 })
+	}
+	if err := f.setRates(); err != nil {
+		return err
+	}
+	f.Start = f.start.Time
+	if err := f.Check(); err != nil {
+		return err
+	}
+	// Both files are made first, so that a wrong path costs no run.
+	if f.summary != "" {
+		if err := new(figures.Summary).Save(f.summary); err != nil {
+			return err
+		}
+	}
+	if f.history != "" {
+		if f.History, err = history.Create(f.history, f.Seed); err != nil {
+			return err
+		}
+	}
+	run, err := load.Start(ctx, f.Config)
+	if err != nil {
+		return errors.Join(err, f.History.Close())
+	}
+	l.Progress("loading for %v with seed %d", f.Duration, f.Seed)
+	summary := run.Wait()
+	if err = f.History.Close(); err == nil && f.summary != "" {
+		err = summary.Save(f.summary)
+	}
+	report := summary.Report(summary.Whole(), f.timeline)
+	return cmp.Or(l.Print(report, report.Describe), err, ctx.Err())
+}
+
+func (f *loadFlags) setRates() error {
+	for name, text := range f.rates {
+		i := slices.IndexFunc(f.Targets, func(t load.Target) bool { return t.Ledger.Name() == name })
+		rate, err := strconv.ParseFloat(text, 64)
+		if i < 0 || err != nil {
+			return fmt.Errorf("--rate-of %.40s=%.40s must name a loaded ledger and a rate, as in quill=20000", name, text)
+		}
+		f.Targets[i].Rate = rate
+	}
+	return nil
+}
+
+func (l lab) reportCommand() *cobra.Command {
+	var from, to offset
+	var timeline bool
+	command := &cobra.Command{
+		Use:   "report SUMMARY...",
+		Short: "Merge the summaries of a load's shares, and show each ledger over a window",
+		Example: `  harbor-lab report hosts/*/share.summary
+  harbor-lab report --from 120s --to 150s --timeline hosts/*/share.summary`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			summary, err := figures.Load(paths...)
+			if err != nil {
+				return err
+			}
+			window := figures.Window{From: from.at(summary.Start, summary.Start), To: to.at(summary.Start, summary.End)}
+			if max(window.From, summary.Start) >= min(window.To, summary.End) {
+				return fmt.Errorf("the window holds none of the load, which ran from %v to %v; change --from or --to", summary.Start, summary.End)
+			}
+			report := summary.Report(window, timeline)
+			return l.Print(report, report.Describe)
+		},
+	}
+	command.Flags().Var(&from, "from", "the window's start: a time, or a span since the load's start such as 120s")
+	command.Flags().Var(&to, "to", "the window's end, likewise")
+	command.Flags().BoolVar(&timeline, "timeline", false, "also show each second")
+	return command
+}
+
+// An offset is a flag that takes a moment, or a span since a start that is not known yet.
+type offset struct {
+	moment
+	span *time.Duration
+}
+
+func (o *offset) Set(text string) error {
+	if span, err := time.ParseDuration(text); err == nil {
+		o.span = &span
+		return nil
+	}
+	return o.moment.Set(text)
+}
+
+func (o *offset) at(start, unset chain.Time) chain.Time {
+	switch {
+	case o.span != nil:
+		return start.Add(chain.DurationOf(*o.span))
+	case o.IsZero():
+		return unset
+	default:
+		return chain.TimeOf(o.Time)
+	}
+}

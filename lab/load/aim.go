@@ -1,0 +1,81 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/devnet"
+	"harbor/internal/provider"
+	"harbor/lab/netview"
+)
+
+// Aim sets the targets to the named ledgers, each at rate, and the validators to those that take
+// stake. Without names it takes every ledger that is not retired and on which it has funds.
+func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, rate float64) error {
+	ledgers, err := net.Ledgers(ctx)
+	if err == nil && len(names) > 0 {
+		ledgers, err = netview.Choose(ledgers, names)
+	}
+	if err != nil {
+		return err
+	}
+	founders := NewAccounts(0, nil)
+	if plan, err := devnet.Load(net.Home); err == nil {
+		founders = NewAccounts(plan.Accounts, plan.AccountKey)
+	} else if !errors.Is(err, devnet.ErrNoDevnet) {
+		return err
+	}
+	for _, ledger := range ledgers {
+		if ledger.Record.State == provider.StateRetired && len(names) == 0 {
+			continue
+		}
+		accounts := founders
+		if accounts.Len() == 0 || ledger.Record.LaunchHeight > 0 {
+			if accounts, err = fundedKeys(ctx, net, ledger); err != nil {
+				return err
+			}
+		}
+		if accounts.Len() > 0 {
+			c.Targets = append(c.Targets, Target{ledger.Ledger, ledger.Record.Terms, accounts, rate})
+		} else if len(names) > 0 {
+			return fmt.Errorf("no key in %s has funds on %s; pay one first", net.Home, ledger.Name())
+		}
+	}
+	if len(c.Targets) == 0 {
+		return fmt.Errorf("no key in %s has funds on any ledger; pay one first", net.Home)
+	}
+	validators, err := net.Validators(ctx)
+	for _, v := range validators {
+		if v.Status == provider.StatusActive {
+			c.Validators = append(c.Validators, v.Name)
+		}
+	}
+	return err
+}
+
+// fundedKeys stands in for a devnet's accounts on a ledger that lacks them.
+func fundedKeys(ctx context.Context, net *netview.Network, ledger netview.Ledger) (*Accounts, error) {
+	names, err := net.Home.KeyNames()
+	if err != nil {
+		return nil, err
+	}
+	var keys []chain.PrivateKey
+	for _, name := range names {
+		key, err := net.Home.Key(name)
+		if err != nil {
+			return nil, err
+		}
+		balance, err := client.Query(ctx, ledger.Ledger, app.Balance, app.BalanceRequest{Account: key.Address()})
+		if err != nil {
+			return nil, err
+		}
+		if balance.Value > 0 {
+			keys = append(keys, key)
+		}
+	}
+	return NewAccounts(len(keys), func(i int) chain.PrivateKey { return keys[i] }), nil
+}

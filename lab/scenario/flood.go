@@ -1,0 +1,322 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/devnet"
+	"harbor/internal/provider"
+	"harbor/lab/fault"
+	"harbor/lab/figures"
+	"harbor/lab/netview"
+)
+
+var evidenceFlood = &Scenario{
+	Name:            "evidence-flood",
+	Summary:         "one key double-signs on 5 consumers, its delegators flee, and 10,000 copies cross a restart",
+	sizes:           Sizes{Validators: 7, Consumers: 12, Duration: 25 * time.Second, Size: 10_000},
+	leastValidators: 4,
+	prepare: func(o *devnet.Options, sizes Sizes) {
+		// The last validator's delegators are then others than the accounts of the honest load.
+		o.Accounts, o.Delegations = 2000, 4000
+		// No lease runs out and no withdrawal is paid while the scenario plays.
+		o.Settings.TrustPeriod = 3*chain.Minute + chain.DurationOf(sizes.Duration)
+		o.Settings.UnbondingPeriod = 2 * o.Settings.TrustPeriod
+	},
+	play: playEvidenceFlood,
+}
+
+const (
+	// banBlocks is how many provider blocks may pass between a relay's return and the ban.
+	banBlocks = 3
+	// floodRise is how much the honest p99 may rise during the flood.
+	floodRise = 1.2
+)
+
+// A crime is one validator's offences, and what they should cost.
+type crime struct {
+	offender string
+	offences []*fault.Offence
+	// worst is the offence on the largest stake, and holders are who held that stake.
+	worst   *fault.Offence
+	holders []provider.Delegator
+	// keys are those of the founding delegators, and newcomer's stake comes after every offence.
+	keys     []chain.PrivateKey
+	newcomer chain.PrivateKey
+}
+
+func playEvidenceFlood(s *stage) error {
+	c := &crime{offender: devnet.Name(s.Validators - 1), newcomer: s.plan.AccountKey(s.plan.Accounts)}
+	for i, backed := range s.plan.Backed() {
+		if backed == s.Validators-1 {
+			c.keys = append(c.keys, s.plan.AccountKey(i))
+		}
+	}
+	if err := s.startLoad(c.offender); err != nil {
+		return err
+	}
+	calmFrom := time.Now().Add(2 * time.Second)
+	if err := s.sleep(time.Until(calmFrom.Add(s.Duration))); err != nil {
+		return err
+	}
+	calmTo := time.Now()
+	if err := s.commit(c); err != nil {
+		return err
+	}
+	if err := s.flee(c); err != nil {
+		return err
+	}
+	before, err := s.wealth(c)
+	if err != nil {
+		return err
+	}
+	floodFrom := time.Now()
+	providerBack, err := s.flood(c)
+	if err != nil {
+		return err
+	}
+	floodTo := time.Now()
+	if err := s.expectExactLosses(c, before); err != nil {
+		return err
+	}
+	s.stopLoad()
+	calm := s.over(calmFrom, calmTo)
+	s.expectLittleRise("consumers", s.consumers, calm, floodFrom, floodTo)
+	s.expectLittleRise("provider, once it was back", []netview.Ledger{s.provider}, calm, providerBack, floodTo)
+	return nil
+}
+
+// commit double-signs on up to five consumers, each cut off from the provider at another stake.
+func (s *stage) commit(c *crime) error {
+	scenes := s.consumers[:min(len(s.consumers), 5)]
+	// Stake rises and then falls, so that the worst offence is neither the first nor the last.
+	peak := len(scenes) / 2
+	for i, scene := range scenes {
+		amount := 1000 + s.rng.Uint64N(50_000)
+		change := order{c.keys[i%len(c.keys)], provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: amount})}
+		if i > peak {
+			change = order{s.operators[s.Validators-1], provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: amount})}
+		}
+		height, err := s.do(change)
+		if err != nil {
+			return err
+		}
+		offence, err := s.offendUnseen(c.offender, scene, height)
+		if err != nil {
+			return err
+		}
+		if c.offences = append(c.offences, offence); i == peak {
+			page, err := ask(s, provider.DelegatorsQuery, provider.DelegatorsRequest{Validator: c.offender})
+			if err != nil {
+				return err
+			}
+			c.worst, c.holders = offence, page.Delegators
+		}
+	}
+	return nil
+}
+
+// offendUnseen lets a consumer follow a provider block, cuts its relay, and double-signs on it.
+func (s *stage) offendUnseen(offender string, scene netview.Ledger, providerHeight uint64) (*fault.Offence, error) {
+	followed, err := s.awaitFollowing(scene, max(scene.Seen(), 1), providerHeight)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.inject((*fault.Devnet).StopRelays, on(scene)); err != nil {
+		return nil, err
+	}
+	offence, err := s.faults.DoubleSign(s.ctx, offender, scene)
+	if err != nil {
+		return nil, err
+	}
+	s.result.Faults++
+	s.say("%s double-signed on %s at height %d, on a stake of %d", offender, scene.Name(), offence.Height, offence.Stake)
+	_, err = s.firstBlock("the nodes of "+scene.Name()+" have noticed the double-sign", scene, client.BlockRange{From: followed.Header.Height}, recoverWithin,
+		func(b *client.Block) (bool, error) { return b.Header.Log.Length > 0, nil })
+	return offence, err
+}
+
+// flee has a quarter of the delegators withdraw, a quarter redelegate, and a quarter do one and then the other.
+func (s *stage) flee(c *crime) error {
+	first := []order{{c.newcomer, provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: 77_777})}}
+	var second []order
+	for i, key := range c.keys {
+		refuge := devnet.Name(s.rng.IntN(s.Validators - 1))
+		switch i % 4 {
+		case 0:
+			first = append(first, order{key, provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: devnet.DelegationAmount})})
+		case 1:
+			second = append(second, order{key, provider.Undelegate.With(provider.StakeChange{Validator: refuge, Amount: devnet.DelegationAmount})})
+			fallthrough
+		case 2:
+			first = append(first, order{key, provider.Redelegate.With(provider.Redelegation{Validator: c.offender, To: refuge, Amount: devnet.DelegationAmount})})
+		}
+	}
+	s.say("%d delegators flee", len(first)-1)
+	_, err := s.do(first...)
+	if err == nil {
+		_, err = s.do(second...)
+	}
+	return err
+}
+
+// flood brings the relays back with the copies, restarts the provider between the ban and the slash,
+// and returns when the provider was back at work.
+func (s *stage) flood(c *crime) (providerBack time.Time, err error) {
+	returned, err := s.height(s.provider)
+	if err != nil {
+		return providerBack, err
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	var copies errgroup.Group
+	var taken atomic.Int64
+	defer func() {
+		cancel()
+		_ = copies.Wait() // Its error is reported below, unless an earlier one is.
+	}()
+	order := s.rng.Perm(s.Size)
+	s.say("starting the relays, and sending %d copies", s.Size)
+	copies.Go(func() error { return s.sendCopies(ctx, c, order, &taken) })
+	if err := s.mend((*fault.Devnet).StartRelays, fault.Selection{}); err != nil {
+		return providerBack, err
+	}
+	banned, err := s.awaitPenalty(c.offender, false, recoverWithin)
+	if err != nil {
+		return providerBack, err
+	}
+	delay := banned.Penalties[0].BanHeight - min(returned, banned.Penalties[0].BanHeight)
+	s.expect(delay > 0, "the ban came after the relays' return")
+	s.expectPace(delay <= banBlocks, "the ban came %d provider blocks after the relays' return (bound: %d)", delay, banBlocks)
+	s.say("restarting the provider")
+	if err := s.inject((*fault.Devnet).Restart, on(s.provider)); err != nil {
+		return providerBack, err
+	}
+	if _, err := s.awaitWork(on(s.provider)); err != nil {
+		return providerBack, err
+	}
+	providerBack = time.Now().Add(time.Second)
+	err = copies.Wait()
+	s.expect(int(taken.Load()) == s.Size, "nodes took %d of %d copies", taken.Load(), s.Size)
+	return providerBack, err
+}
+
+// sendCopies spreads the copies over the duration. A copy goes to any node of the provider, or one
+// time in five of the ledger of its offence, and has its votes in either order.
+func (s *stage) sendCopies(ctx context.Context, c *crime, order []int, taken *atomic.Int64) error {
+	var group errgroup.Group
+	group.SetLimit(64)
+	start := time.Now()
+	for i, number := range order {
+		time.Sleep(time.Until(start.Add(s.Duration / time.Duration(len(order)) * time.Duration(i))))
+		if ctx.Err() != nil {
+			break
+		}
+		which, variant := number%len(c.offences), number/len(c.offences)
+		evidence, to := *c.offences[which].Evidence, s.provider
+		if variant%2 == 1 {
+			evidence.First, evidence.Second = evidence.Second, evidence.First
+		}
+		if variant%5 == 4 {
+			to = s.consumers[which]
+		}
+		group.Go(func() error {
+			return s.await("a node takes a copy of the evidence", recoverWithin, func() (bool, error) {
+				_, err := to.At(to.Nodes()[i%s.Validators]).Deliver(ctx, &chain.Delivery{Evidence: &evidence})
+				if err == nil {
+					taken.Add(1)
+				}
+				return err == nil || ctx.Err() != nil, nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// wealth returns all that each holder and the newcomer own, and under the zero address the supply.
+func (s *stage) wealth(c *crime) (map[chain.Address]uint64, error) {
+	supply, err := ask(s, app.Supply, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	all := map[chain.Address]uint64{{}: supply}
+	for _, holder := range append(slices.Clone(c.holders), provider.Delegator{Account: c.newcomer.Address()}) {
+		total, err := ask(s, app.Balance, app.BalanceRequest{Account: holder.Account})
+		if err != nil {
+			return nil, err
+		}
+		stake, err := ask(s, provider.StakeQuery, provider.StakeRequest{Account: holder.Account})
+		if err != nil {
+			return nil, err
+		}
+		for _, delegation := range stake.Delegations {
+			total += delegation.Amount
+		}
+		for _, withdrawal := range stake.Withdrawals {
+			total += withdrawal.Amount
+		}
+		all[holder.Account] = total
+	}
+	return all, nil
+}
+
+// expectExactLosses works out each loss from the worst offence alone, so it is the same whatever
+// order the seed gave the copies.
+func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) error {
+	v, err := s.awaitPenalty(c.offender, true, recoverWithin)
+	if err != nil {
+		return err
+	}
+	after, err := s.wealth(c)
+	if err != nil {
+		return err
+	}
+	const percent = 5
+	penalty, slash := v.Penalties[0], c.worst.Stake*percent/100
+	s.expect(len(v.Penalties) == 1 && v.Status == provider.StatusBanned && penalty.Amount == slash && penalty.Stake == c.worst.Stake,
+		"%s is %s with %d penalty: %d on a stake of %d (due: %d on %d)", c.offender, v.Status, len(v.Penalties), penalty.Amount, penalty.Stake, slash, c.worst.Stake)
+	slashed, err := s.firstBlock("the slash is in a block", s.provider, client.BlockRange{From: penalty.BanHeight, Results: true}, recoverWithin,
+		func(b *client.Block) (bool, error) {
+			events, err := ownEvents(b)
+			return slices.ContainsFunc(events, func(e chain.Event) bool { return e.Kind == provider.EventSlash }), err
+		})
+	if err != nil {
+		return err
+	}
+	s.expect(slashed.Header.Height == penalty.BanHeight+5, "the slash came %d blocks after the ban (due: 5)", slashed.Header.Height-penalty.BanHeight)
+
+	slices.SortFunc(c.holders, func(a, b provider.Delegator) int { return bytes.Compare(a.Account[:], b.Account[:]) })
+	var running uint64
+	exact := 0
+	for _, holder := range c.holders {
+		share := (running+holder.Amount)*percent/100 - running*percent/100
+		if running += holder.Amount; before[holder.Account]-after[holder.Account] == share {
+			exact++
+		}
+	}
+	newcomer, supply := c.newcomer.Address(), chain.Address{}
+	s.expect(exact == len(c.holders) && before[newcomer] == after[newcomer],
+		"%d of %d holders lost exactly their share, and one who came later lost %d", exact, len(c.holders), before[newcomer]-after[newcomer])
+	s.expect(before[supply]-after[supply] == slash, "the supply fell by %d", before[supply]-after[supply])
+	return nil
+}
+
+func (s *stage) expectLittleRise(what string, ledgers []netview.Ledger, calm *figures.Report, from, to time.Time) {
+	flooded := s.over(from, to)
+	var worst figures.LedgerReport
+	var rise float64
+	for _, ledger := range ledgers {
+		line := flooded.Ledger(ledger.Name())
+		if ratio := float64(line.P99Ms) / float64(max(calm.Ledger(line.Name).P99Ms, 1)); ratio >= rise {
+			worst, rise = line, ratio
+		}
+	}
+	s.expectPace(rise < floodRise && worst.Sent > 0, "on the %s, honest p99 went at worst from %d to %d ms (bound: 20%% more)", what, calm.Ledger(worst.Name).P99Ms, worst.P99Ms)
+}
