@@ -276,19 +276,20 @@ func TestAShorterMaturityPeriodDoesNotMakeALaggingConsumerOverdue(t *testing.T) 
 	require.Empty(t, w.events(provider.EventRetiring))
 }
 
-func crowd(count int, validator string, amount uint64) (accounts []string, add option) {
+// crowd adds many delegators to v1.
+func crowd(count int, amount uint64) (accounts []string, add option) {
 	for i := range count {
 		accounts = append(accounts, string(binary.AppendUvarint([]byte("holder "), uint64(i))))
 	}
 	return accounts, func(c *ledgertest.Config) {
 		for _, account := range accounts {
-			delegation(account, validator, amount)(c)
+			delegation(account, "v1", amount)(c)
 		}
 	}
 }
 
 func TestWithdrawalsThatFallDueTogetherArePaidABoundedNumberABlock(t *testing.T) {
-	accounts, holders := crowd(stake.PayoutsPerBlock+10, "v1", 3)
+	accounts, holders := crowd(stake.PayoutsPerBlock+10, 3)
 	w := newWorld(t, holders, consumers())
 	for _, account := range accounts {
 		w.Provider.Send(account, undelegate("v1", 3))

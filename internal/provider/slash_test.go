@@ -93,7 +93,7 @@ func TestStakeThatLeftInBlockPIsNotLiableAndStakeThatLeftInTheNextIs(t *testing.
 }
 
 func TestSharesTooSmallToRoundStillAddUpToTheSlash(t *testing.T) {
-	accounts, holders := crowd(99, "v1", 7)
+	accounts, holders := crowd(99, 7)
 	w := newWorld(t, holders)
 	w.follow()
 	w.punish(w.doubleSign("v1", "quill"))
@@ -131,7 +131,7 @@ func TestAHolderPaysOnlyWhatItHasLeftAndNobodyCoversTheRest(t *testing.T) {
 }
 
 func TestALargeSlashIsCollectedOverSeveralBlocksWithItsStakeFrozen(t *testing.T) {
-	accounts, holders := crowd(penalty.HoldingsPerBlock+500, "v1", 40)
+	accounts, holders := crowd(penalty.HoldingsPerBlock+500, 40)
 	w := newWorld(t, holders)
 	w.follow()
 	w.punish(w.doubleSign("v1", "quill"))
@@ -214,7 +214,7 @@ func TestWhenAllAreBannedAndSlashedToNothingOneStillKeepsTheNetworkRunning(t *te
 }
 
 func TestSlashesThatFallDueTogetherAreAllFixedInTheirBlockAndShareItsWork(t *testing.T) {
-	_, holders := crowd(penalty.HoldingsPerBlock, "v1", 40)
+	_, holders := crowd(penalty.HoldingsPerBlock, 40)
 	w := newWorld(t, holders)
 	w.follow()
 	w.punish(w.doubleSign("v1", "quill"), w.doubleSign("v2", "quill"))
