@@ -1,0 +1,59 @@
+# Lazy relays
+
+Every validator has a relay built in. The question was when it should act.
+
+## The problem
+
+A packet is checked by every node of the ledger that takes it, and nearly all of that is the certificate.
+With 150 validators who all sign, on one core of a busy shared machine (three runs of
+`go test ./internal/consumer -run '^$' -bench . -cpu 1 -count 3`):
+
+| A consumer node's work | Time | Bytes |
+| --- | --- | --- |
+| A block without a packet (the consumer's rules alone) | 2.6 to 3.5 µs | |
+| A heartbeat | 3.1 to 3.2 ms | 9,966 |
+| One update of every validator's power | 3.6 to 3.8 ms | 10,954 |
+| 180 such updates in one packet | 7.9 to 8.5 ms | 187,740 |
+| A repeat, turned away | 0.03 ms | 10,954 |
+
+So an empty packet costs nearly as much as a full one, and what matters is how many there are. The aim
+for a whole idle node is 10 ms of CPU a second.
+
+## The options
+
+Only the last was built. The figures for the others are arithmetic on the table, not measurements.
+
+| When a relay acts | A validator's 13 nodes spend on packets, idle | Other cost |
+| --- | --- | --- |
+| Every relay, at every block, both ways | 24 packets a second: 77 ms/s, half of it in the provider's one process. Twice that if a node checks a packet both on arrival and in the block | 150 copies of each go to the leader. Empty blocks grow by 10 KB on a consumer and 120 KB on the provider |
+| Once an epoch, as Interchain Security does | Nearly nothing | A stake change waits for the epoch, and so does a ban |
+| Only the coming leader's relay; entries at once, empty packets seldom | 24 packets in 30 s: 2.6 ms/s. On a devnet, in 2 s: 38 ms/s | Each node must tell its relay when its turn is near |
+
+## What was chosen
+
+A relay waits in one long call to each of its own nodes. The call returns when the node is about to
+lead, is halted, or has seen a double-sign. Only then does the relay ask where the receiver stands. Some
+validator always is about to lead, so every block can hold the newest packet, and it gets one copy.
+
+New entries always go. A heartbeat or a bare acknowledgement goes when the receiver's newest is older
+than a fifteenth of the shorter of `trust_period` and `maturity_period`, or 30 s. A consumer thus always
+has over nine tenths of its lease in hand, and a withdrawal waits at most two such intervals longer.
+
+Three details follow from being lazy.
+
+- **The age of an acknowledgement is read from the receiver's time too.** By the sender's alone, a consumer
+  that stopped just after its last packet would never have its final acknowledgement carried.
+- **A failed trip is not repeated.** The next leader's relay asks afresh within a block. A halted consumer
+  has no next leader, so its nodes all keep asking.
+- **Evidence does not wait for a turn,** and is offered again at each turn of the provider's node until
+  the provider has applied it, since a pool is lost in a restart.
+
+A relay on its own has no node that leads, so it acts at every provider block, under the same rule for
+empty packets.
+
+## A wrong guess
+
+When a backlog changes the set too much for one packet, the first relay halved its step until one passed.
+That looked good enough for so rare a case. But each step costs the consumer a block, and in a test with
+three changes of the whole set among twelve updates, halving took four blocks where three do. The relay now
+bisects for the longest step. That costs it a few more certificate checks, and the consumer none.
