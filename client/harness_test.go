@@ -19,12 +19,16 @@ var alice, bob, carol = ledgertest.Key("alice"), ledgertest.Address("bob"), ledg
 // A world is a network with one provider node and two of quill. Tests spoil the one named bad.
 type world struct {
 	*servertest.Network
-	t                   *testing.T
+	t                   testing.TB
 	provider, bad, good *servertest.Port
 }
 
 func newWorld(t *testing.T, age time.Duration) *world {
 	t.Parallel()
+	return foundWorld(t, age)
+}
+
+func foundWorld(t testing.TB, age time.Duration) *world {
 	n := servertest.New(t, age)
 	return &world{Network: n, t: t, provider: n.Serve("provider"), bad: n.Serve("quill"), good: n.Serve("quill")}
 }

@@ -10,8 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api"
+	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/server/servertest"
+	"harbor/codec"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/light"
 )
 
 // variants yields value once for each change of one leaf, each field dropped and each field added.
@@ -77,26 +81,28 @@ func TestEveryFieldOfAReceiptIsChecked(t *testing.T) {
 	require.Error(t, verify(bytes.Replace(text, []byte(`"amount": 25`), []byte(`"amount": 2500, "Amount": 25`), 1)))
 }
 
+// Whatever is done to the text, what verifies is the one payment that the ledger holds.
 func FuzzParseReceipt(f *testing.F) {
-	n := servertest.New(f, 0)
-	checkpoint, port := n.Checkpoint(), n.Serve("quill")
+	n := ledgertest.New(f, ledgertest.Config{})
+	n.Do("alice", pay(bob, 25)...)
+	block := n.Provider.Last()
+	genuine := &client.Receipt{
+		ID: block.Results[0].Tx, Ledger: chain.ProviderName, Height: 1, Time: block.Header.Time, Status: api.StatusSucceeded,
+		Events: block.Results[0].Events, Proof: []chain.Hash{chain.HashResult(codec.Encode(&block.Results[1]))},
+		Header: &block.Header, Certificate: &block.Certificate, Signers: block.Signers,
+	}
+	checkpoint, err := light.CheckpointOf(n.Provider.Genesis)
+	require.NoError(f, err)
 	c, err := client.New(client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint}, client.Options{})
 	require.NoError(f, err)
-	quill := c.Open("quill", 1, 1).At(port.URL)
-	tx, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: pay(bob, 25)})
-	require.NoError(f, err)
-	port.Submit([][]byte{tx.Raw})
-	n.Step()
-	found, err := quill.Transaction(f.Context(), tx.ID, 0)
-	require.NoError(f, err)
-	seed, err := json.Marshal(found.Receipt)
+	require.NoError(f, c.VerifyReceipt(f.Context(), genuine))
+	seed, err := json.Marshal(genuine)
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Add([]byte(`{"header":{},"certificate":{},"signers":null}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		// Each fuzzing process has a ledger of its own, all with the one payment.
 		if receipt, err := client.ParseReceipt(text); err == nil && c.VerifyReceipt(t.Context(), receipt) == nil {
-			require.Equal(t, found.Receipt.Events, receipt.Events)
+			require.Equal(t, genuine, receipt)
 		}
 	})
 }

@@ -437,9 +437,11 @@ type SubmitRequest struct {
 	// Signed transactions in the canonical encoding.
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// How long to wait for outcomes. With 0 the answer holds only refusals and accepted ids.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// More transactions, in the hexadecimal that `harbor --sign-only` prints. They count after the others.
+	TransactionsHex []string `protobuf:"bytes,3,rep,name=transactions_hex,json=transactionsHex,proto3" json:"transactions_hex,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -484,6 +486,13 @@ func (x *SubmitRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetTransactionsHex() []string {
+	if x != nil {
+		return x.TransactionsHex
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -3121,10 +3130,11 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	" \x01(\tR\aproblem\"\x13\n" +
 	"\x11GetGenesisRequest\"B\n" +
 	"\x12GetGenesisResponse\x12,\n" +
-	"\agenesis\x18\x01 \x01(\v2\x12.harbor.v1.GenesisR\agenesis\"L\n" +
+	"\agenesis\x18\x01 \x01(\v2\x12.harbor.v1.GenesisR\agenesis\"w\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"D\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12)\n" +
+	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"D\n" +
 	"\fWatchRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"\x95\x02\n" +

@@ -27,6 +27,7 @@ func TestBadRequestIsRefusedWithItsCause(t *testing.T) {
 		{errorOf(s.Submit(ctx, &v1.SubmitRequest{Transactions: make([][]byte, api.MaxBatch+1)})), invalid, "limit of 1024"},
 		{errorOf(s.Submit(ctx, &v1.SubmitRequest{Transactions: [][]byte{make([]byte, api.MaxRequestBytes)}})), exhausted, "2097152"},
 		{errorOf(s.Submit(ctx, &v1.SubmitRequest{WaitMs: 30_001})), invalid, "limit of 30000"},
+		{errorOf(s.Submit(ctx, &v1.SubmitRequest{TransactionsHex: []string{"0g"}})), invalid, "transactions_hex[0]"},
 		{ending(s.Watch(ctx, &v1.WatchRequest{Ids: []string{"abc"}})), invalid, "ids[0]"},
 		{errorOf(s.GetTransaction(ctx, &v1.GetTransactionRequest{Id: strings.Repeat("z", 64)})), invalid, "hexadecimal"},
 		{errorOf(s.GetTransaction(ctx, &v1.GetTransactionRequest{Id: strings.Repeat("0", 1<<17)})), exhausted, "65536"},

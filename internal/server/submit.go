@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -33,12 +34,20 @@ func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (
 	if err != nil {
 		return nil, err
 	}
+	transactions := request.Transactions
+	for i, text := range request.TransactionsHex {
+		raw, err := hex.DecodeString(text)
+		if err != nil {
+			return nil, invalid(fmt.Sprintf("transactions_hex[%d]", i), err)
+		}
+		transactions = append(transactions, raw)
+	}
 	var w *watcher
 	if wait > 0 {
 		w = newWatcher()
 		defer s.watchers.drop(w)
 	}
-	progress, err := s.admit(ctx, w, &harborv1.WatchRequest{Transactions: request.Transactions})
+	progress, err := s.admit(ctx, w, &harborv1.WatchRequest{Transactions: transactions})
 	if err != nil || w == nil {
 		return progress, err
 	}
