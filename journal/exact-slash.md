@@ -23,7 +23,7 @@ A holding has three short lists.
   P, and a slash adds at most one entry to it.
 - **Moves** name the validators that the holder has redelegated to, where a slash must look too.
 
-A plain delegation is one entry with an 8 to 12 byte value. Distinctions below the horizon are
+A plain delegation is one entry with a value of about 10 bytes. Distinctions below the horizon are
 dropped when the holding is next used, so the horizon's advance visits no idle holder.
 
 In order of address, each holder owes the rise in floor(fraction × running total), so the shares add up
