@@ -46,6 +46,7 @@ type Client struct {
 
 	mu      sync.Mutex
 	profile Profile
+	seen    map[chain.LedgerID]*seen
 }
 
 // New returns a client. It makes no connection until the first call.
@@ -55,6 +56,7 @@ func New(profile Profile, options Options) (*Client, error) {
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	c := &Client{network: profile.Network, options: options, http: api.NewHTTPClient(), profile: profile.clone()}
+	c.seen = map[chain.LedgerID]*seen{}
 	// Only a size below one is an error.
 	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)
 	c.headers, _ = lru.New[chain.Hash, *Header](cachedHeaders)

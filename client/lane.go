@@ -33,6 +33,8 @@ type lane struct {
 	// fault is why the node is not used now, and probed is when it was last tried.
 	fault  error
 	probed time.Time
+	// heard is when the node last answered.
+	heard time.Time
 	// flights are those that rely on this node.
 	flights map[*flight]struct{}
 	// queued is the next request, and unanswered those that were sent, oldest first.
@@ -194,7 +196,7 @@ func (s *Sender) answered(lane *lane, progress *harborv1.Progress, now time.Time
 		return errors.New("it answered a request that was not made")
 	}
 	flights, refusals := lane.unanswered[0].flights, progress.Refusals
-	lane.unanswered, lane.fault = lane.unanswered[1:], nil
+	lane.unanswered, lane.fault, lane.heard = lane.unanswered[1:], nil, now
 	for index, f := range flights {
 		if len(refusals) == 0 || int(refusals[0].Index) != index {
 			f.accepted = true

@@ -37,17 +37,26 @@ type node struct {
 }
 
 func (c *Client) newLedger(name string, known Known, urls []string) *Ledger {
-	l := &Ledger{
-		client: c, name: name, slot: known.Slot, seen: new(seen),
-		domain: chain.Domain{Network: c.network, Ledger: known.ID},
-	}
-	if remembered := c.Profile().Ledgers[name]; remembered.ID == known.ID {
-		l.seen.height.Store(remembered.Height)
-	}
-	return l.At(urls...)
+	domain := chain.Domain{Network: c.network, Ledger: known.ID}
+	return (&Ledger{client: c, name: name, slot: known.Slot, domain: domain, seen: c.seenOn(known.ID)}).At(urls...)
 }
 
-// At returns the same ledger, served by those nodes alone. The two share what they have seen.
+// seenOn returns the one record that all handles of a ledger share, so that none reads behind another.
+func (c *Client) seenOn(id chain.LedgerID) *seen {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.seen[id] == nil {
+		c.seen[id] = new(seen)
+		for _, remembered := range c.profile.Ledgers {
+			if remembered.ID == id {
+				c.seen[id].height.Store(remembered.Height)
+			}
+		}
+	}
+	return c.seen[id]
+}
+
+// At returns the same ledger, served by those nodes alone.
 func (l *Ledger) At(urls ...string) *Ledger {
 	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen}
 	for _, url := range urls {

@@ -85,6 +85,16 @@ func TestNoAnswerIsOlderThanWhatAnEarlierRunSaw(t *testing.T) {
 	require.IsType(t, &client.NodeError{}, err)
 }
 
+func TestHandlesOfOneLedgerShareWhatTheyHaveSeen(t *testing.T) {
+	w := runningWorld(t)
+	w.bad.Behave(servertest.Conduct{Lagging: true})
+	c := w.connect(w.profile(), client.Options{})
+	reader, writer := c.Open("quill", 1, 1), c.Open("quill", 1, 1).At(w.good.URL)
+	w.mustPay(writer, 25)
+	reader.Prefer(0)
+	require.Equal(t, uint64(25), w.paid(reader))
+}
+
 func TestOldAnswerMakesANewClientAskAnotherNode(t *testing.T) {
 	w := newWorld(t, time.Minute)
 	w.Edit((*ledgertest.Network).Step)

@@ -21,7 +21,7 @@ const (
 )
 
 // route gives a flight to the next node that works. If there is none, it waits where it is.
-func (s *Sender) route(f *flight, now time.Time) {
+func (s *Sender) route(f *flight, now time.Time) (routed bool) {
 	allDown := true
 	for range s.lanes {
 		lane := s.lanes[f.next]
@@ -32,7 +32,7 @@ func (s *Sender) route(f *flight, now time.Time) {
 			f.due = now.Add(resendAfter << min(f.tries, maxDoublings))
 			f.tries++
 			s.enqueue(lane, f, now)
-			return
+			return true
 		}
 		if _, waiting := lane.waitingSince(); !waiting && now.Sub(lane.probed) > probeEvery {
 			lane.probed = now
@@ -49,6 +49,7 @@ func (s *Sender) route(f *flight, now time.Time) {
 	if allDown && !s.options.Persist && !f.accepted {
 		s.giveUp(f)
 	}
+	return false
 }
 
 // bench stops using a node until it answers well again, and moves its flights to others.

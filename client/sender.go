@@ -159,19 +159,22 @@ func (s *Sender) review(now time.Time) {
 	s.mu.Lock()
 	defer s.unlock()
 	for _, lane := range s.lanes {
-		if since, waiting := lane.waitingSince(); waiting && lane.fault == nil && now.Sub(since) > answerWithin {
+		// A node that works through a backlog is not silent, and moving its flights would add to the load.
+		if since, waiting := lane.waitingSince(); waiting && lane.fault == nil && min(now.Sub(since), now.Sub(lane.heard)) > answerWithin {
 			s.bench(lane, errSilent, now)
 		}
 	}
 	var overdue []chain.TxID
+	var outage bool
 	for id, f := range s.flights {
 		switch {
 		case !s.options.Persist && !f.accepted && now.Sub(f.started) > s.ledger.client.options.Patience && f.trouble != nil:
 			s.giveUp(f)
 		case isOverdue(id, now):
 			overdue = append(overdue, id)
-		case now.After(f.due):
-			s.route(f, now)
+		case now.After(f.due) && !outage:
+			// In an outage, one flight's search probes every node on behalf of all that persist.
+			outage = !s.route(f, now) && s.options.Persist
 		}
 	}
 	if len(overdue) > 0 && !s.settling {
