@@ -9,6 +9,9 @@ import (
 	"strings"
 )
 
+// lateSendMs is how far behind its plan a generator may fall before a person is told.
+const lateSendMs = 100
+
 // Describe writes the report for a person, with tabs between columns.
 func (r *Report) Describe(table io.Writer) {
 	const columns = "sent\tsaved\tfailed\tp50 ms\tp99 ms\tmax ms\tlongest gap ms\t"
@@ -27,6 +30,9 @@ func (r *Report) Describe(table io.Writer) {
 		fmt.Fprintf(table, "%s\t%s%.2f\n", ledger.Name, ledger.cells(), ledger.BlocksPerSecond)
 	}
 	for _, ledger := range r.Ledgers {
+		if ledger.LatestSendMs > lateSendMs {
+			fmt.Fprintf(table, "%s: the generator itself fell up to %d ms behind its plan\n", ledger.Name, ledger.LatestSendMs)
+		}
 		printCodes(table, ledger.Name+" refused", ledger.Refusals)
 		printCodes(table, ledger.Name+" failed", ledger.Failures)
 	}

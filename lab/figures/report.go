@@ -50,10 +50,12 @@ type LedgerReport struct {
 	Name string `json:"name"`
 	Span
 	BlocksPerSecond float64 `json:"blocks_per_second"`
-	// Refusals and Failures count codes over the whole load, whatever the window.
-	Refusals map[string]uint64 `json:"refusals"`
-	Failures map[string]uint64 `json:"failures"`
-	Timeline []Moment          `json:"timeline,omitempty"`
+	// These three are of the whole load, whatever the window. A large LatestSendMs means that the
+	// generator, and not the ledger, caused long waits.
+	LatestSendMs uint64            `json:"latest_send_ms"`
+	Refusals     map[string]uint64 `json:"refusals"`
+	Failures     map[string]uint64 `json:"failures"`
+	Timeline     []Moment          `json:"timeline,omitempty"`
 }
 
 // StakeLag is the time from a stake change's block being seen until every loaded consumer was seen
@@ -82,7 +84,7 @@ func (s *Summary) Report(window Window, timeline bool) *Report {
 		sightings := ledger.sightings()
 		line := LedgerReport{
 			Name: ledger.Name, Span: s.span(ledger, sightings, window),
-			Refusals: byCode(ledger.Refusals), Failures: byCode(ledger.Failures),
+			LatestSendMs: ledger.LatestSendMs, Refusals: byCode(ledger.Refusals), Failures: byCode(ledger.Failures),
 		}
 		line.BlocksPerSecond = float64(line.Blocks*1e6/max(uint64(window.To.Since(window.From)), 1)) / 1000
 		for from := window.From; timeline && from < window.To; from += 1000 {

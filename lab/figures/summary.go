@@ -33,6 +33,8 @@ type Ledger struct {
 	Failures []Tally `max:"256"`
 	// StakeChanges are the load's own, on the provider.
 	StakeChanges []StakeChanges
+	// LatestSendMs is the most that the generator itself fell behind its plan.
+	LatestSendMs uint64
 }
 
 // A Second holds the transactions that were planned for one second of Unix time.
@@ -123,6 +125,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.Start, s.End = min(s.Start, other.Start), max(s.End, other.End)
 	for _, from := range other.Ledgers {
 		into := s.Ledger(from.Name)
+		into.LatestSendMs = max(into.LatestSendMs, from.LatestSendMs)
 		for _, second := range from.Seconds {
 			held := into.second(second.Unix)
 			held.Waits.Merge(&second.Waits)

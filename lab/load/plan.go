@@ -15,7 +15,7 @@ const (
 	// signAhead is how much of the plan is signed before it is due.
 	signAhead = 300 * time.Millisecond
 	// shortestSleep makes a fast plan go out in small bursts, and not with a timer for each transaction.
-	shortestSleep = 4 * time.Millisecond
+	shortestSleep = 10 * time.Millisecond
 )
 
 // A flight is one planned transaction.
@@ -97,6 +97,12 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 
 // dispatch sends each transaction at its planned time, or as soon after as it can.
 func (d *driver) dispatch(signed <-chan *flight) {
+	var latest time.Duration
+	defer func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.figures.LatestSendMs = max(d.figures.LatestSendMs, uint64(latest.Milliseconds()))
+	}()
 	for f := range signed {
 		for early := time.Until(f.planned); early > 0 && f.planned.Before(d.run.endTime()); early = time.Until(f.planned) {
 			if !pause(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
@@ -104,6 +110,7 @@ func (d *driver) dispatch(signed <-chan *flight) {
 			}
 		}
 		if f.planned.Before(d.run.endTime()) {
+			latest = max(latest, time.Since(f.planned))
 			d.send(f)
 		}
 	}

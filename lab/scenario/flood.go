@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,9 +28,9 @@ var evidenceFlood = &Scenario{
 	prepare: func(o *devnet.Options, sizes Sizes) {
 		// The last validator's delegators are then others than the accounts of the honest load.
 		o.Accounts, o.Delegations = 2000, 4000
-		// No lease runs out and no withdrawal is paid while the scenario plays.
+		// No lease runs out, no offence matures and no withdrawal is paid while the scenario plays.
 		o.Settings.TrustPeriod = 3*chain.Minute + chain.DurationOf(sizes.Duration)
-		o.Settings.UnbondingPeriod = 2 * o.Settings.TrustPeriod
+		o.Settings.MaturityPeriod, o.Settings.UnbondingPeriod = o.Settings.TrustPeriod, 2*o.Settings.TrustPeriod
 	},
 	play: playEvidenceFlood,
 }
@@ -193,7 +194,9 @@ func (s *stage) flood(c *crime) (providerBack time.Time, err error) {
 		return providerBack, err
 	}
 	delay := banned.Penalties[0].BanHeight - min(returned, banned.Penalties[0].BanHeight)
-	s.expect(delay > 0, "the ban came after the relays' return")
+	if delay == 0 {
+		return providerBack, errors.New("evidence reached the provider while its relays were stopped")
+	}
 	s.expectPace(delay <= banBlocks, "the ban came %d provider blocks after the relays' return (bound: %d)", delay, banBlocks)
 	s.say("restarting the provider")
 	if err := s.inject((*fault.Devnet).Restart, on(s.provider)); err != nil {
@@ -211,7 +214,7 @@ func (s *stage) flood(c *crime) (providerBack time.Time, err error) {
 // sendCopies spreads the copies over the duration. A copy goes to any node of the provider, or one
 // time in five of the ledger of its offence, and has its votes in either order.
 func (s *stage) sendCopies(ctx context.Context, c *crime, order []int, taken *atomic.Int64) error {
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
 	start := time.Now()
 	for i, number := range order {
@@ -233,7 +236,10 @@ func (s *stage) sendCopies(ctx context.Context, c *crime, order []int, taken *at
 				if err == nil {
 					taken.Add(1)
 				}
-				return err == nil || ctx.Err() != nil, nil
+				if ctx.Err() != nil {
+					return true, nil
+				}
+				return true, err
 			})
 		})
 	}
