@@ -1,0 +1,117 @@
+package usertest
+
+import (
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/supervisor"
+)
+
+func TestLaunchingAndChangingConsumers(t *testing.T) {
+	t.Parallel()
+	startDevnet(t, "--consumers 0").each(map[string]func(shell){
+		"a hundred thousand funded accounts can pay at once": launchLarge,
+		"a launch sets a loan's terms":                       launchLending,
+		"a voted version takes over and old blocks replay":   upgradeByVote,
+		"a launch that was cut short carries on":             resumeLaunch,
+		"votes for one setting add up in any spelling":       changeSetting,
+	})
+}
+
+func launchLarge(sh shell) {
+	var table strings.Builder
+	var account chain.Address
+	table.WriteString("\ufeffAccount;Amount\r\nalice;1 000\r\n")
+	for range 100_000 {
+		rand.Read(account[:])
+		fmt.Fprintf(&table, "%v;10\r\n", account)
+	}
+	const launch = "consumer launch airdrop --app payments --from alice --fund bob=5 --fee 1 --wait 90s --fund-file"
+	sh.refuse("row 100003", launch, sh.file(table.String()+"carol;1.500\r\n"))
+	sh.run("receipt verify", sh.file(sh.run(launch, sh.file(table.String()), "--json")))
+
+	sh.run("pay --ledger airdrop --from alice --amount 5 --to " + account.String())
+	require.EqualValues(sh, 15, sh.balance(account.String(), "airdrop"))
+	require.EqualValues(sh, 994, sh.balance("alice", "airdrop"))
+	require.EqualValues(sh, 1_001_005, sh.json("query supply --ledger airdrop")["answer"])
+	require.Equal(sh, sh.status("provider")["validators"], sh.status("airdrop")["validators"])
+}
+
+func launchLending(sh shell) {
+	sh.run("consumer launch credit --app lending --from carol --fund alice=1000 --fund bob=1000 --interest-rate 10% --loan-limit 80%")
+	sh.run(`tx call deposit {"amount":1000} borrow {"amount":800} --ledger credit --from alice`)
+	require.Contains(sh, sh.run("loan liquidate --ledger credit --from bob --borrower alice --amount 100"), "took 105")
+	require.EqualValues(sh, 1, sh.balance("carol", "credit"), "the launcher gets the interest")
+}
+
+func upgradeByVote(sh shell) {
+	const call = "tx call --ledger votes --from alice "
+	total := func() any { return sh.json("query total --ledger votes")["answer"] }
+	sh.run("consumer launch votes --app tally --version 1 --from alice")
+	sh.run(call + "add 5")
+	sh.refuse("application_panic", call+"add 13")
+	sh.refuse(`no operation "reset"`, call+"reset {}")
+
+	require.Contains(sh, sh.run("consumer upgrade votes --version 2 --validator v3"), "25.0% of the power")
+	require.Contains(sh, sh.run("settings show"), "consumer upgrade votes --version 2")
+	sh.vote("consumer upgrade votes --version 2")
+	require.Subset(sh, sh.json("consumer show votes")["terms"], object{"version": 2.0})
+	sh.await("version 2 is in force", func() bool {
+		_, _, err := sh.try(call + "reset {} add 5")
+		return err == nil
+	})
+	require.EqualValues(sh, 10, total())
+
+	sh.control(supervisor.Control.Hold, "votes")
+	sh.control(supervisor.Control.Release, "votes")
+	sh.await("it runs again", func() bool { return sh.status("votes")["state"] == "running" })
+	sh.run(call + "add 1")
+	require.EqualValues(sh, 12, total())
+}
+
+func resumeLaunch(sh shell) {
+	const launch = "consumer launch later --app items --from bob --fund bob=9"
+	sh.run("tx send", sh.file(sh.run(launch+" --sign-only")))
+	require.Equal(sh, "launching", sh.status("later")["state"])
+	require.Contains(sh, sh.run("consumer show later"), "nobody")
+	sh.refuse("awaits its validators' approval", "balance bob --ledger later")
+	sh.refuse("without a valid first state", "consumer approve later --from v0")
+	sh.refuse("name_in_use", "consumer launch later --app payments --from carol")
+
+	sh.run(launch)
+	sh.run("consumer approve later --from v0")
+	require.EqualValues(sh, 9, sh.balance("bob", "later"))
+}
+
+func changeSetting(sh shell) {
+	sh.run("settings vote retire_after=2h max_validators=99 --from v0")
+	sh.run("settings vote max_validators=99 retire_after=120m --from v1")
+	require.Contains(sh, sh.run("settings vote max_validators=099 retire_after=7200s --from v2"), "has passed")
+	require.Subset(sh, sh.json("settings show")["settings"], object{"max_validators": 99.0, "retire_after": "2h0m0s"})
+}
+
+func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 2 --set trust_period=10s --set maturity_period=2s")
+	sh.run("item mint --ledger tessel --from alice --item 7 --to bob")
+	sh.run("pay --ledger tessel --from alice --to bob --amount 25")
+	path := filepath.Join(t.TempDir(), "tessel.state")
+	early := sh.json("consumer export tessel --out", path)
+	require.Equal(t, false, early["final"])
+
+	sh.vote("consumer retire tessel")
+	sh.await("it is retired", func() bool { return sh.status("tessel")["state"] == "retired" })
+	require.Subset(t, sh.json("consumer export tessel --out", path), object{"final": true, "first_state": early["first_state"]})
+
+	sh.refuse("consumer export", "consumer launch tessel --app items --from alice --state", sh.file("alice,1"))
+	sh.run("consumer launch tessel --app items --from alice --state", path)
+	require.EqualValues(t, 1_000_000_025, sh.balance("bob", "tessel"))
+	sh.run("item give --ledger tessel --from bob --item 7 --to carol")
+	require.Len(t, sh.json("consumer list").list("consumers"), 3)
+}

@@ -1,0 +1,102 @@
+package usertest
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/devnet"
+	"harbor/internal/supervisor"
+)
+
+func TestADelegatorSeesWhyAWithdrawalWaitsAndWhatASlashTook(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1")
+	sh.run("stake delegate --from alice --validator v1 --amount 4000")
+	sh.await("quill follows", func() bool { return sh.status("quill").named("validators", "v1")["power"] == 1_004_000.0 })
+	evidence := doubleSign(sh, 1)
+	sh.run("stake redelegate --from alice --validator v1 --to v2 --amount 1000")
+	sh.run("stake undelegate --from alice --validator v1 --amount 1000")
+	sh.refuse("less than that staked", "stake undelegate --from alice --validator v1 --amount 2001")
+
+	withdrawal := sh.json("stake show alice").list("withdrawals")[0]
+	require.Subset(t, withdrawal, object{"validator": "v1", "amount": 1000.0, "reason": "unbonding_period", "waiting_for": []any{"quill"}})
+	for _, field := range []string{"earliest", "latest"} {
+		_, err := time.Parse(time.RFC3339, withdrawal[field].(string))
+		require.NoError(t, err)
+	}
+	require.Contains(t, sh.run("stake show alice"), "acknowledged by quill")
+
+	submit := func() string {
+		text, err := json.Marshal(evidence)
+		require.NoError(t, err)
+		return "evidence submit " + sh.file(string(text))
+	}
+	require.Subset(t, sh.json(submit()), object{"status": "accepted", "validator": "v1"})
+	require.Equal(t, "duplicate", sh.json(submit())["status"])
+	evidence.Second.Signature[0] ^= 1
+	sh.refuse("bad signature", submit())
+
+	sh.await("the slash is collected", func() bool { return sh.json("validator show v1").list("penalties")[0]["settled"] == true })
+	offender := sh.json("validator show v1")
+	require.Equal(t, "banned", offender["status"])
+	require.Len(t, offender["penalties"], 1)
+	require.Subset(t, offender.list("penalties")[0], object{
+		"offence": "double_sign", "ledger": "quill", "height": float64(evidence.First.Height), "stake": 1_004_000.0, "amount": 50_200.0,
+	})
+	require.EqualValues(t, 200, sh.json("stake slashes alice").list("slashes")[0]["amount"])
+	require.Empty(t, sh.json("stake slashes bob").list("slashes"))
+	require.Subset(t, sh.json("stake show alice").list("delegations")[0], object{"validator": "v1", "amount": 1900.0})
+	require.Equal(t, "v2", sh.json("validator list").list("validators")[0]["name"])
+}
+
+// doubleSign makes evidence against a validator at quill's next height, and shows it to nobody.
+func doubleSign(sh shell, validator int) *chain.Evidence {
+	plan, err := devnet.Load(sh.home)
+	require.NoError(sh, err)
+	c, err := sh.home.Connect(client.Options{})
+	require.NoError(sh, err)
+	defer func() { require.NoError(sh, c.Close()) }()
+	quill, err := c.Ledger(sh.Context(), "quill")
+	require.NoError(sh, err)
+	anchor, err := quill.Header(sh.Context(), 0)
+	require.NoError(sh, err)
+
+	vote := func(block byte) chain.Vote {
+		position := chain.Position{Height: anchor.Header.Height + 1}
+		statement := chain.Statement{Kind: chain.KindCommit, Position: position, Block: chain.Hash{block}}
+		return chain.SignVote(quill.Domain(), plan.SigningKey(validator), validator, statement)
+	}
+	return &chain.Evidence{Ledger: quill.Domain().Ledger, First: vote(1), Second: vote(2), Anchor: &anchor.CertifiedHeader}
+}
+
+func TestStatusSucceedsWhateverIsHaltedOrDown(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set trust_period=8s")
+	becomes := func(ledger, state string) {
+		sh.await(ledger+" is "+state, func() bool { return sh.status(ledger)["state"] == state })
+	}
+	becomes("quill", "running")
+	require.Subset(t, sh.status("quill").list("validators")[0], object{"name": "v0", "power": 1_000_000.0})
+	require.Contains(t, sh.status("quill"), "provider_height")
+	require.Contains(t, sh.status("quill"), "matured_through")
+	node := sh.json("devnet nodes").list("nodes")[0]
+	require.Equal(t, node["ledger"], sh.json("status --node", node["api"].(string)).list("ledgers")[0]["name"])
+
+	sh.control(supervisor.Control.Hold, "provider")
+	becomes("quill", "halted")
+	require.Equal(t, "stalled", sh.status("provider")["state"])
+	sh.refuse("halted", "pay --ledger quill --from alice --to bob --amount 1")
+	require.EqualValues(t, 1_000_000_000, sh.balance("bob", "quill"))
+
+	sh.control(supervisor.Control.Release, "provider")
+	becomes("quill", "running")
+	sh.run("devnet down")
+	require.Equal(t, "stalled", sh.status("quill")["state"])
+	require.Contains(t, sh.run("pay --ledger quill --from alice --to bob --amount 1 --sign-only"), `"transaction"`)
+	sh.refuse("network is up", "pay --ledger quill --from alice --to bob --amount 1")
+}

@@ -1,0 +1,27 @@
+// This is harbor with one more application, whose second version counts double and can reset.
+package main
+
+import (
+	"harbor/app"
+	"harbor/cli"
+)
+
+var (
+	total = app.NewCell[uint64]("total")
+	add   = app.NewOperation("add", func(c *app.Context, n uint64) error {
+		total.Set(c, total.Get(c)+uint64(c.Version)*n)
+		if n == 13 {
+			panic("unlucky")
+		}
+		return nil
+	})
+	reset = app.NewOperation("reset", func(c *app.Context, _ struct{}) error {
+		total.Set(c, 0)
+		return nil
+	}).Since(2)
+	show = app.NewQuery("total", func(v *app.View, _ struct{}) (uint64, error) { return total.Get(v), nil })
+)
+
+func main() {
+	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset}, Queries: []app.AnyQuery{show}})
+}
