@@ -1,0 +1,31 @@
+package main
+
+import (
+	"testing"
+
+	"harbor/app"
+	"harbor/app/apptest"
+	"harbor/chain"
+)
+
+func TestTheHighestBidderPaysTheSellerAndTheOthersAreRefunded(t *testing.T) {
+	ledger := apptest.New(t, Application, apptest.Funds{"alice": 0, "bob": 100, "carol": 100})
+	ledger.Must("alice", Open.With(Listing{Lot: "vase", Lasts: chain.Hour}))
+	ledger.Must("bob", PlaceBid.With(Bid{Lot: "vase", Amount: 30}))
+	ledger.MustFail(errTooLow, "carol", PlaceBid.With(Bid{Lot: "vase", Amount: 30}))
+	ledger.MustFail(app.ErrInsufficientFunds, "carol", PlaceBid.With(Bid{Lot: "vase", Amount: 101}))
+	ledger.Must("carol", PlaceBid.With(Bid{Lot: "vase", Amount: 40}))
+	if lot := apptest.Ask(ledger, Show, "vase"); lot.Bidder != apptest.Address("carol") {
+		t.Errorf("the leading bidder is %v, not carol", lot.Bidder)
+	}
+
+	ledger.MustFail(app.ErrNotAllowed, "alice", Settle.With("vase"))
+	ledger.Wait(chain.Hour)
+	ledger.MustFail(errEnded, "bob", PlaceBid.With(Bid{Lot: "vase", Amount: 50}))
+	ledger.Must("alice", Settle.With("vase"))
+	for name, want := range map[string]uint64{"alice": 40, "bob": 100, "carol": 60} {
+		if got := ledger.Balance(name); got != want {
+			t.Errorf("%s holds %d, not %d", name, got, want)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+// Package examples holds the tests that follow the manual word for word. Each example is a Go
+// module of its own, so it can use only what any builder can.
+package examples
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/devnet"
+	"harbor/internal/home"
+)
+
+// excerpts returns what the pattern's one group captures in a file.
+func excerpts(t *testing.T, path, pattern string) (all []string) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
+		all = append(all, match[1])
+	}
+	require.NotEmpty(t, all)
+	return all
+}
+
+// follow runs commands in an empty folder, stopping at the first that fails, and returns their
+// output. It then takes down the devnet whose home is at that path within the folder.
+func follow(t *testing.T, commands []string, homePath string) string {
+	if testing.Short() {
+		t.Skip("it builds a program and starts a devnet")
+	}
+	t.Parallel()
+	checkout, err := filepath.Abs("..")
+	require.NoError(t, err)
+	folder := t.TempDir()
+	t.Cleanup(func() { _, _ = devnet.Down(context.Background(), home.Home(filepath.Join(folder, homePath))) })
+
+	shell := exec.CommandContext(t.Context(), "sh", "-ex", "-c", strings.Join(commands, "\n"))
+	shell.Dir, shell.Env = folder, append(os.Environ(), "HARBOR="+checkout)
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestTheBuildersGuideLaunchesALedgerFromOutsideTheRepository(t *testing.T) {
+	output := follow(t, excerpts(t, "../docs/building.md", "(?s)```sh\n(.*?)```"), "auction/home")
+	require.Contains(t, output, `"bid": 40`)
+	require.Contains(t, output, "bob holds 960 on bazaar")
+	require.Contains(t, output, "opened [vase] from alice")
+}
+
+func TestTheExamplePassesItsTestWhereItStands(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-C", "auction", ".").CombinedOutput()
+	require.NoError(t, err, "in examples/auction: %s", output)
+}
+
+func TestTheBuildersGuideQuotesTheExampleAsItIs(t *testing.T) {
+	const whole = "(?s)(.+)"
+	source := excerpts(t, "auction/auction.go", whole)[0] + excerpts(t, "auction/auction_test.go", whole)[0]
+	for _, quote := range excerpts(t, "../docs/building.md", "(?s)```go\n(.*?)```") {
+		require.Contains(t, source, quote)
+	}
+}
+
+func TestEveryCommandInTheUsersGuideWorks(t *testing.T) {
+	setUp := []string{
+		`go build -C "$HARBOR" -o "$PWD/harbor" ./cmd/harbor`,
+		`export PATH="$PWD:$PATH" HARBOR_HOME="$PWD/home"`,
+		"harbor devnet up --detach",
+	}
+	output := follow(t, append(setUp, excerpts(t, "../docs/using.md", "(?m)^    (harbor .*)$")...), "home")
+	require.Contains(t, output, "dave holds 25 on quill")
+	require.Contains(t, output, "Launched mint2")
+}
