@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/ledger"
+	"harbor/internal/spread"
+	"harbor/internal/wire"
+)
+
+// equivocate shows half of its peers another block than its engine's, whatever the lock says, and now
+// and then votes for a block that nobody proposed.
+func equivocate(w *world, v *validator) cheat {
+	propose := forger(v, func(offer *ledger.Offer, _ *ledger.Head) { offer.Time++ })
+	brazen := pick(w.rng, 0, 0, 0.03)
+	return func(e *end, m *wire.Message) bool {
+		if m.Vote != nil && m.Vote.Vote.Kind != chain.KindSkip && w.chance(brazen) {
+			statement := m.Vote.Vote.Statement
+			statement.Block[0]++
+			vote, _ := e.owner.ledger.signAs(v, statement)
+			e.post(&wire.Message{Vote: &wire.Vote{Vote: vote}})
+		}
+		return m.Proposal != nil && w.chance(0.5) && propose(e, m.Proposal)
+	}
+}
+
+// lieAboutTime stamps its blocks far ahead, or just within or past what is allowed, or as early as it can.
+func lieAboutTime(w *world, v *validator) cheat {
+	propose := forger(v, func(offer *ledger.Offer, head *ledger.Head) {
+		allowance := head.Settings.ClockAllowance
+		offer.Time = pick(w.rng, offer.Time.Add(365*chain.Day), offer.Time.Add(2*allowance), offer.Time.Add(allowance*3/4), head.Time+1)
+	})
+	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
+}
+
+// censorAttendance records as few validators as a quorum allows, and leaves out all that relays and users bring.
+func censorAttendance(_ *world, v *validator) cheat {
+	propose := forger(v, func(offer *ledger.Offer, head *ledger.Head) {
+		if offer.Deliveries, offer.Txs = nil, nil; offer.Attendance == nil {
+			return
+		}
+		var kept []chain.Vote
+		var power uint64
+		for _, vote := range slices.Backward(slices.Collect(offer.Attendance.Votes())) {
+			if !head.Signers.IsQuorum(power) {
+				kept, power = append(kept, vote), power+head.Signers.Members()[vote.Signer].Power
+			}
+		}
+		offer.Attendance = new(chain.NewCertificate(head.Signers, kept))
+	})
+	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
+}
+
+// forger returns a function that sends a valid block of the cheat's own making in place of its engine's
+// proposal, and reports whether it could make one. Each position has one forgery.
+func forger(v *validator, alter func(*ledger.Offer, *ledger.Head)) func(*end, *wire.Proposal) bool {
+	forged := map[chain.Vote][]*wire.Message{}
+	return func(e *end, genuine *wire.Proposal) bool {
+		messages, done := forged[genuine.Vote]
+		if !done {
+			messages = e.owner.forge(v, genuine, alter)
+			forged[genuine.Vote] = messages
+		}
+		for _, m := range messages {
+			e.post(m)
+		}
+		return messages != nil
+	}
+}
+
+func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger.Offer, *ledger.Head)) []*wire.Message {
+	c, head, position := p.ledger, p.engine.Head(), genuine.Vote.Position
+	offer := ledger.Offer{Time: max(p.Now(), head.Time+1), Leader: v.name}
+	if head.Height > 0 {
+		offer.Attendance = &c.blocks[head.Height].Certificate
+	}
+	// The machine leaves out whatever no block may hold. A wrong one would take repeats and the expired.
+	for _, o := range p.world.traffic.orders {
+		if o.ledger == c && len(offer.Txs) < 8 && p.world.chance(0.2) {
+			offer.Txs = append(offer.Txs, o.Tx)
+		}
+	}
+	alter(&offer, head)
+	executed, err := p.copyMachine().Build(offer)
+	if err != nil {
+		return nil
+	}
+	p.world.reach("forged proposal")
+	vote, _ := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: executed.Hash})
+	schedule := consensus.NewSchedule(c.genesis.Ledger, position.Height, head.NextSigners, head.Absent)
+	body := must(spread.Cut(executed.Block.Body, len(schedule.Attending(0))-1))
+	messages := []*wire.Message{{Proposal: &wire.Proposal{Vote: vote, Header: executed.Block.Header, Layout: body.Layout()}}}
+	for index := range body.Needed() {
+		messages = append(messages, &wire.Message{Shard: &wire.Shard{Position: position, Index: uint8(index), Data: body.Shard(index)}})
+	}
+	return messages
+}
+
+func (p *process) copyMachine() *ledger.Machine {
+	head := p.engine.Head()
+	if head.Height == 0 {
+		return must(ledger.Start(p.rules(), p.ledger.genesis, must(p.ledger.loadFirstState())))
+	}
+	version := p.engine.Pin()
+	defer version.Release()
+	return must(ledger.Resume(p.rules(), p.ledger.genesis, must(load(save(version))), head.Header))
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/wire"
+)
+
+// ballots are all the votes that have left a ledger's engines, alone or in a certificate.
+type ballots struct {
+	bySeat      map[seat]chain.Hash
+	byStatement map[chain.Statement][]chain.Vote
+	// decided holds each block for which the cheats could make a commit certificate, if they chose.
+	decided map[uint64]chain.Hash
+}
+
+// A seat is the place for one vote.
+type seat struct {
+	chain.Position
+	kind   chain.Kind
+	signer uint16
+}
+
+func newBallots() ballots {
+	return ballots{map[seat]chain.Hash{}, map[chain.Statement][]chain.Vote{}, map[uint64]chain.Hash{}}
+}
+
+// votesIn and certificateIn are all that the simulator knows of how votes travel.
+func votesIn(m *wire.Message) []chain.Vote {
+	switch {
+	case m.Vote != nil:
+		return []chain.Vote{m.Vote.Vote}
+	case m.Proposal != nil:
+		return []chain.Vote{m.Proposal.Vote}
+	default:
+		return nil
+	}
+}
+
+func certificateIn(m *wire.Message) *chain.Certificate {
+	if m.Proposal != nil {
+		return m.Proposal.Lock
+	}
+	return m.Certificate
+}
+
+func castsVote(m *wire.Message, kind chain.Kind) bool {
+	return slices.ContainsFunc(votesIn(m), func(vote chain.Vote) bool { return vote.Kind == kind })
+}
+
+func certifies(m *wire.Message, kind chain.Kind) bool {
+	return certificateIn(m) != nil && certificateIn(m).Kind == kind
+}
+
+// watch sees each message as it leaves an engine, whether or not it ever arrives.
+func (p *process) watch(m *wire.Message) {
+	for _, vote := range votesIn(m) {
+		p.world.see(p.ledger, vote)
+	}
+	if certificate := certificateIn(m); certificate != nil {
+		for vote := range certificate.Votes() {
+			p.world.see(p.ledger, vote)
+		}
+	}
+}
+
+func (w *world) validatorOf(member chain.Validator) *validator { return w.validatorNamed(member.Name) }
+
+func (w *world) validatorNamed(name string) *validator {
+	return w.validators[slices.IndexFunc(w.validators, func(v *validator) bool { return v.name == name })]
+}
+
+func (w *world) see(c *chronicle, vote chain.Vote) {
+	set, place := c.signersOf(vote.Height), seat{vote.Position, vote.Kind, vote.Signer}
+	earlier, voted := c.ballots.bySeat[place]
+	if vote.Kind == chain.KindSkip || voted && earlier == vote.Block {
+		return
+	}
+	signer := w.validatorOf(set.Members()[vote.Signer])
+	if signer.cheat != nil {
+		return
+	}
+	if voted {
+		w.violate(promiseOneVote, "%v signed a %v for %v and for %v at %v of %v", signer, vote.Kind, earlier, vote.Block, vote.Position, c)
+	}
+	signer.nodes[c.genesis.Ledger].votedAt = w.now
+	c.ballots.bySeat[place] = vote.Block
+	c.ballots.byStatement[vote.Statement] = append(c.ballots.byStatement[vote.Statement], vote)
+	if vote.Kind == chain.KindCommit && isQuorum(w.withCheats(c, vote.Statement), set) {
+		if err := c.decide(vote.Height, vote.Block); err != nil {
+			w.violate(promiseOneBlock, "%v", err)
+		}
+	}
+	w.conspire(c, vote.Statement)
+}
+
+// withCheats returns the power behind a statement if every cheat signs it too.
+func (w *world) withCheats(c *chronicle, statement chain.Statement) (power uint64) {
+	members := c.signersOf(statement.Height).Members()
+	for _, vote := range c.ballots.byStatement[statement] {
+		power += members[vote.Signer].Power
+	}
+	for _, member := range members {
+		if w.validatorOf(member).cheat != nil {
+			power += member.Power
+		}
+	}
+	return power
+}
+
+func isQuorum(power uint64, set *chain.Set) bool {
+	var total uint64
+	for _, member := range set.Members() {
+		total += member.Power
+	}
+	return power > total-(total+2)/3
+}
+
+// decide catches a fork as soon as it is possible, and need not wait for a cheat to exploit it.
+func (c *chronicle) decide(height uint64, hash chain.Hash) error {
+	if other, decided := c.ballots.decided[height]; decided && other != hash {
+		return fmt.Errorf("both %v and %v have the commits to be final at height %d of %v", other, hash, height, c)
+	}
+	c.ballots.decided[height] = hash
+	return nil
+}
+
+func checkCertified(b *block) error {
+	if b.Header.Parent != b.parent().hash() || b.Header.NextSigners != b.next.Hash() {
+		return errors.New("it does not fit between its parent and the next set")
+	}
+	var power uint64
+	for vote := range b.Certificate.Votes() {
+		power += b.signers.Members()[vote.Signer].Power
+	}
+	if !isQuorum(power, b.signers) {
+		return fmt.Errorf("its certificate holds only %d of %v", power, roster{b.signers})
+	}
+	return errors.Join(b.Verify(b.ledger.genesis.Domain, b.signers), b.ledger.decide(b.Header.Height, b.hash()))
+}
+
+// checkSaved runs at each start. Whatever the node had called saved must be on its own disk.
+func (p *process) checkSaved() {
+	if p.saved == 0 {
+		return
+	}
+	if last := p.engine.Blocks().Last(); last < p.saved {
+		p.world.violate(promiseReceipts, "%v had saved block %d, but after a crash its log ends at %d", p, p.saved, last)
+	}
+}
+
+// lacksBlocks reads a node's whole log, and returns the first block that should be there and is not.
+func (p *process) lacksBlocks() error {
+	first := uint64(1)
+	if p.validator != nil && p.validator.keepBlocks > 0 {
+		first = p.engine.Blocks().First()
+	}
+	for height := first; height <= p.engine.Head().Height; height++ {
+		record, err := p.engine.Blocks().Record(height)
+		if err != nil {
+			return fmt.Errorf("%v lacks a block: %w", p, err)
+		}
+		b := p.ledger.blocks[height]
+		if record.Header != b.Header || chain.HashBody(record.Body) != b.Header.Body || chain.NewResultTree(record.Results).Root() != b.Header.Results {
+			p.world.violate(promiseReceipts, "%v holds another block %d than the one that was final", p, height)
+		}
+	}
+	if first > 1 {
+		p.world.reach("pruned log")
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// ownStake is what every validator bonds itself, and never takes back.
+const ownStake = 1000
+
+// A plan is the shape of a run. What happens within that shape is drawn as the run goes.
+type plan struct {
+	seed       uint64
+	settings   chain.Settings
+	validators []validatorPlan
+	consumers  int
+	// follower adds a node without a key to the last ledger.
+	follower bool
+	// ballast is how many idle accounts each consumer has, to make its snapshots large.
+	ballast int
+	// latency is the longest that a message takes between two validators in fair weather.
+	latency                     time.Duration
+	snapshotStep, segmentBlocks uint64
+
+	storm, faultGap time.Duration
+	// faults are the kinds that this run uses. A few kinds, often, dig deeper than all of them seldom.
+	faults []fault
+	// churn is how many stake changes are sent each second.
+	churn int
+}
+
+type validatorPlan struct {
+	// delegated is its stake at the founding beyond its own. Traffic never takes the sum past ceiling.
+	delegated, ceiling uint64
+	// adversary names how it cheats, or is empty.
+	adversary string
+	// keepBlocks, unless 0, makes its nodes prune.
+	keepBlocks uint64
+	// rotates gives it a second signing key, to which it changes during the storm.
+	rotates bool
+	// program, if set, runs its consumers in place of the usual application.
+	program *app.Application
+}
+
+// calmPlan is a network of equal, honest validators that all have a seat, and no storm.
+func calmPlan(validators, consumers int) plan {
+	settings := chain.DevnetSettings()
+	settings.TrustPeriod, settings.MaturityPeriod, settings.UnbondingPeriod = 8*chain.Second, 4*chain.Second, 8*chain.Second
+	settings.RetireAfter, settings.MaxValidators = chain.Never, uint64(validators)
+	p := plan{
+		settings: settings, validators: make([]validatorPlan, validators), consumers: consumers,
+		latency: 20 * time.Millisecond, snapshotStep: 4, segmentBlocks: 8,
+	}
+	for i := range p.validators {
+		p.validators[i].ceiling = ownStake
+	}
+	return p
+}
+
+func drawPlan(seed uint64) plan {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	seats := pick(rng, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7, 7, 7, 7, 10)
+	p := calmPlan(seats+pick(rng, 0, 0, 1, 1, 2, 4), pick(rng, 1, 1, 1, 2))
+	p.seed, p.settings.MaxValidators, p.follower = seed, uint64(seats), rng.IntN(3) == 0
+	p.settings.TrustPeriod = pick(rng, 4*chain.Second, 6*chain.Second, 8*chain.Second)
+	p.settings.MaturityPeriod = pick(rng, 2*chain.Second, 4*chain.Second, 7*chain.Second)
+	p.settings.ClockAllowance = pick(rng, chain.Second, 2*chain.Second)
+	p.latency = pick(rng, time.Millisecond, 30*time.Millisecond, 120*time.Millisecond)
+	p.snapshotStep, p.segmentBlocks = pick[uint64](rng, 2, 3, 5), pick[uint64](rng, 4, 8, 64)
+	p.storm = pick(rng, 15*time.Second, 20*time.Second, 35*time.Second)
+	p.faultGap = pick(rng, 500*time.Millisecond, time.Second, 2*time.Second)
+	p.churn = pick(rng, 1, 3, 8)
+
+	for _, i := range rng.Perm(len(allFaults))[:2+rng.IntN(len(allFaults)-1)] {
+		p.faults = append(p.faults, allFaults[i])
+	}
+	p.drawValidators(rng)
+	return p
+}
+
+// drawValidators keeps most stakes so close together that any small change reshuffles the seats, and
+// that any one of four, or two of seven, hold under a third. A whale can hold a quorum alone.
+func (p *plan) drawValidators(rng *rand.Rand) {
+	whales, pruning := rng.IntN(3) == 0, rng.IntN(3) == 0
+	for i := range p.validators {
+		v := &p.validators[i]
+		if v.ceiling = ownStake + 240; whales && rng.IntN(3) == 0 {
+			v.ceiling = pick[uint64](rng, 3, 10) * ownStake
+		}
+		v.delegated, v.rotates = rng.Uint64N(v.ceiling-ownStake), rng.IntN(8) == 0
+		if pruning && i%2 == 0 {
+			v.keepBlocks = 3
+		}
+	}
+	var cheats []int
+	for _, i := range rng.Perm(len(p.validators))[:pick(rng, 0, 1, 1, 2)] {
+		if p.tolerates(append(cheats, i)) {
+			v := &p.validators[i]
+			v.adversary, v.delegated, v.rotates = pick(rng, allAdversaries...).name, v.ceiling-ownStake, false
+			cheats = append(cheats, i)
+		}
+	}
+}
+
+// tolerates reports whether some validators hold under a third of every set that the run can have.
+func (p *plan) tolerates(faulty []int) bool {
+	var most uint64
+	for _, i := range faulty {
+		most += p.validators[i].ceiling
+	}
+	others := int(p.settings.MaxValidators) - len(faulty)
+	return others > 0 && 2*most < uint64(others)*ownStake
+}
+
+func (p *plan) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "seed %d: %d validators for %d seats, %d consumers, trust %v, maturity %v, latency %v, storm %v",
+		p.seed, len(p.validators), p.settings.MaxValidators, p.consumers, p.settings.TrustPeriod, p.settings.MaturityPeriod, p.latency, p.storm)
+	for i, v := range p.validators {
+		if v.adversary != "" {
+			fmt.Fprintf(&text, "; %s is the %s", validatorName(i), v.adversary)
+		}
+	}
+	return text.String()
+}
