@@ -230,14 +230,15 @@ func (s *stage) sendCopies(ctx context.Context, c *crime, order []int, taken *at
 		if variant%5 == 4 {
 			to = s.consumers[which]
 		}
+		node := to.At(to.Nodes()[i%s.Validators])
 		group.Go(func() error {
 			return s.await("a node takes a copy of the evidence", recoverWithin, func() (bool, error) {
-				_, err := to.At(to.Nodes()[i%s.Validators]).Deliver(ctx, &chain.Delivery{Evidence: &evidence})
+				if ctx.Err() != nil {
+					return true, nil //nolint:nilerr // The flood was called off, and the caller knows why.
+				}
+				_, err := node.Deliver(ctx, &chain.Delivery{Evidence: &evidence})
 				if err == nil {
 					taken.Add(1)
-				}
-				if ctx.Err() != nil {
-					return true, nil
 				}
 				return true, err
 			})
