@@ -73,3 +73,6 @@ func (s service) Turn() (wanted bool, changed <-chan struct{}) {
 	s.with(func(e *engine.Engine) { wanted, changed = e.Turn(), s.turn.next() })
 	return wanted, changed
 }
+
+// Service returns the node as its API sees it.
+func (n *Node) Service() server.Node { return service{n} }
