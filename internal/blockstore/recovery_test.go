@@ -132,7 +132,12 @@ func TestABlockThatHoldsAFrameIsNeverTakenForOne(t *testing.T) {
 		data := readFile(t, ledger{nil, &carrier}.stored(t), name)
 		if at := bytes.Index(data, frame); at >= first {
 			require.Equal(t, first, at)
-			require.Zero(t, open(t, withFile(t, both, name, data[:len(data)-1])).Last())
+			torn := withFile(t, both, name, data[:len(data)-1])
+			store := open(t, torn)
+			require.Zero(t, store.Last())
+			// The true first block ends just where that frame starts.
+			require.NoError(t, store.Append(l[1]))
+			require.Equal(t, uint64(1), open(t, torn).Last())
 			return
 		}
 	}

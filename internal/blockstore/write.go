@@ -117,14 +117,21 @@ func (s *Store) plan(record *Record) (plan, error) {
 		segment: seg, offset: x.End,
 		lacksBlock: !x.Blocks[height-seg.first].Frame.exists(), lacksSet: !x.Sets[set].Frame.exists(),
 	}
-	// Where there is damage, a block that is stored again does not rely on a set that nobody has checked.
-	if p.lacksBlock && !p.lacksSet && len(seg.suspects) > 0 {
-		p.lacksSet, seg.suspects = true, append(seg.suspects, suspect{kindSet, x.Sets[set].Frame})
+	// Whatever cost an old block may have hit its set too, which no read need have noticed.
+	if stored := x.Sets[set].Frame; p.lacksBlock && !p.lacksSet && height <= s.last && !s.isIntact(seg, stored.part(0)) {
+		p.lacksSet, seg.suspects = true, append(seg.suspects, suspect{kindSet, stored})
 	}
 	if seg.sealed && (p.lacksBlock || p.lacksSet) {
 		return p, s.rename(seg, false)
 	}
 	return p, nil
+}
+
+func (s *Store) isIntact(seg *segment, part extent) bool {
+	return s.withFile(seg, func(file disk.File) error {
+		_, err := readPart(file, nil, part)
+		return err
+	}) == nil
 }
 
 func (s *Store) writeBatch(seg *segment, b *batch, flush bool) error {
