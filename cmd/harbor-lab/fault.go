@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"harbor/internal/console"
 	"harbor/internal/home"
+	"harbor/internal/provider"
 	"harbor/internal/supervisor"
 	"harbor/lab/fault"
 	"harbor/lab/netview"
@@ -118,7 +120,7 @@ func (l lab) doubleSignCommand() *cobra.Command {
 		Short:   "Send a validator's peers two conflicting votes under its key",
 		Example: "  harbor-lab fault double-sign --validator v2 --ledger quill --out evidence.json",
 		RunE: func(command *cobra.Command, _ []string) error {
-			if out != "" && len(names) > 1 {
+			if out != "" && len(names) != 1 {
 				return errors.New("--out holds one piece of evidence; name one --ledger")
 			}
 			offences, err := l.doubleSign(command.Context(), validator, names)
@@ -141,9 +143,9 @@ func (l lab) doubleSignCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&validator, "validator", "", "whose key signs, by `name`")
-	command.Flags().StringSliceVar(&names, "ledger", nil, "the ledgers to sign on, by `name`, all at once")
+	command.Flags().StringSliceVar(&names, "ledger", nil, "the ledgers to sign on, by `name` (default all)")
 	command.Flags().StringVar(&out, "out", "", "write the evidence to this `file`, for harbor evidence submit")
-	console.Require(command, "validator", "ledger")
+	console.Require(command, "validator")
 	return command
 }
 
@@ -158,14 +160,14 @@ func (l lab) doubleSign(ctx context.Context, validator string, names []string) (
 	}
 	defer net.Close()
 	ledgers, err := net.Ledgers(ctx)
-	if err == nil {
+	if err == nil && len(names) > 0 {
 		ledgers, err = netview.Choose(ledgers, names)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if len(ledgers) == 0 {
-		return nil, errors.New("--ledger is empty; name a ledger")
+	if len(names) == 0 {
+		ledgers = slices.DeleteFunc(ledgers, func(l netview.Ledger) bool { return l.Record.State == provider.StateRetired })
 	}
 	offences := make([]*fault.Offence, len(ledgers))
 	var group errgroup.Group

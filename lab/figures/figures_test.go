@@ -34,7 +34,7 @@ func TestQuantilesAreNeverLowAndWithinOnePercent(t *testing.T) {
 
 // steady is ten seconds of 100 transactions that wait 200 ms each, with a block every second.
 func steady() *Summary {
-	s := &Summary{Seed: 1, Start: start, End: start + 10_000}
+	s := &Summary{Seed: 1, Merged: 1, Shares: 3, Start: start, End: start + 10_000}
 	quill := s.Ledger("quill")
 	for second := range chain.Time(10) {
 		for range 100 {
@@ -79,6 +79,7 @@ func TestSharesMergeThroughFiles(t *testing.T) {
 
 	merged, err := Load(paths...)
 	require.NoError(t, err)
+	require.Equal(t, []uint64{2, 3}, []uint64{merged.Merged, merged.Shares})
 	require.Equal(t, LedgerReport{
 		Name:            "quill",
 		Span:            Span{Sent: 2001, Saved: 2001, Failed: 1, Waits: Waits{200, 200, 5000}, Blocks: 10, LongestGapMs: 1000},

@@ -40,6 +40,9 @@ func (r *Report) Describe(table io.Writer) {
 		fmt.Fprintf(table, "%d stake changes were in force on every consumer after: p50 %s, p99 %s, max %s ms\n",
 			lag.Changes, milliseconds(lag.P50Ms), milliseconds(lag.P99Ms), milliseconds(lag.MaxMs))
 	}
+	if r.Merged != r.Shares {
+		fmt.Fprintf(table, "These figures count %d shares of a load that has %d.\n", r.Merged, r.Shares)
+	}
 	fmt.Fprintf(table, "seed %d, %v from %v\n", r.Seed, r.To.Since(r.From), r.From)
 }
 

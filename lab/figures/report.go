@@ -68,6 +68,9 @@ type StakeLag struct {
 // A Report is a summary read over a window. Ledgers are never pooled.
 type Report struct {
 	Seed uint64 `json:"seed"`
+	// Merged of the load's Shares were counted. The transactions of a missing one are in no figure.
+	Merged uint64 `json:"shares_merged"`
+	Shares uint64 `json:"shares"`
 	Window
 	Ledgers  []LedgerReport `json:"ledgers"`
 	StakeLag *StakeLag      `json:"stake_lag,omitempty"`
@@ -79,7 +82,7 @@ func (s *Summary) Whole() Window { return Window{s.Start, s.End} }
 // Report reads the summary over a window, and if timeline is set over each of its seconds too.
 func (s *Summary) Report(window Window, timeline bool) *Report {
 	window = Window{max(window.From, s.Start), min(window.To, s.End)}
-	report := &Report{Seed: s.Seed, Window: window, Ledgers: []LedgerReport{}, StakeLag: s.stakeLag(window)}
+	report := &Report{Seed: s.Seed, Merged: s.Merged, Shares: s.Shares, Window: window, Ledgers: []LedgerReport{}, StakeLag: s.stakeLag(window)}
 	for _, ledger := range s.Ledgers {
 		sightings := ledger.sightings()
 		line := LedgerReport{

@@ -19,6 +19,8 @@ import (
 // A Summary is the measurements of one load, or of several shares merged.
 type Summary struct {
 	Seed uint64
+	// Merged of the load's Shares are in this summary.
+	Merged, Shares uint64
 	// Start and End bound the planned send times.
 	Start, End chain.Time
 	Ledgers    []*Ledger `max:"1024"`
@@ -122,6 +124,7 @@ func (s *Summary) Merge(other *Summary) {
 	if len(s.Ledgers) == 0 {
 		s.Seed, s.Start = other.Seed, other.Start
 	}
+	s.Merged, s.Shares = s.Merged+other.Merged, max(s.Shares, other.Shares)
 	s.Start, s.End = min(s.Start, other.Start), max(s.End, other.End)
 	for _, from := range other.Ledgers {
 		into := s.Ledger(from.Name)
@@ -197,8 +200,8 @@ func decode(r io.Reader) (Summary, error) {
 		return Summary{}, err
 	}
 	summary, err := codec.Decode[Summary](data)
-	if err == nil && slices.Contains(summary.Ledgers, nil) {
-		err = errors.New("a ledger is missing")
+	if err == nil && (len(summary.Ledgers) == 0 || slices.Contains(summary.Ledgers, nil)) {
+		err = errors.New("its load did not finish")
 	}
 	return summary, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -47,6 +48,9 @@ func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, 
 	}
 	if len(c.Targets) == 0 {
 		return fmt.Errorf("no key in %s has funds on any ledger; pay one first", net.Home)
+	}
+	if !slices.ContainsFunc(c.Targets, func(t Target) bool { return t.Ledger.Name() == chain.ProviderName }) {
+		return nil
 	}
 	validators, err := net.Validators(ctx)
 	for _, v := range validators {

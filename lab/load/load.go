@@ -113,7 +113,9 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	if config.Start.IsZero() {
 		config.Start = time.Now().Add(headStart)
 	}
-	r := &Run{config: config, summary: figures.Summary{Seed: config.Seed, Start: chain.TimeOf(config.Start)}}
+	r := &Run{config: config, summary: figures.Summary{
+		Seed: config.Seed, Merged: 1, Shares: uint64(config.Shares), Start: chain.TimeOf(config.Start),
+	}}
 	r.end.Store(config.Start.Add(config.Duration).UnixNano())
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	http := api.NewHTTPClient()

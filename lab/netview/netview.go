@@ -4,6 +4,7 @@ package netview
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -53,25 +54,58 @@ type Ledger struct {
 
 // Ledgers lists the ledgers that have launched, retired ones too. The provider is first.
 func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
+	records, err := n.records(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var ledgers []Ledger
-	for request := new(provider.LedgersRequest); request != nil; {
-		page, err := client.Query(ctx, n.Provider(), provider.LedgersQuery, *request)
-		if err != nil {
-			return nil, err
+	for _, record := range records {
+		if record.State == provider.StateLaunching {
+			continue
 		}
-		for _, record := range page.Value.Ledgers {
-			if record.State == provider.StateLaunching {
-				continue
-			}
-			ledger := n.Open(record.Name, record.ID, record.Slot)
-			if len(n.entries) > 0 {
-				ledger = ledger.At(slices.DeleteFunc(ledger.Nodes(), func(node string) bool { return !n.isEntry(node) })...)
-			}
-			ledgers = append(ledgers, Ledger{ledger, record})
+		ledger := n.Open(record.Name, record.ID, record.Slot)
+		if len(n.entries) > 0 {
+			ledger = ledger.At(slices.DeleteFunc(ledger.Nodes(), func(node string) bool { return !n.isEntry(node) })...)
 		}
-		request = page.Value.Next
+		ledgers = append(ledgers, Ledger{ledger, record})
 	}
 	return ledgers, nil
+}
+
+func (n *Network) records(ctx context.Context) (records []provider.Ledger, _ error) {
+	for request := new(provider.LedgersRequest); request != nil; {
+		page, err := client.Query(ctx, n.Provider(), provider.LedgersQuery, *request)
+		if _, down := errors.AsType[*client.NodeError](err); down {
+			return n.remembered(ctx, err)
+		} else if err != nil {
+			return nil, err
+		}
+		records, request = append(records, page.Value.Ledgers...), page.Value.Next
+	}
+	return records, nil
+}
+
+// remembered lists the ledgers whose genesis the home holds. Consumers outlive a provider that is
+// down, and that is worth testing. If none of them answers either, the whole network is down.
+func (n *Network) remembered(ctx context.Context, down error) (records []provider.Ledger, _ error) {
+	geneses, err := n.Home.Ledgers()
+	if err != nil {
+		return nil, down
+	}
+	answers := false
+	for _, g := range geneses {
+		records = append(records, provider.Ledger{
+			ID: g.Ledger, Name: g.Name, State: provider.StateRunning, Terms: g.Terms, Slot: g.Slot, LaunchHeight: g.ProviderHeight,
+		})
+		if !answers && g.Ledger != chain.ProviderID {
+			_, err := n.Open(g.Name, g.Ledger, g.Slot).Status(ctx)
+			answers = err == nil
+		}
+	}
+	if !answers {
+		return nil, down
+	}
+	return records, nil
 }
 
 func (n *Network) isEntry(node string) bool {
