@@ -4,7 +4,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -12,12 +14,17 @@ import (
 
 	"harbor/app"
 	"harbor/internal/console"
+	"harbor/internal/supervisor"
 )
 
 // Main runs the command that the process's arguments name, and exits. The program can run the
 // built-in applications and the given ones. A given one replaces a built-in one of the same name.
 func Main(applications ...*app.Application) {
 	p := newProgram(console.Standard(), applications)
+	if arguments := os.Args[1:]; supervisor.StartsNode(arguments) {
+		// Such a node stops when its link ends. Catching signals too would cost each one three threads.
+		os.Exit(p.Run(context.Background(), p.root(), arguments))
+	}
 	p.Main(p.root())
 }
 
@@ -41,9 +48,9 @@ func (p *program) root() *cobra.Command {
   harbor status`,
 	}
 	root.AddCommand(p.userCommands()...)
-	root.AddCommand(p.keysCommand(), p.versionCommand())
 	root.AddCommand(
-		console.Group("validator", "Look at validators, or run one", p.validatorUserCommands()...),
+		p.keysCommand(), p.devnetCommand(), p.networkCommand(), p.nodeCommand(), p.relayCommand(), p.versionCommand(),
+		console.Group("validator", "Look at validators, or run one", slices.Concat(p.validatorUserCommands(), p.validatorHostCommands())...),
 	)
 	describeCompletion(root)
 	return root

@@ -85,11 +85,12 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 	defer supervisors.Wait()
 	defer cancel()
 	k.progress("Starting %d validators, each with %d ledgers", plan.Operators(), plan.Consumers+1)
-	started, failures := time.Now(), make(chan error, 1)
+	start := &startup{keeper: k, plan: plan, began: time.Now(), failures: make(chan error, 1)}
+	environment := supervisor.Tuning(plan.processes())
 	for _, name := range plan.Names() {
-		supervisors.Go(func() { k.supervise(ctx, name, supervisor.Tuning(plan.processes()), failures) })
+		supervisors.Go(func() { k.supervise(ctx, name, environment, start.failures) })
 	}
-	if err := k.awaitReady(ctx, plan, started, failures); err != nil {
+	if err := start.startNodes(ctx); err != nil {
 		return err
 	}
 	close(ready)
@@ -130,10 +131,11 @@ func (k *keeper) plan(options Options, ports *Reservation) (*Plan, error) {
 	return plan, plan.write(k.home, all)
 }
 
-// supervise keeps one validator's supervisor running until ctx ends.
+// supervise keeps one validator's supervisor running until ctx ends. At its first start it holds its
+// nodes, for startNodes to release.
 func (k *keeper) supervise(ctx context.Context, name string, environment []string, failures chan<- error) {
-	for ctx.Err() == nil {
-		err := k.runSupervisor(ctx, name, environment)
+	for first := true; ctx.Err() == nil; first = false {
+		err := k.runSupervisor(ctx, name, environment, first)
 		if ctx.Err() != nil {
 			return
 		}
@@ -148,7 +150,7 @@ func (k *keeper) supervise(ctx context.Context, name string, environment []strin
 	}
 }
 
-func (k *keeper) runSupervisor(ctx context.Context, name string, environment []string) error {
+func (k *keeper) runSupervisor(ctx context.Context, name string, environment []string, held bool) error {
 	h := ValidatorHome(k.home, name)
 	log, err := openLog(string(h), validatorLog)
 	if err != nil {
@@ -160,6 +162,7 @@ func (k *keeper) runSupervisor(ctx context.Context, name string, environment []s
 	if err != nil {
 		return err
 	}
+	_ = process.Send(held) // If it fails the supervisor has ended, which shows below.
 	select {
 	case <-process.Done():
 	case <-ctx.Done():

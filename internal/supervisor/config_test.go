@@ -91,7 +91,7 @@ func TestQuickCrashesBackOffAndASteadyRunForgivesThem(t *testing.T) {
 func TestASilentNodeCountsAsMissingBlocks(t *testing.T) {
 	genesis := &chain.Genesis{Settings: chain.DevnetSettings()}
 	start := time.Now()
-	seated := &Report{Key: &chain.PublicKey{}, Missed: 5, DowntimeWindow: 100, BlockInterval: 500 * chain.Millisecond}
+	seated := &Report{InSet: true, Missed: 5, DowntimeWindow: 100, BlockInterval: 500 * chain.Millisecond}
 	for name, test := range map[string]struct {
 		last          *Report
 		missed, limit uint64
@@ -100,7 +100,7 @@ func TestASilentNodeCountsAsMissingBlocks(t *testing.T) {
 		"in the set":      {seated, 125, 95},
 		"outside the set": {&Report{}, 0, 0},
 	} {
-		missed, limit := (&drift{test.last, start}).missed(genesis, start.Add(time.Minute))
+		missed, limit := (&drift{last: test.last, heardAt: start}).missed(genesis, start.Add(time.Minute))
 		require.Equal(t, []uint64{test.missed, test.limit}, []uint64{missed, limit}, name)
 	}
 }
@@ -109,7 +109,7 @@ func TestStoppingIsNotSafeUntilTheLedgerHasPassedTheExit(t *testing.T) {
 	const exit = 50
 	require.False(t, (*Report)(nil).past(exit))
 	require.False(t, (&Report{CaughtUp: true, ProviderHeight: exit - 1}).past(exit), "an update may yet seat it")
-	require.False(t, (&Report{CaughtUp: true, ProviderHeight: exit, Key: &chain.PublicKey{}}).past(exit), "it is the last validator")
+	require.False(t, (&Report{CaughtUp: true, ProviderHeight: exit, InSet: true}).past(exit), "it is the last validator")
 	require.True(t, (&Report{CaughtUp: true, ProviderHeight: exit}).past(exit))
 }
 

@@ -226,6 +226,6 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 		return err
 	}
 	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)
-	l.add(genesis.Value)
+	l.add(false, genesis.Value)
 	return nil
 }

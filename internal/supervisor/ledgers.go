@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/child"
 	"harbor/internal/relay"
@@ -25,7 +26,7 @@ type ledger struct {
 
 // add starts ledgers. A retired ledger stays readable until a newer one takes
 // its slot, and so its ports. Its data stays even then.
-func (s *supervisor) add(geneses ...*chain.Genesis) {
+func (s *supervisor) add(held bool, geneses ...*chain.Genesis) {
 	for _, genesis := range geneses {
 		if slices.ContainsFunc(geneses, func(other *chain.Genesis) bool {
 			return other.Slot == genesis.Slot && other.ProviderHeight > genesis.ProviderHeight
@@ -36,7 +37,7 @@ func (s *supervisor) add(geneses ...*chain.Genesis) {
 		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(genesis, blocked) }
 
 		s.mu.Lock()
-		l.blocked = s.blockedAll
+		l.held, l.blocked = held, s.blockedAll
 		l.relayPaused.Store(s.pausedAll)
 		var displaced *ledger
 		if at := slices.IndexFunc(s.ledgers, func(old *ledger) bool { return old.genesis.Slot == genesis.Slot }); at >= 0 {
@@ -52,7 +53,9 @@ func (s *supervisor) add(geneses ...*chain.Genesis) {
 			displaced.log.Info("a new ledger takes this retired one's ports", "new", genesis.Name)
 			displaced.close()
 		}
-		_ = l.release() // A failure is logged, and tried again.
+		if !held {
+			_ = l.release() // A failure is logged, and tried again.
+		}
 	}
 }
 
@@ -75,12 +78,10 @@ func (s *supervisor) spawn(genesis *chain.Genesis, blocked []chain.PublicKey) (*
 	if s.JSON {
 		args = append(args, "--json")
 	}
-	return startProcess(child.Command{
-		Program: program,
-		Args:    args,
-		Env:     Tuning(1),
-		Output:  s.Output,
-	}, order{Config: s.config.Load(), Ledger: genesis.Ledger, Blocked: blocked}, func() { nudge(s.changed) })
+	config := s.config.Load()
+	p := &process{domain: genesis.Domain, api: api.Dial(s.http, config.Node(s.Home, genesis).API), changed: s.changed}
+	command := child.Command{Program: program, Args: args, Env: Tuning(1), Output: s.Output}
+	return p, p.start(command, order{Config: config, Ledger: genesis.Ledger, Blocked: blocked})
 }
 
 // programFor returns the installed program that runs an application. Nothing is ever downloaded.

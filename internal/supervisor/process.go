@@ -1,41 +1,58 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/internal/child"
 )
 
+// An order goes from a supervisor to a node. Each one holds all that the supervisor wants, so only
+// the newest matters and none need queue for a node that is paused.
+type order struct {
+	Serial  uint64            `json:"serial"`
+	Blocked []chain.PublicKey `json:"blocked,omitempty"`
+	// Only the first order has a Config, and says which ledger to run.
+	Config *Config        `json:"config,omitempty"`
+	Ledger chain.LedgerID `json:"ledger,omitempty"`
+}
+
+// A notice goes from a node to its supervisor.
+type notice struct {
+	// Obeyed is the serial of an order that is in force.
+	Obeyed uint64 `json:"obeyed,omitempty"`
+	// Changed means that the provider's ledgers, or this validator's standing, are not as they were.
+	Changed bool `json:"changed,omitempty"`
+	// Failure is why the node is about to exit.
+	Failure string `json:"failure,omitempty"`
+}
+
 // A process is the supervisor's view of one run of a node.
 type process struct {
 	*child.Process
+	domain chain.Domain
+	api    harborv1.LedgerServiceClient
+	// changed is nudged for each notice of a change.
+	changed chan<- struct{}
 	// unsent wakes the sender. Only it ever blocks on a node that is paused.
 	unsent chan struct{}
 
-	mu      sync.Mutex
-	want    order
-	heard   notice
-	failure string
-	// answered is closed and replaced with each report.
-	answered chan struct{}
+	mu    sync.Mutex
+	want  order
+	heard notice
+	// noticed is closed and replaced with each notice.
+	noticed chan struct{}
 }
 
-func startProcess(command child.Command, first order, changed func()) (*process, error) {
-	p := &process{unsent: make(chan struct{}, 1), answered: make(chan struct{}), want: order{Blocked: first.Blocked}}
-	var err error
-	p.Process, err = child.Start(command, func(n notice) {
-		if n.Changed {
-			changed()
-		}
-		p.receive(n)
-	})
-	if err != nil {
-		return nil, err
+func (p *process) start(command child.Command, first order) (err error) {
+	p.unsent, p.noticed = make(chan struct{}, 1), make(chan struct{})
+	if p.Process, err = child.Start(command, p.receive); err == nil {
+		go p.send(first)
 	}
-	go p.send(first)
-	return p, nil
+	return err
 }
 
 func (p *process) send(next order) {
@@ -52,48 +69,40 @@ func (p *process) send(next order) {
 }
 
 func (p *process) receive(n notice) {
+	if n.Changed {
+		nudge(p.changed)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n.Failure != "" {
-		p.failure = n.Failure
-	}
-	if n.Report != nil {
-		p.heard = n
-		close(p.answered)
-		p.answered = make(chan struct{})
-	}
+	p.heard = notice{Obeyed: max(p.heard.Obeyed, n.Obeyed), Failure: cmp.Or(n.Failure, p.heard.Failure)}
+	close(p.noticed)
+	p.noticed = make(chan struct{})
 }
 
-// block changes the next order. A call of ask sends it.
-func (p *process) block(keys []chain.PublicKey) {
+// block orders the node to refuse some peers, and returns the order's serial at once.
+func (p *process) block(keys []chain.PublicKey) (serial uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.want.Blocked = keys
-}
-
-// ask returns a report made after the call began, or nil if there is no process or ctx ends first.
-func (p *process) ask(ctx context.Context) *Report {
-	if p == nil {
-		return nil
-	}
-	p.mu.Lock()
-	p.want.Serial++
-	serial := p.want.Serial
-	p.mu.Unlock()
+	p.want = order{Serial: p.want.Serial + 1, Blocked: keys}
 	nudge(p.unsent)
+	return p.want.Serial
+}
+
+// awaitObeyed returns once an order is in force, or the process or ctx has ended.
+func (p *process) awaitObeyed(ctx context.Context, serial uint64) {
 	for {
 		p.mu.Lock()
-		heard, answered := p.heard, p.answered
+		obeyed, noticed := p.heard.Obeyed, p.noticed
 		p.mu.Unlock()
-		if heard.Serial >= serial {
-			return heard.Report
+		if obeyed >= serial {
+			return
 		}
 		select {
-		case <-answered:
+		case <-noticed:
 		case <-p.Done():
-			return nil
+			return
 		case <-ctx.Done():
-			return nil
+			return
 		}
 	}
 }
@@ -113,12 +122,12 @@ func (p *process) cause() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case p.failure != "":
-		return p.failure
+	case p.heard.Failure != "":
+		return p.heard.Failure
 	case err != nil:
 		return err.Error()
 	default:
-		return "it was told to stop, but not by its supervisor"
+		return "it ended without a word"
 	}
 }
 

@@ -48,13 +48,11 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger) error {
 }
 
 func (s *supervisor) rollOne(ctx context.Context, l *ledger) error {
-	asking, cancel := context.WithTimeout(ctx, askTimeout)
-	before := l.state().process.ask(asking)
-	cancel()
+	before := l.state().process.ask(ctx)
 	if err := l.restart(); err != nil {
 		return fmt.Errorf("did not start (%w)", err)
 	}
-	ctx, cancel = context.WithTimeout(ctx, rollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rollTimeout)
 	defer cancel()
 	// A node that was not at work before cannot be expected to be now, so it need only run.
 	for p := l.state().process; p != nil; {

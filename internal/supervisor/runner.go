@@ -100,11 +100,13 @@ func (r *runner) block(ctx context.Context, keys []chain.PublicKey) {
 	r.acting.Lock()
 	r.change(func(s *runnerState) { s.blocked = keys })
 	p := r.state().process
-	if p != nil {
-		p.block(keys)
+	if p == nil {
+		r.acting.Unlock()
+		return
 	}
+	serial := p.block(keys)
 	r.acting.Unlock()
-	p.ask(ctx)
+	p.awaitObeyed(ctx, serial)
 }
 
 // The methods below need acting, or take it.

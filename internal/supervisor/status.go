@@ -5,11 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 )
-
-// askTimeout is how long a node has to report before it counts as paused or still starting.
-const askTimeout = time.Second
 
 func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	config := s.config.Load()
@@ -21,8 +17,6 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	}
 	s.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	status.Nodes = make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), config.Node(s.Home, l.genesis)
@@ -45,10 +39,4 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		})
 	}
 	return status
-}
-
-// past reports whether a ledger has done with a validator that had left by a provider height. To
-// be outside its set is not enough, since an update on the way may still bring the validator in.
-func (r *Report) past(leftBy uint64) bool {
-	return r != nil && r.CaughtUp && (r.Ended || r.Key == nil && r.ProviderHeight >= leftBy)
 }

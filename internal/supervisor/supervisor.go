@@ -32,7 +32,9 @@ type Options struct {
 	// The configuration names the programs for others.
 	Program      string
 	Applications map[string]uint32
-	Log          *slog.Logger
+	// Held leaves the known ledgers down until they are released.
+	Held bool
+	Log  *slog.Logger
 	// Output takes the nodes' logs, which are in JSON if JSON is set.
 	Output *os.File
 	JSON   bool
@@ -92,7 +94,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	s.config.Store(config)
 	defer s.close()
 	restored := s.restoreStates(ctx, known)
-	s.add(known...)
+	s.add(options.Held, known...)
 	s.reconnect()
 	controls, err := s.listenForControl()
 	if err != nil {

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/firststate"
+	"harbor/internal/home"
+	"harbor/internal/network"
+	"harbor/internal/provider"
+)
+
+func (p *program) networkCommand() *cobra.Command {
+	return console.Group("network", "Found a network, or join one",
+		p.networkInitCommand(),
+		&cobra.Command{
+			Use:   "join FILE",
+			Short: "Make a network this home's own",
+			Long: `Make a network this home's own, from the file that ` + "`network init` or `network export`" + ` wrote.
+You trust the validators that the file names, so get it from someone whom you trust. Joining again
+with a newer file renews a profile that has grown too old.`,
+			Example: "  harbor network join network.json",
+			Args:    console.Arguments("FILE"),
+			RunE:    func(_ *cobra.Command, args []string) error { return p.joinNetwork(args[0]) },
+		},
+		&cobra.Command{
+			Use:     "export FILE",
+			Short:   "Write the file with which others join this running network",
+			Example: "  harbor network export network.json",
+			Args:    console.Arguments("FILE"),
+			RunE:    func(command *cobra.Command, args []string) error { return p.exportNetwork(command.Context(), args[0]) },
+		},
+	)
+}
+
+// foundingFlags are those of `network init`.
+type foundingFlags struct {
+	funding        funding
+	changes        []string
+	out            string
+	fee, allowance uint64
+}
+
+func (p *program) networkInitCommand() *cobra.Command {
+	flags := foundingFlags{funding: funding{p: p}, allowance: 10_000}
+	command := &cobra.Command{
+		Use:   "init RECORD...",
+		Short: "Make a network's genesis from its first validators' public records",
+		Long: `Make a network's genesis from the records that ` + "`harbor validator init`" + ` wrote on each first
+validator's host. Each starts with the stake that its record asks for, or with AMOUNT if it is given
+as RECORD=AMOUNT. No private key is needed, and the home is not changed.`,
+		Example: "  harbor network init north.json south.json east.json west.json --fund treasury=1000000000",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(_ *cobra.Command, records []string) error { return p.initNetwork(records, flags) },
+	}
+	command.Flags().StringArrayVar(&flags.funding.grants, "fund", nil, "give an account a first balance, as `account=amount` (repeatable)")
+	command.Flags().StringArrayVar(&flags.funding.files, "fund-file", nil, "a `CSV` of accounts and their first balances")
+	command.Flags().StringArrayVar(&flags.changes, "set", nil, settingsUsage)
+	command.Flags().Var(number{&flags.fee, 0}, "fee", "the provider's fee for a transaction")
+	command.Flags().Var(number{&flags.allowance, 0}, "allowance", "what each operator holds besides its stake, to send transactions")
+	command.Flags().StringVar(&flags.out, "out", "network.json", "the `file` to write")
+	return command
+}
+
+func (p *program) initNetwork(records []string, flags foundingFlags) error {
+	founding := provider.Founding{Time: chain.TimeOf(time.Now()), Settings: chain.DefaultSettings(), Fee: flags.fee}
+	if err := changeSettings(&founding.Settings, flags.changes); err != nil {
+		return err
+	}
+	grants, err := flags.funding.readGrants()
+	if err != nil {
+		return err
+	}
+	var apis []string
+	for _, argument := range records {
+		founder, err := readFounder(argument)
+		if err != nil {
+			return err
+		}
+		founding.Validators, apis = append(founding.Validators, *founder), append(apis, founder.API)
+		grants = append(grants, firststate.Grant{Account: founder.Operator, Amount: flags.allowance})
+	}
+	birth, err := network.Found(founding, grants)
+	if err != nil {
+		return err
+	}
+	file, err := birth.File(apis)
+	if err != nil {
+		return err
+	}
+	if len(file.Profile.Providers) == 0 {
+		return errors.New("no validator publishes an API, so nobody could use the network; pass --api to `harbor validator init`")
+	}
+	if _, err := os.Stat(flags.out); err == nil {
+		return fmt.Errorf("%s exists, and may be the only copy of a genesis; move it, or pass another --out", flags.out)
+	}
+	if err := home.WriteJSON(flags.out, file); err != nil {
+		return err
+	}
+	return p.describeNetwork(file, fmt.Sprintf("Wrote %s. Give it to each validator, for `harbor network join`.", flags.out))
+}
+
+// readFounder reads RECORD or RECORD=AMOUNT.
+func readFounder(argument string) (*provider.Founder, error) {
+	at := strings.LastIndex(argument, "=")
+	stake, err := strconv.ParseUint(argument[at+1:], 10, 64)
+	if at < 0 || err != nil {
+		return readRecord(argument)
+	}
+	founder, err := readRecord(argument[:at])
+	if err == nil {
+		founder.Stake = stake
+	}
+	return founder, err
+}
+
+func (p *program) joinNetwork(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("%w; pass the file that `harbor network init` or `harbor network export` wrote", err)
+	}
+	file, err := network.ParseFile(text)
+	if err != nil {
+		return fmt.Errorf("%s is not a network's file (%w); get it again from `harbor network export`", path, err)
+	}
+	if limit := file.Profile.TrustFor; limit != 0 && chain.TimeOf(time.Now()).Since(file.Profile.Checkpoint.Time) > limit {
+		return fmt.Errorf("%s is over %v old, so its validators may have nothing left to lose; get a newer one from `harbor network export`", path, limit)
+	}
+	if err := file.Join(p.Home); err != nil {
+		return err
+	}
+	return p.describeNetwork(file, fmt.Sprintf("%s has joined the network. Compare its id with the other operators'.", p.Home))
+}
+
+func (p *program) exportNetwork(ctx context.Context, path string) error {
+	c, err := p.Connect()
+	if err != nil {
+		return err
+	}
+	genesis, err := p.Home.Genesis(chain.ProviderID)
+	if err != nil {
+		return err
+	}
+	urls, err := network.PublishedURLs(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
+	profile := c.Profile()
+	profile.Providers = urls
+	file := network.Invitation(genesis, profile)
+	if err := home.WriteJSON(path, file); err != nil {
+		return err
+	}
+	return p.describeNetwork(file, fmt.Sprintf("Wrote %s, for `harbor network join`.", path))
+}
+
+func (p *program) describeNetwork(file *network.File, summary string) error {
+	members := file.Profile.Checkpoint.Set.Members()
+	result := map[string]any{"network": file.Genesis.Network, "founded": file.Genesis.Time, "validators": members}
+	return p.Print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s\n\nNetwork %v\n\n", summary, file.Genesis.Network)
+		console.Row(w, "VALIDATOR", "POWER", "ADDRESS")
+		for _, member := range members {
+			console.Row(w, member.Name, console.Amount(member.Power), member.Address)
+		}
+	})
+}

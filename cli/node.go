@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/console"
+	"harbor/internal/network"
+	"harbor/internal/node"
+	"harbor/internal/provider"
+	"harbor/internal/supervisor"
+)
+
+// nodeFlags are those of `node run`. All but the ledger are for a follower.
+type nodeFlags struct {
+	ledger, api string
+	seeds       []string
+	keepBlocks  uint64
+}
+
+func (p *program) nodeCommand() *cobra.Command {
+	var flags nodeFlags
+	var supervised bool
+	run := &cobra.Command{
+		Use:   "run",
+		Short: "Run one node: a follower, or a validator's",
+		Long: `Run one ledger's node until it is interrupted.
+A follower needs only a home that has joined the network. It dials out, checks every block and
+serves the API. In a validator's home this runs that validator's node as validator.toml says,
+with no relay and no restarts; ` + "`harbor validator run`" + ` does both, for every ledger.`,
+		Example: "  harbor node run --ledger quill --api 127.0.0.1:8080",
+		RunE: func(command *cobra.Command, _ []string) error {
+			log, err := p.logger()
+			if err != nil {
+				return err
+			}
+			site := supervisor.Site{Home: p.Home, Application: p.application, Log: log}
+			if supervised {
+				return site.ServeSupervised()
+			}
+			return p.runNode(command.Context(), site, flags)
+		},
+	}
+	run.Flags().StringVar(&flags.ledger, "ledger", "", "the ledger's `name`")
+	run.Flags().StringVar(&flags.api, "api", "", "the `host:port` for a follower's API (default a free port on loopback)")
+	run.Flags().StringArrayVar(&flags.seeds, "seed", nil, "a validator's `host:port` for a follower to try too (repeatable)")
+	run.Flags().Uint64Var(&flags.keepBlocks, "keep-blocks", 0, "how many of the newest blocks a follower keeps (default all)")
+	console.Require(run, "ledger")
+	supervisedFlag(run, &supervised)
+	return console.Group("node", "Run a single node", run)
+}
+
+// supervisedFlag marks a process that another harbor process started, and that ends with it.
+func supervisedFlag(command *cobra.Command, supervised *bool) {
+	command.Flags().BoolVar(supervised, "supervised", false, "take orders from the parent process")
+	command.Flags().Lookup("supervised").Hidden = true
+}
+
+const logVariable = "HARBOR_LOG"
+
+// logger writes to standard error, in JSON with --json, from the level that HARBOR_LOG names.
+func (p *program) logger() (*slog.Logger, error) {
+	var level slog.Level
+	if name := os.Getenv(logVariable); name != "" && level.UnmarshalText([]byte(name)) != nil {
+		return nil, fmt.Errorf("%s is debug, info, warn or error, not %q", logVariable, name)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if p.JSON {
+		return slog.New(slog.NewJSONHandler(p.Err, options)), nil
+	}
+	return slog.New(slog.NewTextHandler(p.Err, options)), nil
+}
+
+func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeFlags) error {
+	genesis, err := p.fetchLedger(ctx, flags.ledger, site.Log)
+	if err != nil {
+		return err
+	}
+	config, err := nodeConfig(site, genesis, flags)
+	if err != nil {
+		return err
+	}
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	url := "http://" + config.APIListen
+	err = p.Printf(map[string]any{"ledger": genesis.Name, "pid": os.Getpid(), "api": url, "dir": config.Dir},
+		"The node of %s is running, with its API at %s and its data in %s.", genesis.Name, url, config.Dir)
+	if err == nil {
+		select {
+		case <-ctx.Done():
+		case <-running.Done():
+			err = running.Err()
+		}
+	}
+	return cmp.Or(err, running.Close())
+}
+
+func nodeConfig(site supervisor.Site, genesis *chain.Genesis, flags nodeFlags) (config node.Config, err error) {
+	switch own, err := supervisor.LoadConfig(site.Home); {
+	case err == nil && (flags.api != "" || len(flags.seeds) > 0 || flags.keepBlocks > 0):
+		return config, fmt.Errorf("a validator's node takes its settings from %s; for a follower, use another --home", supervisor.ConfigPath(site.Home))
+	case err == nil:
+		return site.Validator(genesis, own)
+	case !errors.Is(err, supervisor.ErrNoValidator):
+		return config, err
+	}
+	seeds := make([]supervisor.Endpoint, len(flags.seeds))
+	for i, text := range flags.seeds {
+		if seeds[i], err = supervisor.ParseEndpoint(text); err != nil {
+			return config, fmt.Errorf("--seed: %w", err)
+		}
+	}
+	if config, err = site.Follower(genesis, seeds); err != nil {
+		return config, err
+	}
+	// Listening once turns port 0 into one that can be printed.
+	trial, err := net.Listen("tcp", cmp.Or(flags.api, "127.0.0.1:0"))
+	if err != nil {
+		return config, fmt.Errorf("the API cannot be served (%w); pass another host:port to --api", err)
+	}
+	config.APIListen, config.KeepBlocks = trial.Addr().String(), flags.keepBlocks
+	return config, trial.Close()
+}
+
+// fetchLedger brings the genesis of the newest ledger of a name into the home, and its first state
+// if anyone serves it. While the provider is down, a ledger that the home has run before will do.
+func (p *program) fetchLedger(ctx context.Context, name string, log *slog.Logger) (*chain.Genesis, error) {
+	kept, err := p.Home.Ledgers()
+	if err != nil {
+		return nil, err
+	}
+	c, err := p.Connect()
+	if err != nil {
+		return nil, err
+	}
+	kept = slices.DeleteFunc(kept, func(genesis *chain.Genesis) bool { return genesis.Name != name })
+	var genesis *chain.Genesis
+	if len(kept) > 0 {
+		genesis = kept[len(kept)-1]
+	}
+	if name != chain.ProviderName {
+		switch answer, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, provider.LedgerRequest{Name: name}); {
+		case err == nil:
+			genesis = answer.Value
+			if err := p.Home.SaveGenesis(genesis); err != nil {
+				return nil, err
+			}
+		case errors.Is(err, app.ErrNotFound):
+			return nil, fmt.Errorf("%w; `harbor status` lists the ledgers", err)
+		case genesis == nil:
+			return nil, err
+		}
+	}
+	if err := network.FetchState(ctx, p.Home, c.Provider(), genesis.FirstState); err != nil {
+		log.Warn("the first state cannot be fetched, so the node starts only if it has run before", "cause", err)
+	}
+	return genesis, ctx.Err()
+}

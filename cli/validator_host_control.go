@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/supervisor"
+)
+
+// An operatorOrder is one of a supervisor's controls, for some ledgers or for all.
+type operatorOrder func(control supervisor.Control, ctx context.Context, ledgers ...string) error
+
+func (p *program) validatorControlCommands() []*cobra.Command {
+	var peers []string
+	block := p.controlCommand("block", "Refuse some peers, in place of those refused before; with none, refuse nobody", "--peer south",
+		func(control supervisor.Control, ctx context.Context, ledgers ...string) error {
+			keys, err := p.signingKeysOf(ctx, peers)
+			if err != nil {
+				return err
+			}
+			return control.Block(ctx, keys, ledgers...)
+		})
+	block.Flags().StringArrayVar(&peers, "peer", nil, "a validator's `name`, or a signing key (repeatable)")
+	return []*cobra.Command{
+		p.validatorStatusCommand(),
+		p.controlCommand("restart", "Read validator.toml again, and restart the nodes one at a time", "", supervisor.Control.Roll),
+		p.controlCommand("hold", "End nodes at once and keep them down", "--ledger quill", supervisor.Control.Hold),
+		p.controlCommand("release", "Start nodes that are held", "--ledger quill", supervisor.Control.Release),
+		p.controlCommand("pause-relay", "Stop this validator's relay", "--ledger quill", supervisor.Control.PauseRelay),
+		p.controlCommand("resume-relay", "Start this validator's relay again", "", supervisor.Control.ResumeRelay),
+		block,
+	}
+}
+
+// controlCommand gives an order, and then shows the validator's status.
+func (p *program) controlCommand(verb, short, exampleFlags string, order operatorOrder) *cobra.Command {
+	var ledgers []string
+	command := &cobra.Command{
+		Use:     verb + " [NAME]",
+		Short:   short,
+		Example: "  " + strings.TrimSpace("harbor validator "+verb+" "+exampleFlags),
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			h, err := p.host(optional(args))
+			if err == nil {
+				err = order(h.control(), command.Context(), ledgers...)
+			}
+			if err != nil {
+				return err
+			}
+			status, err := h.control().Status(command.Context())
+			if err != nil {
+				return err
+			}
+			return p.Print(status, func(w io.Writer) { describeSupervisor(w, status) })
+		},
+	}
+	command.Flags().StringArrayVar(&ledgers, "ledger", nil, "a ledger's `name` (repeatable; default all)")
+	return command
+}
+
+func (p *program) validatorStatusCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "status [NAME]",
+		Short: "Show how this validator's nodes are doing, and which may stop",
+		Example: `  harbor validator status
+  harbor validator status --wait 10m`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			h, err := p.host(optional(args))
+			if err != nil {
+				return err
+			}
+			status, err := h.await(command.Context(), wait, "at work", func(status *supervisor.Status) bool { return wait == 0 || status.Ready })
+			if err != nil {
+				return err
+			}
+			return p.Print(status, func(w io.Writer) { describeSupervisor(w, status) })
+		},
+	}
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for every ledger's node to be caught up and, if in the set, signing")
+	return command
+}
+
+const statusPoll = 250 * time.Millisecond
+
+// await returns the first status in which the nodes have reached a goal. It asks at least once.
+func (h *host) await(ctx context.Context, patience time.Duration, goal string, reached func(*supervisor.Status) bool) (*supervisor.Status, error) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(statusPoll) {
+		status, err := h.control().Status(ctx)
+		switch {
+		case err == nil && reached(status):
+			return status, nil
+		case ctx.Err() == nil && time.Now().Before(deadline):
+			continue
+		case err != nil:
+			return nil, err
+		}
+		return nil, fmt.Errorf("not every node was %s after %v; see `harbor validator status`", goal, patience)
+	}
+}
+
+func (p *program) signingKeysOf(ctx context.Context, peers []string) ([]chain.PublicKey, error) {
+	keys := make([]chain.PublicKey, len(peers))
+	for i, peer := range peers {
+		if keys[i].UnmarshalText([]byte(peer)) == nil {
+			continue
+		}
+		registered, err := p.validatorRecord(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		keys[i] = registered.Key
+	}
+	return keys, nil
+}
+
+func describeSupervisor(w io.Writer, status *supervisor.Status) {
+	console.Row(w, "LEDGER", "PID", "HEIGHT", "PEERS", "MISSED", "CRASHES", "CONDITION")
+	for _, node := range status.Nodes {
+		report := cmp.Or(node.Report, new(supervisor.Report))
+		condition := node.Condition()
+		if node.RelayPaused {
+			condition += ", relay paused"
+		}
+		if node.Blocked > 0 {
+			condition += fmt.Sprintf(", %d peers blocked", node.Blocked)
+		}
+		if node.SafeToStop {
+			condition += ", safe to stop"
+		}
+		console.Row(w, node.Ledger, pidText(node.PID), report.Height, report.Peers, report.Missed, node.Crashes, condition)
+	}
+	for _, launch := range status.Launches {
+		fmt.Fprintf(w, "\nLaunch of %s: %s\n", launch.Ledger, console.Text(launch.Step))
+	}
+}

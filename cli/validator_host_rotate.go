@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/provider"
+	"harbor/internal/supervisor"
+)
+
+func (p *program) rotateKeyCommand() *cobra.Command {
+	var prepare bool
+	command := &cobra.Command{
+		Use:   "rotate-key [NAME]",
+		Short: "Give this validator a new signing key",
+		Long: `Make a new signing key, restart the nodes one at a time with both keys, and then publish the new
+one. Each ledger changes over when it applies that update. If it is cut short, run it again.
+The validator still answers for what the old key signed.`,
+		Example: "  harbor validator rotate-key",
+	}
+	command.Flags().BoolVar(&prepare, "prepare", false, "stop before publishing, for an operator whose key is elsewhere")
+	p.changing(command, func(ctx context.Context, c *validatorChange) error {
+		if c.host != nil {
+			if !prepare {
+				if err := c.findOperator(c.host.Operator); err != nil {
+					return err
+				}
+			}
+			if err := c.prepareKey(ctx); err != nil {
+				return err
+			}
+		}
+		record, err := c.subject()
+		if err != nil {
+			return err
+		}
+		if prepare {
+			return p.Printf(record, "The nodes hold the new key %v. Take `harbor validator record` to the operator, for `harbor validator rotate-key --record`.", record.Key)
+		}
+		if err := cmp.Or(c.checkProof(record), c.findOperator(record.Operator)); err != nil {
+			return err
+		}
+		rotation := provider.RotateKey.With(provider.KeyRotation{Validator: record.Name, SigningKey: record.SigningKey})
+		return c.sender.send(ctx, chain.ProviderName, fmt.Sprintf("Changed the signing key of %s to %v", record.Name, record.Key), rotation)
+	})
+	command.MarkFlagsMutuallyExclusive("prepare", "record")
+	return command
+}
+
+// prepareKey leaves the nodes holding an unpublished key beside the published one. It reuses the key
+// of a rotation that was cut short.
+func (c *validatorChange) prepareKey(ctx context.Context) error {
+	registered, err := c.validatorRecord(ctx, c.host.Name)
+	if err != nil {
+		return err
+	}
+	keys, err := supervisor.SigningKeys(c.host.Home)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(keys) == 0 || keys[0].Public() == registered.Key {
+		if len(keys) > 1 {
+			if err := c.host.checkUnused(ctx, registered.KeySince); err != nil {
+				return err
+			}
+		}
+		if err := supervisor.AddSigningKey(c.host.Home, chain.NewPrivateKey()); err != nil {
+			return err
+		}
+	}
+	return c.roll(ctx)
+}
+
+// checkUnused refuses while a ledger may still need the key before the published one. A node holds
+// two keys, so a new one would push that one out.
+func (h *host) checkUnused(ctx context.Context, keySince uint64) error {
+	status, err := h.control().Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		if !node.Retired && (node.Report == nil || !node.Report.Ended && node.Report.ProviderHeight < keySince) {
+			return fmt.Errorf("%s has not been seen to take up the last rotation (its node is %s); try again once it has", node.Ledger, node.Condition())
+		}
+	}
+	return nil
+}

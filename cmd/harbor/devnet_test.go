@@ -1,0 +1,196 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/devnet"
+	"harbor/internal/home"
+	"harbor/internal/supervisor"
+)
+
+const smallDevnet = "harbor devnet up --consumers 1 --accounts 10"
+
+// devnetShell leaves nothing running, and shows the first validator's log if the test fails.
+func devnetShell(t *testing.T) *shell {
+	t.Parallel()
+	s := newShell(t)
+	t.Cleanup(func() {
+		_, _ = s.try("harbor devnet down")
+		if t.Failed() {
+			t.Log(readText(devnet.LogPath(s.home, "v0")))
+		}
+	})
+	return s
+}
+
+func (s *shell) nodes() []supervisor.Node {
+	return ask[struct{ Nodes []supervisor.Node }](s, "harbor devnet nodes").Nodes
+}
+
+func (s *shell) status(validator string) supervisor.Status {
+	return ask[supervisor.Status](s, "harbor validator status "+validator)
+}
+
+// processes returns the keeper's id, and then those of the supervisors and their nodes.
+func (s *shell) processes() []int {
+	keeper, err := home.Holder(s.home.Path("devnet", "lock"))
+	require.NoError(s.t, err)
+	pids := []int{keeper}
+	for _, node := range s.nodes() {
+		if node.Ledger == "provider" {
+			pids = append(pids, s.status(node.Validator).PID)
+		}
+		pids = append(pids, node.PID)
+	}
+	require.NotContains(s.t, pids, 0)
+	return pids
+}
+
+func (s *shell) balance(account string) uint64 {
+	return ask[struct{ Balance uint64 }](s, "harbor balance --ledger quill "+account).Balance
+}
+
+func TestADevnetStartsAgainWithItsData(t *testing.T) {
+	s := devnetShell(t)
+	require.Contains(t, s.run(smallDevnet+" --standby 1 --delegations 20 --stake uneven --detach"), "Explorer")
+	nodes := s.nodes()
+	require.Len(t, nodes, 10)
+	for _, node := range nodes {
+		require.NotEmpty(t, get(node.API+"/readyz"), "%s of %s", node.Ledger, node.Validator)
+		require.DirExists(t, node.Dir)
+	}
+	require.Equal(t, "standby", ask[struct{ Status string }](s, "harbor validator show v4").Status)
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 25")
+	s.refused("harbor devnet up --detach", "running already")
+
+	pids := s.processes()
+	require.NoError(t, syscall.Kill(nodes[0].PID, syscall.SIGSTOP))
+	s.run("harbor devnet down")
+	require.False(t, slices.ContainsFunc(pids[1:], alive))
+	s.refused("harbor devnet nodes", "is not running")
+
+	s.run("harbor devnet up --detach")
+	require.EqualValues(t, devnet.Balance+25, s.balance("bob"))
+}
+
+func TestADevnetLeavesNoProcessHoweverItEnds(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(up *background, keeper int) error{
+		"Ctrl-C":         func(up *background, _ int) error { return up.stop(os.Interrupt) },
+		"command killed": func(up *background, _ int) error { return up.Kill() },
+		"keeper killed":  func(_ *background, keeper int) error { return syscall.Kill(keeper, syscall.SIGKILL) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := devnetShell(t)
+			up := s.start(smallDevnet + " --validators 2")
+			eventually(t, "the devnet is ready", func() bool { return strings.Contains(up.output(), "Explorer") })
+			pids := s.processes()
+			require.NoError(t, syscall.Kill(s.nodes()[0].PID, syscall.SIGSTOP))
+			require.NoError(t, end(up, pids[0]))
+			eventually(t, "every process is gone", func() bool { return !slices.ContainsFunc(append(pids, up.Pid), alive) })
+		})
+	}
+}
+
+func TestAFailedStartSaysWhyAndLeavesNothingRunning(t *testing.T) {
+	s := devnetShell(t)
+	s.refused("harbor devnet up --validators 256 --consumers 31 --accounts 1000000 --delegations 1000000", "too large for this machine")
+	s.run(smallDevnet + " --validators 2 --detach")
+	nodes := s.nodes()
+	s.run("harbor devnet down")
+
+	squatter, err := net.Listen("tcp", nodes[1].Peer)
+	require.NoError(t, err)
+	s.refused("harbor devnet up --detach", "ports are in use")
+	require.NoError(t, squatter.Close())
+
+	require.NoError(t, os.RemoveAll(nodes[1].Dir))
+	require.NoError(t, os.WriteFile(nodes[1].Dir, nil, 0o600))
+	s.refused("harbor devnet up --detach", "quill of v0")
+	for _, validator := range []string{"v0", "v1"} {
+		s.refused("harbor validator status "+validator, "is not running")
+	}
+}
+
+func TestASupervisorRestartsWhatCrashesAndRemembersItsOrders(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --detach")
+	quill := func() supervisor.Node { return s.status("v0").Nodes[1] }
+
+	s.run("harbor validator block v0 --peer v1 --peer v2")
+	s.run("harbor validator pause-relay v0 --ledger quill")
+	require.NoError(t, syscall.Kill(quill().PID, syscall.SIGKILL))
+	eventually(t, "the node is back with the one peer that it may have", func() bool {
+		node := quill()
+		return node.Crashes == 1 && node.Report != nil && node.Report.Peers == 1
+	})
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+	node := quill()
+	require.Equal(t, 1, node.Report.Peers)
+	require.True(t, node.RelayPaused)
+	s.run("harbor validator block v0")
+	eventually(t, "the block is lifted", func() bool { return quill().Report.Peers == 3 })
+
+	s.run("harbor validator hold v0 --ledger quill")
+	require.False(t, alive(node.PID))
+	require.NoError(t, os.RemoveAll(node.Dir))
+	s.run("harbor validator restart v0")
+	require.Zero(t, quill().PID, "a hold outlasts a rolling restart")
+	s.run("harbor validator release v0")
+	s.run("harbor validator status v0 --wait " + patience.String())
+	require.EqualValues(t, devnet.Balance+1, s.balance("bob --node "+node.API))
+	s.refused("harbor validator hold v0 --ledger nothing", "choose from provider, quill")
+}
+
+func TestConsumersStartWhileTheProviderIsDown(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 2 --set trust_period=2m --detach")
+	s.run("harbor consumer launch mint --app payments --from alice --fund alice=100")
+	s.run("harbor validator status v0 --wait " + patience.String())
+	s.run("harbor validator hold v1 --ledger provider")
+
+	// Both validators are needed for a block, and the new supervisor's provider node has no quorum.
+	before := s.status("v0")
+	require.NoError(t, syscall.Kill(before.PID, syscall.SIGKILL))
+	eventually(t, "the nodes die with their supervisor", func() bool {
+		return !slices.ContainsFunc(before.Nodes, func(node supervisor.Node) bool { return alive(node.PID) })
+	})
+	eventually(t, "the launched ledger takes a payment", func() bool {
+		_, err := s.try("harbor pay --ledger mint --from alice --to bob --amount 1")
+		return err == nil
+	})
+}
+
+func TestAValidatorThatMissesBlocksIsWarned(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --set downtime_window=60 --detach")
+	s.run("harbor validator hold v3 --ledger quill")
+	warning := regexp.MustCompile(`DOWNTIME PENALTY AHEAD.*ledger=quill`)
+	eventually(t, "the log warns", func() bool { return warning.MatchString(readText(devnet.LogPath(s.home, "v3"))) })
+	require.Equal(t, "active", ask[struct{ Status string }](s, "harbor validator show v3").Status, "the warning comes first")
+}
+
+func TestEveryAlertUsesMetricsThatANodeServes(t *testing.T) {
+	s := devnetShell(t)
+	// Quill cannot acknowledge anything, so it soon holds the horizon.
+	s.run(smallDevnet + " --validators 1 --set unbonding_period=4s --set maturity_period=4s --set trust_period=4s --detach")
+	s.run("harbor validator pause-relay")
+	s.run("harbor pay --ledger provider --from alice --to bob --amount 1")
+	names := regexp.MustCompile(`harbor_[a-z_]+`).FindAllString(readText("../../deploy/alerts.yml"), -1)
+	require.NotEmpty(t, names)
+	nodes := s.nodes()
+	for _, name := range names {
+		eventually(t, name+" is served", func() bool {
+			return strings.Contains(get(nodes[0].API+"/metrics")+get(nodes[1].API+"/metrics"), fmt.Sprintf("\n%s{", name))
+		})
+	}
+}
