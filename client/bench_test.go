@@ -36,8 +36,9 @@ func BenchmarkBalance(b *testing.B) {
 	w, quill := busyWorld(b, 50)
 	request := []byte(`{"account":"` + bob.String() + `"}`)
 	b.Run("unverified", func(b *testing.B) {
+		service := api.Dial(api.NewHTTPClient(), w.good.URL)
 		for b.Loop() {
-			_, err := quill.QueryUnverified(b.Context(), "balance", request)
+			_, err := service.Query(b.Context(), &harborv1.QueryRequest{Name: "balance", RequestJson: string(request)})
 			require.NoError(b, err)
 		}
 	})

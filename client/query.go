@@ -41,6 +41,10 @@ func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []by
 func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byte) (Answer[json.RawMessage], error) {
 	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen()}
 	response, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (*harborv1.QueryResponse, error) {
+		// Without a header, nothing else would show that the port has passed to another ledger.
+		if _, err := l.askStatus(ctx, n); err != nil {
+			return nil, err
+		}
 		response, err := n.service().Query(ctx, message)
 		if err == nil && (response.Height < message.MinHeight || response.Failure == "" && !json.Valid([]byte(response.AnswerJson))) {
 			return nil, errors.New("it sent an old or malformed answer")

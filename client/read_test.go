@@ -69,6 +69,31 @@ func TestQuerysOwnFailureIsProven(t *testing.T) {
 	require.ErrorIs(t, err, app.ErrNotFound)
 }
 
+func TestUnverifiedQueryStillComesFromTheRightLedger(t *testing.T) {
+	w := runningWorld(t)
+	w.mustPay(w.quill(), 25)
+	quill := w.quill().At(w.provider.URL, w.good.URL)
+	quill.Prefer(0)
+	answer, err := quill.QueryUnverified(t.Context(), "balance", []byte(`{"account":"`+bob.String()+`"}`))
+	require.NoError(t, err)
+	require.Equal(t, "1000000025", string(answer.Value))
+}
+
+func TestNextSignersAreThoseThatTheHeaderNames(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Edit(func(n *ledgertest.Network) {
+		n.Do("alice", provider.Delegate.With(provider.StakeChange{Validator: "v1", Amount: 100}))
+	})
+	lieIn(func(r *harborv1.GetValidatorsResponse) { r.Validators[1].Power++ })(w.bad)
+	quill := w.quill()
+	header, err := quill.Header(t.Context(), 0)
+	require.NoError(t, err)
+	quill.Prefer(0)
+	set, err := quill.NextSigners(t.Context(), header)
+	require.NoError(t, err)
+	require.Equal(t, uint64(1100), set.Members()[1].Power)
+}
+
 func TestNoAnswerIsOlderThanWhatAnEarlierRunSaw(t *testing.T) {
 	w := runningWorld(t)
 	w.bad.Behave(servertest.Conduct{Lagging: true})

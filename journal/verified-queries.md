@@ -21,8 +21,8 @@ A builder's ledger brings its own queries, and a page of loans or items reads ma
 
 | A balance | Wall time | Proof |
 | --- | --- | --- |
-| On the node's word | 0.62 to 0.69 ms | |
-| Verified | 0.79 to 0.92 ms | 787 bytes |
+| On the node's word | 0.40 ms | |
+| Verified | 0.57 to 0.63 ms | 787 bytes |
 
 The price is that the client needs the application's code. Without it there is only `QueryUnverified`. The client never
 reads the node's JSON: a test forges it and still gets the right balance.
