@@ -11,22 +11,15 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harbor/api"
-	"harbor/app"
 	"harbor/chain"
-	"harbor/client"
-	"harbor/internal/provider"
-	"harbor/internal/snapshot"
 	"harbor/lab/history"
 	"harbor/lab/netview"
 )
@@ -37,22 +30,6 @@ type Options struct {
 	Ledgers []string
 	// History is what loads recorded. Without it, receipts and reads go unchecked.
 	History map[chain.Domain]*history.Batch
-}
-
-// catchUpWithin is how long the nodes get to show a block that the history has, as after a restart.
-const catchUpWithin = 15 * time.Second
-
-// A subject is one ledger under audit.
-type subject struct {
-	netview.Ledger
-	history *history.Batch
-	// known is the highest height that is known to be final before the nodes are asked.
-	known  uint64
-	survey *survey
-	// latePath holds the ledger's state after lateHeader, if a node gave it.
-	latePath   string
-	lateHeader *client.Header
-	counts     []Count
 }
 
 type auditor struct {
@@ -86,6 +63,9 @@ func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report,
 	if err := a.fixEnd(ctx, own); err != nil {
 		return nil, err
 	}
+	if err := own.checkHeard(); err != nil {
+		return nil, err
+	}
 	t, err := a.checkProvider(ctx, own)
 	if err != nil {
 		return nil, err
@@ -93,6 +73,12 @@ func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report,
 	err = each(ctx, consumers, func(ctx context.Context, s *subject) error { return a.checkConsumer(ctx, s, t) })
 	if err != nil {
 		return nil, err
+	}
+	// This comes last, so that a silent ledger hides no violation on the others.
+	for _, s := range consumers {
+		if err := s.checkHeard(); err != nil {
+			return nil, err
+		}
 	}
 	return reportOn(subjects), nil
 }
@@ -130,88 +116,6 @@ func (a *auditor) subjects(ctx context.Context, options Options) ([]*subject, er
 		}
 	}
 	return subjects, nil
-}
-
-// fixEnd hears every node, and then takes the state that the audit will end with.
-func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
-	for _, seen := range s.history.Blocks {
-		s.known = max(s.known, seen.Height)
-	}
-	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
-		s.survey = surveyNodes(ctx, a.http, s.Name(), s.Nodes())
-		if s.survey.height() >= s.known || time.Now().After(deadline) || ctx.Err() != nil {
-			break
-		}
-	}
-	if len(s.survey.witnesses) == 0 {
-		// Nobody has to run a ledger that has had its notice.
-		if s.Record.State != provider.StateRunning && s.known == 0 {
-			return nil
-		}
-		return fmt.Errorf("none of the %d nodes of %s answers; start them, or name other ledgers with --ledger", s.survey.unreachable, s.Name())
-	}
-	urls := make([]string, len(s.survey.witnesses))
-	for i, w := range s.survey.witnesses {
-		urls[i] = w.url
-	}
-	// A node that has not caught up gives no state. The report then says that none was compared.
-	s.latePath = filepath.Join(a.folder, fmt.Sprintf("%d.late", s.Record.ID))
-	s.lateHeader, _ = s.At(urls...).Export(ctx, s.latePath)
-	return ctx.Err()
-}
-
-func (s *subject) end() uint64 {
-	if s.lateHeader == nil {
-		return s.survey.height()
-	}
-	return max(s.survey.height(), s.lateHeader.Header.Height)
-}
-
-func (a *auditor) open(ctx context.Context, s *subject) (r *record, err error) {
-	r = &record{history: s.history, sightings: s.survey.sightings, blocks: s.survey.blocks(ctx, s.end())}
-	if r.genesis, err = a.net.Genesis(ctx, s.Ledger); err != nil {
-		return nil, err
-	}
-	path := a.net.Home.StatePath(r.genesis.FirstState)
-	if _, err := os.Stat(path); err != nil {
-		path = filepath.Join(a.folder, fmt.Sprintf("%d.first", s.Record.ID))
-		if err := a.net.Provider().GetFirstState(ctx, r.genesis.FirstState, path); err != nil {
-			return nil, fmt.Errorf("the audit needs the first state of %s: %w", s.Name(), err)
-		}
-	}
-	if r.first, err = loadStatement(path, app.Moment{Domain: s.Domain()}); err != nil {
-		return nil, err
-	}
-	if r.first.root != r.genesis.FirstState {
-		return nil, fmt.Errorf("%s is not the first state of %s; delete it", path, s.Name())
-	}
-	if late := s.lateHeader; late != nil {
-		r.late, err = loadStatement(s.latePath, app.Moment{Domain: s.Domain(), Height: late.Header.Height, Time: late.Header.Time})
-	}
-	return r, err
-}
-
-func loadStatement(path string, at app.Moment) (_ *statement, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	opened, err := snapshot.Open(file, info.Size())
-	if err != nil {
-		return nil, err
-	}
-	tree, err := opened.Load()
-	if err != nil {
-		return nil, err
-	}
-	state := tree.Pin()
-	defer state.Release()
-	return readStatement(state, state.Root(), at)
 }
 
 func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, error) {

@@ -1,9 +1,13 @@
 package audit
 
 import (
+	"errors"
+	"os"
+
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/provider"
+	"harbor/internal/snapshot"
 )
 
 // A statement is what a ledger's own state says after one block. The audit starts from that of the
@@ -46,4 +50,28 @@ func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement
 		}
 	}
 	return s, nil
+}
+
+// loadStatement lists the state in a snapshot file.
+func loadStatement(path string, at app.Moment) (_ *statement, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	opened, err := snapshot.Open(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	tree, err := opened.Load()
+	if err != nil {
+		return nil, err
+	}
+	state := tree.Pin()
+	defer state.Release()
+	return readStatement(state, state.Root(), at)
 }

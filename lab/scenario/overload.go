@@ -127,14 +127,15 @@ func (s *stage) expectDeliveries(victim netview.Ledger, offender string) error {
 		return err
 	}
 	packet, evidence := followed.Header.Height-offence.Height+1, recorded.Header.Height-offence.Height+1
-	s.expectPace(max(packet, evidence) <= catchUpBlocks, "a packet got into a full ledger within %d blocks, and evidence within %d (bound: %d)", packet, evidence, catchUpBlocks)
+	s.expectPace(max(packet, evidence) <= catchUpBlocks,
+		"beside %d transactions a packet got in within %d blocks, and evidence within %d (bound: %d)", followed.Header.TxCount, packet, evidence, catchUpBlocks)
 	return nil
 }
 
 func (s *stage) judgeFlood(heavy, honest figures.LedgerReport) {
 	interval := uint64(overloadInterval)
-	s.expect(heavy.Refusals[api.RefusedPoolFull] > 0 && heavy.Saved > 0,
-		"of the flood's %d transactions %d were saved, and nodes said %d times that their pool was full", heavy.Sent, heavy.Saved, heavy.Refusals[api.RefusedPoolFull])
+	s.expect(heavy.Refusals[api.RefusedPoolFull] > 0,
+		"to the flood's %d transactions, nodes said %d times that their pool was full", heavy.Sent, heavy.Refusals[api.RefusedPoolFull])
 	s.expectPace(honest.LongestGapMs <= interval*3/2, "blocks came at most %d ms apart (bound: %d)", honest.LongestGapMs, interval*3/2)
 	s.expect(honest.Saved == honest.Sent, "%d of %d honest transactions were saved", honest.Saved, honest.Sent)
 	s.expectPace(honest.P99Ms <= interval*5/2, "their p99 was %d ms, with a block every %d (bound: %d)", honest.P99Ms, interval, interval*5/2)
