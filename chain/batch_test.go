@@ -1,0 +1,109 @@
+package chain
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// oddPoints are where verifiers disagree: the points of small order, two encodings that are not
+// canonical, and one that is not on the curve.
+func oddPoints() (points [][32]byte) {
+	for _, point := range curve.EIGHT_TORSION {
+		points = append(points, *new(curve.CompressedEdwardsY).SetEdwardsPoint(point))
+	}
+	overflowed, _ := hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")
+	return append(points, [32]byte{0: 1, 31: 0x80}, [32]byte(overflowed), [32]byte{2})
+}
+
+func addToS(signature *Signature, amount *scalar.Scalar) {
+	s, _ := scalar.NewFromBits(signature[32:])
+	_ = s.Add(s, amount).ToBytes(signature[32:])
+}
+
+func TestTheBatchEquationAgreesWithTheLibrarysSingleCheck(t *testing.T) {
+	odd := rapid.SampledFrom(oddPoints())
+	signed := rapid.Custom(func(t *rapid.T) Signed {
+		key, digest := testKey(rapid.IntRange(0, 3).Draw(t, "key")), Hash{rapid.Byte().Draw(t, "digest")}
+		s := Signed{key.Public(), digest, key.Sign(digest)}
+		switch rapid.IntRange(0, 24).Draw(t, "flaw") {
+		case 20:
+			s.Signature[rapid.IntRange(0, 63).Draw(t, "byte")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		case 21:
+			s.Key = odd.Draw(t, "key")
+		case 22, 23:
+			r := odd.Draw(t, "R")
+			s.Key, s.Signature = odd.Draw(t, "key"), Signature{}
+			copy(s.Signature[:], r[:])
+		case 24:
+			// S plus the order of the group satisfies the equation, but is not reduced.
+			var order [32]byte
+			_ = scalar.BASEPOINT_ORDER.ToBytes(order[:])
+			carry := 0
+			for i, b := range order {
+				carry += int(s.Signature[32+i]) + int(b)
+				s.Signature[32+i], carry = byte(carry), carry>>8
+			}
+		}
+		return s
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		all, good := rapid.SliceOfN(signed, 1, 6).Draw(t, "batch"), true
+		for _, s := range all {
+			good = good && s.Key.Verify(s.Digest, s.Signature)
+		}
+		require.Equal(t, good, allHold(all))
+	})
+}
+
+func TestTwoErrorsOfOneKeyDoNotCancel(t *testing.T) {
+	key := testKey(1)
+	all := []Signed{{key.Public(), Hash{1}, key.Sign(Hash{1})}, {key.Public(), Hash{2}, key.Sign(Hash{2})}}
+	require.True(t, allHold(all))
+	addToS(&all[0].Signature, scalar.One())
+	addToS(&all[1].Signature, scalar.New().Neg(scalar.One()))
+	require.Equal(t, []int{0, 1}, VerifyAll(all))
+}
+
+// BenchmarkVerify checks blocks of 2,000 signatures, from a million senders who are equally or
+// unequally busy, against the library's own batch.
+func BenchmarkVerify(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, sender := range map[string]func() uint64{
+		"steep":   rand.NewZipf(random, 1.1, 1, 999_999).Uint64,
+		"gentle":  rand.NewZipf(random, 1.01, 10, 999_999).Uint64,
+		"uniform": func() uint64 { return random.Uint64N(1e6) },
+	} {
+		blocks := make([][]Signed, 40)
+		for i := range blocks {
+			for range 2000 {
+				var seed [32]byte
+				binary.BigEndian.PutUint64(seed[:], sender())
+				key, digest := KeyFromSeed(seed), Hash{byte(random.Uint32()), byte(random.Uint32())}
+				blocks[i] = append(blocks[i], Signed{key.Public(), digest, key.Sign(digest)})
+			}
+		}
+		b.Run(name+"/harbor", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				require.Empty(b, VerifyAll(blocks[i%len(blocks)]))
+			}
+		})
+		b.Run(name+"/library", func(b *testing.B) {
+			verifier := ed25519.NewBatchVerifier()
+			for i := 0; b.Loop(); i++ {
+				verifier.Reset().ForceNoPublicKeyExpansion()
+				for _, s := range blocks[i%len(blocks)] {
+					verifier.AddWithOptions(s.Key[:], s.Digest[:], s.Signature[:], zip215)
+				}
+				require.True(b, verifier.VerifyBatchOnly(nil))
+			}
+		})
+	}
+}
