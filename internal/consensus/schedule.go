@@ -71,15 +71,28 @@ func (s *Schedule) Leader(round uint32) int {
 	return s.entry(uint64(round))
 }
 
-// Attending returns the members that were not absent, in an order that turns with the height and
-// the round, so that chores given to the first few fall evenly on all.
+// Attending returns the members that were not absent. The order turns with the height and the round,
+// so that chores given to a few fall evenly on all, and it strides through the set, so that those
+// few are not neighbours by name, who may well be neighbours on the map.
 func (s *Schedule) Attending(round uint32) []int {
-	attending := make([]int, 0, len(s.absent))
-	start, _ := bits.Mul64(s.origin+uint64(round)*roundStep, uint64(len(s.absent)))
-	for i := range s.absent {
-		if index := (int(start) + i) % len(s.absent); !s.absent[index] {
+	count := uint64(len(s.absent))
+	attending := make([]int, 0, count)
+	start, _ := bits.Mul64(s.origin+uint64(round)*roundStep, count)
+	stride, _ := bits.Mul64(heightStep, count)
+	for !coprime(stride, count) {
+		stride++
+	}
+	for i := range count {
+		if index := int((start + i*stride) % count); !s.absent[index] {
 			attending = append(attending, index)
 		}
 	}
 	return attending
+}
+
+func coprime(a, b uint64) bool {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a == 1
 }

@@ -28,9 +28,9 @@ type height struct {
 // A round is what the engine holds about the current round alone.
 type round struct {
 	chain.Position
-	collectors []int
-	transfer   *transfer
-	offered    offered
+	collection
+	transfer *transfer
+	offered  offered
 	// firstSkip is when a skip for this round was first seen, or 0.
 	firstSkip time.Duration
 }
@@ -147,7 +147,8 @@ func (e *Engine) enterRound() {
 	if h.round.firstSkip != 0 {
 		e.links.troubleAt = h.round.firstSkip
 	}
-	h.round = round{Position: h.rules.Position(), collectors: []int{h.rules.Leader()}}
+	h.round = round{Position: h.rules.Position()}
+	h.round.collection = e.newCollection()
 	h.tally.Reach(h.round.Round)
 	e.links.earlyDue = true
 	e.attend(h.rules.Leader())

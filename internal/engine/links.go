@@ -46,6 +46,9 @@ func newLinks() links {
 	return links{byID: map[peer.ID]*link{}, byKey: map[chain.PublicKey][]*link{}}
 }
 
+// isQuiet reports whether a peer has been silent since a round in which every live validator spoke.
+func (ls *links) isQuiet(l *link) bool { return l.heardAt < ls.troubleAt }
+
 func (ls *links) newHeight() {
 	for _, l := range ls.all {
 		l.deliveries = 0

@@ -71,7 +71,7 @@ func (e *Engine) deal(body *spread.Body) {
 	index := 0
 	for _, relayer := range h.rules.Schedule.Attending(h.round.Round) {
 		links := e.linksTo(relayer)
-		if len(links) == 0 || links[0].heardAt < e.links.troubleAt {
+		if len(links) == 0 || e.links.isQuiet(links[0]) {
 			continue
 		}
 		if shard.Index, shard.Data = uint8(index), body.Shard(index); shard.Data == nil {

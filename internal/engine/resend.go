@@ -68,7 +68,7 @@ func (e *Engine) sendVotes(l *link) {
 			}
 		case statement.Kind == chain.KindSkip || slices.Contains(h.round.collectors, l.seat(h.set)):
 			if vote, ok := e.sign(statement); ok {
-				e.send(l, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+				e.send(l, h.round.voteFor(l.seat(h.set), vote))
 			}
 		}
 	}

@@ -81,7 +81,7 @@ func (e *Engine) leaderPresence() consensus.Presence {
 	if _, skipped := h.tally.Vote(h.skip(), leader); skipped || len(links) == 0 {
 		return consensus.Gone
 	}
-	if slices.ContainsFunc(links, func(l *link) bool { return l.heardAt >= e.links.troubleAt }) {
+	if slices.ContainsFunc(links, func(l *link) bool { return !e.links.isQuiet(l) }) {
 		return consensus.Present
 	}
 	return consensus.Quiet
@@ -111,7 +111,6 @@ func (e *Engine) cast(statement chain.Statement) {
 	if !ok {
 		return
 	}
-	message := &wire.Message{Vote: &wire.Vote{Vote: vote}}
 	if statement.Kind == chain.KindSkip {
 		// The next leader proposes as soon as the skips add up, so what it needs goes ahead of them.
 		e.attend(h.rules.Schedule.Leader(h.round.Round + 1))
@@ -119,11 +118,9 @@ func (e *Engine) cast(statement chain.Statement) {
 		if lock := h.rules.Lock(); lock != nil {
 			e.broadcast(&wire.Message{Certificate: lock})
 		}
-		e.broadcast(message)
+		e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
 	} else {
-		for _, collector := range h.round.collectors {
-			e.sendTo(collector, message)
-		}
+		e.sendToCollectors(vote)
 	}
 	e.collect(statement)
 }
@@ -156,6 +153,9 @@ func (e *Engine) onVote(l *link, m *wire.Vote) error {
 	case current && vote.Round > e.height.round.Round+1:
 		return errEarly
 	}
+	if m.Subscribe {
+		e.subscribe(l, vote)
+	}
 	tally.Add(vote)
 	if current {
 		if round := &e.height.round; vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
@@ -172,15 +172,9 @@ func (e *Engine) collect(statement chain.Statement) {
 	if !h.rules.Needs(statement) {
 		return
 	}
-	certificate := h.tally.Certify(statement)
-	if certificate == nil {
-		return
+	if certificate := h.tally.Certify(statement); certificate != nil {
+		e.accept(certificate)
 	}
-	// Skips go to everyone, so each validator makes that certificate for itself.
-	if statement.Kind != chain.KindSkip {
-		e.broadcast(&wire.Message{Certificate: certificate})
-	}
-	e.accept(certificate)
 }
 
 func (e *Engine) onCertificate(l *link, certificate *chain.Certificate) error {
@@ -210,6 +204,9 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 	if self := h.rules.Self; self >= 0 && certificate.Has(self) && certificate.Position == h.round.Position &&
 		!h.rules.Signed(certificate.Kind) && e.takesPart() && e.maySign() {
 		e.sawTwin("a certificate holds a vote that this one did not cast")
+	}
+	if h.rules.Needs(certificate.Statement) && !e.standing.behind {
+		e.publish(certificate)
 	}
 	h.rules.OnCertificate(certificate, e.now())
 	if h.rules.Position() != h.round.Position {

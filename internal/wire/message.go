@@ -80,6 +80,8 @@ type WantShards struct {
 // A Vote carries the sender's own vote.
 type Vote struct {
 	Vote chain.Vote
+	// Subscribe asks a collector for the certificates of the vote's round.
+	Subscribe bool
 }
 
 // Forward hands the leader of a position what it should put in its block. With the zero position,

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/wire"
+)
+
+// Prepares and commits go to the leader and to a few other collectors, each of which makes the
+// certificates. A validator asks its nearest collector for them, so on a wide network a phase takes
+// one crossing, as if votes went to everyone, where through the leader alone it takes two. The
+// leader still sends its certificates to all, so a collector that fails costs only that gain.
+const (
+	// With eight, a region of a quarter of the validators has one in nine rounds of ten.
+	collectorCount = 8
+	// nearby is a round trip so short that no collector could beat the leader by much.
+	nearby = 15 * time.Millisecond
+)
+
+// collection is the routing of one round's votes.
+type collection struct {
+	// collectors get this validator's votes, the leader first. It asks nearest for certificates.
+	collectors []int
+	nearest    int
+	// subscribers are those who have asked this validator.
+	subscribers []*link
+}
+
+func (e *Engine) newCollection() collection {
+	h := e.height
+	leader := h.rules.Leader()
+	c := collection{collectors: []int{leader}, nearest: leader}
+	attending := h.rules.Schedule.Attending(h.round.Round)
+	// The first of that order pass on shards, so collectors come from its end.
+	for i := len(attending) - 1; i >= 0 && len(c.collectors) < collectorCount; i-- {
+		if attending[i] != leader {
+			c.collectors = append(c.collectors, attending[i])
+		}
+	}
+	least, most := e.roundTrip(leader), time.Duration(0)
+	for _, collector := range c.collectors {
+		trip := e.roundTrip(collector)
+		if trip != unreachable {
+			most = max(most, trip)
+		}
+		if trip+nearby < least || c.nearest != leader && trip < least {
+			least, c.nearest = trip, collector
+		}
+	}
+	if most < nearby && c.nearest == leader {
+		c.collectors = c.collectors[:1]
+	}
+	return c
+}
+
+const unreachable = time.Hour
+
+func (e *Engine) roundTrip(index int) time.Duration {
+	if index == e.height.rules.Self {
+		return 0
+	}
+	if links := e.linksTo(index); len(links) > 0 && !e.links.isQuiet(links[0]) {
+		return e.config.Network.RoundTrip(links[0].id)
+	}
+	return unreachable
+}
+
+func (c *collection) voteFor(collector int, vote chain.Vote) *wire.Message {
+	return &wire.Message{Vote: &wire.Vote{Vote: vote, Subscribe: collector == c.nearest && collector != c.collectors[0]}}
+}
+
+func (e *Engine) sendToCollectors(vote chain.Vote) {
+	c := &e.height.round.collection
+	for _, collector := range c.collectors {
+		e.sendTo(collector, c.voteFor(collector, vote))
+	}
+}
+
+// subscribe takes a voter's request for this round's certificates, and sends what is ready.
+func (e *Engine) subscribe(l *link, vote *chain.Vote) {
+	h := e.height
+	switch {
+	case e.commit != nil && vote.Position == e.commit.Position:
+		// Whoever sends a commit has most likely asked with its prepare, and been answered.
+		if vote.Kind == chain.KindPrepare {
+			e.send(l, &wire.Message{Certificate: e.commit})
+		}
+	case vote.Position == h.round.Position && !slices.Contains(h.round.subscribers, l):
+		h.round.subscribers = append(h.round.subscribers, l)
+		if lock := h.rules.Lock(); lock != nil && lock.Round == vote.Round && vote.Kind == chain.KindPrepare {
+			e.send(l, &wire.Message{Certificate: lock})
+		}
+	}
+}
+
+// publish sends a prepare or commit certificate that is news to those who count on this validator.
+func (e *Engine) publish(certificate *chain.Certificate) {
+	h := e.height
+	if certificate.Kind == chain.KindSkip || certificate.Position != h.round.Position {
+		return
+	}
+	message := &wire.Message{Certificate: certificate}
+	if h.rules.Leader() == h.rules.Self {
+		e.broadcast(message)
+	} else if len(h.round.subscribers) > 0 {
+		raw := wire.Encode(message)
+		for _, l := range h.round.subscribers {
+			e.config.Network.Send(l.id, raw)
+		}
+	}
+}
