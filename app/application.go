@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"reflect"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -71,6 +72,9 @@ type AnyOperation interface {
 	FirstVersion() uint32
 	// Decode reads and checks an operation's body, and returns the step that applies it.
 	Decode(body []byte) (Step, error)
+	// Payee returns the operation's first argument, if that is an account. It is only a hint of
+	// which balance to fetch from memory ahead of time.
+	Payee(body []byte) (chain.Address, bool)
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
 	FromJSON(text []byte) (chain.Operation, error)
 	ToJSON(body []byte) ([]byte, error)
@@ -85,6 +89,8 @@ type Operation[T any] struct {
 	kind  string
 	apply func(*Context, T) error
 	since uint32
+	// hasPayee means that T's encoding starts with an address.
+	hasPayee bool
 }
 
 // NewOperation declares an operation. If apply returns an error or panics, its whole transaction is
@@ -92,7 +98,9 @@ type Operation[T any] struct {
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
 	codec.Check[T]()
-	return &Operation[T]{kind: kind, apply: apply, since: 1}
+	t := reflect.TypeFor[T]()
+	hasPayee := t.Kind() == reflect.Struct && t.NumField() > 0 && t.Field(0).Type == reflect.TypeFor[chain.Address]()
+	return &Operation[T]{kind: kind, apply: apply, since: 1, hasPayee: hasPayee}
 }
 
 // Since marks an operation that a later version brought. Until that version is in force the
@@ -134,6 +142,12 @@ func (o *Operation[T]) Decode(body []byte) (_ Step, err error) {
 		}
 	}
 	return s, nil
+}
+
+// Payee implements AnyOperation.
+func (o *Operation[T]) Payee(body []byte) (payee chain.Address, ok bool) {
+	ok = o.hasPayee && copy(payee[:], body) == len(payee)
+	return payee, ok
 }
 
 // FromJSON implements AnyOperation.

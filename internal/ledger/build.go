@@ -43,7 +43,8 @@ func (m *Machine) Build(offer Offer) (executed *Executed, err error) {
 func (x *execution) applyInOrder(txs []*chain.Tx) {
 	waiting := map[chain.TxID][]*chain.Tx{}
 	var ready []*chain.Tx
-	for _, tx := range txs {
+	for i, tx := range txs {
+		x.lookAhead(txs, i)
 		for ready = append(ready[:0], tx); len(ready) > 0; {
 			tx, ready = ready[len(ready)-1], ready[:len(ready)-1]
 			switch err := x.apply(tx); {

@@ -70,6 +70,7 @@ func (x *execution) replay(block *chain.Block, body *chain.Body, txs []*chain.Tx
 	}
 	x.expect(len(txs))
 	for i, tx := range txs {
+		x.lookAhead(txs, i)
 		if err := x.apply(tx); err != nil {
 			return nil, fmt.Errorf("transaction %d: %w", i, err)
 		}

@@ -56,6 +56,7 @@ type execution struct {
 	deliveryBytes, txBytes, resultBytes int
 	work                                uint64
 	steps                               []app.Step
+	keys                                [state.PrefetchWidth][]byte
 	results                             [][]byte
 	// resultSpace is carved into results, to spare an allocation for each.
 	resultSpace []byte
@@ -127,6 +128,29 @@ func (x *execution) expect(count int) {
 	x.body.Txs, x.results = make([][]byte, 0, count), make([][]byte, 0, count+1)
 	x.saved, x.inBlock = make([]savedTx, 0, count), make(recentTxs, count)
 	x.resultSpace = make([]byte, 0, 96*count)
+}
+
+// lookAhead is called before each transaction, and now and then prefetches the balances that the
+// next few will touch.
+func (x *execution) lookAhead(txs []*chain.Tx, next int) {
+	const window = state.PrefetchWidth / 2
+	if next%window != 0 {
+		return
+	}
+	count := 0
+	add := func(account chain.Address) {
+		x.keys[count] = app.AppendBalanceKey(x.keys[count][:0], account)
+		count++
+	}
+	for _, tx := range txs[next:min(next+window, len(txs))] {
+		add(tx.Sender)
+		if operation := x.rules.Application.Operation(tx.Operations[0].Kind); operation != nil {
+			if payee, ok := operation.Payee(tx.Operations[0].Body); ok {
+				add(payee)
+			}
+		}
+	}
+	x.draft.Prefetch(x.keys[:count])
 }
 
 func (x *execution) outcomeOf(id chain.TxID) (succeeded, saved bool) {

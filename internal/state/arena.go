@@ -109,6 +109,7 @@ func (p *pages) value(l leaf) []byte {
 // An arena hands out the places in its pages, and takes them back. It is the writer's alone.
 type arena struct {
 	pages
+	slab                 slab
 	nextBranch, nextUnit ref
 	freeBranches         []ref
 	// freeLeaves has one list for each size in units.
@@ -135,8 +136,8 @@ func (a *arena) newBranch(at position, child [2]ref) ref {
 	if !reused {
 		// There are fewer branches than leaves, so the limit on leaves covers these too.
 		if a.nextBranch%pageBranches == 0 {
-			a.branches = append(a.branches, new([pageBranches]branch))
-			a.hashes = append(a.hashes, new([pageBranches]chain.Hash))
+			a.branches = append(a.branches, newPage[[pageBranches]branch](&a.slab))
+			a.hashes = append(a.hashes, newPage[[pageBranches]chain.Hash](&a.slab))
 		}
 		node = a.nextBranch | branchFlag
 		a.nextBranch++
@@ -171,7 +172,7 @@ func (a *arena) placeLeaf(key []byte, length uint16, content []byte) ref {
 			if end > maxRef {
 				panic("state: the tree's keys and small values have outgrown 8 GiB")
 			}
-			a.leaves = append(a.leaves, new([pageUnits * leafUnit]byte))
+			a.leaves = append(a.leaves, newPage[[pageUnits * leafUnit]byte](&a.slab))
 			a.nextUnit = max(end, none+1)
 		}
 		node = a.nextUnit
