@@ -46,7 +46,7 @@ until [ "$(ledgers_with_power 1250000)" -ge 4 ]; do
   sleep 1
 done
 
-say "Every consumer now gives v1 a power of 1,250,000."
+say "Every consumer has followed: v1 has 1,250,000 of a power of 4,250,000."
 show "harbor status"
 
 if [ -t 0 ] && [ -t 1 ]; then
@@ -54,5 +54,4 @@ if [ -t 0 ] && [ -t 1 ]; then
   printf '  export HARBOR_HOME=%s\nPress Enter to stop it. ' "$HARBOR_HOME"
   read -r _ || true
 fi
-say "Stop the devnet."
-show "harbor devnet down"
+say "Done. The devnet is stopped and deleted."

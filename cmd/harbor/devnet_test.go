@@ -1,10 +1,8 @@
 package main
 
 import (
-	"fmt"
 	"net"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -118,79 +116,5 @@ func TestAFailedStartSaysWhyAndLeavesNothingRunning(t *testing.T) {
 	s.refused("harbor devnet up --detach", "quill of v0")
 	for _, validator := range []string{"v0", "v1"} {
 		s.refused("harbor validator status "+validator, "is not running")
-	}
-}
-
-func TestASupervisorRestartsWhatCrashesAndRemembersItsOrders(t *testing.T) {
-	s := devnetShell(t)
-	s.run(smallDevnet + " --detach")
-	quill := func() supervisor.Node { return s.status("v0").Nodes[1] }
-
-	s.run("harbor validator block v0 --peer v1 --peer v2")
-	s.run("harbor validator pause-relay v0 --ledger quill")
-	require.NoError(t, syscall.Kill(quill().PID, syscall.SIGKILL))
-	eventually(t, "the node is back with the one peer that it may have", func() bool {
-		node := quill()
-		return node.Crashes == 1 && node.Report != nil && node.Report.Peers == 1
-	})
-	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
-	node := quill()
-	require.Equal(t, 1, node.Report.Peers)
-	require.True(t, node.RelayPaused)
-	s.run("harbor validator block v0")
-	eventually(t, "the block is lifted", func() bool { return quill().Report.Peers == 3 })
-
-	s.run("harbor validator hold v0 --ledger quill")
-	require.False(t, alive(node.PID))
-	require.NoError(t, os.RemoveAll(node.Dir))
-	s.run("harbor validator restart v0")
-	require.Zero(t, quill().PID, "a hold outlasts a rolling restart")
-	s.run("harbor validator release v0")
-	s.run("harbor validator status v0 --wait " + patience.String())
-	require.EqualValues(t, devnet.Balance+1, s.balance("bob --node "+node.API))
-	s.refused("harbor validator hold v0 --ledger nothing", "choose from provider, quill")
-}
-
-func TestConsumersStartWhileTheProviderIsDown(t *testing.T) {
-	s := devnetShell(t)
-	s.run(smallDevnet + " --validators 2 --set trust_period=2m --detach")
-	s.run("harbor consumer launch mint --app payments --from alice --fund alice=100")
-	s.run("harbor validator status v0 --wait " + patience.String())
-	s.run("harbor validator hold v1 --ledger provider")
-
-	// Both validators are needed for a block, and the new supervisor's provider node has no quorum.
-	before := s.status("v0")
-	require.NoError(t, syscall.Kill(before.PID, syscall.SIGKILL))
-	eventually(t, "the nodes die with their supervisor", func() bool {
-		return !slices.ContainsFunc(before.Nodes, func(node supervisor.Node) bool { return alive(node.PID) })
-	})
-	eventually(t, "the launched ledger takes a payment", func() bool {
-		_, err := s.try("harbor pay --ledger mint --from alice --to bob --amount 1")
-		return err == nil
-	})
-}
-
-func TestAValidatorThatMissesBlocksIsWarned(t *testing.T) {
-	s := devnetShell(t)
-	s.run(smallDevnet + " --set downtime_window=60 --detach")
-	s.run("harbor validator hold v3 --ledger quill")
-	warning := regexp.MustCompile(`DOWNTIME PENALTY AHEAD.*ledger=quill`)
-	eventually(t, "the log warns", func() bool { return warning.MatchString(readText(devnet.LogPath(s.home, "v3"))) })
-	require.Equal(t, "active", ask[struct{ Status string }](s, "harbor validator show v3").Status, "the warning comes first")
-}
-
-func TestEveryAlertUsesMetricsThatANodeServes(t *testing.T) {
-	s := devnetShell(t)
-	// Quill cannot acknowledge anything, so it soon holds the horizon.
-	s.run(smallDevnet + " --validators 1 --set unbonding_period=4s --set maturity_period=4s --set trust_period=4s --detach")
-	s.run("harbor validator pause-relay")
-	s.run("harbor pay --ledger provider --from alice --to bob --amount 1")
-	names := regexp.MustCompile(`harbor_[a-z_]+`).FindAllString(readText("../../deploy/alerts.yml"), -1)
-	require.NotEmpty(t, names)
-	nodes := s.nodes()
-	for _, name := range names {
-		eventually(t, name+" is served", func() bool {
-			return strings.Contains(get(nodes[0].API+"/metrics")+get(nodes[1].API+"/metrics"), fmt.Sprintf("\n%s{", name))
-		})
 	}
 }

@@ -152,9 +152,17 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // alive is false for a zombie too, which is all that is left where nothing reaps orphans.
 func alive(pid int) bool {
-	state, _ := exec.Command("ps", "-o", "stat=", "-p", strconv.Itoa(pid)).Output()
-	state = bytes.TrimSpace(state)
-	return len(state) > 0 && state[0] != 'Z'
+	state := processField(pid, "stat")
+	return state != "" && state[0] != 'Z'
+}
+
+// processField returns a column of ps, or nothing if there is no such process.
+func processField(pid int, column string) string {
+	text, err := exec.Command("ps", "-ww", "-o", column+"=", "-p", strconv.Itoa(pid)).Output()
+	if errors.Is(err, exec.ErrNotFound) {
+		panic(err)
+	}
+	return strings.TrimSpace(string(text))
 }
 
 // get returns the body of a successful answer, or nothing.

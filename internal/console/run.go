@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,10 +20,15 @@ func Standard() *Console { return &Console{In: os.Stdin, Out: os.Stdout, Err: os
 
 // Main runs root on the process's arguments and exits. An interrupt ends the command's context.
 func (c *Console) Main(root *cobra.Command) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	code := c.Run(ctx, root, os.Args[1:])
-	stop()
-	os.Exit(code)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	// Catching a hang-up would undo nohup.
+	if !signal.Ignored(syscall.SIGHUP) {
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
+	// A later interrupt ends the process, but not the echo of the first that some parents pass on.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
+	os.Exit(c.Run(ctx, root, os.Args[1:]))
 }
 
 // Run gives root the global flags, runs it, and returns the exit code. A failure is one line on Err.

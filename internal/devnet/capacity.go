@@ -13,13 +13,13 @@ type resources struct {
 	files uint64
 }
 
-// The least that a process of a devnet takes once it runs. A devnet that fails these sums cannot
-// work. One that only just passes them has no room for load.
+// About what an idle process of a devnet takes. A devnet that fails these sums cannot work, and one
+// that only just passes them has no room for load.
 const (
-	processBytes    = 12 << 20
-	peerBytes       = 64 << 10
-	accountBytes    = 150
-	delegationBytes = 300
+	processBytes    = 8 << 20
+	peerBytes       = 48 << 10
+	accountBytes    = 90
+	delegationBytes = 100
 	processThreads  = 6
 	spareFiles      = 64
 )

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -65,14 +66,15 @@ func (k *keeper) progress(format string, arguments ...any) {
 	k.tell(news{Progress: fmt.Sprintf(format, arguments...)})
 }
 
-func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}) (err error) {
+func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}) error {
 	lock, err := home.Lock(lockPath(k.home))
 	if errors.Is(err, home.ErrLocked) {
 		return fmt.Errorf("the devnet in %s is running already; use it, or stop it with `harbor devnet down`", k.home)
 	} else if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
+	// The lock is never closed. It goes with this process, so Down waits for that too.
+	defer runtime.KeepAlive(lock)
 	var ports Reservation
 	defer ports.Release()
 	plan, err := k.plan(options, &ports)

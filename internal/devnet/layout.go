@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +29,7 @@ func (p *Plan) Prepare(h home.Home, validators ...int) error {
 	old, err := Load(h)
 	if errors.Is(err, ErrNoDevnet) {
 		err = checkVacant(h)
-	} else if err == nil && !(old.Options == p.Options && old.Seed == p.Seed && old.Time == p.Time && slices.Equal(old.Hosts, p.Hosts)) {
+	} else if err == nil && !reflect.DeepEqual(old, p) {
 		err = fmt.Errorf("the home %s holds another network; delete it, or use another --home", h)
 	}
 	if err != nil {
