@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"math"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,7 +61,6 @@ func TestDevnetsNeverShareAPort(t *testing.T) {
 	defer second.Release()
 	defer again.Release()
 	h := home.Home(t.TempDir())
-	require.NoError(t, os.Mkdir(h.Path("devnet"), 0o700))
 	hosts, err := first.Choose(h, 4)
 	require.NoError(t, err)
 	require.ErrorContains(t, again.retake(hosts), "ports are in use")

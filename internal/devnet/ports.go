@@ -86,16 +86,18 @@ func (r *Reservation) retake(hosts []Host) error {
 	return nil
 }
 
-// A claim is a link from a block to the devnet that chose it. While that devnet's folder exists, new
-// ones prefer other blocks, so that it can start again. It is a courtesy, and failing costs only that.
+// A claim is a link from a block to a folder in the devnet that chose it. While that exists, new
+// devnets prefer other blocks, so that it can start again. It is a courtesy, and failing costs only that.
 func claimPath(base uint16) string {
 	return filepath.Join(os.TempDir(), fmt.Sprintf("harbor-ports-%d", os.Getuid()), strconv.Itoa(int(base)))
 }
 
 func claim(h home.Home, base uint16) {
+	mark := h.Path("devnet", "ports", strconv.Itoa(int(base)))
+	_ = os.MkdirAll(mark, 0o700)
 	_ = os.Mkdir(filepath.Dir(claimPath(base)), 0o700)
 	_ = os.Remove(claimPath(base))
-	_ = os.Symlink(h.Path("devnet"), claimPath(base))
+	_ = os.Symlink(mark, claimPath(base))
 }
 
 func claimed(base uint16) bool {

@@ -35,8 +35,8 @@ type startup struct {
 	failures chan error
 }
 
-// startNodes starts the ledgers in waves. A new node shakes hands with every peer at once, and if too
-// many share a core the handshakes time out and start again, for ever.
+// startNodes starts the ledgers in waves. A new node shakes hands with every peer at once, and when
+// too many share a core they starve each other, so that none ever catches up.
 func (s *startup) startNodes(ctx context.Context) error {
 	wave := max(1, 2*linksPerCore*runtime.GOMAXPROCS(0)/(s.plan.Operators()*s.plan.Operators()))
 	for count, last := wave, false; !last; count += wave {
