@@ -45,21 +45,17 @@ func (p *program) consumerCommand() *cobra.Command {
 	)
 }
 
-// launchedConsumer returns the record of a consumer that has, or had, nodes.
-func (p *program) launchedConsumer(ctx context.Context, name string) (provider.Ledger, error) {
-	record, err := p.ledgerRecord(ctx, name)
+var errNotConsumer = errors.New("the provider is not a consumer; `harbor consumer list` shows those")
+
+func (p *program) proposeRetirement(ctx context.Context, args []string) (provider.Motion, error) {
+	record, err := p.ledgerRecord(ctx, args[0])
 	switch {
 	case err != nil:
 	case record.ID == chain.ProviderID:
-		err = errors.New("the provider is not a consumer; `harbor consumer list` shows those")
+		err = errNotConsumer
 	case record.State == provider.StateLaunching:
-		err = fmt.Errorf("%s has not launched yet; see `harbor consumer show %[1]s`", name)
+		err = fmt.Errorf("%s has not launched, and lapses unless it is approved; see `harbor consumer show %[1]s`", record.Name)
 	}
-	return record, err
-}
-
-func (p *program) proposeRetirement(ctx context.Context, args []string) (provider.Motion, error) {
-	record, err := p.launchedConsumer(ctx, args[0])
 	return provider.Motion{Retire: &record.ID}, err
 }
 
@@ -122,13 +118,16 @@ type consumerReport struct {
 }
 
 func (p *program) showConsumer(ctx context.Context, name string) error {
+	if name == chain.ProviderName {
+		return errNotConsumer
+	}
 	record, err := p.ledgerRecord(ctx, name)
 	if err != nil {
 		return err
 	}
 	report := consumerReport{Ledger: record}
 	// With --node only the provider's node may be asked.
-	if record.State != provider.StateLaunching && record.ID != chain.ProviderID && p.Node == "" {
+	if record.State != provider.StateLaunching && p.Node == "" {
 		ledger, err := p.ledger(ctx, name)
 		if err != nil {
 			return err

@@ -172,7 +172,10 @@ func (l *launch) awaitFirstBlock(ctx context.Context, name string) error {
 	}
 	return poll(ctx, func() (bool, error) {
 		// Errors are expected while the nodes start.
-		status, _ := ledger.Status(ctx)
-		return status != nil && status.Height > 0 && status.State == api.StateRunning, nil
+		if status, _ := ledger.Status(ctx); status == nil || status.Height == 0 || status.State != api.StateRunning {
+			return false, nil
+		}
+		proven, _ := ledger.Header(ctx, 0)
+		return proven != nil, nil
 	})
 }

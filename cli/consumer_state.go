@@ -98,7 +98,7 @@ as a file for harbor consumer launch --state. The state is final once the ledger
 		ctx, name := command.Context(), args[0]
 		e := export{File: cmp.Or(*out, name+".state")}
 		if name == chain.ProviderName {
-			return errors.New("the provider is not a consumer; `harbor consumer list` shows those")
+			return errNotConsumer
 		}
 		// The state comes from the consumer alone, which may outlive the provider's nodes.
 		brief, cancel := context.WithTimeout(ctx, statusWithin)

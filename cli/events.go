@@ -68,6 +68,10 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 			}
 		}
 	}
+	// Saying nothing would let an exchange with another ledger's cursor miss every deposit.
+	if filter.After.Height > ledger.Seen()+1 {
+		return fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", filter.After, name, ledger.Seen())
+	}
 	if count == 0 {
 		p.Progress("There are no such events on %s yet.", name)
 	}

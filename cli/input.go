@@ -70,6 +70,18 @@ func ledgerFlag(command *cobra.Command) *string {
 	return requiredFlag(command, "ledger", "the ledger's `name`, as harbor status lists it")
 }
 
+// accountFlags lets a command that reads an account take it as its argument or as --from.
+func (p *program) accountFlags(command *cobra.Command) (account func(args []string) (chain.Address, error)) {
+	command.Args = cobra.MaximumNArgs(1)
+	from := command.Flags().String("from", "", "the `account`, in place of the argument")
+	return func(args []string) (chain.Address, error) {
+		if text := append(args, *from)[0]; text != "" {
+			return p.Home.Account(text)
+		}
+		return chain.Address{}, errors.New("the account is missing; give a key's name or an address, as the argument or with --from")
+	}
+}
+
 // unusedFlags lets a verb take flags that its siblings need, so that a script can pass the same to all.
 func unusedFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {

@@ -130,18 +130,6 @@ func (p *program) itemShowCommand() *cobra.Command {
 	return command
 }
 
-// accountFlags lets a command that reads an account take it as its argument or as --from.
-func (p *program) accountFlags(command *cobra.Command) (account func(args []string) (chain.Address, error)) {
-	command.Args = cobra.MaximumNArgs(1)
-	from := command.Flags().String("from", "", "the `account`, in place of the argument")
-	return func(args []string) (chain.Address, error) {
-		if text := append(args, *from)[0]; text != "" {
-			return p.Home.Account(text)
-		}
-		return chain.Address{}, errors.New("the account is missing; give a key's name or an address, as the argument or with --from")
-	}
-}
-
 func (p *program) itemListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list [ACCOUNT]",

@@ -124,10 +124,17 @@ func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key chain.Pri
 	return client.Sign(ledger.Domain(), key, s.draft)
 }
 
+// slowAfter is when a person who waits for a receipt is told the id to look up later.
+const slowAfter = 5 * time.Second
+
 // transact sends a signed transaction and returns its receipt if it succeeded. A script also gets
 // the receipt of one that failed, since that proves it can never succeed.
 func (p *program) transact(ctx context.Context, ledger *client.Ledger, tx *chain.Tx) (*client.Receipt, error) {
+	notice := time.AfterFunc(slowAfter, func() {
+		p.Progress("Still waiting for transaction %v, which can be saved until %v.", tx.ID, tx.Guard.Expiry)
+	})
 	receipt, err := ledger.Send(ctx, tx)
+	notice.Stop()
 	if err != nil {
 		return nil, explainRefusal(err)
 	}

@@ -55,15 +55,11 @@ It answers within seconds and exits 0 whatever the states are. A ledger whose no
 do not answer is shown as stalled.`,
 		Example: "  harbor status",
 		RunE: func(command *cobra.Command, _ []string) error {
-			c, err := p.Connect()
-			if err != nil {
-				return err
-			}
 			survey := p.surveyNetwork
 			if p.Node != "" {
 				survey = p.surveyNode
 			}
-			ledgers, err := survey(command.Context(), c)
+			ledgers, err := survey(command.Context())
 			if err != nil {
 				return err
 			}
@@ -72,7 +68,11 @@ do not answer is shown as stalled.`,
 	}
 }
 
-func (p *program) surveyNode(ctx context.Context, _ *client.Client) ([]*ledgerStatus, error) {
+func (p *program) surveyNode(ctx context.Context) ([]*ledgerStatus, error) {
+	// Connecting checks the home and the URL.
+	if _, err := p.Connect(); err != nil {
+		return nil, err
+	}
 	brief, cancel := context.WithTimeout(ctx, statusWithin)
 	defer cancel()
 	claimed, err := api.Dial(api.NewHTTPClient(), p.Node).GetStatus(brief, &harborv1.GetStatusRequest{})
@@ -88,7 +88,11 @@ func (p *program) surveyNode(ctx context.Context, _ *client.Client) ([]*ledgerSt
 
 // surveyNetwork asks the ledgers that the profile remembers while it waits for the provider's list,
 // so that a provider which is down costs one wait and hides nothing.
-func (p *program) surveyNetwork(ctx context.Context, c *client.Client) ([]*ledgerStatus, error) {
+func (p *program) surveyNetwork(ctx context.Context) ([]*ledgerStatus, error) {
+	c, err := p.Connect()
+	if err != nil {
+		return nil, err
+	}
 	type inspection struct {
 		id     chain.LedgerID
 		result func() *ledgerStatus
@@ -192,10 +196,12 @@ func (s *ledgerStatus) read(ctx context.Context, ledger *client.Ledger, newest *
 // add brings in the provider's record. It knows of a retirement before a stalled consumer does.
 func (s *ledgerStatus) add(record provider.Ledger) {
 	s.Application = record.Terms.Application
+	// A founding ledger starts with the provider, so silence from it is never a launch.
+	isNew := record.LaunchHeight > 0 && time.Since(record.LaunchTime.Std()) < startWithin
 	switch {
 	case record.State != provider.StateRunning:
 		s.State = record.State
-	case s.Height == 0 && s.ID != chain.ProviderID && time.Since(record.LaunchTime.Std()) < startWithin:
+	case isNew && s.Height == 0 && record.ReportedHeight == 0:
 		s.State = api.StateLaunching
 	}
 }
@@ -223,7 +229,7 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 		case l.Problem != "" && l.State != api.StateLaunching:
 			fmt.Fprintf(w, "%s: %s\n", l.Name, console.Text(l.Problem))
 		case l.State == api.StateStalled:
-			fmt.Fprintf(w, "%s: no block since %v. It needs over two thirds of the power up and connected.\n", l.Name, l.Time)
+			fmt.Fprintf(w, "%s: no block since %v; over two thirds of the power must be up and connected.\n", l.Name, l.Time)
 		}
 	}
 }

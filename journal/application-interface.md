@@ -46,7 +46,7 @@ seconds each with all of that.
 - **A nil `*Failure` escaped the recovery.** A handler that returned or panicked with one gave an error whose
   methods dereferenced nil later, outside any `recover`. The interface's unit tests found it.
 - **Solvency needed an invariant, not a check.** With interest paid out first, a liquidator of a long-neglected
-  loan could take more than the pool held for it. Working an example by hand showed this before any code.
+  loan could take more than the pool held for it. Working through an example showed this before any code.
   A debt now stops at its deposit and the bonus comes only from the rest, which also rules out overflow.
 - **A deposit is not bounded by the supply**, since borrowed funds can be deposited again. It has its own check.
 

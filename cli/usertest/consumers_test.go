@@ -84,8 +84,9 @@ func resumeLaunch(sh shell) {
 	sh.refuse("without a valid first state", "consumer approve later --from v0")
 	sh.refuse("name_in_use", "consumer launch later --app payments --from carol")
 
-	sh.run(launch)
+	sh.refuse("later still awaits approval", launch+" --wait 1ns")
 	sh.run("consumer approve later --from v0")
+	sh.await("it runs", func() bool { return sh.status("later")["state"] == "running" })
 	require.EqualValues(sh, 9, sh.balance("bob", "later"))
 }
 

@@ -113,6 +113,7 @@ func giveBadInput(sh shell) {
 		"settings vote trust_period=1h --from v0":                 "trust_period",
 		"events --ledger quill --after yesterday":                 "not a cursor",
 		`tx call pay {"amout":1} --ledger quill --from alice`:     `their form is {"to":"","amount":0}`,
+		"events --ledger quill --after 999999:1":                  "past the newest block",
 		"query weather --ledger tessel":                           "balance, supply, item, items",
 		"evidence submit " + sh.file(`{"first": 1}`):              "not evidence",
 		"receipt verify " + os.DevNull:                            "not a receipt",

@@ -74,12 +74,32 @@ func doubleSign(sh shell, validator int) *chain.Evidence {
 	return &chain.Evidence{Ledger: quill.Domain().Ledger, First: vote(1), Second: vote(2), Anchor: &anchor.CertifiedHeader}
 }
 
+func TestAJailedValidatorReturnsWhenUnjailed(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set downtime_window=15 --set downtime_outcome=jail")
+	v3 := devnet.Control(sh.home, "v3")
+	require.NoError(t, v3.Hold(t.Context(), "quill"))
+	sh.await("its slash is collected", func() bool {
+		penalties := sh.json("validator show v3").list("penalties")
+		return len(penalties) > 0 && penalties[0]["settled"] == true
+	})
+	require.Equal(t, "jailed", sh.json("validator show v3")["status"])
+
+	require.NoError(t, v3.Release(t.Context(), "quill"))
+	sh.refuse("only the validator's operator", "validator unjail v3 --from v0")
+	sh.run("validator unjail v3")
+	require.Subset(t, sh.json("validator show v3"), object{"status": "active", "stake": 999_900.0})
+}
+
 func TestStatusSucceedsWhateverIsHaltedOrDown(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1 --set trust_period=8s")
 	becomes := func(ledger, state string) {
 		sh.await(ledger+" is "+state, func() bool { return sh.status(ledger)["state"] == state })
 	}
+	sh.control(supervisor.Control.Hold, "quill")
+	require.Equal(t, "stalled", sh.status("quill")["state"])
+	sh.control(supervisor.Control.Release, "quill")
 	becomes("quill", "running")
 	require.Subset(t, sh.status("quill").list("validators")[0], object{"name": "v0", "power": 1_000_000.0})
 	require.Contains(t, sh.status("quill"), "provider_height")
