@@ -22,13 +22,14 @@ type adversary struct {
 }
 
 const (
-	equivocator = "equivocator"
-	twins       = "twins"
-	withholder  = "withholder"
-	timeLiar    = "time liar"
-	censor      = "attendance censor"
-	badSyncPeer = "bad sync peer"
-	garbler     = "garbage sender"
+	equivocator     = "equivocator"
+	twins           = "twins"
+	withholder      = "withholder"
+	timeLiar        = "time liar"
+	censor          = "attendance censor"
+	badSyncPeer     = "bad sync peer"
+	snapshotDangler = "snapshot dangler"
+	garbler         = "garbage sender"
 )
 
 var allAdversaries []adversary
@@ -42,6 +43,7 @@ func init() {
 		{timeLiar, true, lieAboutTime},
 		{censor, true, censorAttendance},
 		{badSyncPeer, false, serveLies},
+		{snapshotDangler, false, dangleSnapshot},
 		{garbler, false, garble},
 	}
 }

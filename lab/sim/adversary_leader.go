@@ -105,5 +105,5 @@ func (p *process) copyMachine() *ledger.Machine {
 	}
 	version := p.engine.Pin()
 	defer version.Release()
-	return must(ledger.Resume(p.rules(), p.ledger.genesis, must(load(save(version))), head.Header))
+	return must(ledger.Resume(p.rules(), p.ledger.genesis, must(open(save(version)).Load()), head.Header))
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/wire"
@@ -30,6 +31,28 @@ func serveLies(w *world, _ *validator) cheat {
 		}
 		e.post(m)
 		return true
+	}
+}
+
+// dangleSnapshot keeps offering a snapshot of its newest block. It proves the block and gives a
+// manifest, but never a chunk, nor a block to run.
+func dangleSnapshot(w *world, v *validator) cheat {
+	w.every(time.Second, func() {
+		for _, n := range v.nodes {
+			if n.isAwake() {
+				height := n.process.engine.Head().Height
+				for _, e := range n.process.ends {
+					e.post(&wire.Message{Status: &wire.Status{Position: chain.Position{Height: height + 1}, Snapshots: []uint64{height}}})
+				}
+			}
+		}
+	})
+	return func(e *end, m *wire.Message) bool {
+		if m.Chunk != nil && m.Chunk.Piece == 0 {
+			manifest := open(e.owner.ledger.firstState).Manifest()
+			e.post(&wire.Message{Chunk: &wire.Chunk{WantChunk: m.Chunk.WantChunk, Data: manifest}})
+		}
+		return m.Status != nil || m.Chunk != nil || m.Block != nil && m.Block.Part == wire.PartBody
 	}
 }
 

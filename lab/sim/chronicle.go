@@ -62,11 +62,11 @@ func save(version *state.Version) []byte {
 	return file.Bytes()
 }
 
-func load(file []byte) (*state.Tree, error) {
-	return must(snapshot.Open(bytes.NewReader(file), int64(len(file)))).Load()
+func open(file []byte) *snapshot.File {
+	return must(snapshot.Open(bytes.NewReader(file), int64(len(file))))
 }
 
-func (c *chronicle) loadFirstState() (*state.Tree, error) { return load(c.firstState) }
+func (c *chronicle) loadFirstState() (*state.Tree, error) { return open(c.firstState).Load() }
 
 func (c *chronicle) String() string   { return c.genesis.Name }
 func (c *chronicle) isProvider() bool { return c.genesis.Ledger == chain.ProviderID }

@@ -15,6 +15,8 @@ const (
 	meshPeriod = 250 * time.Millisecond
 	// linkPatience is the longest that a link survives in silence.
 	linkPatience = 6 * time.Second
+	// perByte gives each node an uplink of 500 Mbit/s.
+	perByte = 16 * time.Nanosecond
 )
 
 // The mesh is what is wrong with the network just now.
@@ -186,6 +188,10 @@ func (e *end) carry(raw []byte, lane int) {
 	from, to, w := e.owner.node, e.far.owner.node, e.owner.world
 	w.fingerprint = w.fingerprint*31 + uint64(w.now) + uint64(crc32.ChecksumIEEE(raw))
 	delay := 50*time.Microsecond + from.distance + to.distance + w.upTo(w.plan.latency/10)
+	if lane == bulkLane {
+		from.uplinkFreeAt = max(from.uplinkFreeAt, w.now) + time.Duration(len(raw))*perByte
+		delay += from.uplinkFreeAt - w.now
+	}
 	arrive := func() { e.far.arrive(raw) }
 	for _, detour := range w.mesh.detours {
 		if extras := (*detour)(from, to); extras != nil {

@@ -31,6 +31,9 @@ type node struct {
 	skew, step time.Duration
 	// distance is its share of the latency to any other node.
 	distance time.Duration
+	// uplinkFreeAt is when all the bulk that it has sent will have left.
+	uplinkFreeAt time.Duration
+	seeds        []string
 	// process is nil while the node is down.
 	process *process
 	// heldUntil is when power returns, if it has failed everywhere.
@@ -92,7 +95,7 @@ func (n *node) start() {
 	p := &process{node: n, startedAt: w.now}
 	binary.BigEndian.PutUint64(p.id[:], w.rng.Uint64())
 	config := engine.Config{
-		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Salt: w.rng.Uint32(),
+		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: blockstore.Options{SegmentBlocks: w.plan.segmentBlocks},
 		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Log: slog.New(slog.DiscardHandler),
 		OnFinal: p.onFinal, OnTurn: func() {},

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"io"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
+	counts, violation := RunMany(t.Context(), 1, quickSeeds, runtime.GOMAXPROCS(0), func(Counts) {})
+	require.Nil(t, violation)
+	require.Equal(t, quickSeeds, counts.Runs)
+	require.Greater(t, counts.Blocks, 20*quickSeeds)
+	require.Greater(t, counts.Faults, 10*quickSeeds)
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout"} {
+		require.Positive(t, counts.Reached[what], what)
+	}
+}
+
+const quickSeeds = 16
+
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	t.Parallel()
+	first, second := Run(101, nil), Run(102, nil)
+	require.Equal(t, first, Run(101, io.Discard), "a trace must not change the run")
+	require.Equal(t, second, Run(102, nil))
+	require.NotEqual(t, first.Fingerprint, second.Fingerprint)
+}
+
+func TestEachAdversaryCostsNothingButTime(t *testing.T) {
+	t.Parallel()
+	for _, a := range allAdversaries {
+		t.Run(a.name, func(t *testing.T) {
+			t.Parallel()
+			p := withCheat(calmPlan(4, 1), a.name)
+			p.storm, p.faultGap, p.churn, p.faults = 12*time.Second, time.Second, 1, allFaults
+			s := newScript(t, p)
+			s.storm()
+			s.recovers()
+		})
+	}
+}
+
+func TestCheatsAndLostDisksStayUnderAThird(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, withCheat(calmPlan(7, 0), withholder))
+	first, other := s.nodes[0], s.nodes[1]
+	require.True(t, first.loseData(first.disk.Clone()))
+	require.False(t, other.loseData(other.disk.Clone()), "three of seven would be faulty")
+	first.start()
+	s.awaitLevel(first)
+	require.True(t, other.loseData(other.disk.Clone()), "the first has recovered")
+}
