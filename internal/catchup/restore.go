@@ -36,6 +36,9 @@ const (
 	// stuckAfter is how long blocks may fail to come before any later snapshot will do, and how
 	// long a snapshot may fail to come before another is tried.
 	stuckAfter = 5 * time.Second
+	// blocksWait is how long chunks have the links to themselves. It runs once until a snapshot is
+	// whole, so a peer that offers snapshots and never delivers cannot keep blocks from coming.
+	blocksWait = 10 * time.Second
 	logEvery   = 5 * time.Second
 )
 
@@ -49,7 +52,7 @@ func (r *restore) close() error {
 }
 
 // advanceRestore moves a restore on, starting one if it is called for. restoring means that the
-// snapshot is sure to exist, so that fetching blocks meanwhile would be a waste.
+// snapshot should soon be whole, so that fetching blocks meanwhile would be a waste.
 func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found, restoring bool, err error) {
 	if r := s.restore; r != nil && (r.height <= head.Height || now >= r.progressAt+stuckAfter) {
 		for _, from := range s.asker.sources {
@@ -82,7 +85,10 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 		err = fmt.Errorf("fetching the state of block %d: %w", r.height, err)
 	}
 	s.asker.wakeBy(r.progressAt + stuckAfter)
-	return found, r.chunks != nil, err
+	if restoring = r.chunks != nil && now < s.blocksResumeAt; restoring {
+		s.asker.wakeBy(s.blocksResumeAt)
+	}
+	return found, restoring, err
 }
 
 // chooseSnapshot returns the height that most sources offer among those worth jumping to, or 0.
@@ -198,6 +204,9 @@ func (s *Sync) chooseManifest() error {
 		return nil //nolint:nilerr // The peer is at fault, not this node.
 	}
 	r.chunks, r.helpers, r.progressAt = chunks, agreeing, s.asker.now
+	if s.blocksResumeAt == 0 {
+		s.blocksResumeAt = s.asker.now + blocksWait
+	}
 	var err error
 	r.download, err = resumeDownload(s.config.Disk, r.height, chunks)
 	return err
@@ -234,7 +243,7 @@ func (s *Sync) gather() (Found, error) {
 	if err == nil {
 		err = s.config.Blocks.Append(r.record)
 	}
-	s.restore = nil
+	s.restore, s.blocksResumeAt = nil, 0
 	if err = errors.Join(err, r.download.remove()); err != nil {
 		return Found{}, err
 	}

@@ -47,6 +47,8 @@ type Sync struct {
 	config  Config
 	asker   asker
 	restore *restore
+	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
+	blocksResumeAt time.Duration
 	// head is the height of the node's head, and behindSince when it was first seen to trail there.
 	head        uint64
 	behindSince time.Duration
