@@ -157,7 +157,7 @@ func Nodes(ctx context.Context, h home.Home) ([]supervisor.Node, error) {
 	names := plan.Local(h)
 	lists := make([][]supervisor.Node, len(names))
 	var group errgroup.Group
-	group.SetLimit(16)
+	group.SetLimit(askAtOnce)
 	for i, name := range names {
 		group.Go(func() (err error) {
 			lists[i], err = Control(h, name).Nodes(ctx)

@@ -5,15 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harbor/chain"
 	"harbor/internal/supervisor"
 )
 
 const (
-	readyPoll     = 50 * time.Millisecond
+	readyPoll     = 100 * time.Millisecond
 	progressEvery = 5 * time.Second
+	askAtOnce     = 16
 	// A node that has crashed this often since the start will not do better by waiting.
 	hopelessCrashes = 4
 	// A machine can shake about this many hands for each core, well before any handshake times out.
@@ -29,8 +33,10 @@ func (o *Options) patience() time.Duration {
 // A startup takes a devnet from supervisors that hold their nodes to ledgers that make blocks.
 type startup struct {
 	*keeper
-	plan        *Plan
-	began, told time.Time
+	plan    *Plan
+	began   time.Time
+	telling sync.Mutex
+	told    time.Time
 	// failures has the first supervisor that ended.
 	failures chan error
 }
@@ -38,23 +44,43 @@ type startup struct {
 // startNodes starts the ledgers in waves. A new node shakes hands with every peer at once, and when
 // too many share a core they starve each other, so that none ever catches up.
 func (s *startup) startNodes(ctx context.Context) error {
-	wave := max(1, 2*linksPerCore*runtime.GOMAXPROCS(0)/(s.plan.Operators()*s.plan.Operators()))
-	for count, last := wave, false; !last; count += wave {
+	size := max(1, 2*linksPerCore*runtime.GOMAXPROCS(0)/(s.plan.Operators()*s.plan.Operators()))
+	for first := 0; first <= s.plan.Consumers; first += size {
 		// Ledgers that were launched since the founding join the last wave.
-		if last = count > s.plan.Consumers; last {
-			count = chain.MaxLedgers
+		w := wave{first, first + size}
+		if w.end > s.plan.Consumers {
+			w.end = chain.MaxLedgers
 		}
-		// Asking one validator at a time takes little from a machine that is busy starting. By the time
-		// that the first is ready, most others are too.
-		for _, step := range []func(context.Context, string, int) (string, error){s.release, s.check} {
+		for _, step := range []func(context.Context, string, wave) (string, error){s.release, s.check} {
+			group, ctx := errgroup.WithContext(ctx)
+			// Asking a few validators at a time takes little from a machine that is busy starting.
+			group.SetLimit(askAtOnce)
 			for _, name := range s.plan.Names() {
-				if err := s.await(ctx, name, func() (string, error) { return step(ctx, name, count) }); err != nil {
-					return err
-				}
+				group.Go(func() error { return s.await(ctx, name, func() (string, error) { return step(ctx, name, w) }) })
+			}
+			if err := group.Wait(); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// A wave is a range of each validator's nodes.
+type wave struct{ first, end int }
+
+func (w wave) of(nodes []supervisor.Node) []supervisor.Node {
+	return nodes[min(w.first, len(nodes)):min(w.end, len(nodes))]
+}
+
+// waiting tells the user what the devnet waits for, now and then.
+func (s *startup) waiting(what string) {
+	s.telling.Lock()
+	defer s.telling.Unlock()
+	if min(time.Since(s.began), time.Since(s.told)) > progressEvery {
+		s.told = time.Now()
+		s.progress("Still starting: %s", what)
+	}
 }
 
 // await repeats a step for a validator until it names nothing to wait for.
@@ -62,7 +88,9 @@ func (s *startup) await(ctx context.Context, name string, step func() (waitingFo
 	for {
 		waitingFor, err := step()
 		switch {
-		case errors.Is(err, supervisor.ErrNotRunning) || ctx.Err() != nil:
+		case ctx.Err() != nil:
+			return errors.New("the devnet was stopped before it was ready")
+		case errors.Is(err, supervisor.ErrNotRunning):
 			waitingFor = "the supervisor of " + name + " is not running"
 		case err != nil:
 			return fmt.Errorf("the devnet did not start: %w; see %s", err, LogPath(s.home, name))
@@ -72,25 +100,21 @@ func (s *startup) await(ctx context.Context, name string, step func() (waitingFo
 		if time.Since(s.began) > s.plan.patience() {
 			return fmt.Errorf("the devnet did not start in time: %s; see %s", waitingFor, LogPath(s.home, name))
 		}
-		if min(time.Since(s.began), time.Since(s.told)) > progressEvery {
-			s.told = time.Now()
-			s.progress("Still starting: %s", waitingFor)
-		}
+		s.waiting(waitingFor)
 		select {
 		case <-time.After(readyPoll):
 		case err := <-s.failures:
 			return err
 		case <-ctx.Done():
-			return errors.New("the devnet was stopped before it was ready")
 		}
 	}
 }
 
-// release starts the first count nodes of a validator.
-func (s *startup) release(ctx context.Context, name string, count int) (waitingFor string, _ error) {
+// release starts a validator's nodes of one wave.
+func (s *startup) release(ctx context.Context, name string, w wave) (waitingFor string, _ error) {
 	nodes, err := Control(s.home, name).Nodes(ctx)
 	var held []string
-	for _, node := range nodes[:min(count, len(nodes))] {
+	for _, node := range w.of(nodes) {
 		if node.Held {
 			held = append(held, node.Ledger)
 		}
@@ -101,13 +125,13 @@ func (s *startup) release(ctx context.Context, name string, count int) (waitingF
 	return "", err
 }
 
-// check describes one of a validator's first count nodes that is not ready, or nothing if all are.
-func (s *startup) check(ctx context.Context, name string, count int) (waitingFor string, _ error) {
+// check describes a validator's node of one wave that is not ready, or nothing if all are.
+func (s *startup) check(ctx context.Context, name string, w wave) (waitingFor string, _ error) {
 	status, err := Control(s.home, name).Status(ctx)
 	if err != nil {
 		return "", err
 	}
-	for _, node := range status.Nodes[:min(count, len(status.Nodes))] {
+	for _, node := range w.of(status.Nodes) {
 		switch {
 		case isReady(node, chain.TimeOf(s.began)):
 		case node.Crashes >= hopelessCrashes:
