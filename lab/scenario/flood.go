@@ -94,6 +94,14 @@ func playEvidenceFlood(s *stage) error {
 
 // commit double-signs on up to five consumers, each cut off from the provider at another stake.
 func (s *stage) commit(c *crime) error {
+	// Odd amounts make nearly every share a matter of rounding.
+	odd := make([]order, len(c.keys))
+	for i, key := range c.keys {
+		odd[i] = order{key, provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: 1 + s.rng.Uint64N(19)})}
+	}
+	if _, err := s.do(odd...); err != nil {
+		return err
+	}
 	scenes := s.consumers[:min(len(s.consumers), 5)]
 	// Stake rises and then falls, so that the worst offence is neither the first nor the last.
 	peak := len(scenes) / 2
