@@ -63,14 +63,14 @@ func (w *world) corrupt(v *validator) {
 	})
 }
 
-// signAs signs anything in a validator's name, if it has a seat at that height.
-func (c *chronicle) signAs(v *validator, statement chain.Statement) (chain.Vote, bool) {
+// signAs signs anything in a validator's name. It must have a seat at that height.
+func (c *chronicle) signAs(v *validator, statement chain.Statement) chain.Vote {
 	for _, key := range v.keys {
 		if index, seated := c.signersOf(statement.Height).ByKey(key.Public()); seated {
-			return chain.SignVote(c.genesis.Domain, key, index, statement), true
+			return chain.SignVote(c.genesis.Domain, key, index, statement)
 		}
 	}
-	return chain.Vote{}, false
+	panic(v.name + " has no seat")
 }
 
 // conspire makes a certificate as soon as the votes that honest validators have sent to anyone, and
@@ -93,7 +93,7 @@ func (w *world) conspire(c *chronicle, statement chain.Statement) {
 		return
 	}
 	for _, v := range forgers {
-		vote, _ := c.signAs(v, statement)
+		vote := c.signAs(v, statement)
 		votes = append(votes, vote)
 	}
 	message := &wire.Message{Certificate: new(chain.NewCertificate(set, votes))}

@@ -19,7 +19,7 @@ func equivocate(w *world, v *validator) cheat {
 		if m.Vote != nil && m.Vote.Vote.Kind != chain.KindSkip && w.chance(brazen) {
 			statement := m.Vote.Vote.Statement
 			statement.Block[0]++
-			vote, _ := e.owner.ledger.signAs(v, statement)
+			vote := e.owner.ledger.signAs(v, statement)
 			e.post(&wire.Message{Vote: &wire.Vote{Vote: vote}})
 		}
 		return m.Proposal != nil && w.chance(0.5) && propose(e, m.Proposal)
@@ -88,7 +88,7 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 		return nil
 	}
 	p.world.reach("forged proposal")
-	vote, _ := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: executed.Hash})
+	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: executed.Hash})
 	schedule := consensus.NewSchedule(c.genesis.Ledger, position.Height, head.NextSigners, head.Absent)
 	body := must(spread.Cut(executed.Block.Body, len(schedule.Attending(0))-1))
 	messages := []*wire.Message{{Proposal: &wire.Proposal{Vote: vote, Header: executed.Block.Header, Layout: body.Layout()}}}

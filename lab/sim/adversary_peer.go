@@ -167,8 +167,8 @@ func (w *world) rogueEvidence(c *chronicle) *chain.Delivery {
 	evidence.Second.Block[0] += byte(w.rng.IntN(2))
 	for _, member := range b.signers.Members() {
 		if v := w.validatorOf(member); v.forges && w.chance(0.7) {
-			evidence.First, _ = c.signAs(v, b.Certificate.Statement)
-			evidence.Second, _ = c.signAs(v, chain.Statement{Kind: chain.KindCommit, Position: b.Certificate.Position})
+			evidence.First = c.signAs(v, b.Certificate.Statement)
+			evidence.Second = c.signAs(v, chain.Statement{Kind: chain.KindCommit, Position: b.Certificate.Position})
 		}
 	}
 	return &chain.Delivery{Evidence: evidence}

@@ -13,6 +13,7 @@ const (
 	promiseOneBlock = "one block at each height"
 	promiseOneVote  = "no honest key signs two conflicting votes"
 	promiseReceipts = "every receipt stands"
+	promiseFresh    = "a node catches up before it answers"
 	promiseOnce     = "a transaction applies at most once"
 	promiseTime     = "no block is from the future"
 	promiseUpdates  = "updates apply in order"

@@ -152,15 +152,31 @@ func (p *process) checkSaved() {
 	}
 }
 
-// lacksBlocks reads a node's whole log, and returns the first block that should be there and is not.
+// checkCaughtUp runs when a process first would answer a query. A quorum of the set has told it that
+// there is no later block, and that proves nothing only if the set was then replaced. A follower
+// hears no quorum.
+func (p *process) checkCaughtUp() {
+	c, next := p.ledger, p.engine.Head().Height+1
+	if p.validator != nil && next < p.finalAtStart && c.signersOf(next).Hash() == c.signersOf(next+1).Hash() {
+		p.world.violate(promiseFresh, "%v answers from block %d, though block %d was final before it started", p, next-1, p.finalAtStart)
+	}
+}
+
+// lacksBlocks reads a node's whole log, newest first, and returns a block that should be there and is not.
 func (p *process) lacksBlocks() error {
 	first := uint64(1)
 	if p.validator != nil && p.validator.keepBlocks > 0 {
-		first = p.engine.Blocks().First()
+		if first = max(p.engine.Blocks().First(), 1); first > 1 {
+			p.world.reach("pruned log")
+		}
 	}
-	for height := first; height <= p.engine.Head().Height; height++ {
+	for height := p.engine.Head().Height; height >= first; height-- {
 		record, err := p.engine.Blocks().Record(height)
 		if err != nil {
+			if p.world.plan.prunes() && !p.couldFetch(height) {
+				p.world.reach("old block pruned or lost by every peer")
+				return nil
+			}
 			return fmt.Errorf("%v lacks a block: %w", p, err)
 		}
 		b := p.ledger.blocks[height]
@@ -168,8 +184,13 @@ func (p *process) lacksBlocks() error {
 			p.world.violate(promiseReceipts, "%v holds another block %d than the one that was final", p, height)
 		}
 	}
-	if first > 1 {
-		p.world.reach("pruned log")
-	}
 	return nil
+}
+
+// couldFetch is false when the few peers that do not prune have lost a block too.
+func (p *process) couldFetch(height uint64) bool {
+	return slices.ContainsFunc(p.ends, func(e *end) bool {
+		_, err := e.far.owner.engine.Blocks().Record(height)
+		return err == nil && e.far.owner.isHonest()
+	})
 }

@@ -246,8 +246,8 @@ func TestPruningKeepsWhatEvidenceAndRelaysNeed(t *testing.T) {
 	culprit := s.validators[3]
 	culprit.cheat = func(*end, *wire.Message) bool { return false }
 	evidence := &chain.Evidence{Ledger: consumer.genesis.Ledger, Anchor: must(consumer.nodes[0].process.engine.Blocks().Header(offence.Header.Height))}
-	evidence.First, _ = consumer.signAs(culprit, offence.Certificate.Statement)
-	evidence.Second, _ = consumer.signAs(culprit, chain.Statement{Kind: chain.KindCommit, Position: offence.Certificate.Position})
+	evidence.First = consumer.signAs(culprit, offence.Certificate.Statement)
+	evidence.Second = consumer.signAs(culprit, chain.Statement{Kind: chain.KindCommit, Position: offence.Certificate.Position})
 	require.NoError(t, port{source.nodes[0].process}.Deliver(t.Context(), &chain.Delivery{Evidence: evidence}))
 	s.await("the culprit is banned", func() bool { return s.stake.unseated[culprit.name] })
 

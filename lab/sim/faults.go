@@ -17,6 +17,7 @@ type fault struct {
 var allFaults = []fault{
 	{"lost messages", (*world).loseMessages},
 	{"lost votes and certificates", (*world).loseStatements},
+	{"contested height", (*world).contest},
 	{"late, repeated and reordered messages", (*world).scramble},
 	{"broken links", (*world).breakLinks},
 	{"partition", func(w *world) any { return w.partition(true) }},
@@ -95,6 +96,32 @@ func (w *world) loseStatements() any {
 	return kind
 }
 
+// contest keeps one ledger's height open for many rounds, by showing each step of each round to another
+// few nodes. Locks on different blocks then meet.
+func (w *world) contest() any {
+	type step struct {
+		chain.Position
+		kind chain.Kind
+		to   *node
+	}
+	c, hidden := pick(w.rng, w.ledgers...), map[step]bool{}
+	shares := map[chain.Kind]float64{chain.KindProposal: 0.1, chain.KindPrepare: pick(w.rng, 0.3, 0.7), chain.KindCommit: 0.9}
+	w.after(min(w.upTo(20*time.Second), w.calmAt-w.now), w.mesh.sieves.add(func(_, to *node, m *wire.Message) bool {
+		var s chain.Statement
+		if votes := votesIn(m); len(votes) > 0 {
+			s = votes[0].Statement
+		} else if m.Certificate != nil {
+			s = m.Certificate.Statement
+		}
+		key := step{s.Position, s.Kind, to}
+		if _, drawn := hidden[key]; !drawn {
+			hidden[key] = to.ledger == c && w.chance(shares[s.Kind])
+		}
+		return hidden[key]
+	}))
+	return c
+}
+
 func (w *world) scramble() any {
 	hit, most := w.victims(), pick(w.rng, 100*time.Millisecond, time.Second, 4*time.Second)
 	w.later(w.mesh.detours.add(func(from, to *node) []time.Duration {
@@ -168,7 +195,7 @@ func (w *world) crash() any {
 // transaction, grow old; the storm then lasts that much longer.
 func (w *world) blackOut() any {
 	var outage time.Duration
-	if w.validators[0].keepBlocks > 0 && w.calmAt == w.plan.storm {
+	if w.plan.prunes() && w.calmAt == w.plan.storm {
 		outage = 2*chain.MaxTxLifetime.Std() + time.Second
 		w.calmAt += outage
 	}

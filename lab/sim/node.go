@@ -59,6 +59,9 @@ type process struct {
 	startedAt time.Duration
 	// head is the height at which the engine was last seen.
 	head uint64
+	// finalAtStart is the ledger's height when the process began, and answers whether it has caught up since.
+	finalAtStart uint64
+	answers      bool
 	// alarms counts the calls of WakeAt, of which only the last stands.
 	alarms  int
 	targets []peer.Target
@@ -92,7 +95,7 @@ func (n *node) start() {
 	if n.process != nil || w.now < n.heldUntil {
 		return
 	}
-	p := &process{node: n, startedAt: w.now}
+	p := &process{node: n, startedAt: w.now, finalAtStart: n.ledger.height()}
 	binary.BigEndian.PutUint64(p.id[:], w.rng.Uint64())
 	config := engine.Config{
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
@@ -161,6 +164,9 @@ func (p *process) call(do func()) {
 	default:
 		if do(); p.engine.Err() != nil {
 			p.onStop(p.engine.Err())
+		} else if !p.answers && p.engine.CaughtUp() {
+			p.answers = true
+			p.checkCaughtUp()
 		}
 	}
 }

@@ -117,6 +117,8 @@ func (p *plan) tolerates(faulty []int) bool {
 	return others > 0 && 2*most < uint64(others)*ownStake
 }
 
+func (p *plan) prunes() bool { return p.validators[0].keepBlocks > 0 }
+
 func (p *plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed %d: %d validators for %d seats, %d consumers, trust %v, maturity %v, latency %v, storm %v",

@@ -31,6 +31,7 @@ func (w *world) demandRecovery() {
 		}
 		return w.eachHonest(func(p *process) error { return p.lags(calm) })
 	})
+	w.counts.SlowestRecovery = (w.now - calm).Round(time.Millisecond).Seconds()
 
 	// These are sent once, so the nodes alone must see them through.
 	var orders []*order

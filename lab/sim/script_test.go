@@ -87,6 +87,13 @@ func (s script) lose(kind chain.Kind) (stop func()) {
 	return s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool { return castsVote(m, kind) || certifies(m, kind) })
 }
 
+// reserve lets the votes and certificates of one kind reach one node alone.
+func (s script) reserve(kind chain.Kind, only *node) (stop func()) {
+	return s.mesh.sieves.add(func(_, to *node, m *wire.Message) bool {
+		return to != only && (castsVote(m, kind) || certifies(m, kind))
+	})
+}
+
 func (s script) isolate(nodes ...*node) (stop func()) {
 	return s.mesh.cuts.add(func(from, to *node) bool { return slices.Contains(nodes, from) != slices.Contains(nodes, to) })
 }

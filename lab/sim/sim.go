@@ -12,7 +12,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"sync"
 )
 
@@ -27,6 +26,8 @@ type Counts struct {
 	FaultsByKind map[string]int `json:"faults_by_kind"`
 	// Reached counts the rarer things that the faults led to, such as slashes and hand-overs.
 	Reached map[string]int `json:"reached"`
+	// SlowestRecovery is the most simulated seconds from the end of a storm until every node was back.
+	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
 }
 
 func newCounts() Counts { return Counts{FaultsByKind: map[string]int{}, Reached: map[string]int{}} }
@@ -36,10 +37,11 @@ func (c *Counts) add(other Counts) {
 	c.Blocks += other.Blocks
 	c.Transactions += other.Transactions
 	c.Faults += other.Faults
-	for kind, count := range maps.All(other.FaultsByKind) {
+	c.SlowestRecovery = max(c.SlowestRecovery, other.SlowestRecovery)
+	for kind, count := range other.FaultsByKind {
 		c.FaultsByKind[kind] += count
 	}
-	for kind, count := range maps.All(other.Reached) {
+	for kind, count := range other.Reached {
 		c.Reached[kind] += count
 	}
 }

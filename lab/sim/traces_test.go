@@ -40,26 +40,22 @@ func TestARollbackBetweenAVoteAndTheEndOfItsHeightSignsNothingTwice(t *testing.T
 
 func TestABlockThatIsFinalAtOneNodeAloneWinsRoundsLater(t *testing.T) {
 	t.Parallel()
-	p := calmPlan(4, 0)
-	p.latency = time.Millisecond
-	s := newScript(t, p)
+	s := newScript(t, calmPlan(4, 0))
 	c := s.provider()
 	leader, proposal := s.nextVote(c, chain.KindProposal)
-	hide := s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool { return certifies(m, chain.KindCommit) })
+	hide := s.reserve(chain.KindCommit, leader)
 	s.grow(c, 1)
-	hide()
 	others := except(c.nodes, leader)
 	require.Equal(t, proposal.Height-1, others[0].saved)
 
 	// The others lose their memory too, so only the locks on their disks can keep them to that block.
 	leader.cutPower()
-	stop := s.lose(chain.KindPrepare)
 	for _, n := range others {
 		n.cutPower()
 		n.start()
 	}
 	s.awaitRound(4, others...)
-	stop()
+	hide()
 	s.grow(c, 1)
 	header := must(others[0].process.engine.Blocks().Header(proposal.Height))
 	require.Equal(t, proposal.Block, header.Certificate.Block)
@@ -70,23 +66,23 @@ func TestABlockThatIsFinalAtOneNodeAloneWinsRoundsLater(t *testing.T) {
 
 func TestAnOldPrepareCertificateRevealedLateUnseatsNoNewerLock(t *testing.T) {
 	t.Parallel()
-	p := calmPlan(4, 0)
-	p.latency = time.Millisecond
-	s := newScript(t, p)
+	s := newScript(t, calmPlan(4, 0))
 	c := s.provider()
 	leader, first := s.nextVote(c, chain.KindProposal)
 	var hidden *wire.Message
-	hide := s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool {
+	hide := s.mesh.sieves.add(func(_, to *node, m *wire.Message) bool {
 		if m.Certificate != nil && m.Certificate.Kind == chain.KindPrepare {
 			hidden = m
 		}
-		return hidden != nil
+		return hidden != nil || to != leader && castsVote(m, chain.KindPrepare)
 	})
 	s.await("the leader alone is locked", func() bool { return hidden != nil })
 	hide()
 	leader.kill()
 
-	others := except(c.nodes, leader)
+	others, forget := except(c.nodes, leader), s.lose(chain.KindPrepare)
+	s.awaitRound(1, others...)
+	forget()
 	_, second := s.nextVote(c, chain.KindCommit)
 	stop := s.lose(chain.KindCommit)
 	require.NotEqual(t, first.Block, second.Block)
@@ -181,6 +177,8 @@ func TestAnOldSetThatHasWipedItsDisksVouchesForNothingNew(t *testing.T) {
 	rejoin := s.isolate(append(slices.Clone(old), leader)...)
 	leader.seeds = []string{except(current, leader)[0].address}
 	s.restartFrom(leader, memdisk.New())
+	// They can make it think that it has caught up, which only a client's own last height would reveal.
+	leader.process.answers = true
 	s.pass(500 * time.Millisecond)
 	require.Equal(t, len(old), leader.process.engine.Status().Peers)
 	rejoin()
