@@ -64,15 +64,17 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(keys) == 0 || keys[0].Public() == registered.Key {
-		if len(keys) > 1 {
-			if err := c.host.checkUnused(ctx, registered.KeySince); err != nil {
-				return err
-			}
-		}
-		if err := supervisor.AddSigningKey(c.host.Home, chain.NewPrivateKey()); err != nil {
+	if len(keys) > 1 && keys[1].Public() == registered.Key {
+		return c.roll(ctx)
+	}
+	// If neither key is the published one, that one is lost, and there is nothing left to protect.
+	if len(keys) > 1 && keys[0].Public() == registered.Key {
+		if err := c.host.checkUnused(ctx, registered.KeySince); err != nil {
 			return err
 		}
+	}
+	if err := supervisor.AddSigningKey(c.host.Home, chain.NewPrivateKey()); err != nil {
+		return err
 	}
 	return c.roll(ctx)
 }

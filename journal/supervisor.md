@@ -49,9 +49,9 @@ spent on 22,350 links whose handshakes should need about 30. The likely cause is
 out and start again; that was not confirmed.
 
 So a devnet's supervisors start with their nodes held, and it releases a wave of ledgers at a time: about
-1,000 links for each core. On the five cores the provider then came up in under 20 s, though the second
-ledger stalled. On the whole machine the first six ledgers took about 20 s. That run had started the
-last wave but was not ready at 120 s, with other jobs taking a third of the cores. An idle node of a
+1,000 links for each core. On the five cores the provider then came up, though the second
+ledger stalled. On the whole machine the first six ledgers took about 20 s. That run had started ten
+of the 13 by 120 s, with other jobs taking a third of the cores. An idle node of a
 150-validator ledger took 14 to 18 ms of CPU a second, which for 1,950 is 27 to 35 cores, so the limit
 there is the node's idle cost. See `docs/performance.md` for where that stands.
 

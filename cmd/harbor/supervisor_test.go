@@ -193,3 +193,16 @@ func TestARotationWaitsForALedgerThatStillNeedsTheLastKey(t *testing.T) {
 	})
 	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
 }
+
+func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --detach")
+	s.run("harbor validator rotate-key v1")
+	// This is what restoring a backup from before the rotation leaves.
+	require.NoError(t, os.Remove(devnet.ValidatorHome(s.home, "v1").Path("signing", "2.key")))
+	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1").Height
+	// Until Quill takes up the new key, v1 is the one fault that it can bear.
+	eventually(t, "quill takes up the new key", func() bool { return s.status("v1").Nodes[1].Report.ProviderHeight >= rotated })
+	s.run("harbor validator hold v0")
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+}
