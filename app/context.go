@@ -21,7 +21,7 @@ type Context struct {
 type Run struct {
 	store  Store
 	events []chain.Event
-	work   uint64
+	meter  meter
 	// undo lists the writes of the Try calls under way. Their keys and old values are in saved.
 	undo  []write
 	saved []byte
@@ -35,11 +35,12 @@ type write struct {
 }
 
 // NewRun starts a run over store.
-func NewRun(store Store) *Run { return &Run{store: store, work: math.MaxUint64} }
+func NewRun(store Store) *Run { return &Run{store: store, meter: meter{left: math.MaxUint64}} }
 
 // Context returns a context that is confined to one namespace.
 func (r *Run) Context(namespace string, moment Moment) *Context {
-	return &Context{View: View{Moment: moment, reader: r.store, namespace: namespace, work: &r.work}, run: r}
+	view := View{Moment: moment, reader: r.store, namespace: namespace, meter: &r.meter, scratch: make([]byte, 0, MaxKeyBytes)}
+	return &Context{View: view, run: r}
 }
 
 // TakeEvents returns the events since the last call.
@@ -52,14 +53,18 @@ func (r *Run) TakeEvents() []chain.Event {
 // Try calls do with a budget of work, and returns the work done. If do fails or panics, its
 // writes and its events are undone.
 func (r *Run) Try(budget uint64, do func() error) (work uint64, err error) {
-	outer, writes, saved, events := r.work, len(r.undo), len(r.saved), len(r.events)
-	budget = min(budget, outer)
-	r.work = budget
+	outer, writes, saved, events := r.meter, len(r.undo), len(r.saved), len(r.events)
+	budget = min(budget, outer.left)
+	r.meter = meter{left: budget}
 	r.depth++
 	defer func() {
 		r.depth--
-		work = budget - r.work
-		r.work = outer - work
+		if err == nil && r.meter.overrun {
+			// The overrun may have cut a transfer in half.
+			err = errOverrun
+		}
+		work = budget - r.meter.left
+		r.meter = meter{outer.left - work, outer.overrun}
 		if err != nil {
 			r.revert(writes)
 			r.events = r.events[:events]
@@ -89,7 +94,7 @@ func (c *Context) write(key, value []byte) {
 		panic(ErrTooMuchWork.Because("a key is over %d bytes or a value over %d", MaxKeyBytes, MaxValueBytes))
 	}
 	c.scratch = key[:0]
-	c.spend(len(value))
+	c.spendOnChange(len(value))
 	r := c.run
 	w := write{start: len(r.saved), keyEnd: len(r.saved) + len(key)}
 	if value == nil {
@@ -119,6 +124,15 @@ func (c *Context) Emit(event chain.Event) {
 }
 
 func (c *Context) emit(event chain.Event) {
-	c.spend(0)
+	c.spendOnChange(0)
 	c.run.events = append(c.run.events, event)
+}
+
+// spendOnChange also stops a handler that has put a View of its own making in its Context, which
+// would give it any namespace and no limit on work.
+func (c *Context) spendOnChange(size int) {
+	if c.meter != &c.run.meter {
+		panic("the context's View was replaced")
+	}
+	c.spend(size)
 }

@@ -145,3 +145,28 @@ func TestAReceiptShowsAFailuresCodeAndNeverItsWording(t *testing.T) {
 	require.Empty(t, app.FailureCode(nil))
 	require.Panics(t, func() { _ = app.NewFailure("Sold out") })
 }
+
+func TestAHandlerThatReplacesItsViewCanWriteNothing(t *testing.T) {
+	f := newFixture()
+	before := f.store.Root()
+	for _, view := range []*app.View{
+		app.NewUnmeteredView(nil, "c/", app.Moment{}),
+		&app.NewRun(nil).Context("c/", app.Moment{}).View,
+	} {
+		require.ErrorIs(t, f.try(func() { f.View = *view; texts.Set(f.Context, 1, "another's namespace") }), app.ErrPanic)
+	}
+	require.Equal(t, before, f.store.Root())
+}
+
+func TestAHandlerThatRecoversFromTheMeterStillFails(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	err := f.try(func() {
+		defer func() { _ = recover() }()
+		// That leaves enough to take the funds, and too little to hand them over.
+		f.Spend(app.TxWork - 2)
+		_ = f.Transfer(alice, bob, 40)
+	})
+	require.Equal(t, uint64(100), f.Balance(alice)+f.Balance(bob))
+	require.ErrorIs(t, err, app.ErrTooMuchWork)
+	require.NoError(t, f.try(func() { f.Spend(app.TxWork) }))
+}

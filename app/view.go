@@ -48,19 +48,27 @@ type View struct {
 	Moment
 	reader    Reader
 	namespace string
-	work      *uint64
+	meter     *meter
 	// scratch holds keys while they are looked up, which saves an allocation for each.
 	scratch []byte
 }
 
+// A meter is the work that is left. It remembers an overrun, since a handler can recover the panic.
+type meter struct {
+	left    uint64
+	overrun bool
+}
+
+var errOverrun = ErrTooMuchWork.Because("it reads or writes more state than one call may")
+
 // NewView is for programs that run applications. Its budget is QueryWork.
 func NewView(reader Reader, namespace string, moment Moment) *View {
-	return &View{Moment: moment, reader: reader, namespace: namespace, work: new(uint64(QueryWork))}
+	return &View{Moment: moment, reader: reader, namespace: namespace, meter: &meter{left: QueryWork}}
 }
 
 // NewUnmeteredView is NewView for a ledger's own rules, which bound their work themselves.
 func NewUnmeteredView(reader Reader, namespace string, moment Moment) *View {
-	return &View{Moment: moment, reader: reader, namespace: namespace, work: new(uint64(math.MaxUint64))}
+	return &View{Moment: moment, reader: reader, namespace: namespace, meter: &meter{left: math.MaxUint64}}
 }
 
 // State is a View or a Context.
@@ -73,11 +81,11 @@ func (v *View) spend(size int) { v.Spend(uint64(1 + size/256)) }
 // Spend charges for work that the state does not show, at about 1 for each microsecond of
 // computing, so that a block of such operations is as quick as any other.
 func (v *View) Spend(cost uint64) {
-	if *v.work < cost {
-		*v.work = 0
-		panic(ErrTooMuchWork.Because("it reads or writes more state than one call may"))
+	if v.meter.left < cost {
+		*v.meter = meter{overrun: true}
+		panic(errOverrun)
 	}
-	*v.work -= cost
+	v.meter.left -= cost
 }
 
 func (v *View) get(key []byte) ([]byte, bool) {

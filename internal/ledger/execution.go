@@ -206,11 +206,12 @@ func (x *execution) applySteps(c *app.Context) error {
 	return nil
 }
 
-// runApplication sets the context's public fields afresh, since a handler could have changed them.
+// runApplication restores the context afterwards, since a handler could have overwritten any of it.
 func (x *execution) runApplication(sender chain.Address, budget uint64, handler func(*app.Context) error) error {
+	untouched := *x.app
 	x.app.Sender = sender
 	work, err := x.run.Try(budget, func() error { return handler(x.app) })
-	x.app.Moment = x.role.Moment
+	*x.app = untouched
 	x.work += work
 	return err
 }

@@ -26,12 +26,14 @@ type pair struct {
 	commit        *chain.Certificate
 }
 
-var (
-	alice, bob = ledgertest.Key("alice"), ledgertest.Key("bob")
-	rules      = ledger.Rules{Role: consumer.NewRole(), Application: payments.Application}
-)
+var alice, bob = ledgertest.Key("alice"), ledgertest.Key("bob")
 
 func newPair(t testing.TB, funded ...chain.Address) *pair {
+	return newPairOf(t, payments.Application, funded...)
+}
+
+func newPairOf(t testing.TB, application *app.Application, funded ...chain.Address) *pair {
+	rules := ledger.Rules{Role: consumer.NewRole(), Application: application}
 	p := &pair{t: t, now: ledgertest.Epoch, genesis: &chain.Genesis{
 		Domain: chain.Domain{Network: chain.Hash{1}, Ledger: 1}, Name: "quill", Time: ledgertest.Epoch,
 		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1, Fee: 1},
@@ -174,6 +176,15 @@ func TestAHeaderMustStateWhatRunningItsBlockGives(t *testing.T) {
 		_, err := p.voter.Execute(&block, ledger.Trust{})
 		require.ErrorIs(t, err, ledger.ErrDiverged)
 	}
+}
+
+func TestAHandlerThatOverwritesItsContextHarmsNoOtherTransaction(t *testing.T) {
+	overwrite := app.NewOperation("overwrite", func(c *app.Context, _ struct{}) error { *c = app.Context{}; return nil })
+	p := newPairOf(t, &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{payments.Pay, overwrite}})
+	first := p.pay(alice, bob.Address(), 1, func(b *chain.TxBody) { b.Operations[0] = overwrite.With(struct{}{}) })
+	second := p.pay(alice, bob.Address(), 10)
+	require.Equal(t, map[chain.TxID]string{first.ID: "", second.ID: ""}, p.block(first, second))
+	require.Equal(t, uint64(10), p.balance(bob.Address()))
 }
 
 // BenchmarkExecute is a voter's work on 2,000 Zipf payments among a million accounts.
