@@ -56,8 +56,12 @@ func (m Map[K, V]) Has(s State, key K) bool {
 	return found
 }
 
-// Set stores value at key.
+// Set stores value at key. A value that could not be read back, because it is over a `max` tag or
+// has a string that is not UTF-8, fails the transaction.
 func (m Map[K, V]) Set(c *Context, key K, value V) {
+	if err := codec.CheckBounds(&value); err != nil {
+		panic(ErrInvalid.Because("a value for %q cannot be stored: %v", m.prefix, err))
+	}
 	c.run.value = codec.Append(c.run.value[:0], &value)
 	if c.run.value == nil {
 		c.run.value = []byte{}

@@ -136,3 +136,19 @@ func TestAContextSeesOnlyItsOwnNamespace(t *testing.T) {
 	require.Equal(t, map[string]uint64{"../c/supply/validator": 2}, maps.Collect(entries.All(f)))
 	require.EqualValues(t, 5, other.Supply())
 }
+
+func TestAValueThatCouldNotBeReadBackIsNotStored(t *testing.T) {
+	type note struct {
+		Text string   `max:"4"`
+		Tags []uint16 `max:"1"`
+		Data []byte   `max:"1"`
+	}
+	f, notes := newFixture(), app.NewMap[uint8, note]("notes")
+	fits := note{"four", []uint16{1}, []byte{1}}
+	notes.Set(f.Context, 1, fits)
+	for _, unfit := range []note{{Text: "longer"}, {Text: "é"[:1]}, {Tags: []uint16{1, 2}}, {Data: []byte{1, 2}}} {
+		require.ErrorIs(t, f.try(func() { notes.Set(f.Context, 1, unfit) }), app.ErrInvalid)
+		kept, _ := notes.Get(f, 1)
+		require.Equal(t, fits, kept)
+	}
+}

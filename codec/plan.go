@@ -16,6 +16,7 @@ import (
 type plan struct {
 	encode func(out []byte, v reflect.Value) []byte
 	decode func(in []byte, v reflect.Value) (rest []byte, err error)
+	bounds bounds
 	// minSize lets a slice refuse a length that its input cannot fill before it allocates.
 	minSize    int
 	holdsBytes bool
@@ -87,7 +88,7 @@ func readLength(in []byte, limit, elementSize int) (int, []byte, error) {
 	case err != nil:
 		return 0, nil, err
 	case n > uint64(limit):
-		return 0, nil, fmt.Errorf("length %d is over the limit of %d", n, limit)
+		return 0, nil, errOverLimit(n, limit)
 	case int(n) > len(in)/max(elementSize, 1):
 		return 0, nil, errShort
 	}
@@ -154,6 +155,7 @@ func numberPlan() *plan {
 
 func stringPlan(limit int) *plan {
 	return &plan{
+		bounds:  stringBounds(limit),
 		minSize: 1,
 		encode: func(out []byte, v reflect.Value) []byte {
 			return append(binary.AppendUvarint(out, uint64(v.Len())), v.String()...)
@@ -164,7 +166,7 @@ func stringPlan(limit int) *plan {
 				return nil, err
 			}
 			if !utf8.Valid(in[:n]) {
-				return nil, errors.New("text is not valid UTF-8")
+				return nil, errNotText
 			}
 			v.SetString(string(in[:n]))
 			return in[n:], nil
@@ -187,6 +189,7 @@ func byteArrayPlan(size int) *plan {
 
 func bytesPlan(limit int) *plan {
 	return &plan{
+		bounds:     sliceBounds(nil, limit),
 		minSize:    1,
 		holdsBytes: true,
 		encode: func(out []byte, v reflect.Value) []byte {
@@ -204,6 +207,7 @@ func bytesPlan(limit int) *plan {
 
 func slicePlan(element *plan, limit int) *plan {
 	return &plan{
+		bounds:     sliceBounds(element.bounds, limit),
 		minSize:    1,
 		holdsBytes: element.holdsBytes,
 		encode: func(out []byte, v reflect.Value) []byte {
@@ -227,6 +231,7 @@ func slicePlan(element *plan, limit int) *plan {
 
 func pointerPlan(element *plan) *plan {
 	return &plan{
+		bounds:     pointerBounds(element.bounds),
 		minSize:    1,
 		holdsBytes: element.holdsBytes,
 		encode: func(out []byte, v reflect.Value) []byte {
@@ -273,6 +278,7 @@ func structPlan(t reflect.Type, parents []reflect.Type) *plan {
 
 func partsPlan(parts []*plan, part func(reflect.Value, int) reflect.Value, name func(int) string) *plan {
 	p := &plan{
+		bounds: partsBounds(parts, part, name),
 		encode: func(out []byte, v reflect.Value) []byte {
 			for i, each := range parts {
 				out = each.encode(out, part(v, i))
