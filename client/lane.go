@@ -202,7 +202,7 @@ func (s *Sender) answered(lane *lane, progress *harborv1.Progress, now time.Time
 			f.accepted = true
 			continue
 		}
-		if s.isLive(f) && f.lane == lane {
+		if f.written--; s.isLive(f) && f.lane == lane {
 			s.refused(f, lane, &Refusal{refusals[0].Code, refusals[0].Detail}, now)
 		}
 		refusals = refusals[1:]

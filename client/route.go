@@ -98,8 +98,7 @@ func (s *Sender) hasOtherThan(lane *lane) bool {
 
 // giveUp ends a flight with its trouble, and a warning if a node may still have the transaction.
 func (s *Sender) giveUp(f *flight) {
-	_, refused := errors.AsType[*Refusal](f.trouble)
-	if f.accepted || f.written > 0 && !refused {
+	if f.accepted || f.written > 0 {
 		s.finish(f, nil, &Undecided{f.tx.ID, f.trouble})
 		return
 	}

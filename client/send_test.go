@@ -140,6 +140,16 @@ func TestSendToAFrozenNodeAloneIsUndecided(t *testing.T) {
 	require.IsType(t, &client.Undecided{}, err)
 }
 
+func TestRefusalIsNotFinalWhileASilentNodeMayHoldTheTransaction(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	w.bad.Freeze()
+	w.good.Behave(refusing(engine.RefusedPoolFull))
+	_, err := quill.Send(t.Context(), w.payment(quill, 1, 0))
+	require.IsType(t, &client.Undecided{}, err)
+	require.ErrorContains(t, err, "because of pool_full")
+}
+
 func TestDroppedTransactionIsProvenExpired(t *testing.T) {
 	w := runningWorld(t)
 	quill := w.quill()

@@ -68,7 +68,8 @@ type flight struct {
 	due     time.Time
 	tries   int
 	started time.Time
-	// written counts the nodes that may have got it. accepted means that one said so.
+	// written counts the nodes that may have got it and have not refused it. accepted means that one
+	// said that it has it.
 	written  int
 	accepted bool
 	refuser  *lane
