@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +79,31 @@ func TestAFloodFromOneLedgerDelaysNoOther(t *testing.T) {
 	require.NoError(t, p.Add(packet(1, 3), passes))
 	require.NoError(t, p.Add(packet(3, 3), passes))
 	require.Subset(t, p.Fairest(0)[:4], []*chain.Delivery{evidence(2, 7), packet(1, 3), packet(3, 3)})
+}
+
+// waiting returns transactions of as many senders, which all wait for one that may never come.
+func waiting(count int) (txs []*chain.Tx) {
+	for i := range count {
+		tx := txOf(0, i)
+		tx.Sender, tx.After = chain.Address(tx.ID[:]), &chain.TxID{}
+		txs = append(txs, tx)
+	}
+	return txs
+}
+
+func TestTransactionsThatWaitForAnotherLeaveHalfOfThePool(t *testing.T) {
+	p := NewTxs(1000 * minWeight)
+	for range 2 {
+		for _, tx := range waiting(1000) {
+			p.Add(tx, 0)
+		}
+		require.Equal(t, 250, flood(p, 1))
+		require.Equal(t, 750, p.Remove(func(*chain.Tx) bool { return true }))
+	}
+}
+
+func TestTransactionsThatWaitForAnotherLeaveHalfOfABlock(t *testing.T) {
+	idle, ready := waiting(10), []*chain.Tx{txOf(1, 0), txOf(1, 1), txOf(1, 2), txOf(1, 3)}
+	require.ElementsMatch(t, slices.Concat(idle[:3], ready[:3]), Fairest(slices.Concat(idle, ready), 6))
+	require.ElementsMatch(t, slices.Concat(idle[:5], ready[:1]), Fairest(slices.Concat(idle, ready[:1]), 6))
 }

@@ -17,8 +17,12 @@ const minWeight = 256
 //
 // A sender may hold no more of it than is still free. So one heavy sender gets half, n of them
 // leave an (n+1)th for the rest, and nothing that was accepted is ever pushed out.
+//
+// Transactions that name one to come first get half of it at most. That one may never come, and
+// then they pay no fee and need no account, so anyone can make them under any number of keys.
 type Txs struct {
 	capacity, used int
+	usedByWaiting  int
 	txs            []*chain.Tx
 	arrivals       map[chain.TxID]time.Duration
 	bySender       map[chain.Address]int
@@ -30,6 +34,13 @@ func NewTxs(capacity int) *Txs {
 }
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
+
+func waitingWeight(tx *chain.Tx) int {
+	if tx.After == nil {
+		return 0
+	}
+	return weight(tx)
+}
 
 // Len returns the number of transactions.
 func (p *Txs) Len() int { return len(p.txs) }
@@ -48,7 +59,8 @@ func (p *Txs) Arrival(id chain.TxID) time.Duration { return p.arrivals[id] }
 
 // HasRoom reports whether Add would succeed.
 func (p *Txs) HasRoom(tx *chain.Tx) bool {
-	return p.Has(tx.ID) || p.bySender[tx.Sender]+weight(tx) <= p.capacity-p.used
+	return p.Has(tx.ID) ||
+		p.bySender[tx.Sender]+weight(tx) <= p.capacity-p.used && p.usedByWaiting+waitingWeight(tx) <= p.capacity/2
 }
 
 // Add puts a transaction in the pool, unless it is there, and reports whether it now is.
@@ -61,6 +73,7 @@ func (p *Txs) Add(tx *chain.Tx, now time.Duration) bool {
 		p.txs = append(p.txs, tx)
 		p.bySender[tx.Sender] += weight(tx)
 		p.used += weight(tx)
+		p.usedByWaiting += waitingWeight(tx)
 	}
 	return true
 }
@@ -74,6 +87,7 @@ func (p *Txs) Remove(done func(*chain.Tx) bool) int {
 		}
 		delete(p.arrivals, tx.ID)
 		p.used -= weight(tx)
+		p.usedByWaiting -= waitingWeight(tx)
 		if p.bySender[tx.Sender] -= weight(tx); p.bySender[tx.Sender] == 0 {
 			delete(p.bySender, tx.Sender)
 		}
@@ -86,7 +100,8 @@ func (p *Txs) Remove(done func(*chain.Tx) bool) int {
 func (p *Txs) All() []*chain.Tx { return p.txs }
 
 // Fairest returns txs if they fit a count and a block's bytes. Otherwise it returns as many as fit
-// when senders take turns, each in its own order.
+// when senders take turns, each in its own order. Those that name one to come first may be of no
+// use to a block, so past half of its room they go last.
 func Fairest(txs []*chain.Tx, count int) []*chain.Tx {
 	if fitting(txs, count) == len(txs) {
 		return txs
@@ -101,10 +116,19 @@ func Fairest(txs []*chain.Tx, count int) []*chain.Tx {
 		turns[i] = turn{tx, bySender[tx.Sender]}
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.weight, b.weight) })
-	ordered := make([]*chain.Tx, len(turns))
-	for i, turn := range turns {
-		ordered[i] = turn.tx
+	ordered := make([]*chain.Tx, 0, len(turns))
+	var last []*chain.Tx
+	var waiting, waitingBytes int
+	for _, turn := range turns {
+		if tx := turn.tx; tx.After != nil {
+			if waiting, waitingBytes = waiting+1, waitingBytes+len(tx.Raw); waiting > count/2 || waitingBytes > chain.MaxBlockTxBytes/2 {
+				last = append(last, tx)
+				continue
+			}
+		}
+		ordered = append(ordered, turn.tx)
 	}
+	ordered = append(ordered, last...)
 	return ordered[:fitting(ordered, count)]
 }
 
