@@ -20,7 +20,7 @@ import (
 )
 
 func (l lab) faultCommand() *cobra.Command {
-	return console.Group("fault", "Break a devnet, or mend it",
+	group := console.Group("fault", "Break a devnet, or mend it",
 		l.faultVerb("kill", "Kill nodes, and keep them down until restart", "--validator v2", (*fault.Devnet).Kill),
 		l.faultVerb("restart", "Start nodes afresh, killing those that run", "--validator v2", (*fault.Devnet).Restart),
 		l.faultVerb("pause", "Freeze nodes", "--validator v2 --ledger quill", (*fault.Devnet).Pause),
@@ -32,6 +32,12 @@ func (l lab) faultCommand() *cobra.Command {
 		l.faultVerb("relay-start", "Bring the relays back", "--ledger tessel", (*fault.Devnet).StartRelays),
 		l.doubleSignCommand(),
 	)
+	var at moment
+	group.PersistentFlags().Var(&at, "at", "wait for this time, so that many hosts act together (default now)")
+	for _, verb := range group.Commands() {
+		verb.PreRunE = func(command *cobra.Command, _ []string) error { return at.await(command.Context()) }
+	}
+	return group
 }
 
 func (l lab) faultVerb(name, short, example string, action fault.Action) *cobra.Command {
@@ -123,7 +129,11 @@ func (l lab) doubleSignCommand() *cobra.Command {
 			if out != "" && len(names) != 1 {
 				return errors.New("--out holds one piece of evidence; name one --ledger")
 			}
-			offences, err := l.doubleSign(command.Context(), validator, names)
+			var offences []*fault.Offence
+			err := l.onLedgers(command.Context(), func(ledgers []netview.Ledger) (err error) {
+				offences, err = l.doubleSign(command.Context(), validator, names, ledgers)
+				return err
+			})
 			if err != nil {
 				return err
 			}
@@ -149,17 +159,8 @@ func (l lab) doubleSignCommand() *cobra.Command {
 	return command
 }
 
-func (l lab) doubleSign(ctx context.Context, validator string, names []string) ([]*fault.Offence, error) {
+func (l lab) doubleSign(ctx context.Context, validator string, names []string, ledgers []netview.Ledger) ([]*fault.Offence, error) {
 	d, err := fault.Open(l.Home)
-	if err != nil {
-		return nil, err
-	}
-	net, err := l.network(nil)
-	if err != nil {
-		return nil, err
-	}
-	defer net.Close()
-	ledgers, err := net.Ledgers(ctx)
 	if err == nil && len(names) > 0 {
 		ledgers, err = netview.Choose(ledgers, names)
 	}

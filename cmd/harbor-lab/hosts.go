@@ -100,10 +100,8 @@ func (l lab) usageCommand() *cobra.Command {
 			if window <= 0 {
 				return fmt.Errorf("the duration must be above zero, not %v", window)
 			}
-			select {
-			case <-time.After(time.Until(start.Time)):
-			case <-command.Context().Done():
-				return command.Context().Err()
+			if err := start.await(command.Context()); err != nil {
+				return err
 			}
 			report, err := usage.Measure(command.Context(), l.Home, validators, window)
 			if err != nil {

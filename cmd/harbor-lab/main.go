@@ -2,6 +2,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -30,7 +31,7 @@ func (l lab) root() *cobra.Command {
   harbor-lab fault kill --validator v2
   harbor-lab audit --history run.history`,
 	}
-	root.AddCommand(l.loadCommand(), l.reportCommand(), l.faultCommand(), l.auditCommand(), l.scenarioCommand(), l.simCommand(), l.layoutCommand(), l.usageCommand())
+	root.AddCommand(l.loadCommand(), l.reportCommand(), l.faultCommand(), l.burstCommand(), l.auditCommand(), l.scenarioCommand(), l.simCommand(), l.layoutCommand(), l.usageCommand())
 	return root
 }
 
@@ -64,6 +65,15 @@ func (m *moment) Set(text string) (err error) {
 		return fmt.Errorf("%.40q is neither an RFC 3339 time nor Unix seconds", text)
 	}
 	return nil
+}
+
+// await returns once the moment has come. A flag that was not given is long past.
+func (m *moment) await(ctx context.Context) error {
+	select {
+	case <-time.After(time.Until(m.Time)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 func (m *moment) String() string {

@@ -17,6 +17,7 @@ import (
 	"harbor/internal/devnet"
 	"harbor/internal/home"
 	"harbor/lab/audit"
+	"harbor/lab/burst"
 	"harbor/lab/figures"
 	"harbor/lab/scenario"
 )
@@ -91,7 +92,7 @@ func TestEveryHostLaysOutTheSameNetwork(t *testing.T) {
 
 func TestLoadFaultsAndAuditOnADevnet(t *testing.T) {
 	start, h := devnet.Start{Options: devnet.DefaultOptions(), Program: buildHarbor(t)}, home.Home(t.TempDir())
-	start.Validators, start.Consumers, start.Accounts = 5, 1, 200
+	start.Validators, start.Consumers, start.Accounts, start.Delegations = 5, 1, 200, 100
 	running, err := devnet.Up(t.Context(), h, start)
 	require.NoError(t, err)
 	defer running.Stop()
@@ -120,11 +121,15 @@ func TestLoadFaultsAndAuditOnADevnet(t *testing.T) {
 	evidence, err := home.ReadJSON[chain.Evidence](h.Path("evidence.json"))
 	require.NoError(t, err)
 	require.True(t, evidence.First.ConflictsWith(&evidence.Second))
+	refused(t, h, "burst withdrawals --size 101", "100 founding delegations")
+	require.Equal(t, 50, must[burst.Landing](t, h, "burst", "withdrawals", "--size", "50").Saved)
 	for tries := 0; checked.Checked(audit.OnePenalty) == 0; tries++ {
 		require.Less(t, tries, 30, "the nodes did not notice the double-sign")
 		must[any](t, h, "load", "--ledger", "provider", "--rate", "5", "--duration", "2s")
 		checked = must[audit.Report](t, h, "audit", "--history", h.Path("history"))
 	}
+	must[any](t, h, "burst", "evidence", "--size", "50", "--duration", "1s", h.Path("evidence.json"))
+	checked = must[audit.Report](t, h, "audit")
 	require.EqualValues(t, 1, checked.Checked(audit.Innocence))
 }
 

@@ -14,7 +14,7 @@ import (
 	"harbor/lab/netview"
 )
 
-// catchUpWithin is how long the nodes get to show a block that the history has, as after a restart.
+// catchUpWithin is how long the nodes get to answer, and to show a block that the history has, as after a restart.
 const catchUpWithin = 15 * time.Second
 
 // A subject is one ledger under audit.
@@ -37,7 +37,8 @@ func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
 	}
 	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
 		s.survey = surveyNodes(ctx, a.http, s.Name(), s.Nodes())
-		if s.survey.height() >= s.known || time.Now().After(deadline) || ctx.Err() != nil {
+		starting := len(s.survey.witnesses) == 0 && s.Record.State == provider.StateRunning
+		if s.survey.height() >= s.known && !starting || time.Now().After(deadline) || ctx.Err() != nil {
 			break
 		}
 	}

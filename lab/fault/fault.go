@@ -36,6 +36,8 @@ func Open(h home.Home) (*Devnet, error) {
 // A Selection names nodes. An empty list means all.
 type Selection struct{ Validators, Ledgers []string }
 
+func chosen(names []string, name string) bool { return len(names) == 0 || slices.Contains(names, name) }
+
 // Nodes returns the selected nodes, and refuses a name that matches none.
 func (d *Devnet) Nodes(ctx context.Context, s Selection) ([]supervisor.Node, error) {
 	all, err := devnet.Nodes(ctx, d.home)
@@ -52,7 +54,6 @@ func (d *Devnet) Nodes(ctx context.Context, s Selection) ([]supervisor.Node, err
 			return nil, fmt.Errorf("there is no ledger %.40q; `harbor devnet nodes` lists them", name)
 		}
 	}
-	chosen := func(names []string, name string) bool { return len(names) == 0 || slices.Contains(names, name) }
 	return slices.DeleteFunc(all, func(n supervisor.Node) bool {
 		return !chosen(s.Validators, n.Validator) || !chosen(s.Ledgers, n.Ledger)
 	}), nil
@@ -90,12 +91,34 @@ func (d *Devnet) Kill(ctx context.Context, s Selection) ([]supervisor.Node, erro
 	return d.order(ctx, s, func(c supervisor.Control, _ string) error { return c.Hold(ctx, s.Ledgers...) })
 }
 
-// Restart starts nodes afresh, killing those that run.
+// answerWithin bounds the wait for restarted nodes to open their API.
+const answerWithin = 30 * time.Second
+
+// Restart starts nodes afresh, killing those that run, and waits until they answer. They may not have
+// caught up by then, and cannot while their ledger lacks a quorum.
 func (d *Devnet) Restart(ctx context.Context, s Selection) ([]supervisor.Node, error) {
 	if _, err := d.Kill(ctx, s); err != nil {
 		return nil, err
 	}
-	return d.Revive(ctx, s)
+	if _, err := d.Revive(ctx, s); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(answerWithin)
+	return d.order(ctx, s, func(c supervisor.Control, _ string) error {
+		for ; ; time.Sleep(50 * time.Millisecond) {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(status.Nodes, func(n supervisor.Node) bool { return chosen(s.Ledgers, n.Ledger) && n.Report == nil })
+			if i < 0 {
+				return nil
+			}
+			if node := status.Nodes[i]; time.Now().After(deadline) {
+				return fmt.Errorf("%s of %s does not answer after %v (%s); see its validator's log", node.Ledger, node.Validator, answerWithin, node.Condition())
+			}
+		}
+	})
 }
 
 // Revive starts the nodes that are down, and leaves the others alone.

@@ -55,7 +55,7 @@ func TestAnUnsavedTransactionIsAnEndlessWaitInValidJSON(t *testing.T) {
 	require.Contains(t, string(text), `"sent":1011,"saved":1000,"failed":0,"p50_ms":200,"p99_ms":9007199254740991`)
 
 	before := s.Report(Window{start, start + 4000}, false).Ledger("quill")
-	require.Equal(t, Span{Sent: 400, Saved: 400, Waits: Waits{200, 200, 200}, Blocks: 4, LongestGapMs: 1000}, before.Span)
+	require.Equal(t, Span{Sent: 400, Saved: 400, Waits: Waits{200, 200, 200}, Blocks: 4, LongestGapMs: 1000, ProviderHeight: 3}, before.Span)
 }
 
 func TestALedgerThatStopsShowsAGapUpToTheEnd(t *testing.T) {
@@ -82,7 +82,7 @@ func TestSharesMergeThroughFiles(t *testing.T) {
 	require.Equal(t, []uint64{2, 3}, []uint64{merged.Merged, merged.Shares})
 	require.Equal(t, LedgerReport{
 		Name:            "quill",
-		Span:            Span{Sent: 2001, Saved: 2001, Failed: 1, Waits: Waits{200, 200, 5000}, Blocks: 10, LongestGapMs: 1000},
+		Span:            Span{Sent: 2001, Saved: 2001, Failed: 1, Waits: Waits{200, 200, 5000}, Blocks: 10, LongestGapMs: 1000, ProviderHeight: 9},
 		BlocksPerSecond: 1,
 		Refusals:        map[string]uint64{"pool_full": 1},
 		Failures:        map[string]uint64{"insufficient_funds": 1},

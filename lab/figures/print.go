@@ -19,9 +19,9 @@ func (r *Report) Describe(table io.Writer) {
 		if len(ledger.Timeline) == 0 {
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%sblocks\n", ledger.Name, columns)
+		fmt.Fprintf(table, "%s\t%sblocks\tP\n", ledger.Name, columns)
 		for _, moment := range ledger.Timeline {
-			fmt.Fprintf(table, "%v\t%s%d\n", moment.Time.Since(r.From), moment.cells(), moment.Blocks)
+			fmt.Fprintf(table, "%v\t%s%d\t%d\n", moment.Time.Since(r.From), moment.cells(), moment.Blocks, moment.ProviderHeight)
 		}
 		fmt.Fprintln(table)
 	}

@@ -37,6 +37,8 @@ type Span struct {
 	Blocks uint64 `json:"blocks"`
 	// LongestGapMs is the longest time, reaching into the window, in which the load saw no new block.
 	LongestGapMs uint64 `json:"longest_gap_ms"`
+	// ProviderHeight is that of the signers of the newest block seen by the window's end.
+	ProviderHeight uint64 `json:"provider_height"`
 }
 
 // A Moment is one second of a timeline.
@@ -150,6 +152,9 @@ func (s *Summary) span(ledger *Ledger, sightings []Block, window Window) (span S
 		if span.Blocks++; next > 0 {
 			span.Blocks += sightings[next].Height - sightings[next-1].Height - 1
 		}
+	}
+	if next > 0 {
+		span.ProviderHeight = sightings[next-1].ProviderHeight
 	}
 	span.LongestGapMs = max(span.LongestGapMs, uint64(window.To.Since(last)))
 	return span

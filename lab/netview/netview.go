@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"harbor/chain"
 	"harbor/client"
@@ -52,9 +53,23 @@ type Ledger struct {
 	Record provider.Ledger
 }
 
+// startWithin is how long a provider that does not answer is taken to be starting.
+const startWithin = 3 * time.Second
+
+func isDown(err error) bool {
+	_, down := errors.AsType[*client.NodeError](err)
+	return down
+}
+
 // Ledgers lists the ledgers that have launched, retired ones too. The provider is first.
 func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
 	records, err := n.records(ctx)
+	for deadline := time.Now().Add(startWithin); isDown(err) && time.Now().Before(deadline); records, err = n.records(ctx) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if isDown(err) {
+		records, err = n.remembered(ctx, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,9 +90,7 @@ func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
 func (n *Network) records(ctx context.Context) (records []provider.Ledger, _ error) {
 	for request := new(provider.LedgersRequest); request != nil; {
 		page, err := client.Query(ctx, n.Provider(), provider.LedgersQuery, *request)
-		if _, down := errors.AsType[*client.NodeError](err); down {
-			return n.remembered(ctx, err)
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		records, request = append(records, page.Value.Ledgers...), page.Value.Next

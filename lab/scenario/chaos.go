@@ -103,7 +103,7 @@ func playChaos(s *stage) error {
 		return err
 	}
 	h, start := &havoc{stage: s}, time.Now()
-	for _, b := range drawBlows(s.rng, s.Duration, s.plan.Names(), append([]netview.Ledger{s.provider}, s.consumers...)) {
+	for _, b := range drawBlows(s.rng, s.Duration, s.plan.Names(), s.ledgers) {
 		if err := h.runUntil(start, b.at); err != nil {
 			return err
 		}

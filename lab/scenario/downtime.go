@@ -11,6 +11,7 @@ import (
 	"harbor/client"
 	"harbor/internal/devnet"
 	"harbor/internal/provider"
+	"harbor/lab/burst"
 	"harbor/lab/fault"
 	"harbor/lab/netview"
 )
@@ -99,9 +100,9 @@ func (s *stage) expectPunished(name, status string) error {
 
 func (s *stage) voteForJail() error {
 	motion := provider.Motion{Settings: []provider.SettingChange{{Name: "downtime_outcome", Value: chain.OutcomeJail}}}
-	ballots := make([]order, s.Validators-1)
+	ballots := make([]burst.Order, s.Validators-1)
 	for i := range ballots {
-		ballots[i] = order{s.operators[i], provider.Vote.With(provider.Ballot{Validator: devnet.Name(i), Motion: motion})}
+		ballots[i] = order(s.operators[i], provider.Vote.With(provider.Ballot{Validator: devnet.Name(i), Motion: motion}))
 	}
 	_, err := s.do(ballots...)
 	return err
@@ -111,11 +112,11 @@ func (s *stage) expectReturn(name string) error {
 	if _, err := s.awaitWork(of(name)); err != nil {
 		return err
 	}
-	unjailed, err := s.do(order{s.operators[s.Validators-2], provider.Unjail.With(provider.ValidatorName{Validator: name})})
+	unjailed, err := s.do(order(s.operators[s.Validators-2], provider.Unjail.With(provider.ValidatorName{Validator: name})))
 	if err != nil {
 		return err
 	}
-	for _, ledger := range append([]netview.Ledger{s.provider}, s.consumers...) {
+	for _, ledger := range s.ledgers {
 		var parent *client.Block
 		_, err := s.firstBlock(name+" signs on "+ledger.Name()+" again", ledger, client.BlockRange{From: ledger.Seen(), Body: true}, recoverWithin,
 			func(b *client.Block) (attended bool, _ error) {

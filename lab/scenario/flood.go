@@ -3,7 +3,6 @@ package scenario
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +11,7 @@ import (
 	"harbor/client"
 	"harbor/internal/devnet"
 	"harbor/internal/provider"
+	"harbor/lab/burst"
 	"harbor/lab/fault"
 	"harbor/lab/figures"
 	"harbor/lab/netview"
@@ -95,9 +95,9 @@ func playEvidenceFlood(s *stage) error {
 // commit double-signs on up to five consumers, each cut off from the provider at another stake.
 func (s *stage) commit(c *crime) error {
 	// Odd amounts make nearly every share a matter of rounding.
-	odd := make([]order, len(c.keys))
+	odd := make([]burst.Order, len(c.keys))
 	for i, key := range c.keys {
-		odd[i] = order{key, provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: 1 + s.rng.Uint64N(19)})}
+		odd[i] = order(key, provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: 1 + s.rng.Uint64N(19)}))
 	}
 	if _, err := s.do(odd...); err != nil {
 		return err
@@ -107,9 +107,9 @@ func (s *stage) commit(c *crime) error {
 	peak := len(scenes) / 2
 	for i, scene := range scenes {
 		amount := 1000 + s.rng.Uint64N(50_000)
-		change := order{c.keys[i%len(c.keys)], provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: amount})}
+		change := order(c.keys[i%len(c.keys)], provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: amount}))
 		if i > peak {
-			change = order{s.operators[s.Validators-1], provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: amount})}
+			change = order(s.operators[s.Validators-1], provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: amount}))
 		}
 		height, err := s.do(change)
 		if err != nil {
@@ -152,18 +152,18 @@ func (s *stage) offendUnseen(offender string, scene netview.Ledger, providerHeig
 
 // flee has a quarter of the delegators withdraw, a quarter redelegate, and a quarter do one and then the other.
 func (s *stage) flee(c *crime) error {
-	first := []order{{c.newcomer, provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: 77_777})}}
-	var second []order
+	first := []burst.Order{order(c.newcomer, provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: 77_777}))}
+	var second []burst.Order
 	for i, key := range c.keys {
 		refuge := devnet.Name(s.rng.IntN(s.Validators - 1))
 		switch i % 4 {
 		case 0:
-			first = append(first, order{key, provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: devnet.DelegationAmount})})
+			first = append(first, order(key, provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: devnet.DelegationAmount})))
 		case 1:
-			second = append(second, order{key, provider.Undelegate.With(provider.StakeChange{Validator: refuge, Amount: devnet.DelegationAmount})})
+			second = append(second, order(key, provider.Undelegate.With(provider.StakeChange{Validator: refuge, Amount: devnet.DelegationAmount})))
 			fallthrough
 		case 2:
-			first = append(first, order{key, provider.Redelegate.With(provider.Redelegation{Validator: c.offender, To: refuge, Amount: devnet.DelegationAmount})})
+			first = append(first, order(key, provider.Redelegate.With(provider.Redelegation{Validator: c.offender, To: refuge, Amount: devnet.DelegationAmount})))
 		}
 	}
 	s.say("%d delegators flee", len(first)-1)
@@ -183,14 +183,16 @@ func (s *stage) flood(c *crime) (providerBack time.Time, err error) {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	var copies errgroup.Group
-	var taken atomic.Int64
 	defer func() {
 		cancel()
 		_ = copies.Wait() // Its error is reported below, unless an earlier one is.
 	}()
-	order := s.rng.Perm(s.Size)
+	evidence := make([]*chain.Evidence, len(c.offences))
+	for i, offence := range c.offences {
+		evidence[i] = offence.Evidence
+	}
 	s.say("starting the relays, and sending %d copies", s.Size)
-	copies.Go(func() error { return s.sendCopies(ctx, c, order, &taken) })
+	copies.Go(func() error { return burst.Copies(ctx, s.ledgers, evidence, s.Size, s.Duration, s.rng) })
 	if err := s.mend((*fault.Devnet).StartRelays, fault.Selection{}); err != nil {
 		return providerBack, err
 	}
@@ -211,45 +213,7 @@ func (s *stage) flood(c *crime) (providerBack time.Time, err error) {
 		return providerBack, err
 	}
 	providerBack = time.Now().Add(time.Second)
-	err = copies.Wait()
-	s.expect(int(taken.Load()) == s.Size, "nodes took %d of %d copies", taken.Load(), s.Size)
-	return providerBack, err
-}
-
-// sendCopies spreads the copies over the duration. A copy goes to any node of the provider, or one
-// time in five of the ledger of its offence, and has its votes in either order.
-func (s *stage) sendCopies(ctx context.Context, c *crime, order []int, taken *atomic.Int64) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(64)
-	start := time.Now()
-	for i, number := range order {
-		time.Sleep(time.Until(start.Add(s.Duration / time.Duration(len(order)) * time.Duration(i))))
-		if ctx.Err() != nil {
-			break
-		}
-		which, variant := number%len(c.offences), number/len(c.offences)
-		evidence, to := *c.offences[which].Evidence, s.provider
-		if variant%2 == 1 {
-			evidence.First, evidence.Second = evidence.Second, evidence.First
-		}
-		if variant%5 == 4 {
-			to = s.consumers[which]
-		}
-		node := to.At(to.Nodes()[i%s.Validators])
-		group.Go(func() error {
-			return s.await("a node takes a copy of the evidence", recoverWithin, func() (bool, error) {
-				if ctx.Err() != nil {
-					return true, nil //nolint:nilerr // The flood was called off, and the caller knows why.
-				}
-				_, err := node.Deliver(ctx, &chain.Delivery{Evidence: &evidence})
-				if err == nil {
-					taken.Add(1)
-				}
-				return true, err
-			})
-		})
-	}
-	return group.Wait()
+	return providerBack, copies.Wait()
 }
 
 func (s *stage) expectLittleRise(what string, ledgers []netview.Ledger, calm *figures.Report, from, to time.Time) {

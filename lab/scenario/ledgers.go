@@ -1,84 +1,25 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
-	"sync"
 	"time"
 
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/provider"
+	"harbor/lab/burst"
 	"harbor/lab/netview"
 )
 
-// An order is one operation on the provider, and who signs it.
-type order struct {
-	key       chain.PrivateKey
-	operation chain.Operation
-}
-
-// maxOrdersInFlight keeps a long list of orders within one block's worth at a time.
-const maxOrdersInFlight = 8192
-
-func (s *stage) sign(orders []order) ([]*chain.Tx, error) {
-	txs := make([]*chain.Tx, len(orders))
-	for i, o := range orders {
-		var err error
-		draft := client.Draft{Operations: []chain.Operation{o.operation}, Lifetime: 110 * time.Second}
-		if txs[i], err = client.Sign(s.provider.Domain(), o.key, draft); err != nil {
-			return nil, err
-		}
-	}
-	return txs, nil
-}
-
-// submit sends transactions to the provider, and returns how many each block saved. All must succeed.
-func (s *stage) submit(txs []*chain.Tx) (perBlock map[uint64]int, failure error) {
-	sender := s.provider.NewSender(client.SenderOptions{Persist: true})
-	defer sender.Close()
-	var mutex sync.Mutex
-	perBlock, slots, nodes := map[uint64]int{}, make(chan struct{}, maxOrdersInFlight), len(s.provider.Nodes())
-	done := func(receipt *client.Receipt, err error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err == nil && !receipt.Succeeded() {
-			err = fmt.Errorf("the scenario's own transaction %v failed with %s", receipt.ID, receipt.Failure)
-		} else if err == nil {
-			perBlock[receipt.Height]++
-		}
-		failure = cmp.Or(failure, err)
-		<-slots
-	}
-	// Taking every slot after the last transaction waits for all outcomes.
-	for i := range len(txs) + maxOrdersInFlight {
-		select {
-		case slots <- struct{}{}:
-		case <-s.ctx.Done():
-			sender.Close()
-			return nil, s.ctx.Err()
-		}
-		if i < len(txs) {
-			if err := sender.Send(txs[i], i%nodes, done); err != nil {
-				done(nil, err)
-			}
-		}
-	}
-	return perBlock, failure
+func order(key chain.PrivateKey, operation chain.Operation) burst.Order {
+	return burst.Order{Key: key, Operation: operation}
 }
 
 // do carries out orders on the provider, and returns the last block that saved one.
-func (s *stage) do(orders ...order) (height uint64, _ error) {
-	txs, err := s.sign(orders)
-	if err != nil {
-		return 0, err
-	}
-	perBlock, err := s.submit(txs)
-	for saved := range perBlock {
-		height = max(height, saved)
-	}
-	return height, err
+func (s *stage) do(orders ...burst.Order) (height uint64, _ error) {
+	landing, err := burst.Send(s.ctx, s.provider.Ledger, orders, false)
+	return landing.Last, err
 }
 
 // ask puts a query to the provider.

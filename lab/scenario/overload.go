@@ -108,7 +108,7 @@ func (s *stage) underFlood(victim netview.Ledger, offender string, from time.Tim
 }
 
 func (s *stage) expectDeliveries(victim netview.Ledger, offender string) error {
-	staked, err := s.do(order{s.operators[0], provider.Delegate.With(provider.StakeChange{Validator: devnet.Name(0), Amount: 12_345})})
+	staked, err := s.do(order(s.operators[0], provider.Delegate.With(provider.StakeChange{Validator: devnet.Name(0), Amount: 12_345})))
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"harbor/client"
 	"harbor/internal/devnet"
 	"harbor/internal/provider"
+	"harbor/lab/burst"
 	"harbor/lab/fault"
 	"harbor/lab/netview"
 )
@@ -50,7 +51,7 @@ func playSlowConsumer(s *stage) error {
 		return err
 	}
 	s.stopLoad()
-	others := slices.DeleteFunc(append([]netview.Ledger{s.provider}, s.consumers...), func(l netview.Ledger) bool { return l.Name() == slow.Name() })
+	others := slices.DeleteFunc(slices.Clone(s.ledgers), func(l netview.Ledger) bool { return l.Name() == slow.Name() })
 	s.expectSteady("the other ledgers kept their pace", others, start, end)
 	return nil
 }
@@ -72,7 +73,7 @@ func (s *stage) stallAndReturn(slow netview.Ledger) error {
 		return err
 	}
 	operator := s.operators[0]
-	left, err := s.do(order{operator, provider.Undelegate.With(provider.StakeChange{Validator: devnet.Name(0), Amount: 1000})})
+	left, err := s.do(order(operator, provider.Undelegate.With(provider.StakeChange{Validator: devnet.Name(0), Amount: 1000})))
 	if err != nil {
 		return err
 	}
@@ -140,11 +141,13 @@ func (p *payday) read(b *client.Block) (done bool, _ error) {
 }
 
 func (s *stage) stallForGood(slow netview.Ledger) error {
-	day, orders := &payday{waiting: map[chain.Address]bool{}}, make([]order, s.Size)
-	for i, backed := range s.plan.Backed()[s.plan.Accounts:] {
-		change := provider.StakeChange{Validator: devnet.Name(backed), Amount: devnet.DelegationAmount}
-		orders[i] = order{s.plan.AccountKey(s.plan.Accounts + i), provider.Undelegate.With(change)}
-		day.waiting[orders[i].key.Address()] = true
+	orders, err := burst.Withdrawals(s.plan, s.plan.Accounts, s.Size)
+	if err != nil {
+		return err
+	}
+	day := &payday{waiting: map[chain.Address]bool{}}
+	for _, o := range orders {
+		day.waiting[o.Key.Address()] = true
 	}
 	s.say("killing %s for good, and starting %d withdrawals", slow.Name(), s.Size)
 	if err := s.inject((*fault.Devnet).Kill, on(slow)); err != nil {
@@ -157,7 +160,7 @@ func (s *stage) stallForGood(slow netview.Ledger) error {
 	if _, err := s.do(orders...); err != nil {
 		return err
 	}
-	waiting, err := s.withdrawal(orders[len(orders)-1].key.Address())
+	waiting, err := s.withdrawal(orders[len(orders)-1].Key.Address())
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ type stage struct {
 
 	// operators holds the key that controls each validator.
 	operators []chain.PrivateKey
+	// ledgers are the provider and then the consumers.
+	ledgers   []netview.Ledger
 	provider  netview.Ledger
 	consumers []netview.Ledger
 	// traffic is the honest load, which a scenario may adjust before startLoad.
@@ -94,7 +96,7 @@ func (s *stage) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.provider, s.consumers = ledgers[0], ledgers[1:]
+	s.ledgers, s.provider, s.consumers = ledgers, ledgers[0], ledgers[1:]
 	s.traffic = load.DefaultConfig()
 	s.traffic.Seed, s.traffic.Duration = s.Seed, 24*time.Hour
 	if err := s.traffic.Aim(s.ctx, s.net, nil, s.Rate); err != nil {

@@ -1,15 +1,13 @@
 package scenario
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/devnet"
-	"harbor/internal/provider"
+	"harbor/lab/burst"
 	"harbor/lab/fault"
 	"harbor/lab/netview"
 )
@@ -60,35 +58,22 @@ func playUpdateStorm(s *stage) error {
 	return nil
 }
 
-// storm sends a burst of delegations just after a block, so that the next one takes them all. The
-// honest load supplies the changes that follow.
+// storm sends bursts of delegations until one lands in a single block. The honest load supplies the
+// changes that follow.
 func (s *stage) storm() error {
 	const attempts = 5
 	largest := 0
 	for attempt := 0; attempt < attempts && largest < s.Size; attempt++ {
-		orders := make([]order, s.Size)
-		for i := range orders {
-			change := provider.StakeChange{Validator: devnet.Name(s.rng.IntN(s.Validators)), Amount: 1 + s.rng.Uint64N(1000)}
-			orders[i] = order{s.plan.AccountKey(i), provider.Delegate.With(change)}
-		}
-		txs, err := s.sign(orders)
+		orders, err := burst.Delegations(s.plan, s.Size, s.rng)
 		if err != nil {
 			return err
 		}
-		height, err := s.height(s.provider)
-		if err != nil {
-			return err
-		}
-		next := client.BlockRange{From: height + 1}
-		if _, err := s.firstBlock("the provider makes a block", s.provider, next, recoverWithin, func(*client.Block) (bool, error) { return true, nil }); err != nil {
-			return err
-		}
-		perBlock, err := s.submit(txs)
+		landing, err := burst.Send(s.ctx, s.provider.Ledger, orders, true)
 		if err != nil {
 			return err
 		}
 		s.result.Faults++
-		largest = max(largest, slices.Max(slices.Collect(maps.Values(perBlock))))
+		largest = max(largest, landing.Largest)
 	}
 	s.expectPace(largest == s.Size, "%d of a burst of %d stake changes landed in one provider block", largest, s.Size)
 	return nil

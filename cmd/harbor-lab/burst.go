@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/devnet"
+	"harbor/internal/home"
+	"harbor/lab/burst"
+	"harbor/lab/netview"
+)
+
+func (l lab) burstCommand() *cobra.Command {
+	return console.Group("burst", "Send a scenario's flood to a running test network",
+		l.ordersCommand("stake", "Make many stake changes in one provider block", 5000, burst.Delegations),
+		l.ordersCommand("withdrawals", "Undelegate many of the founding delegations", 100_000,
+			func(plan *devnet.Plan, size int, _ *rand.Rand) ([]burst.Order, error) {
+				return burst.Withdrawals(plan, 0, size)
+			}),
+		l.copiesCommand(),
+	)
+}
+
+// onLedgers calls do with the ledgers of the home's network, the provider first.
+func (l lab) onLedgers(ctx context.Context, do func([]netview.Ledger) error) error {
+	net, err := l.network(nil)
+	if err != nil {
+		return err
+	}
+	defer net.Close()
+	ledgers, err := net.Ledgers(ctx)
+	if err != nil {
+		return err
+	}
+	return do(ledgers)
+}
+
+func (l lab) ordersCommand(name, short string, size int, draw func(*devnet.Plan, int, *rand.Rand) ([]burst.Order, error)) *cobra.Command {
+	var seed uint64
+	command := &cobra.Command{
+		Use: name, Short: short, Example: "  harbor-lab burst " + name + " --size 1000",
+		RunE: func(command *cobra.Command, _ []string) error {
+			plan, err := devnet.Load(l.Home)
+			if err != nil {
+				return err
+			}
+			orders, err := draw(plan, size, rand.New(rand.NewPCG(seed, 0)))
+			if err != nil {
+				return err
+			}
+			return l.onLedgers(command.Context(), func(ledgers []netview.Ledger) error {
+				landing, err := burst.Send(command.Context(), ledgers[0].Ledger, orders, true)
+				if err != nil {
+					return err
+				}
+				result := struct {
+					burst.Landing
+					Seed        uint64        `json:"seed"`
+					LastAccount chain.Address `json:"last_account"`
+				}{landing, seed, orders[len(orders)-1].Key.Address()}
+				return l.Printf(result, "%d saved in provider blocks %d to %d, at most %d in one (seed %d). The last is from %v.",
+					landing.Saved, landing.First, landing.Last, landing.Largest, seed, result.LastAccount)
+			})
+		},
+	}
+	command.Flags().IntVar(&size, "size", size, "how many")
+	seedFlag(command, &seed)
+	return command
+}
+
+func (l lab) copiesCommand() *cobra.Command {
+	var result struct {
+		Copies int    `json:"copies"`
+		Seed   uint64 `json:"seed"`
+	}
+	var duration time.Duration
+	command := &cobra.Command{
+		Use:     "evidence FILE...",
+		Short:   "Deliver many shuffled copies of what fault double-sign --out wrote",
+		Example: "  harbor-lab burst evidence --size 10000 quill.json tessel.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if result.Copies < 1 || result.Copies > maxCopies {
+				return errors.New("--size must be from 1 to 10000000")
+			}
+			evidence := make([]*chain.Evidence, len(paths))
+			for i, path := range paths {
+				if evidence[i], err = home.ReadJSON[chain.Evidence](path); err != nil {
+					return err
+				}
+			}
+			return l.onLedgers(command.Context(), func(ledgers []netview.Ledger) error {
+				if err := burst.Copies(command.Context(), ledgers, evidence, result.Copies, duration, rand.New(rand.NewPCG(result.Seed, 0))); err != nil {
+					return err
+				}
+				return l.Printf(result, "Nodes took %d copies (seed %d).", result.Copies, result.Seed)
+			})
+		},
+	}
+	command.Flags().IntVar(&result.Copies, "size", 10_000, "how many copies")
+	command.Flags().DurationVar(&duration, "duration", 20*time.Second, "how long to spread them over")
+	seedFlag(command, &result.Seed)
+	return command
+}
+
+const maxCopies = 10_000_000
