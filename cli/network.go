@@ -156,7 +156,7 @@ func (p *program) exportNetwork(ctx context.Context, path string) error {
 		return err
 	}
 	profile := c.Profile()
-	profile.Providers = urls
+	profile.Providers, profile.Published = urls, urls
 	file := network.Invitation(genesis, profile)
 	if err := home.WriteJSON(path, file); err != nil {
 		return err

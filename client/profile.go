@@ -22,6 +22,8 @@ type Profile struct {
 	TrustFor chain.Duration `json:"trust_for"`
 	// Providers are API URLs of the provider's nodes. A consumer is at each one's port plus its slot.
 	Providers []string `json:"providers"`
+	// Published is what the validators published when the profile last looked. See Follow.
+	Published []string `json:"published,omitempty"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.
@@ -63,6 +65,22 @@ func (p *Profile) Merge(other Profile) {
 	}
 	for name, known := range other.Ledgers {
 		p.learn(name, known)
+	}
+}
+
+// Follow takes the URLs that the validators publish now. Providers gains and loses only what has
+// changed since the last look, so whatever the user added or removed by hand stays that way.
+func (p *Profile) Follow(published []string) {
+	withdrawn := func(url string) bool { return slices.Contains(p.Published, url) && !slices.Contains(published, url) }
+	providers := slices.DeleteFunc(slices.Clone(p.Providers), withdrawn)
+	for _, url := range published {
+		// One validator's malformed address must not spoil every profile.
+		if _, err := api.ParseURL(url); err == nil && !slices.Contains(p.Published, url) && !slices.Contains(providers, url) {
+			providers = append(providers, url)
+		}
+	}
+	if len(providers) > 0 {
+		p.Providers, p.Published = providers, published
 	}
 }
 

@@ -128,3 +128,14 @@ func TestMergeNeverMovesAProfileBack(t *testing.T) {
 	require.Equal(t, uint64(9), ahead.Checkpoint.ProviderHeight)
 	require.Equal(t, map[string]client.Known{"quill": {ID: 1, Height: 50}, "tessel": {ID: 7, Height: 3}}, ahead.Ledgers)
 }
+
+func TestAProfileFollowsPublishedURLsAndKeepsItsUsersEdits(t *testing.T) {
+	const own, stays, removed, old, moved = "https://own.example:1", "http://a:1", "http://b:1", "http://c:1", "http://c:2"
+	profile := client.Profile{Providers: []string{own, stays, old}, Published: []string{stays, removed, old}}
+	profile.Follow([]string{stays, removed, moved, "http://%"})
+	require.Equal(t, []string{own, stays, moved}, profile.Providers)
+
+	lone := client.Profile{Providers: []string{old}, Published: []string{old}}
+	lone.Follow(nil)
+	require.Equal(t, []string{old}, lone.Providers, "a withdrawn URL is better than none")
+}

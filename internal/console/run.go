@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/internal/home"
+	"harbor/internal/network"
 )
 
 // Standard returns a console on the process's own streams.
@@ -57,6 +58,10 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 
 	err := root.ExecuteContext(ctx)
 	if c.connection != nil {
+		if err == nil && c.Node == "" {
+			// The command has done its work, and a later one will look again.
+			_ = network.FollowMoves(ctx, c.Home, c.connection.Client)
+		}
 		if err := c.connection.Close(); err != nil {
 			c.Progress("The profile's checkpoint could not be moved forward: %v", err)
 		}

@@ -74,7 +74,7 @@ func FirstProfile(genesis *chain.Genesis, apis []string) (client.Profile, error)
 	checkpoint, err := light.CheckpointOf(genesis)
 	// The last third of the unbonding period is left for evidence against a lying set to arrive.
 	trustFor := genesis.Settings.UnbondingPeriod / 3 * 2
-	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: URLs(apis)}, err
+	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: URLs(apis), Published: URLs(apis)}, err
 }
 
 // URLs turns published API addresses into URLs, and leaves out the empty ones.
