@@ -61,11 +61,12 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 		if err != nil {
 			return err
 		}
-		for _, event := range page.Events {
-			count++
-			if err := p.Printf(event, "%-10v %v  %s", event.Cursor, event.Time, describeEvent(event.Event, book)); err != nil {
-				return err
-			}
+		count += len(page.Events)
+		err = console.PrintLines(p.Console, page.Events, func(event client.Event) string {
+			return fmt.Sprintf("%-10v %v  %s", event.Cursor, event.Time, describeEvent(event.Event, book))
+		})
+		if err != nil {
+			return err
 		}
 	}
 	// Saying nothing would let an exchange with another ledger's cursor miss every deposit.
@@ -92,5 +93,5 @@ func describeEvent(event chain.Event, book addressBook) string {
 	if !event.To.IsZero() {
 		text += " to " + book.name(event.To)
 	}
-	return console.Text(text)
+	return text
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -120,6 +122,11 @@ func (l *Ledger) eventBlocks(ctx context.Context, height uint64, follow bool) (b
 func (f *EventFilter) apply(block *Block) (EventPage, error) {
 	header := &block.Header
 	page, place := EventPage{Cursor: Cursor{Height: header.Height + 1}}, Cursor{Height: header.Height}
+	// Most blocks do not mention the account, and need no decoding.
+	mentions := func(result []byte) bool { return bytes.Contains(result, f.Account[:]) }
+	if !f.Account.IsZero() && !slices.ContainsFunc(block.Results, mentions) {
+		return page, nil
+	}
 	for index := range block.Results {
 		result, err := block.Result(index)
 		if err != nil {

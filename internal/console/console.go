@@ -44,9 +44,7 @@ func (c *Console) Connect() (_ *client.Client, err error) {
 // writes. There, tabs line up columns, and other control characters are shown as escapes.
 func (c *Console) Print(value any, describe func(w io.Writer)) error {
 	if c.JSON {
-		encoder := json.NewEncoder(c.Out)
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(value)
+		return newEncoder(c.Out).Encode(value)
 	}
 	var text bytes.Buffer
 	describe(&text)
@@ -55,6 +53,12 @@ func (c *Console) Print(value any, describe func(w io.Writer)) error {
 		return err
 	}
 	return table.Flush()
+}
+
+func newEncoder(w io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder
 }
 
 // Printf is Print for a result that a person reads as one sentence.
