@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -100,12 +101,19 @@ func (e *Engine) announce() {
 	}
 }
 
+// feeCheckAfter spares the transactions that are merely queued a second look at their sender's funds.
+const feeCheckAfter = 5 * time.Second
+
 // sweepTxs drops the transactions that are saved or expired, and returns the longest wait of the saved.
+// It also drops those whose fee can no longer be paid, or one fee would buy any amount of the pool.
 func (e *Engine) sweepTxs() (longest time.Duration) {
 	head, now := e.Head(), e.now()
+	admit, done := e.admitNow()
+	defer done()
 	gone := e.txs.Remove(func(tx *chain.Tx) bool {
 		if !e.machine.Saved(tx.ID) {
-			return tx.Guard.Expiry <= head.Time
+			return tx.Guard.Expiry <= head.Time ||
+				head.Terms.Fee > 0 && now-e.txs.Arrival(tx.ID) >= feeCheckAfter && errors.Is(admit(tx), ledger.ErrFeeTooLow)
 		}
 		longest = max(longest, now-e.txs.Arrival(tx.ID))
 		return true

@@ -133,16 +133,20 @@ func (e *Engine) onForward(l *link, m *wire.Forward) error {
 	case len(m.Txs) == 0:
 	case m.Position == chain.Position{}:
 		return e.takeIn(m.Txs)
-	case h.rules.Leader() == h.rules.Self && h.round.transfer == nil:
-		return h.round.offered.add(l, m.Txs, h.set.Len(), e.config.Genesis.Network)
+	case h.rules.Leader() == h.rules.Self && h.round.transfer == nil && l.seat(h.set) >= 0:
+		return e.takeOffer(l, m.Txs)
 	}
 	return nil
 }
 
 var errBadForward = errors.New("a forwarded transaction is malformed or badly signed")
 
-// add takes a block's worth from anyone, and past that only an equal share from each link.
-func (o *offered) add(l *link, raw [][]byte, members int, network chain.Hash) error {
+// takeOffer takes a block's worth from any member, and past that only an equal share from each link.
+// What the block could not hold costs its sender nothing, so it gets no room.
+func (e *Engine) takeOffer(l *link, raw [][]byte) error {
+	o, members := &e.height.round.offered, e.height.set.Len()
+	admit, done := e.admitNow()
+	defer done()
 	if o.byLink == nil {
 		o.byLink = map[*link]int{}
 	}
@@ -151,9 +155,12 @@ func (o *offered) add(l *link, raw [][]byte, members int, network chain.Hash) er
 		if o.bytes >= chain.MaxBlockTxBytes && o.byLink[l] >= chain.MaxBlockTxBytes/members {
 			break
 		}
-		tx, err := chain.ParseTx(network, each)
+		tx, err := chain.ParseTx(e.config.Genesis.Network, each)
 		if err != nil {
 			return errBadForward
+		}
+		if e.machine.Saved(tx.ID) || tx.After == nil && admit(tx) != nil {
+			continue
 		}
 		txs = append(txs, tx)
 		o.bytes += len(each)
@@ -168,6 +175,10 @@ func (o *offered) add(l *link, raw [][]byte, members int, network chain.Hash) er
 
 // takeIn treats what a follower sends as if a client had.
 func (e *Engine) takeIn(raw [][]byte) error {
+	// A small transaction in the pool must not keep a large message in memory.
+	for i := range raw {
+		raw[i] = slices.Clone(raw[i])
+	}
 	batch := ParseBatch(e.config.Genesis.Network, raw)
 	e.Screen(batch)
 	batch.Verify()

@@ -51,7 +51,7 @@ var refusalCodes = []struct {
 // Screen refuses what no block could hold, and what the pool has no room for.
 func (e *Engine) Screen(b *Batch) {
 	closed := e.closedToTxs()
-	admit, done := e.machine.Admit(e.Head().Time+1, e.blockTime().Add(e.Head().Settings.ClockAllowance))
+	admit, done := e.admitNow()
 	defer done()
 	b.filter(func(tx *chain.Tx) *Refusal {
 		if e.machine.Saved(tx.ID) {
@@ -72,6 +72,10 @@ func (e *Engine) Screen(b *Batch) {
 		}
 		return refuse(RefusedMalformed, "%v", err)
 	})
+}
+
+func (e *Engine) admitNow() (admit func(*chain.Tx) error, done func()) {
+	return e.machine.Admit(e.Head().Time+1, e.blockTime().Add(e.Head().Settings.ClockAllowance))
 }
 
 func (e *Engine) closedToTxs() *Refusal {
