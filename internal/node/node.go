@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor/app"
@@ -16,6 +17,7 @@ import (
 	"harbor/internal/consumer"
 	"harbor/internal/disk"
 	"harbor/internal/engine"
+	"harbor/internal/explorer"
 	"harbor/internal/ledger"
 	"harbor/internal/peer"
 	"harbor/internal/provider"
@@ -67,6 +69,8 @@ type Node struct {
 	background sync.WaitGroup
 
 	head, turn signal
+	// newest is the head as last announced, so that no receipt waits for the hold on the engine.
+	newest atomic.Pointer[ledger.Head]
 	// verifying admits one batch of signatures at a time, so that a flood leaves consensus its share.
 	verifying sync.Mutex
 
@@ -139,6 +143,7 @@ func (n *Node) startEngine() (err error) {
 	}
 	n.mesh.Block(n.config.Blocked)
 	n.engine, network.Mesh = opened, n.mesh
+	n.newest.Store(opened.Head())
 	n.engine.Start()
 	return nil
 }
@@ -191,6 +196,7 @@ func (n *Node) inBackground(work, done func()) {
 }
 
 func (n *Node) onFinal(final engine.Final) {
+	n.newest.Store(final.Head)
 	n.head.raise()
 	n.metrics.observe(final)
 }
@@ -230,7 +236,7 @@ func (n *Node) Close() error {
 
 func (n *Node) startAPI() (err error) {
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Metrics: n.metrics.registry, Log: n.config.Log,
+		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Metrics: n.metrics.registry, Root: explorer.Handler(), Log: n.config.Log,
 	})
 	return err
 }

@@ -19,8 +19,9 @@ func (s service) Rules() ledger.Rules       { return s.rules }
 func (s service) Blocks() *blockstore.Store { return s.engine.Blocks() }
 
 func (s service) Head() (head *ledger.Head, next <-chan struct{}) {
-	s.with(func(e *engine.Engine) { head, next = e.Head(), s.head.next() })
-	return head, next
+	// In this order, a block that comes in between closes next, and cannot be missed.
+	next = s.head.next()
+	return s.newest.Load(), next
 }
 
 func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {

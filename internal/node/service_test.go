@@ -1,0 +1,62 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/firststate"
+	"harbor/internal/state"
+)
+
+func startAlone(t *testing.T) *Node {
+	key, settings := chain.NewPrivateKey(), chain.DefaultSettings()
+	settings.BlockInterval = 20 * chain.Millisecond
+	file, err := os.Create(filepath.Join(t.TempDir(), "first"))
+	require.NoError(t, err)
+	root, err := firststate.Write(file, state.New())
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	n, err := Start(Config{
+		Dir: t.TempDir(), FirstState: file.Name(), Application: payments.Application, Keys: []chain.PrivateKey{key},
+		Log: slog.New(slog.DiscardHandler),
+		Genesis: &chain.Genesis{
+			Domain: chain.Domain{Ledger: 1}, Name: "quill", Time: chain.TimeOf(time.Now()), FirstState: root, Settings: settings,
+			Terms: chain.Terms{Application: "payments", Version: 1}, Validators: []chain.Validator{{Name: "v0", Power: 1, Key: key.Public()}},
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, n.Close()) })
+	return n
+}
+
+func TestTheHeadIsAnnouncedOnceStoredAndNeverWaitsForTheEngine(t *testing.T) {
+	n := startAlone(t)
+	for range 3 {
+		before, next := n.Service().Head()
+		<-next
+		after, _ := n.Service().Head()
+		require.GreaterOrEqual(t, after.Height, max(before.Height, 1))
+		require.GreaterOrEqual(t, n.Service().Blocks().Last(), after.Height)
+	}
+	n.with(func(e *engine.Engine) {
+		read := make(chan uint64, 1)
+		go func() {
+			head, _ := n.Service().Head()
+			read <- head.Height
+		}()
+		select {
+		case height := <-read:
+			require.Equal(t, e.Head().Height, height)
+		case <-time.After(10 * time.Second):
+			t.Error("Head waits for the engine")
+		}
+	})
+}
