@@ -191,11 +191,21 @@ func (l *link) receiveAll(handler Handler) error {
 		default:
 			l.mesh.counters.messagesReceived.Add(1)
 			l.pulse.handling.Store(true)
-			err = handler.Receive(l.id, f.message)
+			err = l.hand(handler, f.message)
 			l.pulse.handling.Store(false)
 			if err != nil {
 				return fmt.Errorf("%w: %w", errGarbage, err)
 			}
 		}
 	}
+}
+
+// hand gives the handler a message. Strangers take turns: however many of them send costly messages,
+// a validator's vote waits behind one at most.
+func (l *link) hand(handler Handler, message []byte) error {
+	if l.stranger.Load() {
+		l.mesh.strangersTurn.Lock()
+		defer l.mesh.strangersTurn.Unlock()
+	}
+	return handler.Receive(l.id, message)
 }

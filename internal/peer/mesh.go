@@ -21,7 +21,7 @@ func (id ID) String() string { return hex.EncodeToString(id[:6]) }
 
 // A Handler hears what happens on links. For one ID, calls never overlap and come in the order
 // Linked, Receive..., Unlinked. It may call any method of the Mesh but Close. A call that waits
-// holds up that one peer.
+// holds up that one peer or, if that is a stranger, the messages of all strangers.
 type Handler interface {
 	// Linked reports a new link, and the signing keys that the process has proved to hold.
 	Linked(id ID, keys []chain.PublicKey)
@@ -65,6 +65,8 @@ type Mesh struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+
+	strangersTurn sync.Mutex
 
 	mu       sync.Mutex
 	roster   *roster
