@@ -1,0 +1,71 @@
+# An audit that shares no rule with the node
+
+Every node runs the same code, so a wrong rule is wrong on all of them and they agree on it. Comparing
+nodes finds forks and nothing else. Replaying blocks through the node's own packages finds no more. So
+`harbor-lab audit` works out sets, leases, the horizon and penalties again, from signed operations.
+
+## What it may share
+
+It uses the formats, hashes and raw signature checks of `chain`, and operations' argument types. The
+provider's queries serve only to list a state. The stake is kept in another shape on purpose: the
+provider has lots that remember where they came from, and the audit has a journal that it undoes back to
+P. The independence has a limit: the audit's author had read the provider's code, so a misreading of the
+design could be in both.
+
+## Where the design leaves a choice
+
+| Choice | Options | Taken |
+| --- | --- | --- |
+| Which of a holder's funds pay its share | Copy the provider's spread over lots, or check only what is promised | The share must be exact, and each place that pays must be one where liable stake can be |
+| Which proof of a long outbox counts | Copy the provider's budget of work, or let its record say | The record must name a proof that the audit has verified, and none that it had to weigh may be heavier |
+
+Copying the spread would have made the audit a second copy of the rule, down to the order of merged lots.
+Not copying it showed a gap in the provider: a charge named the holder and the offender, but not the place.
+A charge on redelegated stake lowered another validator's power with no event saying so. The events
+`charged_bond` and `charged_exit` were added for that.
+
+## Can it fail?
+
+The unit tests doctor a true history in 44 ways, at least two for each of the 13 invariants but the one on
+acknowledgements. A property test runs random histories of the real provider and consumers, with slashes
+up to 100%, and expects no alarm.
+
+Twelve bugs were also planted in the product, one at a time through `go build -overlay`, and a small
+scenario was run on real processes. None is in the tree.
+
+| Planted | Scenario | The audit said |
+| --- | --- | --- |
+| Half the power is a quorum | chaos | The signers hold 2040000 of 4080000 |
+| Saved ids are forgotten | power-cut | Applied at height 2 already |
+| A query ignores the client's height | chaos | Had seen 15, answered from 14 |
+| The lease is 1.5 s too long | update-storm | 50 transactions, 381 ms after the lease ended |
+| P moves and the set does not | update-storm | The next signers are not the stake after provider block 3 |
+| The horizon ignores consumers | slow-consumer | It went to 1, but quill has acknowledged only 0 |
+| Payouts run one block ahead | chaos | Paid for stake that left at 6, above the horizon 5 |
+| Maturity counts time and not blocks | chaos | Acknowledged after 20 s but only 8 blocks |
+| The first evidence wins | evidence-flood | Charged on 1106770, though 1156734 was proven in time |
+| Heavier evidence opens another penalty | evidence-flood | A second penalty for double_sign |
+| Holders pay on today's stake | evidence-flood | Charged 544, and its share is 548 |
+| Each share is rounded alone | evidence-flood | Charged 5, and its share is 6 |
+
+Three were not named at the first try.
+
+- Rounding each share alone passed outright. Nearly every delegation in the scenario was 100, of which 5%
+  is exact. The delegators now hold odd amounts.
+- The horizon's bug stopped the scenario, but the audit gave up on the dead consumer before it looked at
+  the provider. It now checks all that it can reach, and complains of silence last.
+- The weak quorum made a correct client refuse the first header, so the audit failed without naming the
+  invariant. With the bug in the client too, as a real one would be, the audit's own arithmetic named it.
+
+A skipped flush was not planted here. A killed process keeps the page cache, so only the simulator or a
+real loss of power can show one.
+
+## The load
+
+The first generator had its own streams and retries. It was dropped unrun for the Go client's sender, so
+that a measured wait is one that a user would get. Its cost turned out to be wake-ups and system calls for
+each request more than signing. Sending in bursts of 10 ms in place of 4 took it from 0.53 to 0.33 cores at
+2,000 transactions a second (single runs, on a busy machine), and adds up to 10 ms to a wait.
+
+A wait that never ends is the number 2^53−1 in JSON. `null` reads as 0 in many languages, and would pass
+any bound.
