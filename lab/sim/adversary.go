@@ -27,25 +27,24 @@ const (
 	withholder      = "withholder"
 	timeLiar        = "time liar"
 	censor          = "attendance censor"
+	thief           = "thief"
 	badSyncPeer     = "bad sync peer"
 	snapshotDangler = "snapshot dangler"
 	garbler         = "garbage sender"
+	mute            = "mute"
 )
 
-var allAdversaries []adversary
-
-// The adversaries start nodes, which consult this list, so it cannot be a plain initialiser.
-func init() {
-	allAdversaries = []adversary{
-		{equivocator, true, equivocate},
-		{twins, false, runTwice},
-		{withholder, false, withhold},
-		{timeLiar, true, lieAboutTime},
-		{censor, true, censorAttendance},
-		{badSyncPeer, false, serveLies},
-		{snapshotDangler, false, dangleSnapshot},
-		{garbler, false, garble},
-	}
+var allAdversaries = []adversary{
+	{equivocator, true, equivocate},
+	{twins, false, runTwice},
+	{withholder, false, withhold},
+	{timeLiar, true, lieAboutTime},
+	{censor, true, censorAttendance},
+	{thief, true, steal},
+	{badSyncPeer, false, serveLies},
+	{snapshotDangler, false, dangleSnapshot},
+	{garbler, false, garble},
+	{mute, false, keepSilent},
 }
 
 func (w *world) corrupt(v *validator) {
@@ -84,7 +83,7 @@ func (w *world) conspire(c *chronicle, statement chain.Statement) {
 	last := set.Members()[votes[len(votes)-1].Signer].Power
 	var forgers []*validator
 	for _, member := range set.Members() {
-		if v := w.validatorOf(member); v.forges {
+		if v := w.validatorNamed(member.Name); v.forges {
 			forgers, power = append(forgers, v), power+member.Power
 		}
 	}
@@ -142,3 +141,6 @@ func withhold(w *world, _ *validator) cheat {
 		return true
 	}
 }
+
+// keepSilent keeps its links and says nothing, like a machine that has frozen for good.
+func keepSilent(*world, *validator) cheat { return func(*end, *wire.Message) bool { return true } }

@@ -3,9 +3,11 @@ package sim
 import (
 	"slices"
 
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/spread"
 	"harbor/internal/wire"
 )
@@ -53,7 +55,20 @@ func censorAttendance(_ *world, v *validator) cheat {
 	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
 }
 
-// forger returns a function that sends a valid block of the cheat's own making in place of its engine's
+// steal puts a payment to itself in its blocks, in a user's name and with a junk signature.
+func steal(w *world, v *validator) cheat {
+	propose := forger(v, func(offer *ledger.Offer, head *ledger.Head) {
+		theft := must(chain.SignTx(head.Domain.Network, ledgertest.Key(users[0]), chain.TxBody{
+			Ledger: head.Domain.Ledger, MaxFee: 1, Guard: chain.Guard{Expiry: offer.Time.Add(chain.Second)},
+			Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: ledgertest.Address(v.name), Amount: 1})},
+		}))
+		theft.Raw[len(theft.Raw)-1-w.rng.IntN(len(chain.Signature{}))]++
+		offer.Txs = append(offer.Txs, theft)
+	})
+	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
+}
+
+// forger returns a function that sends a block of the cheat's own making in place of its engine's
 // proposal, and reports whether it could make one. Each position has one forgery.
 func forger(v *validator, alter func(*ledger.Offer, *ledger.Head)) func(*end, *wire.Proposal) bool {
 	forged := map[chain.Vote][]*wire.Message{}

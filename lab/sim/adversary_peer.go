@@ -166,7 +166,7 @@ func (w *world) rogueEvidence(c *chronicle) *chain.Delivery {
 	evidence.Second = evidence.First
 	evidence.Second.Block[0] += byte(w.rng.IntN(2))
 	for _, member := range b.signers.Members() {
-		if v := w.validatorOf(member); v.forges && w.chance(0.7) {
+		if v := w.validatorNamed(member.Name); v.forges && w.chance(0.7) {
 			evidence.First = c.signAs(v, b.Certificate.Statement)
 			evidence.Second = c.signAs(v, chain.Statement{Kind: chain.KindCommit, Position: b.Certificate.Position})
 		}

@@ -14,7 +14,7 @@ const (
 	promiseOneVote  = "no honest key signs two conflicting votes"
 	promiseReceipts = "every receipt stands"
 	promiseFresh    = "a node catches up before it answers"
-	promiseOnce     = "a transaction applies at most once"
+	promiseOnce     = "a transaction applies at most once, and only if it was sent"
 	promiseTime     = "no block is from the future"
 	promiseUpdates  = "updates apply in order"
 	promiseLease    = "no transaction past the lease"
@@ -47,6 +47,9 @@ func newCheckers(w *world) []checker {
 
 func checkOnce(b *block) error {
 	for _, tx := range b.txs {
+		if !b.ledger.sent[tx.ID] {
+			return fmt.Errorf("no user has signed transaction %v", tx.ID)
+		}
 		if earlier := b.ledger.savedAt[tx.ID]; earlier != 0 {
 			return fmt.Errorf("transaction %v is also in block %d", tx.ID, earlier)
 		}

@@ -67,8 +67,6 @@ func (p *process) watch(m *wire.Message) {
 	}
 }
 
-func (w *world) validatorOf(member chain.Validator) *validator { return w.validatorNamed(member.Name) }
-
 func (w *world) validatorNamed(name string) *validator {
 	return w.validators[slices.IndexFunc(w.validators, func(v *validator) bool { return v.name == name })]
 }
@@ -79,7 +77,7 @@ func (w *world) see(c *chronicle, vote chain.Vote) {
 	if vote.Kind == chain.KindSkip || voted && earlier == vote.Block {
 		return
 	}
-	signer := w.validatorOf(set.Members()[vote.Signer])
+	signer := w.validatorNamed(set.Members()[vote.Signer].Name)
 	if signer.cheat != nil {
 		return
 	}
@@ -104,7 +102,7 @@ func (w *world) withCheats(c *chronicle, statement chain.Statement) (power uint6
 		power += members[vote.Signer].Power
 	}
 	for _, member := range members {
-		if w.validatorOf(member).cheat != nil {
+		if w.validatorNamed(member.Name).cheat != nil {
 			power += member.Power
 		}
 	}

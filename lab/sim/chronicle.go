@@ -23,6 +23,7 @@ type chronicle struct {
 	blocks []*block
 	// entries is the provider's update log, or a consumer's outbox.
 	entries []chain.Bytes
+	sent    map[chain.TxID]bool
 	savedAt map[chain.TxID]uint64
 	ballots ballots
 
@@ -48,7 +49,10 @@ type block struct {
 func newChronicle(genesis *chain.Genesis, tree *state.Tree) *chronicle {
 	version := tree.Pin()
 	defer version.Release()
-	c := &chronicle{genesis: genesis, firstState: save(version), savedAt: map[chain.TxID]uint64{}, ballots: newBallots()}
+	c := &chronicle{
+		genesis: genesis, firstState: save(version),
+		sent: map[chain.TxID]bool{}, savedAt: map[chain.TxID]uint64{}, ballots: newBallots(),
+	}
 	first := &block{ledger: c, next: must(chain.NewSet(genesis.Validators))}
 	first.Header.Time, first.Certificate.Block = genesis.Time, genesis.Hash()
 	first.count(app.NewUnmeteredView(version, app.Namespace, app.Moment{}))

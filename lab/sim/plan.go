@@ -98,7 +98,7 @@ func (p *plan) drawValidators(rng *rand.Rand) {
 		}
 	}
 	var cheats []int
-	for _, i := range rng.Perm(len(p.validators))[:pick(rng, 0, 1, 1, 2)] {
+	for _, i := range rng.Perm(len(p.validators))[:pick(rng, 0, 1, 1, 2, 3)] {
 		if p.tolerates(append(cheats, i)) {
 			v := &p.validators[i]
 			v.adversary, v.delegated, v.rotates = pick(rng, allAdversaries...).name, v.ceiling-ownStake, false

@@ -30,6 +30,7 @@ var bugs = []bug{
 	{"block not flushed", "internal/blockstore/write.go", "return s.store(record, true)", "return s.store(record, false)"},
 	{"vote not flushed", "internal/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
 	{"synced block not verified", "internal/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
+	{"transactions not verified", "internal/ledger/execute.go", "if !trust.Certified {", "if false {"},
 	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
 
 	// Updates in order, and the lease.

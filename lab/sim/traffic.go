@@ -68,7 +68,7 @@ func (w *world) sign(c *chronicle, user, memo string, lifetime chain.Duration, o
 		Ledger: c.genesis.Ledger, MaxFee: 1, Memo: memo, Operations: operations,
 		Guard: chain.Guard{Expiry: w.trueTime().Add(lifetime), Salt: uint32(len(w.traffic.orders))},
 	}))}
-	w.traffic.orders = append(w.traffic.orders, o)
+	w.traffic.orders, c.sent[o.ID] = append(w.traffic.orders, o), true
 	return o
 }
 
