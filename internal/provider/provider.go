@@ -44,7 +44,7 @@ var Application = &app.Application{
 	},
 	Queries: []app.AnyQuery{
 		OverviewQuery, LedgersQuery, LedgerQuery, GenesisQuery, VotesQuery,
-		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, DelegatorsQuery,
+		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 	},
 }
 

@@ -66,6 +66,48 @@ var StakeQuery = app.NewQuery("stake", func(v *app.View, request StakeRequest) (
 	return page, nil
 })
 
+// A WithdrawalsRequest is empty for the first page. Its fields are a place in the payout queue.
+type WithdrawalsRequest struct {
+	Height    uint64        `json:"height,omitempty"`
+	Validator uint32        `json:"validator,omitempty"`
+	Account   chain.Address `json:"account,omitzero"`
+}
+
+// An OwnedWithdrawal is a withdrawal and the account that it will be paid to.
+type OwnedWithdrawal struct {
+	Account chain.Address `json:"account"`
+	Withdrawal
+}
+
+// A WithdrawalList is a page of all accounts' withdrawals, in the order in which they will be paid.
+type WithdrawalList struct {
+	Withdrawals []OwnedWithdrawal `json:"withdrawals"`
+	// Next asks for the next page, if there is one.
+	Next *WithdrawalsRequest `json:"next,omitempty"`
+}
+
+const withdrawalsPerPage = 100
+
+// WithdrawalsQuery lists the network's withdrawals with why each waits.
+var WithdrawalsQuery = app.NewQuery("withdrawals", func(v *app.View, request WithdrawalsRequest) (WithdrawalList, error) {
+	list, f, weight := WithdrawalList{Withdrawals: []OwnedWithdrawal{}}, newForecast(v), 0
+	for place := range stake.Queue(v, stake.Queued{Height: request.Height, Validator: validators.Number(request.Validator), Holder: request.Account}) {
+		if weight >= pageWeight || len(list.Withdrawals) == withdrawalsPerPage {
+			list.Next = &WithdrawalsRequest{place.Height, uint32(place.Validator), place.Holder}
+			break
+		}
+		position := stake.PositionOf(v, place.Validator, place.Holder, f.horizon)
+		weight += position.Weight + 1
+		for _, exit := range position.Exits {
+			if exit.Height == place.Height {
+				withdrawal := Withdrawal{place.Validator.Name(v), exit.Amount, exit.Height, f.wait(exit.Height)}
+				list.Withdrawals = append(list.Withdrawals, OwnedWithdrawal{place.Holder, withdrawal})
+			}
+		}
+	}
+	return list, nil
+})
+
 // A DelegatorsRequest asks for a validator's delegators from an address on.
 type DelegatorsRequest struct {
 	Validator string        `json:"validator"`

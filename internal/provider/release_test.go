@@ -354,3 +354,26 @@ func TestALongerTrustPeriodPutsOffARetirementThatIsUnderWay(t *testing.T) {
 	w.Pass(change("trust_period", "90s"))
 	require.Equal(t, w.Now.Add((90+2+60)*chain.Second), w.ledger("quill").Deadline.Time)
 }
+
+func TestAllWithdrawalsAreListedOnceInTheOrderOfPayment(t *testing.T) {
+	w := newWorld(t, delegation("alice", "v1", 1000), delegation("bob", "v1", 100))
+	w.Consumer("quill").Stopped = true
+	w.Do("bob", redelegate("v1", "v2", 100))
+	for amount := range uint64(30) {
+		w.Do("alice", undelegate("v1", amount+1))
+		for _, operator := range []string{"v1", "v2", "v3"} {
+			w.Do(operator, undelegate(operator, 1))
+		}
+	}
+	var all []provider.OwnedWithdrawal
+	pages := 0
+	for request := new(provider.WithdrawalsRequest); request != nil; pages++ {
+		page := ledgertest.Ask(w.Provider, provider.WithdrawalsQuery, *request)
+		all, request = append(all, page.Withdrawals...), page.Next
+	}
+	require.Equal(t, 2, pages)
+	require.Len(t, all, 120)
+	for i, withdrawal := range w.stake("alice").Withdrawals {
+		require.Equal(t, provider.OwnedWithdrawal{Account: ledgertest.Address("alice"), Withdrawal: withdrawal}, all[4*i])
+	}
+}

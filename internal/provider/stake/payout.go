@@ -1,8 +1,11 @@
 package stake
 
 import (
+	"iter"
+
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/provider/validators"
 )
 
 // PayoutsPerBlock bounds the holdings that one block pays or clears away.
@@ -29,6 +32,24 @@ func enqueue(c *app.Context, key holdingKey) {
 // BlocksToPayAll returns how many blocks the whole queue would take if it were all due.
 func BlocksToPayAll(s app.State) uint64 {
 	return (queueLength.Get(s) + PayoutsPerBlock - 1) / PayoutsPerBlock
+}
+
+// A Queued is a place in the payout queue: a holding that changed in the block at Height.
+type Queued struct {
+	Height    uint64
+	Validator validators.Number
+	Holder    chain.Address
+}
+
+// Queue yields the payout queue from first on, in the order in which it will be paid.
+func Queue(s app.State, first Queued) iter.Seq[Queued] {
+	return func(yield func(Queued) bool) {
+		for v := range queue.From(s, visit{first.Height, holdingKey{first.Validator, first.Holder}}) {
+			if !yield(Queued{v.Height, v.Holding.Validator, v.Holding.Holder}) {
+				return
+			}
+		}
+	}
 }
 
 // PayOut pays the oldest withdrawals that left at or below the horizon.
