@@ -1,0 +1,59 @@
+// Package explorer serves the web page that shows a network. The page's source is in web/explorer, and
+// `make web` builds it into the committed folder bundle, so that building Harbor takes only Go.
+package explorer
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"embed"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"regexp"
+	"time"
+)
+
+//go:embed bundle
+var bundle embed.FS
+
+// Handler serves the page at "/" and its few files beside it.
+func Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", serveFile)
+	mux.HandleFunc("GET /{file}", serveFile)
+	return mux
+}
+
+func serveFile(w http.ResponseWriter, r *http.Request) {
+	path := "bundle/" + cmp.Or(r.PathValue("file"), "index.html")
+	// A copy for each request is cheaper than one that every node keeps, since most are never looked at.
+	content, err := fs.ReadFile(bundle, path)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	header := w.Header()
+	header.Set("Content-Security-Policy", policyFor(r.Host))
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	// The browser asks each time, so it sees an upgrade at once, and otherwise gets no body.
+	header.Set("Cache-Control", "no-cache")
+	header.Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(content)))
+	http.ServeContent(w, r, path, time.Time{}, bytes.NewReader(content))
+}
+
+// policyHost is the hosts that a policy can name. The syntax has no room for an IPv6 address.
+var policyHost = regexp.MustCompile(`^[A-Za-z0-9.-]+$`)
+
+// policyFor lets the page load only this node's files, and call only ports of this host, where the
+// other ledgers' nodes are.
+func policyFor(hostAndPort string) string {
+	callable := "'self'"
+	if host := (&url.URL{Host: hostAndPort}).Hostname(); policyHost.MatchString(host) {
+		callable += " " + host + ":*"
+	}
+	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src " + callable +
+		"; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+}

@@ -1,0 +1,47 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { addressLength, formatAddress } from "./address.js";
+import { parseHex, Writer } from "./codec.js";
+
+/** The tag of an Ed25519 signer. */
+export const schemeEd25519 = 1;
+
+/** A private key. The secret is a private field, so no log or JSON leaks it by accident. */
+export class Key {
+  readonly #seed: Uint8Array;
+  /** The public key, in hexadecimal. */
+  readonly publicKey: string;
+  /** The account that the key controls on every ledger. */
+  readonly address: string;
+
+  /** Derives a key from 32 bytes in hexadecimal, as RFC 8032 does. */
+  constructor(seed: string) {
+    // parseHex would quote the secret in its error.
+    if (!/^[0-9a-f]{64}$/.test(seed)) throw new RangeError("a key's seed is 64 lower-case hexadecimal digits");
+    this.#seed = parseHex(seed, 32);
+    this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
+    const tagged = new Writer().byte(schemeEd25519).hash(this.publicKey).finish();
+    this.address = formatAddress(sha256(tagged).subarray(0, addressLength));
+  }
+
+  /** Draws a key from the system's randomness. */
+  static generate(): Key {
+    return new Key(bytesToHex(randomBytes(32)));
+  }
+
+  /** Returns the secret that the constructor takes. */
+  exportSeed(): string {
+    return bytesToHex(this.#seed);
+  }
+
+  /** Signs a digest. Harbor signs nothing but labelled digests. */
+  sign(digest: Uint8Array): Uint8Array {
+    return ed25519.sign(digest, this.#seed);
+  }
+}
+
+/** Checks a signature under the ZIP-215 rules, so that it accepts exactly what validators accept. */
+export function verifySignature(publicKey: string, digest: Uint8Array, signature: string): boolean {
+  return ed25519.verify(parseHex(signature, 64), digest, parseHex(publicKey, 32), { zip215: true });
+}

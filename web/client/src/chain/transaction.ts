@@ -1,0 +1,82 @@
+import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { parseHex, Reader, Writer } from "./codec.js";
+import { digestOf } from "./hash.js";
+import { type Domain, formatVersion } from "./header.js";
+import { type Key, schemeEd25519 } from "./key.js";
+
+/** How far ahead of its block a transaction may expire. */
+export const maxLifetimeMs = 120_000;
+
+const defaultLifetimeMs = 60_000;
+const maxBytes = 16_384;
+const maxMemoBytes = 256;
+const maxOperations = 16;
+const schemeExpiry = 1;
+const signatureLength = 64;
+
+/** One step of a transaction. The ledger's application gives the body its meaning. */
+export interface Operation {
+  kind: string;
+  body: Uint8Array;
+}
+
+/** A transaction before it is signed. */
+export interface Draft {
+  /** These succeed or fail together. */
+  operations: readonly Operation[];
+  memo?: string;
+  /** The id of a transaction that must have succeeded first. */
+  after?: string;
+  /** The most to pay. The ledger charges its own flat fee, however high this is. */
+  maxFee?: number;
+  /** The time of the last block that may hold it, at most two minutes ahead. By default a minute from now. */
+  expiryMs?: number;
+  /** Tells apart transactions that are otherwise the same. By default 32 random bits. */
+  salt?: number;
+}
+
+/** A signed transaction. Store `bytes` before sending, and after a crash send them again. */
+export interface Transaction extends Domain {
+  id: string;
+  bytes: Uint8Array;
+  expiryMs: number;
+}
+
+/** Signs a draft without any node. */
+export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
+  const { operations, after, memo = "", maxFee = 0, expiryMs = Date.now() + defaultLifetimeMs } = draft;
+  const salt = draft.salt ?? crypto.getRandomValues(new Uint32Array(1))[0] ?? 0;
+  if (operations.length === 0 || operations.length > maxOperations) {
+    throw new RangeError(`a transaction has 1 to ${maxOperations} operations, not ${operations.length}`);
+  }
+  if (utf8ToBytes(memo).length > maxMemoBytes) throw new RangeError(`a memo has at most ${maxMemoBytes} bytes`);
+  if (salt >= 2 ** 32) throw new RangeError("a salt has at most 32 bits");
+
+  const out = new Writer().byte(formatVersion).uint(domain.ledger_id).byte(schemeEd25519).hash(key.publicKey);
+  out.byte(schemeExpiry).uint(expiryMs).uint(salt).uint(maxFee);
+  if (after === undefined) out.byte(0);
+  else out.byte(1).hash(after);
+  out.string(memo).list(operations, (operation) => out.string(operation.kind).bytes(operation.body));
+  const body = out.finish();
+  return parseTransaction(domain.network, concatBytes(body, key.sign(digestOfBody(domain.network, body))));
+}
+
+/** Finds the id, ledger and expiry of signed bytes. Nodes check the rest. */
+export function parseTransaction(network: string, bytes: Uint8Array): Transaction {
+  if (bytes.length > maxBytes) throw new RangeError(`a transaction has at most ${maxBytes} bytes, not ${bytes.length}`);
+  const body = bytes.subarray(0, -signatureLength);
+  const reader = new Reader(body);
+  const [version, ledger_id] = [reader.byte(), reader.uint()];
+  const [signerScheme, , guardScheme] = [reader.byte(), reader.hash(), reader.byte()];
+  if (version !== formatVersion || signerScheme !== schemeEd25519 || guardScheme !== schemeExpiry) {
+    throw new RangeError("the transaction has an unknown version, kind of signer or replay guard");
+  }
+  const expiryMs = reader.uint();
+  if (expiryMs >= 2 ** 48) throw new RangeError("the transaction's expiry is not a time");
+  const id = expiryMs.toString(16).padStart(12, "0") + bytesToHex(digestOfBody(network, body).subarray(0, 26));
+  return { network, ledger_id, id, bytes, expiryMs };
+}
+
+function digestOfBody(network: string, body: Uint8Array): Uint8Array {
+  return digestOf("tx", concatBytes(parseHex(network, 32), body));
+}

@@ -1,0 +1,58 @@
+/** No node gave an answer that verified in time. `cause` is the last failure. */
+export class UnreachableError extends Error {
+  override readonly name = "UnreachableError";
+}
+
+/** The profile's checkpoint is older than its `trust_for`. */
+export class CheckpointTooOldError extends Error {
+  override readonly name = "CheckpointTooOldError";
+
+  constructor() {
+    super("the profile's checkpoint is too old to trust; get a newer one from a source that you trust");
+  }
+}
+
+/** A proven and final no: the transaction is in no block, and none can hold it any more. */
+export class ExpiredError extends Error {
+  override readonly name = "ExpiredError";
+
+  constructor(readonly id: string) {
+    super(`transaction ${id} expired without being saved; it is safe to sign a new one`);
+  }
+}
+
+/** Nodes would not take the transaction: two said so, if two work. That is not proven. */
+export class RefusedError extends Error {
+  override readonly name = "RefusedError";
+
+  constructor(
+    readonly code: string,
+    detail: string,
+  ) {
+    super(`the transaction was refused (${code}): ${detail}`);
+  }
+}
+
+/** The client gave up on a transaction that may yet be saved, or may have been. */
+export class UndecidedError extends Error {
+  override readonly name = "UndecidedError";
+
+  constructor(
+    readonly id: string,
+    cause: unknown,
+  ) {
+    super(`the fate of transaction ${id} is not known; send the same bytes again before you sign a new one`, { cause });
+  }
+}
+
+/** A query's own refusal, such as `not_found`, on one node's word. */
+export class QueryError extends Error {
+  override readonly name = "QueryError";
+
+  constructor(
+    readonly code: string,
+    detail: string,
+  ) {
+    super(detail);
+  }
+}

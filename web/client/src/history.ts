@@ -1,0 +1,75 @@
+import type { CertifiedHeader } from "./api.js";
+import type { Domain, SignedHeader } from "./chain/header.js";
+import { ResultTree } from "./chain/result.js";
+import { parseTime } from "./chain/time.js";
+import { type Attempt, waitMs } from "./nodes.js";
+import type { Trust } from "./trust.js";
+
+// A certificate of 150 signatures is slow to check in JavaScript, so a page is kept short.
+const pageBlocks = 16;
+
+/** A verified header with all of its results: one for each transaction, and last the block's own. */
+export interface Block extends SignedHeader {
+  results: readonly Uint8Array[];
+  tree: ResultTree;
+}
+
+/** Reads one ledger's headers and results from a node, and throws unless they verify. */
+export class History {
+  #highest: number;
+
+  constructor(
+    readonly domain: Domain,
+    readonly trust: Trust,
+    highest: number,
+  ) {
+    this.#highest = highest;
+  }
+
+  /** The greatest height that has been verified. */
+  get highest(): number {
+    return this.#highest;
+  }
+
+  /** Verifies a header that a node sent. */
+  async believe(attempt: Attempt, message: CertifiedHeader | undefined): Promise<SignedHeader> {
+    const signed = await this.trust.believe(this.domain, attempt, message);
+    this.#highest = Math.max(this.#highest, signed.header.height);
+    return signed;
+  }
+
+  /** Returns the header at a height, or for 0 the node's newest. */
+  async header(attempt: Attempt, height: number): Promise<SignedHeader> {
+    const { block } = await attempt.service.getHeader({ height: BigInt(height) }, attempt.options);
+    const signed = await this.believe(attempt, block);
+    if (height > 0 && signed.header.height !== height) throw new Error(`it sent another header than ${height}`);
+    return signed;
+  }
+
+  /** Returns the height of the first block that is not before a time. Its parent proves that. */
+  async firstSince(attempt: Attempt, sinceMs: number): Promise<number> {
+    const { block } = await attempt.service.getHeader({ sinceMs: BigInt(Math.max(sinceMs, 1)) }, attempt.options);
+    const { height } = (await this.believe(attempt, block)).header;
+    if (height > 1 && parseTime((await this.header(attempt, height - 1)).header.time) >= sinceMs) {
+      throw new Error(`it falsely named block ${height} as the first since a time`);
+    }
+    return height;
+  }
+
+  /** Returns some blocks in order from a height on, or none if that height is not final yet. */
+  async blocks(attempt: Attempt, from: number, { wait }: { wait: boolean }): Promise<Block[]> {
+    const request = { fromHeight: BigInt(from), count: pageBlocks, withResults: true, waitMs: wait ? waitMs : 0 };
+    const page = await attempt.service.getBlocks(request, attempt.options);
+    const blocks: Block[] = [];
+    for (const { block, results } of page.blocks.slice(0, pageBlocks)) {
+      const signed = await this.believe(attempt, block);
+      const { height, tx_count, results: root } = signed.header;
+      const tree = new ResultTree(results);
+      if (height !== from + blocks.length || results.length !== tx_count + 1 || tree.root !== root) {
+        throw new Error(`it sent false results for block ${from + blocks.length}`);
+      }
+      blocks.push({ ...signed, results, tree });
+    }
+    return blocks;
+  }
+}

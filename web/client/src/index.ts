@@ -1,0 +1,17 @@
+// A client that verifies what nodes tell it. docs/typescript.md is the guide.
+
+export { formatAddress, parseAddress } from "./chain/address.js";
+export { Writer } from "./chain/codec.js";
+export type { Certificate, Domain, Header, SignedHeader } from "./chain/header.js";
+export { Key } from "./chain/key.js";
+export type { Event } from "./chain/result.js";
+export type { Validator } from "./chain/set.js";
+export { type Draft, type Operation, parseTransaction, sign, type Transaction } from "./chain/transaction.js";
+export { Client, type Profile } from "./client.js";
+export * from "./errors.js";
+export type { EventOptions, EventPage, PlacedEvent } from "./events.js";
+export type { Cancellable, Ledger } from "./ledger.js";
+export type { Checkpoint } from "./light.js";
+export type { NodeOptions } from "./nodes.js";
+export * from "./operations.js";
+export type { Receipt } from "./receipt.js";

@@ -1,0 +1,81 @@
+import type { GetStatusResponse } from "./api.js";
+import type { Domain, SignedHeader } from "./chain/header.js";
+import type { Key } from "./chain/key.js";
+import { type Draft, sign, type Transaction } from "./chain/transaction.js";
+import { QueryError } from "./errors.js";
+import { type EventOptions, type EventPage, readEvents } from "./events.js";
+import type { History } from "./history.js";
+import type { Nodes } from "./nodes.js";
+import type { Receipt } from "./receipt.js";
+import { Dispatch } from "./send.js";
+
+/** What every call takes. */
+export interface Cancellable {
+  signal?: AbortSignal;
+}
+
+/** One ledger of a network. Get one from Client.ledger. */
+export class Ledger {
+  readonly #nodes: Nodes;
+  readonly #history: History;
+
+  constructor(
+    readonly name: string,
+    nodes: Nodes,
+    history: History,
+  ) {
+    this.#nodes = nodes;
+    this.#history = history;
+  }
+
+  /** What `sign` needs in order to sign without a node. */
+  get domain(): Domain {
+    return this.#history.domain;
+  }
+
+  /** Signs a draft. Without a `maxFee` it asks a node for the fee; a false answer cannot raise what is charged. */
+  async sign(key: Key, draft: Draft, options: Cancellable = {}): Promise<Transaction> {
+    const maxFee = draft.maxFee ?? Number((await this.statusUnverified(options)).terms?.fee ?? 0);
+    return sign(this.domain, key, { ...draft, maxFee });
+  }
+
+  /**
+   * Sends a transaction and returns its verified receipt, whose status may be `failed`. Sending it again is harmless,
+   * even after its expiry. It throws ExpiredError, RefusedError or UndecidedError.
+   */
+  async send(tx: Transaction, { signal }: Cancellable = {}): Promise<Receipt> {
+    // Otherwise its absence here would pass for proof that it was never saved.
+    if (tx.network !== this.domain.network || tx.ledger_id !== this.domain.ledger_id) {
+      throw new RangeError(`the transaction was signed for another ledger than ${this.name}`);
+    }
+    return new Dispatch(this.name, this.#nodes, this.#history, tx).run(signal);
+  }
+
+  /** Yields proven events in order, a page for each block. */
+  events(options: EventOptions = {}): AsyncGenerator<EventPage> {
+    return readEvents(this.#nodes, this.#history, options);
+  }
+
+  /** Returns the verified header at a height, or by default one no older than any that this client has seen. */
+  header(height = 0, { signal }: Cancellable = {}): Promise<SignedHeader> {
+    const lowest = height || this.#history.highest;
+    return this.#nodes.ask(async (attempt) => {
+      const signed = await this.#history.header(attempt, height);
+      if (signed.header.height < lowest) throw new Error(`it is behind height ${lowest}`);
+      return signed;
+    }, signal);
+  }
+
+  /** Returns what a node says of itself and the ledger. */
+  statusUnverified({ signal }: Cancellable = {}): Promise<GetStatusResponse> {
+    return this.#nodes.ask(({ service, options }) => service.getStatus({}, options), signal);
+  }
+
+  /** Runs an application's query, on one node's word. An honest node's answer is no older than any receipt so far. */
+  async queryUnverified<T>(name: string, request: object = {}, { signal }: Cancellable = {}): Promise<T> {
+    const message = { name, requestJson: JSON.stringify(request), minHeight: BigInt(this.#history.highest) };
+    const answer = await this.#nodes.ask(({ service, options }) => service.query(message, options), signal);
+    if (answer.failure) throw new QueryError(answer.failure, answer.detail);
+    return JSON.parse(answer.answerJson) as T;
+  }
+}

@@ -1,0 +1,96 @@
+// Trust in headers, by the same rules as package light in Go.
+
+import { claimedSigners, type Domain, type SignedHeader, verifyCertificate } from "./chain/header.js";
+import { type Validator, ValidatorSet } from "./chain/set.js";
+
+const maxFetches = 4096;
+
+/** Where trust in a network starts: the set made from the stake after one provider block. */
+export interface Checkpoint {
+  network: string;
+  provider_height: number;
+  /** When the set was known to be in force. */
+  time: string;
+  validators: readonly Validator[];
+}
+
+/** Asks an untrusted source for the provider's header at a height. */
+export type FetchHeader = (height: number) => Promise<SignedHeader>;
+
+/** A height and its signers. The header is absent where only the set is known. */
+interface Foothold {
+  height: number;
+  signers: ValidatorSet;
+  signed?: SignedHeader;
+}
+
+/**
+ * Verifies a header of any of the network's ledgers, and returns the newer of the checkpoint and the one that the
+ * header amounts to. If the two sets overlap too little, it follows the provider's headers from one to the other.
+ */
+export async function advance(
+  checkpoint: Checkpoint,
+  ledgerId: number,
+  signed: SignedHeader,
+  provider: FetchHeader,
+): Promise<Checkpoint> {
+  const { network } = checkpoint;
+  verifyCertificate({ network, ledger_id: ledgerId }, signed);
+  const trusted = new ValidatorSet(checkpoint.validators);
+  const { provider_height, time } = signed.header;
+  if (!overlaps(trusted, signed)) {
+    // This asks for the block that made the set and not the next, which the set signs, since that may not exist yet.
+    const domain = { network, ledger_id: 0 };
+    const maker = await fetchCertified(domain, Math.max(provider_height, 1), provider);
+    await reach(domain, { height: checkpoint.provider_height + 1, signers: trusted }, maker, provider);
+    if (signed.signers.hash !== (provider_height === 0 ? maker.header.signers : maker.header.next_signers)) {
+      throw new Error(`the header's signers are not the provider's set after block ${provider_height}`);
+    }
+  }
+  if (provider_height <= checkpoint.provider_height) return checkpoint;
+  return { network, provider_height, time, validators: signed.signers.members };
+}
+
+// It matches keys, never names, since whoever made up the other set could give any key a trusted name.
+function overlaps(trusted: ValidatorSet, signed: SignedHeader): boolean {
+  const keys = new Set(claimedSigners(signed).map((member) => member.key));
+  return trusted.isOverThird(
+    trusted.members.reduce((sum, member) => sum + (keys.has(member.key) ? member.power : 0), 0),
+  );
+}
+
+function vouchesFor({ height, signers, signed }: Foothold, next: SignedHeader): boolean {
+  const namesSigners = signed?.header.next_signers === next.signers.hash;
+  const isChild = next.header.height + 1 === height && signed?.header.parent === next.certificate.block;
+  return namesSigners || isChild || overlaps(signers, next);
+}
+
+/** Gains trust in a header at any distance, by first gaining it in the header halfway there. */
+async function reach(domain: Domain, start: Foothold, target: SignedHeader, provider: FetchHeader): Promise<void> {
+  const pending = [target];
+  let here = start;
+  let fetches = 0;
+  for (let next = pending.at(-1); next; next = pending.at(-1)) {
+    const { height } = next.header;
+    if (vouchesFor(here, next)) {
+      here = { height, signers: next.signers, signed: pending.pop() };
+      continue;
+    }
+    const distance = Math.abs(height - here.height);
+    if (distance === 0 || (distance === 1 && here.signed)) {
+      throw new Error(`header ${height} does not belong with the trusted height ${here.height}`);
+    }
+    if (++fetches > maxFetches) throw new Error("the validator set has moved too far; start from a nearer checkpoint");
+    // Neighbours are tied by hashes, however much the set changed. That takes the header of the trusted height.
+    pending.push(
+      await fetchCertified(domain, distance === 1 ? here.height : Math.floor((here.height + height) / 2), provider),
+    );
+  }
+}
+
+async function fetchCertified(domain: Domain, height: number, provider: FetchHeader): Promise<SignedHeader> {
+  const signed = await provider(height);
+  if (signed.header.height !== height) throw new Error(`asked for header ${height} and got ${signed.header.height}`);
+  verifyCertificate(domain, signed);
+  return signed;
+}

@@ -1,0 +1,50 @@
+// The operations of the built-in applications. For another, write its arguments with a Writer in the order of its Go struct.
+
+import { parseAddress, parseParty } from "./chain/address.js";
+import { Writer } from "./chain/codec.js";
+import type { Operation } from "./chain/transaction.js";
+
+function operation(kind: string, write: (out: Writer) => Writer): Operation {
+  return { kind, body: write(new Writer()).finish() };
+}
+
+/** Pays an account, on any ledger. */
+export const pay = (to: string, amount: number) => operation("pay", (out) => out.raw(parseAddress(to)).uint(amount));
+
+/** The provider's operations on stake. */
+export const stake = {
+  delegate: (validator: string, amount: number) => operation("delegate", (out) => out.string(validator).uint(amount)),
+  undelegate: (validator: string, amount: number) =>
+    operation("undelegate", (out) => out.string(validator).uint(amount)),
+  redelegate: (from: string, to: string, amount: number) =>
+    operation("redelegate", (out) => out.string(from).string(to).uint(amount)),
+};
+
+/** The operations of a ledger of game items. */
+export const items = {
+  /** Without `to`, the sender is the first owner. */
+  mint: (item: number, { to, attributes = {} }: { to?: string; attributes?: Record<string, string> } = {}) => {
+    const sorted = Object.entries(attributes).sort(([a], [b]) => (a < b ? -1 : 1));
+    return operation("mint", (out) =>
+      out
+        .uint(item)
+        .raw(parseParty(to))
+        .list(sorted, ([name, value]) => out.string(name).string(value)),
+    );
+  },
+  give: (item: number, to: string) => operation("give", (out) => out.uint(item).raw(parseAddress(to))),
+  burn: (item: number) => operation("burn", (out) => out.uint(item)),
+  sell: (item: number, price: number) => operation("sell", (out) => out.uint(item).uint(price)),
+  cancel: (item: number) => operation("cancel", (out) => out.uint(item)),
+  buy: (item: number, price: number) => operation("buy", (out) => out.uint(item).uint(price)),
+};
+
+/** The operations of a lending ledger. */
+export const loans = {
+  deposit: (amount: number) => operation("deposit", (out) => out.uint(amount)),
+  withdraw: (amount: number) => operation("withdraw", (out) => out.uint(amount)),
+  borrow: (amount: number) => operation("borrow", (out) => out.uint(amount)),
+  repay: (amount: number) => operation("repay", (out) => out.uint(amount)),
+  liquidate: (borrower: string, amount: number) =>
+    operation("liquidate", (out) => out.raw(parseAddress(borrower)).uint(amount)),
+};

@@ -1,0 +1,202 @@
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import { GetBlocksResponseSchema, GetGenesisResponseSchema, ProgressSchema, RefusalSchema } from "../src/api.js";
+import {
+  Client,
+  ExpiredError,
+  items,
+  Key,
+  type Ledger,
+  loans,
+  type NodeOptions,
+  type Operation,
+  type PlacedEvent,
+  type Profile,
+  pay,
+  stake,
+  UndecidedError,
+  UnreachableError,
+} from "../src/index.js";
+import { Devnet, eventually } from "./devnet.js";
+
+const devnet = new Devnet();
+let profile: Profile;
+let alice: Key;
+
+before(async () => {
+  await devnet.run("harbor devnet up --detach --accounts 0");
+  profile = { ...JSON.parse(devnet.read("profile.json")), ledgers: {} };
+  alice = new Key(devnet.read("keys", "alice.key"));
+});
+after(() => devnet.remove());
+
+const open = (name: string, options?: NodeOptions) => new Client(profile, options).ledger(name);
+const balance = (ledger: Ledger, { address }: Key) => ledger.queryUnverified<number>("balance", { account: address });
+const send = async (ledger: Ledger, ...operations: Operation[]) =>
+  ledger.send(await ledger.sign(alice, { operations }));
+
+/** Makes every node's answers to one call pass through `change`, which may also throw to lose them. */
+function lying<Schema extends DescMessage>(
+  call: string,
+  schema: Schema,
+  change: (answer: MessageShape<Schema>) => void,
+): NodeOptions {
+  const tampered: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!String(url).endsWith(`/${call}`) || !response.ok) return response;
+    const answer = fromBinary(schema, new Uint8Array(await response.arrayBuffer()));
+    change(answer);
+    return new Response(toBinary(schema, answer), { headers: { "Content-Type": "application/proto" } });
+  };
+  return { fetch: tampered, patienceMs: 3000 };
+}
+
+async function eventsOf(ledger: Ledger, account: string, after?: string): Promise<PlacedEvent[]> {
+  const events = [];
+  for await (const page of ledger.events({ account, after })) events.push(...page.events);
+  return events;
+}
+
+test("a payment is saved once however often it is sent, and harbor verifies its receipt", async () => {
+  const [quill, bob] = [await open("quill"), Key.generate()];
+  const tx = await quill.sign(alice, { operations: [pay(bob.address, 25)], memo: "invoice №7" });
+  const receipt = await quill.send(tx);
+  assert.deepEqual(receipt.events, [{ kind: "transfer", from: alice.address, to: bob.address, amount: 25 }]);
+  assert.equal((await quill.send(tx)).height, receipt.height);
+  assert.equal(await balance(quill, bob), 25);
+
+  const file = join(devnet.home, "receipt.json");
+  writeFileSync(file, JSON.stringify(receipt));
+  await devnet.run("harbor receipt verify", file);
+});
+
+test("harbor's own receipt verifies, but not under another ledger's name", async () => {
+  const receipt = await devnet.run<object>("harbor pay --ledger tessel --from alice --to bob --amount 5");
+  assert.deepEqual(await new Client(profile).verifyReceipt(receipt), receipt);
+  await assert.rejects(new Client(profile).verifyReceipt({ ...receipt, ledger: "quill" }), /another ledger/);
+});
+
+test("the ledgers read every built-in operation", async () => {
+  const bob = Key.generate().address;
+  const [tessel, brightwater, provider] = [await open("tessel"), await open("brightwater"), await open("provider")];
+  const receipts = await Promise.all([
+    send(
+      tessel,
+      items.mint(7, { attributes: { rarity: "epic", colour: "red" } }),
+      items.sell(7, 5),
+      items.cancel(7),
+      items.give(7, bob),
+      items.mint(8),
+      items.burn(8),
+    ),
+    send(brightwater, loans.deposit(1000), loans.borrow(10), loans.repay(5), loans.withdraw(1)),
+    send(provider, stake.delegate("v1", 30), stake.redelegate("v1", "v2", 10), stake.undelegate("v1", 10)),
+    send(tessel, items.buy(9, 1)),
+    send(brightwater, loans.liquidate(bob, 1)),
+  ]);
+  assert.deepEqual(
+    receipts.map(({ status }) => status),
+    ["succeeded", "succeeded", "succeeded", "failed", "failed"],
+  );
+  assert.equal(receipts[3]?.failure, "no_such_item");
+});
+
+test("a stranger's transaction is refused, and one for another ledger is never sent", async () => {
+  const quill = await open("quill");
+  const tx = await quill.sign(Key.generate(), { operations: [pay(alice.address, 1)] });
+  await assert.rejects(quill.send(tx), { name: "RefusedError", code: "unknown_sender" });
+  await assert.rejects((await open("tessel")).send(tx), /another ledger/);
+  await assert.rejects(open("nowhere"), { name: "QueryError", code: "not_found" });
+});
+
+test("a lost answer, a false refusal and a false receipt only move a transaction to another node", async () => {
+  const lies = [
+    () => assert.fail("the answer is lost"),
+    (answer: MessageShape<typeof ProgressSchema>) =>
+      Object.assign(answer, { receipts: [], refusals: [create(RefusalSchema, { code: "fee_too_low" })] }),
+    (answer: MessageShape<typeof ProgressSchema>) => answer.receipts[0]?.results[0]?.result?.events.pop(),
+  ];
+  const [quill, bob] = [
+    await open(
+      "quill",
+      lying("Submit", ProgressSchema, (answer) => lies.shift()?.(answer)),
+    ),
+    Key.generate(),
+  ];
+  assert.equal((await send(quill, pay(bob.address, 3))).events.length, 1);
+  assert.equal(lies.length, 0);
+  assert.equal(await balance(quill, bob), 3);
+});
+
+test("a saved transaction is found although every node says that it expired", async () => {
+  const quill = await open("quill", {
+    ...lying("Submit", ProgressSchema, (answer) => Object.assign(answer, { receipts: [], expired: answer.accepted })),
+    patienceMs: 30_000,
+  });
+  const tx = await quill.sign(alice, { operations: [pay(alice.address, 1)], expiryMs: Date.now() + 6000 });
+  const receipt = await quill.send(tx);
+  assert.equal((await new Client(profile).verifyReceipt(receipt)).id, tx.id);
+});
+
+test("expired is proven from blocks, and is undecided while nodes hold them back", async () => {
+  const quill = await open("quill");
+  const tx = await quill.sign(alice, { operations: [pay(alice.address, 1)], expiryMs: Date.now() - 2000 });
+  await assert.rejects(quill.send(tx), ExpiredError);
+  const secretive = await open(
+    "quill",
+    lying("GetBlocks", GetBlocksResponseSchema, (answer) => answer.blocks.shift()),
+  );
+  await assert.rejects(secretive.send(tx), UndecidedError);
+});
+
+test("events come once each, from any cursor, and as they happen", async () => {
+  const [quill, bob] = [await open("quill"), Key.generate().address];
+  await send(quill, pay(bob, 1), pay(bob, 2));
+  const [first, second] = await eventsOf(quill, bob);
+  assert.deepEqual([first?.amount, second?.amount], [1, 2]);
+  assert.deepEqual(await eventsOf(quill, bob, first?.cursor), [second]);
+
+  const third = send(quill, pay(bob, 3));
+  for await (const { events } of quill.events({ account: bob, after: second?.cursor, follow: true })) {
+    if (events.length === 0) continue;
+    assert.deepEqual(
+      events.map(({ id }) => id),
+      [(await third).id],
+    );
+    break;
+  }
+});
+
+test("nodes cannot leave out an event, or rename a ledger", async () => {
+  const hiding = lying("GetBlocks", GetBlocksResponseSchema, ({ blocks }) => {
+    for (const block of blocks) block.results = block.results.slice(-1);
+  });
+  await send(await open("quill"), pay(alice.address, 1));
+  await assert.rejects(eventsOf(await open("quill", hiding), alice.address), UnreachableError);
+  await assert.rejects(
+    open(
+      "quill",
+      lying("GetGenesis", GetGenesisResponseSchema, ({ genesis }) => Object.assign(genesis ?? {}, { name: "other" })),
+    ),
+    /false genesis/,
+  );
+});
+
+test("a dead entry node costs nothing but a retry", async () => {
+  const quill = await open("quill");
+  await devnet.run("harbor-lab fault kill --validator v0 --ledger quill");
+  assert.equal((await send(quill, pay(alice.address, 1))).status, "succeeded");
+  await devnet.run("harbor-lab fault restart --validator v0 --ledger quill");
+});
+
+test("receipts verify from a checkpoint that most of the stake has since left", async () => {
+  const client = new Client(profile);
+  const { height } = await send(await open("provider"), stake.delegate("v3", 500_000_000));
+  const quill = await open("quill");
+  await eventually("quill has the new stake", async () => (await quill.header()).header.provider_height >= height);
+  await client.verifyReceipt(await send(quill, pay(alice.address, 1)));
+  assert.ok(client.profile.checkpoint.provider_height >= height);
+});

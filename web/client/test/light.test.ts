@@ -1,0 +1,110 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { type Certificate, commitDigest, type Header, hashHeader, type SignedHeader } from "../src/chain/header.js";
+import { Key } from "../src/chain/key.js";
+import { ValidatorSet } from "../src/chain/set.js";
+import { advance, type Checkpoint } from "../src/light.js";
+
+const zeros = "00".repeat(32);
+const network = "ab".repeat(32);
+const time = "2027-01-15T08:00:00.000Z";
+const keys = Array.from({ length: 12 }, () => Key.generate());
+
+/** Three validators, from the key at `first` on. Their names are always the same. */
+function setOf(first: number): ValidatorSet {
+  const members = keys.slice(first, first + 3);
+  return new ValidatorSet(
+    members.map((key, i) => ({ name: `v${i}`, power: 10, key: key.publicKey, operator: key.address, address: "" })),
+  );
+}
+
+function certify(first: number, fields: Partial<Header>): SignedHeader {
+  const signers = setOf(first);
+  const header: Header = {
+    version: 1,
+    network,
+    ledger_id: 1,
+    height: 7,
+    time,
+    parent: zeros,
+    leader: "v0",
+    body: zeros,
+    tx_count: 0,
+    results: zeros,
+    state: zeros,
+    signers: signers.hash,
+    provider_height: 0,
+    next_signers: signers.hash,
+    next_provider_height: 0,
+    matured_through: 0,
+    log: { length: 0, hash: zeros },
+    ...fields,
+  };
+  const certificate: Certificate = {
+    kind: "commit",
+    height: header.height,
+    round: 0,
+    block: hashHeader(header),
+    signers: "07",
+    signatures: [],
+  };
+  certificate.signatures = keys
+    .slice(first, first + 3)
+    .map((key) => bytesToHex(key.sign(commitDigest(header, certificate))));
+  return { header, certificate, signers };
+}
+
+// The provider replaces its whole set in blocks 5 and 10.
+const firstAfter = (height: number) => 3 * Math.floor(height / 5);
+const provider: SignedHeader[] = [];
+for (let height = 1; height < 15; height++) {
+  const parent = provider.at(-1)?.certificate.block ?? zeros;
+  provider.push(
+    certify(firstAfter(height - 1), {
+      ledger_id: 0,
+      height,
+      parent,
+      provider_height: height - 1,
+      next_signers: setOf(firstAfter(height)).hash,
+    }),
+  );
+}
+const fetchHeader = async (height: number) => provider[height - 1] ?? assert.fail(`there is no header ${height}`);
+const noProvider = () => Promise.reject(new Error("the provider was needed"));
+const checkpointAt = (height: number): Checkpoint => ({
+  network,
+  provider_height: height,
+  time,
+  validators: setOf(firstAfter(height)).members,
+});
+
+test("signers with over a third of the trusted set are believed alone, and exactly a third are not", async () => {
+  assert.equal((await advance(checkpointAt(0), 1, certify(1, { provider_height: 3 }), noProvider)).provider_height, 3);
+  await assert.rejects(
+    advance(checkpointAt(0), 1, certify(2, { provider_height: 3 }), noProvider),
+    /provider was needed/,
+  );
+});
+
+test("a set that was replaced is followed through the provider, forward and back", async () => {
+  assert.deepEqual(
+    await advance(checkpointAt(0), 1, certify(6, { provider_height: 12 }), fetchHeader),
+    checkpointAt(12),
+  );
+  assert.deepEqual(
+    await advance(checkpointAt(12), 1, certify(0, { provider_height: 2 }), fetchHeader),
+    checkpointAt(12),
+  );
+});
+
+test("strangers with trusted names are refused, even with a provider that they forged", async () => {
+  const forged = certify(9, { provider_height: 12 });
+  const forgeHeader = async (height: number) => certify(9, { ledger_id: 0, height, provider_height: height - 1 });
+  await assert.rejects(advance(checkpointAt(0), 1, forged, fetchHeader), /not the provider's set/);
+  await assert.rejects(advance(checkpointAt(0), 1, forged, forgeHeader), /does not belong/);
+});
+
+test("a header of one ledger proves nothing on another", async () => {
+  await assert.rejects(advance(checkpointAt(0), 2, certify(0, {}), noProvider), /another ledger/);
+});

@@ -1,0 +1,85 @@
+import type { GetTransactionResponse } from "@harbor/client/api";
+import type { Ledger } from "../data/network.js";
+import { livePeriodMs, useReading } from "../data/poll.js";
+import { exact, worded } from "../format.js";
+import { Arguments, Events } from "../parts/events.js";
+import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
+import { AccountLink, BlockLink, LedgerLink, Moment, TransactionLink, UserText } from "../parts/links.js";
+
+const meanings: Record<string, string> = {
+  pending: "It is in this node's pool, and in no block yet.",
+  unknown: "This node has not seen it, or lacks blocks that could hold it. That is not final.",
+  expired: "It is in no block, and none can hold it any more.",
+  failed: "It is saved, and changed nothing but the fee.",
+};
+
+/** One transaction. The page follows it until its status is final. */
+export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) {
+  const reading = useReading<GetTransactionResponse>(
+    id,
+    async (call, last) =>
+      last && !["pending", "unknown"].includes(last.status) ? last : ledger.service.getTransaction({ id }, call),
+    livePeriodMs,
+  );
+  return (
+    <>
+      <Heading above={<LedgerLink ledger={ledger} />} title="Transaction">
+        {reading.value && <Badge state={reading.value.status} />}
+      </Heading>
+      <Loaded reading={reading}>
+        {({ status, transaction: tx, result, block }) => (
+          <>
+            <Card title="Summary">
+              <Facts
+                of={{
+                  Id: <code>{id}</code>,
+                  Meaning: meanings[status],
+                  Failure: result?.result?.failure && (
+                    <span class="bad">
+                      <UserText text={worded(result.result.failure)} />
+                    </span>
+                  ),
+                  Block: block?.header && (
+                    <>
+                      <BlockLink ledger={ledger.handle} height={block.header.height} />, at index {result?.index}
+                    </>
+                  ),
+                  Time: block?.header && <Moment at={block.header.timeMs} whole />,
+                  Sender: tx && <AccountLink address={tx.sender} whole />,
+                  Memo: tx?.memo && <UserText text={tx.memo} />,
+                  After: tx?.after && <TransactionLink ledger={ledger} id={tx.after} />,
+                  "Fee allowed": tx && exact(tx.maxFee),
+                  Expiry: tx && <Moment at={tx.expiryMs} whole />,
+                }}
+              />
+            </Card>
+            {tx && (
+              <>
+                <Card title="Operations">
+                  <Table
+                    rows={tx.operations}
+                    empty=""
+                    columns={[
+                      [
+                        "Operation",
+                        ({ kind }) => (
+                          <strong>
+                            <UserText text={kind} />
+                          </strong>
+                        ),
+                      ],
+                      ["Arguments", (operation) => <Arguments operation={operation} />],
+                    ]}
+                  />
+                </Card>
+                <Card title="Events">
+                  <Events events={result?.result?.events ?? []} />
+                </Card>
+              </>
+            )}
+          </>
+        )}
+      </Loaded>
+    </>
+  );
+}

@@ -1,0 +1,126 @@
+import type { GetValidatorsResponse } from "@harbor/client/api";
+import { Marks } from "../charts/small.js";
+import { type Ledger, type Node, useNetwork } from "../data/network.js";
+import { slowPeriodMs, useReading, useReadings } from "../data/poll.js";
+import { query } from "../data/queries.js";
+import { attendanceWindow, useAttendance } from "../data/validators.js";
+import { counted, exact, percent, sum } from "../format.js";
+import { Badge, Card, Facts, Heading, Loaded, Table, usePages } from "../parts/layout.js";
+import { AccountLink, LedgerLink, UserText } from "../parts/links.js";
+import { PenaltyCard } from "../parts/penalty.js";
+
+const mostDelegators = 25;
+
+/** One validator: its record, its power and attendance on every ledger, its penalties and who backs it. */
+export function ValidatorPage({ name }: { name: string }) {
+  const { provider } = useNetwork();
+  const reading = useReading(
+    name,
+    (call) => query(provider.service, "validator", { validator: name }, call),
+    slowPeriodMs,
+  );
+  return (
+    <>
+      <Heading above="Validator" title={name}>
+        {reading.value && <Badge state={reading.value.status} />}
+      </Heading>
+      <Loaded reading={reading}>
+        {(v) => (
+          <>
+            <Card title="Record">
+              <Facts
+                of={{
+                  Stake: `${exact(v.stake)} from ${counted(v.holders, "account")}`,
+                  Operator: <AccountLink address={v.operator} whole />,
+                  "Signing key": <code>{v.key}</code>,
+                  "Peer address": <UserText text={v.address} />,
+                  API: v.api && <UserText text={v.api} />,
+                }}
+              />
+            </Card>
+            <OnEveryLedger name={name} />
+            {v.penalties.toReversed().map((penalty) => (
+              <PenaltyCard key={penalty.number} penalty={penalty} />
+            ))}
+            <Delegators name={name} />
+          </>
+        )}
+      </Loaded>
+    </>
+  );
+}
+
+function OnEveryLedger({ name }: { name: string }) {
+  const { live } = useNetwork();
+  const attendanceOf = useAttendance();
+  const setOf = useReadings<Node, GetValidatorsResponse>(
+    live,
+    ({ service }, call) => service.getValidators({}, call),
+    slowPeriodMs,
+  );
+  const powerOn = (ledger: Ledger) => {
+    const { value, problem } = setOf(ledger);
+    if (problem || !value) return <span class="bad">{problem}</span>;
+    const power = Number(value.validators.find((member) => member.name === name)?.power ?? 0);
+    if (power === 0) return <span class="muted">not in the set</span>;
+    return (
+      <>
+        {exact(power)}{" "}
+        <span class="muted minor">
+          {percent(
+            power,
+            sum(value.validators, (member) => Number(member.power)),
+          )}
+        </span>
+      </>
+    );
+  };
+  const attendanceOn = (ledger: Ledger) => attendanceOf(ledger).value?.get(name);
+  return (
+    <Card title="On every ledger">
+      <Table
+        rows={live}
+        empty=""
+        columns={[
+          ["Ledger", (ledger) => <LedgerLink ledger={ledger} />],
+          ["Power", powerOn, "number"],
+          [
+            "Attended",
+            (ledger) => attendanceOn(ledger) && `${attendanceOn(ledger)?.attended} of ${attendanceOn(ledger)?.due}`,
+            "number",
+          ],
+          [
+            `The last ${attendanceWindow} blocks, oldest first`,
+            (ledger) => <Marks marks={attendanceOn(ledger)?.marks ?? ""} />,
+            "minor",
+          ],
+        ]}
+      />
+    </Card>
+  );
+}
+
+function Delegators({ name }: { name: string }) {
+  const { provider } = useNetwork();
+  const [request, buttons] = usePages<object>({ validator: name });
+  const reading = useReading(JSON.stringify(request), (call) => query(provider.service, "delegators", request, call));
+  const firstUnseen = reading.value?.delegators[mostDelegators];
+  return (
+    <Card title="Delegators" note="in order of address">
+      <Loaded reading={reading}>
+        {({ delegators }) => (
+          <Table
+            rows={delegators.slice(0, mostDelegators)}
+            empty="It has none."
+            columns={[
+              ["Account", ({ account }) => <AccountLink address={account} />],
+              ["Bonded", ({ amount }) => exact(amount), "number"],
+              ["Unbonding", ({ unbonding }) => exact(unbonding), "number"],
+            ]}
+          />
+        )}
+      </Loaded>
+      {buttons(firstUnseen ? { validator: name, from: firstUnseen.account } : reading.value?.next)}
+    </Card>
+  );
+}

@@ -1,0 +1,200 @@
+// The explorer as a node serves it, in a real Chromium: the one on PATH, or the one that CHROMIUM names.
+// The tests tell one story, in order. Each leaves its pictures in screenshots/.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, before, test } from "node:test";
+import { type Browser, chromium, type Page } from "playwright-core";
+import { Devnet, eventually } from "../../client/test/devnet.js";
+import { enlarge } from "./enlarge.js";
+
+const devnet = new Devnet();
+const memo = `<img src="x" onerror="document.title='run'"> & <b>bold</b>`;
+const requested: URL[] = [];
+const faults: string[] = [];
+let browser: Browser;
+let page: Page;
+let alice: string;
+
+before(async () => {
+  await devnet.run(
+    "harbor devnet up --detach --accounts 200 --set trust_period=10s --set maturity_period=10s --set unbonding_period=20s",
+  );
+  alice = (await devnet.run<{ address: string }>("harbor keys show alice")).address;
+  browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
+  });
+  page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  page.setDefaultTimeout(60_000);
+  page.on("request", (request) => requested.push(new URL(request.url())));
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (message) => message.text().includes("Content Security Policy") && faults.push(message.text()));
+  // A consumer's node has to find the provider's, which is the harder way round.
+  await page.goto(await devnet.api("v0", "quill"));
+});
+
+after(async () => {
+  await browser?.close();
+  await devnet.remove();
+});
+
+const card = (name: string | RegExp) => page.getByRole("region", { name, exact: true });
+const row = (within: string | RegExp, hasText: string | RegExp) =>
+  card(within).getByRole("row").filter({ hasText }).first();
+const go = (name: string) => page.getByRole("navigation").getByRole("link", { name }).click();
+
+async function search(text: string): Promise<void> {
+  await page.getByRole("searchbox", { name: "Search" }).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** Saves the page wide and light, and narrow and dark, and checks that it fits a phone. */
+async function photograph(name: string): Promise<void> {
+  for (const [width, colorScheme] of [
+    [375, "dark"],
+    [1280, "light"],
+  ] as const) {
+    await page.setViewportSize({ width, height: 800 });
+    await page.emulateMedia({ colorScheme });
+    await page.screenshot({ path: `screenshots/${name}-${width}.png`, fullPage: true });
+    assert.ok(
+      await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth),
+      `${name} is wider than ${width} px`,
+    );
+  }
+}
+
+test("the front page shows every ledger live, under load", async () => {
+  const load = devnet.run("harbor-lab load --rate 40 --duration 8s");
+  await page.getByText("4 of 4", { exact: true }).waitFor();
+  await row("Ledgers", "quill").locator(".rate", { hasText: /[1-9]/ }).waitFor();
+  const height = row("Ledgers", "tessel").getByRole("cell").nth(2);
+  const first = await height.innerText();
+  await eventually("the height rises", async () => (await height.innerText()) !== first);
+  await card("Attendance")
+    .getByRole("link", { name: /^v3 on brightwater: [1-9]/ })
+    .waitFor();
+  await card("Stake").getByText("2 validators could stop every ledger").waitFor();
+  await load;
+  await photograph("front");
+});
+
+test("a payment is found by its id, shows its memo as text, and leads to its block and account", async () => {
+  const { id, height } = await devnet.run<{ id: string; height: number }>(
+    "harbor pay --ledger tessel --from alice --to bob --amount 12345 --memo",
+    memo,
+  );
+  await search(id);
+  await card("Summary").getByText(memo, { exact: true }).waitFor();
+  assert.equal(await page.locator("main img, main b").count(), 0);
+  await row("Events", "12,345").waitFor();
+  await photograph("transaction");
+
+  await card("Summary")
+    .getByRole("link", { name: String(height), exact: true })
+    .click();
+  await card("Header")
+    .getByText(/of 4 validators/)
+    .waitFor();
+  await photograph("block");
+  await row("Transactions", id.slice(-10)).getByTitle(alice).click();
+  await row("Balances", "tessel").getByText("999,987,655").waitFor();
+  await page.getByRole("button", { name: "tessel" }).click();
+  await row("Activity on tessel", "12,345").waitFor();
+  await photograph("account");
+});
+
+test("search opens names and heights, and says when nothing matches", async () => {
+  for (const [text, name] of [
+    ["v2", "v2"],
+    ["Quill 2", "Block 2"],
+    [alice, "Account"],
+    ["bright", "brightwater"],
+  ] as const) {
+    await search(text);
+    await page.getByRole("heading", { name, exact: true }).waitFor();
+  }
+  await card("Newest blocks").waitFor();
+  await photograph("ledger");
+  await search("<b>nobody</b>");
+  await page.getByText("Nothing matches").waitFor();
+  await search("quill 99999999");
+  await page.getByText("Not available").waitFor();
+});
+
+test("a consumer without relays shows as halted, and as what the horizon and a withdrawal wait for", async () => {
+  await devnet.run("harbor-lab fault relay-stop --ledger tessel");
+  await devnet.run("harbor stake undelegate --from v1 --validator v1 --amount 4321");
+  await go("Withdrawals");
+  await row("Waiting", "4,321").getByText("tessel to acknowledge it").waitFor();
+  await photograph("withdrawals");
+  await go("Network");
+  await row("Ledgers", /tessel.*halted.*update.*ran out/).waitFor();
+  await page.getByText("held by tessel").waitFor();
+  await photograph("halted");
+  await devnet.run("harbor-lab fault relay-start --ledger tessel");
+  await row("Ledgers", /tessel.*running/).waitFor();
+});
+
+test("a double-sign shows as a penalty with its sum and both votes, and as a ban", async () => {
+  await devnet.run("harbor-lab fault double-sign --validator v2 --ledger quill");
+  await go("Penalties");
+  const penalty = card("Penalty 1: double sign");
+  await penalty.getByText("settled").waitFor();
+  const [stake = 0, fraction, amount] = (await penalty.locator(".sum strong").allInnerTexts()).map((text) =>
+    Number(text.replace(/\D/g, "")),
+  );
+  assert.ok(stake >= 1_000_000);
+  assert.deepEqual([fraction, amount], [5, Math.floor(stake / 20)]);
+  assert.equal(new Set(await penalty.locator("code.bad").allInnerTexts()).size, 2);
+  await photograph("penalties");
+
+  await penalty.getByRole("link", { name: "v2", exact: true }).click();
+  await row("On every ledger", /quill.*not in the set/).waitFor();
+  await photograph("validator");
+  await go("Validators");
+  await row(/^Power/, /v2.*banned/).waitFor();
+  await photograph("validators");
+});
+
+test("150 validators on 13 ledgers fit, and can be filtered", async () => {
+  const restore = await enlarge(page, await devnet.api("v0", "provider"));
+  await go("Network");
+  await page.reload();
+  await page.getByText("13 of 13", { exact: true }).waitFor();
+  await eventually("every cell is drawn", async () => (await page.locator(".heat .cells a").count()) === 150 * 13);
+  await photograph("full-size-front");
+  await go("Validators");
+  await row(/^Power/, /validator-149.*100%/).waitFor();
+  await photograph("full-size-validators");
+  await page.getByLabel("Filter validators").fill("-14");
+  await eventually(
+    "only the matches are left",
+    async () =>
+      (await card(/^Power/)
+        .locator("tbody tr")
+        .count()) === 11,
+  );
+  await restore();
+});
+
+test("a node that is down is named, and the others stay live", async () => {
+  await go("Network");
+  await devnet.run("harbor-lab fault kill --validator v0 --ledger brightwater");
+  await page.getByText("No word from this host's node of brightwater").waitFor();
+  await row("Ledgers", /brightwater.*unreachable/).waitFor();
+  await photograph("unreachable");
+
+  await devnet.run("harbor-lab fault kill --validator v0 --ledger provider");
+  await page.reload();
+  await page.getByText("No word from this host's node of provider").waitFor();
+  await row("Ledgers", "quill").getByRole("link", { name: /^\d+$/ }).waitFor();
+  await devnet.run("harbor-lab fault restart --validator v0");
+  await page.getByText("4 of 4", { exact: true }).waitFor();
+});
+
+test("all along, the page threw nothing and asked no other host", () => {
+  assert.deepEqual(faults, []);
+  assert.deepEqual([...new Set(requested.map(({ hostname }) => hostname))], ["127.0.0.1"]);
+});
