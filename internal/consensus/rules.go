@@ -36,9 +36,10 @@ type Rules struct {
 
 // round is what is forgotten when a skip certificate opens the next one.
 type round struct {
-	start    time.Duration
-	proposal *proposal
-	signed   [chain.KindSkip + 1]bool
+	// opened is when the skip certificate came, and start when the proposal is due.
+	opened, start time.Duration
+	proposal      *proposal
+	signed        [chain.KindSkip + 1]bool
 	// repeatAt is when a validator that has skipped next sends again what peers may have missed.
 	repeatAt    time.Duration
 	repeatAfter time.Duration
@@ -98,7 +99,7 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 	case chain.KindPrepare:
 		r.lock = c
 	case chain.KindSkip: // C5
-		r.round, r.opening, r.current = c.Round+1, c, round{start: max(now, r.Due)}
+		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now, r.Due)}
 	default: // C4
 		r.final = c
 	}

@@ -13,6 +13,10 @@ const (
 	maxWait       = 10 * time.Second
 	firstRepeat   = time.Second
 	slowestRepeat = 4 * time.Second
+	// Past freeRounds, each round must last paceStep longer than the one before, up to slowestPace.
+	freeRounds  = 8
+	paceStep    = 50 * time.Millisecond
+	slowestPace = time.Second
 )
 
 // NextPatience returns the patience for the next height, from the last one and from how long the
@@ -44,10 +48,18 @@ func (r *Rules) deadline(leader Presence) time.Duration {
 	}
 }
 
+// pace is how long the current round lasts at least. Some skips wait for no timeout, and with a third
+// of the power faulty or away they could run through rounds, a flush each, as fast as messages travel.
+func (r *Rules) pace() time.Duration {
+	return min(paceStep*time.Duration(r.round-min(r.round, freeRounds)), slowestPace)
+}
+
 // skip sends skip once, and from then on repeats at growing intervals until the round ends.
 func (r *Rules) skip(s Situation) Action {
 	current := &r.current
 	switch {
+	case !current.signed[chain.KindSkip] && s.Now < current.opened+r.pace():
+		return Action{Wake: current.opened + r.pace()}
 	case !current.signed[chain.KindSkip]:
 		return r.sign(chain.KindSkip, chain.Hash{})
 	case current.repeatAfter == 0:

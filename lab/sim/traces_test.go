@@ -190,6 +190,27 @@ func TestAnOldSetThatHasWipedItsDisksVouchesForNothingNew(t *testing.T) {
 	s.recovers()
 }
 
+func TestRoundsDoNotRaceWhileNobodyMaySign(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(4, 0)
+	p.latency = time.Millisecond
+	s := newScript(t, p)
+	// With one node down, the liar's skips complete each certificate, and its answers no quorum for rule R1.
+	s.validators[3].cheat = func(_ *end, m *wire.Message) bool { return m.Status != nil }
+	for _, n := range s.nodes {
+		n.kill()
+	}
+	for _, n := range s.nodes[1:] {
+		n.start()
+	}
+	s.pass(10 * time.Second)
+	round := s.nodes[1].process.engine.Status().Round
+	require.Greater(t, round, uint32(8))
+	require.Less(t, round, uint32(40), "each round costs a flush, and lengthens the timeouts to come")
+	s.nodes[0].start()
+	s.recovers()
+}
+
 func TestSyncAndConsensusOverlapOnAValidator(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, calmPlan(4, 0))
