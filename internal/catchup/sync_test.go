@@ -17,6 +17,7 @@ import (
 	"harbor/internal/peer"
 	"harbor/internal/provider"
 	"harbor/internal/wire"
+	"harbor/light"
 )
 
 // A history is a ledger's blocks, with a snapshot of the newest, as an honest peer holds them.
@@ -181,6 +182,20 @@ func TestALongGapIsClosedWithASnapshotAcrossAChangeOfEverySeat(t *testing.T) {
 	files, err := l.config.Disk.List()
 	require.NoError(t, err)
 	require.NotContains(t, files, downloadName)
+}
+
+func TestACheckpointStandsInForHeadersThatEveryPeerHasPruned(t *testing.T) {
+	h := newHistory(t)
+	require.NoError(t, h.config.Blocks.Prune(h.top()))
+	without := newLaggard(t, h, 4, honest)
+	without.run()
+	require.Zero(t, without.head.Height, "nothing links the snapshot to the first set")
+	require.Empty(t, without.dropped)
+
+	with := newLaggard(t, h, 4, honest)
+	with.config.Checkpoint = &light.Checkpoint{ProviderHeight: h.top() - 1, Set: h.ledger.Last().Signers}
+	with.run()
+	require.Equal(t, h.top(), with.head.Height)
 }
 
 func TestASilentPeerLosesItsTurnButNotItsLink(t *testing.T) {
