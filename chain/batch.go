@@ -16,15 +16,24 @@ type Signed struct {
 	Signature Signature
 }
 
-// batchSize bounds the work that one bad signature wastes. Larger batches are hardly cheaper.
-const batchSize = 2048
+const (
+	// batchSize bounds the work that one bad signature wastes. Larger batches are hardly cheaper.
+	batchSize = 2048
+	// voteBatchSize keeps a sum within the 190 terms up to which the library uses a key's multiples.
+	voteBatchSize = 94
+)
 
 // VerifyAll checks signatures in batches and returns the indexes of the bad ones, in order. It
 // accepts exactly what PublicKey.Verify does, which has the last word on every refusal.
-func VerifyAll(all []Signed) (bad []int) {
-	for start := 0; start < len(all); start += batchSize {
-		part := all[start:min(start+batchSize, len(all))]
-		if len(part) > 1 && allHold(part) {
+func VerifyAll(all []Signed) (bad []int) { return verifyBatches(all, batchSize, allHold) }
+
+// VerifyVotes is VerifyAll for validators' keys. They come again at every block, so it keeps them decoded.
+func VerifyVotes(all []Signed) (bad []int) { return verifyBatches(all, voteBatchSize, allVotesHold) }
+
+func verifyBatches(all []Signed, size int, hold func([]Signed) bool) (bad []int) {
+	for start := 0; start < len(all); start += size {
+		part := all[start:min(start+size, len(all))]
+		if len(part) > 1 && hold(part) {
 			continue
 		}
 		for i := range part {
@@ -36,32 +45,55 @@ func VerifyAll(all []Signed) (bad []int) {
 	return bad
 }
 
-// A sum is the terms of a batch equation. Its room is reused, since a block's takes a megabyte.
-type sum struct {
-	factors []scalar.Scalar
-	points  []curve.EdwardsPoint
-	byKey   map[PublicKey]int
-	random  []byte
-}
-
-var sums = sync.Pool{New: func() any { return &sum{byKey: map[PublicKey]int{}} }}
-
-func (s *sum) newTerm() (*scalar.Scalar, *curve.EdwardsPoint) {
-	s.factors, s.points = append(s.factors, scalar.Scalar{}), append(s.points, curve.EdwardsPoint{})
-	return &s.factors[len(s.factors)-1], &s.points[len(s.points)-1]
-}
-
-// allHold tests ZIP-215's batch equation, with a random 128-bit z for each signature (R, S):
+// A sum is ZIP-215's batch equation, with a random 128-bit z for each signature (R, S):
 //
 //	8 · (Σ z·R + Σ (z·k)·A − (Σ z·S)·B) = 0,  where k = SHA-512(R, A, digest)
 //
 // The library's own batch decodes the key A for every signature, and gives it a term each time.
 // Real traffic repeats its senders, so here a key is decoded once and has one term.
+//
+// Its room is reused, since a block's takes a megabyte.
+type sum struct {
+	factors []scalar.Scalar
+	points  []curve.EdwardsPoint
+	// The keys' terms are apart from the rest, and not yet decoded.
+	keyFactors []scalar.Scalar
+	keys       []PublicKey
+	byKey      map[PublicKey]int
+	random     []byte
+}
+
+var sums = sync.Pool{New: func() any { return &sum{byKey: map[PublicKey]int{}} }}
+
 func allHold(all []Signed) bool {
 	s := sums.Get().(*sum)
 	defer sums.Put(s)
+	if !s.gather(all) {
+		return false
+	}
+	for i, key := range s.keys {
+		if !decode(s.newTerm(&s.keyFactors[i]), key) {
+			return false
+		}
+	}
+	return new(curve.EdwardsPoint).MultiscalarMulVartime(pointers(s.factors), pointers(s.points)).IsSmallOrder()
+}
+
+func allVotesHold(all []Signed) bool {
+	s := sums.Get().(*sum)
+	defer sums.Put(s)
+	if !s.gather(all) {
+		return false
+	}
+	keys, ok := votingKeys.expand(s.keys)
+	return ok && new(curve.EdwardsPoint).
+		ExpandedMultiscalarMulVartime(pointers(s.keyFactors), keys, pointers(s.factors), pointers(s.points)).IsSmallOrder()
+}
+
+// gather makes s the equation for some signatures, and reports whether they are well formed.
+func (s *sum) gather(all []Signed) bool {
 	clear(s.byKey)
-	s.factors, s.points = s.factors[:0], s.points[:0]
+	s.factors, s.points, s.keyFactors, s.keys = s.factors[:0], s.points[:0], s.keyFactors[:0], s.keys[:0]
 	s.random = append(s.random[:0], make([]byte, 16*len(all))...)
 	rand.Read(s.random)
 
@@ -75,7 +107,6 @@ func allHold(all []Signed) bool {
 		copy(hashed[32:], signed.Key[:])
 		copy(hashed[64:], signed.Digest[:])
 		k := sha512.Sum512(hashed[:])
-
 		if !scalar.ScMinimalVartime(signed.Signature[32:]) {
 			return false
 		}
@@ -83,33 +114,72 @@ func allHold(all []Signed) bool {
 		_, _ = z.SetBits(wide[:])
 		_, _ = product.SetBits(signed.Signature[32:])
 		sumS.Add(&sumS, product.Mul(&product, &z))
-		factor, point := s.newTerm()
-		if factor.Set(&z); !decode(point, [32]byte(signed.Signature[:32])) {
+
+		if !decode(s.newTerm(&z), [32]byte(signed.Signature[:32])) {
 			return false
 		}
 		term, seen := s.byKey[signed.Key]
 		if !seen {
-			term, s.byKey[signed.Key] = len(s.points), len(s.points)
-			if _, point := s.newTerm(); !decode(point, signed.Key) {
-				return false
-			}
+			term, s.byKey[signed.Key] = len(s.keys), len(s.keys)
+			s.keyFactors, s.keys = append(s.keyFactors, scalar.Scalar{}), append(s.keys, signed.Key)
 		}
 		_, _ = product.SetBytesModOrderWide(k[:])
-		s.factors[term].Add(&s.factors[term], product.Mul(&product, &z))
+		s.keyFactors[term].Add(&s.keyFactors[term], product.Mul(&product, &z))
 	}
-	factor, point := s.newTerm()
-	factor.Neg(&sumS)
-	point.Set(curve.ED25519_BASEPOINT_POINT)
+	s.newTerm(sumS.Neg(&sumS)).Set(curve.ED25519_BASEPOINT_POINT)
+	return true
+}
 
-	factors, points := make([]*scalar.Scalar, len(s.factors)), make([]*curve.EdwardsPoint, len(s.points))
-	for i := range factors {
-		factors[i], points[i] = &s.factors[i], &s.points[i]
+// newTerm adds a term, and returns its point for the caller to set.
+func (s *sum) newTerm(factor *scalar.Scalar) *curve.EdwardsPoint {
+	s.factors, s.points = append(s.factors, *factor), append(s.points, curve.EdwardsPoint{})
+	return &s.points[len(s.points)-1]
+}
+
+func pointers[T any](values []T) []*T {
+	each := make([]*T, len(values))
+	for i := range values {
+		each[i] = &values[i]
 	}
-	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
+	return each
 }
 
 func decode(point *curve.EdwardsPoint, encoded [32]byte) bool {
 	compressed := curve.CompressedEdwardsY(encoded)
 	_, err := point.SetCompressedY(&compressed)
 	return err == nil
+}
+
+// A keyCache holds keys as points with a table of their multiples, 1.5 KB each.
+type keyCache struct {
+	mutex  sync.Mutex
+	points map[PublicKey]*curve.ExpandedEdwardsPoint
+}
+
+// mostCachedKeys is where a keyCache starts afresh, which forgets the validators that have left.
+const mostCachedKeys = 4 * MaxValidators
+
+// votingKeys serves the whole process, since a Set lasts only until the next change of stake.
+var votingKeys = keyCache{points: map[PublicKey]*curve.ExpandedEdwardsPoint{}}
+
+// expand returns the point of each key, or false if one is not on the curve.
+func (c *keyCache) expand(keys []PublicKey) ([]*curve.ExpandedEdwardsPoint, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.points)+len(keys) > mostCachedKeys {
+		clear(c.points)
+	}
+	points := make([]*curve.ExpandedEdwardsPoint, len(keys))
+	for i, key := range keys {
+		if points[i] = c.points[key]; points[i] != nil {
+			continue
+		}
+		var point curve.EdwardsPoint
+		if !decode(&point, key) {
+			return nil, false
+		}
+		points[i] = curve.NewExpandedEdwardsPoint(&point)
+		c.points[key] = points[i]
+	}
+	return points, true
 }

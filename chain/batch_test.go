@@ -60,6 +60,7 @@ func TestTheBatchEquationAgreesWithTheLibrarysSingleCheck(t *testing.T) {
 			good = good && s.Key.Verify(s.Digest, s.Signature)
 		}
 		require.Equal(t, good, allHold(all))
+		require.Equal(t, good, allVotesHold(all))
 	})
 }
 
@@ -70,6 +71,37 @@ func TestTwoErrorsOfOneKeyDoNotCancel(t *testing.T) {
 	addToS(&all[0].Signature, scalar.One())
 	addToS(&all[1].Signature, scalar.New().Neg(scalar.One()))
 	require.Equal(t, []int{0, 1}, VerifyAll(all))
+	require.Equal(t, []int{0, 1}, VerifyVotes(all))
+}
+
+func signedByEach(count int) []Signed {
+	all := make([]Signed, count)
+	for i := range all {
+		key := KeyFromSeed([32]byte{byte(i), byte(i >> 8)})
+		all[i] = Signed{key.Public(), Hash{1}, key.Sign(Hash{1})}
+	}
+	return all
+}
+
+func TestVotesAreJudgedAlikeWhileTheirKeysAreCachedAndForgotten(t *testing.T) {
+	all := signedByEach(mostCachedKeys + voteBatchSize)
+	require.Empty(t, VerifyVotes(all))
+	last := len(all) - 1
+	all[3].Digest, all[last].Key = Hash{2}, all[last-1].Key
+	require.Equal(t, []int{3, last}, VerifyVotes(all))
+	require.LessOrEqual(t, len(votingKeys.points), mostCachedKeys)
+}
+
+// BenchmarkQuorum checks the 101 signatures of a quorum of 150, with and without the cache of keys.
+func BenchmarkQuorum(b *testing.B) {
+	all := signedByEach(101)
+	for name, verify := range map[string]func([]Signed) []int{"cached": VerifyVotes, "decoded": VerifyAll} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.Empty(b, verify(all))
+			}
+		})
+	}
 }
 
 // BenchmarkVerify checks blocks of 2,000 signatures, from a million senders who are equally or

@@ -86,7 +86,7 @@ func (c *Certificate) VerifyExcept(domain Domain, set *Set, checked func(*Vote) 
 	if !set.IsQuorum(power) {
 		return fmt.Errorf("the certificate holds power %d of %d, which is no quorum", power, set.power)
 	}
-	if len(VerifyAll(unchecked)) > 0 {
+	if len(VerifyVotes(unchecked)) > 0 {
 		return errors.New("the certificate holds a bad signature")
 	}
 	return nil

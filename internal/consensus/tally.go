@@ -220,7 +220,7 @@ func (t *Tally) check(s chain.Statement, votes []chain.Vote) bool {
 			batch = append(batch, chain.Signed{Key: t.set.Members()[vote.Signer].Key, Digest: digest, Signature: vote.Signature})
 		}
 	}
-	bad := chain.VerifyAll(batch)
+	bad := chain.VerifyVotes(batch)
 	for _, i := range bad {
 		t.clear(b, signers[i])
 	}
