@@ -37,7 +37,7 @@ edge-triggered, a reader that stops at a short read misses a close that came tog
 
 ## What an idle link costs
 
-One timer looks at all links every 2 s. A ping follows a message that nothing has answered for 2 to
+One timer looks at all links every 2 s. A ping follows an urgent message that nothing has answered for 2 to
 4 s, and 6 s of silence after it ends the link. Otherwise a link is pinged about every 2 minutes. TCP's
 keep-alive is off: a frozen process's kernel would answer it. Over 4 minutes an idle node used 0.29
 ms/s (0.36 with two processors), and 18 KiB of heap and stack a link. A first run gave 0.52, but that

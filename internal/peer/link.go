@@ -101,7 +101,10 @@ func (l *link) send(lane lane, message []byte) {
 		l.end(fmt.Errorf("%w: %d bytes, of at most %d", errOversized, len(message), limit))
 		return
 	}
-	l.pulse.expectAnswer()
+	// Shards go one way. If each were followed by a ping and its answer, messages would triple.
+	if lane == urgent {
+		l.pulse.expectAnswer()
+	}
 	l.post(func(o *outbox) bool { return o.push(lane, message, limit) })
 	l.limitIfStranger()
 }

@@ -26,7 +26,7 @@ const (
 // A pulse tracks whether a link's peer is alive, and how far away it is.
 type pulse struct {
 	heard    atomic.Bool // a frame has come since the last sweep
-	expects  atomic.Bool // a message has gone since the last frame came
+	expects  atomic.Bool // an urgent message has gone since the last frame came
 	handling atomic.Bool // the reader is in the handler, and cannot hear
 
 	// Used by the sweep alone.
