@@ -16,6 +16,9 @@ import (
 const (
 	heartbeatsPerPeriod = 15
 	longestHeartbeat    = 30 * chain.Second
+	// The pause grows by as much again for so many signatures, which shows only under short periods.
+	// The largest set still has two heartbeats a period.
+	cheapSignatures = 48
 )
 
 // A Source is a ledger whose log is to be carried.
@@ -65,7 +68,7 @@ func NextPacket(ctx context.Context, source Source, place *Place) (*chain.Packet
 	if err != nil {
 		return nil, fmt.Errorf("reading the newest header: %w", err)
 	}
-	if !place.wants(&newest.Header) {
+	if !place.wants(newest) {
 		return nil, nil
 	}
 	b := backlog{source: source, place: place}
@@ -89,7 +92,8 @@ func NextPacket(ctx context.Context, source Source, place *Place) (*chain.Packet
 	return b.longestStep(ctx, place.Height, newest.Header.Height, func(height uint64) (uint64, error) { return height, nil })
 }
 
-func (p *Place) wants(header *chain.Header) bool {
+func (p *Place) wants(certified *chain.CertifiedHeader) bool {
+	header := &certified.Header
 	switch {
 	case header.Height <= p.Height || header.Log.Length < p.Log.Length:
 		return false
@@ -100,7 +104,8 @@ func (p *Place) wants(header *chain.Header) bool {
 	}
 	// Either ledger may have stopped, so the later of their times is the one that tells the age.
 	age := max(header.Time, p.Now).Since(p.Time)
-	return age >= min(min(p.Settings.TrustPeriod, p.Settings.MaturityPeriod)/heartbeatsPerPeriod, longestHeartbeat)
+	pause := min(p.Settings.TrustPeriod, p.Settings.MaturityPeriod) / heartbeatsPerPeriod
+	return age >= min(pause*chain.Duration(1+len(certified.Certificate.Signatures)/cheapSignatures), longestHeartbeat)
 }
 
 func fitPacket(entries []chain.Bytes) []chain.Bytes {

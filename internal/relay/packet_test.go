@@ -58,6 +58,16 @@ func TestUpdatesGoAtOnceAndHeartbeatsOnlyNowAndThen(t *testing.T) {
 	}
 }
 
+func TestALargeSetsHeartbeatsAreRarer(t *testing.T) {
+	n, quill := start(t, 75, chain.DevnetSettings())
+	n.Do("alice", delegate(1, 5))
+	require.Len(t, carry(t, n.Provider, quill).Entries, 1)
+	n.Run(3 * chain.Second)
+	require.Nil(t, carry(t, n.Provider, quill))
+	n.Step()
+	require.Empty(t, carry(t, n.Provider, quill).Entries)
+}
+
 func TestTheLastAcknowledgementOfAStoppedConsumerStillArrives(t *testing.T) {
 	n, quill := start(t, 4, ledgertest.Settings())
 	require.Nil(t, carry(t, quill, n.Provider), "it has nothing to acknowledge")
