@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -58,13 +59,25 @@ func (e *Engine) newCollection() collection {
 const unreachable = time.Hour
 
 func (e *Engine) roundTrip(index int) time.Duration {
-	if index == e.height.rules.Self {
+	h := e.height
+	links := e.linksTo(index)
+	switch {
+	case index == h.rules.Self:
 		return 0
-	}
-	if links := e.linksTo(index); len(links) > 0 && !e.links.isQuiet(links[0]) {
+	case len(links) == 0 || e.links.isQuiet(links[0]):
+		return unreachable
+	case h.rules.Self >= 0 && sameHost(h.set.Members()[index].Address, h.set.Members()[h.rules.Self].Address):
+		// Within a machine a long trip is a wait for the processor, which more votes would lengthen.
+		return 0
+	default:
 		return e.config.Network.RoundTrip(links[0].id)
 	}
-	return unreachable
+}
+
+func sameHost(a, b string) bool {
+	hostA, _, errA := net.SplitHostPort(a)
+	hostB, _, errB := net.SplitHostPort(b)
+	return errA == nil && errB == nil && hostA == hostB
 }
 
 func (c *collection) voteFor(collector int, vote chain.Vote) *wire.Message {
