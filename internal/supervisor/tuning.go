@@ -28,3 +28,10 @@ func Tuning(processes int) []string {
 	// Of two values for one variable, a process is given the later.
 	return append(defaults, os.Environ()...)
 }
+
+// ballastBytes makes a small heap look larger to the collector. A node with little state would
+// otherwise collect every other second, and scan every link's stack each time.
+const ballastBytes = 24 << 20
+
+// newBallast returns memory to keep alive. It is never touched, so the system does not back it.
+func newBallast() []byte { return make([]byte, ballastBytes) }
