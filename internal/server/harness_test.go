@@ -35,11 +35,15 @@ func serve(t testing.TB, name string) *served {
 }
 
 func serveNode(t testing.TB, network *servertest.Network, node *servertest.Node) *served {
+	url := listen(t, node)
+	return &served{api.Dial(api.NewHTTPClient(), url), t, network, node, url}
+}
+
+func listen(t testing.TB, node server.Node) (url string) {
 	listening, err := server.Listen("127.0.0.1:0", node, server.Options{FirstStates: t.TempDir(), Scratch: t.TempDir()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listening.Close()) })
-	url := "http://" + listening.Addr().String()
-	return &served{api.Dial(api.NewHTTPClient(), url), t, network, node, url}
+	return "http://" + listening.Addr().String()
 }
 
 func (s *served) payment(to chain.Address, amount uint64, lifetime time.Duration) *chain.Tx {

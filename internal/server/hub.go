@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ type outcome struct {
 // matches each new block against all of them.
 type hub struct {
 	node Node
+	// lookups bounds the reads for old transactions, which anyone can name or send again.
+	lookups semaphore
 	// emptied lets that goroutine end without waiting for a block.
 	emptied chan struct{}
 
@@ -47,7 +50,7 @@ type watcher struct {
 }
 
 func newHub(node Node) *hub {
-	return &hub{node: node, emptied: make(chan struct{}, 1), watching: map[chain.TxID][]*watcher{}}
+	return &hub{node: node, lookups: make(semaphore, maxWorkers), emptied: make(chan struct{}, 1), watching: map[chain.TxID][]*watcher{}}
 }
 
 func newWatcher() *watcher {
@@ -74,7 +77,7 @@ func (h *hub) hasRoom(w *watcher, count int, bare bool) bool {
 }
 
 // watch adds ids. They are in the hub before the store is searched, so no block falls in between.
-func (h *hub) watch(w *watcher, ids []chain.TxID) {
+func (h *hub) watch(ctx context.Context, w *watcher, ids []chain.TxID) error {
 	h.mu.Lock()
 	for _, id := range ids {
 		if _, watched := w.ids[id]; !watched {
@@ -89,10 +92,14 @@ func (h *hub) watch(w *watcher, ids []chain.TxID) {
 	}
 	h.mu.Unlock()
 	for _, id := range ids {
-		if !h.node.Pending(id) {
-			h.search(id)
+		if h.node.Pending(id) {
+			continue
+		}
+		if err := h.lookups.do(ctx, func() error { h.search(id); return nil }); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // locate looks for a transaction in the store. It is false while a later block could still hold it.
@@ -166,9 +173,7 @@ func (h *hub) run(matched uint64) {
 				}
 			}
 			matched = head.Height
-			for _, id := range h.outlived(head.Time) {
-				h.search(id)
-			}
+			h.settleOutlived(head.Time, next)
 		}
 		if h.stopIfIdle() {
 			return
@@ -176,6 +181,19 @@ func (h *hub) run(matched uint64) {
 		select {
 		case <-next:
 		case <-h.emptied:
+		}
+	}
+}
+
+// settleOutlived gives way to a new block, so that no number of made-up ids holds up its receipts.
+// What is left is still outlived after that block.
+func (h *hub) settleOutlived(now chain.Time, newBlock <-chan struct{}) {
+	for _, id := range h.outlived(now) {
+		h.search(id)
+		select {
+		case <-newBlock:
+			return
+		default:
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (
 	if err != nil || w == nil {
 		return progress, err
 	}
-	return progress, s.report(progress, s.collect(ctx, w, wait))
+	return progress, s.report(ctx, progress, s.collect(ctx, w, wait))
 }
 
 // collect returns a watcher's outcomes once it has all, or those that it has after a wait.
@@ -136,7 +136,7 @@ func (s *service) sendNews(ctx context.Context, w *watcher, send func(*harborv1.
 		news, done := s.watchers.take(w, maxMessageOutcomes)
 		if len(news) > 0 {
 			progress := new(harborv1.Progress)
-			if err := s.report(progress, news); err != nil {
+			if err := s.report(ctx, progress, news); err != nil {
 				return err
 			}
 			if err := send(progress); err != nil {
@@ -179,15 +179,11 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	}
 	progress, accepted := answerOf(admissions)
 	if w != nil {
-		s.watchers.watch(w, accepted)
-	}
-	// A caller can name any old id, and a search for one reads the disk.
-	for _, id := range named {
-		if err := s.workers.do(ctx, func() error { s.watchers.watch(w, []chain.TxID{id}); return nil }); err != nil {
+		if err := s.watchers.watch(ctx, w, append(accepted, named...)); err != nil {
 			return nil, err
 		}
 	}
-	return progress, s.report(progress, nil)
+	return progress, s.report(ctx, progress, nil)
 }
 
 func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []chain.TxID) {
@@ -207,7 +203,7 @@ func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []c
 }
 
 // report adds outcomes to a message, with each block's header and certificate once.
-func (s *service) report(progress *harborv1.Progress, news []outcome) error {
+func (s *service) report(ctx context.Context, progress *harborv1.Progress, news []outcome) error {
 	head, _ := s.node.Head()
 	progress.Height, progress.TimeMs = head.Height, uint64(head.Time)
 	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Compare(a.height, b.height) })
@@ -223,8 +219,8 @@ func (s *service) report(progress *harborv1.Progress, news []outcome) error {
 			continue
 		case i == 0 || o.height != news[i-1].height:
 			var err error
-			if block, err = s.proofs.block(o.height); err != nil {
-				return s.storeError(o.height, err)
+			if block, err = s.blockToProve(ctx, o.height, head.Height); err != nil {
+				return err
 			}
 			group = &harborv1.Receipts{Block: block.header}
 			progress.Receipts = append(progress.Receipts, group)
@@ -236,4 +232,20 @@ func (s *service) report(progress *harborv1.Progress, news []outcome) error {
 		group.Results = append(group.Results, result)
 	}
 	return nil
+}
+
+// blockToProve makes an old block wait its turn, since its tree has to be built afresh.
+func (s *service) blockToProve(ctx context.Context, height, newest uint64) (block *provenBlock, err error) {
+	read := func() (err error) {
+		if block, err = s.proofs.block(height); err != nil {
+			return s.storeError(height, err)
+		}
+		return nil
+	}
+	if height+provenBlocks > newest {
+		err = read()
+	} else {
+		err = s.watchers.lookups.do(ctx, read)
+	}
+	return block, err
 }
