@@ -155,7 +155,7 @@ func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*
 		err = errors.New("it has another root")
 	}
 	if err == nil {
-		_, err = opened.Load()
+		err = opened.Verify(func(_, _ []byte) {})
 	}
 	if err != nil {
 		return fmt.Errorf("it sent a false state: %w", err)

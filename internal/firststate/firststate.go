@@ -1,7 +1,7 @@
 // Package firststate makes and checks the state that a consumer ledger starts from.
 //
 // A first state is a snapshot that holds balances and an application's data, and nothing else.
-// Anyone may propose one, so a validator checks it with Load before it approves the launch.
+// Anyone may propose one, so a validator checks it with Verify before it approves the launch.
 package firststate
 
 import (
@@ -67,64 +67,86 @@ func Write(w io.Writer, tree *state.Tree) (chain.Hash, error) {
 	return version.Root(), snapshot.Write(w, version, nil)
 }
 
-// Load reads a first state's file that anyone may have made, and checks all of it. The caller
-// compares the root with the one that it expects.
-func Load(file io.ReaderAt, size int64) (*state.Tree, chain.Hash, error) {
-	if size > MaxBytes {
-		return nil, chain.Hash{}, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
-	}
-	opened, err := snapshot.Open(file, size)
+// Verify checks all of a first state's file that anyone may have made, without holding the state in
+// memory. The caller compares the root with the one that it expects.
+func Verify(file io.ReaderAt, size int64) (chain.Hash, error) {
+	opened, err := openVerified(file, size)
 	if err != nil {
-		return nil, chain.Hash{}, fmt.Errorf("the first state cannot be read: %w", err)
+		return chain.Hash{}, err
 	}
-	tree, err := opened.Load()
-	if err != nil {
-		return nil, chain.Hash{}, fmt.Errorf("the first state cannot be read: %w", err)
-	}
-	version := tree.Pin()
-	defer version.Release()
-	if err := Check(version); err != nil {
-		return nil, chain.Hash{}, fmt.Errorf("the first state is not valid: %w", err)
-	}
-	return tree, version.Root(), nil
+	return opened.Root(), nil
 }
 
-// The bank's layout, which Check must know to refuse what the bank would never have written.
+// Load is Verify, and also builds the state.
+func Load(file io.ReaderAt, size int64) (*state.Tree, chain.Hash, error) {
+	opened, err := openVerified(file, size)
+	if err != nil {
+		return nil, chain.Hash{}, err
+	}
+	tree, err := opened.Load()
+	return tree, opened.Root(), err
+}
+
+func openVerified(file io.ReaderAt, size int64) (*snapshot.File, error) {
+	if size > MaxBytes {
+		return nil, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
+	}
+	var books audit
+	opened, err := snapshot.Open(file, size)
+	if err == nil {
+		err = opened.Verify(books.add)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the first state cannot be read: %w", err)
+	}
+	if err := books.verdict(); err != nil {
+		return nil, fmt.Errorf("the first state is not valid: %w", err)
+	}
+	return opened, nil
+}
+
+// The bank's layout, which an audit must know to refuse what the bank would never have written.
 const (
 	balancePrefix = app.BankNamespace + "/"
 	supplyKey     = app.BankNamespace + "supply"
 )
 
-// Check refuses a state with anything but an application's data and well-formed balances that add
+// An audit refuses a state with anything but an application's data and well-formed balances that add
 // up to the supply. The bank relies on that sum to rule out overflow.
-func Check(candidate app.Reader) error {
-	var supply, sum uint64
-	for key, value := range entries(candidate, "") {
-		var err error
-		account, isBalance := bytes.CutPrefix(key, []byte(balancePrefix))
-		switch {
-		case len(key) > app.MaxKeyBytes || len(value) > app.MaxValueBytes:
-			err = errors.New("its key or its value is too long")
-		case bytes.HasPrefix(key, []byte(app.Namespace)):
-		case string(key) == supplyKey:
-			supply, err = readAmount(value)
-		case isBalance && len(account) == len(chain.Address{}) && !chain.Address(account).IsZero():
-			var balance uint64
-			balance, err = readAmount(value)
-			if sum += balance; sum > chain.MaxAmount {
-				err = fmt.Errorf("it takes the sum of the balances past %d", chain.MaxAmount)
-			}
-		default:
-			err = errors.New("it is neither a balance nor an application's")
-		}
-		if err != nil {
-			return fmt.Errorf("entry %.40q: %w", key, err)
-		}
+type audit struct {
+	supply, sum uint64
+	// flaw is the first entry that is not valid.
+	flaw error
+}
+
+func (a *audit) add(key, value []byte) {
+	if a.flaw != nil {
+		return
 	}
-	if sum != supply {
-		return fmt.Errorf("its balances add up to %d, but its supply is %d", sum, supply)
+	var err error
+	switch account, isBalance := bytes.CutPrefix(key, []byte(balancePrefix)); {
+	case bytes.HasPrefix(key, []byte(app.Namespace)):
+	case string(key) == supplyKey:
+		a.supply, err = readAmount(value)
+	case isBalance && len(account) == len(chain.Address{}) && !chain.Address(account).IsZero():
+		var balance uint64
+		balance, err = readAmount(value)
+		if a.sum += balance; a.sum > chain.MaxAmount {
+			err = fmt.Errorf("it takes the sum of the balances past %d", chain.MaxAmount)
+		}
+	default:
+		err = errors.New("it is neither a balance nor an application's")
 	}
-	return nil
+	if err != nil {
+		a.flaw = fmt.Errorf("entry %.40q: %w", key, err)
+	}
+}
+
+func (a *audit) verdict() error {
+	if a.flaw == nil && a.sum != a.supply {
+		return fmt.Errorf("its balances add up to %d, but its supply is %d", a.sum, a.supply)
+	}
+	return a.flaw
 }
 
 func readAmount(value []byte) (uint64, error) {

@@ -3,6 +3,7 @@ package firststate_test
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,4 +106,20 @@ func FuzzLoadAcceptsOnlyAStateWithItsOwnRoot(f *testing.F) {
 			require.Equal(t, root, rebuilt.Pin().Root())
 		}
 	})
+}
+
+func TestCheckingAStateOfTinyEntriesTakesLessMemoryThanItsFile(t *testing.T) {
+	file, root := fileOf(t, func(store app.Store) error {
+		for i := range uint32(300_000) {
+			store.Set(binary.BigEndian.AppendUint32([]byte(app.Namespace), i), nil, nil)
+		}
+		return nil
+	})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	found, err := firststate.Verify(bytes.NewReader(file), int64(len(file)))
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Equal(t, root, found)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(file)/4))
 }

@@ -66,7 +66,7 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 		return nil, err
 	}
 	return new(harborv1.PutFirstStateResponse), s.loader.do(ctx, func() error {
-		_, found, err := firststate.Load(file, size)
+		found, err := firststate.Verify(file, size)
 		if err == nil && found != root {
 			err = errors.New("the file holds a state of another root")
 		}

@@ -26,7 +26,7 @@ type File struct {
 	offsets []int64
 }
 
-// Open reads a snapshot's footer. Until Load has succeeded, Root is only what the file claims.
+// Open reads a snapshot's footer. Until Load or Verify has succeeded, Root is only what the file claims.
 func Open(r io.ReaderAt, size int64) (*File, error) {
 	f := &File{source: r}
 	if size < headBytes+tailBytes {
@@ -111,17 +111,36 @@ func (f *File) Chunk(index int) ([]byte, error) {
 	return f.readPart(nil, f.offsets[index], f.offsets[index+1])
 }
 
-// Load builds the state, and checks that it has the root that the file claims.
+// Load builds the state, and checks that it has the root that the file claims. That can take several
+// times the file's size in memory, so Verify a file from someone else first.
 func (f *File) Load() (*state.Tree, error) {
-	builder, buffer := state.NewBuilder(), make([]byte, slices.Max(f.footer.ChunkSizes)+disk.ChecksumBytes)
+	builder := state.NewBuilder()
+	if err := f.eachChunk(builder.AddSpan); err != nil {
+		return nil, err
+	}
+	return confirm(builder, f.Root())
+}
+
+// Verify accepts exactly the files that Load does, in the memory of one chunk. It shows visit each
+// entry in order, which is unproven until Verify has succeeded.
+func (f *File) Verify(visit func(key, value []byte)) error {
+	var hasher state.Hasher
+	if err := f.eachChunk(func(span state.Span, chunk []byte) error { return hasher.AddSpan(span, chunk, visit) }); err != nil {
+		return err
+	}
+	return checkRoot(hasher.Root(), f.Root())
+}
+
+func (f *File) eachChunk(add func(state.Span, []byte) error) error {
+	buffer := make([]byte, slices.Max(f.footer.ChunkSizes)+disk.ChecksumBytes)
 	for i := range f.Chunks() {
 		chunk, err := f.readPart(buffer, f.offsets[i], f.offsets[i+1])
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := builder.AddSpan(f.manifest.span(i), chunk); err != nil {
-			return nil, fmt.Errorf("%w: in chunk %d, %w", ErrDamaged, i, err)
+		if err := add(f.manifest.span(i), chunk); err != nil {
+			return fmt.Errorf("%w: in chunk %d, %w", ErrDamaged, i, err)
 		}
 	}
-	return confirm(builder, f.Root())
+	return nil
 }

@@ -93,8 +93,15 @@ func (m *manifest) span(chunk int) (span state.Span) {
 // confirm ends a builder, whose tree must have the root that the snapshot claims.
 func confirm(builder *state.Builder, root chain.Hash) (*state.Tree, error) {
 	tree := builder.Tree()
-	if tree.Root() != root {
-		return nil, fmt.Errorf("%w: its entries have the root %v, not %v", ErrDamaged, tree.Root(), root)
+	if err := checkRoot(tree.Root(), root); err != nil {
+		return nil, err
 	}
 	return tree, nil
+}
+
+func checkRoot(found, claimed chain.Hash) error {
+	if found != claimed {
+		return fmt.Errorf("%w: its entries have the root %v, not %v", ErrDamaged, found, claimed)
+	}
+	return nil
 }

@@ -48,12 +48,15 @@ func open(t testing.TB, data []byte) *snapshot.File {
 	return file
 }
 
-func load(data []byte) (*state.Tree, error) {
+// load also makes sure that Verify gives the same verdict.
+func load(t testing.TB, data []byte) (*state.Tree, error) {
 	file, err := snapshot.Open(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return nil, err
 	}
-	return file.Load()
+	tree, err := file.Load()
+	require.Equal(t, err, file.Verify(func(_, _ []byte) {}))
+	return tree, err
 }
 
 func chunk(t testing.TB, file *snapshot.File, index int) []byte {
@@ -84,6 +87,10 @@ func TestAStateComesBackFromItsFileAndFromItsChunksInAnyOrder(t *testing.T) {
 			loaded, err := file.Load()
 			require.NoError(t, err)
 			require.Equal(t, version.Root(), loaded.Root())
+			require.NoError(t, file.Verify(func(key, value []byte) {
+				stored, _ := version.Get(key)
+				require.True(t, bytes.Equal(stored, value))
+			}))
 
 			restore := startRestore(t, file)
 			missing := restore.Missing()
@@ -117,7 +124,7 @@ func TestACutOrDamageAtAnyByteIsDetected(t *testing.T) {
 		damaged := bytes.Clone(whole)
 		damaged[at] ^= 1 << (at % 8)
 		for _, data := range [][]byte{damaged, whole[:at], whole[at+1:]} {
-			_, err := load(data)
+			_, err := load(t, data)
 			require.ErrorIs(t, err, snapshot.ErrDamaged, "at byte %d", at)
 		}
 	}
@@ -139,7 +146,7 @@ func TestAChunkThatIsAlteredWithItsChecksumIsNeitherLoadedNorRestored(t *testing
 func TestAnotherVersionIsNamed(t *testing.T) {
 	data, head := encode(t, funded(1, 1)), []byte("harbor snapshot\n\x02")
 	copy(data, append(head, disk.Checksum(head, 0)...))
-	_, err := load(data)
+	_, err := load(t, data)
 	require.ErrorContains(t, err, "format version 2")
 }
 
@@ -192,7 +199,7 @@ func FuzzFile(f *testing.F) {
 	f.Add(encode(f, funded(0, 1)))
 	f.Add(encode(f, funded(5, 1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if tree, err := load(data); err == nil {
+		if tree, err := load(t, data); err == nil {
 			require.Equal(t, open(t, data).Root(), tree.Root())
 		}
 	})

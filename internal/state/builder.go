@@ -20,6 +20,8 @@ type unfinished struct {
 	left ref
 }
 
+var errDisordered = errors.New("the entries are not in order of key")
+
 // NewBuilder starts an empty tree.
 func NewBuilder() *Builder { return &Builder{tree: new(Tree)} }
 
@@ -31,7 +33,7 @@ func (b *Builder) Add(key, value []byte) error {
 	if b.last != none {
 		previous := b.tree.arena.leaf(b.last).key()
 		if bytes.Compare(previous, key) >= 0 {
-			return errors.New("the entries are not in order of key")
+			return errDisordered
 		}
 		fork := firstDifference(previous, key)
 		left := b.finish(fork)

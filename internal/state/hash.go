@@ -38,6 +38,15 @@ func hashEntry(kind byte, key, content []byte) chain.Hash {
 	return sha256.Sum256(append(append(append(input[:0], kind, byte(len(key))), key...), content...))
 }
 
+// hashValue hashes a key with its whole value, of either size.
+func hashValue(key, value []byte) chain.Hash {
+	if len(value) <= maxSmallValue {
+		return hashEntry(hashedSmallEntry, key, value)
+	}
+	digest := sha256.Sum256(value)
+	return hashEntry(hashedLargeEntry, key, digest[:])
+}
+
 // hashOf returns the hash of a leaf, or of a branch that is not stale. Leaves do not store theirs,
 // which would double their size to save one hash in ten.
 func (p *pages) hashOf(node ref) chain.Hash {

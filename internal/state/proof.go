@@ -120,11 +120,8 @@ func (r *proofReader) hashSubtree(lowest position) (hash chain.Hash, ok bool) {
 		return chain.Hash(r.content), true
 	case r.tag == tagWithheld:
 		return hashEntry(hashedLargeEntry, r.key, r.content), true
-	case r.tag == tagEntry && len(r.content) > maxSmallValue:
-		digest := sha256.Sum256(r.content)
-		return hashEntry(hashedLargeEntry, r.key, digest[:]), true
 	case r.tag == tagEntry:
-		return hashEntry(hashedSmallEntry, r.key, r.content), true
+		return hashValue(r.key, r.content), true
 	case r.at < lowest || r.at >= endPosition:
 		return hash, false
 	}

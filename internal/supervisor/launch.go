@@ -23,7 +23,7 @@ const (
 	firstLaunchRetry   = 200 * time.Millisecond
 	longestLaunchRetry = time.Minute
 	programTimeout     = 10 * time.Second
-	// maxChecks bounds the first states in transit or in memory, since anyone may propose a launch.
+	// maxChecks bounds the first states in transit or being checked, since anyone may propose a launch.
 	maxChecks = 2
 )
 
@@ -163,7 +163,7 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 	if err != nil {
 		return err
 	}
-	_, root, err := firststate.Load(file, info.Size())
+	root, err := firststate.Verify(file, info.Size())
 	if l.checked, l.verdict = true, err; err == nil && root != listed.FirstState {
 		l.verdict = fmt.Errorf("%s is not the first state that it names", file.Name())
 	}
