@@ -20,7 +20,7 @@ func (l lab) burstCommand() *cobra.Command {
 	return console.Group("burst", "Send a scenario's flood to a running test network",
 		l.ordersCommand("stake", "Make many stake changes in one provider block", 5000, burst.Delegations),
 		l.ordersCommand("withdrawals", "Undelegate many of the founding delegations", 100_000,
-			func(plan *devnet.Plan, size int, _ *rand.Rand) ([]burst.Order, error) {
+			func(plan *devnet.Plan, _ []string, size int, _ *rand.Rand) ([]burst.Order, error) {
 				return burst.Withdrawals(plan, 0, size)
 			}),
 		l.copiesCommand(),
@@ -28,7 +28,7 @@ func (l lab) burstCommand() *cobra.Command {
 }
 
 // onLedgers calls do with the ledgers of the home's network, the provider first.
-func (l lab) onLedgers(ctx context.Context, do func([]netview.Ledger) error) error {
+func (l lab) onLedgers(ctx context.Context, do func(*netview.Network, []netview.Ledger) error) error {
 	net, err := l.network(nil)
 	if err != nil {
 		return err
@@ -38,10 +38,10 @@ func (l lab) onLedgers(ctx context.Context, do func([]netview.Ledger) error) err
 	if err != nil {
 		return err
 	}
-	return do(ledgers)
+	return do(net, ledgers)
 }
 
-func (l lab) ordersCommand(name, short string, size int, draw func(*devnet.Plan, int, *rand.Rand) ([]burst.Order, error)) *cobra.Command {
+func (l lab) ordersCommand(name, short string, size int, draw func(*devnet.Plan, []string, int, *rand.Rand) ([]burst.Order, error)) *cobra.Command {
 	var seed uint64
 	command := &cobra.Command{
 		Use: name, Short: short, Example: "  harbor-lab burst " + name + " --size 1000",
@@ -50,11 +50,15 @@ func (l lab) ordersCommand(name, short string, size int, draw func(*devnet.Plan,
 			if err != nil {
 				return err
 			}
-			orders, err := draw(plan, size, rand.New(rand.NewPCG(seed, 0)))
-			if err != nil {
-				return err
-			}
-			return l.onLedgers(command.Context(), func(ledgers []netview.Ledger) error {
+			return l.onLedgers(command.Context(), func(net *netview.Network, ledgers []netview.Ledger) error {
+				validators, err := net.Active(command.Context())
+				if err != nil {
+					return err
+				}
+				orders, err := draw(plan, validators, size, rand.New(rand.NewPCG(seed, 0)))
+				if err != nil {
+					return err
+				}
 				landing, err := burst.Send(command.Context(), ledgers[0].Ledger, orders, true)
 				if err != nil {
 					return err
@@ -95,7 +99,7 @@ func (l lab) copiesCommand() *cobra.Command {
 					return err
 				}
 			}
-			return l.onLedgers(command.Context(), func(ledgers []netview.Ledger) error {
+			return l.onLedgers(command.Context(), func(_ *netview.Network, ledgers []netview.Ledger) error {
 				if err := burst.Copies(command.Context(), ledgers, evidence, result.Copies, duration, rand.New(rand.NewPCG(result.Seed, 0))); err != nil {
 					return err
 				}

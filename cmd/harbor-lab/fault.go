@@ -130,7 +130,7 @@ func (l lab) doubleSignCommand() *cobra.Command {
 				return errors.New("--out holds one piece of evidence; name one --ledger")
 			}
 			var offences []*fault.Offence
-			err := l.onLedgers(command.Context(), func(ledgers []netview.Ledger) (err error) {
+			err := l.onLedgers(command.Context(), func(_ *netview.Network, ledgers []netview.Ledger) (err error) {
 				offences, err = l.doubleSign(command.Context(), validator, names, ledgers)
 				return err
 			})

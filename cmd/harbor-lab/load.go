@@ -63,9 +63,6 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 	if err := f.Aim(ctx, net, f.ledgers, f.rate); err != nil {
 		return err
 	}
-	if l.Node != "" && len(f.ledgers) == 0 {
-		f.Targets = slices.DeleteFunc(f.Targets, func(t load.Target) bool { return len(t.Ledger.Nodes()) == 0 })
-	}
 	if err := f.setRates(); err != nil {
 		return err
 	}

@@ -129,6 +129,7 @@ func TestLoadFaultsAndAuditOnADevnet(t *testing.T) {
 		checked = must[audit.Report](t, h, "audit", "--history", h.Path("history"))
 	}
 	must[any](t, h, "burst", "evidence", "--size", "50", "--duration", "1s", h.Path("evidence.json"))
+	require.Equal(t, 100, must[burst.Landing](t, h, "burst", "stake", "--size", "100").Saved)
 	checked = must[audit.Report](t, h, "audit")
 	require.EqualValues(t, 1, checked.Checked(audit.Innocence))
 }

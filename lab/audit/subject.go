@@ -91,5 +91,5 @@ func (s *subject) checkHeard() error {
 	if len(s.survey.witnesses) > 0 || s.Record.State != provider.StateRunning && s.known == 0 {
 		return nil
 	}
-	return fmt.Errorf("none of the %d nodes of %s answers; start them, or choose other consumers with --ledger", s.survey.unreachable, s.Name())
+	return fmt.Errorf("none of the %d nodes of %s answers; start them, or see `harbor devnet nodes` for their hosts", s.survey.unreachable, s.Name())
 }

@@ -6,6 +6,7 @@ package burst
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -25,14 +26,17 @@ type Order struct {
 	Operation chain.Operation
 }
 
-// Delegations has each of a devnet's first accounts delegate a little to any validator.
-func Delegations(plan *devnet.Plan, count int, rng *rand.Rand) ([]Order, error) {
+// Delegations has each of a devnet's first accounts delegate a little to one of validators.
+func Delegations(plan *devnet.Plan, validators []string, count int, rng *rand.Rand) ([]Order, error) {
 	if count < 1 || count > plan.Accounts {
 		return nil, fmt.Errorf("--size must be from 1 to the network's %d accounts", plan.Accounts)
 	}
+	if len(validators) == 0 {
+		return nil, errors.New("no validator takes delegations; see `harbor validator list`")
+	}
 	orders := make([]Order, count)
 	for i := range orders {
-		change := provider.StakeChange{Validator: devnet.Name(rng.IntN(plan.Validators)), Amount: 1 + rng.Uint64N(1000)}
+		change := provider.StakeChange{Validator: validators[rng.IntN(len(validators))], Amount: 1 + rng.Uint64N(1000)}
 		orders[i] = Order{plan.AccountKey(i), provider.Delegate.With(change)}
 	}
 	return orders, nil

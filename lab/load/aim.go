@@ -15,7 +15,7 @@ import (
 )
 
 // Aim sets the targets to the named ledgers, each at rate, and the validators to those that take
-// stake. Without names it takes every ledger that is not retired and on which it has funds.
+// stake. Without names it takes every ledger that is served, is not retired and has funds for it.
 func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, rate float64) error {
 	ledgers, err := net.Ledgers(ctx)
 	if err == nil && len(names) > 0 {
@@ -31,8 +31,11 @@ func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, 
 		return err
 	}
 	for _, ledger := range ledgers {
-		if ledger.Record.State == provider.StateRetired && len(names) == 0 {
+		served := len(ledger.Nodes()) > 0
+		if len(names) == 0 && (!served || ledger.Record.State == provider.StateRetired) {
 			continue
+		} else if !served {
+			return fmt.Errorf("no node of %s is there; pass hosts or URLs from `harbor devnet nodes`", ledger.Name())
 		}
 		accounts := founders
 		if accounts.Len() == 0 || ledger.Record.LaunchHeight > 0 {
@@ -47,17 +50,12 @@ func (c *Config) Aim(ctx context.Context, net *netview.Network, names []string, 
 		}
 	}
 	if len(c.Targets) == 0 {
-		return fmt.Errorf("no key in %s has funds on any ledger; pay one first", net.Home)
+		return fmt.Errorf("there is no ledger to load: none is served there, or no key in %s has funds on one; see `harbor status`", net.Home)
 	}
 	if !slices.ContainsFunc(c.Targets, func(t Target) bool { return t.Ledger.Name() == chain.ProviderName }) {
 		return nil
 	}
-	validators, err := net.Validators(ctx)
-	for _, v := range validators {
-		if v.Status == provider.StatusActive {
-			c.Validators = append(c.Validators, v.Name)
-		}
-	}
+	c.Validators, err = net.Active(ctx)
 	return err
 }
 

@@ -23,7 +23,7 @@ import (
 // MaxRate bounds one process's transactions a second on one ledger.
 const MaxRate = 1_000_000
 
-// A Target is one ledger to load. All of its nodes take transactions.
+// A Target is one ledger to load. It has at least one node, and all of them take transactions.
 type Target struct {
 	Ledger *client.Ledger
 	Terms  chain.Terms
@@ -60,8 +60,6 @@ func DefaultConfig() Config {
 // Check refuses a load that could not run.
 func (c *Config) Check() error {
 	switch {
-	case len(c.Targets) == 0:
-		return errors.New("no ledger is served there; pass a URL from `harbor devnet nodes`")
 	case c.Duration <= 0:
 		return errors.New("the duration must be above zero, as in --duration 60s")
 	case c.Shares < 1 || c.Share < 0 || c.Share >= c.Shares:
@@ -74,9 +72,6 @@ func (c *Config) Check() error {
 	for _, target := range c.Targets {
 		if usable := target.Rate > 0 && target.Rate <= MaxRate*float64(c.Shares); !usable {
 			return fmt.Errorf("the rate of %s must be above 0 and at most %d a second", target.Ledger.Name(), MaxRate)
-		}
-		if len(target.Ledger.Nodes()) == 0 {
-			return fmt.Errorf("%s has no entry node; pass hosts or URLs from `harbor devnet nodes`", target.Ledger.Name())
 		}
 	}
 	return nil

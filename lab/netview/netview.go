@@ -154,16 +154,21 @@ func (n *Network) Genesis(ctx context.Context, ledger Ledger) (*chain.Genesis, e
 	return answer.Value, err
 }
 
-// Validators lists all that have ever registered.
-func (n *Network) Validators(ctx context.Context) (all []provider.Validator, _ error) {
+// Active names the validators that are in the set and take delegations.
+func (n *Network) Active(ctx context.Context) (names []string, _ error) {
 	for request := new(provider.ValidatorsRequest); request != nil; {
 		page, err := client.Query(ctx, n.Provider(), provider.ValidatorsQuery, *request)
 		if err != nil {
 			return nil, err
 		}
-		all, request = append(all, page.Value.Validators...), page.Value.Next
+		for _, v := range page.Value.Validators {
+			if v.Status == provider.StatusActive {
+				names = append(names, v.Name)
+			}
+		}
+		request = page.Value.Next
 	}
-	return all, nil
+	return names, nil
 }
 
 // Penalties lists the provider's records of all penalties, newest first.

@@ -64,7 +64,7 @@ func (s *stage) storm() error {
 	const attempts = 5
 	largest := 0
 	for attempt := 0; attempt < attempts && largest < s.Size; attempt++ {
-		orders, err := burst.Delegations(s.plan, s.Size, s.rng)
+		orders, err := burst.Delegations(s.plan, s.plan.Names(), s.Size, s.rng)
 		if err != nil {
 			return err
 		}
