@@ -6,15 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/google/renameio/v2"
 
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/disk"
 	"harbor/internal/snapshot"
 )
 
@@ -131,7 +130,7 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 
 // download keeps the rest of a stream at path, if it is a snapshot of the state with that root.
 func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(), root chain.Hash, path string) (err error) {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
+	file, err := disk.Replace(path, 0o644)
 	if err != nil {
 		return err
 	}
@@ -160,5 +159,5 @@ func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*
 	if err != nil {
 		return fmt.Errorf("it sent a false state: %w", err)
 	}
-	return file.CloseAtomicallyReplace()
+	return file.Keep()
 }

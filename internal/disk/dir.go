@@ -35,6 +35,10 @@ func OpenDir(path string) (*Dir, error) {
 	if !locked {
 		return nil, fmt.Errorf("%w %s; stop that process, or use another folder", ErrLocked, path)
 	}
+	// A killed process may have made or renamed a file and never flushed its name.
+	if err := SyncDir(path); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	return &Dir{path: path, lock: lock}, nil
 }
 
@@ -50,10 +54,11 @@ func makeDir(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
+	return SyncDir(parent)
 }
 
-func syncDir(path string) error {
+// SyncDir makes the names in a folder durable. Flushing a file, or renaming it, does not.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
@@ -67,7 +72,7 @@ func (d *Dir) Open(name string) (File, error) {
 	opened, err := os.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		if opened, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
-			if err := syncDir(d.path); err != nil {
+			if err := SyncDir(d.path); err != nil {
 				return nil, errors.Join(err, opened.Close())
 			}
 		}
@@ -98,7 +103,7 @@ func (d *Dir) Rename(from, to string) error {
 	if err := os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to)); err != nil {
 		return err
 	}
-	return syncDir(d.path)
+	return SyncDir(d.path)
 }
 
 // Remove deletes a file.
@@ -106,7 +111,7 @@ func (d *Dir) Remove(name string) error {
 	if err := os.Remove(filepath.Join(d.path, name)); err != nil {
 		return err
 	}
-	return syncDir(d.path)
+	return SyncDir(d.path)
 }
 
 // Close lets another process open the folder.

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"harbor/chain"
+	"harbor/internal/disk"
 )
 
 const keySuffix = ".key"
@@ -150,13 +151,5 @@ func WriteKey(path string, key chain.PrivateKey) error {
 	if err = errors.Join(err, os.Remove(draft.Name())); err != nil {
 		return err
 	}
-	return syncFolder(folder)
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return disk.SyncDir(folder)
 }

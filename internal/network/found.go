@@ -7,11 +7,10 @@ import (
 	"io"
 	"os"
 
-	"github.com/google/renameio/v2"
-
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/disk"
 	"harbor/internal/firststate"
 	"harbor/internal/home"
 	"harbor/internal/provider"
@@ -96,7 +95,7 @@ func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err
 	if err := os.MkdirAll(h.States(), 0o700); err != nil {
 		return root, 0, err
 	}
-	file, err := renameio.NewPendingFile(h.StatePath(root), renameio.WithTempDir(h.States()))
+	file, err := disk.Replace(h.StatePath(root), 0o600)
 	if err != nil {
 		return root, 0, err
 	}
@@ -108,5 +107,5 @@ func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err
 	if err != nil {
 		return root, 0, err
 	}
-	return root, uint64(end), file.CloseAtomicallyReplace()
+	return root, uint64(end), file.Keep()
 }

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/google/renameio/v2"
 
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/disk"
 	"harbor/internal/firststate"
 	"harbor/internal/ledger"
 	"harbor/internal/provider/ledgers"
@@ -55,7 +55,7 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 	if err := os.MkdirAll(s.options.FirstStates, 0o700); err != nil {
 		return nil, s.diskError(err)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(s.options.FirstStates), renameio.WithPermissions(0o644))
+	file, err := disk.Replace(path, 0o644)
 	if err != nil {
 		return nil, s.diskError(err)
 	}
@@ -73,7 +73,7 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 		if err != nil {
 			return invalid("data", err)
 		}
-		return s.diskError(file.CloseAtomicallyReplace())
+		return s.diskError(file.Keep())
 	})
 }
 
