@@ -65,8 +65,8 @@ ledger took 185 ms and the old one 203 ms.
 index. An exact one would double the entries, so the first version had a coarse one: for each two-byte
 prefix of an address, the validators that had such a holder. It was small (190 bytes a delegation with
 it, 182 without), but it was a third cold walk of the trie for each new holding: 13% of a block of
-stake changes before its hashing, and 38% of a founding. It was removed. The query now tries every
-validator, 2,500 to a page. With that gone and the delegations sorted by address first, founding a
+stake changes before its hashing, and 38% of a founding. It was removed. The query now tries each of the
+first 1,024 validators; only holdings with later ones, which anyone can register, are indexed. With that gone and the delegations sorted by address first, founding a
 million went from 12.0 to 8.0 s.
 
 **Keeping the ranking current.** Moving a validator in the ranking at each change was simple, and 8%

@@ -45,7 +45,7 @@ type AccountStake struct {
 var StakeQuery = app.NewQuery("stake", func(v *app.View, request StakeRequest) (AccountStake, error) {
 	page := AccountStake{Delegations: []Delegation{}, Withdrawals: []Withdrawal{}}
 	f, weight := newForecast(v), 0
-	for number, last := validators.Number(max(request.From, 1)), validators.Last(v); number <= last; number++ {
+	for number := range stake.Candidates(v, request.Account, validators.Number(request.From)) {
 		if weight >= pageWeight {
 			page.Next = &StakeRequest{Account: request.Account, From: uint32(number)}
 			break

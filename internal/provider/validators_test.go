@@ -146,3 +146,23 @@ func TestManyValidatorsAndOneAccountsManyDelegationsAreListedInPages(t *testing.
 	}
 	require.Equal(t, []int{count, 2}, []int{delegations, pages})
 }
+
+func TestRegistrationsByOthersDoNotLengthenTheListOfAnAccountsStake(t *testing.T) {
+	w := newWorld(t, consumers())
+	var last *ledgertest.Sent
+	for i := range 2600 {
+		last = w.Provider.Send("alice", w.register("alice", fmt.Sprintf("w%d", i), 1))
+	}
+	w.RunUntil(chain.Minute, func() bool { return last.Height > 0 })
+	w.Do("bob", delegate("v1", 5), delegate("w2599", 7))
+	page := w.stake("bob")
+	require.Nil(t, page.Next)
+	require.Equal(t, []provider.Delegation{{Validator: "v1", Amount: 5}, {Validator: "w2599", Amount: 7}}, page.Delegations)
+
+	w.Do("bob", undelegate("w2599", 7))
+	require.Len(t, w.stake("bob").Withdrawals, 1)
+	indexed, _ := w.Provider.StateSize(app.Namespace + "late/")
+	w.runUntilPaid("bob")
+	left, _ := w.Provider.StateSize(app.Namespace + "late/")
+	require.Equal(t, indexed-1, left)
+}

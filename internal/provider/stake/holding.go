@@ -55,8 +55,7 @@ type move struct {
 }
 
 var (
-	// holdings are in order of validator, as a slash needs them. There is no index by account: it
-	// would slow every new delegation, and listing one account's stake can try each validator.
+	// holdings are in order of validator, as a slash needs them.
 	holdings = app.NewMap[holdingKey, holding]("h")
 	holders  = app.NewMap[validators.Number, uint64]("n")
 )
@@ -140,10 +139,16 @@ func (e *edit) save(c *app.Context) {
 		holdings.Set(c, e.key, e.holding)
 		if !e.existed {
 			holders.Set(c, e.key.Validator, Holders(c, e.key.Validator)+1)
+			if e.key.Validator > earlyValidators {
+				late.Set(c, lateKey{e.key.Holder, e.key.Validator}, struct{}{})
+			}
 		}
 	} else if e.existed {
 		holdings.Delete(c, e.key)
 		holders.Set(c, e.key.Validator, Holders(c, e.key.Validator)-1)
+		if e.key.Validator > earlyValidators {
+			late.Delete(c, lateKey{e.key.Holder, e.key.Validator})
+		}
 	}
 }
 

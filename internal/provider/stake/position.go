@@ -56,3 +56,30 @@ func Positions(s app.State, validator validators.Number, first chain.Address, ho
 		}
 	}
 }
+
+// An index by account would slow every new delegation, so listing an account's stake tries each of
+// the earlyValidators. Anyone can register more, so holdings with those are indexed in late.
+const earlyValidators = 1024
+
+type lateKey struct {
+	Holder    chain.Address
+	Validator validators.Number
+}
+
+var late = app.NewMap[lateKey, struct{}]("late")
+
+// Candidates yields, in order and from first on, each validator that an account may have a position with.
+func Candidates(s app.State, holder chain.Address, first validators.Number) iter.Seq[validators.Number] {
+	return func(yield func(validators.Number) bool) {
+		for number, last := max(first, 1), min(validators.Last(s), earlyValidators); number <= last; number++ {
+			if !yield(number) {
+				return
+			}
+		}
+		for key := range late.Within(s, lateKey{holder, first}, 1) {
+			if !yield(key.Validator) {
+				return
+			}
+		}
+	}
+}
