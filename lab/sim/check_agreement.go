@@ -57,6 +57,9 @@ func certifies(m *wire.Message, kind chain.Kind) bool {
 
 // watch sees each message as it leaves an engine, whether or not it ever arrives.
 func (p *process) watch(m *wire.Message) {
+	if m.Proposal != nil && len(m.Proposal.Layout.Shards) > 1 {
+		p.world.reach("proposal in shards")
+	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)
 	}

@@ -82,9 +82,11 @@ func (s script) nextVote(c *chronicle, kind chain.Kind) (voter *node, vote chain
 	return voter, vote
 }
 
-// lose drops every vote and certificate of one kind.
-func (s script) lose(kind chain.Kind) (stop func()) {
-	return s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool { return castsVote(m, kind) || certifies(m, kind) })
+// lose drops every vote and certificate of some kinds.
+func (s script) lose(kinds ...chain.Kind) (stop func()) {
+	return s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool {
+		return slices.ContainsFunc(kinds, func(kind chain.Kind) bool { return castsVote(m, kind) || certifies(m, kind) })
+	})
 }
 
 // reserve lets the votes and certificates of one kind reach one node alone.

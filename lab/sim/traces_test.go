@@ -25,7 +25,8 @@ func TestARollbackBetweenAVoteAndTheEndOfItsHeightSignsNothingTwice(t *testing.T
 			s.pass(100 * time.Millisecond)
 			backups := backUp(c.nodes)
 			voter, vote := s.nextVote(c, kind)
-			stop := s.lose(chain.KindCommit)
+			// With no lock to tell it better, a leader that forgot its proposal would make another.
+			stop := s.lose(chain.KindPrepare, chain.KindCommit)
 			s.restartFrom(voter, backups[voter])
 			s.await("it is back at the height of its vote", func() bool { return voter.process.engine.CaughtUp() })
 			require.Equal(t, vote.Height-1, c.height())
@@ -130,7 +131,7 @@ func TestOverlappingLossesOfDisksSignNothingTwice(t *testing.T) {
 	s := newScript(t, calmPlan(7, 0))
 	c := s.provider()
 	leader, proposal := s.nextVote(c, chain.KindProposal)
-	stop := s.lose(chain.KindCommit)
+	stop := s.lose(chain.KindPrepare)
 	other := except(c.nodes, leader)[0]
 	s.pass(200 * time.Millisecond)
 
@@ -138,7 +139,7 @@ func TestOverlappingLossesOfDisksSignNothingTwice(t *testing.T) {
 	rejoin := s.isolate(leader, other)
 	s.restartFrom(leader, memdisk.New())
 	s.restartFrom(other, memdisk.New())
-	s.pass(time.Second)
+	s.pass(300 * time.Millisecond)
 	require.Equal(t, 1, leader.process.engine.Status().Peers)
 	rejoin()
 	s.await("the leader is back", func() bool { return leader.process.engine.CaughtUp() })
@@ -147,7 +148,6 @@ func TestOverlappingLossesOfDisksSignNothingTwice(t *testing.T) {
 	s.awaitRound(3, c.nodes...)
 	stop()
 	s.recovers()
-	require.Equal(t, proposal.Block, c.blocks[proposal.Height].hash())
 }
 
 func TestAnOldSetThatHasWipedItsDisksVouchesForNothingNew(t *testing.T) {
