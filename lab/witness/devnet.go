@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -85,6 +86,21 @@ func breakDevnet(ctx context.Context, o options, out *record.Writer) (err error)
 	background.Wait()
 	if err = errors.Join(err, loadErr); err == nil {
 		clients.Sweep(ctx)
+	}
+	return errors.Join(err, d.notePanics(out))
+}
+
+var panicLine = regexp.MustCompile(`(?m)(panic: |panic serving|fatal error: ).*$`)
+
+// notePanics reads the validators' logs, since a supervisor hides a crash from clients.
+func (d devnet) notePanics(out *record.Writer) error {
+	logs, err := filepath.Glob(filepath.Join(d.home, "devnet", "*", "validator.log"))
+	for _, path := range logs {
+		text, readErr := os.ReadFile(path)
+		err = errors.Join(err, readErr)
+		if line := panicLine.Find(text); line != nil {
+			out.Note(record.Note{Kind: record.NotePanic, Text: fmt.Sprintf("%s: %s", path, line)})
+		}
 	}
 	return err
 }

@@ -51,6 +51,8 @@ const (
 	NoteSweep = "sweep"
 	// NoteGaveUp says that a node did not give what the sweep asked in all the time allowed.
 	NoteGaveUp = "gave_up"
+	// NotePanic quotes a crash that no fault caused.
+	NotePanic = "panic"
 )
 
 // A Note is something that the witness did, other than a call.

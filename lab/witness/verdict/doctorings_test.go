@@ -198,6 +198,9 @@ var doctorings = []doctoring{
 	{"a node stays down", "recovers", "v0 is down", func(e *Evidence) {
 		e.notes = append(e.notes, note{Note: record.Note{Kind: record.NoteGaveUp, Text: "v0 is down"}})
 	}},
+	{"a node panics", "recovers", "panic: nil map", func(e *Evidence) {
+		e.notes = append(e.notes, note{Note: record.Note{Kind: record.NotePanic, Text: "panic: nil map"}})
+	}},
 	{"no sweep", "recovers", "before its sweep", func(e *Evidence) { e.notes = nil }},
 }
 

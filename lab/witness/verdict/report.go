@@ -91,7 +91,7 @@ func (e *Evidence) Report(out io.Writer) (failed int) {
 	return failed
 }
 
-// recovery requires that the sweep got all that it asked for.
+// recovery requires that the sweep got all that it asked for, and that no node crashed by itself.
 func (e *Evidence) recovery(f *finding) {
 	f.require(len(e.notesOf(record.NoteSweep)) > 0, "the record ends before its sweep")
 	for _, l := range e.ledgers {
@@ -100,7 +100,7 @@ func (e *Evidence) recovery(f *finding) {
 			f.require(l.height() > 0, "no node of %v handed over its blocks", l)
 		}
 	}
-	for _, n := range e.notesOf(record.NoteGaveUp) {
+	for _, n := range slices.Concat(e.notesOf(record.NoteGaveUp), e.notesOf(record.NotePanic)) {
 		f.require(false, "%s", n.Text)
 	}
 }
