@@ -102,11 +102,13 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	s.updateRelay()
 	s.mu.Unlock()
 
+	untidy := s.dropStrayStates(ledgers)
 	if time.Since(s.tidied) >= lookInterval {
 		s.tidied = time.Now()
-		if err := errors.Join(s.refreshProfile(ctx, c), s.dropStrayStates(ledgers)); err != nil && ctx.Err() == nil {
-			s.Log.Warn("the home could not be kept up to date", "cause", err)
-		}
+		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))
+	}
+	if untidy != nil && ctx.Err() == nil {
+		s.Log.Warn("the home could not be kept up to date", "cause", untidy)
 	}
 	return missing, nil
 }

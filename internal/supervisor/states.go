@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
+	"regexp"
 	"time"
 
 	"harbor/chain"
@@ -12,8 +14,12 @@ import (
 	"harbor/internal/provider"
 )
 
-// strayStateAge spares a first state that has arrived since the list of ledgers was read.
-const strayStateAge = time.Hour
+// strayStateAge spares a first state that is arriving, or whose launch is still on its way to a block.
+// It is short because launches can outbid one another, each with a new file, as fast as blocks come.
+const strayStateAge = 3 * time.Minute
+
+// stateName matches the name of a first state, and the one that it has while it is written.
+var stateName = regexp.MustCompile(`^([0-9a-f]{64}|\.[0-9a-f]{64}[0-9]+)$`)
 
 // restoreStates fetches the first states that the home lacks, as it does the provider's when it has
 // just joined a running network. It reports whether none is missing now.
@@ -35,20 +41,22 @@ func (s *supervisor) restoreStates(ctx context.Context, geneses []*chain.Genesis
 	return complete
 }
 
-// dropStrayStates deletes the first states of launches that have lapsed.
+// dropStrayStates deletes the first states of launches that have lapsed, and the parts that a crash left.
 func (s *supervisor) dropStrayStates(ledgers []provider.Ledger) error {
-	needed := map[chain.Hash]bool{s.all()[0].genesis.FirstState: true}
+	needed := map[string]bool{}
+	for _, l := range s.all() {
+		needed[l.genesis.FirstState.String()] = true
+	}
 	for _, listed := range ledgers {
-		needed[listed.FirstState] = true
+		needed[listed.FirstState.String()] = true
 	}
 	// A home that has never held a first state has no folder for them.
 	entries, _ := os.ReadDir(s.Home.States())
 	var failures []error
 	for _, entry := range entries {
-		var root chain.Hash
 		info, err := entry.Info()
-		if err == nil && root.UnmarshalText([]byte(entry.Name())) == nil && !needed[root] && time.Since(info.ModTime()) > strayStateAge {
-			failures = append(failures, os.Remove(s.Home.StatePath(root)))
+		if err == nil && stateName.MatchString(entry.Name()) && !needed[entry.Name()] && time.Since(info.ModTime()) > strayStateAge {
+			failures = append(failures, os.Remove(filepath.Join(s.Home.States(), entry.Name())))
 		}
 	}
 	return errors.Join(failures...)

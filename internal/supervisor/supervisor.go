@@ -48,7 +48,7 @@ type supervisor struct {
 	rolling sync.Mutex
 	http    *http.Client
 	checks  *semaphore.Weighted
-	// tidied is when follow last brought the home's files up to date.
+	// tidied is when follow last brought the home's profile up to date.
 	tidied time.Time
 
 	mu sync.Mutex
