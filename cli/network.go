@@ -52,7 +52,7 @@ type foundingFlags struct {
 }
 
 func (p *program) networkInitCommand() *cobra.Command {
-	flags := foundingFlags{funding: funding{p: p}, allowance: 10_000}
+	flags := foundingFlags{funding: funding{p: p}, fee: 1, allowance: 10_000}
 	command := &cobra.Command{
 		Use:   "init RECORD...",
 		Short: "Make a network's genesis from its first validators' public records",
@@ -66,7 +66,7 @@ as RECORD=AMOUNT. No private key is needed, and the home is not changed.`,
 	command.Flags().StringArrayVar(&flags.funding.grants, "fund", nil, "give an account a first balance, as `account=amount` (repeatable)")
 	command.Flags().StringArrayVar(&flags.funding.files, "fund-file", nil, "a `CSV` of accounts and their first balances")
 	command.Flags().StringArrayVar(&flags.changes, "set", nil, settingsUsage)
-	command.Flags().Var(number{&flags.fee, 0}, "fee", "the provider's fee for a transaction")
+	command.Flags().Var(number{&flags.fee, 0}, "fee", "the provider's fee for a transaction; with 0, anyone can fill its blocks and state for nothing")
 	command.Flags().Var(number{&flags.allowance, 0}, "allowance", "what each operator holds besides its stake, to send transactions")
 	command.Flags().StringVar(&flags.out, "out", "network.json", "the `file` to write")
 	return command

@@ -116,6 +116,7 @@ func TestANetworkIsFoundedFromPublicRecordsWithRealSettings(t *testing.T) {
 	genesis, err := south.Genesis(chain.ProviderID)
 	require.NoError(t, err)
 	require.Equal(t, chain.DefaultSettings(), genesis.Settings)
+	require.Positive(t, genesis.Terms.Fee, "without a fee, anyone could fill its blocks and its state for nothing")
 	require.Equal(t, []uint64{defaultStake, 7}, []uint64{genesis.Validators[0].Power, genesis.Validators[1].Power})
 	profile, err := south.Profile()
 	require.NoError(t, err)
