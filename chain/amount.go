@@ -2,7 +2,6 @@ package chain
 
 import (
 	"fmt"
-	"math/big"
 	"math/bits"
 	"regexp"
 	"strconv"
@@ -49,8 +48,8 @@ var percentage = regexp.MustCompile(`^[0-9]{1,3}(\.[0-9]{1,4})?%$`)
 // UnmarshalText reads a percentage such as "5%" or "0.01%".
 func (f *Fraction) UnmarshalText(text []byte) error {
 	if percentage.Match(text) {
-		share, _ := new(big.Rat).SetString(strings.TrimSuffix(string(text), "%"))
-		if parts := share.Mul(share, big.NewRat(int64(Percent), 1)).Num().Uint64(); parts <= uint64(Whole) {
+		whole, decimals, _ := strings.Cut(strings.TrimSuffix(string(text), "%"), ".")
+		if parts, _ := strconv.ParseUint(whole+(decimals + "0000")[:4], 10, 64); parts <= uint64(Whole) {
 			*f = Fraction(parts)
 			return nil
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -49,30 +50,34 @@ func DevnetSettings() Settings {
 	return s
 }
 
-// Set changes the setting of that name from its text form. Call Check after the last change.
-func (s *Settings) Set(name, text string) error {
-	var names []string
-	for field, value := range reflect.ValueOf(s).Elem().Fields() {
-		if names = append(names, field.Tag.Get("json")); field.Tag.Get("json") != name {
-			continue
-		}
-		var err error
-		switch target := value.Addr().Interface().(type) {
-		case encoding.TextUnmarshaler:
-			err = target.UnmarshalText([]byte(text))
-		case *string:
-			*target = text
-		case *uint64:
-			if *target, err = strconv.ParseUint(text, 10, 64); err != nil {
-				err = fmt.Errorf("%q is not a whole number", text)
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("setting %s: %w", name, err)
-		}
-		return nil
+// settingNames are in the order of the fields.
+var settingNames = func() (names []string) {
+	for field := range reflect.TypeFor[Settings]().Fields() {
+		names = append(names, field.Tag.Get("json"))
 	}
-	return fmt.Errorf("there is no setting %q; the settings are %s", name, strings.Join(names, ", "))
+	return names
+}()
+
+// Set changes the setting of that name from its text form. Call Check after the last change.
+func (s *Settings) Set(name, text string) (err error) {
+	index := slices.Index(settingNames, name)
+	if index < 0 {
+		return fmt.Errorf("there is no setting %q; the settings are %s", name, strings.Join(settingNames, ", "))
+	}
+	switch target := reflect.ValueOf(s).Elem().Field(index).Addr().Interface().(type) {
+	case encoding.TextUnmarshaler:
+		err = target.UnmarshalText([]byte(text))
+	case *string:
+		*target = text
+	case *uint64:
+		if *target, err = strconv.ParseUint(text, 10, 64); err != nil {
+			err = fmt.Errorf("%q is not a whole number", text)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("setting %s: %w", name, err)
+	}
+	return nil
 }
 
 // Check refuses settings under which a promise could not hold, and names the one at fault.
