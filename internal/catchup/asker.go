@@ -13,6 +13,8 @@ type source struct {
 	id           peer.ID
 	first, final uint64
 	snapshots    []uint64
+	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
+	weight uint64
 	// benchedUntil is when a source that failed gets its next turn.
 	benchedUntil time.Duration
 	failures     int

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,7 +92,7 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 	return found, restoring, err
 }
 
-// chooseSnapshot returns the height that most sources offer among those worth jumping to, or 0.
+// chooseSnapshot returns the height with the weightiest offers among those worth jumping to, or 0.
 func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) (best uint64) {
 	above := head.Height + s.config.SnapshotGap
 	if s.behindSince != never {
@@ -101,13 +102,13 @@ func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) (best uint64
 			s.asker.wakeBy(s.behindSince + stuckAfter)
 		}
 	}
-	offers := map[uint64]int{}
+	offers := map[uint64]uint64{}
 	for _, from := range s.asker.sources {
 		for _, height := range from.snapshots {
 			if height <= above {
 				continue
 			}
-			if offers[height]++; offers[height] > offers[best] || offers[height] == offers[best] && height > best {
+			if offers[height] += from.weight; offers[height] > offers[best] || offers[height] == offers[best] && height > best {
 				best = height
 			}
 		}
@@ -161,11 +162,12 @@ func (s *Sync) stepsFrom(from *source) light.Fetch {
 	}
 }
 
-// chooseManifest asks several sources, and takes the manifest that most of them give. A manifest
+// chooseManifest asks several sources, and takes the manifest with most weight behind it. A manifest
 // proves nothing by itself, and a false one would leave only its author to fetch from.
 func (s *Sync) chooseManifest() error {
 	r := s.restore
-	for _, from := range s.asker.sources {
+	weightiestFirst := func(a, b *source) int { return cmp.Compare(b.weight, a.weight) }
+	for _, from := range slices.SortedStableFunc(slices.Values(s.asker.sources), weightiestFirst) {
 		if holdsSnapshot(r.height)(from) && len(r.helpers) < maxHelpers && !slices.Contains(r.helpers, from) {
 			r.helpers = append(r.helpers, from)
 		}
@@ -183,15 +185,17 @@ func (s *Sync) chooseManifest() error {
 	}
 	var chosen *question
 	var agreeing []*source
+	var most uint64
 	for _, answer := range answers {
 		var same []*source
+		var weight uint64
 		for _, other := range answers {
 			if bytes.Equal(other.message.Chunk.Data, answer.message.Chunk.Data) {
-				same = append(same, other.source)
+				same, weight = append(same, other.source), weight+other.source.weight
 			}
 		}
-		if len(same) > len(agreeing) {
-			chosen, agreeing = answer, same
+		if weight > most {
+			chosen, agreeing, most = answer, same, weight
 		}
 	}
 	if chosen == nil {

@@ -80,11 +80,11 @@ func NewSync(config Config) *Sync {
 // Close closes the file of a snapshot that is half fetched, which a later start resumes.
 func (s *Sync) Close() error { return s.restore.close() }
 
-// OnStatus takes what a peer says that it holds.
-func (s *Sync) OnStatus(id peer.ID, status *wire.Status) {
+// OnStatus takes what a peer says that it holds. power is the peer's in the node's own set, or 0.
+func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 	from := s.asker.source(id)
 	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
-	s.wake = 0
+	from.weight, s.wake = 1+power, 0
 }
 
 // Holds takes a sign that a peer has the blocks up to a height.

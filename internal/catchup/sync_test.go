@@ -96,7 +96,7 @@ func newLaggard(t testing.TB, h *history, snapshotGap uint64, peers ...conduct) 
 	config.Network, config.SnapshotGap = l, snapshotGap
 	l.Sync = NewSync(config)
 	for i := range peers {
-		l.OnStatus(peer.ID{byte(i)}, &wire.Status{First: 1, Final: h.top(), Snapshots: []uint64{h.top()}})
+		l.OnStatus(peer.ID{byte(i)}, &wire.Status{First: 1, Final: h.top(), Snapshots: []uint64{h.top()}}, 1000)
 	}
 	return l
 }
@@ -253,10 +253,10 @@ func TestBlocksKeepComingWhileASnapshotIsOfferedAndNeverDelivered(t *testing.T) 
 		return nil
 	}
 	l = newLaggard(t, h, 0, dangler, slow)
-	l.OnStatus(peer.ID{1}, &wire.Status{First: 1, Final: h.top()})
+	l.OnStatus(peer.ID{1}, &wire.Status{First: 1, Final: h.top()}, 1000)
 	var offer func()
 	offer = func() {
-		l.OnStatus(peer.ID{0}, &wire.Status{Snapshots: []uint64{h.top()}})
+		l.OnStatus(peer.ID{0}, &wire.Status{Snapshots: []uint64{h.top()}}, 1000)
 		l.requests = append(l.requests, offer)
 	}
 	offer()

@@ -26,10 +26,14 @@ func (e *Engine) onStatus(l *link, status *wire.Status) {
 		e.recovery.OnAnswer(key, status.Position)
 	}
 	l.claimed = max(l.claimed, status.Position.Height)
-	e.sync.OnStatus(l.id, status)
+	h := e.height
+	var power uint64
+	if seat := l.seat(h.set); seat >= 0 {
+		power = h.set.Members()[seat].Power
+	}
+	e.sync.OnStatus(l.id, status, power)
 	e.weighClaims()
 
-	h := e.height
 	if status.Position.Height == h.rules.Number && l.seat(h.set) >= 0 {
 		e.sendCertificates(l, status)
 		if status.Ask {

@@ -12,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/blockstore"
 	"harbor/internal/disk/memdisk"
+	"harbor/internal/peer"
 	"harbor/internal/provider"
 	"harbor/internal/snapshot"
 	"harbor/internal/wire"
@@ -134,6 +135,37 @@ func TestAPeerThatDanglesASnapshotHoldsUpNoBlocks(t *testing.T) {
 	victim.start()
 	s.await("it has caught up", func() bool { return victim.process.engine.CaughtUp() })
 	require.Less(t, s.provider().height(), uint64(400), "it had to wait for a snapshot")
+}
+
+func TestStrangersCannotOutvoteTheSnapshotThatValidatorsOffer(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, calmPlan(4, 0))
+	victim := s.nodes[0]
+	victim.kill()
+	s.grow(s.provider(), 6*s.plan.snapshotStep)
+	// Every peer says that it has pruned, so only a snapshot will do.
+	stop := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
+		if to != victim || m.Status == nil || m.Status.First > 1 {
+			return false
+		}
+		pruned := *m.Status
+		pruned.First = 10
+		from.process.endTo(victim.process.id).post(&wire.Message{Status: &pruned})
+		return true
+	})
+	s.restartFrom(victim, memdisk.New())
+	p, offer := victim.process, wire.Encode(&wire.Message{Status: &wire.Status{Snapshots: []uint64{1e9}}})
+	for stranger := range byte(8) {
+		id := peer.ID{31: stranger}
+		p.engine.Linked(id, nil)
+		s.every(10*time.Millisecond, func() { require.NoError(t, p.engine.Receive(id, offer)) })
+	}
+	s.pass(20 * time.Second)
+	require.True(t, p.engine.CaughtUp())
+	stop()
+	victim.kill()
+	victim.start()
+	s.recovers()
 }
 
 func TestASnapshotThatAltersWhoLeadsIsRefused(t *testing.T) {

@@ -112,6 +112,21 @@ func TestASlowButLiveValidatorKeepsItsAttendanceEvenWithACensorAbout(t *testing.
 	}
 }
 
+func TestShortBlocksWaitForAttendanceOnlyWhileSomeoneIsAbsent(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(4, 0)
+	p.latency, p.settings.BlockInterval = 0, 10*chain.Millisecond
+	s := newScript(t, p)
+	start := s.now
+	s.grow(s.provider(), 80)
+	require.Less(t, s.now-start, 1500*time.Millisecond)
+
+	slow := s.nodes[0]
+	slow.distance = 40 * time.Millisecond
+	s.grow(s.provider(), 100)
+	require.GreaterOrEqual(t, s.attended(slow, 80), 8)
+}
+
 func TestAValidatorThatIsDownGetsOnePenalty(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, downtimePlan(5))
