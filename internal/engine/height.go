@@ -41,7 +41,7 @@ const (
 	// gatherTime lets transactions and attendance reach a leader whose block is already due.
 	gatherTime = 200 * time.Millisecond
 	// Every few heights a leader waits that long whatever the block interval, so that a distant
-	// validator attends more than the 5% that it must.
+	// validator attends more than the 5% that it must. There is no need if everyone has just attended.
 	patientHeights = 8
 )
 
@@ -115,7 +115,7 @@ func (e *Engine) due(head *ledger.Head) time.Duration {
 	onGrid := chain.Time(earliest + interval - (earliest+interval-offset)%interval)
 
 	gather := min(gatherTime, head.Settings.BlockInterval.Std()/2)
-	if head.Height%patientHeights == 0 {
+	if head.Height%patientHeights == 0 && len(head.Absent) > 0 {
 		gather = gatherTime
 	}
 	// The upper bound keeps a parent from the future, or a slow clock, from stopping the ledger.
