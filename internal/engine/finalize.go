@@ -132,6 +132,7 @@ func (e *Engine) afterBlock() {
 		e.standing.missed = 0
 	}
 	e.considerSnapshot()
+	e.considerPruning()
 }
 
 // catchUp finds the current height's block in the node's own log or among its peers, or else a

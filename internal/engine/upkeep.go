@@ -16,6 +16,8 @@ type upkeep struct {
 	writing bool
 	// horizon is the newest of the provider's that the node has seen.
 	horizon uint64
+	// pruned is whether blocks have been dropped since the start, or since the last jump to a snapshot.
+	pruned bool
 }
 
 func (u *upkeep) noteHorizon(executed *ledger.Executed) {
@@ -85,7 +87,7 @@ func (e *Engine) adopt(tree *state.Tree, header *chain.CertifiedHeader) {
 		return
 	}
 	e.height.discard()
-	e.machine, e.commit = machine, &header.Certificate
+	e.machine, e.commit, e.upkeep.pruned = machine, &header.Certificate, false
 	e.log.Info("restored the state from peers", "height", header.Header.Height)
 	e.writeSnapshot()
 	e.config.OnFinal(Final{Head: e.Head(), Round: e.commit.Round})
@@ -131,25 +133,37 @@ func (e *Engine) writeSnapshot() {
 	})
 }
 
+// considerPruning does not leave the first pruning to the next snapshot. By then the node would have
+// fetched much history that it does not want, and on a full disk that snapshot never comes.
+func (e *Engine) considerPruning() {
+	if !e.upkeep.pruned {
+		if err := e.prune(); err != nil {
+			e.fail(fmt.Errorf("dropping old blocks: %w", err))
+		}
+	}
+}
+
 // prune drops old blocks if the operator asked for that, except those still needed: to replay from
 // a snapshot, to tell whether a recent transaction is saved, or for evidence and relays, which
 // reach back to the provider's horizon.
 func (e *Engine) prune() error {
-	head, first, snapshots := e.Head(), e.blocks.First(), e.snapshots.Heights()
+	head := e.Head()
 	if e.config.KeepBlocks == 0 || head.Height <= e.config.KeepBlocks {
 		return nil
 	}
-	below := min(head.Height-e.config.KeepBlocks, snapshots[len(snapshots)-1])
-	if below <= first {
+	first, snapshots := e.blocks.First(), e.snapshots.Heights()
+	if len(snapshots) == 0 {
 		return nil
 	}
-	unneeded := sort.Search(int(below-first), func(i int) bool {
+	needed := func(i int) bool {
 		header, err := e.blocks.Header(first + uint64(i))
 		return err != nil || header.Header.NextProviderHeight >= e.upkeep.horizon ||
 			header.Header.Time.Add(2*chain.MaxTxLifetime) >= head.Time
-	})
-	if unneeded == 0 {
+	}
+	below := min(head.Height-e.config.KeepBlocks, snapshots[len(snapshots)-1])
+	if below <= first || needed(0) {
 		return nil
 	}
-	return e.blocks.Prune(first + uint64(unneeded))
+	e.upkeep.pruned = true
+	return e.blocks.Prune(first + uint64(sort.Search(int(below-first), needed)))
 }
