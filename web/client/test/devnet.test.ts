@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { execFile } from "node:child_process";
+import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { GetBlocksResponseSchema, GetGenesisResponseSchema, ProgressSchema, RefusalSchema } from "../src/api.js";
 import {
@@ -71,6 +74,19 @@ test("a payment is saved once however often it is sent, and harbor verifies its 
   const file = join(devnet.home, "receipt.json");
   writeFileSync(file, JSON.stringify(receipt));
   await devnet.run("harbor receipt verify", file);
+});
+
+test("the manual's example runs on the built package, and prints what it says", async () => {
+  const manual = readFileSync(new URL("../../../docs/typescript.md", import.meta.url), "utf8");
+  const [, example = ""] = /```js\n(.*?)```/s.exec(manual) ?? [];
+  mkdirSync(join(devnet.home, "node_modules", "@harbor"), { recursive: true });
+  symlinkSync(fileURLToPath(new URL("..", import.meta.url)), join(devnet.home, "node_modules", "@harbor", "client"));
+  writeFileSync(join(devnet.home, "pay.mjs"), example);
+  const { stdout } = await promisify(execFile)(process.execPath, ["pay.mjs"], {
+    cwd: devnet.home,
+    env: { HARBOR_HOME: devnet.home },
+  });
+  assert.ok(stdout && example.includes(`// ${stdout}`), stdout);
 });
 
 test("harbor's own receipt verifies, but not under another ledger's name", async () => {

@@ -49,7 +49,7 @@ function Explorer() {
             name="text"
             type="search"
             aria-label="Search"
-            placeholder="Search an address, transaction, height or name"
+            placeholder="Address, transaction, height or name"
             maxLength={100}
             autocomplete="off"
             spellcheck={false}
@@ -76,7 +76,7 @@ function Live({ home, route }: { home: GetStatusResponse; route: string[] }) {
           </strong>{" "}
           {first.url && (
             <>
-              At <code>{first.url}</code>,{" "}
+              At <code>{first.url}</code>{" "}
             </>
           )}
           {first.problem}. The {silent.length > 1 ? "ledgers" : "ledger"} may well be running on other hosts. This page

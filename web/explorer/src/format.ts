@@ -1,10 +1,11 @@
 // Numbers and times as people read them.
 
+const exactFormat = new Intl.NumberFormat("en");
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const listFormat = new Intl.ListFormat("en-GB");
 
 /** Writes a number exactly, with its thousands set apart. */
-export const exact = (value: number | bigint) => value.toLocaleString("en");
+export const exact = (value: number | bigint) => exactFormat.format(value);
 
 /** Writes a number in three digits, as 1.25M. */
 export const compact = (value: number) => compactFormat.format(value);
@@ -50,7 +51,7 @@ export function relative(ms: number): string {
 export const timestamp = (ms: number) => new Date(ms).toISOString().replace("T", " ").replace("Z", " UTC");
 
 /** Shortens a hash, id or address to its two ends. */
-export const abridged = (text: string) => (text.length > 20 ? `${text.slice(0, 10)}…${text.slice(-6)}` : text);
+export const abridged = (text: string) => (text.length > 20 ? `${text.slice(0, 8)}…${text.slice(-5)}` : text);
 
 /** Writes a code such as double_sign as words. */
 export const worded = (code: string) => code.replaceAll("_", " ");

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
+import { build } from "esbuild";
 import { type Browser, chromium, type Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
 import { enlarge } from "./enlarge.js";
@@ -103,6 +104,21 @@ test("a payment is found by its id, shows its memo as text, and leads to its blo
   await page.getByRole("button", { name: "tessel" }).click();
   await row("Activity on tessel", "12,345").waitFor();
   await photograph("account");
+});
+
+test("the client library signs, sends and verifies in the browser too", async () => {
+  const contents = `
+    import { Client, Key, pay } from "@harbor/client";
+    globalThis.outcome = (async () => {
+      const key = new Key("${devnet.read("keys", "bob.key")}");
+      const quill = await new Client(${devnet.read("profile.json")}).ledger("quill");
+      return (await quill.send(await quill.sign(key, { operations: [pay("${alice}", 1)] }))).status;
+    })();`;
+  const { outputFiles } = await build({ stdin: { contents, resolveDir: "." }, bundle: true, write: false });
+  const other = await browser.newPage();
+  await other.goto(`${await devnet.api("v1", "provider")}/healthz`);
+  assert.equal(await other.evaluate(`${outputFiles[0]?.text}; globalThis.outcome`), "succeeded");
+  await other.close();
 });
 
 test("search opens names and heights, and says when nothing matches", async () => {

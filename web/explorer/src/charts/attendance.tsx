@@ -1,4 +1,5 @@
 import type { Attendance } from "@harbor/client/api";
+import { useMemo } from "preact/hooks";
 import { useNetwork } from "../data/network.js";
 import type { ValidatorRecord } from "../data/queries.js";
 import type { AttendanceOf } from "../data/validators.js";
@@ -21,9 +22,9 @@ export function gradeOf(attendance: Attendance | undefined): keyof typeof grades
 export function HeatMap({ validators, attendanceOf }: { validators: ValidatorRecord[]; attendanceOf: AttendanceOf }) {
   const { live } = useNetwork();
   // One that has lost its seat still signs for a consumer that has not heard of it.
-  const shown = validators.filter(
-    ({ name, in_set }) => in_set || live.some((ledger) => attendanceOf(ledger).value?.has(name)),
-  );
+  const shown = validators
+    .filter(({ name, in_set }) => in_set || live.some((ledger) => attendanceOf(ledger).value?.has(name)))
+    .map(({ name }) => name);
   return (
     <>
       <div class="lanes heat">
@@ -33,23 +34,7 @@ export function HeatMap({ validators, attendanceOf }: { validators: ValidatorRec
             <div key={ledger.key}>
               <LedgerLink ledger={ledger} />
               {value ? (
-                <span class={shown.length > 60 ? "cells dense" : "cells"}>
-                  {shown.map(({ name }) => {
-                    const attendance = value.get(name);
-                    const label = `${name} on ${ledger.name}: ${attendance?.attended ?? 0} of ${attendance?.due ?? 0} blocks`;
-                    return (
-                      <a
-                        key={name}
-                        class={gradeOf(attendance)}
-                        href={link("validator", name)}
-                        title={label}
-                        tabIndex={-1}
-                      >
-                        <span class="unseen">{label}</span>
-                      </a>
-                    );
-                  })}
-                </span>
+                <Cells ledger={ledger.name} names={shown} attendances={value} />
               ) : (
                 <span class="muted">{problem ?? "Loading…"}</span>
               )}
@@ -60,7 +45,7 @@ export function HeatMap({ validators, attendanceOf }: { validators: ValidatorRec
           <span />
           {shown.length <= mostLabels ? (
             <span class="cells names muted">
-              {shown.map(({ name }) => (
+              {shown.map((name) => (
                 <span key={name}>{name}</span>
               ))}
             </span>
@@ -81,5 +66,30 @@ export function HeatMap({ validators, attendanceOf }: { validators: ValidatorRec
         ))}
       </p>
     </>
+  );
+}
+
+// The page is redrawn five times as often as attendance is read, and these are most of its elements.
+function Cells({
+  ledger,
+  names,
+  attendances,
+}: {
+  ledger: string;
+  names: string[];
+  attendances: Map<string, Attendance>;
+}) {
+  const cell = (name: string) => {
+    const attendance = attendances.get(name);
+    const label = `${name} on ${ledger}: ${attendance?.attended ?? 0} of ${attendance?.due ?? 0} blocks`;
+    return (
+      <a key={name} class={gradeOf(attendance)} href={link("validator", name)} title={label} tabIndex={-1}>
+        <span class="unseen">{label}</span>
+      </a>
+    );
+  };
+  return useMemo(
+    () => <span class={names.length > 60 ? "cells dense" : "cells"}>{names.map(cell)}</span>,
+    [ledger, names.join(), attendances],
   );
 }

@@ -8,7 +8,7 @@ import { holderOf } from "../parts/withdrawals.js";
 /** The provider's newest blocks, and how far along them each thing has come that the horizon waits for. */
 export function HorizonChart({ overview: { height, horizon, held_by: wait } }: { overview: Overview }) {
   const { live, provider, home } = useNetwork();
-  const start = horizon - Math.max((height - horizon) / 6, 1);
+  const start = Math.max(horizon - Math.max((height - horizon) / 6, 1), 0);
   const at = (block: number) => percent(Math.min(Math.max(block, start), height) - start, height - start, 2);
   const settings = provider.status?.settings ?? home.settings;
   // Only the horizon's own block has a known age here, so this lane is an estimate unless it is what holds the horizon.

@@ -28,7 +28,7 @@ export function StakeChart({ validators }: { validators: ValidatorRecord[] }) {
             title={`${name}: ${exact(stake)}, ${percent(stake, total)}`}
             tabIndex={-1}
           >
-            <span class={stake / total > 0.06 ? "" : "unseen"}>{name}</span>
+            <span class={stake / total > 0.024 * name.length ? "" : "unseen"}>{name}</span>
           </a>
         ))}
         <span class="mark" style={{ left: percent(1, 3, 4) }}>

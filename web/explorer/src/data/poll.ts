@@ -19,9 +19,24 @@ export interface Reading<T> {
   problem?: string;
 }
 
+const batchMs = 120;
+let batch: Promise<void> | undefined;
+
+// Answers that come close together are reported together, and cost one redraw.
+function nextBatch(): Promise<void> {
+  batch ??= new Promise((release) =>
+    setTimeout(() => {
+      batch = undefined;
+      release();
+    }, batchMs),
+  );
+  return batch;
+}
+
 /**
- * Reads at once, and then a period after each read ends, so that a slow node is never asked twice at a time. A hidden
- * tab reads nothing. Without a period it stops at the first success. It returns the function that stops it.
+ * Reads at once, and then at the page's next multiple of the period after each read ends. So all ledgers are read at
+ * one moment, and a slow node is never asked twice at a time. A hidden tab reads nothing. Without a period it stops at
+ * the first success. It returns the function that stops it.
  */
 export function poll<T>(
   read: (call: Call, last?: T) => Promise<T>,
@@ -39,9 +54,11 @@ export function poll<T>(
     } catch (error) {
       problem = explain(error);
     }
+    await nextBatch();
     if (signal.aborted) return;
     report({ value, problem });
-    if (problem || periodMs) timer = setTimeout(turnWhenSeen, periodMs ?? livePeriodMs);
+    const period = periodMs ?? livePeriodMs;
+    if (problem || periodMs) timer = setTimeout(turnWhenSeen, period - (performance.now() % period));
   };
   const turnWhenSeen = () =>
     document.hidden ? document.addEventListener("visibilitychange", turn, { once: true, signal }) : turn();

@@ -9,7 +9,7 @@ import { Behind, Lease } from "../parts/standing.js";
 
 const deadlineNames = {
   launching: "Launch lapses",
-  running: "Overdue unless it acknowledges",
+  running: "Next acknowledgement due",
   retiring: "Retires",
   retired: "Retired",
 };

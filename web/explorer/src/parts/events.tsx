@@ -8,9 +8,9 @@ export function eventColumns<Row>(eventOf: (row: Row) => Event | undefined): Col
   return [
     ["Event", (row) => <UserText text={worded(eventOf(row)?.kind ?? "")} />],
     ["Subject", (row) => <UserText text={eventOf(row)?.subject ?? ""} />, "minor"],
+    ["Amount", (row) => (eventOf(row)?.amount ? exact(eventOf(row)?.amount ?? 0) : ""), "number"],
     ["From", (row) => <AccountLink address={eventOf(row)?.from ?? ""} />],
     ["To", (row) => <AccountLink address={eventOf(row)?.to ?? ""} />],
-    ["Amount", (row) => (eventOf(row)?.amount ? exact(eventOf(row)?.amount ?? 0) : ""), "number"],
   ];
 }
 

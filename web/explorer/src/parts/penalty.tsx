@@ -15,8 +15,8 @@ export function PenaltyCard({ penalty: p }: { penalty: Penalty }) {
         <Term value={exact(p.stake)}>
           stake after provider block <BlockLink height={p.provider_height} />
         </Term>
-        ×<Term value={p.fraction}>for a {worded(p.offence)}</Term>=
-        <Term value={exact(p.amount)}>slashed, rounded down</Term>
+        <Term value={`× ${p.fraction}`}>for a {worded(p.offence)}</Term>
+        <Term value={`= ${exact(p.amount)}`}>slashed, rounded down</Term>
       </div>
       <Facts
         of={{

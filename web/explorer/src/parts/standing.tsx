@@ -14,6 +14,7 @@ export function Behind({ ledger: { id, status } }: { ledger: Ledger }) {
   return (
     <span>
       {counted(blocks, "block")}
+      <span class="unit"> behind</span>
       <span class={updates > 0 && status.state !== "running" ? "bad" : "muted"}>
         {" "}
         · {updates > 0 ? counted(updates, "update") : "in step"}
@@ -29,6 +30,7 @@ export function Lease({ ledger: { id, status } }: { ledger: Ledger }) {
   const share = leftMs / Number(status.settings?.trustPeriodMs);
   return (
     <span class="beside">
+      <span class="muted unit">lease</span>
       <Meter share={share} tone={share <= 0 ? "bad" : share < 0.4 ? "warn" : "good"} />
       {leftMs > 0 ? span(leftMs) : <span class="bad">ran out</span>}
     </span>
