@@ -7,7 +7,7 @@ LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
 VERSION   ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unreleased)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build demo test race model lint generate dist clean
+.PHONY: build demo test race model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -39,6 +39,22 @@ $(LINT_DIR)/golangci-lint:
 # The Go code of the API's schema.
 generate:
 	$(BUF) generate
+
+# The TypeScript client with its generated types, and the explorer's committed bundle. The web targets need Node 20.
+web: web/node_modules/.package-lock.json
+	$(BUF) generate --template web/buf.gen.yaml
+	npm --prefix web run build
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	npm --prefix web ci
+
+web-check: web
+	npm --prefix web run check
+
+# The client against a devnet, and the explorer in Chromium.
+web-test: web
+	$(MAKE) build
+	npm --prefix web test
 
 # An archive for each platform, in dist/.
 dist: $(PLATFORMS:%=dist-%)
