@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/consumer"
@@ -38,6 +39,11 @@ var (
 	colleague, unknown = peer.ID{1}, peer.ID{2}
 )
 
+var (
+	toil        = app.NewOperation("toil", func(c *app.Context, _ struct{}) error { c.Spend(app.TxWork); return nil })
+	application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{payments.Pay, toil}}
+)
+
 func (l *leader) Now() chain.Time               { return ledgertest.Epoch.Add(chain.DurationOf(l.uptime)) }
 func (l *leader) Uptime() time.Duration         { return l.uptime }
 func (*leader) WakeAt(time.Duration)            {}
@@ -62,7 +68,7 @@ func newLeader(t *testing.T) *leader {
 	}
 	l := &leader{t: t}
 	l.Engine, err = engine.Open(engine.Config{
-		Genesis: genesis, Rules: ledger.Rules{Role: consumer.NewRole(), Application: payments.Application},
+		Genesis: genesis, Rules: ledger.Rules{Role: consumer.NewRole(), Application: application},
 		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: []chain.PrivateKey{own},
 		Disk: memdisk.New(), Clock: l, Network: l, Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
 	})
@@ -148,4 +154,15 @@ func TestTransactionsWhoseSenderCanPayNoMoreFeesLeaveThePool(t *testing.T) {
 		l.nextBlock()
 	}
 	require.Zero(t, l.Status().PoolTxs)
+}
+
+func TestOneSendersCostlyTransactionsDoNotTakeAWholeBlock(t *testing.T) {
+	l := newLeader(t)
+	l.forward(unknown, chain.Position{}, l.sign(rich, 500, toil.With(struct{}{})))
+	later := l.payments(poor, 1)
+	l.forward(unknown, chain.Position{}, later)
+	require.Less(t, l.nextBlock(), 500)
+	tx, err := chain.ParseTx(network, later[0])
+	require.NoError(t, err)
+	require.False(t, l.Pending(tx.ID))
 }

@@ -51,7 +51,8 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	offer := ledger.Offer{
 		Time: e.blockTime(), Leader: h.set.Members()[h.rules.Self].Name,
 		Deliveries: e.deliveries.Fairest(h.rules.Number),
-		Txs:        pool.Fairest(slices.Concat(e.txs.All(), h.round.offered.txs), chain.MaxBlockTxs),
+		// Senders take turns even if all would fit, since a block can also run out of work.
+		Txs: pool.InTurns(slices.Concat(e.txs.All(), h.round.offered.txs), chain.MaxBlockTxs),
 	}
 	if e.commit != nil {
 		offer.Attendance = e.tallyAt(e.commit.Height).Attendance(e.commit)

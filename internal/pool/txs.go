@@ -99,13 +99,18 @@ func (p *Txs) Remove(done func(*chain.Tx) bool) int {
 // All returns the transactions in order of arrival. It is valid until the next Remove.
 func (p *Txs) All() []*chain.Tx { return p.txs }
 
-// Fairest returns txs if they fit a count and a block's bytes. Otherwise it returns as many as fit
-// when senders take turns, each in its own order. Those that name one to come first may be of no
-// use to a block, so past half of its room they go last.
+// Fairest returns txs if they fit a count and a block's bytes, and otherwise InTurns.
 func Fairest(txs []*chain.Tx, count int) []*chain.Tx {
 	if fitting(txs, count) == len(txs) {
 		return txs
 	}
+	return InTurns(txs, count)
+}
+
+// InTurns returns as many of txs as fit a count and a block's bytes, with the senders taking turns,
+// each in its own order. Those that name one to come first may be of no use to a block, so past half
+// of its room they go last.
+func InTurns(txs []*chain.Tx, count int) []*chain.Tx {
 	type turn struct {
 		tx     *chain.Tx
 		weight int
