@@ -1,0 +1,70 @@
+# The simulator
+
+The promises must hold through orders of events that real processes meet once in months, and a failure is
+of little use unless it can be had again. So the engine has no goroutine, socket or clock, and
+`lab/sim` runs whole networks of it from a seed.
+
+## Choices
+
+**Cheats stand outside the engine.** A switch for misbehaviour in the product was out of the question,
+and a second, dishonest engine would have to follow every change of routing. An adversary is instead a
+function between a true engine and its links. To forge a block it copies that engine's state and builds
+another. It needs no votes of its own to be routed: it sees every vote on the wire, as one who controls the
+network would. Votes moved from the leader to several collectors while this was written, and no adversary changed.
+
+**A fork counts when it is possible.** The checker adds the cheats' power to the honest commits that it
+has seen. If that makes a quorum for two blocks, the run fails, whether or not any cheat was clever
+enough to use it.
+
+**The fault budget holds by construction.** Stake moves in every block, so whether some validators hold
+under a third of *every* set cannot be known when a disk is wiped. Each validator therefore has a floor
+and a ceiling that traffic never crosses, and a fault is allowed only if it fits the worst set. Most
+ceilings are 24% above the floor. Then one of four or two of seven may be faulty, and any small change
+still reshuffles the seats.
+
+**Signatures are real.** Checking them was about half of a run's 0.5 core-seconds in a profile of 200 seeds.
+Faking them would need a hook in the product, and would blind the runs to junk signatures.
+
+**Links lose more than real ones.** A real link delivers or ends. The simulated ones do that under
+partitions, and under other faults also lose, repeat and reorder messages silently.
+
+## What it found
+
+No seed has broken a safety promise. Three faults of liveness turned up, and none of them as a failed
+seed. Each now has a test that fails without the fix.
+
+1. **A dangled snapshot stopped all blocks.** A download silenced the requests for blocks, and a peer could
+   start another each time the last timed out. Reading the code suggested it, and a new adversary showed
+   it: a node 150 blocks behind did not catch up for 125 s, until its honest peers wrote a snapshot at
+   block 600. The random runs had missed it, because they write snapshots every few blocks. Blocks now wait
+   for chunks for 10 s, and only once until some download succeeds.
+2. **Rounds could race.** I listed the seeds that were slowest to recover, and one had made a block in
+   round 768. With one of four nodes down and one lying about its position, the skips made certificates
+   while the answers made no quorum for R1, and R3 skips without waiting. A script reached round 9,069 in
+   10 s. That is beyond the faults under which progress is promised, but the harm outlasted them: each
+   round is a flush to a file that is emptied only at a new height and stops the node at 1 GiB. From round
+   9 on a round now has a least length, which grows by 50 ms a round up to a second.
+3. **Strangers could outvote a snapshot.** Offers were counted by link. Eight links without keys that
+   kept offering height 10^9 held a wiped node off every real snapshot. Offers and manifests are now
+   weighed by stake in the node's own set.
+
+## Wrong guesses
+
+- One seed in 8,000 ended with a node that lacked block 1, and I took it for a bug in fetching old
+  blocks. Two of the four nodes pruned, the third was wiped, and the fourth's copy was damaged three seconds
+  later. Where nodes prune, the check now demands only a block that some honest peer still holds. Where none
+  does, it still demands every block.
+- I expected that a node which says it has caught up is never far behind. The script in which a whole old
+  set wipes its disks showed otherwise: those nodes are a quorum of the first set, and tell a wiped node that
+  nothing has happened yet. It then answers from the genesis until it meets a later validator. It signs
+  nothing that conflicts, and a client that passes its last height is not misled. The check therefore
+  holds only within the fault budget of the set that the node asks.
+
+## Left as it is
+
+- A leader that withholds its shards and certificates, and reveals them just in time, is never skipped, and
+  its slow blocks raise everyone's patience. In seed 30858 of an early version, with a fifth of the power,
+  it made the blocks that it led take 3 to 5 s. Nothing punishes that.
+- If no validator of a node's own set offers a snapshot, strangers and newer validators weigh the same.
+  Blocks still come.
+- The timeout of a round with a proposal grows to 30 s, so recovery after a long-contested height can take that long.
