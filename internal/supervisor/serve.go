@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 
 	"harbor/app"
@@ -69,7 +68,7 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 
 // ServeSupervised is a node's process under a supervisor. It ends when the supervisor hangs up.
 func (s Site) ServeSupervised() error {
-	defer runtime.KeepAlive(newBallast())
+	keepHeadroom()
 	parent, err := child.Parent()
 	if err != nil {
 		return err
