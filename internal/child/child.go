@@ -23,6 +23,8 @@ type Command struct {
 	Output *os.File
 	// Detach lets the child live on alone, in a session of its own.
 	Detach bool
+	// TimerSlack, if set, is how late the timers of the child and its own children may fire.
+	TimerSlack time.Duration
 }
 
 // A Process is a running child.
@@ -45,7 +47,7 @@ func Start[Message any](command Command, receive func(Message)) (*Process, error
 	if command.Detach {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}
-	err = cmd.Start()
+	err = startWithSlack(cmd, command.TimerSlack)
 	_ = far.Close() // The child has its own copy, and nothing was written through this one.
 	if err != nil {
 		return nil, errors.Join(err, link.conn.Close())

@@ -88,9 +88,9 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 	defer cancel()
 	k.progress("Starting %d validators, each with %d ledgers", plan.Operators(), plan.Consumers+1)
 	start := &startup{keeper: k, plan: plan, began: time.Now(), failures: make(chan error, 1)}
-	environment := supervisor.Tuning(plan.processes())
+	command := child.Command{Program: k.program, Env: supervisor.Tuning(plan.processes()), TimerSlack: supervisor.TimerSlack(plan.processes())}
 	for _, name := range plan.Names() {
-		supervisors.Go(func() { k.supervise(ctx, name, environment, start.failures) })
+		supervisors.Go(func() { k.supervise(ctx, name, command, start.failures) })
 	}
 	if err := start.startNodes(ctx); err != nil {
 		return err
@@ -135,9 +135,9 @@ func (k *keeper) plan(options Options, ports *Reservation) (*Plan, error) {
 
 // supervise keeps one validator's supervisor running until ctx ends. At its first start it holds its
 // nodes, for startNodes to release.
-func (k *keeper) supervise(ctx context.Context, name string, environment []string, failures chan<- error) {
+func (k *keeper) supervise(ctx context.Context, name string, command child.Command, failures chan<- error) {
 	for first := true; ctx.Err() == nil; first = false {
-		err := k.runSupervisor(ctx, name, environment, first)
+		err := k.runSupervisor(ctx, name, command, first)
 		if ctx.Err() != nil {
 			return
 		}
@@ -152,13 +152,13 @@ func (k *keeper) supervise(ctx context.Context, name string, environment []strin
 	}
 }
 
-func (k *keeper) runSupervisor(ctx context.Context, name string, environment []string, held bool) error {
+func (k *keeper) runSupervisor(ctx context.Context, name string, command child.Command, held bool) error {
 	h := ValidatorHome(k.home, name)
 	log, err := openLog(string(h), validatorLog)
 	if err != nil {
 		return err
 	}
-	command := child.Command{Program: k.program, Args: []string{"validator", "run", "--supervised", "--home", string(h)}, Env: environment, Output: log}
+	command.Args, command.Output = []string{"validator", "run", "--supervised", "--home", string(h)}, log
 	process, err := child.Start(command, func(struct{}) {})
 	_ = log.Close() // The supervisor has its own copy.
 	if err != nil {
