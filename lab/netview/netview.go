@@ -13,7 +13,6 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/devnet"
 	"harbor/internal/home"
 	"harbor/internal/provider"
 )
@@ -32,13 +31,6 @@ func Open(h home.Home, entries ...string) (*Network, error) {
 	profile, err := h.Profile()
 	if err != nil {
 		return nil, err
-	}
-	// A profile may name only some nodes, and a devnet's plan names all.
-	if plan, err := devnet.Load(h); err == nil {
-		profile.Providers = nil
-		for _, host := range plan.Hosts {
-			profile.Providers = append(profile.Providers, host.API.URL(0))
-		}
 	}
 	c, err := client.New(*profile, client.Options{})
 	if err != nil {
