@@ -51,7 +51,7 @@ func (e *Engine) fetchCandidate(hash chain.Hash, wake *alarm) {
 	h := e.height
 	if h.fetch.hash != hash {
 		h.fetch = fetch{hash: hash}
-		if t := h.round.transfer; t != nil && !t.done && t.proposal.Vote.Block == hash {
+		if t := h.round.transfer; t != nil && !t.run && t.proposal.Vote.Block == hash {
 			h.fetch.at = t.pullAt
 		}
 	}

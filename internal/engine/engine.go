@@ -215,6 +215,7 @@ func (e *Engine) advance() {
 			break
 		}
 		if !e.finalize(&wake) && !e.catchUp(&wake) && !e.replayEarly() && !e.vote(&wake) {
+			e.sendAhead(&wake)
 			e.pull(&wake)
 			e.reportConflicts()
 			e.forward(&wake)

@@ -86,7 +86,8 @@ func (e *Engine) forwardNow() {
 	if f.quota > 0 {
 		quota = min(quota, f.quota)
 	}
-	txs := pool.Fairest(e.txs.All()[f.next:], quota-f.sent)
+	// A backlog leaves an eighth more for those who come later, so that it costs them no block.
+	txs := pool.Fairest(e.txs.All()[f.next:], min(quota, quota+quota/8-f.sent))
 	f.next, f.sent = e.txs.Len(), f.sent+len(txs)
 	var messages []wire.Forward
 	for _, delivery := range e.deliveries.Fairest(h.rules.Number) {
@@ -96,11 +97,7 @@ func (e *Engine) forwardNow() {
 		}
 	}
 	for batch := range slices.Chunk(txs, forwardTxs) {
-		message := wire.Forward{Position: f.to, Txs: make([][]byte, len(batch))}
-		for i, tx := range batch {
-			message.Txs[i] = tx.Raw
-		}
-		messages = append(messages, message)
+		messages = append(messages, wire.Forward{Position: f.to, Txs: rawOf(batch)})
 	}
 	for _, l := range recipients {
 		for i := range messages {

@@ -30,6 +30,7 @@ type round struct {
 	chain.Position
 	collection
 	transfer *transfer
+	ahead    ahead
 	offered  offered
 	// firstSkip is when a skip for this round was first seen, or 0.
 	firstSkip time.Duration

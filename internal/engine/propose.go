@@ -30,7 +30,8 @@ func (e *Engine) propose(statement chain.Statement) {
 		statement.Block = executed.Hash
 	}
 	block := h.blocks[statement.Block]
-	body, err := spread.Cut(block.Body, h.relayers)
+	rest, splice := h.round.ahead.cutOut(block.Body)
+	body, err := spread.Cut(rest, h.relayers, cargoOf(splice))
 	if err != nil {
 		e.fail(fmt.Errorf("cutting block %d: %w", statement.Height, err))
 		return
@@ -39,11 +40,11 @@ func (e *Engine) propose(statement chain.Statement) {
 	if !ok {
 		return
 	}
-	proposal := &wire.Proposal{Vote: vote, Header: block.Header, Lock: h.rules.Lock(), Layout: body.Layout()}
-	h.round.transfer = &transfer{proposal: proposal, body: body, done: true}
+	proposal := &wire.Proposal{Vote: vote, Header: block.Header, Lock: h.rules.Lock(), Layout: body.Layout(), Splice: splice}
+	h.round.transfer = &transfer{proposal: proposal, inbound: inbound{shards: body, done: true}, run: true}
 	h.rules.OnProposal(&block.Header, block.Header.Time)
 	e.broadcast(&wire.Message{Proposal: proposal})
-	e.deal(body)
+	e.deal(body, false)
 }
 
 func (e *Engine) build() (*ledger.Executed, error) {
@@ -51,8 +52,7 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	offer := ledger.Offer{
 		Time: e.blockTime(), Leader: h.set.Members()[h.rules.Self].Name,
 		Deliveries: e.deliveries.Fairest(h.rules.Number),
-		// Senders take turns even if all would fit, since a block can also run out of work.
-		Txs: pool.InTurns(slices.Concat(e.txs.All(), h.round.offered.txs), chain.MaxBlockTxs),
+		Txs:        slices.Concat(h.round.ahead.txs, e.waiting(chain.MaxBlockTxs-len(h.round.ahead.txs))),
 	}
 	if e.commit != nil {
 		offer.Attendance = e.tallyAt(e.commit.Height).Attendance(e.commit)
@@ -61,16 +61,21 @@ func (e *Engine) build() (*ledger.Executed, error) {
 }
 
 // deal sends each shard to one validator to pass on, or a small body whole to all.
-func (e *Engine) deal(body *spread.Body) {
+func (e *Engine) deal(body *spread.Body, ahead bool) {
 	h := e.height
-	shard := wire.Shard{Position: h.round.Position, Data: body.Shard(0)}
+	shard := wire.Shard{Position: h.round.Position, Ahead: ahead, Data: body.Shard(0)}
 	if body.IsWhole() {
 		e.broadcastBy(e.config.Network.SendBulk, &wire.Message{Shard: &shard})
 		return
 	}
 	shard.PassOn = true
 	index := 0
-	for _, relayer := range h.rules.Schedule.Attending(h.round.Round) {
+	relayers := h.rules.Schedule.Attending(h.round.Round)
+	if ahead {
+		// Others pass on the parcel than the rest, to share the work.
+		relayers = slices.Concat(relayers[len(relayers)/2:], relayers[:len(relayers)/2])
+	}
+	for _, relayer := range relayers {
 		links := e.linksTo(relayer)
 		if len(links) == 0 || e.links.isQuiet(links[0]) {
 			continue

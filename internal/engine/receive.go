@@ -68,6 +68,8 @@ func (e *Engine) dispatch(l *link, m *wire.Message, arrived chain.Time) error {
 		return e.onForward(l, m.Forward)
 	case m.Proposal != nil:
 		return e.onProposal(l, m.Proposal, arrived)
+	case m.Parcel != nil:
+		return e.onParcel(l, m.Parcel)
 	case m.Status != nil:
 		e.onStatus(l, m.Status)
 	case m.WantShards != nil:

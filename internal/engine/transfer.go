@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -13,12 +14,33 @@ import (
 // A transfer is the current round's proposal, and its body on the way.
 type transfer struct {
 	proposal *wire.Proposal
-	body     *spread.Body
+	inbound
+	// run means that the block has been run, or need not be.
+	run bool
+}
+
+// inbound is bytes that arrive as shards.
+type inbound struct {
+	shards   *spread.Body
 	passedOn bool
-	done     bool
+	// done means that no more shards are wanted. joined is then what they made, if anything.
+	done   bool
+	joined []byte
 	// pullAt is when to ask for shards, unless one more comes first.
 	pullAt time.Duration
 	pulls  int
+}
+
+// inbound returns the round's parcel or the rest of its body, or nil if it is not announced.
+func (r *round) inbound(ahead bool) *inbound {
+	switch {
+	case ahead && r.ahead.shards != nil:
+		return &r.ahead.inbound
+	case !ahead && r.transfer != nil:
+		return &r.transfer.inbound
+	default:
+		return nil
+	}
 }
 
 // pullAfter is longer than shards take by the longest way round the world.
@@ -39,10 +61,10 @@ func (e *Engine) onProposal(l *link, p *wire.Proposal, arrived chain.Time) error
 	switch {
 	case int(p.Vote.Signer) != leader || !l.speaksFor(h.set, leader):
 		return errors.New("a proposal came from another than the round's leader")
-	case p.Vote.Block != p.Header.Hash() || p.Lock != nil && p.Lock.Kind != chain.KindPrepare:
+	case p.Vote.Block != p.Header.Hash() || p.Splice != nil && p.Splice.At > p.Layout.Size || p.Lock != nil && p.Lock.Kind != chain.KindPrepare:
 		return errors.New("a proposal's parts do not match")
 	}
-	body, err := spread.Expect(p.Layout, h.relayers)
+	body, err := spread.Expect(p.Layout, h.relayers, cargoOf(p.Splice))
 	if err != nil {
 		return err
 	}
@@ -56,7 +78,8 @@ func (e *Engine) onProposal(l *link, p *wire.Proposal, arrived chain.Time) error
 		}
 	}
 	if h.rules.OnProposal(&p.Header, arrived) {
-		h.round.transfer = &transfer{proposal: p, body: body, done: h.blocks[p.Vote.Block] != nil, pullAt: e.now() + pullAfter}
+		held := h.blocks[p.Vote.Block] != nil
+		h.round.transfer = &transfer{proposal: p, inbound: inbound{shards: body, done: held, pullAt: e.now() + pullAfter}, run: held}
 		// Shards may have overtaken it.
 		e.links.earlyDue = true
 	}
@@ -68,42 +91,56 @@ func (e *Engine) onShard(l *link, shard *wire.Shard) error {
 		return err
 	}
 	h := e.height
-	t := h.round.transfer
-	if t == nil {
+	in := h.round.inbound(shard.Ahead)
+	if in == nil {
 		return errEarly
 	}
-	passOn := shard.PassOn && !t.passedOn && !t.body.IsWhole() && l.speaksFor(h.set, h.rules.Leader())
+	passOn := shard.PassOn && !in.passedOn && !in.shards.IsWhole() && l.speaksFor(h.set, h.rules.Leader())
 	// A shard that does not fit blames nobody: the leader may have told its sender another layout.
-	if t.done && !passOn || !t.body.Add(int(shard.Index), shard.Data) {
+	if in.done && !passOn || !in.shards.Add(int(shard.Index), shard.Data) {
 		return nil
 	}
 	if passOn {
-		t.passedOn, shard.PassOn = true, false
+		in.passedOn, shard.PassOn = true, false
 		e.broadcastBy(e.config.Network.SendBulk, &wire.Message{Shard: shard})
 	}
-	if t.pulls == 0 {
-		t.pullAt = e.now() + pullAfter
+	if in.pulls == 0 {
+		in.pullAt = e.now() + pullAfter
 	}
-	if !t.done && t.body.Short() == 0 {
-		t.done = true
-		if err := e.assemble(t); err != nil {
-			e.log.Warn("the leader proposed an invalid block", "height", shard.Height, "round", shard.Round,
-				"leader", h.set.Members()[h.rules.Leader()].Name, "cause", err)
-		}
+	if in.done || in.shards.Short() > 0 {
+		return nil
+	}
+	in.done = true
+	var err error
+	if in.joined, err = in.shards.Join(); err == nil && shard.Ahead {
+		err = h.round.ahead.open(e.config.Genesis.Network)
+	}
+	if t := h.round.transfer; err == nil && t != nil && t.joined != nil && !t.run && (t.proposal.Splice == nil || h.round.ahead.txs != nil) {
+		t.run = true
+		err = e.run(t)
+	}
+	if err != nil {
+		e.log.Warn("the leader proposed an invalid block", "height", shard.Height, "round", shard.Round,
+			"leader", h.set.Members()[h.rules.Leader()].Name, "cause", err)
 	}
 	return nil
 }
 
-func (e *Engine) assemble(t *transfer) error {
-	body, err := t.body.Join(t.proposal.Header.Body)
-	if err != nil {
-		return err
+// run puts the proposed block together, and runs it.
+func (e *Engine) run(t *transfer) error {
+	h := e.height
+	block := &chain.Block{Header: t.proposal.Header, Body: t.joined}
+	trust := ledger.Trust{Certified: h.certified(t.proposal.Vote.Block) != nil}
+	if splice := t.proposal.Splice; splice != nil {
+		trust.Txs = h.round.ahead.kept(splice.Omitted)
+		block.Body = slices.Concat(t.joined[:splice.At], asInBody(trust.Txs), t.joined[splice.At:])
 	}
-	trust := ledger.Trust{Certified: e.height.certified(t.proposal.Vote.Block) != nil}
+	if chain.HashBody(block.Body) != block.Header.Body {
+		return errors.New("the shards do not make the body that the header names")
+	}
 	if e.commit != nil {
 		trust.Checked = e.tallyAt(e.commit.Height).Checked
 	}
-	block := &chain.Block{Header: t.proposal.Header, Body: body}
 	executed, err := e.machine.Execute(block, trust)
 	if err == nil {
 		e.addCandidate(block, executed)
@@ -115,34 +152,36 @@ func (e *Engine) assemble(t *transfer) error {
 // from others, in case the leader is the one at fault.
 func (e *Engine) pull(wake *alarm) {
 	h := e.height
-	t := h.round.transfer
-	if t == nil || t.done || h.blocks[t.proposal.Vote.Block] != nil {
+	if t := h.round.transfer; t != nil && h.blocks[t.proposal.Vote.Block] != nil {
 		return
 	}
-	if !wake.reached(t.pullAt, e.now()) {
-		return
+	for _, ahead := range []bool{true, false} {
+		in := h.round.inbound(ahead)
+		if in == nil || in.done || !wake.reached(in.pullAt, e.now()) {
+			continue
+		}
+		want := &wire.Message{WantShards: &wire.WantShards{Position: h.round.Position, Ahead: ahead, Indexes: in.shards.Lacking()}}
+		if in.pulls%2 == 0 {
+			e.sendTo(h.rules.Leader(), want)
+		} else if l := e.nextLink(func(l *link) bool { return l.seat(h.set) >= 0 }); l != nil {
+			e.send(l, want)
+		}
+		in.pulls++
+		in.pullAt = e.now() + pullAfter<<min(in.pulls, 4)
+		wake.set(in.pullAt)
 	}
-	want := &wire.Message{WantShards: &wire.WantShards{Position: h.round.Position, Indexes: t.body.Lacking()}}
-	if t.pulls%2 == 0 {
-		e.sendTo(h.rules.Leader(), want)
-	} else if l := e.nextLink(func(l *link) bool { return l.seat(h.set) >= 0 }); l != nil {
-		e.send(l, want)
-	}
-	t.pulls++
-	t.pullAt = e.now() + pullAfter<<min(t.pulls, 4)
-	wake.set(t.pullAt)
 }
 
 func (e *Engine) onWantShards(l *link, want *wire.WantShards) {
 	h := e.height
+	in := h.round.inbound(want.Ahead)
 	// What is still queued for the peer may be the very shards that it misses.
-	if want.Position != h.round.Position || h.round.transfer == nil || l.seat(h.set) < 0 || e.config.Network.Queued(l.id) > 0 {
+	if want.Position != h.round.Position || in == nil || l.seat(h.set) < 0 || e.config.Network.Queued(l.id) > 0 {
 		return
 	}
-	body := h.round.transfer.body
-	for _, index := range want.Indexes[:min(len(want.Indexes), body.Needed())] {
-		if data := body.Shard(int(index)); data != nil {
-			shard := &wire.Shard{Position: want.Position, Index: index, Data: data}
+	for _, index := range want.Indexes[:min(len(want.Indexes), in.shards.Needed())] {
+		if data := in.shards.Shard(int(index)); data != nil {
+			shard := &wire.Shard{Position: want.Position, Ahead: want.Ahead, Index: index, Data: data}
 			e.config.Network.SendBulk(l.id, wire.Encode(&wire.Message{Shard: shard}))
 		}
 	}

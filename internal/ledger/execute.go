@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
@@ -20,6 +21,8 @@ type Trust struct {
 	Certified bool
 	// Checked reports the votes in the attendance that the caller has verified before.
 	Checked func(*chain.Vote) bool
+	// Txs are transactions whose signatures the caller has verified, and that may start the block.
+	Txs []*chain.Tx
 }
 
 // Execute checks that a block validly follows the head, and runs it.
@@ -32,14 +35,18 @@ func (m *Machine) Execute(block *chain.Block, trust Trust) (*Executed, error) {
 		return nil, err
 	}
 	txs := make([]*chain.Tx, len(body.Txs))
+	checked := 0
 	for i, raw := range body.Txs {
-		if txs[i], err = chain.ParseTx(m.head.Domain.Network, raw); err != nil {
+		if i == checked && i < len(trust.Txs) && bytes.Equal(raw, trust.Txs[i].Raw) {
+			txs[i] = trust.Txs[i]
+			checked++
+		} else if txs[i], err = chain.ParseTx(m.head.Domain.Network, raw); err != nil {
 			return nil, err
 		}
 	}
 	signaturesHold := func() bool { return true }
 	if !trust.Certified {
-		signaturesHold = verifyInBackground(txs)
+		signaturesHold = verifyInBackground(txs[checked:])
 	}
 	x := m.newExecution(block.Header.Time)
 	executed, err := x.replay(block, body, txs, trust)

@@ -7,7 +7,6 @@ package spread
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	"github.com/klauspost/reedsolomon"
@@ -21,19 +20,44 @@ const (
 	wholeBelow = 16 << 10
 	// minRelayers is the fewest among whom a third can fail and shards still pay.
 	minRelayers = 4
-	shardBytes  = 3 << 10
 	// minParity keeps a few dead relayers from stalling a small block.
 	minParity = 4
 )
 
+// A Cargo is a kind of thing to spread, with the shards that suit it. All fit the first window of a
+// TCP connection that has been idle.
+type Cargo struct {
+	shardBytes int
+	// spare is how many extra shards there are for every two that are needed.
+	spare int
+}
+
+// The kinds of cargo.
+var (
+	// Parcel is in no hurry, so it goes in few messages.
+	Parcel = Cargo{shardBytes: 12 << 10, spare: 1}
+	// Remainder is what a parcel leaves of a body. It is small and everything waits for it, so it
+	// gets enough spare shards that the nearest relayers alone can supply it.
+	Remainder = Cargo{shardBytes: 4 << 10, spare: 4}
+	// Entire is a body that had no parcel.
+	Entire = Cargo{shardBytes: 4 << 10, spare: 1}
+)
+
+// mostSpare bounds the bytes spent on spare shards past the first third.
+const mostSpare = 128 << 10
+
+// Pays reports whether there are enough relayers for shards to be worth their further hop.
+func Pays(relayers int) bool { return relayers >= minRelayers }
+
 // shape returns how many shards there are, and how many of them rebuild the body. Everyone derives
 // it, so a leader cannot make others pass on more than their share.
-func shape(size, relayers int) (needed, total int) {
-	if size < wholeBelow || relayers < minRelayers {
+func shape(size, relayers int, cargo Cargo) (needed, total int) {
+	if size < wholeBelow || !Pays(relayers) {
 		return 1, 1
 	}
-	needed = min((size+shardBytes-1)/shardBytes, relayers*2/3)
-	return needed, min(needed+max((needed+1)/2, minParity), relayers)
+	needed = min((size+cargo.shardBytes-1)/cargo.shardBytes, relayers*2/3)
+	generous := min(needed*cargo.spare/2, mostSpare*needed/size)
+	return needed, min(needed+max((needed+1)/2, generous, minParity), relayers)
 }
 
 func coder(needed, total int) (reedsolomon.Encoder, error) {
@@ -51,8 +75,8 @@ type Body struct {
 }
 
 // Cut makes the shards of a body, for a number of validators that could pass them on.
-func Cut(body []byte, relayers int) (*Body, error) {
-	needed, total := shape(len(body), relayers)
+func Cut(body []byte, relayers int, cargo Cargo) (*Body, error) {
+	needed, total := shape(len(body), relayers, cargo)
 	b := &Body{layout: wire.Layout{Size: uint32(len(body))}, needed: needed, shards: [][]byte{body}, held: total}
 	if total > 1 {
 		code, err := coder(needed, total)
@@ -74,8 +98,8 @@ func Cut(body []byte, relayers int) (*Body, error) {
 }
 
 // Expect starts to gather the shards that a proposal names.
-func Expect(layout wire.Layout, relayers int) (*Body, error) {
-	needed, total := shape(int(layout.Size), relayers)
+func Expect(layout wire.Layout, relayers int, cargo Cargo) (*Body, error) {
+	needed, total := shape(int(layout.Size), relayers, cargo)
 	if layout.Size == 0 || layout.Size > chain.MaxBodyBytes || len(layout.Shards) != total {
 		return nil, fmt.Errorf("a body of %d bytes is not cut into %d shards", layout.Size, len(layout.Shards))
 	}
@@ -127,8 +151,8 @@ func (b *Body) Lacking() []uint8 {
 }
 
 // Join rebuilds the body once none is short. A dishonest leader's shards may give different bytes to
-// different nodes, so they count only if they have the hash that the header names.
-func (b *Body) Join(want chain.Hash) ([]byte, error) {
+// different nodes, so they count only if they have the hash that a header names.
+func (b *Body) Join() ([]byte, error) {
 	body := b.shards[0]
 	if !b.IsWhole() {
 		code, err := coder(b.needed, len(b.shards))
@@ -141,9 +165,6 @@ func (b *Body) Join(want chain.Hash) ([]byte, error) {
 			return nil, err
 		}
 		body = bytes.Join(shards[:b.needed], nil)[:b.layout.Size]
-	}
-	if chain.HashBody(body) != want {
-		return nil, errors.New("the shards do not make the body that the header names")
 	}
 	return body, nil
 }

@@ -21,9 +21,9 @@ func TestAnyTwoThirdsOfTheShardsRebuildTheBody(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		body := randomBody(rapid.IntRange(1, 400_000).Draw(t, "size"))
 		relayers := rapid.IntRange(0, chain.MaxValidators-1).Draw(t, "relayers")
-		cut, err := Cut(body, relayers)
+		cut, err := Cut(body, relayers, Entire)
 		require.NoError(t, err)
-		gathered, err := Expect(cut.Layout(), relayers)
+		gathered, err := Expect(cut.Layout(), relayers, Entire)
 		require.NoError(t, err)
 		total := len(cut.Layout().Shards)
 		order := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "order"), 0)).Perm(total)
@@ -31,28 +31,21 @@ func TestAnyTwoThirdsOfTheShardsRebuildTheBody(t *testing.T) {
 			require.True(t, gathered.Add(index, cut.Shard(index)))
 		}
 		require.Zero(t, gathered.Short())
-		joined, err := gathered.Join(chain.HashBody(body))
+		joined, err := gathered.Join()
 		require.NoError(t, err)
 		require.Equal(t, body, joined)
 	})
 }
 
 func TestAShardInAnothersPlaceIsRefused(t *testing.T) {
-	cut, err := Cut(randomBody(300_000), 149)
+	cut, err := Cut(randomBody(300_000), 149, Entire)
 	require.NoError(t, err)
-	gathered, err := Expect(cut.Layout(), 149)
+	gathered, err := Expect(cut.Layout(), 149, Entire)
 	require.NoError(t, err)
 	require.False(t, gathered.Add(1, cut.Shard(2)))
 	require.False(t, gathered.Add(255, cut.Shard(2)))
 	require.False(t, gathered.Add(2, cut.Shard(2)[1:]))
 	require.Len(t, gathered.Lacking(), gathered.Needed())
-}
-
-func TestShardsOfAnotherBodyDoNotPassForTheHeaders(t *testing.T) {
-	cut, err := Cut(randomBody(100_000), 30)
-	require.NoError(t, err)
-	_, err = cut.Join(chain.HashBody(randomBody(100_001)))
-	require.Error(t, err)
 }
 
 func TestALeaderCannotChooseItsOwnShape(t *testing.T) {
@@ -61,7 +54,7 @@ func TestALeaderCannotChooseItsOwnShape(t *testing.T) {
 		{Size: chain.MaxBodyBytes + 1, Shards: make([]chain.Hash, 149)},
 		{Shards: make([]chain.Hash, 1)},
 	} {
-		_, err := Expect(layout, 149)
+		_, err := Expect(layout, 149, Entire)
 		require.Error(t, err)
 	}
 }
@@ -69,14 +62,21 @@ func TestALeaderCannotChooseItsOwnShape(t *testing.T) {
 // BenchmarkJoin is a voter's work on a full block when its first shards are a random choice.
 func BenchmarkJoin(b *testing.B) {
 	body := randomBody(290_000)
-	cut, err := Cut(body, 149)
+	cut, err := Cut(body, 149, Entire)
 	require.NoError(b, err)
 	for b.Loop() {
-		gathered, _ := Expect(cut.Layout(), 149)
+		gathered, _ := Expect(cut.Layout(), 149, Entire)
 		for _, index := range rand.Perm(len(cut.Layout().Shards))[:cut.Needed()] {
 			gathered.Add(index, cut.Shard(index))
 		}
-		_, err := gathered.Join(chain.HashBody(body))
+		_, err := gathered.Join()
 		require.NoError(b, err)
+	}
+}
+
+func TestARemainderGetsSpareShardsOnlyWhileTheyAreCheap(t *testing.T) {
+	for size, want := range map[int][2]int{48 << 10: {12, 36}, 200 << 10: {50, 82}, 4 << 20: {99, 149}} {
+		needed, total := shape(size, 149, Remainder)
+		require.Equal(t, want, [2]int{needed, total}, size)
 	}
 }

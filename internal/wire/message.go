@@ -19,6 +19,7 @@ const MaxMessageBytes = 24 << 20
 type Message struct {
 	Status      *Status
 	Proposal    *Proposal
+	Parcel      *Parcel
 	Shard       *Shard
 	WantShards  *WantShards
 	Vote        *Vote
@@ -54,6 +55,22 @@ type Proposal struct {
 	// Lock is the prepare certificate of a block that is proposed again.
 	Lock   *chain.Certificate
 	Layout Layout
+	// Splice is nil if the shards make the whole body.
+	Splice *Splice
+}
+
+// A Splice says how the round's parcel fits into the bytes that a proposal's shards make.
+type Splice struct {
+	At uint32
+	// Omitted lists, in order, the parcel's transactions that the block does not hold after all.
+	Omitted []uint16 `max:"32768"`
+}
+
+// A Parcel announces transactions that the round's leader spreads ahead of its proposal. Its shards
+// make their encoded list.
+type Parcel struct {
+	chain.Position
+	Layout Layout
 }
 
 // A Layout says how a body was cut, and proves each shard.
@@ -65,6 +82,8 @@ type Layout struct {
 // A Shard is one piece of the body proposed at a position.
 type Shard struct {
 	chain.Position
+	// Ahead means that it is a piece of the parcel.
+	Ahead bool
 	Index uint8
 	// PassOn, from the leader, asks the receiver to send the shard to all the others.
 	PassOn bool
@@ -74,6 +93,7 @@ type Shard struct {
 // WantShards asks for shards that did not come.
 type WantShards struct {
 	chain.Position
+	Ahead   bool
 	Indexes []uint8 `max:"256"`
 }
 

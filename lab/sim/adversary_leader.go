@@ -105,7 +105,7 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 	p.world.reach("forged proposal")
 	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: executed.Hash})
 	schedule := consensus.NewSchedule(c.genesis.Ledger, position.Height, head.NextSigners, head.Absent)
-	body := must(spread.Cut(executed.Block.Body, len(schedule.Attending(0))-1))
+	body := must(spread.Cut(executed.Block.Body, len(schedule.Attending(0))-1, spread.Entire))
 	messages := []*wire.Message{{Proposal: &wire.Proposal{Vote: vote, Header: executed.Block.Header, Layout: body.Layout()}}}
 	for index := range body.Needed() {
 		messages = append(messages, &wire.Message{Shard: &wire.Shard{Position: position, Index: uint8(index), Data: body.Shard(index)}})
