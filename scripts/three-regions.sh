@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Times one loaded consumer across three regions that lab/regions makes on this machine.
+# It needs Linux, root and iproute2.
+#
+#   go build -o bin/ ./cmd/... ./lab/regions
+#   scripts/three-regions.sh bin 60 even|uneven RATE SECONDS
+#
+# ACCOUNTS and WARM_UP (in seconds) may be set.
+set -euo pipefail
+programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
+work=$(mktemp -d) seed=$RANDOM$RANDOM genesis=$(date +%s) prefix=hb$$- started=()
+trap 'kill "${started[@]}" 2>/dev/null; wait; rm -rf "$work"' EXIT
+
+"$programs/regions" -prefix "$prefix" >"$work/regions" & started+=($!)
+for _ in $(seq 50); do [ -s "$work/regions" ] || sleep 0.1; done
+inside() { ip netns exec "$prefix$1" "${@:2}"; }
+
+# Regions hold 40%, 33% and 27% of the validators, whatever their stake.
+mapfile -t region_of < <(for i in $(seq 0 $((count - 1))); do
+  echo $(((i * 15 >= count * 6) + (i * 15 >= count * 11)))
+done | shuf)
+hosts=$(for region in "${region_of[@]}"; do echo "198.18.0.$((region + 1))"; done | paste -sd,)
+export HARBOR_HOME=$work/home GOMAXPROCS=${GOMAXPROCS:-2}
+"$programs/harbor-lab" layout --hosts "$hosts" --index "$(seq -s, 0 $((count - 1)))" --seed "$seed" --genesis "$genesis" \
+  --consumers 1 --accounts "${ACCOUNTS:-10000}" --stake "$stake" >/dev/null
+for i in "${!region_of[@]}"; do
+  ip netns exec "$prefix${region_of[i]}" "$programs/harbor" validator run --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
+  started+=($!)
+done
+
+start=$(($(date +%s) + ${WARM_UP:-12})) shares=()
+for region in 0 1 2; do
+  inside $region "$programs/harbor-lab" load --ledger quill --rate "$rate" --duration "${seconds}s" --seed "$seed" \
+    --start $start --share $region --shares 3 --entry "198.18.0.$((region + 1))" \
+    --summary "$work/$region.summary" --history "$work/$region.history" >"$work/$region.load" 2>&1 &
+  shares+=($!)
+done
+measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
+# shellcheck disable=SC2086 # The flags are meant to split.
+inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s" | grep -E '^(quill|provider) '
+wait "${shares[@]}"
+"$programs/harbor-lab" report "$work"/*.summary
+cat "$work"/?.history >"$work/all"
+inside 0 "$programs/harbor-lab" audit --history "$work/all" | tail -n 1
