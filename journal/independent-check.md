@@ -1,0 +1,101 @@
+# An independent check of the promises
+
+The audit and the Go client were written with the ledgers, and share their reading of the design. A
+mistake in that reading would pass all of them. So `lab/witness` was written from the manual, the schema
+and answers on the wire, without reading the audit, the load, the client, `light`, or the provider's and
+consumers' rules. From the product it imports `chain` and `codec`, for the formats and to sign. It hashes
+headers, checks certificates with `crypto/ed25519`, and builds the results tree (top down, where the
+product builds it bottom up) by itself. It has its own copy of the operations' arguments.
+
+Recording and judging are apart. The clients judge nothing and write down every call, so a record can be
+checked again after a check is corrected, and the same clients serve on machines that someone else breaks.
+
+## Each promise, and how it is checked
+
+"The history" is every block of a ledger, as one node hands it over once the faults have ended.
+
+| Promise | Check | Found |
+| --- | --- | --- |
+| No two blocks at a height | The history is one hash chain from the genesis. Every header in any answer or packet is in it, and none is from the future | Held |
+| Final means a quorum | Every signature of every certificate seen, against the set that the header names | Held |
+| Saved survives any crash | Each receipt's proof leads to its header, and its result is at that place in the history. In the end every node hands over every result, wiped ones too | Held |
+| A resend is harmless | No id is in the history twice, or outside its lifetime. No copy with a bad signature is | Held |
+| `after` | No success before that of the transaction named | Held |
+| `succeeded`, `failed` and `expired` are true | Each is what the history says, so nothing is saved after `expired`. None is called expired before a block could be past its expiry | Held |
+| They are final | A node that kept its disk never gives another status later, nor a lower height once it says that it has caught up | **Broken**, see below |
+| No older answer than asked for | Each answer's height against `min_height`, and its time against that block's | Held |
+| Operations succeed or fail together, and a failure takes only the fee | The witness's accounts start empty. It works out from each signed payment or item operation whether it had to fail and what it moves. Each receipt, balance and owner must agree | Held |
+| Events come exactly once across nodes | Each message holds just the account's events between two cursors, while the reader changes node at every call | Held |
+| Power equals stake | A book of stake, from the signed operations, gives each of the provider's sets and each answer about stake | Held |
+| Updates in order, none skipped | Each packet's entries chain from the consumer's place in the log. P is the newest fresh packet, and the signers are the provider's set after P | Held |
+| A halt rather than stale power | Past the lease, only hand-overs. No block holds a transaction that was first sent after its lease, by the witness's own clock | Held |
+| Acknowledgements wait | `maturity_period`, in time and in blocks, since the first block signed by that P | Held |
+| No early release | From block times and the consumers' certified headers in the provider's blocks, the witness works out what may leave. The horizon and each holder's payouts stay within it, and nothing below the horizon stays unpaid | Held |
+| One exact slash and ban | The ban is in the block of the first proof. One slash follows five blocks later, on the largest stake proved, with each holder's share exact and all of it burned, through a restart of the provider and repeated evidence | Held |
+| A node may start from any disk | No evidence against any validator but the one made to double-sign, after wipes, rollbacks and power cuts | Held |
+| A fault costs only time | Within a minute of the last fault every node saves a payment, and every transaction has a final status. No log shows a panic | Held |
+
+Each check can fail: the tests take a real record, break one promise in it, in 55 ways, and expect the
+matching complaint.
+
+## The runs
+
+Each deals these in the seed's order: one validator killed, or paused; all paused; all killed, three times
+in a row; the provider killed past the lease; all relays cut past the lease; one consumer's cut until it
+holds withdrawals; one validator cut off; two halves; a wipe; a rollback; the whole devnet stopped and
+started; and a double-sign on three consumers with the relays cut. In the middle of each outage one more
+validator crashes. There is one standby, whom stake moves in and out of the set.
+
+| `go run ./lab/witness` | Calls | Blocks | Transactions | Receipts | Result |
+| --- | --- | --- | --- | --- | --- |
+| `-seed 1` | 81,240 | 794 | 167,390 | 32,931 | Passed, after the two corrections below |
+| `-seed 2` | 75,881 | 843 | 163,709 | 32,851 | The same |
+| `-seed 3` | 84,201 | 872 | 184,094 | 34,257 | Passed |
+| `-seed 4 -validators 4 -rate 1000` | 93,878 | 900 | 1,000,058 | 32,986 | Passed |
+| `-seed 5 -validators 7 -duration 11m` | 267,621 | 2,333 | 564,178 | 109,379 | A status went back 3 times |
+| `-seed 6 -validators 4 -duration 11m` | 265,437 | 2,448 | 564,214 | 107,546 | A status went back twice |
+
+## What it found
+
+**`expired` went back to `unknown` after a restart.** A node served its API while it replayed its log from
+the last snapshot, and judged expiry by the time of the block that the replay had reached. One said
+`expired` at height 476, was killed, and two seconds later said `unknown`, with its replay at about 432.
+Nobody pays twice for that, but the manual calls the status final. Only the long runs met it.
+
+## Where the witness itself was wrong
+
+- It took the subject of a `charged_exit` event for a validator's name. It is `validator/height`, which
+  the manual did not say. The book then missed what a slash took from withdrawals, and reported 94 false
+  answers about stake. With the height, the check of payouts became exact for slashed holders too.
+- It required that a node's height never falls. A node that replays its log shows a lower one, and says that
+  it has not caught up. Only an answer to `min_height` is promised not to be older, so this asked for more
+  than the manual gives. Such heights are now counted apart, and a caught-up node must be back at its highest.
+  It was the same replay that made `expired` go back, so the first complaint had been a hint.
+
+## Tried by hand
+
+Every command and JSON field that scripts rely on was tried as a new user would, with negative, overflowing
+and fractional amounts, wrong checksums, altered receipts and evidence, other ledgers' transactions, and
+oversized and malformed requests. Each got a quick refusal that named the cause. A consumer was cut off until
+it was retired: the withdrawal that it held was paid in that block, before the `latest` shown. A validator
+killed on one consumer was banned for downtime, and slashed by 0.01% five blocks later. These tripped:
+
+| What | Why it matters |
+| --- | --- |
+| A consumer that was halted when it was retired refuses payments with "it resumes by itself", and a transaction that expires after its last block stays `unknown` for ever | The manual says not to sign afresh while a status is `unknown` |
+| `tx show` with the wrong `--ledger` calls a saved payment `expired`, since an id does not name its ledger | The manual says that it is then safe to sign afresh |
+| A noun without a verb prints its help on standard output and exits 0, even with `--json` | A script gets no JSON and no failure |
+| A withdrawal's `latest` is about a tenth later than the bound in the manual | It errs on the safe side |
+| The query `balance` without an account answers 0 | A mistake looks like an answer |
+
+## What it does not check
+
+- A kill keeps the page cache, so the local runs do not test flushing. That takes machines that lose power,
+  or the simulator.
+- No validator lies, apart from the one double-sign, and all clocks agree.
+- It does not check proofs of state, loans, launches, votes or key rotation. Retirement and downtime were
+  tried only once, by hand.
+- It does not time the way from an offence to the provider's block: it requires only that the evidence
+  arrives, and counts blocks from there.
+- It takes a standby's founding stake from the first answer that names it, and the places that a slash was
+  taken from out of the events, whose sums it checks.
