@@ -152,7 +152,7 @@ func (s *Store) writeBatch(seg *segment, b *batch, flush bool) error {
 		if err := disk.CutTo(file, int64(b.offset)); err != nil {
 			return err
 		}
-		if _, err := file.WriteAt(b.bytes, int64(b.offset)); err != nil || !flush {
+		if err := disk.Extend(file, b.bytes, int64(b.offset)); err != nil || !flush {
 			return err
 		}
 		return file.Sync()
@@ -189,6 +189,10 @@ func (s *Store) seal(seg *segment) error {
 	b.addIndex(seg.index)
 	s.mutex.Unlock()
 	if err := s.writeBatch(seg, &b, true); err != nil {
+		return err
+	}
+	// This gives back the room that was reserved for further blocks.
+	if err := s.withFile(seg, func(file disk.File) error { return file.Truncate(int64(b.end())) }); err != nil {
 		return err
 	}
 	s.mutex.Lock()

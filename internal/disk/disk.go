@@ -24,6 +24,9 @@ type File interface {
 	io.WriterAt
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Reserve hints that a range will be written. It changes neither content nor size, and Truncate
+	// gives back what it took past the end.
+	Reserve(offset, length int64)
 	// Sync makes every change to the file durable, whichever File made it.
 	Sync() error
 	Close() error
@@ -40,4 +43,18 @@ func CutTo(file File, size int64) error {
 		return err
 	}
 	return file.Sync()
+}
+
+// reserveStep is how far ahead Extend takes room.
+const reserveStep = 2 << 20
+
+// Extend writes at the end of a file that grows by many flushed writes. It takes room in large steps.
+// Otherwise files that grow side by side interleave, and each flush has more places to write to.
+func Extend(file File, data []byte, end int64) error {
+	roundUp := func(size int64) int64 { return (size + reserveStep - 1) / reserveStep * reserveStep }
+	if had, needs := roundUp(end), roundUp(end+int64(len(data))); had < needs {
+		file.Reserve(had, needs-had)
+	}
+	_, err := file.WriteAt(data, end)
+	return err
 }

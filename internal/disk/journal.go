@@ -91,10 +91,7 @@ func (j *Journal) Append(records ...[]byte) error {
 		out = append(binary.BigEndian.AppendUint32(out, uint32(len(record))), record...)
 		out = append(out, Checksum(out[start:], j.size+int64(start))...)
 	}
-	return j.change(j.size+int64(size), func() error {
-		_, err := j.file.WriteAt(out, j.size)
-		return err
-	})
+	return j.change(j.size+int64(size), func() error { return Extend(j.file, out, j.size) })
 }
 
 // Reset drops every record, durably.

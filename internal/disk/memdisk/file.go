@@ -72,6 +72,8 @@ func (f *file) Truncate(size int64) error {
 	})
 }
 
+func (*file) Reserve(int64, int64) {}
+
 func (f *file) Sync() error {
 	return f.change(func() error {
 		f.content.unflushed = nil

@@ -1,0 +1,8 @@
+package disk
+
+import "golang.org/x/sys/unix"
+
+// Reserve may fail freely: if the disk is full, the write will say so.
+func (f file) Reserve(offset, length int64) {
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
