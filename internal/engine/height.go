@@ -64,7 +64,7 @@ func (e *Engine) enterHeight() {
 		}, e.now()),
 	}
 	e.height = h
-	if previous == nil || previous.set.Hash() != set.Hash() {
+	if previous == nil || !slices.EqualFunc(previous.set.Members(), set.Members(), isReachedAlike) {
 		e.chooseTargets()
 	}
 	e.links.newHeight()
@@ -75,6 +75,9 @@ func (e *Engine) enterHeight() {
 	e.recall()
 	e.enterRound()
 }
+
+// isReachedAlike ignores power, which may change at every block and moves no link.
+func isReachedAlike(a, b chain.Validator) bool { return a.Key == b.Key && a.Address == b.Address }
 
 // keepTally moves the tally of the height just decided to the past. After a snapshot or at a start
 // there is none, and the head gets an empty one for its attendance.
