@@ -1,12 +1,14 @@
 package engine_test
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/peer"
 	"harbor/internal/wire"
 )
@@ -143,6 +145,7 @@ func FuzzReceive(f *testing.F) {
 	status := &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 20}, First: 1, Final: 19, Snapshots: []uint64{18}, Ask: true}}
 	for _, message := range []*wire.Message{
 		status, {Proposal: proposal}, c.open(shard),
+		{Parcel: &wire.Parcel{Position: position, Layout: proposal.Layout}},
 		{WantShards: &wire.WantShards{Position: position, Indexes: []uint8{0, 1}}},
 		{Vote: &wire.Vote{Vote: c.vote(leader, prepare)}},
 		{Vote: &wire.Vote{Vote: c.vote(leader, chain.Statement{Kind: chain.KindSkip, Position: position})}},
@@ -177,6 +180,52 @@ func FuzzReceive(f *testing.F) {
 			require.Empty(t, m.Status().Problem)
 			require.Empty(t, slices.DeleteFunc(m.dropped, func(id peer.ID) bool { return id == idOf(leader) }))
 		}
+	})
+}
+
+// FuzzParcel has a leader send any parcel, any remainder and any splice, each under a true layout.
+// The listener prepares only if they make the very block that the leader signed.
+func FuzzParcel(f *testing.F) {
+	prepare := func(t testing.TB) (c *cluster, tx *chain.Tx) {
+		c = newCluster(t, 4)
+		tx = c.payment(func(*chain.TxBody) {})
+		require.Nil(t, c.members[0].submit(tx.Raw)[0].Err)
+		return c, tx
+	}
+	c, tx := prepare(f)
+	c.nextProposal()
+	body := c.open(c.letters[slices.IndexFunc(c.letters, func(l letter) bool { return c.open(l).Shard != nil })]).Shard.Data
+	rest := body[:len(body)-len(codec.Encode(&tx.Raw))]
+	f.Add(codec.Encode(&[][]byte{tx.Raw}), rest, uint32(len(rest)), []byte{})
+	f.Add(codec.Encode(&[][]byte{tx.Raw, tx.Raw}), rest, uint32(len(rest)), []byte{1})
+	f.Add(codec.Encode(&[][]byte{tx.Raw}), rest, uint32(len(rest)+1), []byte{3, 0})
+	f.Add(codec.Encode(&[][]byte{tx.Raw}), rest, uint32(0), []byte{})
+
+	f.Fuzz(func(t *testing.T, parcel, rest []byte, at uint32, omitted []byte) {
+		c, _ := prepare(t)
+		leader, listener, proposal := c.nextProposal()
+		position := proposal.Vote.Position
+		whole := func(data []byte) wire.Layout {
+			return wire.Layout{Size: uint32(len(data)), Shards: []chain.Hash{sha256.Sum256(data)}}
+		}
+		proposal.Layout, proposal.Splice = whole(rest), &wire.Splice{At: at}
+		for _, index := range omitted {
+			proposal.Splice.Omitted = append(proposal.Splice.Omitted, uint16(index))
+		}
+		sent := len(c.letters)
+		for _, message := range []*wire.Message{
+			{Parcel: &wire.Parcel{Position: position, Layout: whole(parcel)}}, {Proposal: proposal},
+			{Shard: &wire.Shard{Position: position, Data: rest}}, {Shard: &wire.Shard{Position: position, Ahead: true, Data: parcel}},
+		} {
+			if listener.hear(leader, message) != nil {
+				break
+			}
+		}
+		if len(c.letters) > sent {
+			require.NoError(t, listener.hear(leader, &wire.Message{WantCandidate: &wire.WantCandidate{Height: 4, Hash: proposal.Vote.Block}}))
+			require.Equal(t, body, c.open(c.letters[len(c.letters)-1]).Candidate.Body)
+		}
+		c.reach(5)
 	})
 }
 

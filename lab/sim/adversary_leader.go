@@ -5,6 +5,7 @@ import (
 
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/consensus"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
@@ -105,11 +106,41 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 	p.world.reach("forged proposal")
 	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: executed.Hash})
 	schedule := consensus.NewSchedule(c.genesis.Ledger, position.Height, head.NextSigners, head.Absent)
-	body := must(spread.Cut(executed.Block.Body, len(schedule.Attending(0))-1, spread.Entire))
-	messages := []*wire.Message{{Proposal: &wire.Proposal{Vote: vote, Header: executed.Block.Header, Layout: body.Layout()}}}
-	for index := range body.Needed() {
-		messages = append(messages, &wire.Message{Shard: &wire.Shard{Position: position, Index: uint8(index), Data: body.Shard(index)}})
+	proposal := &wire.Proposal{Vote: vote, Header: executed.Block.Header}
+	return p.world.wrap(proposal, executed, len(schedule.Attending(0))-1)
+}
+
+// wrap returns the messages that carry a block. Half the time its transactions go ahead as a parcel,
+// which is now and then spliced wrongly or never sent.
+func (w *world) wrap(proposal *wire.Proposal, executed *ledger.Executed, relayers int) (messages []*wire.Message) {
+	position, body, cargo := proposal.Vote.Position, executed.Block.Body, spread.Entire
+	addShards := func(cut *spread.Body, ahead bool) {
+		for index := range cut.Needed() {
+			shard := &wire.Shard{Position: position, Ahead: ahead, Index: uint8(index), Data: cut.Shard(index)}
+			messages = append(messages, &wire.Message{Shard: shard})
+		}
 	}
+	if txs := executed.Body.Txs; len(txs) > 0 && w.chance(0.5) {
+		for i := range txs {
+			body = body[:len(body)-len(codec.Encode(&txs[i]))]
+		}
+		cargo, proposal.Splice = spread.Remainder, &wire.Splice{At: uint32(len(body))}
+		parcel := must(spread.Cut(codec.Encode(&txs), relayers, spread.Parcel))
+		messages = append(messages, &wire.Message{Parcel: &wire.Parcel{Position: position, Layout: parcel.Layout()}})
+		addShards(parcel, true)
+		switch w.rng.IntN(8) {
+		case 0:
+			proposal.Splice.At = w.rng.Uint32N(2*proposal.Splice.At + 2)
+		case 1:
+			proposal.Splice.Omitted = []uint16{uint16(w.rng.IntN(4)), uint16(w.rng.IntN(4))}
+		case 2:
+			messages = messages[:w.rng.IntN(2)]
+		}
+	}
+	rest := must(spread.Cut(body, relayers, cargo))
+	proposal.Layout = rest.Layout()
+	messages = append(messages, &wire.Message{Proposal: proposal})
+	addShards(rest, false)
 	return messages
 }
 

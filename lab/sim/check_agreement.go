@@ -60,6 +60,9 @@ func (p *process) watch(m *wire.Message) {
 	if m.Proposal != nil && len(m.Proposal.Layout.Shards) > 1 {
 		p.world.reach("proposal in shards")
 	}
+	if m.Proposal != nil && m.Proposal.Splice != nil {
+		p.world.reach("proposal after a parcel")
+	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)
 	}

@@ -42,7 +42,7 @@ func (w *world) startTraffic() {
 	})
 	w.inStorm(time.Second/time.Duration(w.plan.churn), w.changeStake)
 	if w.plan.settings.MaxValidators >= 5 {
-		w.inStorm(8*time.Second, func() { w.submit(w.bulk(pick(w.rng, w.ledgers...), 24)...) })
+		w.inStorm(8*time.Second, func() { w.submit(w.bulk(pick(w.rng, w.ledgers...), pick(w.rng, 24, 64, 90))...) })
 	}
 	for _, v := range w.validators {
 		if v.rotates {
@@ -85,7 +85,7 @@ func (w *world) payment(c *chronicle) *order {
 	return w.sign(c, pick(w.rng, users...), "", pick(w.rng, 3*chain.Second, 100*chain.Second), w.pay())
 }
 
-// bulk returns transactions of the largest kind, of which 20 make a block travel in shards.
+// bulk returns transactions of the largest kind, of which 20 make a block travel in shards, and 60 a parcel.
 func (w *world) bulk(c *chronicle, count int) (orders []*order) {
 	memo := strings.Repeat("m", chain.MaxMemoBytes)
 	for range count {
