@@ -11,6 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/provider"
+	"harbor/internal/sleep"
 )
 
 // ledger returns the ledger of a name.
@@ -125,10 +126,8 @@ func poll(ctx context.Context, isDone func() (bool, error)) error {
 		if done, err := isDone(); done || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pollInterval) {
 			return ctx.Err()
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"harbor/internal/sleep"
 )
 
 const (
@@ -86,7 +88,7 @@ func ask[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T]) 
 		if outcome == answered {
 			return answer, nil
 		}
-		if outcome == hopeless || !sleep(patient, retryAfter) {
+		if outcome == hopeless || !sleep.For(patient, retryAfter) {
 			if ctx.Err() != nil {
 				return answer, context.Cause(ctx)
 			}
@@ -189,14 +191,4 @@ func (l *Ledger) checkUsable() error {
 	}
 	_, err := l.client.checkpoint()
 	return err
-}
-
-// sleep reports whether the whole pause passed before ctx ended.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 // followWait is how long one node is given to bring the next block, before another is asked.
@@ -113,7 +114,7 @@ func (l *Ledger) eventBlocks(ctx context.Context, height uint64, follow bool) (b
 		return nil, fmt.Errorf("%w: %w", ErrPruned, err)
 	case !follow || len(blocks) > 0 || errors.Is(err, ErrCheckpointTooOld):
 		return blocks, err
-	case !sleep(ctx, retryAfter):
+	case !sleep.For(ctx, retryAfter):
 		return nil, context.Cause(ctx)
 	}
 	return nil, nil

@@ -11,6 +11,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -27,7 +28,7 @@ var errBehind = errors.New("it is behind the other nodes")
 type lane struct {
 	index int
 	node  *node
-	wake  chan struct{}
+	wake  sleep.Bell
 	// open is whether the stream is running or being opened.
 	open bool
 	// fault is why the node is not used now, and probed is when it was last tried.
@@ -66,10 +67,7 @@ func (s *Sender) enqueue(lane *lane, f *flight, now time.Time) {
 	if f != nil {
 		lane.queued.flights = append(lane.queued.flights, f)
 	}
-	select {
-	case lane.wake <- struct{}{}:
-	default:
-	}
+	lane.wake.Ring()
 	if !lane.open {
 		lane.open = true
 		s.running.Go(func() { s.closed(lane, s.stream(lane)) })
@@ -124,7 +122,7 @@ func (s *Sender) closed(lane *lane, err error) {
 func (s *Sender) write(ctx context.Context, lane *lane, stream *pipeline) {
 	for {
 		message, more := s.nextRequest(lane)
-		if message != nil && (stream.Send(message) != nil || !more && !sleep(ctx, batchGap)) {
+		if message != nil && (stream.Send(message) != nil || !more && !sleep.For(ctx, batchGap)) {
 			return
 		}
 		if message == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -83,10 +84,10 @@ func (l *Ledger) NewSender(options SenderOptions) *Sender {
 	s := &Sender{ledger: l, options: options, flights: map[chain.TxID]*flight{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i, n := range l.nodes {
-		s.lanes = append(s.lanes, &lane{index: i, node: n, flights: map[*flight]struct{}{}, wake: make(chan struct{}, 1)})
+		s.lanes = append(s.lanes, &lane{index: i, node: n, flights: map[*flight]struct{}{}, wake: sleep.NewBell()})
 	}
 	s.running.Go(func() {
-		for sleep(s.ctx, reviewEvery) {
+		for sleep.For(s.ctx, reviewEvery) {
 			s.review(time.Now())
 		}
 	})
@@ -205,7 +206,7 @@ func (s *Sender) settle(ids []chain.TxID) {
 		}
 	}
 	s.unlock()
-	sleep(s.ctx, settleEvery)
+	sleep.For(s.ctx, settleEvery)
 	s.mu.Lock()
 	defer s.unlock()
 	s.settling = false

@@ -12,6 +12,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/console"
+	"harbor/internal/sleep"
 	"harbor/lab/netview"
 )
 
@@ -69,10 +70,7 @@ func (m *moment) Set(text string) (err error) {
 
 // await returns once the moment has come. A flag that was not given is long past.
 func (m *moment) await(ctx context.Context) error {
-	select {
-	case <-time.After(time.Until(m.Time)):
-	case <-ctx.Done():
-	}
+	sleep.For(ctx, time.Until(m.Time))
 	return ctx.Err()
 }
 

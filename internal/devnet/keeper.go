@@ -13,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/child"
 	"harbor/internal/home"
+	"harbor/internal/sleep"
 	"harbor/internal/supervisor"
 )
 
@@ -145,10 +146,7 @@ func (k *keeper) supervise(ctx context.Context, name string, command child.Comma
 		case failures <- fmt.Errorf("the supervisor of %s ended (%w); see %s", name, err, LogPath(k.home, name)):
 		default:
 		}
-		select {
-		case <-time.After(restartDelay):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, restartDelay)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/ledger"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -19,21 +20,11 @@ const (
 	failuresToWarn = 10
 )
 
-// A bell wakes one goroutine. Rings that come while it is busy merge into one.
-type bell chan struct{}
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
-
 // A link serves one consumer, both ways. Links share nothing, so a slow one delays no other.
 type link struct {
 	id                     chain.LedgerID
 	provider, consumer     Node
-	toConsumer, toProvider bell
+	toConsumer, toProvider sleep.Bell
 	stop                   context.CancelFunc
 	running                sync.WaitGroup
 
@@ -43,7 +34,7 @@ type link struct {
 }
 
 func startLink(ctx context.Context, id chain.LedgerID, provider, consumer Node, log *slog.Logger) *link {
-	l := &link{id: id, provider: provider, consumer: consumer, toConsumer: make(bell, 1), toProvider: make(bell, 1)}
+	l := &link{id: id, provider: provider, consumer: consumer, toConsumer: sleep.NewBell(), toProvider: sleep.NewBell()}
 	ctx, l.stop = context.WithCancel(ctx)
 	l.running.Go(func() { watchTurns(ctx, consumer, l.onTurn) })
 	l.running.Go(func() { answer(ctx, l.toConsumer, l.carryUpdates, log.With("to", "consumer")) })
@@ -57,19 +48,19 @@ func (l *link) close() {
 }
 
 func (l *link) ringBoth() {
-	l.toConsumer.ring()
-	l.toProvider.ring()
+	l.toConsumer.Ring()
+	l.toProvider.Ring()
 }
 
 func (l *link) onTurn(turn Turn, newEvidence bool) {
 	if turn.Wanted {
-		l.toConsumer.ring()
+		l.toConsumer.Ring()
 	}
 	if newEvidence {
 		l.mu.Lock()
 		l.unsettled = slices.Clone(turn.Evidence)
 		l.mu.Unlock()
-		l.toProvider.ring()
+		l.toProvider.Ring()
 	}
 }
 
@@ -99,7 +90,7 @@ func (l *link) carryReports(ctx context.Context) error {
 
 // answer makes one trip for each ring. A failed one is not repeated: the next leader's relay, or the
 // next ring, asks afresh where the receiver stands.
-func answer(ctx context.Context, b bell, trip func(context.Context) error, log *slog.Logger) {
+func answer(ctx context.Context, b sleep.Bell, trip func(context.Context) error, log *slog.Logger) {
 	for failures := 0; ; {
 		select {
 		case <-ctx.Done():

@@ -70,7 +70,7 @@ func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
 	r.watchers.Go(func() {
 		watchTurns(r.ctx, provider, func(turn Turn, _ bool) {
 			if turn.Wanted {
-				r.eachLink(func(l *link) { l.toProvider.ring() })
+				r.eachLink(func(l *link) { l.toProvider.Ring() })
 			}
 		})
 	})

@@ -3,6 +3,8 @@ package relay
 import (
 	"context"
 	"time"
+
+	"harbor/internal/sleep"
 )
 
 const (
@@ -60,10 +62,8 @@ func poll(ctx context.Context, call func(context.Context) error) {
 			pause = shortestPause
 		}
 		cancel()
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/blockstore"
+	"harbor/internal/sleep"
 )
 
 // The most ids that one call, and all calls together, may await.
@@ -33,7 +34,7 @@ type hub struct {
 	// lookups bounds the reads for old transactions, which anyone can name or send again.
 	lookups semaphore
 	// emptied lets that goroutine end without waiting for a block.
-	emptied chan struct{}
+	emptied sleep.Bell
 
 	mu       sync.Mutex
 	watching map[chain.TxID][]*watcher
@@ -46,22 +47,15 @@ type hub struct {
 type watcher struct {
 	ids  map[chain.TxID]struct{}
 	news []outcome
-	wake chan struct{}
+	wake sleep.Bell
 }
 
 func newHub(node Node) *hub {
-	return &hub{node: node, lookups: make(semaphore, maxWorkers), emptied: make(chan struct{}, 1), watching: map[chain.TxID][]*watcher{}}
+	return &hub{node: node, lookups: make(semaphore, maxWorkers), emptied: sleep.NewBell(), watching: map[chain.TxID][]*watcher{}}
 }
 
 func newWatcher() *watcher {
-	return &watcher{ids: map[chain.TxID]struct{}{}, wake: make(chan struct{}, 1)}
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
+	return &watcher{ids: map[chain.TxID]struct{}{}, wake: sleep.NewBell()}
 }
 
 // hasRoom reports whether w may watch so many more ids. Bare ids cost nothing to make up, so half of
@@ -130,7 +124,7 @@ func (h *hub) tell(o outcome) {
 	for _, w := range h.watching[o.id] {
 		delete(w.ids, o.id)
 		w.news = append(w.news, o)
-		signal(w.wake)
+		w.wake.Ring()
 	}
 	delete(h.watching, o.id)
 }
@@ -141,7 +135,7 @@ func (h *hub) take(w *watcher, limit int) (news []outcome, done bool) {
 	defer h.mu.Unlock()
 	count := min(limit, len(w.news))
 	if news, w.news = w.news[:count:count], w.news[count:]; len(w.news) > 0 {
-		signal(w.wake)
+		w.wake.Ring()
 	}
 	h.held -= count
 	return news, len(w.ids)+len(w.news) == 0
@@ -158,7 +152,7 @@ func (h *hub) drop(w *watcher) {
 		}
 	}
 	if len(h.watching) == 0 {
-		signal(h.emptied)
+		h.emptied.Ring()
 	}
 }
 

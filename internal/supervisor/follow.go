@@ -12,6 +12,7 @@ import (
 	"harbor/client"
 	"harbor/internal/network"
 	"harbor/internal/provider"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -25,7 +26,7 @@ func (s *supervisor) follow(ctx context.Context) {
 	var launchers sync.WaitGroup
 	defer launchers.Wait()
 	// Each ledger that does not run here yet has a goroutine, so a large first state delays no other.
-	underWay := map[chain.LedgerID]chan struct{}{}
+	underWay := map[chain.LedgerID]sleep.Bell{}
 	for pause := lookInterval; ; {
 		select {
 		case <-s.changed:
@@ -43,13 +44,13 @@ func (s *supervisor) follow(ctx context.Context) {
 		pause = lookInterval
 		for _, id := range missing {
 			if underWay[id] == nil {
-				l := &launcher{supervisor: s, id: id, wake: make(chan struct{}, 1)}
+				l := &launcher{supervisor: s, id: id, wake: sleep.NewBell()}
 				underWay[id] = l.wake
 				launchers.Go(func() { l.run(ctx) })
 			}
 		}
 		for id, wake := range underWay {
-			if nudge(wake); !slices.Contains(missing, id) {
+			if wake.Ring(); !slices.Contains(missing, id) {
 				delete(underWay, id)
 			}
 		}

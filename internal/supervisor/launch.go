@@ -16,6 +16,7 @@ import (
 	"harbor/internal/firststate"
 	"harbor/internal/network"
 	"harbor/internal/provider"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 type launcher struct {
 	*supervisor
 	id   chain.LedgerID
-	wake chan struct{}
+	wake sleep.Bell
 	// name is the ledger's, once known. verdict is that on its first state, once checked.
 	name    string
 	checked bool
@@ -209,7 +210,7 @@ func (l *launcher) approve(ctx context.Context, c *client.Client, config *Config
 	if err != nil {
 		return fmt.Errorf("the approval failed: %w", err)
 	}
-	nudge(l.wake)
+	l.wake.Ring()
 	return nil
 }
 

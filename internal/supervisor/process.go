@@ -8,6 +8,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/internal/child"
+	"harbor/internal/sleep"
 )
 
 // An order goes from a supervisor to a node. Each one holds all that the supervisor wants, so only
@@ -35,10 +36,10 @@ type process struct {
 	*child.Process
 	domain chain.Domain
 	api    harborv1.LedgerServiceClient
-	// changed is nudged for each notice of a change.
-	changed chan<- struct{}
+	// changed is rung for each notice of a change.
+	changed sleep.Bell
 	// unsent wakes the sender. Only it ever blocks on a node that is paused.
-	unsent chan struct{}
+	unsent sleep.Bell
 
 	mu    sync.Mutex
 	want  order
@@ -48,7 +49,7 @@ type process struct {
 }
 
 func (p *process) start(command child.Command, first order) (err error) {
-	p.unsent, p.noticed = make(chan struct{}, 1), make(chan struct{})
+	p.unsent, p.noticed = sleep.NewBell(), make(chan struct{})
 	if p.Process, err = child.Start(command, p.receive); err == nil {
 		go p.send(first)
 	}
@@ -70,7 +71,7 @@ func (p *process) send(next order) {
 
 func (p *process) receive(n notice) {
 	if n.Changed {
-		nudge(p.changed)
+		p.changed.Ring()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -84,7 +85,7 @@ func (p *process) block(keys []chain.PublicKey) (serial uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.want = order{Serial: p.want.Serial + 1, Blocked: keys}
-	nudge(p.unsent)
+	p.unsent.Ring()
 	return p.want.Serial
 }
 
@@ -128,13 +129,5 @@ func (p *process) cause() string {
 		return err.Error()
 	default:
 		return "it ended without a word"
-	}
-}
-
-// nudge wakes whoever waits on a channel of capacity one, without ever blocking.
-func nudge(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
 	}
 }

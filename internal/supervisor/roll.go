@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"harbor/internal/sleep"
 )
 
 const (
@@ -35,7 +37,7 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger) error {
 		return err
 	}
 	s.config.Store(config)
-	defer nudge(s.changed)
+	defer s.changed.Ring()
 	if config.apiListen() != old.apiListen() {
 		defer s.reconnect()
 	}
@@ -62,7 +64,7 @@ func (s *supervisor) rollOne(ctx context.Context, l *ledger) error {
 			return nil
 		case p.ended():
 			return fmt.Errorf("stopped at once (%s)", p.cause())
-		case !sleep(ctx, rollPoll):
+		case !sleep.For(ctx, rollPoll):
 			return fmt.Errorf("was not back at work in time (%w)", ctx.Err())
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/home"
 	"harbor/internal/relay"
+	"harbor/internal/sleep"
 )
 
 // Options are what a supervisor needs besides its home's files.
@@ -44,7 +45,7 @@ type supervisor struct {
 	Options
 	config atomic.Pointer[Config]
 	// changed wakes the goroutine that follows the provider.
-	changed chan struct{}
+	changed sleep.Bell
 	rolling sync.Mutex
 	http    *http.Client
 	checks  *semaphore.Weighted
@@ -88,7 +89,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
 	s := &supervisor{
-		Options: options, changed: make(chan struct{}, 1), http: api.NewHTTPClient(),
+		Options: options, changed: sleep.NewBell(), http: api.NewHTTPClient(),
 		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{},
 	}
 	s.config.Store(config)
@@ -106,7 +107,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	tasks.Go(func() { s.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
 	tasks.Go(func() {
-		for !restored && sleep(ctx, longestDelay) {
+		for !restored && sleep.For(ctx, longestDelay) {
 			restored = s.restoreStates(ctx, known)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -37,7 +38,7 @@ func (d *drift) missed(genesis *chain.Genesis, now time.Time) (missed, limit uin
 func (s *supervisor) watch(ctx context.Context) {
 	drifts := map[chain.LedgerID]*drift{}
 	announced := map[chain.LedgerID]bool{}
-	for sleep(ctx, watchInterval) {
+	for sleep.For(ctx, watchInterval) {
 		now := time.Now()
 		for _, node := range s.status(ctx, true).Nodes {
 			l := s.ledger(node.LedgerID)
@@ -90,15 +91,5 @@ func (n *Node) Condition() string {
 		return "waiting to sign"
 	default:
 		return "signing"
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-time.After(span):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/sleep"
 	"harbor/lab/netview"
 )
 
@@ -39,7 +40,7 @@ func Copies(ctx context.Context, ledgers []netview.Ledger, evidence []*chain.Evi
 	group.SetLimit(copiesAtOnce)
 	start := time.Now()
 	for i, number := range rng.Perm(count) {
-		if sleep(running, time.Until(start.Add(duration/time.Duration(count)*time.Duration(i)))) != nil {
+		if !sleep.For(running, time.Until(start.Add(duration/time.Duration(count)*time.Duration(i)))) {
 			break
 		}
 		which, variant := number%len(evidence), number/len(evidence)
@@ -65,16 +66,8 @@ func deliver(ctx context.Context, ledger *client.Ledger, turn int, delivery *cha
 		if code := connect.CodeOf(err); err == nil || code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition {
 			return err
 		}
-		if time.Now().After(deadline) || sleep(ctx, retryAfter) != nil {
+		if time.Now().After(deadline) || !sleep.For(ctx, retryAfter) {
 			return err
 		}
 	}
-}
-
-func sleep(ctx context.Context, span time.Duration) error {
-	select {
-	case <-time.After(span):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

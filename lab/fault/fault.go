@@ -18,6 +18,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/devnet"
 	"harbor/internal/home"
+	"harbor/internal/sleep"
 	"harbor/internal/supervisor"
 )
 
@@ -175,9 +176,7 @@ func (d *Devnet) Rollback(ctx context.Context, s Selection, age time.Duration) (
 	if _, thaw := d.Resume(context.WithoutCancel(ctx), s); err != nil || thaw != nil {
 		return nil, cmp.Or(err, thaw)
 	}
-	select {
-	case <-time.After(age):
-	case <-ctx.Done():
+	if !sleep.For(ctx, age) {
 		return nil, ctx.Err()
 	}
 	if nodes, err = d.Kill(ctx, s); err != nil {

@@ -16,6 +16,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/sleep"
 	"harbor/lab/figures"
 	"harbor/lab/history"
 )
@@ -129,7 +130,7 @@ func (r *Run) endTime() time.Time { return time.Unix(0, r.end.Load()) }
 // Wait returns the measurements once every transaction has an outcome or the drain is over.
 func (r *Run) Wait() *figures.Summary {
 	r.planning.Wait()
-	pause(r.ctx, time.Until(r.endTime()))
+	sleep.For(r.ctx, time.Until(r.endTime()))
 	r.Stop()
 	r.await(r.endTime().Add(r.config.Drain), func(d *driver) bool { return d.inFlight.Load() == 0 })
 	r.await(time.Now().Add(min(stakeGrace, r.config.Drain)), func(d *driver) bool { return d.signsWith(r.staked.Load()) })
@@ -145,19 +146,9 @@ func (r *Run) Wait() *figures.Summary {
 func (r *Run) await(deadline time.Time, done func(*driver) bool) {
 	for _, d := range r.drivers {
 		for !done(d) {
-			if time.Now().After(deadline) || !pause(r.ctx, pollEvery) {
+			if time.Now().After(deadline) || !sleep.For(r.ctx, pollEvery) {
 				return
 			}
 		}
-	}
-}
-
-// pause waits for a time, and reports false if ctx ended first.
-func pause(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-time.After(span):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

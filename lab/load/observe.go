@@ -12,6 +12,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/sleep"
 	"harbor/lab/history"
 )
 
@@ -33,7 +34,7 @@ func (d *driver) followHeaders() {
 	for ctx.Err() == nil {
 		headers, err := nextHeaders(ctx, ledger, newest)
 		if err != nil {
-			pause(ctx, askEvery)
+			sleep.For(ctx, askEvery)
 			continue
 		}
 		now := time.Now()
@@ -82,7 +83,7 @@ func (d *driver) askAround(http *http.Client) {
 	rng := rand.New(rand.NewPCG(^config.Seed, uint64(ledger.Domain().Ledger)<<32|uint64(config.Share)))
 	choices, urls := newDraw(rng, d.target.Accounts, nil), ledger.Nodes()
 	var sample chain.TxID
-	for pause(ctx, askEvery*time.Duration(config.Shares)) {
+	for sleep.For(ctx, askEvery*time.Duration(config.Shares)) {
 		node := api.Dial(http, urls[rng.IntN(len(urls))])
 		read := history.Read{Account: choices.account().Address, MinHeight: ledger.Seen()}
 		if readBalance(ctx, node, &read) == nil {

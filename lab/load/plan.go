@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -105,7 +106,7 @@ func (d *driver) dispatch(signed <-chan *flight) {
 	}()
 	for f := range signed {
 		for early := time.Until(f.planned); early > 0 && f.planned.Before(d.run.endTime()); early = time.Until(f.planned) {
-			if !pause(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
+			if !sleep.For(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
 				return
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/devnet"
 	"harbor/internal/home"
+	"harbor/internal/sleep"
 	"harbor/internal/supervisor"
 	"harbor/lab/audit"
 	"harbor/lab/fault"
@@ -187,12 +188,8 @@ func (s *stage) mend(action fault.Action, selection fault.Selection) error {
 }
 
 func (s *stage) sleep(span time.Duration) error {
-	select {
-	case <-time.After(span):
-		return nil
-	case <-s.ctx.Done():
-		return s.ctx.Err()
-	}
+	sleep.For(s.ctx, span)
+	return s.ctx.Err()
 }
 
 // await polls until something has happened. An error of the probe only means not yet.

@@ -18,6 +18,7 @@ import (
 
 	"harbor/internal/devnet"
 	"harbor/internal/home"
+	"harbor/internal/sleep"
 	"harbor/internal/supervisor"
 )
 
@@ -73,9 +74,7 @@ func Measure(ctx context.Context, h home.Home, validators []string, window time.
 		return nil, fmt.Errorf("usage reads /proc, which only Linux has: %w", err)
 	}
 	start, before := time.Now(), sampleAll(ctx, processes)
-	select {
-	case <-time.After(time.Until(start.Add(window))):
-	case <-ctx.Done():
+	if !sleep.For(ctx, time.Until(start.Add(window))) {
 		return nil, ctx.Err()
 	}
 	hostAfter, err := hostBytesSent()

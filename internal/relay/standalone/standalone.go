@@ -15,6 +15,7 @@ import (
 	"harbor/client"
 	"harbor/internal/provider"
 	"harbor/internal/relay"
+	"harbor/internal/sleep"
 )
 
 // discoverEvery is how soon a launch or a retirement is noticed. A new consumer starts with a whole
@@ -40,10 +41,8 @@ func Run(ctx context.Context, network *client.Client, log *slog.Logger) error {
 	defer r.Close()
 	for reachable := true; ; {
 		r.SetConsumers(f.serving)
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, discoverEvery) {
 			return nil
-		case <-time.After(discoverEvery):
 		}
 		err := f.discover(ctx)
 		if err != nil && reachable && ctx.Err() == nil {

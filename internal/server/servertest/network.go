@@ -11,6 +11,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/sleep"
 	"harbor/light"
 )
 
@@ -53,13 +54,8 @@ func (n *Network) Run() {
 	n.Step()
 	var stepping sync.WaitGroup
 	stepping.Go(func() {
-		for {
-			select {
-			case <-time.After(50 * time.Millisecond):
-				n.Step()
-			case <-n.t.Context().Done():
-				return
-			}
+		for sleep.For(n.t.Context(), 50*time.Millisecond) {
+			n.Step()
 		}
 	})
 	n.t.Cleanup(stepping.Wait)
