@@ -1,0 +1,226 @@
+package compatibility
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/apps/items"
+	"harbor/apps/lending"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/blockstore"
+	"harbor/internal/disk"
+	"harbor/internal/engine"
+	"harbor/internal/home"
+	"harbor/internal/ledger"
+	"harbor/internal/node"
+	"harbor/internal/peer"
+	"harbor/internal/signer"
+	"harbor/internal/snapshot"
+	"harbor/internal/state"
+	"harbor/internal/supervisor"
+)
+
+// kept says what every archive holds, so that one which lacks something cannot pass.
+var kept = map[string]struct {
+	application *app.Application
+	hasSnapshot bool
+	history     []string
+}{
+	"provider": {nil, true, []string{
+		"packet", "evidence", "delegate", "redelegate_to", "undelegate", "payout", "ban", "slash", "rotate_key", "motion_enacted",
+	}},
+	"tessel":      {items.Application, true, []string{"packet", "transfer", "fee", "item_minted", "item_given", "item_sold", "item_burned"}},
+	"brightwater": {lending.Application, false, []string{"loan_deposited", "loan_borrowed", "loan_interest", "loan_repaid"}},
+}
+
+func eachRelease(t *testing.T, test func(*testing.T, home.Home)) {
+	archives, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(strings.TrimSuffix(filepath.Base(archive), ".tar.gz"), func(t *testing.T) {
+			folder := t.TempDir()
+			output, err := exec.Command("tar", "-xzof", archive, "-C", folder).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			test(t, home.Home(folder))
+		})
+	}
+}
+
+// eachLedger gives a test what the home holds for each of its nodes.
+func eachLedger(t *testing.T, test func(*testing.T, engine.Config)) {
+	eachRelease(t, func(t *testing.T, h home.Home) {
+		validator, err := supervisor.LoadConfig(h)
+		require.NoError(t, err)
+		geneses, err := h.Ledgers()
+		require.NoError(t, err)
+		require.Len(t, geneses, len(kept))
+		for _, genesis := range geneses {
+			t.Run(genesis.Name, func(t *testing.T) {
+				rules, err := node.RulesFor(genesis, kept[genesis.Name].application)
+				require.NoError(t, err)
+				dir, err := disk.OpenDir(validator.Node(h, genesis).Dir)
+				require.NoError(t, err)
+				closeAfter(t, dir.Close)
+				test(t, engine.Config{Genesis: genesis, Rules: rules, Disk: dir, FirstState: func() (*state.Tree, error) {
+					return loadSnapshot(t, h.StatePath(genesis.FirstState))
+				}})
+			})
+		}
+	})
+}
+
+func closeAfter(t *testing.T, closeIt func() error) {
+	t.Cleanup(func() { require.NoError(t, closeIt()) })
+}
+
+func loadSnapshot(t *testing.T, path string) (*state.Tree, error) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	file, err := snapshot.Open(bytes.NewReader(data), int64(len(data)))
+	require.NoError(t, err)
+	return file.Load()
+}
+
+func TestAKeptHomesProfileKeysAndConfigurationStillAgree(t *testing.T) {
+	eachRelease(t, func(t *testing.T, h home.Home) {
+		profile, err := h.Profile()
+		require.NoError(t, err)
+		genesis, err := h.Genesis(chain.ProviderID)
+		require.NoError(t, err)
+		require.Equal(t, genesis.NetworkID(), profile.Network)
+
+		validator, err := supervisor.LoadConfig(h)
+		require.NoError(t, err)
+		operator, err := h.Key(validator.Name)
+		require.NoError(t, err)
+		require.Equal(t, validator.Operator, operator.Address())
+
+		keys, err := supervisor.SigningKeys(h)
+		require.NoError(t, err)
+		require.Len(t, keys, 2)
+		require.Equal(t, profile.Checkpoint.Set.Members()[0].Key, keys[0].Public())
+		require.Equal(t, genesis.Validators[0].Key, keys[1].Public())
+	})
+}
+
+func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
+	eachLedger(t, func(t *testing.T, config engine.Config) {
+		blocks, err := blockstore.Open(config.Disk, blockstore.Options{})
+		require.NoError(t, err)
+		closeAfter(t, blocks.Close)
+		tree, err := config.FirstState()
+		require.NoError(t, err)
+		machine, err := ledger.Start(config.Rules, config.Genesis, tree)
+		require.NoError(t, err)
+
+		var history []string
+		for height := uint64(1); height <= blocks.Last(); height++ {
+			record, err := blocks.Record(height)
+			require.NoError(t, err)
+			require.NoError(t, record.Verify(config.Genesis.Domain, machine.Head().NextSigners), "block %d", height)
+			executed, err := machine.Execute(&chain.Block{Header: record.Header, Body: record.Body}, ledger.Trust{})
+			require.NoError(t, err, "block %d", height)
+			require.Equal(t, record.Results, executed.Results, "block %d", height)
+			machine.Commit(executed)
+			history = append(history, contents(t, executed)...)
+		}
+		require.Subset(t, history, kept[config.Genesis.Name].history)
+	})
+}
+
+// contents names the kinds of a block's deliveries and events.
+func contents(t *testing.T, executed *ledger.Executed) (kinds []string) {
+	for _, delivery := range executed.Body.Deliveries {
+		if delivery.Packet != nil {
+			kinds = append(kinds, "packet")
+		} else {
+			kinds = append(kinds, "evidence")
+		}
+	}
+	for _, raw := range executed.Results {
+		result, err := codec.DecodeShared[chain.Result](raw)
+		require.NoError(t, err)
+		for _, event := range result.Events {
+			kinds = append(kinds, event.Kind)
+		}
+	}
+	return kinds
+}
+
+// A node survives damage by cutting a file short, so opening without an error proves too little.
+func TestANodeOpensAKeptFolderWhole(t *testing.T) {
+	eachLedger(t, func(t *testing.T, config engine.Config) {
+		before := sizes(t, config.Disk)
+		var warnings strings.Builder
+		world := &isolation{}
+		config.Log = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		config.Clock, config.Network, config.OnFinal, config.OnTurn = world, world, func(engine.Final) {}, func() {}
+		config.Background = func(work, done func()) { work(); done() }
+		e, err := engine.Open(config)
+		require.NoError(t, err)
+		closeAfter(t, e.Close)
+		require.Equal(t, kept[config.Genesis.Name].hasSnapshot, e.Head().Height > 0, "whether it starts from a snapshot")
+
+		last, err := e.Blocks().Header(e.Blocks().Last())
+		require.NoError(t, err)
+		world.now = last.Header.Time
+		e.Start()
+		for range last.Header.Height {
+			e.Tick()
+		}
+		require.NoError(t, e.Err())
+		require.Equal(t, last.Header.Hash(), e.Head().Hash)
+		require.Empty(t, warnings.String())
+		require.Equal(t, before, sizes(t, config.Disk))
+	})
+}
+
+func TestAKeptJournalHoldsTheLastVote(t *testing.T) {
+	eachLedger(t, func(t *testing.T, config engine.Config) {
+		blocks, err := blockstore.Open(config.Disk, blockstore.Options{})
+		require.NoError(t, err)
+		closeAfter(t, blocks.Close)
+		votes, err := signer.Open(config.Disk, config.Genesis.Domain, nil)
+		require.NoError(t, err)
+		closeAfter(t, votes.Close)
+		require.GreaterOrEqual(t, votes.Memory().Position.Height, blocks.Last())
+		require.NotEmpty(t, votes.Memory().Blocks)
+	})
+}
+
+func sizes(t *testing.T, fs disk.FS) map[string]int64 {
+	names, err := fs.List()
+	require.NoError(t, err)
+	all := map[string]int64{}
+	for _, name := range names {
+		file, err := fs.Open(name)
+		require.NoError(t, err)
+		all[name], err = file.Size()
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	return all
+}
+
+// isolation is a stopped clock and a network without peers, so all that a node has is from its disk.
+type isolation struct {
+	engine.Network
+	now chain.Time
+}
+
+func (i *isolation) Now() chain.Time      { return i.now }
+func (*isolation) Uptime() time.Duration  { return 0 }
+func (*isolation) WakeAt(time.Duration)   {}
+func (*isolation) Want([]peer.Target)     {}
+func (*isolation) Know([]chain.PublicKey) {}

@@ -1,0 +1,59 @@
+#!/bin/sh
+# Writes one validator's home, with a short history of everything that a ledger stores, as the
+# archive that later releases must open. Run `make build` first, and commit the archive.
+set -eu
+cd "$(dirname "$0")/.."
+archive=$PWD/internal/compatibility/testdata/${1:?usage: scripts/keep-data.sh VERSION}.tar.gz
+PATH=$PWD/bin:$PATH
+HARBOR_HOME=$(mktemp -d)
+export HARBOR_HOME
+trap 'harbor devnet down >/dev/null 2>&1 || true; rm -rf "$HARBOR_HOME"' EXIT
+kept=$HARBOR_HOME/devnet/v0
+
+await() {
+  tries=0
+  until "$@" >/dev/null 2>&1; do
+    [ $((tries += 1)) -lt 600 ] || { echo "it never happened: $*" >&2; exit 1; }
+    sleep 0.1
+  done
+}
+has_snapshot() { ls "$kept"/data/*-"$1"/state-*; }
+is_slashed() { harbor validator show v1 --json | grep '"settled": *true'; }
+is_paid() { harbor stake show bob --json | grep '"withdrawals": *\[\]'; }
+
+harbor devnet up --detach --validators 2 --consumers 0 --accounts 0 \
+  --set block_interval=50ms --set maturity_period=5s --set trust_period=15s --set unbonding_period=15s
+# With this, v0 is a quorum alone, so the ledgers outlive v1's ban.
+harbor stake delegate --from alice --validator v0 --amount 9000000
+harbor consumer launch tessel --app items --from alice --fund alice=1000 --fund bob=1000 --fund carol=1000 --fee 1
+harbor pay --ledger tessel --from alice --to bob --amount 25 --memo "rent"
+harbor item mint --ledger tessel --from alice --item 7 --attribute kind=sword
+harbor item give --ledger tessel --from alice --item 7 --to bob
+harbor item sell --ledger tessel --from bob --item 7 --price 100
+harbor stake delegate --from bob --validator v1 --amount 4000
+harbor stake redelegate --from bob --validator v1 --to v0 --amount 1000
+harbor stake undelegate --from bob --validator v1 --amount 1000
+harbor-lab fault double-sign --validator v1 --ledger tessel
+await is_slashed
+harbor validator rotate-key v0
+await is_paid
+await has_snapshot provider
+await has_snapshot tessel
+
+# The journals of those 600 blocks would double the archive. A node may start from any disk.
+harbor devnet down
+rm "$kept"/data/*/votes
+harbor devnet up --detach
+
+harbor item buy --ledger tessel --from carol --item 7 --price 100
+harbor item burn --ledger tessel --from carol --item 7
+harbor stake undelegate --from alice --validator v0 --amount 500
+harbor settings vote retire_after=never --from v0
+harbor consumer launch brightwater --app lending --from carol --fund alice=1000 --interest-rate 10%
+harbor loan deposit --ledger brightwater --from alice --amount 1000
+harbor loan borrow --ledger brightwater --from alice --amount 400
+harbor loan repay --ledger brightwater --from alice --amount 100
+harbor devnet down
+
+(cd "$kept" && tar -chf - profile.json validator.toml keys signing genesis states data) | gzip -9 >"$archive"
+echo "Wrote $archive."
