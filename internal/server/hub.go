@@ -98,15 +98,22 @@ func (h *hub) watch(ctx context.Context, w *watcher, ids []chain.TxID) error {
 
 // locate looks for a transaction in the store. It is false while a later block could still hold it.
 func locate(node Node, id chain.TxID) (_ outcome, final bool) {
-	// The head comes first: the search then covers every block up to it.
+	// The newest block is read first: the search then covers every block up to it. While a node
+	// replays its log after a restart, that block is the store's last and not yet the head.
 	head, _ := node.Head()
-	height, index, err := node.Blocks().Find(id)
+	blocks, newest, now := node.Blocks(), head.Height, head.Time
+	if last := blocks.Last(); last > newest {
+		if stored, err := blocks.Header(last); err == nil {
+			newest, now = last, stored.Header.Time
+		}
+	}
+	height, index, err := blocks.Find(id)
 	switch {
 	case err == nil:
 		return outcome{id: id, height: height, index: index}, true
-	case head.Height == 0 || head.Time <= id.Expiry():
+	case newest == 0 || now <= id.Expiry():
 		return outcome{}, false
-	case errors.Is(err, blockstore.ErrAbsent) && head.Height <= node.Blocks().Last():
+	case errors.Is(err, blockstore.ErrAbsent) && newest <= blocks.Last():
 		return outcome{id: id, status: api.StatusExpired}, true
 	}
 	return outcome{id: id, status: api.StatusUnknown}, true
