@@ -10,6 +10,7 @@ import (
 	"harbor/apps/lending"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/staking"
 	"harbor/internal/provider"
 	"harbor/internal/sleep"
 )
@@ -44,31 +45,22 @@ func askProvider[Request, Value any](ctx context.Context, p *program, query *app
 	return answer.Value, err
 }
 
-// askAll follows a paged query from a first request to its end. Take is given each page, and
-// returns the request for the next, or nil.
+// askAll is ask for a paged query.
 func askAll[Request, Page any](ctx context.Context, p *program, name string, query *app.Query[Request, Page], first Request, take func(client.Answer[Page]) *Request) error {
 	ledger, err := p.ledger(ctx, name)
 	if err != nil {
 		return err
 	}
-	for request := &first; request != nil; {
-		page, err := client.Query(ctx, ledger, query, *request)
-		if err != nil {
-			return err
-		}
-		request = take(page)
-	}
-	return nil
+	return client.QueryPages(ctx, ledger, query, first, take)
 }
 
 // ledgerRecords returns every ledger that the provider knows, the provider itself first.
-func (p *program) ledgerRecords(ctx context.Context) (all []provider.Ledger, err error) {
-	err = askAll(ctx, p, chain.ProviderName, provider.LedgersQuery, provider.LedgersRequest{},
-		func(page client.Answer[provider.LedgerList]) *provider.LedgersRequest {
-			all = append(all, page.Value.Ledgers...)
-			return page.Value.Next
-		})
-	return all, err
+func (p *program) ledgerRecords(ctx context.Context) ([]provider.Ledger, error) {
+	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return nil, err
+	}
+	return staking.Ledgers(ctx, ledger)
 }
 
 // ledgerRecord returns what the provider knows of the newest ledger of a name.
@@ -97,13 +89,12 @@ func unknownLedger(name string, cause error) error {
 	return absence{fmt.Sprintf("there is no ledger %q; `harbor status` lists them", name), cause}
 }
 
-func (p *program) validatorRecords(ctx context.Context) (all []provider.Validator, err error) {
-	err = askAll(ctx, p, chain.ProviderName, provider.ValidatorsQuery, provider.ValidatorsRequest{},
-		func(page client.Answer[provider.ValidatorList]) *provider.ValidatorsRequest {
-			all = append(all, page.Value.Validators...)
-			return page.Value.Next
-		})
-	return all, err
+func (p *program) validatorRecords(ctx context.Context) ([]provider.Validator, error) {
+	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return nil, err
+	}
+	return staking.Validators(ctx, ledger)
 }
 
 func (p *program) validatorRecord(ctx context.Context, name string) (provider.ValidatorDetail, error) {

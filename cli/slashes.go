@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/staking"
 	"harbor/internal/console"
 	"harbor/internal/provider"
 )
@@ -49,16 +50,11 @@ func (p *program) slashesCommand() *cobra.Command {
 // lossesOf reads each penalty's charges from the blocks that collected it, since the state keeps
 // only their sum.
 func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, error) {
-	var penalties []provider.Penalty
-	err := askAll(ctx, p, chain.ProviderName, provider.PenaltiesQuery, provider.PenaltiesRequest{},
-		func(page client.Answer[provider.PenaltyList]) *provider.PenaltiesRequest {
-			penalties = append(penalties, page.Value.Penalties...)
-			return page.Value.Next
-		})
+	ledger, err := p.ledger(ctx, chain.ProviderName)
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := p.ledger(ctx, chain.ProviderName)
+	penalties, err := staking.Penalties(ctx, ledger)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,19 @@ func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[
 	return prove(ctx, l, query.Name(), text, func(view *app.View) (Value, error) { return query.Answer(view, request) })
 }
 
+// QueryPages follows a paged query from a first request to its end. Take is given each page, and
+// returns the request for the next, or nil. A later page may be from a later block.
+func QueryPages[Request, Page any](ctx context.Context, l *Ledger, query *app.Query[Request, Page], first Request, take func(Answer[Page]) *Request) error {
+	for request := &first; request != nil; {
+		page, err := Query(ctx, l, query, *request)
+		if err != nil {
+			return err
+		}
+		request = take(page)
+	}
+	return nil
+}
+
 // QueryJSON is Query for a caller that finds the query by name, with app.Application.Query.
 func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []byte) (Answer[json.RawMessage], error) {
 	return prove(ctx, l, query.Name(), request, func(view *app.View) (json.RawMessage, error) {

@@ -10,6 +10,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/staking"
 	"harbor/internal/network"
 	"harbor/internal/provider"
 	"harbor/internal/sleep"
@@ -75,7 +76,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		return nil, err
 	}
 	defer c.Close()
-	ledgers, err := network.Ledgers(ctx, c.Provider())
+	ledgers, err := staking.Ledgers(ctx, c.Provider())
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/staking"
 	"harbor/internal/home"
 	"harbor/internal/provider"
 )
@@ -55,8 +56,8 @@ func isDown(err error) bool {
 
 // Ledgers lists the ledgers that have launched, retired ones too. The provider is first.
 func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
-	records, err := n.records(ctx)
-	for deadline := time.Now().Add(startWithin); isDown(err) && time.Now().Before(deadline); records, err = n.records(ctx) {
+	records, err := staking.Ledgers(ctx, n.Provider())
+	for deadline := time.Now().Add(startWithin); isDown(err) && time.Now().Before(deadline); records, err = staking.Ledgers(ctx, n.Provider()) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	if isDown(err) {
@@ -77,17 +78,6 @@ func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
 		ledgers = append(ledgers, Ledger{ledger, record})
 	}
 	return ledgers, nil
-}
-
-func (n *Network) records(ctx context.Context) (records []provider.Ledger, _ error) {
-	for request := new(provider.LedgersRequest); request != nil; {
-		page, err := client.Query(ctx, n.Provider(), provider.LedgersQuery, *request)
-		if err != nil {
-			return nil, err
-		}
-		records, request = append(records, page.Value.Ledgers...), page.Value.Next
-	}
-	return records, nil
 }
 
 // remembered lists the ledgers whose genesis the home holds. Consumers outlive a provider that is
@@ -148,29 +138,16 @@ func (n *Network) Genesis(ctx context.Context, ledger Ledger) (*chain.Genesis, e
 
 // Active names the validators that are in the set and take delegations.
 func (n *Network) Active(ctx context.Context) (names []string, _ error) {
-	for request := new(provider.ValidatorsRequest); request != nil; {
-		page, err := client.Query(ctx, n.Provider(), provider.ValidatorsQuery, *request)
-		if err != nil {
-			return nil, err
+	validators, err := staking.Validators(ctx, n.Provider())
+	for _, v := range validators {
+		if v.Status == provider.StatusActive {
+			names = append(names, v.Name)
 		}
-		for _, v := range page.Value.Validators {
-			if v.Status == provider.StatusActive {
-				names = append(names, v.Name)
-			}
-		}
-		request = page.Value.Next
 	}
-	return names, nil
+	return names, err
 }
 
 // Penalties lists the provider's records of all penalties, newest first.
-func (n *Network) Penalties(ctx context.Context) (all []provider.Penalty, _ error) {
-	for request := new(provider.PenaltiesRequest); request != nil; {
-		page, err := client.Query(ctx, n.Provider(), provider.PenaltiesQuery, *request)
-		if err != nil {
-			return nil, err
-		}
-		all, request = append(all, page.Value.Penalties...), page.Value.Next
-	}
-	return all, nil
+func (n *Network) Penalties(ctx context.Context) ([]provider.Penalty, error) {
+	return staking.Penalties(ctx, n.Provider())
 }

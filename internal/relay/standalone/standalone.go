@@ -7,13 +7,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/provider"
+	"harbor/client/staking"
 	"harbor/internal/relay"
 	"harbor/internal/sleep"
 )
@@ -54,20 +55,14 @@ func Run(ctx context.Context, network *client.Client, log *slog.Logger) error {
 
 // discover replaces the consumers to serve. After an error they stay as they were.
 func (f *finder) discover(ctx context.Context) error {
-	var secured []provider.Ledger
-	for request := new(provider.LedgersRequest); request != nil; {
-		page, err := client.Query(ctx, f.network.Provider(), provider.LedgersQuery, *request)
-		if err != nil {
-			return err
-		}
-		for _, l := range page.Value.Ledgers {
-			// A retiring consumer still needs its notice, and its evidence is still taken.
-			if l.ID != chain.ProviderID && (l.State == provider.StateRunning || l.State == provider.StateRetiring) {
-				secured = append(secured, l)
-			}
-		}
-		request = page.Value.Next
+	ledgers, err := staking.Ledgers(ctx, f.network.Provider())
+	if err != nil {
+		return err
 	}
+	// A retiring consumer still needs its notice, and its evidence is still taken.
+	secured := slices.DeleteFunc(ledgers, func(l staking.Ledger) bool {
+		return l.ID == chain.ProviderID || l.State != staking.StateRunning && l.State != staking.StateRetiring
+	})
 	serving := make(map[chain.LedgerID]relay.Node, len(secured))
 	for _, l := range secured {
 		if serving[l.ID] = f.serving[l.ID]; serving[l.ID] == nil {

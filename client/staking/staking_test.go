@@ -1,0 +1,79 @@
+package staking_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/client/staking"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/server/servertest"
+)
+
+func TestStakeIsDelegatedAndReadBackVerified(t *testing.T) {
+	network := servertest.New(t, 0)
+	node, checkpoint := network.Serve("provider"), network.Checkpoint()
+	network.Run()
+	c, err := client.New(client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint, Providers: []string{node.URL}}, client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	ctx, provider, alice := t.Context(), c.Provider(), ledgertest.Key("alice")
+	failureOf := func(operation chain.Operation) string {
+		tx, err := provider.Sign(ctx, alice, client.Draft{Operations: []chain.Operation{operation}})
+		require.NoError(t, err)
+		receipt, err := provider.Send(ctx, tx)
+		require.NoError(t, err)
+		return receipt.Failure
+	}
+
+	validators, err := staking.Validators(ctx, provider)
+	require.NoError(t, err)
+	name := validators[0].Name
+	require.Empty(t, failureOf(staking.Delegate.With(staking.StakeChange{Validator: name, Amount: 10})))
+	require.Equal(t, app.FailureCode(staking.ErrInsufficientStake), failureOf(staking.Undelegate.With(staking.StakeChange{Validator: name, Amount: 11})))
+
+	stake, err := client.Query(ctx, provider, staking.StakeQuery, staking.StakeRequest{Account: alice.Address()})
+	require.NoError(t, err)
+	require.Equal(t, []staking.Delegation{{Validator: name, Amount: 10}}, stake.Value.Delegations)
+}
+
+func TestEveryQueryAndEveryTypeInOneHasAPublicName(t *testing.T) {
+	file, err := parser.ParseFile(token.NewFileSet(), "queries.go", nil, parser.SkipObjectResolution)
+	require.NoError(t, err)
+	declared := map[string]bool{}
+	ast.Inspect(file, func(node ast.Node) bool {
+		if name, ok := node.(*ast.Ident); ok {
+			declared[strings.ToLower(name.Name)] = true
+		}
+		return true
+	})
+	// A Deadline is called a Point where it is defined.
+	declared["point"] = declared["deadline"]
+
+	var visit func(reflect.Type)
+	visit = func(kind reflect.Type) {
+		switch {
+		case kind.Kind() == reflect.Pointer || kind.Kind() == reflect.Slice:
+			visit(kind.Elem())
+		case strings.HasPrefix(kind.PkgPath(), "harbor/internal/"):
+			require.True(t, declared[strings.ToLower(kind.Name())], "%v has no public name", kind)
+			for field := range kind.Fields() {
+				visit(field.Type)
+			}
+		}
+	}
+	for _, query := range staking.Application.Queries {
+		require.True(t, declared[query.Name()+"query"], "the query %s has no public name", query.Name())
+		answer := reflect.ValueOf(query).MethodByName("Answer").Type()
+		visit(answer.In(1))
+		visit(answer.Out(0))
+	}
+}
