@@ -12,8 +12,8 @@ import (
 	"harbor/apps/lending"
 	"harbor/chain"
 	"harbor/internal/console"
+	"harbor/internal/disk"
 	"harbor/internal/firststate"
-	"harbor/internal/state"
 )
 
 // A funding is the flags that say what a new ledger starts with.
@@ -53,7 +53,7 @@ func (f *funding) build(application *app.Application, launcher chain.Address) (f
 		f.terms.Treasury = launcher
 		prepare = append(prepare, func(store app.Store) error { return lending.SetTerms(store, f.terms) })
 	case f.predecessor != "":
-		tree, err := loadFirstState(f.predecessor)
+		tree, err := disk.Read(f.predecessor, firststate.Load)
 		if err != nil {
 			return nil, root, fmt.Errorf("--state: %w; make the file with `harbor consumer export`", err)
 		}
@@ -99,25 +99,4 @@ func (f *funding) readGrants() (grants []firststate.Grant, _ error) {
 		grants = append(grants, listed...)
 	}
 	return grants, nil
-}
-
-// loadFirstState reads and checks a first state's file.
-func loadFirstState(path string) (tree *state.Tree, err error) {
-	err = readWhole(path, func(file *os.File, size int64) (err error) {
-		tree, _, err = firststate.Load(file, size)
-		return err
-	})
-	return tree, err
-}
-
-func readWhole(path string, read func(file *os.File, size int64) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	info, err := file.Stat()
-	if err == nil {
-		err = read(file, info.Size())
-	}
-	return errors.Join(err, file.Close())
 }

@@ -15,11 +15,11 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/console"
+	"harbor/internal/disk"
 	"harbor/internal/firststate"
 	"harbor/internal/home"
 	"harbor/internal/provider"
 	"harbor/internal/snapshot"
-	"harbor/internal/state"
 )
 
 func (p *program) approveCommand() *cobra.Command {
@@ -62,7 +62,7 @@ func (p *program) checkFirstState(ctx context.Context, root chain.Hash) error {
 		if err := ledger.GetFirstState(ctx, root, path); err != nil {
 			return err
 		}
-		_, err := loadFirstState(path)
+		_, err := disk.Read(path, firststate.Load)
 		return err
 	})
 }
@@ -128,14 +128,7 @@ func (e *export) write(ctx context.Context, ledger *client.Ledger, scratch strin
 		return err
 	}
 	e.reading = reading{ledger.Name(), header.Header.Height, header.Header.Time}
-	var whole *state.Tree
-	err = readWhole(scratch, func(file *os.File, size int64) error {
-		opened, err := snapshot.Open(file, size)
-		if err == nil {
-			whole, err = opened.Load()
-		}
-		return err
-	})
+	whole, err := disk.Read(scratch, snapshot.Load)
 	if err != nil {
 		return err
 	}

@@ -146,11 +146,7 @@ func (l *Ledger) reloaded() *state.Tree {
 	if err := snapshot.Write(&file, version, nil); err != nil {
 		l.t.Fatalf("the state cannot be written as a snapshot: %v", err)
 	}
-	opened, err := snapshot.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
-	if err != nil {
-		l.t.Fatalf("the state's snapshot cannot be opened: %v", err)
-	}
-	tree, err := opened.Load()
+	tree, err := snapshot.Load(bytes.NewReader(file.Bytes()), int64(file.Len()))
 	if err != nil {
 		l.t.Fatalf("the state's snapshot cannot be loaded: %v", err)
 	}

@@ -78,13 +78,12 @@ func Verify(file io.ReaderAt, size int64) (chain.Hash, error) {
 }
 
 // Load is Verify, and also builds the state.
-func Load(file io.ReaderAt, size int64) (*state.Tree, chain.Hash, error) {
+func Load(file io.ReaderAt, size int64) (*state.Tree, error) {
 	opened, err := openVerified(file, size)
 	if err != nil {
-		return nil, chain.Hash{}, err
+		return nil, err
 	}
-	tree, err := opened.Load()
-	return tree, opened.Root(), err
+	return opened.Load()
 }
 
 func openVerified(file io.ReaderAt, size int64) (*snapshot.File, error) {

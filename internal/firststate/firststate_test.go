@@ -32,7 +32,7 @@ func fileOf(t testing.TB, edits ...func(app.Store) error) ([]byte, chain.Hash) {
 	return file.Bytes(), root
 }
 
-func load(file []byte) (*state.Tree, chain.Hash, error) {
+func load(file []byte) (*state.Tree, error) {
 	return firststate.Load(bytes.NewReader(file), int64(len(file)))
 }
 
@@ -44,9 +44,9 @@ func TestABuiltStateLoadsWithItsBalances(t *testing.T) {
 		written, err := firststate.Write(&file, built)
 		require.NoError(t, err)
 
-		tree, root, err := load(file.Bytes())
+		tree, err := load(file.Bytes())
 		require.NoError(t, err)
-		require.Equal(t, written, root)
+		require.Equal(t, written, tree.Root())
 		view := app.NewView(tree.Pin(), app.Namespace, app.Moment{})
 		require.Equal(t, view.Supply(), view.Balance(alice))
 		require.Equal(t, grants != nil, view.Supply() == chain.MaxAmount)
@@ -70,16 +70,16 @@ func TestAStateThatTheBankCouldNotHaveWrittenIsRefused(t *testing.T) {
 		"a sum past the limit": {entry(bobsKey, binary.AppendUvarint(nil, chain.MaxAmount)), "sum of the balances"},
 	} {
 		file, _ := fileOf(t, c.edit)
-		_, _, err := load(file)
+		_, err := load(file)
 		require.ErrorContains(t, err, c.want, name)
 	}
 }
 
 func TestAnOversizedOrCutFileIsRefused(t *testing.T) {
 	file, _ := fileOf(t)
-	_, _, err := firststate.Load(bytes.NewReader(file), firststate.MaxBytes+1)
+	_, err := firststate.Load(bytes.NewReader(file), firststate.MaxBytes+1)
 	require.ErrorContains(t, err, "over the limit")
-	_, _, err = load(file[:len(file)-1])
+	_, err = load(file[:len(file)-1])
 	require.ErrorContains(t, err, "cannot be read")
 }
 
@@ -100,10 +100,10 @@ func FuzzLoadAcceptsOnlyAStateWithItsOwnRoot(f *testing.F) {
 	file, _ := fileOf(f, entry("a/items/7", nil))
 	f.Add(file)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if tree, root, err := load(file); err == nil {
+		if tree, err := load(file); err == nil {
 			rebuilt, err := firststate.Build(nil, firststate.Inherit(tree.Pin()))
 			require.NoError(t, err)
-			require.Equal(t, root, rebuilt.Pin().Root())
+			require.Equal(t, tree.Root(), rebuilt.Pin().Root())
 		}
 	})
 }

@@ -71,11 +71,8 @@ func (f *File) checkState() error {
 	if len(f.FirstState) == 0 {
 		return nil
 	}
-	opened, err := snapshot.Open(bytes.NewReader(f.FirstState), int64(len(f.FirstState)))
-	if err == nil {
-		_, err = opened.Load()
-	}
-	if err != nil || opened.Root() != f.Genesis.FirstState {
+	tree, err := snapshot.Load(bytes.NewReader(f.FirstState), int64(len(f.FirstState)))
+	if err != nil || tree.Root() != f.Genesis.FirstState {
 		return errors.New("its first state is not the one that its genesis names")
 	}
 	return nil

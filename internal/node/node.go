@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,20 +148,7 @@ func (n *Node) startEngine() (err error) {
 }
 
 func (n *Node) loadFirstState() (*state.Tree, error) {
-	file, err := os.Open(n.config.FirstState)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close() //nolint:errcheck // It is only read.
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	opened, err := snapshot.Open(file, info.Size())
-	if err != nil {
-		return nil, err
-	}
-	return opened.Load()
+	return disk.Read(n.config.FirstState, snapshot.Load)
 }
 
 // with calls the engine under the hold, unless it never opened.

@@ -48,6 +48,15 @@ func Open(r io.ReaderAt, size int64) (*File, error) {
 	return f, nil
 }
 
+// Load opens a snapshot and builds its state, for a caller that needs nothing else of the file.
+func Load(r io.ReaderAt, size int64) (*state.Tree, error) {
+	f, err := Open(r, size)
+	if err != nil {
+		return nil, err
+	}
+	return f.Load()
+}
+
 func (f *File) readFooter(end int64) error {
 	tail, err := f.readPart(nil, end, end+tailBytes)
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"os/exec"
 	"slices"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/disk"
 	"harbor/internal/firststate"
 	"harbor/internal/network"
 	"harbor/internal/provider"
@@ -155,18 +156,14 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 	if err := l.fetchState(ctx, c, listed); err != nil {
 		return err
 	}
-	file, err := os.Open(l.Home.StatePath(listed.FirstState))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }() // It was only read.
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	root, err := firststate.Verify(file, info.Size())
-	if l.checked, l.verdict = true, err; err == nil && root != listed.FirstState {
-		l.verdict = fmt.Errorf("%s is not the first state that it names", file.Name())
+	path := l.Home.StatePath(listed.FirstState)
+	root, err := disk.Read(path, func(file io.ReaderAt, size int64) (chain.Hash, error) {
+		// A file that could not be opened has no verdict yet, and is tried again.
+		l.checked = true
+		return firststate.Verify(file, size)
+	})
+	if l.verdict = err; err == nil && root != listed.FirstState {
+		l.verdict = fmt.Errorf("%s is not the first state that it names", path)
 	}
 	return l.verdict
 }

@@ -1,11 +1,9 @@
 package audit
 
 import (
-	"errors"
-	"os"
-
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/disk"
 	"harbor/internal/provider"
 	"harbor/internal/snapshot"
 )
@@ -53,21 +51,8 @@ func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement
 }
 
 // loadStatement lists the state in a snapshot file.
-func loadStatement(path string, at app.Moment) (_ *statement, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	opened, err := snapshot.Open(file, info.Size())
-	if err != nil {
-		return nil, err
-	}
-	tree, err := opened.Load()
+func loadStatement(path string, at app.Moment) (*statement, error) {
+	tree, err := disk.Read(path, snapshot.Load)
 	if err != nil {
 		return nil, err
 	}

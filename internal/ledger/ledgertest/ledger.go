@@ -75,9 +75,7 @@ func (n *Network) save(version *state.Version) []byte {
 }
 
 func (n *Network) load(file []byte) *state.Tree {
-	opened, err := snapshot.Open(bytes.NewReader(file), int64(len(file)))
-	require.NoError(n.t, err)
-	tree, err := opened.Load()
+	tree, err := snapshot.Load(bytes.NewReader(file), int64(len(file)))
 	require.NoError(n.t, err)
 	return tree
 }
