@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
-	"strconv"
 
 	"harbor/api"
 	"harbor/chain"
@@ -114,8 +112,8 @@ func (p *Profile) urlsOf(name string, slot uint8) []string {
 	var urls []string
 	for _, text := range p.Providers {
 		base, _ := api.ParseURL(text)
-		if port, err := strconv.Atoi(base.Port()); err == nil {
-			base.Host = net.JoinHostPort(base.Hostname(), strconv.Itoa(port+int(slot)))
+		if address, ok := chain.SlotAddress(base.Host, slot); ok {
+			base.Host = address
 			urls = append(urls, base.String())
 		}
 	}

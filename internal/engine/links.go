@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"harbor/chain"
@@ -157,7 +155,7 @@ func (e *Engine) chooseTargets() {
 	for i := range members {
 		member := members[(int(e.config.Salt)+e.links.turn+i)%len(members)]
 		known = append(known, member.Key)
-		address, ok := slotAddress(member.Address, e.config.Genesis.Slot)
+		address, ok := chain.SlotAddress(member.Address, e.config.Genesis.Slot)
 		if ok && (len(e.config.Keys) > 0 || i < followerLinks) {
 			targets = append(targets, peer.Target{Key: member.Key, Address: address})
 		}
@@ -172,14 +170,4 @@ func (e *Engine) chooseTargets() {
 	}
 	e.config.Network.Know(known)
 	e.config.Network.Want(targets)
-}
-
-// slotAddress adds a ledger's slot to a validator's base port.
-func slotAddress(base string, slot uint8) (string, bool) {
-	host, port, err := net.SplitHostPort(base)
-	if err != nil {
-		return "", false
-	}
-	number, err := strconv.ParseUint(port, 10, 16)
-	return net.JoinHostPort(host, strconv.FormatUint(number+uint64(slot), 10)), err == nil
 }

@@ -80,13 +80,12 @@ var addressPattern = regexp.MustCompile(`^(?:[A-Za-z0-9][A-Za-z0-9._-]{0,119}|\[
 
 // CheckAddress refuses what is not a host and a base port with room above it for every slot.
 func CheckAddress(address string) error {
-	const highestPort = 1<<16 - chain.MaxLedgers
 	if match := addressPattern.FindStringSubmatch(address); match != nil {
-		if port, _ := strconv.Atoi(match[1]); port <= highestPort {
+		if port, _ := strconv.Atoi(match[1]); port <= chain.MaxBasePort {
 			return nil
 		}
 	}
-	return fmt.Errorf("address %.140q must be a host and a port from 1 to %d, such as node.example.org:26600", address, highestPort)
+	return fmt.Errorf("address %.140q must be a host and a port from 1 to %d, such as node.example.org:26600", address, chain.MaxBasePort)
 }
 
 // A KeyRotation gives a validator a new signing key.

@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"fmt"
-	"math"
 	"net"
 	"regexp"
 	"strconv"
@@ -17,8 +16,6 @@ type Endpoint struct {
 	Port uint16
 }
 
-const highestBasePort = math.MaxUint16 - chain.MaxLedgers + 1
-
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]{0,120}$`)
 
 // ParseEndpoint reads host:port.
@@ -28,8 +25,8 @@ func ParseEndpoint(text string) (Endpoint, error) {
 	}
 	host, digits, err := net.SplitHostPort(text)
 	port, _ := strconv.ParseUint(digits, 10, 16)
-	if err != nil || !hostPattern.MatchString(host) || port == 0 || port > highestBasePort {
-		return Endpoint{}, fmt.Errorf("%.130q is not host:port with a port from 1 to %d", text, highestBasePort)
+	if err != nil || !hostPattern.MatchString(host) || port == 0 || port > chain.MaxBasePort {
+		return Endpoint{}, fmt.Errorf("%.130q is not host:port with a port from 1 to %d", text, chain.MaxBasePort)
 	}
 	return Endpoint{host, uint16(port)}, nil
 }
@@ -39,10 +36,8 @@ func (e Endpoint) IsZero() bool { return e == Endpoint{} }
 
 // At returns the host and port of the ledger in a slot.
 func (e Endpoint) At(slot uint8) string {
-	if e.IsZero() {
-		return ""
-	}
-	return net.JoinHostPort(e.Host, strconv.Itoa(int(e.Port)+int(slot)))
+	address, _ := chain.SlotAddress(e.String(), slot) // Only nowhere has none.
+	return address
 }
 
 // URL returns the address of the API of the ledger in a slot.
@@ -59,7 +54,12 @@ func (e Endpoint) local() Endpoint {
 	return Endpoint{"127.0.0.1", e.Port}
 }
 
-func (e Endpoint) String() string { return e.At(0) }
+func (e Endpoint) String() string {
+	if e.IsZero() {
+		return ""
+	}
+	return net.JoinHostPort(e.Host, strconv.Itoa(int(e.Port)))
+}
 
 // MarshalText writes host:port.
 func (e Endpoint) MarshalText() ([]byte, error) { return []byte(e.String()), nil }

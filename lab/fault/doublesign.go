@@ -10,7 +10,6 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/peer"
-	"harbor/internal/supervisor"
 	"harbor/internal/wire"
 	"harbor/lab/netview"
 )
@@ -69,8 +68,8 @@ func (d *Devnet) DoubleSign(ctx context.Context, validator string, ledger netvie
 	var peers []peer.Target
 	for _, other := range set.Members() {
 		// The validator's own node would take the link for a twin and stop signing, which is another fault.
-		if base, err := supervisor.ParseEndpoint(other.Address); err == nil && other.Name != validator {
-			peers = append(peers, peer.Target{Key: other.Key, Address: base.At(ledger.Record.Slot)})
+		if address, ok := chain.SlotAddress(other.Address, ledger.Record.Slot); ok && other.Name != validator {
+			peers = append(peers, peer.Target{Key: other.Key, Address: address})
 		}
 	}
 	if offence.Peers, err = spread(ctx, ledger.Domain(), keys[at], peers, offence.Evidence); err == nil && offence.Peers == 0 {
