@@ -14,6 +14,7 @@ import (
 	"harbor/internal/console"
 	"harbor/internal/disk"
 	"harbor/internal/firststate"
+	"harbor/internal/grants"
 )
 
 // A funding is the flags that say what a new ledger starts with.
@@ -39,7 +40,7 @@ func (p *program) funding(command *cobra.Command) *funding {
 
 // build returns the first state's file and its root.
 func (f *funding) build(application *app.Application, launcher chain.Address) (file []byte, root chain.Hash, err error) {
-	grants, err := f.readGrants()
+	granted, err := f.readGrants()
 	if err != nil {
 		return nil, root, err
 	}
@@ -59,11 +60,11 @@ func (f *funding) build(application *app.Application, launcher chain.Address) (f
 		}
 		prepare = append(prepare, firststate.Inherit(tree.Pin()))
 	}
-	if len(grants) == 0 && f.predecessor == "" {
+	if len(granted) == 0 && f.predecessor == "" {
 		f.p.Progress("Without --fund the ledger has no funds, and only the launcher has an account.")
-		grants = []firststate.Grant{{Account: launcher}}
+		granted = []firststate.Grant{{Account: launcher}}
 	}
-	tree, err := firststate.Build(grants, prepare...)
+	tree, err := firststate.Build(granted, prepare...)
 	if err != nil {
 		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)
 	}
@@ -74,20 +75,20 @@ func (f *funding) build(application *app.Application, launcher chain.Address) (f
 	return written.Bytes(), root, err
 }
 
-func (f *funding) readGrants() (grants []firststate.Grant, _ error) {
+func (f *funding) readGrants() (all []firststate.Grant, _ error) {
 	for _, text := range f.grants {
-		grant, err := firststate.ParseGrant(text, f.p.Home.Account)
+		grant, err := grants.Parse(text, f.p.Home.Account)
 		if err != nil {
 			return nil, fmt.Errorf("--fund: %w", err)
 		}
-		grants = append(grants, grant)
+		all = append(all, grant)
 	}
 	for _, path := range f.files {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, fmt.Errorf("--fund-file: %w", err)
 		}
-		listed, err := firststate.ReadFunding(file, f.p.Home.Account)
+		listed, err := grants.Read(file, f.p.Home.Account)
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -96,7 +97,7 @@ func (f *funding) readGrants() (grants []firststate.Grant, _ error) {
 			total += grant.Amount
 		}
 		f.p.Progress("%s funds %s accounts with %s in all.", path, console.Amount(uint64(len(listed))), console.Amount(total))
-		grants = append(grants, listed...)
+		all = append(all, listed...)
 	}
-	return grants, nil
+	return all, nil
 }

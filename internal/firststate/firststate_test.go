@@ -14,6 +14,8 @@ import (
 	"harbor/internal/state"
 )
 
+var alice, bob = chain.Address{1}, chain.Address{2}
+
 func entry(key string, value []byte) func(app.Store) error {
 	return func(store app.Store) error {
 		store.Set([]byte(key), value, nil)

@@ -1,9 +1,11 @@
-package firststate
+package grants
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"harbor/internal/firststate"
 )
 
 // The titles by which a header names the two columns. Only these make a row a header, so that a
@@ -56,9 +58,9 @@ func columnsTitled(r row, titles []string) (columns []int) {
 	return columns
 }
 
-func (l layout) grant(r row, resolve Resolver) (Grant, error) {
+func (l layout) grant(r row, resolve Resolver) (firststate.Grant, error) {
 	if len(r.cells) > l.width {
-		return Grant{}, fmt.Errorf("there are %d columns, not %d; write amounts without separators, "+
+		return firststate.Grant{}, fmt.Errorf("there are %d columns, not %d; write amounts without separators, "+
 			"and put a header such as account,amount,note above any other columns", len(r.cells), l.width)
 	}
 	grant, err := parseGrant(r.cell(l.account), r.cell(l.amount), resolve)

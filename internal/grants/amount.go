@@ -1,4 +1,4 @@
-package firststate
+package grants
 
 import (
 	"errors"

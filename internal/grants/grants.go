@@ -1,4 +1,6 @@
-package firststate
+// Package grants reads who is to hold how much on a new ledger, as a person types it or a
+// spreadsheet saves it.
+package grants
 
 import (
 	"bytes"
@@ -14,45 +16,46 @@ import (
 	"golang.org/x/text/transform"
 
 	"harbor/chain"
+	"harbor/internal/firststate"
 )
 
-// MaxFundingBytes bounds a funding file. It is room for a few million accounts.
-const MaxFundingBytes = 256 << 20
+// maxFileBytes bounds a funding file. It is room for a few million accounts.
+const maxFileBytes = 256 << 20
 
 // A Resolver turns the text that names an account, such as a key's name, into its address.
 type Resolver func(text string) (chain.Address, error)
 
-// ParseGrant reads "account=amount".
-func ParseGrant(text string, resolve Resolver) (Grant, error) {
+// Parse reads "account=amount".
+func Parse(text string, resolve Resolver) (firststate.Grant, error) {
 	account, amount, found := strings.Cut(text, "=")
 	if !found {
-		return Grant{}, fmt.Errorf("%.80q is not of the form alice=1000", text)
+		return firststate.Grant{}, fmt.Errorf("%.80q is not of the form alice=1000", text)
 	}
 	return parseGrant(strings.TrimSpace(account), strings.TrimSpace(amount), resolve)
 }
 
-func parseGrant(account, amount string, resolve Resolver) (grant Grant, err error) {
+func parseGrant(account, amount string, resolve Resolver) (grant firststate.Grant, err error) {
 	if account == "" {
-		return Grant{}, errors.New("the account is missing")
+		return firststate.Grant{}, errors.New("the account is missing")
 	}
 	if grant.Account, err = resolve(account); err != nil {
-		return Grant{}, err
+		return firststate.Grant{}, err
 	}
 	grant.Amount, err = parseAmount(amount)
 	return grant, err
 }
 
-// ReadFunding reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
+// Read reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
 // it has just those two columns. With one, it may have others, in any order, and a title above.
 // What could be read in two ways is refused, with its row.
-func ReadFunding(file io.Reader, resolve Resolver) ([]Grant, error) {
+func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
 	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, decoder), MaxFundingBytes+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, decoder), maxFileBytes+1))
 	switch {
 	case err != nil:
 		return nil, err
-	case len(text) > MaxFundingBytes:
-		return nil, fmt.Errorf("the file is over the limit of %d MiB", MaxFundingBytes>>20)
+	case len(text) > maxFileBytes:
+		return nil, fmt.Errorf("the file is over the limit of %d MiB", maxFileBytes>>20)
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, errors.New("the file is not text; save it from the spreadsheet as CSV")
 	}
@@ -66,7 +69,7 @@ func ReadFunding(file io.Reader, resolve Resolver) ([]Grant, error) {
 		return nil, err
 	}
 
-	grants := make([]Grant, 0, len(rows))
+	grants := make([]firststate.Grant, 0, len(rows))
 	funded := make(map[chain.Address]int, len(rows))
 	var total uint64
 	for _, r := range rows {

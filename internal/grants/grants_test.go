@@ -1,4 +1,4 @@
-package firststate_test
+package grants_test
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/firststate"
+	"harbor/internal/grants"
 )
 
 var alice, bob = chain.Address{1}, chain.Address{2}
@@ -44,9 +45,9 @@ var sameFunding = map[string]string{
 
 func TestAFundingFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 	for name, text := range sameFunding {
-		grants, err := firststate.ReadFunding(strings.NewReader(text), resolve)
+		listed, err := grants.Read(strings.NewReader(text), resolve)
 		require.NoError(t, err, name)
-		require.Equal(t, []firststate.Grant{{alice, 1_500_000}, {bob, 25}}, grants, name)
+		require.Equal(t, []firststate.Grant{{Account: alice, Amount: 1_500_000}, {Account: bob, Amount: 25}}, listed, name)
 	}
 }
 
@@ -77,17 +78,17 @@ func TestADoubtfulFundingFileIsRefusedWithTheRowAndTheCause(t *testing.T) {
 		"alice,1\n\"bob,2\n":                "row 2: a quotation mark",
 		"account,amount,balance\nalice,1,2": "row 1: several columns",
 	} {
-		_, err := firststate.ReadFunding(strings.NewReader(text), resolve)
+		_, err := grants.Read(strings.NewReader(text), resolve)
 		require.Error(t, err, "%q", text)
 		require.Regexp(t, want, err.Error(), "%q", text)
 	}
 }
 
 func TestAGrantOnTheCommandLineIsAnAccountAndAnAmount(t *testing.T) {
-	grant, err := firststate.ParseGrant("alice=1000", resolve)
+	grant, err := grants.Parse("alice=1000", resolve)
 	require.NoError(t, err)
 	require.Equal(t, firststate.Grant{Account: alice, Amount: 1000}, grant)
-	_, err = firststate.ParseGrant("alice", resolve)
+	_, err = grants.Parse("alice", resolve)
 	require.ErrorContains(t, err, "alice=1000")
 }
 
@@ -96,8 +97,8 @@ func FuzzFundingThatIsReadCanBeBuilt(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if grants, err := firststate.ReadFunding(strings.NewReader(text), resolve); err == nil {
-			_, err = firststate.Build(grants)
+		if listed, err := grants.Read(strings.NewReader(text), resolve); err == nil {
+			_, err = firststate.Build(listed)
 			require.NoError(t, err)
 		}
 	})
