@@ -1,10 +1,10 @@
-# build, demo and test need only Go and make.
+# build, demo and test need only Go and make; test also uses curl, ps and tar.
 
 GO_BUILD  := CGO_ENABLED=0 go build -trimpath
 BUF       := go tool -modfile=tools/go.mod buf
 LINT_TAG  := v2.15.0
 LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
-VERSION   ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unreleased)
+VERSION   := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cli/version.go)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
 .PHONY: build demo test race model lint generate web web-check web-test dist clean
@@ -17,8 +17,9 @@ build:
 demo: build
 	@sh scripts/demo.sh
 
+# No result is cached, since some tests build programs whose source the cache does not see.
 test:
-	go test -timeout 20m ./...
+	go test -count=1 -timeout 20m ./...
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes.
 race:
@@ -63,7 +64,7 @@ dist-%: ARCHIVE = harbor-$(VERSION)-$*
 dist-%:
 	rm -rf dist/$(ARCHIVE)
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -ldflags '-s -w' -o dist/$(ARCHIVE)/ ./cmd/...
-	cp -R $(wildcard LICENSE README.md CHANGELOG.md) deploy docs dist/$(ARCHIVE)/
+	cp -R LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)/
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -r dist/$(ARCHIVE)
 

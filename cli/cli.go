@@ -41,8 +41,9 @@ func newProgram(c *console.Console, own []*app.Application) *program {
 
 func (p *program) root() *cobra.Command {
 	root := &cobra.Command{
-		Use:   "harbor",
-		Short: "Use and run ledgers that share one set of validators",
+		Use:     "harbor",
+		Short:   "Use and run ledgers that share one set of validators",
+		Version: release,
 		Example: `  harbor devnet up --detach
   harbor pay --ledger quill --from alice --to bob --amount 25
   harbor status`,

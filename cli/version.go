@@ -11,18 +11,26 @@ import (
 	"harbor/internal/console"
 )
 
+// release is the newest entry of CHANGELOG.md. The Makefile reads it from here.
+const release = "0.1.0"
+
 // A build is what this program can run. A supervisor reads it from each program that it is given.
 type build struct {
 	Version      string            `json:"version"`
+	Commit       string            `json:"commit,omitempty"`
 	Go           string            `json:"go"`
 	Format       int               `json:"format"`
 	Applications map[string]uint32 `json:"applications"`
 }
 
 func (p *program) build() build {
-	b := build{Version: "unknown", Go: runtime.Version(), Format: int(chain.FormatVersion), Applications: map[string]uint32{}}
+	b := build{Version: release, Go: runtime.Version(), Format: int(chain.FormatVersion), Applications: map[string]uint32{}}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		b.Version = info.Main.Version
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				b.Commit = setting.Value
+			}
+		}
 	}
 	for _, name := range p.applicationNames() {
 		if application, err := p.application(name); err == nil {
@@ -41,6 +49,9 @@ func (p *program) versionCommand() *cobra.Command {
 			b := p.build()
 			return p.Print(b, func(w io.Writer) {
 				console.Row(w, "Version", b.Version)
+				if b.Commit != "" {
+					console.Row(w, "Commit", b.Commit)
+				}
 				console.Row(w, "Built with", b.Go)
 				console.Row(w, "Format", b.Format)
 				for _, name := range p.applicationNames() {
