@@ -65,7 +65,7 @@ var refusalAdvice = map[string]string{
 	"fee_too_low":       "fund the sender, or raise --max-fee",
 	"invalid_operation": "check the arguments, and the ledger's application in `harbor consumer list`",
 	"pool_full":         "try again shortly",
-	"halted":            "see `harbor status`, and try again when the ledger is running",
+	"halted":            "see `harbor status`, and unless the ledger is retired, try again when it is running",
 	"expired":           "sign it again",
 }
 

@@ -152,6 +152,7 @@ After pending or unknown it may still be saved, so do not sign it afresh yet.`,
 func (r *txReport) describe(w io.Writer, book addressBook) {
 	console.Row(w, "Status", r.Status)
 	if r.Receipt == nil {
+		console.Row(w, "Ledger", r.Ledger+"; if it was signed for another, ask that one")
 		console.Row(w, "Expiry", r.Expiry)
 		return
 	}

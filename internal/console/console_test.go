@@ -35,6 +35,7 @@ func TestEveryFailureIsOneLineWithItsCause(t *testing.T) {
 	for line, want := range map[string]string{
 		"bogus":                  `unknown command "bogus"; see ` + "`tool --help`",
 		"thing shw --name x":     "did you mean show?",
+		"thing --json":           "a command is missing",
 		"thing show":             "NAME is missing",
 		"thing show a b":         `unexpected argument "b"`,
 		"thing show a --colour":  "unknown flag: --colour; see `tool thing show --help`",

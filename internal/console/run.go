@@ -54,7 +54,7 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	root.SetErr(c.Err)
 	root.SetArgs(append([]string{}, arguments...))
 	root.InitDefaultCompletionCmd()
-	checkArguments(root)
+	c.checkArguments(root)
 
 	err := root.ExecuteContext(ctx)
 	if c.connection != nil {
@@ -82,12 +82,17 @@ func misuse(command *cobra.Command, err error) error {
 
 // checkArguments makes every wrong word a failure. Left alone, cobra answers an unknown
 // subcommand with help and exit code 0.
-func checkArguments(command *cobra.Command) {
+func (c *Console) checkArguments(command *cobra.Command) {
 	check := command.Args
 	switch {
 	case command.HasSubCommands() && !command.Runnable():
 		check = knownSubcommand
-		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		command.RunE = func(command *cobra.Command, _ []string) error {
+			if c.JSON {
+				return misuse(command, errors.New("a command is missing"))
+			}
+			return command.Help()
+		}
 		// So that a mistyped verb is blamed, not the flags of the verb that was meant.
 		command.SetFlagErrorFunc(func(failed *cobra.Command, err error) error {
 			if unknown := knownSubcommand(command, failed.Flags().Args()); failed == command && unknown != nil {
@@ -105,7 +110,7 @@ func checkArguments(command *cobra.Command) {
 		return nil
 	}
 	for _, child := range command.Commands() {
-		checkArguments(child)
+		c.checkArguments(child)
 	}
 }
 

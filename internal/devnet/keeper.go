@@ -87,7 +87,7 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 	var supervisors sync.WaitGroup
 	defer supervisors.Wait()
 	defer cancel()
-	k.progress("Starting %d validators, each with %d ledgers", plan.Operators(), plan.Consumers+1)
+	k.progress("Starting %d validators, each with a node for every ledger", plan.Operators())
 	start := &startup{keeper: k, plan: plan, began: time.Now(), failures: make(chan error, 1)}
 	command := child.Command{Program: k.program, Env: supervisor.Tuning(plan.processes()), TimerSlack: supervisor.TimerSlack(plan.processes())}
 	for _, name := range plan.Names() {
