@@ -17,8 +17,10 @@ const (
 	heartbeatsPerPeriod = 15
 	longestHeartbeat    = 30 * chain.Second
 	// The pause grows by as much again for so many signatures, which shows only under short periods.
-	// The largest set still has two heartbeats a period.
-	cheapSignatures = 48
+	// The largest set still has two heartbeats a period. Acknowledgements give way sooner, since the
+	// provider checks every consumer's.
+	heartbeatSignatures       = 48
+	acknowledgementSignatures = 20
 )
 
 // A Source is a ledger whose log is to be carried.
@@ -104,8 +106,12 @@ func (p *Place) wants(certified *chain.CertifiedHeader) bool {
 	}
 	// Either ledger may have stopped, so the later of their times is the one that tells the age.
 	age := max(header.Time, p.Now).Since(p.Time)
-	pause := min(p.Settings.TrustPeriod, p.Settings.MaturityPeriod) / heartbeatsPerPeriod
-	return age >= min(pause*chain.Duration(1+len(certified.Certificate.Signatures)/cheapSignatures), longestHeartbeat)
+	period, step := min(p.Settings.TrustPeriod, p.Settings.MaturityPeriod), heartbeatSignatures
+	if header.Ledger != chain.ProviderID {
+		period, step = min(period, p.Settings.RetireAfter), acknowledgementSignatures
+	}
+	pause := period / heartbeatsPerPeriod * chain.Duration(1+len(certified.Certificate.Signatures)/step)
+	return age >= min(pause, longestHeartbeat)
 }
 
 func fitPacket(entries []chain.Bytes) []chain.Bytes {

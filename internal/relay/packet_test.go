@@ -167,3 +167,19 @@ func TestASourceThatLiesOrLacksEntriesGivesAnErrorAndNoPacket(t *testing.T) {
 		require.Nil(t, packet)
 	}
 }
+
+func TestALargeSetsAcknowledgementsAreRarerStill(t *testing.T) {
+	n, quill := start(t, 75, chain.DevnetSettings())
+	pass := func(span chain.Duration) {
+		for range span / chain.Second {
+			n.Provider.Relay(quill)
+			n.Step()
+		}
+	}
+	pass(40 * chain.Second)
+	require.NotNil(t, carry(t, quill, n.Provider))
+	pass(7 * chain.Second)
+	require.Nil(t, carry(t, quill, n.Provider))
+	pass(2 * chain.Second)
+	require.NotNil(t, carry(t, quill, n.Provider))
+}
