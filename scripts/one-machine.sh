@@ -9,8 +9,9 @@
 set -eu
 
 case "${1:-}" in
-busy) network="--consumers 1 --stake uneven" traffic="--ledger quill --rate 2000" ;;
-full) network="--consumers 12" traffic="--rate 50" ;;
+busy) network="--consumers 1 --stake uneven" traffic="--ledger quill --rate 2000" watched="" ;;
+# Reading every node's metrics would itself load a machine that is this full.
+full) network="--consumers 12" traffic="--rate 50" watched=$(seq -f '--validator=v%g' 7 15 149) ;;
 *) echo "usage: $0 busy|full [flags of harbor devnet up]" >&2 && exit 2 ;;
 esac
 shift
@@ -33,7 +34,8 @@ harbor devnet up --detach --validators 150 $network "$@" >/dev/null
 echo "up in $(($(date +%s) - began)) s"
 
 start=$(($(date +%s) + 5))
-harbor-lab usage --start $((start + warm)) --duration ${window}s --json >"$run/usage" &
+# shellcheck disable=SC2086
+harbor-lab usage $watched --start $((start + warm)) --duration ${window}s --json >"$run/usage" &
 # shellcheck disable=SC2086
 harbor-lab load $traffic --start $start --duration $((warm + window))s \
   --history "$run/history" --summary "$run/summary" --json >"$run/whole"
