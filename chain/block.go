@@ -52,6 +52,11 @@ type Header struct {
 // Hash returns the block's hash, which does not depend on the round.
 func (h *Header) Hash() Hash { return hashOf("header", h) }
 
+// CommitsTo reports whether encoded results are all of the block's, in order.
+func (h *Header) CommitsTo(results [][]byte) bool {
+	return len(results) == int(h.TxCount)+1 && NewResultTree(results).Root() == h.Results
+}
+
 // A Body is a block's content.
 type Body struct {
 	// Attendance is a commit certificate of the parent with every signature that the leader got.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"errors"
 )
 
 // A LogEnd commits to the whole of an append-only, hash-chained log. The zero value is an empty log.
@@ -110,4 +111,12 @@ type Packet struct {
 type Delivery struct {
 	Packet   *Packet   `json:"packet,omitempty"`
 	Evidence *Evidence `json:"evidence,omitempty"`
+}
+
+// Check refuses a delivery that holds both or neither.
+func (d *Delivery) Check() error {
+	if (d.Packet == nil) == (d.Evidence == nil) {
+		return errors.New("a delivery is either a packet or evidence")
+	}
+	return nil
 }

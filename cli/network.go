@@ -133,8 +133,8 @@ func (p *program) joinNetwork(path string) error {
 	if err != nil {
 		return fmt.Errorf("%s is not a network's file (%w); get it again from `harbor network export`", path, err)
 	}
-	if limit := file.Profile.TrustFor; limit != 0 && chain.TimeOf(time.Now()).Since(file.Profile.Checkpoint.Time) > limit {
-		return fmt.Errorf("%s is over %v old, so its validators may have nothing left to lose; get a newer one from `harbor network export`", path, limit)
+	if file.Profile.TooOld() {
+		return fmt.Errorf("%s is over %v old, so its validators may have nothing left to lose; get a newer one from `harbor network export`", path, file.Profile.TrustFor)
 	}
 	if err := file.Join(p.Home); err != nil {
 		return err

@@ -144,7 +144,7 @@ func (l *Ledger) parseBlock(request *harborv1.GetBlocksRequest, message *harborv
 	}
 	if request.WithResults {
 		block.Results = message.Results
-		if len(block.Results) != int(header.TxCount)+1 || chain.NewResultTree(block.Results).Root() != header.Results {
+		if !header.CommitsTo(block.Results) {
 			return nil, fmt.Errorf("it sent false results for block %d", header.Height)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"harbor/api"
 	"harbor/chain"
@@ -50,6 +51,11 @@ func (p *Profile) Check() error {
 		}
 	}
 	return nil
+}
+
+// TooOld reports whether the checkpoint has outlived TrustFor.
+func (p *Profile) TooOld() bool {
+	return p.TrustFor != 0 && chain.TimeOf(time.Now()).Since(p.Checkpoint.Time) > p.TrustFor
 }
 
 // Merge adds what another client has learned of the same network, so that programs that share a

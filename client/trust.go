@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -30,11 +29,10 @@ type Header struct {
 func (c *Client) checkpoint() (light.Checkpoint, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	checkpoint, limit := c.profile.Checkpoint, c.profile.TrustFor
-	if limit != 0 && chain.TimeOf(time.Now()).Since(checkpoint.Time) > limit {
-		return checkpoint, ErrCheckpointTooOld
+	if c.profile.TooOld() {
+		return c.profile.Checkpoint, ErrCheckpointTooOld
 	}
-	return checkpoint, nil
+	return c.profile.Checkpoint, nil
 }
 
 // knownSet returns the set of a hash, if the client has met it. That says nothing of trust.

@@ -51,8 +51,7 @@ func recordOf(domain chain.Domain, block *wire.Block) (*blockstore.Record, error
 	if header.Height != block.Height {
 		return nil, errors.New("the block is of another height")
 	}
-	if block.Part == wire.PartAll && (chain.HashBody(block.Body) != header.Body ||
-		len(block.Results) != int(header.TxCount)+1 || chain.NewResultTree(block.Results).Root() != header.Results) {
+	if block.Part == wire.PartAll && (chain.HashBody(block.Body) != header.Body || !header.CommitsTo(block.Results)) {
 		return nil, errors.New("the block's parts do not fit its header")
 	}
 	record := &blockstore.Record{CertifiedHeader: *block.Header, Body: block.Body, Results: block.Results, Signers: signers}

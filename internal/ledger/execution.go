@@ -104,8 +104,8 @@ func (x *execution) begin(leader string, attendance *chain.Certificate) error {
 
 func (x *execution) deliver(delivery *chain.Delivery) error {
 	size := len(codec.Encode(delivery))
-	if (delivery.Packet == nil) == (delivery.Evidence == nil) {
-		return errors.New("a delivery is either a packet or evidence")
+	if err := delivery.Check(); err != nil {
+		return err
 	}
 	if len(x.body.Deliveries) == chain.MaxBlockDeliveries || x.deliveryBytes+size > chain.MaxBlockDeliveryBytes {
 		return errBlockFull

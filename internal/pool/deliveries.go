@@ -39,8 +39,8 @@ func slotOf(d *chain.Delivery) slot {
 // Add puts a delivery in the pool if check passes it. One that is no better than what is held is
 // redundant, and is not even checked.
 func (p *Deliveries) Add(d *chain.Delivery, check func(*chain.Delivery) error) error {
-	if (d.Packet == nil) == (d.Evidence == nil) {
-		return errors.New("a delivery is either a packet or evidence")
+	if err := d.Check(); err != nil {
+		return err
 	}
 	own, replaces, neighbours := slotOf(d), -1, 0
 	for i, held := range p.held {

@@ -41,9 +41,9 @@ func (r *role) Begin(b *ledger.Block) {
 }
 
 func (r *role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {
-	switch {
-	case (delivery.Packet == nil) == (delivery.Evidence == nil):
-		return errors.New("a delivery is either a packet or evidence")
+	switch err := delivery.Check(); {
+	case err != nil:
+		return err
 	case delivery.Packet != nil:
 		return r.newInquiry(b).packet(delivery.Packet)
 	default:

@@ -68,8 +68,8 @@ func (s *service) GetInbox(ctx context.Context, request *harborv1.GetInboxReques
 
 func (s *service) Deliver(ctx context.Context, request *harborv1.DeliverRequest) (*harborv1.DeliverResponse, error) {
 	delivery, err := codec.DecodeShared[chain.Delivery](request.Delivery)
-	if err == nil && (delivery.Packet == nil) == (delivery.Evidence == nil) {
-		err = errors.New("it must hold either a packet or evidence")
+	if err == nil {
+		err = delivery.Check()
 	}
 	if err != nil {
 		return nil, invalid("delivery", err)
