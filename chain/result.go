@@ -113,9 +113,3 @@ func (r *ProvenResult) Verify(header *Header) error {
 	}
 	return nil
 }
-
-// A Receipt proves that a transaction is saved, and what it did.
-type Receipt struct {
-	ProvenResult
-	CertifiedHeader
-}

@@ -73,7 +73,10 @@ func TestPublishedVectors(t *testing.T) {
 		NextSigners: set.Hash(), NextProviderHeight: 291, MaturedThrough: 250, Log: LogEnd{}.Append([]byte("entry")),
 	}
 	commit := Statement{Kind: KindCommit, Position: Position{Height: 300, Round: 1}, Block: header.Hash()}
-	receipt := Receipt{ProvenResult{results[0], 0, tree.Prove(0)}, CertifiedHeader{header, testCertificate(set, commit, 3)}}
+	receipt := struct {
+		ProvenResult
+		CertifiedHeader
+	}{ProvenResult{results[0], 0, tree.Prove(0)}, CertifiedHeader{header, testCertificate(set, commit, 3)}}
 	require.NoError(t, receipt.ProvenResult.Verify(&header))
 	require.NoError(t, receipt.CertifiedHeader.Verify(testDomain, set))
 

@@ -1,5 +1,5 @@
-// Package light decides what to believe about a ledger without running it: headers, update packets,
-// evidence and receipts. Consumers, the provider, sync and clients all use this one copy.
+// Package light decides what to believe about a ledger without running it: headers, update packets
+// and evidence. Consumers, the provider, sync and clients all use this one copy.
 //
 // There is one rule. A header is believed when its certificate is a quorum of the set that it
 // names, and those signers hold over a third of a set that is already trusted. While under a third

@@ -35,11 +35,3 @@ func overlap(trusted, signers *chain.Set, certificate *chain.Certificate) (power
 	}
 	return power
 }
-
-// VerifyReceipt checks a receipt's header as Verify does, and its result against that header.
-func VerifyReceipt(domain chain.Domain, trusted *chain.Set, receipt *chain.Receipt, signers *chain.Set) error {
-	if err := receipt.ProvenResult.Verify(&receipt.Header); err != nil {
-		return err
-	}
-	return Verify(domain, trusted, &receipt.CertifiedHeader, signers)
-}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/light"
 )
@@ -42,22 +41,6 @@ func TestAHeaderNeedsAGenuineQuorumOnItsOwnLedger(t *testing.T) {
 	junk := consumerHeader(1, 0, set)
 	junk.Certificate.Signatures[5][0]++
 	require.ErrorContains(t, light.Verify(quill, set, junk, set), "bad signature")
-}
-
-func TestAReceiptIsRefusedIfItsResultOrItsHeaderIsAltered(t *testing.T) {
-	set := equals(t, 0, 4)
-	result := chain.Result{Tx: chain.TxID{1}, Events: []chain.Event{{Kind: chain.EventTransfer, Amount: 25}}}
-	tree := chain.NewResultTree([][]byte{codec.Encode(&result), codec.Encode(&chain.Result{})})
-	header := consumerHeader(1, 0, set).Header
-	header.TxCount, header.Results = 1, tree.Root()
-	receipt := &chain.Receipt{ProvenResult: chain.ProvenResult{Result: result, Proof: tree.Prove(0)}, CertifiedHeader: ledgertest.Certify(&header, set)}
-	require.NoError(t, light.VerifyReceipt(quill, set, receipt, set))
-
-	richer, later := copyOf(receipt), copyOf(receipt)
-	richer.Events[0].Amount++
-	later.Header.Time++
-	require.Error(t, light.VerifyReceipt(quill, set, richer, set))
-	require.Error(t, light.VerifyReceipt(quill, set, later, set))
 }
 
 func TestReachCrossesManyGenerationsOfValidatorsBothWays(t *testing.T) {

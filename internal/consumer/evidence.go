@@ -19,8 +19,8 @@ const (
 	evidencePerOffender = 32
 )
 
-// ErrBlockFull refuses evidence that a later block can take.
-var ErrBlockFull = errors.New("the block holds as much evidence as it may")
+// errBlockFull refuses evidence that a later block can take.
+var errBlockFull = errors.New("the block holds as much evidence as it may")
 
 // charged lists, for each offender, the Ps that the outbox has evidence on. One piece for each is
 // enough, because the penalty depends on nothing else.
@@ -48,7 +48,7 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 		return fmt.Errorf("evidence against %s is %w", offender, ledger.ErrRedundant)
 	}
 	if p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock {
-		return ErrBlockFull
+		return errBlockFull
 	}
 	if err := charge.Verify(); err != nil {
 		return err

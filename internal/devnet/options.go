@@ -8,7 +8,7 @@ import (
 
 // The largest network that a plan may describe.
 const (
-	MaxConsumers   = chain.MaxLedgers - 1
+	maxConsumers   = chain.MaxLedgers - 1
 	MaxAccounts    = 1_000_000
 	MaxDelegations = 1_000_000
 	maxStandby     = chain.MaxValidators
@@ -41,7 +41,7 @@ func (o *Options) Check() error {
 	}{
 		{"validators", o.Validators, 1, chain.MaxValidators},
 		{"standby", o.Standby, 0, maxStandby},
-		{"consumers", o.Consumers, 0, MaxConsumers},
+		{"consumers", o.Consumers, 0, maxConsumers},
 		{"accounts", o.Accounts, 0, MaxAccounts},
 		{"delegations", o.Delegations, 0, MaxDelegations},
 	} {

@@ -24,7 +24,7 @@ func PublishedURLs(ctx context.Context, from *client.Ledger, names ...string) ([
 			apis = append(apis, validator.API)
 		}
 	}
-	return URLs(apis), nil
+	return apiURLs(apis), nil
 }
 
 // FetchState gets a first state into a home from any of the provider's nodes, unless it is there.

@@ -73,11 +73,11 @@ func FirstProfile(genesis *chain.Genesis, apis []string) (client.Profile, error)
 	checkpoint, err := light.CheckpointOf(genesis)
 	// The last third of the unbonding period is left for evidence against a lying set to arrive.
 	trustFor := genesis.Settings.UnbondingPeriod / 3 * 2
-	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: URLs(apis), Published: URLs(apis)}, err
+	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: apiURLs(apis), Published: apiURLs(apis)}, err
 }
 
-// URLs turns published API addresses into URLs, and leaves out the empty ones.
-func URLs(apis []string) []string {
+// apiURLs turns published API addresses into URLs, and leaves out the empty ones.
+func apiURLs(apis []string) []string {
 	var urls []string
 	for _, address := range apis {
 		if address != "" {
