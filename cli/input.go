@@ -128,3 +128,6 @@ func decodeExactly[T any](text []byte) (*T, error) {
 	}
 	return value, nil
 }
+
+// optional returns a command's one optional argument.
+func optional(args []string) string { return append(args, "")[0] }

@@ -31,13 +31,6 @@ func (p *program) payCommand() *cobra.Command {
 	return command
 }
 
-// A reading names the block whose state gave an answer.
-type reading struct {
-	Ledger string     `json:"ledger"`
-	Height uint64     `json:"height"`
-	Time   chain.Time `json:"time"`
-}
-
 func (p *program) balanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "balance ACCOUNT",

@@ -2,13 +2,10 @@ package network
 
 import (
 	"context"
-	"os"
 	"slices"
 
-	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
-	"harbor/internal/home"
 )
 
 // PublishedURLs returns the provider APIs of the validators in the set, proven. With names, it
@@ -25,15 +22,4 @@ func PublishedURLs(ctx context.Context, from *client.Ledger, names ...string) ([
 		}
 	}
 	return apiURLs(apis), nil
-}
-
-// FetchState gets a first state into a home from any of the provider's nodes, unless it is there.
-func FetchState(ctx context.Context, h home.Home, from *client.Ledger, root chain.Hash) error {
-	if h.HasState(root) {
-		return nil
-	}
-	if err := os.MkdirAll(h.States(), 0o700); err != nil {
-		return err
-	}
-	return from.GetFirstState(ctx, root, h.StatePath(root))
 }

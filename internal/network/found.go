@@ -2,17 +2,12 @@
 package network
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"os"
 
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/disk"
 	"harbor/internal/firststate"
-	"harbor/internal/home"
 	"harbor/internal/provider"
 	"harbor/internal/state"
 	"harbor/light"
@@ -85,27 +80,4 @@ func apiURLs(apis []string) []string {
 		}
 	}
 	return urls
-}
-
-// SaveState writes a first state to a home, and returns its root and the size of its file.
-func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err error) {
-	version := tree.Pin()
-	root = version.Root()
-	version.Release()
-	if err := os.MkdirAll(h.States(), 0o700); err != nil {
-		return root, 0, err
-	}
-	file, err := disk.Replace(h.StatePath(root), 0o600)
-	if err != nil {
-		return root, 0, err
-	}
-	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	if _, err := firststate.Write(file, tree); err != nil {
-		return root, 0, err
-	}
-	end, err := file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return root, 0, err
-	}
-	return root, uint64(end), file.Keep()
 }

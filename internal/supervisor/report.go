@@ -62,3 +62,31 @@ func (p *process) ask(ctx context.Context) *Report {
 		DowntimeWindow: settings.GetDowntimeWindow(), BlockInterval: chain.Duration(settings.GetBlockIntervalMs()), Problem: node.GetProblem(),
 	}
 }
+
+// Condition says in a few words how a node from Status is doing.
+func (n *Node) Condition() string {
+	switch r := n.Report; {
+	case n.Held:
+		return "held"
+	case n.PID == 0:
+		return "down: " + n.LastCrash
+	case r == nil:
+		return "starting or paused"
+	case r.Problem != "":
+		return r.Problem
+	case n.Retired || r.Ended:
+		return "retired"
+	case !r.CaughtUp:
+		return "catching up"
+	case r.Halted:
+		return "halted"
+	case r.Stalled:
+		return "stalled"
+	case !r.InSet:
+		return "following"
+	case !r.Signing:
+		return "waiting to sign"
+	default:
+		return "signing"
+	}
+}

@@ -3,15 +3,12 @@ package supervisor
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"strconv"
 	"time"
 )
 
 // Tuning returns the environment for a process that shares this machine with others like it, so
-// many in all. This is the one place that tunes the Go runtime, and whatever the operator has set
-// in the environment wins.
+// many in all. Whatever the operator has set in the environment wins.
 func Tuning(processes int) []string {
 	// A cap keeps an overloaded ledger off the other ledgers' cores. It also bounds the threads
 	// that each process starts, and the idle ones that spin.
@@ -43,34 +40,4 @@ func TimerSlack(processes int) time.Duration {
 		return 2 * time.Millisecond
 	}
 	return 0
-}
-
-// A node with little state would collect every other second, and scan every link's stack each time.
-// So a small heap may grow by headroomBytes between collections, or triple if that is less.
-const (
-	headroomBytes = 10 << 20
-	mostGCPercent = 200
-)
-
-// keepHeadroom adjusts this process's collector after each collection, never below its first setting.
-func keepHeadroom() {
-	if least := int(readMetric("/gc/gogc:percent")); least > 0 {
-		adjustCollector(least)
-	}
-}
-
-func adjustCollector(least int) {
-	debug.SetGCPercent(gcPercent(least, readMetric("/gc/heap/live:bytes")))
-	// Nothing refers to this object, so the next collection ends it.
-	runtime.AddCleanup(new(*int), adjustCollector, least)
-}
-
-func gcPercent(least int, liveBytes uint64) int {
-	return max(least, int(min(100*headroomBytes/max(liveBytes, 1), mostGCPercent)))
-}
-
-func readMetric(name string) uint64 {
-	samples := []metrics.Sample{{Name: name}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
 }

@@ -1,0 +1,79 @@
+package app
+
+import (
+	"math"
+
+	"harbor/chain"
+)
+
+// A Run is the changes and the events of one block. It is for programs that run applications;
+// an application never sees it.
+type Run struct {
+	store  Store
+	events []chain.Event
+	meter  meter
+	// undo lists the writes of the Try calls under way. Their keys and old values are in saved.
+	undo  []write
+	saved []byte
+	depth int
+	value []byte
+}
+
+type write struct {
+	start, keyEnd, valueEnd int
+	existed                 bool
+}
+
+// NewRun starts a run over store.
+func NewRun(store Store) *Run { return &Run{store: store, meter: meter{left: math.MaxUint64}} }
+
+// Context returns a context that is confined to one namespace.
+func (r *Run) Context(namespace string, moment Moment) *Context {
+	view := View{Moment: moment, reader: r.store, namespace: namespace, meter: &r.meter, scratch: make([]byte, 0, MaxKeyBytes)}
+	return &Context{View: view, run: r}
+}
+
+// TakeEvents returns the events since the last call.
+func (r *Run) TakeEvents() []chain.Event {
+	events := r.events
+	r.events = nil
+	return events
+}
+
+// Try calls do with a budget of work, and returns the work done. If do fails or panics, its
+// writes and its events are undone.
+func (r *Run) Try(budget uint64, do func() error) (work uint64, err error) {
+	outer, writes, saved, events := r.meter, len(r.undo), len(r.saved), len(r.events)
+	budget = min(budget, outer.left)
+	r.meter = meter{left: budget}
+	r.depth++
+	defer func() {
+		r.depth--
+		if err == nil && r.meter.overrun {
+			// The overrun may have cut a transfer in half.
+			err = errOverrun
+		}
+		work = budget - r.meter.left
+		r.meter = meter{outer.left - work, outer.overrun}
+		if err != nil {
+			r.revert(writes)
+			r.events = r.events[:events]
+		}
+		if err != nil || r.depth == 0 {
+			r.undo, r.saved = r.undo[:writes], r.saved[:saved]
+		}
+	}()
+	defer recoverInto(&err)
+	return 0, do()
+}
+
+func (r *Run) revert(keep int) {
+	for i := len(r.undo) - 1; i >= keep; i-- {
+		w := r.undo[i]
+		if key := r.saved[w.start:w.keyEnd]; w.existed {
+			r.store.Set(key, r.saved[w.keyEnd:w.valueEnd], nil)
+		} else {
+			r.store.Delete(key, nil)
+		}
+	}
+}

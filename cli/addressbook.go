@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"harbor/apps/lending"
+	"harbor/chain"
+	"harbor/internal/provider"
+)
+
+// An addressBook holds the names by which a person knows some accounts.
+type addressBook map[chain.Address]string
+
+// addressBook names this home's keys and the built-in pools. A key that cannot be read goes unnamed.
+func (p *program) addressBook() addressBook {
+	book := addressBook{
+		{}: "-", provider.StakePool: "(stake pool)", provider.DepositPool: "(launch deposits)", lending.Pool: "(lending pool)",
+	}
+	names, _ := p.Home.KeyNames()
+	for _, name := range names {
+		if key, err := p.Home.Key(name); err == nil {
+			book[key.Address()] = name
+		}
+	}
+	return book
+}
+
+func (b addressBook) name(account chain.Address) string {
+	if name, known := b[account]; known {
+		return name
+	}
+	return account.String()
+}

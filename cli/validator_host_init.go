@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/console"
+	"harbor/internal/home"
+	"harbor/internal/supervisor"
+)
+
+// initFlags are those of `validator init`.
+type initFlags struct {
+	address, api, operator, out string
+	stake                       uint64
+	privateAPI, autoApprove     bool
+}
+
+func (p *program) validatorInitCommand() *cobra.Command {
+	flags := initFlags{stake: defaultStake}
+	command := &cobra.Command{
+		Use:   "init NAME",
+		Short: "Make a validator's keys, configuration and public record",
+		Long: `Make a validator's signing key and validator.toml in the home, and its public record.
+The operator's key, which controls the validator and its stake, is made here under the validator's
+name. To keep that key off this host, make it elsewhere and pass its address to --operator.`,
+		Example: "  harbor validator init north --address north.example.org:26000",
+		Args:    console.Arguments("NAME"),
+		RunE:    func(_ *cobra.Command, args []string) error { return p.initValidator(args[0], flags) },
+	}
+	command.Flags().StringVar(&flags.address, "address", "", "the `host:port` at which peers reach this host, the first of 32 ports")
+	command.Flags().StringVar(&flags.api, "api", "", "the `host:port` at which users reach its API, the first of 32 ports (default 100 above --address)")
+	command.Flags().BoolVar(&flags.privateAPI, "private-api", false, "serve the API on loopback only, and do not publish it")
+	command.Flags().StringVar(&flags.operator, "operator", "", "the `account` that controls the validator (default a key named NAME)")
+	command.Flags().Var(number{&flags.stake, 1}, "stake", "the operator's own stake, for the record")
+	command.Flags().BoolVar(&flags.autoApprove, "auto-approve", false, "approve every launch whose application is installed")
+	command.Flags().StringVar(&flags.out, "out", "", "the `file` for the public record (default NAME.json in the home)")
+	command.MarkFlagsMutuallyExclusive("api", "private-api")
+	console.Require(command, "address")
+	return command
+}
+
+func (p *program) initValidator(name string, flags initFlags) error {
+	if _, err := os.Stat(supervisor.ConfigPath(p.Home)); err == nil {
+		return fmt.Errorf("the home %s has a validator already; change it with `harbor validator update`, or use another --home", p.Home)
+	}
+	config, err := newValidatorConfig(name, flags)
+	if err != nil {
+		return err
+	}
+	var newOperator *chain.PrivateKey
+	config.Operator, err = p.Home.Account(cmp.Or(flags.operator, name))
+	if flags.operator == "" && errors.Is(err, fs.ErrNotExist) {
+		newOperator = new(chain.NewPrivateKey())
+		config.Operator, err = newOperator.Address(), nil
+	}
+	if err = cmp.Or(err, config.Check()); err != nil {
+		return err
+	}
+
+	// The configuration comes last, so that a command which was cut short can be run again.
+	if newOperator != nil {
+		if err := p.Home.AddKey(name, *newOperator); err != nil {
+			return err
+		}
+	}
+	if _, err := supervisor.SigningKeys(p.Home); errors.Is(err, fs.ErrNotExist) {
+		if err := supervisor.AddSigningKey(p.Home, chain.NewPrivateKey()); err != nil {
+			return err
+		}
+	}
+	record, err := (&host{p.Home, config}).record(flags.stake)
+	if err != nil {
+		return err
+	}
+	path := cmp.Or(flags.out, p.Home.Path(name+".json"))
+	if err := home.WriteJSON(path, record); err != nil {
+		return err
+	}
+	if err := config.Save(p.Home); err != nil {
+		return err
+	}
+	result := map[string]any{"name": name, "operator": config.Operator, "key": record.Key, "record": path, "config": supervisor.ConfigPath(p.Home)}
+	return p.Print(result, func(w io.Writer) {
+		console.Row(w, "Validator", name)
+		console.Row(w, "Operator", config.Operator)
+		console.Row(w, "Public record", path)
+		console.Row(w, "Configuration", supervisor.ConfigPath(p.Home))
+		fmt.Fprintln(w, "\nTo found a network, give the record to whoever runs `harbor network init`.")
+		fmt.Fprintln(w, "To enter a running one: `harbor network join`, `harbor validator run`, `harbor validator register`.")
+	})
+}
+
+func newValidatorConfig(name string, flags initFlags) (config *supervisor.Config, err error) {
+	if err := chain.CheckName(name); err != nil {
+		return nil, fmt.Errorf("the validator's %w", err)
+	}
+	config = &supervisor.Config{Name: name, AutoApprove: flags.autoApprove, Data: supervisor.DefaultData}
+	if config.Address, err = publishedEndpoint("--address", flags.address); err != nil {
+		return nil, err
+	}
+	nearby := net.JoinHostPort(config.Address.Host, strconv.Itoa(int(config.Address.Port)+apiPortOffset))
+	if config.API, err = publishedEndpoint("--api", cmp.Or(flags.api, nearby)); err != nil {
+		return nil, err
+	}
+	if flags.privateAPI {
+		config.API, config.APIListen = supervisor.Endpoint{}, supervisor.Endpoint{Host: "127.0.0.1", Port: config.API.Port}
+	}
+	return config, nil
+}
