@@ -193,6 +193,7 @@ func (c *Crowd) Run(ctx context.Context) {
 	for _, l := range c.ledgers {
 		start(l, c.config.Clients, 2*c.config.Pause, (*client).pay)
 		start(l, c.config.Clients, c.config.Pause, (*client).read)
+		start(l, few, 10*time.Millisecond, (*client).doorstep)
 		switch l.genesis.Terms.Application {
 		case "items":
 			start(l, few, c.config.Pause, (*client).raceForItem)

@@ -173,3 +173,22 @@ func (c *client) revisit(ctx context.Context, n *node) {
 		c.ledger.ask(ctx, n, tx)
 	}
 }
+
+// doorstep puts a newly settled transaction to the node that settled it, again and again, so as to be
+// among the first that it hears if it restarts meanwhile.
+func (c *client) doorstep(ctx context.Context) {
+	c.ledger.mutex.Lock()
+	all := c.ledger.sent
+	c.ledger.mutex.Unlock()
+	tx := pickRecent(c, all, 40*c.config.Clients)
+	status, teller := c.ledger.known(tx)
+	// Receipts are large and common, so most of the asking goes to the expired.
+	if teller == nil || status != record.Expired && c.rng.IntN(50) > 0 {
+		return
+	}
+	for answers := 0; answers < 20 && rest(ctx, 100*time.Millisecond); {
+		if teller.call(ctx, "GetTransaction", record.Request{ID: tx.ID}) != nil {
+			answers++
+		}
+	}
+}
