@@ -16,7 +16,7 @@ type resources struct {
 // About what an idle process of a devnet takes. A devnet that fails these sums cannot work, and one
 // that only just passes them has no room for load.
 const (
-	processBytes    = 8 << 20
+	processBytes    = 16 << 20
 	peerBytes       = 48 << 10
 	accountBytes    = 90
 	delegationBytes = 100
