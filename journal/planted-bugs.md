@@ -6,8 +6,8 @@ one file. Each reaches the compiler through `go build -overlay`, so none is ever
 
     go test ./lab/sim -run Planted -v -timeout 1h -planted 2000
 
-All 27 are caught. *Seeds* is the first seed, counting from 1, that fails. The figures are of commit
-`debe8b4`; any change to the engine or the simulator shifts them, and one figure is a single draw.
+All 28 are caught. *Seeds* is the first seed, counting from 1, that fails. The figures are of commit
+`debe8b4`, and of `22cab26` for the parcel; any change to the engine or the simulator shifts them, and one figure is a single draw.
 
 | Promise | Bug | Seeds | What failed first |
 | --- | --- | --- | --- |
@@ -22,6 +22,7 @@ All 27 are caught. *Seeds* is the first seed, counting from 1, that fails. The f
 | | A vote is not flushed | 5 | An honest key signed two proposals |
 | | A fetched block's certificate is not checked | 6 | A node stopped on a false block |
 | | Voters do not check transactions' signatures | 9 | A theft was saved |
+| | Voters do not check a parcel's signatures | 9 | A theft was saved |
 | | A restart forgets recent transaction ids | 4 | A transaction applied twice |
 | Updates and the lease | A packet's reader jumps a gap | 30 | The provider skipped an outbox entry |
 | | A consumer passes over a gap in the log | 16 | Updates were skipped |

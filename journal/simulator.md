@@ -10,7 +10,8 @@ of little use unless it can be had again. So the engine has no goroutine, socket
 and a second, dishonest engine would have to follow every change of routing. An adversary is instead a
 function between a true engine and its links. To forge a block it copies that engine's state and builds
 another. It needs no votes of its own to be routed: it sees every vote on the wire, as one who controls the
-network would. Votes moved from the leader to several collectors while this was written, and no adversary changed.
+network would. Votes moved from the leader to several collectors while this was written, and no adversary changed. Parcels did change the
+one function that cuts a forged block into messages.
 
 **A fork counts when it is possible.** The checker adds the cheats' power to the honest commits that it
 has seen. If that makes a quorum for two blocks, the run fails, whether or not any cheat was clever
@@ -30,7 +31,8 @@ partitions, and under other faults also lose, repeat and reorder messages silent
 
 ## What it found
 
-No seed has broken a safety promise. Three faults of liveness turned up, and none of them as a failed
+No seed has broken a safety promise: the last full run, at commit `22cab26`, passed 20,000 seeds with
+812,221 final blocks and 479,500 faults. Three faults of liveness turned up, and none of them as a failed
 seed. Each now has a test that fails without the fix.
 
 1. **A dangled snapshot stopped all blocks.** A download silenced the requests for blocks, and a peer could

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 	"testing"
@@ -195,11 +196,12 @@ func FuzzParcel(f *testing.F) {
 	c, tx := prepare(f)
 	c.nextProposal()
 	body := c.open(c.letters[slices.IndexFunc(c.letters, func(l letter) bool { return c.open(l).Shard != nil })]).Shard.Data
-	rest := body[:len(body)-len(codec.Encode(&tx.Raw))]
-	f.Add(codec.Encode(&[][]byte{tx.Raw}), rest, uint32(len(rest)), []byte{})
-	f.Add(codec.Encode(&[][]byte{tx.Raw, tx.Raw}), rest, uint32(len(rest)), []byte{1})
-	f.Add(codec.Encode(&[][]byte{tx.Raw}), rest, uint32(len(rest)+1), []byte{3, 0})
-	f.Add(codec.Encode(&[][]byte{tx.Raw}), rest, uint32(0), []byte{})
+	trueParcel, trueRest := codec.Encode(&[][]byte{tx.Raw}), body[:len(body)-len(codec.Encode(&tx.Raw))]
+	end := uint32(len(trueRest))
+	f.Add(trueParcel, trueRest, end, []byte{})
+	f.Add(codec.Encode(&[][]byte{tx.Raw, tx.Raw}), trueRest, end, []byte{1})
+	f.Add(trueParcel, trueRest, end+1, []byte{3, 0})
+	f.Add(trueParcel, trueRest, uint32(0), []byte{})
 
 	f.Fuzz(func(t *testing.T, parcel, rest []byte, at uint32, omitted []byte) {
 		c, _ := prepare(t)
@@ -221,7 +223,8 @@ func FuzzParcel(f *testing.F) {
 				break
 			}
 		}
-		if len(c.letters) > sent {
+		genuine := bytes.Equal(parcel, trueParcel) && bytes.Equal(rest, trueRest) && int(at) == len(rest) && len(omitted) == 0
+		if genuine || len(c.letters) > sent {
 			require.NoError(t, listener.hear(leader, &wire.Message{WantCandidate: &wire.WantCandidate{Height: 4, Hash: proposal.Vote.Block}}))
 			require.Equal(t, body, c.open(c.letters[len(c.letters)-1]).Candidate.Body)
 		}
