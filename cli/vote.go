@@ -64,7 +64,7 @@ func (p *program) standingOf(ctx context.Context, motion provider.Motion) string
 	if slices.ContainsFunc(votes.Scheduled, func(m provider.Motion) bool { return m.ID() == motion.ID() }) {
 		return fmt.Sprintf("; the motion has passed, and takes effect at provider height %d", motion.AtHeight)
 	}
-	return "; the motion has passed"
+	return "; the motion has passed, or asks for what was already so"
 }
 
 func describeVotes(w io.Writer, votes provider.Votes, ledgers []provider.Ledger) {

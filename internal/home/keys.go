@@ -38,6 +38,9 @@ type missingKey struct {
 }
 
 func (e missingKey) Error() string {
+	if _, err := os.Stat(string(e.home)); err != nil {
+		return fmt.Sprintf("there is no key %q, nor any home at %s; pass --home, or start a network with `harbor devnet up`", e.name, e.home)
+	}
 	return fmt.Sprintf("there is no key %q in %s; see `harbor keys list`, or make it with `harbor keys new %s`", e.name, e.home, e.name)
 }
 
