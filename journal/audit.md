@@ -9,7 +9,7 @@ nodes finds forks and nothing else. Replaying blocks through the node's own pack
 It uses the formats, hashes and raw signature checks of `chain`, and operations' argument types. The
 provider's queries serve only to list a state. The stake is kept in another shape on purpose: the
 provider has lots that remember where they came from, and the audit has a journal that it undoes back to
-P. The independence has a limit: the audit's author had read the provider's code, so a misreading of the
+P. The independence has a limit: it was written after reading the provider's code, so a misreading of the
 design could be in both.
 
 ## Where the design leaves a choice

@@ -8,7 +8,7 @@ multiples, and the rest hashing.
 
 ## The options
 
-Milliseconds for a block of 2,000 from a million senders, on the quietest of three lent two-core machines,
+Milliseconds for a block of 2,000 from a million senders, on the quietest of three two-core virtual machines,
 one run of 40 blocks each (`go test ./chain -bench Verify -cpu 1`). The other two machines were up to twice
 as slow and varied more than these rows differ.
 
