@@ -53,7 +53,6 @@ func (p *program) root() *cobra.Command {
 		p.keysCommand(), p.devnetCommand(), p.networkCommand(), p.nodeCommand(), p.relayCommand(), p.versionCommand(),
 		console.Group("validator", "Look at validators, or run one", slices.Concat(p.validatorUserCommands(), p.validatorHostCommands())...),
 	)
-	describeCompletion(root)
 	return root
 }
 
@@ -76,18 +75,4 @@ func (p *program) applicationNames() []string {
 		}
 	}
 	return names
-}
-
-// describeCompletion gives cobra's own completion commands the example that every command has.
-func describeCompletion(root *cobra.Command) {
-	root.InitDefaultCompletionCmd()
-	for _, command := range root.Commands() {
-		if command.Name() != "completion" {
-			continue
-		}
-		command.Example = "  source <(harbor completion bash)"
-		for _, shell := range command.Commands() {
-			shell.Example = fmt.Sprintf("  harbor completion %[1]s > harbor.%[1]s", shell.Name())
-		}
-	}
 }

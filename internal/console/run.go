@@ -53,7 +53,7 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	root.SetOut(c.Out)
 	root.SetErr(c.Err)
 	root.SetArgs(append([]string{}, arguments...))
-	root.InitDefaultCompletionCmd()
+	addCompletion(root)
 	c.checkArguments(root)
 
 	err := root.ExecuteContext(ctx)
@@ -74,6 +74,20 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	}
 	fmt.Fprintf(c.Err, "%s: %s\n", root.Name(), Text(strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; ")))
 	return 1
+}
+
+// addCompletion adds cobra's own completion commands, with the example that every command has.
+func addCompletion(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	for _, command := range root.Commands() {
+		if command.Name() != "completion" {
+			continue
+		}
+		command.Example = fmt.Sprintf("  source <(%s completion bash)", root.Name())
+		for _, shell := range command.Commands() {
+			shell.Example = fmt.Sprintf("  %[1]s completion %[2]s > %[1]s.%[2]s", root.Name(), shell.Name())
+		}
+	}
 }
 
 func misuse(command *cobra.Command, err error) error {
