@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -60,16 +61,16 @@ func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, 
 	}
 	// Penalties are collected one after another, oldest first, so each starts where the last ended.
 	losses, cursor := []loss{}, client.Cursor{}
-	for i := len(penalties) - 1; i >= 0; i-- {
-		if cursor.Height < penalties[i].SlashHeight {
-			cursor = client.Cursor{Height: penalties[i].SlashHeight}
+	for _, penalty := range slices.Backward(penalties) {
+		if cursor.Height < penalty.SlashHeight {
+			cursor = client.Cursor{Height: penalty.SlashHeight}
 		}
-		amount, err := chargedTo(ctx, ledger, account, penalties[i].Burned, &cursor)
+		amount, err := chargedTo(ctx, ledger, account, penalty.Burned, &cursor)
 		if err != nil {
 			return nil, err
 		}
 		if amount > 0 {
-			losses = append(losses, loss{amount, penalties[i]})
+			losses = append(losses, loss{amount, penalty})
 		}
 	}
 	return losses, nil
