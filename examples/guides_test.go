@@ -3,7 +3,6 @@
 package examples
 
 import (
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet"
+	"harbor/internal/devnet/devnettest"
 	"harbor/internal/home"
 )
 
@@ -38,7 +37,7 @@ func follow(t *testing.T, commands []string, homePath string) string {
 	checkout, err := filepath.Abs("..")
 	require.NoError(t, err)
 	folder := t.TempDir()
-	t.Cleanup(func() { _, _ = devnet.Down(context.Background(), home.Home(filepath.Join(folder, homePath))) })
+	devnettest.DownAtEnd(t, home.Home(filepath.Join(folder, homePath)))
 
 	shell := exec.CommandContext(t.Context(), "sh", "-ex", "-c", strings.Join(commands, "\n"))
 	shell.Dir, shell.Env = folder, append(os.Environ(), "HARBOR="+checkout)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/internal/devnet"
+	"harbor/internal/devnet/devnettest"
 	"harbor/internal/home"
 	"harbor/internal/supervisor"
 )
@@ -23,23 +22,10 @@ import (
 // patience ends a wait that would otherwise hang. It is no measure of speed.
 const patience = 90 * time.Second
 
-var program string
+// bin is the folder of the program under test.
+var bin string
 
-func TestMain(m *testing.M) {
-	if flag.Parse(); testing.Short() {
-		return
-	}
-	folder, err := os.MkdirTemp("", "harbor-usertest-")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(folder) }()
-	program = filepath.Join(folder, "harbor")
-	if output, err := exec.Command("go", "build", "-o", program, "./testdata/harbor").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %s", err, output))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { devnettest.Main(m, &bin, "./testdata/harbor") }
 
 // A shell runs commands in one home, for one test.
 type shell struct {
@@ -50,10 +36,7 @@ type shell struct {
 // startDevnet starts a network that ends with the test.
 func startDevnet(t *testing.T, flags string) shell {
 	sh := shell{t, home.Home(t.TempDir())}
-	t.Cleanup(func() {
-		_, err := devnet.Down(context.Background(), sh.home)
-		require.NoError(t, err)
-	})
+	devnettest.DownAtEnd(t, sh.home)
 	sh.run("devnet up --detach --accounts 0 " + flags)
 	return sh
 }
@@ -72,7 +55,7 @@ func (sh shell) each(stories map[string]func(shell)) {
 func (sh shell) command(line string, words ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(sh.Context(), 2*patience)
 	sh.Cleanup(cancel)
-	command := exec.CommandContext(ctx, program, append(strings.Fields(line), words...)...)
+	command := exec.CommandContext(ctx, filepath.Join(bin, "harbor"), append(strings.Fields(line), words...)...)
 	command.Env = append(os.Environ(), home.Variable+"="+string(sh.home))
 	return command
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/console"
 	"harbor/internal/devnet"
+	"harbor/internal/devnet/devnettest"
 	"harbor/internal/home"
 	"harbor/lab/audit"
 	"harbor/lab/burst"
@@ -50,10 +50,9 @@ func buildHarbor(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it starts processes")
 	}
-	program := filepath.Join(t.TempDir(), "harbor")
-	output, err := exec.Command("go", "build", "-o", program, "harbor/cmd/harbor").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return program
+	bin := t.TempDir()
+	require.NoError(t, devnettest.Build(bin, "harbor/cmd/harbor"))
+	return filepath.Join(bin, "harbor")
 }
 
 func TestBadInputIsRefusedWithItsCause(t *testing.T) {

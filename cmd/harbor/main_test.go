@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/devnet/devnettest"
 	"harbor/internal/home"
 )
 
@@ -29,21 +28,7 @@ const patience = 90 * time.Second
 // bin is the folder of the programs under test.
 var bin string
 
-// TestMain builds the programs once. Every test here starts processes, so -short skips them all.
-func TestMain(m *testing.M) {
-	if flag.Parse(); testing.Short() {
-		return
-	}
-	var err error
-	if bin, err = os.MkdirTemp("", "harbor-bin"); err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(bin) }()
-	if output, err := exec.Command("go", "build", "-o", bin, "harbor/cmd/...").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %s", err, output))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { devnettest.Main(m, &bin, "harbor/cmd/...") }
 
 // A shell is one user's folder and home.
 type shell struct {
