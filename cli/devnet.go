@@ -67,7 +67,7 @@ If the home already has a devnet, that one starts again with its data.`,
 				return fmt.Errorf("--stake is even or uneven, not %q", stake)
 			}
 			start.Uneven = stake == "uneven"
-			if err := changeSettings(&start.Settings, changes); err != nil {
+			if err := console.ChangeSettings(&start.Settings, changes); err != nil {
 				return err
 			}
 			return p.devnetUp(command.Context(), start)
@@ -80,24 +80,9 @@ If the home already has a devnet, that one starts again with its data.`,
 	flags.IntVar(&start.Accounts, "accounts", start.Accounts, "accounts funded on every ledger for harbor-lab load")
 	flags.IntVar(&start.Delegations, "delegations", start.Delegations, "delegations from those accounts")
 	flags.StringVar(&stake, "stake", "even", "how stake is spread: even or uneven")
-	flags.StringArrayVar(&changes, "set", nil, settingsUsage)
+	flags.StringArrayVar(&changes, "set", nil, console.SettingsUsage)
 	flags.BoolVar(&start.Detach, "detach", false, "return once it is ready, and leave it running")
 	return command
-}
-
-const settingsUsage = "change a `setting=value`, such as trust_period=20s (repeatable)"
-
-func changeSettings(settings *chain.Settings, changes []string) error {
-	for _, change := range changes {
-		name, value, found := strings.Cut(change, "=")
-		if !found {
-			return fmt.Errorf("--set takes setting=value, such as trust_period=20s, not %q", change)
-		}
-		if err := settings.Set(name, value); err != nil {
-			return err
-		}
-	}
-	return settings.Check()
 }
 
 func (p *program) devnetUp(ctx context.Context, start devnet.Start) (err error) {

@@ -65,7 +65,7 @@ as RECORD=AMOUNT. No private key is needed, and the home is not changed.`,
 	}
 	command.Flags().StringArrayVar(&flags.funding.grants, "fund", nil, "give an account a first balance, as `account=amount` (repeatable)")
 	command.Flags().StringArrayVar(&flags.funding.files, "fund-file", nil, "a `CSV` of accounts and their first balances")
-	command.Flags().StringArrayVar(&flags.changes, "set", nil, settingsUsage)
+	command.Flags().StringArrayVar(&flags.changes, "set", nil, console.SettingsUsage)
 	command.Flags().Var(number{&flags.fee, 0}, "fee", "the provider's fee for a transaction; with 0, anyone can fill its blocks and state for nothing")
 	command.Flags().Var(number{&flags.allowance, 0}, "allowance", "what each operator holds besides its stake, to send transactions")
 	command.Flags().StringVar(&flags.out, "out", "network.json", "the `file` to write")
@@ -74,7 +74,7 @@ as RECORD=AMOUNT. No private key is needed, and the home is not changed.`,
 
 func (p *program) initNetwork(records []string, flags foundingFlags) error {
 	founding := provider.Founding{Time: chain.TimeOf(time.Now()), Settings: chain.DefaultSettings(), Fee: flags.fee}
-	if err := changeSettings(&founding.Settings, flags.changes); err != nil {
+	if err := console.ChangeSettings(&founding.Settings, flags.changes); err != nil {
 		return err
 	}
 	grants, err := flags.funding.readGrants()

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +45,7 @@ genesis with no file to copy. Anyone who knows the seed holds every key, so keep
 	flags.IntVar(&f.Accounts, "accounts", f.Accounts, "how many accounts are funded on every ledger")
 	flags.IntVar(&f.Delegations, "delegations", f.Delegations, "how many delegations exist from the start")
 	flags.StringVar(&f.stake, "stake", "even", "how stake is spread: even or uneven")
-	flags.StringArrayVar(&f.settings, "set", nil, "change a setting, as `name=value`; may be repeated")
+	flags.StringArrayVar(&f.settings, "set", nil, console.SettingsUsage)
 	console.Require(command, "hosts", "seed", "genesis")
 	return command
 }
@@ -55,11 +54,8 @@ func (l lab) layOut(f *layoutFlags) error {
 	if f.Uneven = f.stake == "uneven"; !f.Uneven && f.stake != "even" {
 		return fmt.Errorf("--stake must be even or uneven, not %.40q", f.stake)
 	}
-	for _, setting := range f.settings {
-		name, value, _ := strings.Cut(setting, "=")
-		if err := f.Settings.Set(name, value); err != nil {
-			return err
-		}
+	if err := console.ChangeSettings(&f.Settings, f.settings); err != nil {
+		return err
 	}
 	f.Validators = len(f.hosts) - f.Standby
 	plan, err := devnet.ForHosts(f.Options, f.seed, chain.TimeOf(f.genesis.Time), f.hosts, f.basePort)
