@@ -13,7 +13,7 @@ import (
 const maxDetected = 64
 
 // ErrCatchingUp means that the node's state is too old to answer from.
-var ErrCatchingUp = errors.New("this node has not caught up; try another, or again shortly")
+var ErrCatchingUp = errors.New("this node is still catching up; ask another, or try again shortly")
 
 // Deliver takes a packet or evidence from a relay, and sends it on toward a leader.
 func (e *Engine) Deliver(delivery *chain.Delivery) error {

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"errors"
-
 	"harbor/chain"
 	"harbor/internal/blockstore"
 	"harbor/internal/engine"
@@ -25,7 +23,7 @@ func (s service) Head() (head *ledger.Head, next <-chan struct{}) {
 }
 
 func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
-	err = server.ErrCatchingUp
+	err = engine.ErrCatchingUp
 	s.with(func(e *engine.Engine) {
 		if e.CaughtUp() {
 			head, version, err = e.Head(), e.Pin(), nil
@@ -59,9 +57,6 @@ func (s service) Deliver(delivery *chain.Delivery) (err error) {
 	s.verifying.Lock()
 	defer s.verifying.Unlock()
 	s.with(func(e *engine.Engine) { err = e.Deliver(delivery) })
-	if errors.Is(err, engine.ErrCatchingUp) {
-		return server.ErrCatchingUp
-	}
 	return err
 }
 

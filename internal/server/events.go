@@ -11,6 +11,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/engine"
 )
 
 const (
@@ -26,7 +27,7 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 		return invalid("account", err)
 	}
 	if !request.Follow && !s.node.Status().CaughtUp {
-		return connect.NewError(connect.CodeUnavailable, ErrCatchingUp)
+		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 	}
 	after := request.After
 	if after.GetHeight() == 0 {

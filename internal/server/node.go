@@ -3,17 +3,12 @@
 package server
 
 import (
-	"errors"
-
 	"harbor/chain"
 	"harbor/internal/blockstore"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/state"
 )
-
-// ErrCatchingUp is what a Node gives in place of state that may be old.
-var ErrCatchingUp = errors.New("this node is still catching up; ask another, or try again shortly")
 
 // A Node is what the API needs of a running ledger. Its methods are called from many goroutines.
 type Node interface {
@@ -23,7 +18,7 @@ type Node interface {
 	// Head returns the newest final block, which is flushed and in Blocks. next closes when there
 	// is a newer one.
 	Head() (head *ledger.Head, next <-chan struct{})
-	// Pin returns the newest state, which the caller releases, or ErrCatchingUp.
+	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
 	Pin() (*ledger.Head, *state.Version, error)
 	Status() engine.Status
 	// Submit checks transactions, signatures included, and answers for each in order.
@@ -32,7 +27,7 @@ type Node interface {
 	// in Blocks and before Head announces it, so that a watcher misses none.
 	Pending(id chain.TxID) bool
 	// Deliver pools a packet or evidence for the leaders. It returns ledger.ErrRedundant if that
-	// would change nothing, and ErrCatchingUp if the node cannot tell.
+	// would change nothing, and engine.ErrCatchingUp if the node cannot tell.
 	Deliver(*chain.Delivery) error
 	// Evidence returns the double-signs that this node detected lately.
 	Evidence() []*chain.Evidence

@@ -13,6 +13,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/state"
 )
@@ -80,7 +81,7 @@ func (s *service) Deliver(ctx context.Context, request *harborv1.DeliverRequest)
 		switch response.Redundant = errors.Is(err, ledger.ErrRedundant); {
 		case err == nil || response.Redundant:
 			return nil
-		case errors.Is(err, ErrCatchingUp):
+		case errors.Is(err, engine.ErrCatchingUp):
 			return connect.NewError(connect.CodeUnavailable, err)
 		}
 		return refuse(connect.CodeFailedPrecondition, "the delivery is refused: %s", validText(err.Error()))

@@ -8,6 +8,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/engine"
 )
 
 func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTransactionRequest) (*harborv1.GetTransactionResponse, error) {
@@ -41,7 +42,7 @@ func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTrans
 		case pending:
 			response.Status = api.StatusPending
 		case !s.node.Status().CaughtUp:
-			return connect.NewError(connect.CodeUnavailable, ErrCatchingUp)
+			return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 		default:
 			response.Status = api.StatusUnknown
 		}

@@ -14,7 +14,6 @@ import (
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/server"
 	"harbor/internal/state"
 )
 
@@ -125,7 +124,7 @@ func (n *Node) Pin() (*ledger.Head, *state.Version, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.conduct.CatchingUp {
-		return nil, nil, server.ErrCatchingUp
+		return nil, nil, engine.ErrCatchingUp
 	}
 	return n.head, n.version.Pin(), nil
 }
