@@ -25,44 +25,74 @@ var (
 
 // What the queries take.
 type (
-	StakeRequest       = provider.StakeRequest
+	// A StakeRequest names an Account.
+	StakeRequest = provider.StakeRequest
+	// A WithdrawalsRequest is empty for the first page.
 	WithdrawalsRequest = provider.WithdrawalsRequest
-	DelegatorsRequest  = provider.DelegatorsRequest
-	ValidatorName      = provider.ValidatorName
-	ValidatorsRequest  = provider.ValidatorsRequest
-	PenaltiesRequest   = provider.PenaltiesRequest
-	LedgerRequest      = provider.LedgerRequest
-	LedgersRequest     = provider.LedgersRequest
+	// A DelegatorsRequest names a Validator.
+	DelegatorsRequest = provider.DelegatorsRequest
+	// A ValidatorName is the request of ValidatorQuery.
+	ValidatorName = provider.ValidatorName
+	// A ValidatorsRequest is empty for the first page.
+	ValidatorsRequest = provider.ValidatorsRequest
+	// A PenaltiesRequest is empty for the first page.
+	PenaltiesRequest = provider.PenaltiesRequest
+	// A LedgerRequest names a ledger by its Name or its ID.
+	LedgerRequest = provider.LedgerRequest
+	// A LedgersRequest is empty for the first page.
+	LedgersRequest = provider.LedgersRequest
 )
 
 // What the queries give.
 type (
-	Overview        = provider.Overview
-	AccountStake    = provider.AccountStake
-	WithdrawalList  = provider.WithdrawalList
-	DelegatorList   = provider.DelegatorList
+	// An Overview is the network at one height.
+	Overview = provider.Overview
+	// An AccountStake is a page of one account's Delegations and Withdrawals.
+	AccountStake = provider.AccountStake
+	// A WithdrawalList is a page of Withdrawals.
+	WithdrawalList = provider.WithdrawalList
+	// A DelegatorList is a page of Delegators.
+	DelegatorList = provider.DelegatorList
+	// A ValidatorDetail is a Validator with its count of Holders and its Penalties.
 	ValidatorDetail = provider.ValidatorDetail
-	ValidatorList   = provider.ValidatorList
-	PenaltyList     = provider.PenaltyList
-	Ledger          = provider.Ledger
-	LedgerList      = provider.LedgerList
-	Votes           = provider.Votes
+	// A ValidatorList is a page of Validators.
+	ValidatorList = provider.ValidatorList
+	// A PenaltyList is a page of Penalties.
+	PenaltyList = provider.PenaltyList
+	// A Ledger is the provider's record of one: its State, Terms, approvals and acknowledgement.
+	Ledger = provider.Ledger
+	// A LedgerList is a page of Ledgers.
+	LedgerList = provider.LedgerList
+	// Votes are the motions that are Open, and those that have passed and are Scheduled.
+	Votes = provider.Votes
 )
 
 // The parts of those answers.
 type (
-	Delegation      = provider.Delegation
-	Withdrawal      = provider.Withdrawal
+	// A Delegation is an Amount that is bonded to a Validator.
+	Delegation = provider.Delegation
+	// A Withdrawal is an Amount that left a Validator, and its Wait.
+	Withdrawal = provider.Withdrawal
+	// An OwnedWithdrawal is a Withdrawal with its Account.
 	OwnedWithdrawal = provider.OwnedWithdrawal
-	Wait            = provider.Wait
-	Delegator       = provider.Delegator
-	Validator       = provider.Validator
-	Penalty         = provider.Penalty
-	Deadline        = provider.Deadline
-	Tally           = provider.Tally
-	Motion          = provider.Motion
-	SettingChange   = provider.SettingChange
-	TermsChange     = provider.TermsChange
+	// A Wait is the Reason why a withdrawal is not paid yet, and the Earliest and Latest that it will be.
+	Wait = provider.Wait
+	// A Delegator is an Account with its bonded Amount, and what is Unbonding.
+	Delegator = provider.Delegator
+	// A Validator is one that has registered, with its Stake and Status.
+	Validator = provider.Validator
+	// A Penalty is one validator's Offence, and the Amount that it costs.
+	Penalty = provider.Penalty
+	// A Deadline is the time and the provider height at which a ledger's state changes.
+	Deadline = provider.Deadline
+	// A Tally is a Motion with its Voters and their Power.
+	Tally = provider.Tally
+	// A Motion retires a consumer, changes settings or changes a ledger's terms.
+	Motion = provider.Motion
+	// A SettingChange is one setting's new value, in its text form.
+	SettingChange = provider.SettingChange
+	// A TermsChange is a ledger's new version or fee.
+	TermsChange = provider.TermsChange
 )
 
 // The values of Validator.Status, Ledger.State, Wait.Reason and Penalty.Offence.
