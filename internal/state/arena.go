@@ -117,6 +117,7 @@ type arena struct {
 	freeBlobs  []uint32
 	// queue is the room in which a walk lists a draft's branches.
 	queue      []ref
+	rehashers  [maxRehashers]rehasher
 	prefetched byte
 }
 

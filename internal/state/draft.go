@@ -21,6 +21,8 @@ type Draft struct {
 	// path holds the branches above the leaf traced, from the root down. A change clears traced.
 	path   []ref
 	traced ref
+	// written finds the leaves of busy keys without a walk.
+	written writtenLeaves
 }
 
 func (d *Draft) open() *view {
@@ -33,6 +35,9 @@ func (d *Draft) open() *view {
 // Get returns the value at key.
 func (d *Draft) Get(key []byte) (value []byte, found bool) {
 	v := d.open()
+	if leaf := v.leafWith(*d.written.slot(key), key); leaf != nil {
+		return v.value(leaf), true
+	}
 	return valueOf(v.entry(v.match(key, d.trace(key))))
 }
 
@@ -48,32 +53,38 @@ func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {
 	if err := checkEntry(key, value); err != nil {
 		panic("state: " + err.Error())
 	}
-	v, nearest := d.open(), d.trace(key)
-	arena := &d.tree.arena
-	if nearest == none {
-		v.root = arena.newLeaf(key, value) | ownFlag
-		return old, false
+	v, slot := d.open(), d.written.slot(key)
+	if leaf := v.leafWith(*slot, key); leaf != nil && !leaf.isLarge() && len(leaf.content()) == len(value) {
+		old = append(old, leaf.content()...)
+		copy(leaf.content(), value)
+		return old, true
 	}
-	leaf := v.leaf(nearest)
-	if !bytes.Equal(leaf.key(), key) {
-		d.insert(key, arena.newLeaf(key, value)|ownFlag, nearest)
-		return old, false
-	}
-	if bytes.Equal(v.value(leaf), value) {
+	arena, nearest := &d.tree.arena, d.trace(key)
+	leaf := v.leafWith(nearest, key)
+	if leaf != nil && bytes.Equal(v.value(leaf), value) {
 		return append(old, value...), true
 	}
-	d.hang(len(d.path), key, arena.newLeaf(key, value)|ownFlag)
-	old = append(old, v.value(leaf)...)
-	d.drop(nearest)
-	return old, true
+	*slot = arena.newLeaf(key, value) | ownFlag
+	switch {
+	case nearest == none:
+		v.root = *slot
+	case leaf == nil:
+		d.insert(key, *slot, nearest)
+	default:
+		d.hang(len(d.path), key, *slot)
+		old = append(old, v.value(leaf)...)
+		d.drop(nearest)
+	}
+	return old, leaf != nil
 }
 
 // Delete removes an entry, and appends the value that it had, if any, to old.
 func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
 	v, nearest := d.open(), d.trace(key)
-	if nearest == none || !bytes.Equal(v.leaf(nearest).key(), key) {
+	if v.leafWith(nearest, key) == nil {
 		return old, false
 	}
+	*d.written.slot(key) = none
 	if depth := len(d.path) - 1; depth < 0 {
 		d.hang(0, key, none)
 	} else {
@@ -89,14 +100,14 @@ func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
 // Root returns the hash of the draft's state. It hashes only what has changed since the last call.
 func (d *Draft) Root() chain.Hash {
 	v := d.open()
-	d.tree.arena.rehashBelow(v.root)
+	d.rehash()
 	return v.hashOf(v.root)
 }
 
 // Commit makes the draft the committed state, and ends every draft of the tree.
 func (d *Draft) Commit() {
 	v, t := d.open(), d.tree
-	t.arena.rehashBelow(v.root)
+	d.rehash()
 	d.disown()
 	t.current.replaced = d.replaced
 	t.past = append(t.past, t.current)
@@ -134,7 +145,7 @@ func checkEntry(key, value []byte) error {
 // trace is descend, but leaves the way in path. Most writes follow a read of the same key, and need
 // not walk again.
 func (d *Draft) trace(key []byte) ref {
-	if d.traced != none && bytes.Equal(d.view.leaf(d.traced).key(), key) {
+	if d.view.leafWith(d.traced, key) != nil {
 		return d.traced
 	}
 	node, path := d.view.root, d.path[:0]
@@ -190,7 +201,7 @@ func (d *Draft) drop(node ref) {
 	}
 }
 
-// disown turns the draft's own nodes into committed ones, level by level as rehashBelow does.
+// disown turns the draft's own nodes into committed ones, level by level as rehash does.
 func (d *Draft) disown() {
 	arena := &d.tree.arena
 	own := arena.queue[:0]

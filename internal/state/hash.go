@@ -3,7 +3,6 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -68,52 +67,4 @@ func (p *pages) rehash(node ref) {
 	branch := p.branch(node)
 	left, right := p.hashOf(branch.child[0]), p.hashOf(branch.child[1])
 	*p.branchHash(node), branch.stale = hashBranch(branch.at, &left, &right), false
-}
-
-// rehashBatch is how many branches are fetched from memory together.
-const rehashBatch = 32
-
-// rehashBelow brings every hash under root up to date.
-//
-// In a large tree most of that is waiting for memory. So it goes level by level, where one node does
-// not wait for another and the processor can fetch many at once.
-func (a *arena) rehashBelow(root ref) {
-	isStale := func(node ref) bool { return node.isOwnBranch() && a.branch(node).stale }
-	if !isStale(root) {
-		return
-	}
-	stale := a.queue[:0]
-	stale = append(stale, root)
-	for i := 0; i < len(stale); i++ {
-		for _, child := range a.branch(stale[i]).child {
-			if isStale(child) {
-				stale = append(stale, child)
-			}
-		}
-	}
-	slices.Reverse(stale)
-	for batch := range slices.Chunk(stale, rehashBatch) {
-		a.prefetch(batch)
-		for _, node := range batch {
-			a.rehash(node)
-		}
-	}
-	a.queue = stale
-}
-
-// prefetch reads one byte of all that hashing some branches will touch. Go has no instruction for
-// this, and the sum only keeps the compiler from dropping the reads.
-func (a *arena) prefetch(branches []ref) {
-	var sum byte
-	for _, node := range branches {
-		sum += a.branchHash(node)[0]
-		for _, child := range a.branch(node).child {
-			if child.isBranch() {
-				sum += a.branchHash(child)[0]
-			} else {
-				sum += a.leaf(child)[0]
-			}
-		}
-	}
-	a.prefetched = sum
 }

@@ -30,8 +30,18 @@ func (v *view) descend(key []byte) ref {
 
 func (v *view) get(key []byte) lookup { return v.match(key, v.descend(key)) }
 
+// leafWith returns the leaf at node if it holds key, and otherwise nil. The node may be none.
+func (v *view) leafWith(node ref, key []byte) leaf {
+	if node != none {
+		if leaf := v.leaf(node); bytes.Equal(leaf.key(), key) {
+			return leaf
+		}
+	}
+	return nil
+}
+
 func (v *view) match(key []byte, nearest ref) lookup {
-	if nearest == none || !bytes.Equal(v.leaf(nearest).key(), key) {
+	if v.leafWith(nearest, key) == nil {
 		return lookup{nearest: nearest}
 	}
 	return lookup{nearest: nearest, next: nearest, found: true}
