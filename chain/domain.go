@@ -2,7 +2,7 @@ package chain
 
 import (
 	"fmt"
-	"regexp"
+	"strings"
 )
 
 // A LedgerID numbers a ledger within its network. Ids are never reused, though names may be.
@@ -24,13 +24,15 @@ type Domain struct {
 	Ledger  LedgerID `json:"ledger_id"`
 }
 
-var namePattern = regexp.MustCompile(`^[a-z][a-z0-9-]{0,31}$`)
-
 // CheckName refuses a name of a ledger, validator or application that would be unsafe in a path,
 // a URL or a terminal.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) == 0 || len(name) > 32 || !isLetter(rune(name[0])) || strings.ContainsFunc(name, isBarredFromNames) {
 		return fmt.Errorf("name %.40q must be 1 to 32 lower-case letters, digits or hyphens, starting with a letter", name)
 	}
 	return nil
 }
+
+func isLetter(r rune) bool { return r >= 'a' && r <= 'z' }
+
+func isBarredFromNames(r rune) bool { return !isLetter(r) && (r < '0' || r > '9') && r != '-' }
