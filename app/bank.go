@@ -16,13 +16,8 @@ const (
 	supplyKey     = BankNamespace + "supply"
 )
 
-// AppendBalanceKey appends the key under which an account's balance is stored.
-func AppendBalanceKey(out []byte, account chain.Address) []byte {
-	return append(append(out, balancePrefix...), account[:]...)
-}
-
 func (v *View) balanceKey(account chain.Address) []byte {
-	return AppendBalanceKey(v.scratch[:0], account)
+	return append(append(v.scratch[:0], balancePrefix...), account[:]...)
 }
 
 func (v *View) number(key []byte) uint64 {

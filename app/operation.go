@@ -2,7 +2,6 @@ package app
 
 import (
 	"encoding/json"
-	"reflect"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -15,16 +14,16 @@ type AnyOperation interface {
 	FirstVersion() uint32
 	// Decode reads and checks an operation's body, and returns the step that applies it.
 	Decode(body []byte) (Step, error)
-	// Payee returns the operation's first argument, if that is an account. It is only a hint of
-	// which balance to fetch from memory ahead of time.
-	Payee(body []byte) (chain.Address, bool)
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
 	FromJSON(text []byte) (chain.Operation, error)
 	ToJSON(body []byte) ([]byte, error)
 }
 
 // A Step is a decoded operation.
-type Step interface{ Apply(*Context) error }
+type Step interface {
+	Apply(*Context) error
+	hint(*Hints)
+}
 
 // An Operation is one kind of change, whose arguments are a T. If T has a method Check() error, a
 // node calls it first and refuses the transaction at once if it fails.
@@ -32,8 +31,7 @@ type Operation[T any] struct {
 	kind  string
 	apply func(*Context, T) error
 	since uint32
-	// hasPayee means that T's encoding starts with an address.
-	hasPayee bool
+	hints func(*Hints, T)
 }
 
 // NewOperation declares an operation. If apply returns an error or panics, its whole transaction is
@@ -41,9 +39,14 @@ type Operation[T any] struct {
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
 	codec.Check[T]()
-	t := reflect.TypeFor[T]()
-	hasPayee := t.Kind() == reflect.Struct && t.NumField() > 0 && t.Field(0).Type == reflect.TypeFor[chain.Address]()
-	return &Operation[T]{kind: kind, apply: apply, since: 1, hasPayee: hasPayee}
+	return &Operation[T]{kind: kind, apply: apply, since: 1}
+}
+
+// Touching gives the operation a function that names the entries that it will probably touch, which
+// makes it faster in a large state. The function must not change the arguments.
+func (o *Operation[T]) Touching(hints func(*Hints, T)) *Operation[T] {
+	o.hints = hints
+	return o
 }
 
 // Since marks an operation that a later version brought. Until that version is in force the
@@ -65,16 +68,22 @@ func (o *Operation[T]) With(arguments T) chain.Operation {
 }
 
 type step[T any] struct {
-	apply     func(*Context, T) error
+	operation *Operation[T]
 	arguments T
 }
 
-func (s *step[T]) Apply(c *Context) error { return s.apply(c, s.arguments) }
+func (s *step[T]) Apply(c *Context) error { return s.operation.apply(c, s.arguments) }
+
+func (s *step[T]) hint(h *Hints) {
+	if s.operation.hints != nil {
+		s.operation.hints(h, s.arguments)
+	}
+}
 
 // Decode implements AnyOperation.
 func (o *Operation[T]) Decode(body []byte) (_ Step, err error) {
 	defer recoverInto(&err)
-	s := &step[T]{apply: o.apply}
+	s := &step[T]{operation: o}
 	// The copy keeps a handler from changing the block that it came in.
 	if s.arguments, err = codec.Decode[T](body); err != nil {
 		return nil, err
@@ -85,12 +94,6 @@ func (o *Operation[T]) Decode(body []byte) (_ Step, err error) {
 		}
 	}
 	return s, nil
-}
-
-// Payee implements AnyOperation.
-func (o *Operation[T]) Payee(body []byte) (payee chain.Address, ok bool) {
-	ok = o.hasPayee && copy(payee[:], body) == len(payee)
-	return payee, ok
 }
 
 // FromJSON implements AnyOperation.

@@ -33,10 +33,10 @@ func (r *Run) Context(namespace string, moment Moment) *Context {
 	return &Context{View: view, run: r}
 }
 
-// TakeEvents returns the events since the last call.
+// TakeEvents returns the events since the last call. They are valid until the next event.
 func (r *Run) TakeEvents() []chain.Event {
 	events := r.events
-	r.events = nil
+	r.events = events[:0]
 	return events
 }
 

@@ -70,7 +70,7 @@ func (l *Ledger) run(draft *state.Draft, senders []chain.Address, txs []Tx) outc
 		c := run.Context(app.Namespace, l.moment)
 		c.Sender = sender
 		_, err := run.Try(budget, func() error { return do(c) })
-		results = append(results, Result{run.TakeEvents(), err})
+		results = append(results, Result{append([]chain.Event(nil), run.TakeEvents()...), err})
 	}
 	for i, tx := range txs {
 		try(app.TxWork, senders[i], func(c *app.Context) error { return l.apply(c, tx.Operations) })

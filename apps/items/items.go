@@ -115,3 +115,10 @@ func handOver(c *app.Context, item Item, to chain.Address, kind string, paid uin
 	// Without an account, an owner who has never held funds could not pass the item on.
 	c.OpenAccount(to)
 }
+
+// hintHandOver names what handOver touches when an item goes to an account.
+func hintHandOver(h *app.Hints, id ID, to chain.Address) {
+	catalogue.Hint(h, id)
+	holdings.Hint(h, holding{to, id})
+	h.Account(to)
+}

@@ -59,7 +59,7 @@ var Mint = app.NewOperation("mint", func(c *app.Context, m Minting) error {
 	item := Item{m.Item, Properties{Minter: c.Sender, Attributes: m.Attributes}}
 	handOver(c, item, cmp.Or(m.To, c.Sender), EventMinted, 0)
 	return nil
-})
+}).Touching(func(h *app.Hints, m Minting) { hintHandOver(h, m.Item, cmp.Or(m.To, h.Sender)) })
 
 // Give hands the sender's item to another account.
 var Give = app.NewOperation("give", func(c *app.Context, g Gift) error {
@@ -68,6 +68,9 @@ var Give = app.NewOperation("give", func(c *app.Context, g Gift) error {
 		handOver(c, item, g.To, EventGiven, 0)
 	}
 	return err
+}).Touching(func(h *app.Hints, g Gift) {
+	hintHandOver(h, g.Item, g.To)
+	holdings.Hint(h, holding{h.Sender, g.Item})
 })
 
 // Burn destroys the sender's item.
@@ -86,7 +89,7 @@ var Sell = app.NewOperation("sell", func(c *app.Context, o Offer) error {
 		setPrice(c, item, o.Price, EventOffered)
 	}
 	return err
-})
+}).Touching(func(h *app.Hints, o Offer) { catalogue.Hint(h, o.Item) })
 
 // Cancel withdraws the offer of the sender's item.
 var Cancel = app.NewOperation("cancel", func(c *app.Context, choice Choice) error {
@@ -121,7 +124,7 @@ var Buy = app.NewOperation("buy", func(c *app.Context, o Offer) error {
 	}
 	handOver(c, item, c.Sender, EventSold, item.Price)
 	return nil
-})
+}).Touching(func(h *app.Hints, o Offer) { hintHandOver(h, o.Item, h.Sender) })
 
 func setPrice(c *app.Context, item Item, price uint64, kind string) {
 	item.Price = price

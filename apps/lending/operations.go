@@ -31,6 +31,8 @@ func (l Liquidation) Check() error {
 
 var nobody chain.Address
 
+func ownPosition(h *app.Hints, _ Sum) { positions.Hint(h, h.Sender) }
+
 // Deposit moves the sender's funds into the pool.
 var Deposit = app.NewOperation("deposit", func(c *app.Context, s Sum) error {
 	if err := c.Transfer(c.Sender, Pool, s.Amount); err != nil {
@@ -43,7 +45,7 @@ var Deposit = app.NewOperation("deposit", func(c *app.Context, s Sum) error {
 	}
 	a.save(c, EventDeposited, s.Amount, nobody)
 	return nil
-})
+}).Touching(ownPosition)
 
 // Withdraw takes back a part of the deposit that the debt does not need.
 var Withdraw = app.NewOperation("withdraw", func(c *app.Context, s Sum) error {
@@ -53,14 +55,14 @@ var Withdraw = app.NewOperation("withdraw", func(c *app.Context, s Sum) error {
 	}
 	a.Deposit -= s.Amount
 	return a.payOut(c, EventWithdrawn, s.Amount)
-})
+}).Touching(ownPosition)
 
 // Borrow takes funds from the pool, as long as the debt stays within the limit.
 var Borrow = app.NewOperation("borrow", func(c *app.Context, s Sum) error {
 	a := open(c, c.Sender)
 	a.Principal += s.Amount
 	return a.payOut(c, EventBorrowed, s.Amount)
-})
+}).Touching(ownPosition)
 
 func (a *account) payOut(c *app.Context, kind string, amount uint64) error {
 	if a.isPastLimit() {
@@ -82,7 +84,7 @@ var Repay = app.NewOperation("repay", func(c *app.Context, s Sum) error {
 		a.save(c, EventRepaid, paid, nobody)
 	}
 	return err
-})
+}).Touching(ownPosition)
 
 // Liquidate repays a debt that is past its limit, and takes as much from the borrower's deposit,
 // with a bonus. The bonus comes only from the part of the deposit that the debt leaves free.

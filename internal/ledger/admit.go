@@ -26,40 +26,53 @@ func (m *Machine) Admit(earliest, latest chain.Time) (admit func(*chain.Tx) erro
 	version := m.tree.Pin()
 	view := app.NewUnmeteredView(version, app.Namespace, m.head.Moment())
 	return func(tx *chain.Tx) error {
-		_, err := m.check(view, tx, earliest, latest, nil)
-		return err
+		return m.check(view, m.decode(tx, nil), earliest, latest)
 	}, version.Release
 }
 
-// check appends a transaction's decoded operations to steps, if a block may hold it.
-func (m *Machine) check(view *app.View, tx *chain.Tx, earliest, latest chain.Time, steps []app.Step) ([]app.Step, error) {
-	terms := &m.head.Terms
-	switch expiry := tx.Guard.Expiry; {
-	case tx.Ledger != m.head.Domain.Ledger:
-		return nil, fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, m.head.Domain.Ledger)
-	case expiry < earliest:
-		return nil, fmt.Errorf("%w: its expiry was %v", ErrExpired, expiry)
-	case expiry > latest.Add(chain.MaxTxLifetime):
-		return nil, fmt.Errorf("%w: %v is more than %v from now; check the sender's clock", ErrExpiryTooFar, expiry, chain.MaxTxLifetime)
-	case tx.MaxFee < terms.Fee:
-		return nil, fmt.Errorf("%w: the ledger charges %d and the transaction allows %d", ErrFeeTooLow, terms.Fee, tx.MaxFee)
-	}
+// A decodedTx is a transaction with the steps of its operations, or why they are not valid.
+type decodedTx struct {
+	*chain.Tx
+	steps []app.Step
+	err   error
+}
+
+// decode puts the steps in room, if they fit.
+func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
+	terms, steps := &m.head.Terms, room[:0]
 	for _, operation := range tx.Operations {
 		handler := m.rules.Application.Operation(operation.Kind)
 		if handler == nil || handler.FirstVersion() > terms.Version {
-			return nil, fmt.Errorf("%w: version %d of %s has no operation %q", ErrOperation, terms.Version, terms.Application, operation.Kind)
+			err := fmt.Errorf("%w: version %d of %s has no operation %q", ErrOperation, terms.Version, terms.Application, operation.Kind)
+			return decodedTx{Tx: tx, err: err}
 		}
 		step, err := handler.Decode(operation.Body)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)
+			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)}
 		}
 		steps = append(steps, step)
 	}
-	switch {
+	return decodedTx{Tx: tx, steps: steps}
+}
+
+// check tells whether a block may hold a transaction.
+func (m *Machine) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
+	terms := &m.head.Terms
+	switch expiry := tx.Guard.Expiry; {
+	case tx.Ledger != m.head.Domain.Ledger:
+		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, m.head.Domain.Ledger)
+	case expiry < earliest:
+		return fmt.Errorf("%w: its expiry was %v", ErrExpired, expiry)
+	case expiry > latest.Add(chain.MaxTxLifetime):
+		return fmt.Errorf("%w: %v is more than %v from now; check the sender's clock", ErrExpiryTooFar, expiry, chain.MaxTxLifetime)
+	case tx.MaxFee < terms.Fee:
+		return fmt.Errorf("%w: the ledger charges %d and the transaction allows %d", ErrFeeTooLow, terms.Fee, tx.MaxFee)
+	case tx.err != nil:
+		return tx.err
 	case !view.HasAccount(tx.Sender):
-		return nil, fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
+		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
 	case terms.Fee > 0 && view.Balance(tx.Sender) < terms.Fee:
-		return nil, fmt.Errorf("%w: %v holds less than %d", ErrFeeTooLow, tx.Sender, terms.Fee)
+		return fmt.Errorf("%w: %v holds less than %d", ErrFeeTooLow, tx.Sender, terms.Fee)
 	}
-	return steps, nil
+	return nil
 }

@@ -42,17 +42,18 @@ func (m *Machine) Build(offer Offer) (executed *Executed, err error) {
 // coming first has been applied. Each is tried at most twice.
 func (x *execution) applyInOrder(txs []*chain.Tx) {
 	waiting := map[chain.TxID][]*chain.Tx{}
-	var ready []*chain.Tx
-	for i, tx := range txs {
-		x.lookAhead(txs, i)
+	var ready []decodedTx
+	for tx := range x.lookAhead(txs) {
 		for ready = append(ready[:0], tx); len(ready) > 0; {
 			tx, ready = ready[len(ready)-1], ready[:len(ready)-1]
 			switch err := x.apply(tx); {
 			case err == nil:
-				ready = append(ready, waiting[tx.ID]...)
+				for _, follower := range waiting[tx.ID] {
+					ready = append(ready, x.decode(follower, nil))
+				}
 				delete(waiting, tx.ID)
 			case errors.Is(err, errAfterMissing):
-				waiting[*tx.After] = append(waiting[*tx.After], tx)
+				waiting[*tx.After] = append(waiting[*tx.After], tx.Tx)
 			case errors.Is(err, errBlockFull):
 				return
 			}

@@ -76,10 +76,9 @@ func (x *execution) replay(block *chain.Block, body *chain.Body, txs []*chain.Tx
 		}
 	}
 	x.expect(len(txs))
-	for i, tx := range txs {
-		x.lookAhead(txs, i)
+	for tx := range x.lookAhead(txs) {
 		if err := x.apply(tx); err != nil {
-			return nil, fmt.Errorf("transaction %d: %w", i, err)
+			return nil, fmt.Errorf("transaction %d: %w", len(x.saved), err)
 		}
 	}
 	executed, err := x.finish(block.Body)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -55,14 +56,13 @@ type execution struct {
 	hasPacket                           bool
 	deliveryBytes, txBytes, resultBytes int
 	work                                uint64
-	steps                               []app.Step
-	keys                                [state.PrefetchWidth][]byte
 	results                             [][]byte
-	// resultSpace is carved into results, to spare an allocation for each.
+	// Each result is encoded from result into resultSpace, which spares two allocations.
+	result      chain.Result
 	resultSpace []byte
 	ownEvents   []chain.Event
 	saved       []savedTx
-	inBlock     recentTxs
+	inBlock     outcomes
 }
 
 func (m *Machine) newExecution(time chain.Time) *execution {
@@ -124,44 +124,21 @@ func (x *execution) withinLease() bool { return x.app.Time <= x.head.LeaseEnd }
 // expect makes room for about count transactions, which follow all deliveries.
 func (x *execution) expect(count int) {
 	count = min(count, chain.MaxBlockTxs)
-	x.ownEvents = x.run.TakeEvents()
+	x.ownEvents = slices.Clone(x.run.TakeEvents())
 	x.body.Txs, x.results = make([][]byte, 0, count), make([][]byte, 0, count+1)
-	x.saved, x.inBlock = make([]savedTx, 0, count), make(recentTxs, count)
-	x.resultSpace = make([]byte, 0, 96*count)
-}
-
-// lookAhead is called before each transaction, and now and then prefetches the balances that the
-// next few will touch.
-func (x *execution) lookAhead(txs []*chain.Tx, next int) {
-	const window = state.PrefetchWidth / 2
-	if next%window != 0 {
-		return
-	}
-	count := 0
-	add := func(account chain.Address) {
-		x.keys[count] = app.AppendBalanceKey(x.keys[count][:0], account)
-		count++
-	}
-	for _, tx := range txs[next:min(next+window, len(txs))] {
-		add(tx.Sender)
-		if operation := x.rules.Application.Operation(tx.Operations[0].Kind); operation != nil {
-			if payee, ok := operation.Payee(tx.Operations[0].Body); ok {
-				add(payee)
-			}
-		}
-	}
-	x.draft.Prefetch(x.keys[:count])
+	x.saved, x.inBlock = make([]savedTx, 0, count), make(outcomes, count)
+	x.resultSpace = make([]byte, 0, 144*count)
 }
 
 func (x *execution) outcomeOf(id chain.TxID) (succeeded, saved bool) {
 	if succeeded, saved = x.inBlock[id]; !saved {
-		succeeded, saved = x.recent[id]
+		succeeded, saved = x.recent.outcomeOf(id)
 	}
 	return succeeded, saved
 }
 
 // apply runs a transaction. An error means that the block may not hold it, and nothing has changed.
-func (x *execution) apply(tx *chain.Tx) (err error) {
+func (x *execution) apply(tx decodedTx) error {
 	switch {
 	case !x.withinLease():
 		return errors.New("the block holds a transaction past the lease")
@@ -180,16 +157,16 @@ func (x *execution) apply(tx *chain.Tx) (err error) {
 			failure = app.ErrAfterFailed
 		}
 	}
-	if x.steps, err = x.check(&x.role.View, tx, x.app.Time, x.app.Time, x.steps[:0]); err != nil {
+	if err := x.check(&x.role.View, tx, x.app.Time, x.app.Time); err != nil {
 		return err
 	}
 	if err := x.run.PayFee(x.role.Context, tx.Sender, x.leader.Operator, x.head.Terms.Fee); err != nil {
 		return err
 	}
 	if failure == nil {
-		failure = x.runApplication(tx.Sender, app.TxWork, x.applySteps)
+		failure = x.runApplication(tx.Sender, app.TxWork, tx.applySteps)
 	}
-	x.addResult(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
+	x.addResult(chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
 	x.txBytes += len(tx.Raw)
 	x.body.Txs = append(x.body.Txs, tx.Raw)
 	x.saved = append(x.saved, savedTx{tx.ID, failure == nil})
@@ -197,8 +174,8 @@ func (x *execution) apply(tx *chain.Tx) (err error) {
 	return nil
 }
 
-func (x *execution) applySteps(c *app.Context) error {
-	for _, step := range x.steps {
+func (tx decodedTx) applySteps(c *app.Context) error {
+	for _, step := range tx.steps {
 		if err := step.Apply(c); err != nil {
 			return err
 		}
@@ -216,9 +193,10 @@ func (x *execution) runApplication(sender chain.Address, budget uint64, handler 
 	return err
 }
 
-func (x *execution) addResult(result *chain.Result) {
+func (x *execution) addResult(result chain.Result) {
 	start := len(x.resultSpace)
-	x.resultSpace = codec.Append(x.resultSpace, result)
+	x.result = result
+	x.resultSpace = codec.Append(x.resultSpace, &x.result)
 	x.results = append(x.results, x.resultSpace[start:len(x.resultSpace):len(x.resultSpace)])
 	x.resultBytes += len(x.resultSpace) - start
 }
@@ -235,7 +213,7 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners}
 	head.Outcome = x.rules.Role.End(x.role)
-	x.addResult(&chain.Result{Events: append(x.ownEvents, x.run.TakeEvents()...)})
+	x.addResult(chain.Result{Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {
 		for index, member := range parent.Signers.Members() {
 			if !attendance.Has(index) {

@@ -187,6 +187,36 @@ func TestAHandlerThatOverwritesItsContextHarmsNoOtherTransaction(t *testing.T) {
 	require.Equal(t, uint64(10), p.balance(bob.Address()))
 }
 
+func TestAFaultyHintChangesNoResult(t *testing.T) {
+	for name, hint := range map[string]func(*app.Hints, chain.Address){
+		"panics":     func(*app.Hints, chain.Address) { panic("oops") },
+		"overwrites": func(h *app.Hints, _ chain.Address) { *h = app.Hints{} },
+		"never ends": func(h *app.Hints, to chain.Address) {
+			for {
+				h.Account(to)
+			}
+		},
+	} {
+		tip := app.NewOperation("tip", func(c *app.Context, to chain.Address) error { return c.Transfer(c.Sender, to, 1) }).Touching(hint)
+		p := newPairOf(t, &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{payments.Pay, tip}})
+		first := p.pay(alice, bob.Address(), 1, func(b *chain.TxBody) { b.Operations[0] = tip.With(bob.Address()) })
+		second := p.pay(alice, bob.Address(), 10)
+		require.Equal(t, map[chain.TxID]string{first.ID: "", second.ID: ""}, p.block(first, second), name)
+		require.Equal(t, uint64(11), p.balance(bob.Address()), name)
+	}
+}
+
+func TestALongChainOfferedBackwardsRunsInOrder(t *testing.T) {
+	p := newPair(t)
+	txs := []*chain.Tx{p.pay(alice, bob.Address(), 1)}
+	for amount := range uint64(99) {
+		txs = append(txs, p.pay(alice, bob.Address(), amount+2, after(txs[amount])))
+	}
+	slices.Reverse(txs)
+	require.Len(t, p.block(txs...), 100)
+	require.Equal(t, uint64(5050), p.balance(bob.Address()))
+}
+
 // BenchmarkExecute is a voter's work on 2,000 Zipf payments among a million accounts.
 func BenchmarkExecute(b *testing.B) {
 	accounts, keys := make([]chain.Address, 1_000_000), make([]chain.PrivateKey, 50_000)

@@ -101,7 +101,7 @@ func (m *Machine) Pin() *state.Version { return m.tree.Pin() }
 
 // Saved reports whether a transaction is in a block of the last MaxTxLifetime.
 func (m *Machine) Saved(id chain.TxID) bool {
-	_, saved := m.recent[id]
+	_, saved := m.recent.outcomeOf(id)
 	return saved
 }
 

@@ -7,12 +7,24 @@ import (
 	"harbor/chain"
 )
 
-// recentTxs maps the id of each transaction of the last MaxTxLifetime to whether it succeeded.
+// recentTxs knows of each transaction of the last MaxTxLifetime whether it succeeded.
 //
 // It indexes savedByTime, which is under the state root. The state holds a block's ids in a few
 // large values, which cost one pass of the hash where a leaf for each would cost as much as the
 // payments themselves.
-type recentTxs map[chain.TxID]bool
+//
+// Ids are grouped by their expiry. A block's transactions mostly expire together, so it looks in a
+// few small maps, where one large map would miss the processor's cache for each.
+type recentTxs map[chain.Time]outcomes
+
+type outcomes map[chain.TxID]bool
+
+func groupOf(id chain.TxID) chain.Time { return id.Expiry() / chain.Time(chain.Second) }
+
+func (r recentTxs) outcomeOf(id chain.TxID) (succeeded, saved bool) {
+	succeeded, saved = r[groupOf(id)][id]
+	return succeeded, saved
+}
 
 type savedTx struct {
 	ID        chain.TxID
@@ -39,10 +51,17 @@ func loadRecent(view *app.View) recentTxs {
 
 func (r recentTxs) apply(saved, forgotten []savedTx) {
 	for _, tx := range forgotten {
-		delete(r, tx.ID)
+		group := groupOf(tx.ID)
+		if delete(r[group], tx.ID); len(r[group]) == 0 {
+			delete(r, group)
+		}
 	}
 	for _, tx := range saved {
-		r[tx.ID] = tx.Succeeded
+		group := groupOf(tx.ID)
+		if r[group] == nil {
+			r[group] = outcomes{}
+		}
+		r[group][tx.ID] = tx.Succeeded
 	}
 }
 

@@ -49,7 +49,7 @@ var Delegate = app.NewOperation("delegate", func(c *app.Context, change StakeCha
 		return err
 	}
 	return stake.Delegate(c, to, change.Amount)
-})
+}).Touching(hintChange)
 
 // Undelegate starts a withdrawal, which is paid when the horizon reaches this block.
 var Undelegate = app.NewOperation("undelegate", func(c *app.Context, change StakeChange) error {
@@ -58,7 +58,7 @@ var Undelegate = app.NewOperation("undelegate", func(c *app.Context, change Stak
 		return err
 	}
 	return keepingOne(c, from, func() error { return stake.Undelegate(c, from, change.Amount) })
-})
+}).Touching(hintChange)
 
 // Redelegate moves stake at once. It stays liable for the validator that it left until the
 // horizon reaches this block, and cannot be redelegated again before that.
@@ -72,7 +72,12 @@ var Redelegate = app.NewOperation("redelegate", func(c *app.Context, move Redele
 		return err
 	}
 	return keepingOne(c, from, func() error { return stake.Redelegate(c, from, to, move.Amount) })
+}).Touching(func(h *app.Hints, move Redelegation) {
+	stake.HintHolding(h, move.Validator)
+	stake.HintHolding(h, move.To)
 })
+
+func hintChange(h *app.Hints, change StakeChange) { stake.HintHolding(h, change.Validator) }
 
 func unfrozen(c *app.Context, name string) (*validators.Record, error) {
 	v, err := validators.Named(c, name)

@@ -1,7 +1,9 @@
 package state
 
-// PrefetchWidth is how many keys Prefetch should be given at a time.
-const PrefetchWidth = 64
+import "slices"
+
+// prefetchWidth is how many walks step together.
+const prefetchWidth = 64
 
 // Prefetch brings the paths of some keys into the processor's cache. It changes no result.
 //
@@ -9,12 +11,17 @@ const PrefetchWidth = 64
 // wait together.
 func (d *Draft) Prefetch(keys [][]byte) {
 	v := d.open()
-	keys = keys[:min(len(keys), PrefetchWidth)]
-	var nodes [PrefetchWidth]ref
+	for batch := range slices.Chunk(keys, prefetchWidth) {
+		d.tree.arena.prefetched = v.walkTogether(batch)
+	}
+}
+
+// walkTogether returns a sum of what it read, which only keeps the compiler from dropping the reads.
+func (v *view) walkTogether(keys [][]byte) (sum byte) {
+	var nodes [prefetchWidth]ref
 	for i := range keys {
 		nodes[i] = v.root
 	}
-	var sum byte
 	for walking := v.root.isBranch(); walking; {
 		// This pass only loads, so that no guess of the processor's depends on what it waits for.
 		for _, node := range nodes[:len(keys)] {
@@ -35,5 +42,5 @@ func (d *Draft) Prefetch(keys [][]byte) {
 			sum += v.leaf(node)[0]
 		}
 	}
-	d.tree.arena.prefetched = sum
+	return sum
 }

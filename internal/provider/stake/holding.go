@@ -66,6 +66,11 @@ func Holders(s app.State, validator validators.Number) uint64 {
 	return count
 }
 
+// HintHolding names the sender's holding with a validator.
+func HintHolding(h *app.Hints, validator string) {
+	holdings.Hint(h, holdingKey{validators.Get(h, validator).Number, h.Sender})
+}
+
 func (h *holding) bonded() (sum uint64) {
 	for _, l := range h.Lots {
 		if l.Left == 0 {

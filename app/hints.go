@@ -1,0 +1,61 @@
+package app
+
+import "harbor/chain"
+
+// maxHintWork bounds the reads and the hints of one transaction. Those past it are dropped.
+const maxHintWork = 32
+
+// Hints collects the entries that transactions are about to touch, so that a node can fetch many
+// from memory at once. A hint that is wrong or missing costs time, and changes no result.
+type Hints struct {
+	// View is the state some transactions earlier. A read waits for memory as any other does, so
+	// read only what many transactions share.
+	View
+	// Sender is who signed the transaction. Its balance needs no hint.
+	Sender chain.Address
+
+	keys  [][]byte
+	space []byte
+}
+
+// NewHints is for programs that run applications.
+func NewHints(reader Reader, moment Moment) *Hints {
+	h := &Hints{View: *NewView(reader, Namespace, moment)}
+	h.scratch = make([]byte, 0, MaxKeyBytes)
+	return h
+}
+
+// Account names an account whose balance the operation touches.
+func (h *Hints) Account(account chain.Address) { h.add(h.balanceKey(account)) }
+
+// Hint names an entry that the operation reads, sets or deletes.
+func (m Map[K, V]) Hint(h *Hints, key K) { h.add(m.key(&h.View, &key)) }
+
+func (h *Hints) add(key []byte) {
+	h.Spend(1)
+	start := len(h.space)
+	h.space = append(h.space, key...)
+	h.keys = append(h.keys, h.space[start:])
+}
+
+// Collect is for programs that run applications. It adds the hints of one transaction.
+func (h *Hints) Collect(sender chain.Address, steps []Step) {
+	view := h.View
+	defer func() {
+		// A faulty hint must not stop the ledger, nor spoil the next.
+		_ = recover()
+		h.View = view
+	}()
+	h.Sender, *h.meter = sender, meter{left: maxHintWork}
+	h.Account(sender)
+	for _, step := range steps {
+		step.hint(h)
+	}
+}
+
+// Take returns the keys collected since the last call. They are valid until the next Collect.
+func (h *Hints) Take() [][]byte {
+	keys := h.keys
+	h.keys, h.space = h.keys[:0], h.space[:0]
+	return keys
+}

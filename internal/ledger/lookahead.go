@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// lookAheadTxs is enough to keep memory busy, and few enough that what they touch stays in the cache.
+const lookAheadTxs = 32
+
+// lookAhead yields txs in order. It decodes a few at a time, and fetches together the entries that
+// they will touch. The steps of each are valid until the next is yielded.
+func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
+	return func(yield func(decodedTx) bool) {
+		hints := app.NewHints(x.draft, x.app.Moment)
+		var window [lookAheadTxs]decodedTx
+		for next := range slices.Chunk(txs, len(window)) {
+			for i, tx := range next {
+				window[i] = x.decode(tx, window[i].steps)
+				hints.Collect(tx.Sender, window[i].steps)
+			}
+			x.draft.Prefetch(hints.Take())
+			for _, tx := range window[:len(next)] {
+				if !yield(tx) {
+					return
+				}
+			}
+		}
+	}
+}
