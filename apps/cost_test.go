@@ -13,19 +13,24 @@ import (
 	"harbor/apps/lending"
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/consumer"
+	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/state"
 )
 
 const accounts, blockTxs = 1_000_000, 2000
 
-func account(i int) (address chain.Address) {
-	// An odd factor spreads the accounts over the tree, as hashed keys are.
-	binary.BigEndian.PutUint64(address[:], uint64(i+1)*0x9e3779b97f4a7c15)
-	return address
+func key(i int) (key chain.PublicKey) {
+	binary.BigEndian.PutUint64(key[:], uint64(i%accounts))
+	return key
 }
 
-// BenchmarkBlock decodes, applies and hashes a block of 2,000 operations among a million accounts,
-// each of which has an item or a loan where the application has those.
+func account(i int) chain.Address { return key(i).Address() }
+
+// BenchmarkBlock builds and commits a block of 2,000 operations, spread evenly over a million
+// accounts, each of which has an item or a loan where the application has those. Nothing is signed.
 func BenchmarkBlock(b *testing.B) {
 	pay := func(i int) chain.Operation { return payments.Pay.With(payments.Payment{To: account(i + 1), Amount: 1}) }
 	b.Run("pay", func(b *testing.B) { timeBlocks(b, payments.Application, pay) })
@@ -41,37 +46,63 @@ func BenchmarkBlock(b *testing.B) {
 	})
 }
 
-func timeBlocks(b *testing.B, application *app.Application, timed func(int) chain.Operation, setUp ...func(int) chain.Operation) {
+func firstState(b *testing.B, application *app.Application, setUp []func(int) chain.Operation) *state.Tree {
 	tree := state.New()
-	apply := func(run *app.Run, time chain.Time, sender int, operation chain.Operation) {
-		c := run.Context(app.Namespace, app.Moment{Time: time, Version: 1})
-		c.Sender = account(sender)
-		step, err := application.Operation(operation.Kind).Decode(operation.Body)
-		if err == nil {
-			_, err = run.Try(app.TxWork, func() error { return step.Apply(c) })
-		}
-		if run.TakeEvents(); err != nil {
-			b.Fatal(err)
-		}
-	}
-	first := tree.Draft()
-	require.NoError(b, lending.SetTerms(first, lending.Terms{Limit: 50 * chain.Percent, Rate: 5 * chain.Percent, Treasury: account(0)}))
+	draft := tree.Draft()
+	require.NoError(b, lending.SetTerms(draft, lending.Terms{Limit: 50 * chain.Percent, Rate: 5 * chain.Percent, Treasury: account(0)}))
 	for i := range accounts {
-		require.NoError(b, app.Fund(first, account(i), 1000))
-		for _, operation := range setUp {
-			apply(app.NewRun(first), 0, i, operation(i))
+		c := app.NewRun(draft).Context(app.Namespace, app.Moment{Time: ledgertest.Epoch, Version: 1})
+		c.Sender = account(i)
+		require.NoError(b, app.Fund(draft, c.Sender, 1000))
+		for _, each := range setUp {
+			operation := each(i)
+			step, err := application.Operation(operation.Kind).Decode(operation.Body)
+			require.NoError(b, err)
+			require.NoError(b, step.Apply(c))
 		}
 	}
-	first.Commit()
+	draft.Commit()
+	return tree
+}
 
+func timeBlocks(b *testing.B, application *app.Application, timed func(int) chain.Operation, setUp ...func(int) chain.Operation) {
+	tree := firstState(b, application, setUp)
+	machine, err := ledger.Start(ledger.Rules{Role: consumer.NewRole(), Application: application}, &chain.Genesis{
+		Domain: chain.Domain{Ledger: 1}, Name: "bench", Time: ledgertest.Epoch, FirstState: tree.Root(),
+		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: application.Name, Version: 1},
+		Validators: []chain.Validator{{Name: "v0", Power: 1, Key: ledgertest.SigningKey("v0").Public(), Operator: account(0)}},
+	}, tree)
+	require.NoError(b, err)
+
+	offer, senders := ledger.Offer{Time: ledgertest.Epoch, Leader: "v0"}, rand.Perm(accounts)
 	for b.Loop() {
-		draft := tree.Draft()
-		run, start := app.NewRun(draft), rand.IntN(accounts)
-		for i := range blockTxs {
-			sender := (start + i*(accounts/blockTxs)) % accounts
-			apply(run, chain.Time(chain.Day), sender, timed(sender))
+		b.StopTimer()
+		require.NotEmpty(b, senders, "each account sends once, so ask for at most 500 blocks")
+		offer.Time, offer.Txs = offer.Time.Add(chain.Second), nil
+		for _, sender := range senders[:blockTxs] {
+			offer.Txs = append(offer.Txs, unsigned(b, sender, offer.Time, timed(sender)))
 		}
-		draft.Root()
-		draft.Discard()
+		senders = senders[blockTxs:]
+		b.StartTimer()
+		built, err := machine.Build(offer)
+		require.NoError(b, err)
+		machine.Commit(built)
+		b.StopTimer()
+		require.Len(b, built.Results, blockTxs+1)
+		first, err := codec.Decode[chain.Result](built.Results[0])
+		require.NoError(b, err)
+		require.Empty(b, first.Failure)
+		offer.Attendance = new(ledgertest.Certify(&built.Block.Header, machine.Head().Signers).Certificate)
+		b.StartTimer()
 	}
+}
+
+func unsigned(b *testing.B, sender int, expiry chain.Time, operation chain.Operation) *chain.Tx {
+	body := codec.Encode(&chain.TxBody{
+		Version: chain.FormatVersion, Ledger: 1, Signer: chain.Signer{Scheme: chain.SchemeEd25519, Key: key(sender)},
+		Guard: chain.Guard{Scheme: chain.SchemeExpiry, Expiry: expiry}, Operations: []chain.Operation{operation},
+	})
+	tx, err := chain.ParseTx(chain.Hash{}, append(body, make([]byte, len(chain.Signature{}))...))
+	require.NoError(b, err)
+	return tx
 }
