@@ -16,10 +16,10 @@ import (
 // quietSpell is long enough for several retries, had there been any.
 const quietSpell = 10 * firstBackOff
 
-func fullMesh(t testing.TB, size int) []*node {
+func fullMesh(t testing.TB, size int, options ...option) []*node {
 	nodes := make([]*node, size)
 	for index := range nodes {
-		nodes[index] = newNode(t)
+		nodes[index] = newNode(t, options...)
 	}
 	for _, n := range nodes {
 		go n.want(nodes...)
@@ -32,7 +32,8 @@ func fullMesh(t testing.TB, size int) []*node {
 
 func TestNodesThatStartTogetherShakeHandsOnce(t *testing.T) {
 	const size = 24
-	nodes := fullMesh(t, size)
+	// A starved machine can miss either deadline, and a link that is made again would count twice.
+	nodes := fullMesh(t, size, func(_ *Config, t *timing) { t.sweep, t.handshake = time.Hour, time.Hour })
 	time.Sleep(quietSpell)
 	var handshakes uint64
 	for _, n := range nodes {
