@@ -22,7 +22,7 @@ checked again after a check is corrected, and the same clients serve on machines
 | A resend is harmless | No id is in the history twice, or outside its lifetime. No copy with a bad signature is | Held |
 | `after` | No success before that of the transaction named | Held |
 | `succeeded`, `failed` and `expired` are true | Each is what the history says, so nothing is saved after `expired`. None is called expired before a block could be past its expiry | Held |
-| They are final | A node that kept its disk never gives another status later, nor a lower height once it says that it has caught up | **Broken**, see below |
+| They are final | A node that kept its disk never gives another status later, nor a lower height once it says that it has caught up | **Broken**, then fixed: see below |
 | No older answer than asked for | Each answer's height against `min_height`, and its time against that block's | Held |
 | Operations succeed or fail together, and a failure takes only the fee | The witness's accounts start empty. It works out from each signed payment or item operation whether it had to fail and what it moves. Each receipt, balance and owner must agree | Held |
 | Events come exactly once across nodes | Each message holds just the account's events between two cursors, while the reader changes node at every call | Held |
@@ -49,18 +49,27 @@ validator crashes. There is one standby, whom stake moves in and out of the set.
 | `go run ./lab/witness` | Calls | Blocks | Transactions | Receipts | Result |
 | --- | --- | --- | --- | --- | --- |
 | `-seed 1` | 81,240 | 794 | 167,390 | 32,931 | Passed, after the two corrections below |
-| `-seed 2` | 75,881 | 843 | 163,709 | 32,851 | The same |
+| `-seed 2` | 75,881 | 843 | 163,709 | 32,851 | Passed, after the first of them |
 | `-seed 3` | 84,201 | 872 | 184,094 | 34,257 | Passed |
 | `-seed 4 -validators 4 -rate 1000` | 93,878 | 900 | 1,000,058 | 32,986 | Passed |
 | `-seed 5 -validators 7 -duration 11m` | 267,621 | 2,333 | 564,178 | 109,379 | A status went back 3 times |
 | `-seed 6 -validators 4 -duration 11m` | 265,437 | 2,448 | 564,214 | 107,546 | A status went back twice |
+| `-seed 6 -validators 4 -duration 4m30s`, on the same programs | 124,025 | 1,030 | 229,340 | 52,197 | A status went back 8 times |
+| The same, after the fix | 124,269 | 1,022 | 229,996 | 52,498 | Passed |
+| `-seed 5 -validators 7 -duration 4m30s`, after the fix | 130,936 | 1,039 | 233,481 | 51,152 | Passed |
+
+All of these ran on one machine.
 
 ## What it found
 
 **`expired` went back to `unknown` after a restart.** A node served its API while it replayed its log from
 the last snapshot, and judged expiry by the time of the block that the replay had reached. One said
 `expired` at height 476, was killed, and two seconds later said `unknown`, with its replay at about 432.
-Nobody pays twice for that, but the manual calls the status final. Only the long runs met it.
+Nobody pays twice for that, but the manual calls the status final. Only the long runs met it, so a short run
+that passed would have proved nothing about a fix. The witness therefore got a client that keeps asking a node
+about a transaction that it has just called expired; the last three runs have it. With that, the old programs
+failed 8 times in one short run. The node now judges expiry by its newest stored block (901b9dd), and the same
+schedule passed.
 
 ## Where the witness itself was wrong
 
@@ -78,7 +87,8 @@ Every command and JSON field that scripts rely on was tried as a new user would,
 and fractional amounts, wrong checksums, altered receipts and evidence, other ledgers' transactions, and
 oversized and malformed requests. Each got a quick refusal that named the cause. A consumer was cut off until
 it was retired: the withdrawal that it held was paid in that block, before the `latest` shown. A validator
-killed on one consumer was banned for downtime, and slashed by 0.01% five blocks later. These tripped:
+killed on one consumer was banned for downtime, and slashed by 0.01% five blocks later. These tripped, and the manual
+now warns of the first two:
 
 | What | Why it matters |
 | --- | --- |
