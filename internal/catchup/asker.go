@@ -18,6 +18,8 @@ type source struct {
 	// benchedUntil is when a source that failed gets its next turn.
 	benchedUntil time.Duration
 	failures     int
+	// answerBytes is the size of its last answer, and so the best guess at its next.
+	answerBytes int
 }
 
 func holdsBlock(height uint64) func(*source) bool {
@@ -97,9 +99,11 @@ func (a *asker) begin(now time.Duration) {
 	a.now, a.wake = now, never
 	for _, q := range a.questions {
 		if q.wanted = false; q.message == nil && !q.late && now >= q.overdue {
-			q.late = true
-			q.source.failures += 3
-			a.bench(q.source)
+			// One silence counts once, however many questions it leaves open.
+			if q.late = true; now >= q.source.benchedUntil {
+				q.source.failures += 3
+				a.bench(q.source)
+			}
 		}
 	}
 }
@@ -150,20 +154,33 @@ func (a *asker) pick(suits func(*source) bool) *source {
 		case !suits(s):
 		case a.now < s.benchedUntil:
 			a.wakeBy(s.benchedUntil)
-		case a.open(s) < perSource:
+		case a.hasRoom(s):
 			return s
 		}
 	}
 	return nil
 }
 
-func (a *asker) open(s *source) (count int) {
+// hasRoom keeps the answers that a source owes well under the backlog at which it ignores requests.
+func (a *asker) hasRoom(s *source) bool {
+	open := 0
 	for _, q := range a.questions {
 		if q.source == s && q.message == nil && !q.late {
-			count++
+			open++
 		}
 	}
-	return count
+	return open < perSource && open*s.answerBytes <= MaxBacklog/2
+}
+
+func payloadBytes(answer *wire.Message) int {
+	if answer.Chunk != nil {
+		return len(answer.Chunk.Data)
+	}
+	size := len(answer.Block.Body)
+	for _, result := range answer.Block.Results {
+		size += len(result)
+	}
+	return size
 }
 
 // onAnswer keeps an answer only if it was asked for. has is false when the source lacks the thing.
@@ -173,7 +190,7 @@ func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool,
 		switch {
 		case q.request != r || q.source.id != id || q.message != nil:
 		case has:
-			q.message, q.source.failures = message, 0
+			q.message, q.source.failures, q.source.answerBytes = message, 0, payloadBytes(message)
 		default:
 			q.late = true
 			q.source.snapshots = slices.DeleteFunc(q.source.snapshots, func(h uint64) bool { return h == r.chunk.Height })

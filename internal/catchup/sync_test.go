@@ -315,3 +315,34 @@ func FuzzAnswer(f *testing.F) {
 		require.NotContains(t, l.dropped, innocent)
 	})
 }
+
+// The asker does not look inside an answer, so these two need no true blocks.
+func askFor(a *asker, now time.Duration, heights ...uint64) {
+	a.begin(now)
+	for _, height := range heights {
+		a.ask(request{block: wire.WantBlock{Height: height}}, func(*source) bool { return true })
+	}
+	a.end()
+}
+
+func TestASourceIsNotAskedForMoreThanItWillQueue(t *testing.T) {
+	for size, want := range map[int]int{1000: perSource, MaxBacklog / 2: 2, MaxBacklog: 1} {
+		l := newLaggard(t, newHistory(t), 100, silent)
+		askFor(&l.asker, 0, 1)
+		first := wire.WantBlock{Height: 1}
+		l.asker.onAnswer(peer.ID{}, request{block: first}, &wire.Message{Block: &wire.Block{WantBlock: first, Body: make([]byte, size)}}, true, 0)
+		l.requests = nil
+		askFor(&l.asker, 0, 2, 3, 4, 5, 6, 7)
+		require.Len(t, l.requests, want)
+	}
+}
+
+func TestOneSilenceBenchesASourceOnce(t *testing.T) {
+	l := newLaggard(t, newHistory(t), 100, silent)
+	askFor(&l.asker, 0, 1, 2, 3, 4)
+	l.requests = nil
+	askFor(&l.asker, answerWithin, 1, 2, 3, 4)
+	require.Empty(t, l.requests)
+	askFor(&l.asker, 2*answerWithin, 1, 2, 3, 4)
+	require.Len(t, l.requests, 4)
+}
