@@ -54,10 +54,11 @@ single runs; the median for stake changes ranged from 166 to 209 ms on the final
 | 5,000 stake changes by random accounts, two in three making a new holding | 40 | 182 | 249 |
 | 5,000 payments among the same accounts, for comparison | 40 | 116 | 178 |
 
-The slash is well within its aim of 300 ms a block. **The block of stake changes misses its aim of 100
-ms**, and on this machine so does a block of plain payments. With 100,000 blocks of history it took
+The slash is well within its aim of 300 ms a block. **The block of stake changes missed its aim of 100
+ms** in these runs, and so did a block of plain payments. With 100,000 blocks of history it took
 249 ms in the run above, while the machine's load was rising. Run alternately in one process, the new
-ledger took 185 ms and the old one 203 ms.
+ledger took 185 ms and the old one 203 ms. [Running a block](running-blocks.md) has the later work and
+its figures: a median of 80 ms.
 
 ## Wrong guesses
 
@@ -76,6 +77,5 @@ of the last validator needs, and the order is put right once a block. That share
 **That the rules were the cost.** Mostly they are not. In the profile, about a third of the block is
 finding keys in the trie, most of it the cache misses of two walks for each change, to the
 account and to the holding. Another quarter is hashing the paths that changed. Huge pages under the
-trie gave 170 and 152 ms against 166 and 170 without, which is within the noise. Not yet tried:
-walking many transactions' keys together before a block runs, so that their misses overlap, and hashing
-on several cores.
+trie gave 170 and 152 ms against 166 and 170 without, which is within the noise. A finer measurement
+later showed a small gain.

@@ -41,12 +41,13 @@ varied twofold within minutes. Compare within a column only: its rows ran one af
 | Level by level, and a write reuses the path of the read before it (kept) | | | 11.7, 15.2, 12.0 |
 
 Huge pages, through `madvise` on runs of 8 MB, gave between 17% less and 13% more time over four pairs of runs.
-They cost 13 MB and needed `unsafe`, and whether the system granted them was not checked. They were dropped.
+They cost 13 MB and needed `unsafe`, and whether the system granted them was not checked. They were dropped,
+and came back once a better measurement showed their gain.
 
 **The aim of 8 ms is missed.** The best run was 8.8 ms with Zipf traffic: 4.0 to change, 4.5 to hash, 0.4 to
 commit. With all 32 cores overloaded, the kept version took 19 to 20 ms, and 43 to 46 with uniform traffic.
 What remains is mostly the first walk to each key. The application asks for one key at a time, so those misses
-cannot overlap. Untried: looking up a block's senders together before it runs, and wider nodes.
+cannot overlap. [Running a block](running-blocks.md) tells how they were made to. Wider nodes are untried.
 
 ## Proofs
 
