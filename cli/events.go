@@ -44,7 +44,7 @@ event takes effect exactly once.`,
 			// An interrupt is the way to stop following.
 			err = nil
 		case errors.Is(err, client.ErrPruned):
-			return fmt.Errorf("%w; ask a node that keeps every block, with --node", err)
+			return fmt.Errorf("%w, by passing its URL to --node", err)
 		}
 		return err
 	}
