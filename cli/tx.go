@@ -2,10 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -130,6 +133,11 @@ After pending or unknown it may still be saved, so do not sign it afresh yet.`,
 		if err != nil {
 			return err
 		}
+		if found.Status == api.StatusExpired && p.Node == "" {
+			if other := p.savedElsewhere(ctx, id, *name); other != "" {
+				return fmt.Errorf("the transaction is saved on %s, not on %s; ask with --ledger %[1]s, and do not sign it afresh", other, *name)
+			}
+		}
 		report := txReport{ID: id, Ledger: *name, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt}
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
@@ -147,6 +155,27 @@ After pending or unknown it may still be saved, so do not sign it afresh yet.`,
 		return p.Print(report, func(w io.Writer) { report.describe(w, p.addressBook()) })
 	}
 	return command
+}
+
+// savedElsewhere returns another ledger that holds a transaction, of those that answer soon. An id
+// does not name its ledger, so a slip of --ledger would otherwise call a saved payment expired.
+func (p *program) savedElsewhere(ctx context.Context, id chain.TxID, asked string) string {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	records, _ := p.ledgerRecords(ctx)
+	holders := make([]string, len(records))
+	var lookUps sync.WaitGroup
+	for i, record := range records {
+		if ledger, err := p.ledger(ctx, record.Name); err == nil && record.Name != asked {
+			lookUps.Go(func() {
+				if ledger.Holds(ctx, id) {
+					holders[i] = record.Name
+				}
+			})
+		}
+	}
+	lookUps.Wait()
+	return cmp.Or(holders...)
 }
 
 func (r *txReport) describe(w io.Writer, book addressBook) {

@@ -27,6 +27,21 @@ type Transaction struct {
 
 // Transaction finds out where a transaction stands, waiting up to wait for that to become final.
 func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
+	found, err := l.lookUp(ctx, id, wait)
+	if err != nil || found.Status != api.StatusExpired {
+		return found, err
+	}
+	return l.proveExpired(ctx, id)
+}
+
+// Holds reports whether some node proves that a transaction is saved. False proves nothing, which
+// makes it much cheaper than Transaction for one that has expired.
+func (l *Ledger) Holds(ctx context.Context, id chain.TxID) bool {
+	found, err := l.lookUp(ctx, id, 0)
+	return err == nil && found.Receipt != nil
+}
+
+func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
 	wait = min(wait, api.MaxWait)
 	request := &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())}
 	lookUp := func(ctx context.Context, n *node) (*Transaction, error) {
@@ -36,13 +51,13 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 		}
 		return l.believeTransaction(ctx, n, id, response)
 	}
-	found, err := askFresh(ctx, l, wait, lookUp, func(t *Transaction) (uint64, bool) {
+	return askFresh(ctx, l, wait, lookUp, func(t *Transaction) (uint64, bool) {
 		rank := map[string]uint64{api.StatusPending: 1, api.StatusExpired: 2, api.StatusFailed: 3, api.StatusSucceeded: 3}
 		return rank[t.Status], t.Receipt != nil
 	})
-	if err != nil || found.Status != api.StatusExpired {
-		return found, err
-	}
+}
+
+func (l *Ledger) proveExpired(ctx context.Context, id chain.TxID) (*Transaction, error) {
 	settled, err := l.settle(ctx, []chain.TxID{id})
 	receipt, final := settled[id]
 	switch {
@@ -51,7 +66,7 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 	case !final:
 		return &Transaction{Status: api.StatusUnknown}, nil
 	case receipt == nil:
-		return found, nil
+		return &Transaction{Status: api.StatusExpired}, nil
 	}
 	return l.savedTransaction(ctx, receipt)
 }

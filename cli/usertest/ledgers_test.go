@@ -81,6 +81,9 @@ func expirePayment(sh shell) {
 		return sh.json(fmt.Sprintf("tx show %s --ledger quill", sh.parse(text)["id"]))["status"] == "expired"
 	})
 	sh.refuse("expired", "tx send", sh.file(text))
+
+	saved := sh.json("pay --ledger quill --from alice --to bob --amount 1 --expires-in 20s")
+	sh.refuse("is saved on quill", fmt.Sprintf("tx show %s --ledger tessel --wait 30s", saved["id"]))
 }
 
 func giveBadInput(sh shell) {
