@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# Times one loaded consumer across three regions that lab/regions makes on this machine.
+# Times a loaded network across three regions that lab/regions makes on this machine.
 # It needs Linux, root and iproute2.
 #
 #   go build -o bin/ ./cmd/... ./lab/regions
 #   scripts/three-regions.sh bin 60 even|uneven RATE SECONDS
 #
-# ACCOUNTS and WARM_UP (in seconds) may be set.
+# LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.
+# FAULT="kill 0" or "pause 1 2 3" hits the validators of those numbers 10 s into the load.
+# shellcheck disable=SC2086 # Lists of flags are meant to split.
 set -euo pipefail
 programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
 work=$(mktemp -d) seed=$RANDOM$RANDOM genesis=$(date +%s) prefix=hb$$- started=()
@@ -22,7 +24,7 @@ done | shuf)
 hosts=$(for region in "${region_of[@]}"; do echo "198.18.0.$((region + 1))"; done | paste -sd,)
 export HARBOR_HOME=$work/home GOMAXPROCS=${GOMAXPROCS:-2}
 "$programs/harbor-lab" layout --hosts "$hosts" --index "$(seq -s, 0 $((count - 1)))" --seed "$seed" --genesis "$genesis" \
-  --consumers 1 --accounts "${ACCOUNTS:-10000}" --stake "$stake" >/dev/null
+  --stake "$stake" ${LAYOUT:---consumers 1} >/dev/null
 for i in "${!region_of[@]}"; do
   ip netns exec "$prefix${region_of[i]}" "$programs/harbor" validator run --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
   started+=($!)
@@ -30,15 +32,22 @@ done
 
 start=$(($(date +%s) + ${WARM_UP:-12})) shares=()
 for region in 0 1 2; do
-  inside $region "$programs/harbor-lab" load --ledger quill --rate "$rate" --duration "${seconds}s" --seed "$seed" \
+  inside $region "$programs/harbor-lab" load ${LOAD:---ledger quill} --rate "$rate" --duration "${seconds}s" --seed "$seed" \
     --start $start --share $region --shares 3 --entry "198.18.0.$((region + 1))" \
     --summary "$work/$region.summary" --history "$work/$region.history" >"$work/$region.load" 2>&1 &
   shares+=($!)
 done
+read -r fault victims <<<"${FAULT:-}"
+for i in $victims; do
+  inside "${region_of[i]}" "$programs/harbor-lab" fault "$fault" --validator "v$i" --at $((start + 10)) >/dev/null &
+done
 measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
-# shellcheck disable=SC2086 # The flags are meant to split.
-inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s" | grep -E '^(quill|provider) '
+[ -n "$fault" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
 wait "${shares[@]}"
-"$programs/harbor-lab" report "$work"/*.summary
+"$programs/harbor-lab" report ${fault:+--from 10s} "$work"/*.summary
+[ -z "$fault" ] || "$programs/harbor-lab" report --from 20s "$work"/*.summary
+for i in $victims; do
+  inside "${region_of[i]}" "$programs/harbor-lab" fault restart --validator "v$i" >/dev/null
+done
 cat "$work"/?.history >"$work/all"
 inside 0 "$programs/harbor-lab" audit --history "$work/all" | tail -n 1
