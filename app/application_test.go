@@ -81,6 +81,11 @@ func TestAnEndlessQueryRunsOutOfWork(t *testing.T) {
 	require.ErrorIs(t, err, app.ErrTooMuchWork)
 }
 
+func TestABalanceOfNobodyIsRefusedRatherThanZero(t *testing.T) {
+	_, err := app.Balance.AnswerJSON(nil, []byte("{}"))
+	require.ErrorIs(t, err, app.ErrInvalid)
+}
+
 func TestAnApplicationThatCouldNotRunIsRefused(t *testing.T) {
 	twin := app.NewOperation("write", func(*app.Context, note) error { return nil })
 	shadow := app.NewQuery("balance", func(*app.View, note) (bool, error) { return true, nil })

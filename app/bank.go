@@ -126,6 +126,11 @@ type BalanceRequest struct {
 
 // Balance and Supply are the queries that every ledger answers.
 var (
-	Balance = NewQuery("balance", func(v *View, r BalanceRequest) (uint64, error) { return v.Balance(r.Account), nil })
-	Supply  = NewQuery("supply", func(v *View, _ struct{}) (uint64, error) { return v.Supply(), nil })
+	Balance = NewQuery("balance", func(v *View, r BalanceRequest) (uint64, error) {
+		if r.Account.IsZero() {
+			return 0, ErrInvalid.Because("the request names no account")
+		}
+		return v.Balance(r.Account), nil
+	})
+	Supply = NewQuery("supply", func(v *View, _ struct{}) (uint64, error) { return v.Supply(), nil })
 )
