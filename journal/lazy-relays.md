@@ -38,6 +38,7 @@ validator always is about to lead, so every block can hold the newest packet, an
 New entries always go. A heartbeat or a bare acknowledgement goes when the receiver's newest is older
 than a fifteenth of the shorter of `trust_period` and `maturity_period`, or 30 s. A consumer thus always
 has over nine tenths of its lease in hand, and a withdrawal waits at most two such intervals longer.
+Under short periods a large set later proved to need longer pauses; see [one-machine.md](one-machine.md).
 
 Three details follow from being lazy.
 

@@ -1,0 +1,105 @@
+# 150 validators on one machine
+
+## The problem
+
+One machine of 32 cores should do two things.
+
+- **Busy:** run 150 validators with one consumer at 2,000 tx/s, with half of CometBFT's p99 and half of
+  its processor time.
+- **Full:** start all 1,950 nodes of 13 ledgers within two minutes, and make one-second blocks at 50 tx/s
+  a ledger. That leaves a node 16 ms of processor time a second.
+
+`scripts/one-machine.sh` runs either. Timings are from a quiet virtual machine (32 AMD EPYC cores, 128 GiB,
+ext4 without a journal on a virtual disk), and are single runs unless said otherwise. Profiles are `perf` on
+15 nodes of a 300-node devnet, on a like machine that was doing other work.
+
+The first run met the busy target: p99 1.5 s against 5.9 s, and 82 ms/s a node against 192. The full
+network took 164 s to start and used nine tenths of the machine before any load. An idle node cost 14 ms/s.
+
+## First bottleneck: many small costs
+
+| Share of a consumer node at 50 tx/s | First | After |
+| --- | --- | --- |
+| Checking certificates | 40% | 56% |
+| Checking transactions | 6% | 8% |
+| System calls | 18% | 9% |
+| The garbage collector's worker | 10% | 4% |
+| The Go runtime's monitor thread | 7% | 1% |
+
+The first profile had uneven stake and the second even, so the second has somewhat larger certificates.
+
+- **Keys were decoded for every certificate.** They are now kept with their tables of multiples. A quorum
+  of 101 takes 2.1 ms in place of 2.6 (`BenchmarkQuorum`, on the busy machine).
+- **Shards provoked pings.** A link pinged whenever a message went unanswered, and a shard always does.
+  Now only urgent messages count. A frozen peer is still found by the first vote or skip sent to it.
+- **Extra collectors switch on above a round trip of 15 ms.** On a crowded machine that trip is a wait for a
+  core, and sending each vote eight times lengthens it. Validators on one host now count as near.
+- **A heap of a few megabytes was collected all the time,** with 149 links' stacks. It may now grow by
+  10 MiB. A large heap is treated as before.
+- **The monitor thread wakes every 20 µs** while its process works. A crowded devnet now has 2 ms of timer
+  slack. Switched on and off in one running network, an idle consumer node took 9.4 ms/s against 10.4.
+- **Bare acknowledgements** came every 2 s from each of 12 consumers, which is 600 signatures a second on
+  each provider node. With 150 validators they now come every 12 s, and heartbeats every 6 s. A real
+  network's periods give 30 s, as before.
+- **Every change of stake made the node choose its peers again,** for 2% of its time.
+
+The network then started in 53 s, but its slowest ledger made 0.53 blocks a second.
+
+## Second bottleneck: the disk
+
+Each node flushes three times a block: before it prepares, before it commits, and for the final block. None
+can go. In the slow stretches a quarter to a third of the machine's time was spent waiting for the disk, which was
+taking 10,000 to 20,000 writes a second.
+
+A trace showed that one flushed append wrote four places: the old last page, the new pages,
+a block of the extent tree, and the inode. The disk's requests for 200 flushed writes of 25 KB, counted
+before neighbours merge:
+
+| The file is | Requests |
+| --- | --- |
+| Appended to | 1,231 |
+| Given room first, without a change of size | 828 |
+| Given its size first | 802 |
+| Overwritten in place | 612 |
+
+Overwriting needs a journal format that tells stale records from new ones, and a false size needs a log
+that knows its own end. Reserving room changes no format and no rule of recovery, so we took that, 2 MiB
+at a time. Waiting for the disk fell to 2%, and the slowest ledger rose to 0.67 blocks a second, the others to about 0.9.
+With its home in memory (`TMPDIR=/dev/shm`) the same build kept one block a second on all 13.
+
+## Where it stands
+
+The busy target is met. The `baseline` tag, commit 76b7641 and CometBFT ran in turn, three times each, with
+10,000 accounts. Harbor's wait ends at a verified receipt, and CometBFT's at the commit on its entry node.
+
+| | p99, ms | A consumer node, ms/s |
+| --- | --- | --- |
+| CometBFT v0.40.1, which nearly fills the machine | 5,392, 3,730, 3,360 | 190, 182, 180 |
+| `baseline` | 1,471, 1,479, 1,479 | 88, 87, 88 |
+| 76b7641 | 1,343, 1,351, 1,359 | 64, 64, 63 |
+
+That gain includes other work of the same time, such as batching a repeated sender's signatures and spreading
+transactions ahead. We did not measure a million accounts here.
+
+The full network starts in time, and **misses its pace on disk**. In two runs of 76b7641 it was up in 34 and
+31 s. Its slowest ledger made 0.80 and 0.87 blocks a second, and the average one 0.91 and 0.94. Every transaction
+was saved and the audit passed. Nodes took 14 to 15 ms/s, so the processors are the limit again.
+
+What remains is signatures, at 64% of a node. With even stake a consumer checks about 400 a block: 101
+prepares, 101 commits, 49 more for attendance, 101 on the provider's packet, and 50 transactions. The packet
+comes every block because the load changes stake in every block. Going much lower needs aggregate
+signatures or wider vector code than the library has, and we tried neither.
+
+## Wrong guesses
+
+- **That acknowledgements were the cause.** By arithmetic they double a provider node's cost, but only one
+  node in 13 is the provider's. They mattered last, when the provider was the slowest ledger.
+- **That a ballast is free.** 24 MiB that no code touched took a node from 30 MB to 60 and the network to
+  95 GB, most likely because the runtime cleared it. Setting the collector after each cycle gives 40 MB.
+- **That `SCHED_BATCH` would help** by sparing context switches. With it an idle node took 10.1 ms/s, and
+  without it 9.4.
+- **That measuring is free.** Reading 1,950 nodes' metrics took so long that the window ran past the load, and
+  showed 9.4 ms/s for nodes that filled the machine. The script now watches ten validators.
+- **That the first run on a fresh virtual machine is like the next.** It spent nearly half of its start in
+  the kernel, and the run in memory that followed it a quarter. Memory touched for the first time is the likely cause, so
+  that comparison flatters memory somewhat.
