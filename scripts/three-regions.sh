@@ -6,7 +6,6 @@
 #   scripts/three-regions.sh bin 60 even|uneven RATE SECONDS
 #
 # LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.
-# FAULT="kill 0" or "pause 1 2 3" hits the validators of those numbers 10 s into the load.
 # shellcheck disable=SC2086 # Lists of flags are meant to split.
 set -euo pipefail
 programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
@@ -37,17 +36,9 @@ for region in 0 1 2; do
     --summary "$work/$region.summary" --history "$work/$region.history" >"$work/$region.load" 2>&1 &
   shares+=($!)
 done
-read -r fault victims <<<"${FAULT:-}"
-for i in $victims; do
-  inside "${region_of[i]}" "$programs/harbor-lab" fault "$fault" --validator "v$i" --at $((start + 10)) >/dev/null &
-done
 measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
-[ -n "$fault" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
+inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
 wait "${shares[@]}"
-"$programs/harbor-lab" report ${fault:+--from 10s} "$work"/*.summary
-[ -z "$fault" ] || "$programs/harbor-lab" report --from 20s "$work"/*.summary
-for i in $victims; do
-  inside "${region_of[i]}" "$programs/harbor-lab" fault restart --validator "v$i" >/dev/null
-done
+"$programs/harbor-lab" report "$work"/*.summary
 cat "$work"/?.history >"$work/all"
 inside 0 "$programs/harbor-lab" audit --history "$work/all" | tail -n 1
