@@ -58,7 +58,11 @@ validator crashes. There is one standby, whom stake moves in and out of the set.
 | The same, after the fix | 124,269 | 1,022 | 229,996 | 52,498 | Passed |
 | `-seed 5 -validators 7 -duration 4m30s`, after the fix | 130,936 | 1,039 | 233,481 | 51,152 | Passed |
 
-All of these ran on one machine.
+All of these ran on one machine. At `a7e91fb` the witness also recorded four validators on separate machines for 85 s,
+under 300 tx/s on each of four ledgers. One machine lost power with its unflushed writes, then all four at once; they were
+split two and two; one clock jumped 20 s ahead and back; one lost its whole home; and all lost power again. All 16
+checks held over 27,362 calls and 12,430 receipts, and the audit found all 96,000 of the load's receipts. That run was too
+short for a withdrawal, and had no double-sign.
 
 ## What it found
 
@@ -87,8 +91,9 @@ Every command and JSON field that scripts rely on was tried as a new user would,
 and fractional amounts, wrong checksums, altered receipts and evidence, other ledgers' transactions, and
 oversized and malformed requests. Each got a quick refusal that named the cause. A consumer was cut off until
 it was retired: the withdrawal that it held was paid in that block, before the `latest` shown. A validator
-killed on one consumer was banned for downtime, and slashed by 0.01% five blocks later. These tripped, and the manual
-now warns of the first two:
+killed on one consumer was banned for downtime, and slashed by 0.01% five blocks later. These tripped. Since then
+`tx show` looks on the other ledgers before it says `expired`, the third and the last are refused, and the advice on a
+retired ledger is mended, though its `unknown` stays:
 
 | What | Why it matters |
 | --- | --- |

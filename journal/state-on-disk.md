@@ -37,9 +37,19 @@ its restart is slower. And a profile puts about 5 ms of the other design's cost 
 by comparing two versions, which a list kept by the draft could cut. Pebble's own commit, flush and compaction
 took another 5.
 
+Both then ran in real nodes, side by side: 7 validators in three emulated regions, a million accounts, 2,000 tx/s
+for 130 s, once. The every-block store was wired in for that run only, saving in the background.
+
+| | A loaded node | An idle provider node | p99 |
+| --- | --- | --- | --- |
+| Snapshots | 136 ms/s, 194 MiB | 106 MiB | 1,359 ms |
+| Every block | 142 ms/s, 228 MiB | 185 MiB | 1,367 ms |
+
+The gap in a real node is about half of the benchmark's, and latency is the same.
+
 ## The choice
 
-Snapshots. Over a validator's 13 nodes they save about 0.14 of its one core and 1.7 GB of its 4 GiB. A node needs
+Snapshots. Over a validator's 13 nodes they save 0.08 to 0.14 of its one core, and 0.4 to 1.7 GB of its 4 GiB. A node needs
 snapshot files anyway, for new peers, first states and exports, so Pebble would be a second mechanism beside
 them, with threads and files of its own in each of 1,950 processes.
 

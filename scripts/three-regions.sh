@@ -6,6 +6,7 @@
 #   scripts/three-regions.sh bin 60 even|uneven RATE SECONDS
 #
 # LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.
+# FAULT="KILL 0" or "STOP 1 2 3" signals the validators of those numbers 10 s into the load.
 # shellcheck disable=SC2086 # Lists of flags are meant to split.
 set -euo pipefail
 programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
@@ -36,8 +37,18 @@ for region in 0 1 2; do
     --summary "$work/$region.summary" --history "$work/$region.history" >"$work/$region.load" 2>&1 &
   shares+=($!)
 done
+read -r signal victims <<<"${FAULT:-}"
+if [ -n "$signal" ]; then
+  sleep $((start + 10 - $(date +%s)))
+  hit=$(for i in $victims; do echo "${started[i + 1]}" && pgrep -P "${started[i + 1]}"; done)
+  kill "-$signal" $hit
+  wait "${shares[@]}"
+  [ "$signal" != STOP ] || kill -CONT $hit
+  "$programs/harbor-lab" report --from 10s "$work"/*.summary
+  "$programs/harbor-lab" report --from 20s "$work"/*.summary
+fi
 measured=$(for i in "${!region_of[@]}"; do [ "${region_of[i]}" != 0 ] || echo "--validator v$i"; done)
-inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
+[ -n "$signal" ] || inside 0 "$programs/harbor-lab" usage $measured --start $start --duration "${seconds}s"
 wait "${shares[@]}"
 "$programs/harbor-lab" report "$work"/*.summary
 cat "$work"/?.history >"$work/all"
