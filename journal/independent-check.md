@@ -58,7 +58,7 @@ validator crashes. There is one standby, whom stake moves in and out of the set.
 | The same, after the fix | 124,269 | 1,022 | 229,996 | 52,498 | Passed |
 | `-seed 5 -validators 7 -duration 4m30s`, after the fix | 130,936 | 1,039 | 233,481 | 51,152 | Passed |
 
-All of these ran on one machine. At `a7e91fb` the witness also recorded four validators on separate machines for 85 s,
+Seed 8 passed too, at `31294f9`, after the last change to the product. All of these ran on one machine. At `a7e91fb` the witness also recorded four validators on separate machines for 85 s,
 under 300 tx/s on each of four ledgers. One machine lost power with its unflushed writes, then all four at once; they were
 split two and two; one clock jumped 20 s ahead and back; one lost its whole home; and all lost power again. All 16
 checks held over 27,362 calls and 12,430 receipts, and the audit found all 96,000 of the load's receipts. That run was too

@@ -63,6 +63,6 @@ That is within about 60 ms of what the distances allow, so little is left but th
 ## Not known
 
 Whether 150 validators with two cores each keep this pace on 13 ledgers. Thirteen loaded nodes took 1.9 cores
-in a set of 7, and on machines that also carry their own traffic, waiting for a core may well be the next
+in a set of 7, where one node in a set of 150 suggests 0.9, and on machines that also carry their own traffic, waiting for a core may well be the next
 bottleneck. [one-machine.md](one-machine.md), [signatures.md](signatures.md) and
 [running-blocks.md](running-blocks.md) follow the processor time.
