@@ -105,6 +105,8 @@ retired ledger is mended, though its `unknown` stays:
 
 ## What it does not check
 
+- An answer to `Submit` does not say whether its node has caught up, so a height that falls there is counted
+  and not failed. Those of status calls and queries are checked.
 - A kill keeps the page cache, so the local runs do not test flushing. That takes machines that lose power,
   or the simulator.
 - No validator lies, apart from the one double-sign, and all clocks agree.

@@ -54,8 +54,10 @@ seed. Each now has a test that fails without the fix.
 
 - One seed in 8,000 ended with a node that lacked block 1, and I took it for a bug in fetching old
   blocks. Two of the four nodes pruned, the third was wiped, and the fourth's copy was damaged three seconds
-  later. Where nodes prune, the check now demands only a block that some honest peer still holds. Where none
-  does, it still demands every block.
+  later. My first mend excused any missing block that no linked peer held, and stopped looking there. An
+  independent reading showed that this would hide a node that dropped old blocks by itself. Now a gap is
+  excused only where nodes prune, on a node that lost its disk, when no honest node holds the block, and the
+  blocks below it are still compared.
 - I expected that a node which says it has caught up is never far behind. The script in which a whole old
   set wipes its disks showed otherwise: those nodes are a quorum of the first set, and tell a wiped node that
   nothing has happened yet. It then answers from the genesis until it meets a later validator. It signs

@@ -174,12 +174,15 @@ func (p *process) lacksBlocks() error {
 			p.world.reach("pruned log")
 		}
 	}
+	// Old blocks are fetched downward, each proven by the one above, so none can pass a gap.
+	belowGap := false
 	for height := p.engine.Head().Height; height >= first; height-- {
 		record, err := p.engine.Blocks().Record(height)
 		if err != nil {
-			if p.world.plan.prunes() && !p.couldFetch(height) {
+			if belowGap || p.world.plan.prunes() && p.lostData && !p.couldFetch(height) {
 				p.world.reach("old block pruned or lost by every peer")
-				return nil
+				belowGap = true
+				continue
 			}
 			return fmt.Errorf("%v lacks a block: %w", p, err)
 		}
@@ -193,8 +196,11 @@ func (p *process) lacksBlocks() error {
 
 // couldFetch is false when the few peers that do not prune have lost a block too.
 func (p *process) couldFetch(height uint64) bool {
-	return slices.ContainsFunc(p.ends, func(e *end) bool {
-		_, err := e.far.owner.engine.Blocks().Record(height)
-		return err == nil && e.far.owner.isHonest()
+	return slices.ContainsFunc(p.world.nodes, func(other *node) bool {
+		if other.ledger != p.ledger || other.process == nil || !other.isHonest() {
+			return false
+		}
+		_, err := other.process.engine.Blocks().Record(height)
+		return err == nil
 	})
 }

@@ -117,6 +117,6 @@ func (n *node) loseData(replacement *memdisk.Disk) bool {
 		c.recovering, n.recoversAt = append(c.recovering, n), c.height()+1
 	}
 	n.cutPower()
-	n.disk, n.saved = replacement, 0
+	n.disk, n.saved, n.lostData = replacement, 0, true
 	return true
 }

@@ -41,6 +41,8 @@ type node struct {
 	backups   []*memdisk.Disk
 	// recoversAt is the block that it must flush to make up for its last loss of data.
 	recoversAt uint64
+	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
+	lostData bool
 
 	// saved is the highest block for which the present disk could have given a receipt.
 	saved uint64
