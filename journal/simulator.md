@@ -31,8 +31,8 @@ partitions, and under other faults also lose, repeat and reorder messages silent
 
 ## What it found
 
-No seed has broken a safety promise: the last full run, at commit `22cab26`, passed 20,000 seeds with
-812,221 final blocks and 479,500 faults. Three faults of liveness turned up, and none of them as a failed
+No seed has broken a safety promise: the last full run, at commit `4f40444`, passed 20,000 seeds with
+809,291 final blocks and 479,547 faults. Three faults of liveness turned up, and none of them as a failed
 seed. Each now has a test that fails without the fix.
 
 1. **A dangled snapshot stopped all blocks.** A download silenced the requests for blocks, and a peer could
