@@ -63,10 +63,9 @@ If the home already has a devnet, that one starts again with its data.`,
 		Example: `  harbor devnet up --detach
   harbor devnet up --validators 7 --consumers 12 --set trust_period=20s`,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if stake != "even" && stake != "uneven" {
-				return fmt.Errorf("--stake is even or uneven, not %q", stake)
+			if err := start.SetStake(stake); err != nil {
+				return err
 			}
-			start.Uneven = stake == "uneven"
 			if err := console.ChangeSettings(&start.Settings, changes); err != nil {
 				return err
 			}

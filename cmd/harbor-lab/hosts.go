@@ -51,8 +51,8 @@ genesis with no file to copy. Anyone who knows the seed holds every key, so keep
 }
 
 func (l lab) layOut(f *layoutFlags) error {
-	if f.Uneven = f.stake == "uneven"; !f.Uneven && f.stake != "even" {
-		return fmt.Errorf("--stake must be even or uneven, not %.40q", f.stake)
+	if err := f.SetStake(f.stake); err != nil {
+		return err
 	}
 	if err := console.ChangeSettings(&f.Settings, f.settings); err != nil {
 		return err

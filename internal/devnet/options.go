@@ -62,6 +62,15 @@ func (o *Options) settings() chain.Settings {
 	return settings
 }
 
+// SetStake sets Uneven from the word that --stake takes.
+func (o *Options) SetStake(spread string) error {
+	if spread != "even" && spread != "uneven" {
+		return fmt.Errorf("--stake is even or uneven, not %.40q", spread)
+	}
+	o.Uneven = spread == "uneven"
+	return nil
+}
+
 // Operators counts the validators, the standbys included.
 func (o *Options) Operators() int { return o.Validators + o.Standby }
 
