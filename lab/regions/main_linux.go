@@ -38,6 +38,8 @@ const (
 	// lastAddressByte is where an IPv4 packet's destination ends.
 	lastAddressByte = headerBytes + 19
 	maxInFlight     = 30_000
+	// A write runs the receiver's TCP, so one queue carries only about 30,000 frames a second.
+	queues = 8
 )
 
 type frame struct {
@@ -57,24 +59,32 @@ func main() {
 func run(prefix string) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, unix.SIGTERM)
 	defer stop()
-	var devices [regions]*os.File
-	for i := range devices {
-		name := fmt.Sprint(prefix, i)
+	// A lane is one queue of each region's device. The kernel keeps a connection in one lane.
+	var lanes [queues][regions]*os.File
+	for region := range regions {
+		name := fmt.Sprint(prefix, region)
 		if err := ip("netns add " + name); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, ip("netns delete "+name)) }()
-		if devices[i], err = openDevice(name, i); err != nil {
+		for lane := range lanes {
+			if lanes[lane][region], err = openQueue(name); err != nil {
+				return err
+			}
+		}
+		if err := placeDevice(name, region); err != nil {
 			return err
 		}
 	}
-	for from, device := range devices {
-		var paths [regions]chan frame
-		for to := range paths {
-			paths[to] = make(chan frame, maxInFlight)
-			go deliver(paths[to], devices[to])
+	for _, lane := range lanes {
+		for from, device := range lane {
+			var paths [regions]chan frame
+			for to := range paths {
+				paths[to] = make(chan frame, maxInFlight)
+				go deliver(paths[to], lane[to])
+			}
+			go collect(device, roundTrips[from], paths)
 		}
-		go collect(device, roundTrips[from], paths)
 	}
 	fmt.Println("ready")
 	<-ctx.Done()
@@ -88,8 +98,8 @@ func ip(arguments string) error {
 	return nil
 }
 
-// openDevice makes a tunnel device, and moves it into the namespace of the same name.
-func openDevice(name string, region int) (*os.File, error) {
+// openQueue adds a queue to a tunnel device, which the first one makes.
+func openQueue(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
@@ -98,10 +108,16 @@ func openDevice(name string, region int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE)
 	return os.NewFile(uintptr(descriptor), name), errors.Join(
 		unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request),
 		unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
+	)
+}
+
+// placeDevice moves a device into the namespace of the same name.
+func placeDevice(name string, region int) error {
+	return errors.Join(
 		ip(fmt.Sprintf("link set %s netns %[1]s", name)),
 		ip(fmt.Sprintf("-n %s address add 198.18.0.%d/29 dev %[1]s", name, region+1)),
 		ip(fmt.Sprintf("-n %s link set %[1]s mtu 1500 txqueuelen %d up", name, maxInFlight)),
