@@ -65,11 +65,16 @@ var refusalAdvice = map[string]string{
 	"fee_too_low":       "fund the sender, or raise --max-fee",
 	"invalid_operation": "check the arguments, and the ledger's application in `harbor consumer list`",
 	"pool_full":         "try again shortly",
-	"halted":            "see `harbor status`, and unless the ledger is retired, try again when it is running",
+	"halted":            "see `harbor status`",
 	"expired":           "sign it again",
 }
 
+const retiredAdvice = "sign it afresh only on a successor whose first state does not include it"
+
 func explainRefusal(err error) error {
+	if _, retired := errors.AsType[*client.Retired](err); retired {
+		return fmt.Errorf("%w; %s", err, retiredAdvice)
+	}
 	// An undecided transaction may hold a refusal too, but trying that one again could pay twice.
 	if _, undecided := errors.AsType[*client.Undecided](err); undecided {
 		return fmt.Errorf("%w, with `harbor tx show`", err)

@@ -16,6 +16,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/console"
+	"harbor/internal/provider"
 )
 
 func (p *program) txCommand() *cobra.Command {
@@ -101,6 +102,10 @@ type txReport struct {
 	Memo       string          `json:"memo,omitempty"`
 	Operations []operationText `json:"operations,omitempty"`
 	Receipt    *client.Receipt `json:"receipt,omitempty"`
+	// RetiredAt is set if the status is unknown because the ledger has ended. The transaction is then
+	// in no block up to AbsentThrough.
+	RetiredAt     chain.Time `json:"retired_at,omitzero"`
+	AbsentThrough uint64     `json:"absent_through,omitempty"`
 }
 
 type operationText struct {
@@ -113,7 +118,8 @@ func (p *program) txShowCommand() *cobra.Command {
 		Use:   "show ID",
 		Short: "Show whether a transaction succeeded, failed, is pending or has expired",
 		Long: `Show where a transaction stands. Succeeded, failed and expired are proven and final.
-After pending or unknown it may still be saved, so do not sign it afresh yet.`,
+After pending or unknown it may still be saved, so do not sign it afresh yet.
+On a retired ledger, unknown comes at once, with the last block that is proven not to hold it.`,
 		Example: "  harbor tx show $ID --ledger quill",
 		Args:    console.Arguments("ID"),
 	}
@@ -133,12 +139,15 @@ After pending or unknown it may still be saved, so do not sign it afresh yet.`,
 		if err != nil {
 			return err
 		}
-		if found.Status == api.StatusExpired && p.Node == "" {
-			if other := p.savedElsewhere(ctx, id, *name); other != "" {
-				return fmt.Errorf("the transaction is saved on %s, not on %s; ask with --ledger %[1]s, and do not sign it afresh", other, *name)
+		if (found.Status == api.StatusExpired || found.Retired != nil) && p.Node == "" {
+			if err := p.checkElsewhere(ctx, id, ledger); err != nil {
+				return err
 			}
 		}
 		report := txReport{ID: id, Ledger: *name, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt}
+		if found.Retired != nil {
+			report.RetiredAt, report.AbsentThrough = found.Retired.At, found.Retired.Searched
+		}
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
 			report.Sender, report.Memo = found.Tx.Sender, found.Tx.Memo
@@ -157,22 +166,36 @@ After pending or unknown it may still be saved, so do not sign it afresh yet.`,
 	return command
 }
 
-// savedElsewhere returns another ledger that holds a transaction, of those that answer soon. An id
-// does not name its ledger, so a slip of --ledger would otherwise call a saved payment expired.
-func (p *program) savedElsewhere(ctx context.Context, id chain.TxID, asked string) string {
+// checkElsewhere fails if another ledger holds a transaction, of those that answer soon. An id does not
+// name its ledger, so a slip of --ledger, or a successor under the same name, would otherwise call a
+// saved payment expired.
+func (p *program) checkElsewhere(ctx context.Context, id chain.TxID, asked *client.Ledger) error {
+	c, err := p.Connect()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	records, _ := p.ledgerRecords(ctx)
-	holders := make([]string, len(records))
+	newest := map[string]chain.LedgerID{}
+	for _, record := range records {
+		newest[record.Name] = record.ID
+	}
+	holders := make([]error, len(records))
 	var lookUps sync.WaitGroup
 	for i, record := range records {
-		if ledger, err := p.ledger(ctx, record.Name); err == nil && record.Name != asked {
-			lookUps.Go(func() {
-				if ledger.Holds(ctx, id) {
-					holders[i] = record.Name
-				}
-			})
+		if record.ID == asked.Domain().Ledger || record.State == provider.StateLaunching {
+			continue
 		}
+		lookUps.Go(func() {
+			switch {
+			case !c.Open(record.Name, record.ID, record.Slot).Holds(ctx, id):
+			case newest[record.Name] == record.ID:
+				holders[i] = fmt.Errorf("the transaction is saved on %s, not on %s; ask with --ledger %[1]s, and do not sign it afresh", record.Name, asked.Name())
+			default:
+				holders[i] = fmt.Errorf("the transaction is saved on the retired ledger that had the name %s before; do not sign it afresh", record.Name)
+			}
+		})
 	}
 	lookUps.Wait()
 	return cmp.Or(holders...)
@@ -183,6 +206,11 @@ func (r *txReport) describe(w io.Writer, book addressBook) {
 	if r.Receipt == nil {
 		console.Row(w, "Ledger", r.Ledger+"; if it was signed for another, ask that one")
 		console.Row(w, "Expiry", r.Expiry)
+		if r.RetiredAt != 0 {
+			console.Row(w, "Retired", fmt.Sprintf("%v, so waiting will not decide it", r.RetiredAt))
+			console.Row(w, "Searched", fmt.Sprintf("it is in no block up to %d, the last that the nodes gave; nothing can prove that none followed", r.AbsentThrough))
+			console.Row(w, "Next step", retiredAdvice+", such as one exported at that height")
+		}
 		return
 	}
 	if r.Failure != "" {

@@ -25,7 +25,8 @@ const (
 // Options adjust a Client. The zero value is a good one.
 type Options struct {
 	// Node is the URL of the only node to ask. The provider's nodes are then needed only to prove
-	// what that node cannot: a validator set that has moved far, or a name without its first block.
+	// what that node cannot: a validator set that has moved far, a name without its first block, or a
+	// retirement.
 	Node string
 	// Save is given the profile whenever its checkpoint, ledgers or heights have moved forward. Calls
 	// do not overlap, and each ends before the answer that caused it is returned.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/api/harborv1"
 	"harbor/chain"
@@ -13,45 +14,62 @@ import (
 // more. It is safe to sign afresh.
 var ErrExpired = errors.New("the transaction expired without being saved; it is safe to send a new one")
 
+// validFrom is the time of the earliest block that could hold a transaction.
+func validFrom(id chain.TxID) chain.Time {
+	return id.Expiry() - min(id.Expiry(), chain.Time(chain.MaxTxLifetime))
+}
+
 // settle decides each id that a final block has outlived: the map holds its receipt, or nil if it
-// expired. No node's word counts, or one lie could make a user pay twice. It reads the results of
-// every block that could hold the ids.
+// expired. No node's word counts, or one lie could make a user pay twice. An error is about the ids
+// that the map lacks.
 func (l *Ledger) settle(ctx context.Context, ids []chain.TxID) (map[chain.TxID]*Receipt, error) {
 	newest, err := l.Header(ctx, 0)
-	if err != nil {
+	r := l.retirement(ctx)
+	switch {
+	case r != nil && err != nil:
+		return r.decide(ids, nil, nil, err)
+	case r != nil:
+		found, err := l.search(ctx, ids, newest)
+		return r.decide(ids, newest, found, err)
+	case err != nil:
 		return nil, err
 	}
-	settled := map[chain.TxID]*Receipt{}
+	outlived := slices.DeleteFunc(slices.Clone(ids), func(id chain.TxID) bool { return id.Expiry() >= newest.Header.Time })
+	return l.search(ctx, outlived, newest)
+}
+
+// search maps each id to its receipt, or to nil if no block up to newest holds it. It reads the
+// results of every block that could.
+func (l *Ledger) search(ctx context.Context, ids []chain.TxID, newest *Header) (map[chain.TxID]*Receipt, error) {
+	found := map[chain.TxID]*Receipt{}
 	earliest, latest := chain.EndOfTime, chain.Time(0)
 	for _, id := range ids {
-		if id.Expiry() < newest.Header.Time {
-			settled[id] = nil
-			earliest, latest = min(earliest, id.Expiry()), max(latest, id.Expiry())
-		}
+		found[id] = nil
+		earliest, latest = min(earliest, validFrom(id)), max(latest, id.Expiry())
 	}
-	if len(settled) == 0 {
-		return settled, nil
+	if earliest > newest.Header.Time {
+		return found, nil
 	}
-	height, err := l.firstSince(ctx, earliest-min(earliest, chain.Time(chain.MaxTxLifetime)))
+	height, err := l.firstSince(ctx, earliest)
 	if err != nil {
 		return nil, err
 	}
-	// The newest block is later than every expiry, so the loop ends there at the latest.
-	for {
+	for height <= newest.Header.Height {
 		blocks, err := l.finalBlocks(ctx, BlockRange{From: height, Results: true})
 		if err != nil {
 			return nil, err
 		}
 		for _, block := range blocks {
 			if block.Header.Time > latest {
-				return settled, nil
+				return found, nil
 			}
-			if err := l.collectReceipts(block, settled); err != nil {
+			if err := l.collectReceipts(block, found); err != nil {
 				return nil, err
 			}
 			height++
 		}
 	}
+	return found, nil
 }
 
 func (l *Ledger) collectReceipts(block *Block, wanted map[chain.TxID]*Receipt) error {

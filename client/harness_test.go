@@ -28,8 +28,9 @@ func newWorld(t *testing.T, age time.Duration) *world {
 	return foundWorld(t, age)
 }
 
-func foundWorld(t testing.TB, age time.Duration) *world {
-	n := servertest.New(t, age)
+func foundWorld(t testing.TB, age time.Duration) *world { return serveWorld(t, servertest.New(t, age)) }
+
+func serveWorld(t testing.TB, n *servertest.Network) *world {
 	return &world{Network: n, t: t, provider: n.Serve("provider"), bad: n.Serve("quill"), good: n.Serve("quill")}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"harbor/chain"
@@ -26,6 +27,9 @@ type Undecided struct {
 }
 
 func (u *Undecided) Error() string {
+	if retired, ok := errors.AsType[*Retired](u.Cause); ok {
+		return fmt.Sprintf("transaction %v has no outcome: %v", u.ID, retired)
+	}
 	return fmt.Sprintf("transaction %v has no outcome yet: %v; it may be saved until %v, so look it up before you send a new one",
 		u.ID, u.Cause, u.ID.Expiry())
 }
@@ -47,7 +51,7 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	}
 	select {
 	case o := <-done:
-		return o.receipt, o.err
+		return o.receipt, l.blameRetirement(ctx, o.err)
 	case <-ctx.Done():
 		return nil, &Undecided{tx.ID, context.Cause(ctx)}
 	}

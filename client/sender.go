@@ -190,6 +190,7 @@ func isOverdue(id chain.TxID, now time.Time) bool { return now.After(id.Expiry()
 // settle proves what became of transactions that are past their expiry by the local clock.
 func (s *Sender) settle(ids []chain.TxID) {
 	settled, err := s.ledger.settle(s.ctx, ids)
+	_, ended := errors.AsType[*Retired](err)
 	now := time.Now()
 	s.mu.Lock()
 	for _, id := range ids {
@@ -201,7 +202,7 @@ func (s *Sender) settle(ids []chain.TxID) {
 			s.finish(f, receipt, nil)
 		case final:
 			s.finish(f, nil, ErrExpired)
-		case min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:
+		case ended || min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:
 			s.finish(f, nil, &Undecided{id, cmp.Or(err, errNoBlocks)})
 		}
 	}

@@ -50,7 +50,7 @@ func (l *Ledger) Sign(ctx context.Context, key chain.PrivateKey, draft Draft) (*
 	if draft.MaxFee == 0 {
 		status, err := l.Status(ctx)
 		if err != nil {
-			return nil, err
+			return nil, l.blameRetirement(ctx, err)
 		}
 		draft.MaxFee = min(status.Terms.Fee, chain.MaxAmount)
 	}

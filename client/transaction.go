@@ -23,15 +23,26 @@ type Transaction struct {
 	// Arguments is a node's unproven reading of each operation, or null. With the application's code,
 	// use app.AnyOperation.ToJSON on Tx instead.
 	Arguments []json.RawMessage
+	// Retired is set if the status is unknown because the ledger has ended. Waiting will bring no block.
+	Retired *Retired
 }
 
 // Transaction finds out where a transaction stands, waiting up to wait for that to become final.
 func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
-	found, err := l.lookUp(ctx, id, wait)
+	until := time.Now().Add(min(wait, api.MaxWait))
+	found, err := l.lookUp(ctx, id, 0)
+	if err != nil || found.Status == api.StatusPending || found.Status == api.StatusUnknown {
+		if l.retirement(ctx) != nil {
+			return l.proveFate(ctx, id)
+		}
+		if left := time.Until(until); left > 0 {
+			found, err = l.lookUp(ctx, id, left)
+		}
+	}
 	if err != nil || found.Status != api.StatusExpired {
 		return found, err
 	}
-	return l.proveExpired(ctx, id)
+	return l.proveFate(ctx, id)
 }
 
 // Holds reports whether some node proves that a transaction is saved. False proves nothing, which
@@ -42,7 +53,6 @@ func (l *Ledger) Holds(ctx context.Context, id chain.TxID) bool {
 }
 
 func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
-	wait = min(wait, api.MaxWait)
 	request := &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())}
 	lookUp := func(ctx context.Context, n *node) (*Transaction, error) {
 		response, err := n.service().GetTransaction(ctx, request)
@@ -57,18 +67,22 @@ func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) 
 	})
 }
 
-func (l *Ledger) proveExpired(ctx context.Context, id chain.TxID) (*Transaction, error) {
+// proveFate reads the blocks, since no node's word that a transaction is absent counts.
+func (l *Ledger) proveFate(ctx context.Context, id chain.TxID) (*Transaction, error) {
 	settled, err := l.settle(ctx, []chain.TxID{id})
 	receipt, final := settled[id]
+	retired, ended := errors.AsType[*Retired](err)
 	switch {
-	case err != nil:
-		return nil, fmt.Errorf("a node says that the transaction expired, but that cannot be proven: %w", err)
-	case !final:
-		return &Transaction{Status: api.StatusUnknown}, nil
-	case receipt == nil:
+	case receipt != nil:
+		return l.savedTransaction(ctx, receipt)
+	case final:
 		return &Transaction{Status: api.StatusExpired}, nil
+	case ended && retired.Unread != nil:
+		return nil, retired
+	case !ended && err != nil:
+		return nil, fmt.Errorf("the transaction may have expired, but that cannot be proven: %w", err)
 	}
-	return l.savedTransaction(ctx, receipt)
+	return &Transaction{Status: api.StatusUnknown, Retired: retired}, nil
 }
 
 func (l *Ledger) believeTransaction(ctx context.Context, n *node, id chain.TxID, response *harborv1.GetTransactionResponse) (*Transaction, error) {

@@ -101,7 +101,7 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 2 --set trust_period=10s --set maturity_period=2s")
 	sh.run("item mint --ledger tessel --from alice --item 7 --to bob")
-	sh.run("pay --ledger tessel --from alice --to bob --amount 25")
+	paid := sh.json("pay --ledger tessel --from alice --to bob --amount 25 --expires-in 15s")
 	path := filepath.Join(t.TempDir(), "tessel.state")
 	early := sh.json("consumer export tessel --out", path)
 	require.Equal(t, false, early["final"])
@@ -115,4 +115,25 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	require.EqualValues(t, 1_000_000_025, sh.balance("bob", "tessel"))
 	sh.run("item give --ledger tessel --from bob --item 7 --to carol")
 	require.Len(t, sh.json("consumer list").list("consumers"), 3)
+	sh.refuse("saved on the retired ledger", "tx show --ledger tessel --wait 30s", paid["id"].(string))
+}
+
+func TestALedgerThatWasRetiredWhileHaltedIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set trust_period=10s --set maturity_period=2s")
+	const pay = "pay --ledger quill --from alice --to bob --amount 1"
+	saved := sh.json(pay)
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	sh.await("it halts", func() bool { return sh.status("quill")["state"] == "halted" })
+	lost := sh.run(pay + " --sign-only --expires-in 1s")
+	sh.vote("consumer retire quill")
+	sh.await("it is retired", func() bool { return sh.status("quill")["state"] == "retired" })
+
+	const show = "tx show --ledger quill --wait 30s"
+	id := sh.parse(lost)["id"].(string)
+	require.Subset(t, sh.json(show, id), object{"status": "unknown", "absent_through": sh.status("quill")["height"]})
+	require.Contains(t, sh.run(show, id), "waiting will not decide it")
+	require.Equal(t, "succeeded", sh.json(show, saved["id"].(string))["status"])
+	sh.refuse("quill was retired", "tx send", sh.file(lost))
+	sh.refuse("(halted): quill was retired", pay)
 }

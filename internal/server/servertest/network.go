@@ -25,8 +25,10 @@ type Network struct {
 }
 
 // New founds a network with the consumer quill, which began that long ago. It has no block yet.
-func New(t testing.TB, age time.Duration) *Network {
-	settings := chain.DefaultSettings()
+func New(t testing.TB, age time.Duration) *Network { return NewUnder(t, age, chain.DefaultSettings()) }
+
+// NewUnder is New with other settings than a real network's.
+func NewUnder(t testing.TB, age time.Duration, settings chain.Settings) *Network {
 	start := chain.TimeOf(time.Now().Add(-age))
 	return &Network{t: t, ledgers: ledgertest.New(t, ledgertest.Config{Settings: settings, Start: start, Consumers: []string{"quill"}})}
 }

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/internal/provider"
+)
+
+// Retired is why a transaction's fate stays open: its ledger has ended, so no block will come to
+// outlive the expiry. The retirement is proven. Which block was the last is not, since nothing
+// certifies that: a node may lack or hide the one that holds the transaction.
+type Retired struct {
+	Ledger string
+	// At is a time that no block with transactions is later than.
+	At chain.Time
+	// Searched is the newest block that the nodes gave. The transaction is proven to be in none up to it.
+	Searched uint64
+	// Unread is why the blocks could not be searched, if they were not.
+	Unread error
+}
+
+func (r *Retired) Error() string {
+	if r.Unread != nil {
+		return fmt.Sprintf("%s, and its blocks cannot be searched for the transaction: %v", r.ended(), r.Unread)
+	}
+	return fmt.Sprintf("%s; the transaction is in no block up to %d, the last that its nodes gave, but nothing can prove that none followed",
+		r.ended(), r.Searched)
+}
+
+func (r *Retired) Unwrap() error { return r.Unread }
+
+func (r *Retired) ended() string {
+	return fmt.Sprintf("%s was retired at %v and will not resume", r.Ledger, r.At)
+}
+
+// A retirement is the provider's proof that a ledger has ended, from a block of the time asOf.
+type retirement struct {
+	Retired
+	asOf chain.Time
+}
+
+// retirement returns nil unless the provider soon proves one. A consumer is usable without the
+// provider, so silence is no error.
+func (l *Ledger) retirement(ctx context.Context) *retirement {
+	if newest := l.seen.newest.Load(); l.domain.Ledger == chain.ProviderID || newest != nil && isRecent(newest.Header.Time) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	answer, err := Query(ctx, l.client.anyProvider, provider.LedgerQuery, provider.LedgerRequest{ID: l.domain.Ledger})
+	if err != nil || answer.Value.State != provider.StateRetired {
+		return nil
+	}
+	return &retirement{Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, answer.Time}
+}
+
+// rulesOut reports whether a transaction became valid only after every lease had ended. It must have
+// expired as well: an id does not name its ledger, and the right one could still save it.
+func (r *retirement) rulesOut(id chain.TxID) bool {
+	return validFrom(id) > r.At && id.Expiry() < r.asOf
+}
+
+// decide settles ids by what a search up to newest found, or without it if it failed with unread. Its
+// error is the *Retired for the ids left open.
+func (r *retirement) decide(ids []chain.TxID, newest *Header, found map[chain.TxID]*Receipt, unread error) (map[chain.TxID]*Receipt, error) {
+	var searchedTo chain.Time
+	if r.Unread = unread; unread == nil {
+		r.Searched, searchedTo = newest.Header.Height, newest.Header.Time
+	}
+	settled := map[chain.TxID]*Receipt{}
+	for _, id := range ids {
+		if found[id] != nil || id.Expiry() < searchedTo || r.rulesOut(id) {
+			settled[id] = found[id]
+		}
+	}
+	return settled, &r.Retired
+}
+
+// blameRetirement corrects an error that would have the user wait for a ledger that has ended. Nodes
+// that were halted at the time never hear of the retirement.
+func (l *Ledger) blameRetirement(ctx context.Context, err error) error {
+	refusal, refused := errors.AsType[*Refusal](err)
+	_, unserved := errors.AsType[*NodeError](err)
+	if _, named := errors.AsType[*Retired](err); named || !unserved && (!refused || refusal.Code != api.RefusedHalted) {
+		return err
+	}
+	r := l.retirement(ctx)
+	switch undecided, open := errors.AsType[*Undecided](err); {
+	case r == nil:
+	case refused:
+		refusal.Detail = r.ended()
+	case open:
+		undecided.Cause = fmt.Errorf("%s: %w", r.ended(), undecided.Cause)
+	default:
+		return fmt.Errorf("%s: %w", r.ended(), err)
+	}
+	return err
+}
