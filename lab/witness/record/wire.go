@@ -43,10 +43,9 @@ type Answer struct {
 		Block   Certified `json:"block"`
 		Results []Proven  `json:"results"`
 	} `json:"receipts"`
+	Accepted []chain.TxID `json:"accepted"`
 	Expired  []chain.TxID `json:"expired"`
-	Refusals []struct {
-		Code string `json:"code"`
-	} `json:"refusals"`
+	Refusals []Refusal    `json:"refusals"`
 
 	AnswerJSON string `json:"answer_json"`
 	Failure    string `json:"failure"`
@@ -54,6 +53,11 @@ type Answer struct {
 	Node struct {
 		CaughtUp bool `json:"caught_up"`
 	} `json:"node"`
+}
+
+// A Refusal is why a node did not take a transaction.
+type Refusal struct {
+	Code string `json:"code"`
 }
 
 // Certified is a header with its certificate.

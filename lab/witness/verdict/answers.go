@@ -35,8 +35,17 @@ func (e *Evidence) mayHaveForgotten(earlier, later source) bool {
 	})
 }
 
+// showsCaughtUp reports whether the answer is one that only a node that has caught up may give. One that
+// is behind accepts just the transactions that it finds in its blocks.
+func (h heightClaim) showsCaughtUp() bool {
+	return h.caughtUp || slices.ContainsFunc(h.accepted, func(id chain.TxID) bool {
+		place, saved := h.ledger.places[id]
+		return !saved || place.height > h.height
+	})
+}
+
 // noGoingBack requires that a node which kept its disk keeps its final statuses however it crashes, and
-// has its height back when it calls itself caught up.
+// has its height back when it shows that it has caught up.
 // Only an answer that had arrived before a question left can be gone back on.
 func (e *Evidence) noGoingBack(f *finding) {
 	goesBack := func(earlier, later source, what string) {
@@ -74,7 +83,7 @@ func (e *Evidence) noGoingBack(f *finding) {
 			if peak.end >= h.start {
 				continue
 			}
-			if h.height < peak.height && h.caughtUp {
+			if h.height < peak.height && h.showsCaughtUp() {
 				goesBack(peak.source, h.source, "its height")
 			} else if h.height < peak.height {
 				f.saw("lower heights while catching up")

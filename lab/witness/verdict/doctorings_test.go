@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"fmt"
 	"slices"
 
 	"harbor/chain"
@@ -60,6 +61,20 @@ func later(s source) source {
 	return s
 }
 
+// submitAfterRestart leaves one node's newest height, and then its answer to Submit from the block before.
+func submitAfterRestart(e *Evidence, answer record.Answer) {
+	told := source{Node: record.Node{Validator: "v9", Ledger: "tessel"}, ledger: tessel(e), start: 1, end: 2}
+	e.heights, answer.Height = []heightClaim{{source: told, height: tessel(e).height()}}, tessel(e).height()-1
+	e.addProgress(later(told), &answer)
+}
+
+// chargeExit adds a charge of one unit to a real withdrawal, under the subject that name gives it.
+func chargeExit(e *Evidence, name func(validator string, left uint64) string) {
+	payout, b := ownEvent(e, "payout")
+	left := e.stakeBook().left[holding{payout.To, payout.Subject}][0].height
+	b.add(chain.Event{Kind: "charged_exit", From: payout.To, Amount: 1, Subject: name(payout.Subject, left)})
+}
+
 var doctorings = []doctoring{
 	{"a fork", "One block", "two blocks", func(e *Evidence) { e.headers[0].Header.State[0]++ }},
 	{"a broken chain", "One block", "does not follow", func(e *Evidence) { tessel(e).at(5).Parent[0]++ }},
@@ -103,7 +118,13 @@ var doctorings = []doctoring{
 	}},
 	{"a height goes back", "goes back", "its height", func(e *Evidence) {
 		h := e.heights[0]
-		e.heights = []heightClaim{h, {later(h.source), h.height - 1, true}}
+		e.heights = []heightClaim{h, {source: later(h.source), height: h.height - 1, caughtUp: true}}
+	}},
+	{"a height goes back with a new transaction", "goes back", "its height", func(e *Evidence) {
+		submitAfterRestart(e, record.Answer{Accepted: []chain.TxID{{1}}})
+	}},
+	{"a height goes back with a halt", "goes back", "its height", func(e *Evidence) {
+		submitAfterRestart(e, record.Answer{Refusals: []record.Refusal{{Code: "halted"}}})
 	}},
 
 	{"a stale read", "No read", "below", func(e *Evidence) { e.reads[0].minHeight = e.reads[0].height + 1 }},
@@ -187,6 +208,19 @@ var doctorings = []doctoring{
 	{"one pays for another", "penalty", "and paid", func(e *Evidence) {
 		charge, _ := ownEvent(e, "charge")
 		charge.From = chain.Address{1}
+	}},
+	{"a withdrawal without its height", "penalty", "names no withdrawal", func(e *Evidence) {
+		chargeExit(e, func(validator string, _ uint64) string { return validator })
+	}},
+	{"a withdrawal with a padded height", "penalty", "names no withdrawal", func(e *Evidence) {
+		chargeExit(e, func(validator string, left uint64) string { return fmt.Sprintf("%s/0%d", validator, left) })
+	}},
+	{"a withdrawal that was never made", "penalty", "names no withdrawal", func(e *Evidence) {
+		chargeExit(e, func(validator string, left uint64) string { return fmt.Sprintf("%s/%d", validator, left-1) })
+	}},
+	{"a slash of nobody", "penalty", "names no validator", func(e *Evidence) {
+		slash, b := ownEvent(e, "slash")
+		b.add(chain.Event{Kind: slash.Kind, Subject: slash.Subject + "/7"})
 	}},
 	{"an honest node double-signs", "penalty", "by itself", func(e *Evidence) {
 		e.notes = slices.DeleteFunc(e.notes, func(n note) bool { return n.Kind == record.NoteGuilty })

@@ -76,8 +76,9 @@ type (
 	heightClaim struct {
 		source
 		height uint64
-		// caughtUp is set if the node said that it was, or answered a query.
+		// caughtUp is set if the node said that it was, answered a query, or judged a transaction by its state.
 		caughtUp bool
+		accepted []chain.TxID
 	}
 	setClaim struct {
 		source
@@ -179,7 +180,7 @@ func (e *Evidence) addAnswer(from source, call string, request *record.Request, 
 			e.receipts = append(e.receipts, receipt{from, e.sight(from, answer.Block.Canonical()), *answer.Result})
 		}
 	case "GetStatus":
-		e.heights = append(e.heights, heightClaim{from, answer.Height, answer.Node.CaughtUp})
+		e.heights = append(e.heights, heightClaim{source: from, height: answer.Height, caughtUp: answer.Node.CaughtUp})
 	case "GetHeader":
 		if answer.Block != nil {
 			e.sight(from, answer.Block.Canonical())
@@ -192,7 +193,7 @@ func (e *Evidence) addAnswer(from source, call string, request *record.Request, 
 			time: chain.Time(answer.Time), answer: answer.AnswerJSON, failure: answer.Failure,
 		}
 		err := json.Unmarshal([]byte(request.RequestJSON), &r.question)
-		e.reads, e.heights = append(e.reads, r), append(e.heights, heightClaim{from, answer.Height, true})
+		e.reads, e.heights = append(e.reads, r), append(e.heights, heightClaim{source: from, height: answer.Height, caughtUp: true})
 		return err
 	case "GetBlocks":
 		for _, wire := range answer.Blocks {
@@ -204,11 +205,16 @@ func (e *Evidence) addAnswer(from source, call string, request *record.Request, 
 	return nil
 }
 
+// refusalsWhileBehind are those that a node may give before it has caught up.
+var refusalsWhileBehind = []string{"catching_up", "malformed", "bad_signature", "pool_full"}
+
 func (e *Evidence) addProgress(from source, answer *record.Answer) {
-	e.heights = append(e.heights, heightClaim{from, answer.Height, false})
+	h := heightClaim{source: from, height: answer.Height, accepted: answer.Accepted}
 	for _, refusal := range answer.Refusals {
 		e.refusals[refusal.Code]++
+		h.caughtUp = h.caughtUp || !slices.Contains(refusalsWhileBehind, refusal.Code)
 	}
+	e.heights = append(e.heights, h)
 	for _, id := range answer.Expired {
 		e.claims = append(e.claims, claim{from, id, record.Expired})
 	}

@@ -75,6 +75,7 @@ func (e *Evidence) heightsOf(kind, validator string) (heights []uint64) {
 // nothing for any other. A run is far shorter than a downtime window, so no downtime may be punished.
 func (e *Evidence) penalties(f *finding) {
 	book, proven := e.stakeBook(), e.offences(f)
+	e.judgeSubjects(book, f)
 	for _, name := range book.founders {
 		bans, slashes, offences := e.heightsOf("ban", name), e.heightsOf("slash", name), proven[name]
 		if !slices.ContainsFunc(e.notesOf(record.NoteGuilty), func(n note) bool { return n.Validator == name }) {
@@ -97,6 +98,23 @@ func (e *Evidence) penalties(f *finding) {
 			return cmp.Or(cmp.Compare(book.stake(name, a.p), book.stake(name, b.p)), cmp.Compare(b.p, a.p))
 		})
 		e.judgeSlash(book, name, worst.p, f)
+	}
+}
+
+// judgeSubjects requires that each event of a penalty names what it should. The other checks look events
+// up by their subject, and would pass over one that names nothing.
+func (e *Evidence) judgeSubjects(book *stakeBook, f *finding) {
+	for _, b := range e.provider().blocks {
+		for _, event := range b.ownEvents() {
+			switch event.Kind {
+			case "ban", "slash", "charge", "charged_bond":
+				f.require(slices.Contains(book.founders, event.Subject), "the %s of %q in provider block %d names no validator", event.Kind, event.Subject, b.Height)
+			case "charged_exit":
+				f.saw("charged withdrawals")
+				_, _, ok := book.withdrawal(event)
+				f.require(ok, "the charged_exit of %q in provider block %d names no withdrawal of %v", event.Subject, b.Height, event.From)
+			}
+		}
 	}
 }
 

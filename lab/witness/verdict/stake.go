@@ -2,9 +2,9 @@ package verdict
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"harbor/chain"
@@ -113,17 +113,28 @@ func (s *stakeBook) applyEvent(event chain.Event, height uint64) {
 	case "charged_bond":
 		s.bond(holding{event.From, event.Subject}, height, -int64(event.Amount))
 	case "charged_exit":
-		// The subject names a withdrawal by its validator and the block in which it left.
-		validator, number, _ := strings.Cut(event.Subject, "/")
-		left, _ := strconv.ParseUint(number, 10, 64)
-		h := holding{event.From, validator}
-		credit(s.settled, h, height, int64(event.Amount))
-		s.cuts[h] = append(s.cuts[h], dated[int64]{left, int64(event.Amount)})
+		// The check of penalties fails one that names no withdrawal.
+		if h, left, ok := s.withdrawal(event); ok {
+			credit(s.settled, h, height, int64(event.Amount))
+			s.cuts[h] = append(s.cuts[h], dated[int64]{left, int64(event.Amount)})
+		}
 	case "payout":
 		credit(s.settled, holding{event.To, event.Subject}, height, int64(event.Amount))
 	case "ban":
 		s.barred.set(event.Subject, height, true)
 	}
+}
+
+// withdrawal finds the one that a charged_exit names, by its validator and the block in which it left.
+func (s *stakeBook) withdrawal(event chain.Event) (h holding, left uint64, ok bool) {
+	validator, _, _ := strings.Cut(event.Subject, "/")
+	h = holding{event.From, validator}
+	for _, exit := range s.left[h] {
+		if event.Subject == fmt.Sprintf("%s/%d", validator, exit.height) {
+			return h, exit.height, true
+		}
+	}
+	return h, 0, false
 }
 
 // powerIsStake requires that each of the provider's sets is the unbanned validators with the most stake,

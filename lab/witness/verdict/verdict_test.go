@@ -64,6 +64,17 @@ func TestALostDiskExcusesOnlyItsOwnValidator(t *testing.T) {
 	}
 }
 
+func TestAReplayingNodeMayAnswerSubmitFromALowerHeight(t *testing.T) {
+	e := load(t)
+	for _, answer := range []record.Answer{
+		{Refusals: []record.Refusal{{Code: "catching_up"}}},
+		{Accepted: []chain.TxID{tessel(e).find(hasTxs).txs[0].ID}},
+	} {
+		submitAfterRestart(e, answer)
+		require.Empty(t, e.apply((*Evidence).noGoingBack).violations)
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	setup := `{"setup":{"geneses":[{"name":"provider"}]}}`
 	f.Add(setup)
