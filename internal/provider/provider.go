@@ -79,19 +79,16 @@ const (
 	EventLeave     = "leave"
 	EventBan       = penalty.EventBan
 	EventJail      = penalty.EventJail
-	EventUnjail    = penalty.EventUnjail
 	EventSlash     = penalty.EventSlash
 )
 
 // The kinds of event about a ledger, whose name is their Subject, and about the network.
 const (
-	EventLaunching = ledgers.Launching
-	EventLaunched  = ledgers.Running
-	EventRetiring  = ledgers.Retiring
-	EventRetired   = ledgers.Retired
-	EventLapsed    = ledgers.EventLapsed
-	EventTerms     = ledgers.EventTerms
-	EventSettings  = "settings"
+	EventLaunched = ledgers.Running
+	EventRetiring = ledgers.Retiring
+	EventRetired  = ledgers.Retired
+	EventLapsed   = ledgers.EventLapsed
+	EventSettings = "settings"
 	// EventEnacted marks a motion that took effect, and EventVoid one that passed but that others had
 	// made impossible. Their Subject is the motion's id.
 	EventEnacted = "motion_enacted"
