@@ -9,7 +9,6 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 // start founds a network with three consumers, and returns it with the first. Its settings are the
@@ -26,13 +25,7 @@ func start(t require.TestingT, validators int, changes ...string) (*ledgertest.N
 	return n, n.Consumer("quill")
 }
 
-func delegate(validator string, amount uint64) chain.Operation {
-	return provider.Delegate.With(provider.StakeChange{Validator: validator, Amount: amount})
-}
-
-func undelegate(validator string, amount uint64) chain.Operation {
-	return provider.Undelegate.With(provider.StakeChange{Validator: validator, Amount: amount})
-}
+var delegate, undelegate = ledgertest.Delegate, ledgertest.Undelegate
 
 func pay(l *ledgertest.Ledger) *ledgertest.Sent {
 	return l.Send("alice", payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 1}))

@@ -258,17 +258,7 @@ func (w *world) outage(validator string, since uint64) chain.Report {
 	}}
 }
 
-func delegate(validator string, amount uint64) chain.Operation {
-	return provider.Delegate.With(provider.StakeChange{Validator: validator, Amount: amount})
-}
-
-func undelegate(validator string, amount uint64) chain.Operation {
-	return provider.Undelegate.With(provider.StakeChange{Validator: validator, Amount: amount})
-}
-
-func redelegate(from, to string, amount uint64) chain.Operation {
-	return provider.Redelegate.With(provider.Redelegation{Validator: from, To: to, Amount: amount})
-}
+var delegate, undelegate, redelegate = ledgertest.Delegate, ledgertest.Undelegate, ledgertest.Redelegate
 
 func retire(c *ledgertest.Ledger) provider.Motion { return provider.Motion{Retire: new(c.ID())} }
 

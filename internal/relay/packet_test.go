@@ -8,7 +8,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 	"harbor/internal/relay"
 	"harbor/light"
 )
@@ -22,7 +21,7 @@ func start(t *testing.T, validators int, settings chain.Settings) (*ledgertest.N
 }
 
 func delegate(validator int, amount uint64) chain.Operation {
-	return provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(validator), Amount: amount})
+	return ledgertest.Delegate(ledgertest.Validator(validator), amount)
 }
 
 // carry makes one trip and one block of the receiver, and returns the packet that the block took.

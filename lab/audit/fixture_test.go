@@ -112,17 +112,7 @@ func (r *recording) audit() (map[Invariant]uint64, error) {
 	return checked, err
 }
 
-func delegate(validator string, amount uint64) chain.Operation {
-	return provider.Delegate.With(provider.StakeChange{Validator: validator, Amount: amount})
-}
-
-func undelegate(validator string, amount uint64) chain.Operation {
-	return provider.Undelegate.With(provider.StakeChange{Validator: validator, Amount: amount})
-}
-
-func redelegate(from, to string, amount uint64) chain.Operation {
-	return provider.Redelegate.With(provider.Redelegation{Validator: from, To: to, Amount: amount})
-}
+var delegate, undelegate, redelegate = ledgertest.Delegate, ledgertest.Undelegate, ledgertest.Redelegate
 
 // eventful plays a history that gives every checker something to do: v6 double-signs on two stakes and
 // its holders flee, v5 goes absent, quill's lease runs out, and brightwater dies and is retired.
