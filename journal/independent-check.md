@@ -35,7 +35,7 @@ checked again after a check is corrected, and the same clients serve on machines
 | A node may start from any disk | No evidence against any validator but the one made to double-sign, after wipes, rollbacks and power cuts | Held |
 | A fault costs only time | Within a minute of the last fault every node saves a payment, and every transaction has a final status. No log shows a panic | Held |
 
-Each check can fail: the tests take a real record, break one promise in it, in 55 ways, and expect the
+Each check can fail: the tests take a real record, break one promise in it, in 61 ways, and expect the
 matching complaint.
 
 ## The runs
@@ -92,8 +92,8 @@ and fractional amounts, wrong checksums, altered receipts and evidence, other le
 oversized and malformed requests. Each got a quick refusal that named the cause. A consumer was cut off until
 it was retired: the withdrawal that it held was paid in that block, before the `latest` shown. A validator
 killed on one consumer was banned for downtime, and slashed by 0.01% five blocks later. These tripped. Since then
-`tx show` looks on the other ledgers before it says `expired`, the third and the last are refused, and the advice on a
-retired ledger is mended, though its `unknown` stays:
+`tx show` looks on the other ledgers before it says `expired`, the third and the last are refused, and the client and the
+commands name a retirement at once. Its `unknown` stays, since no certificate says which block was a ledger's last:
 
 | What | Why it matters |
 | --- | --- |
@@ -105,8 +105,8 @@ retired ledger is mended, though its `unknown` stays:
 
 ## What it does not check
 
-- An answer to `Submit` does not say whether its node has caught up, so a height that falls there is counted
-  and not failed. Those of status calls and queries are checked.
+- An answer to `Submit` does not say whether its node has caught up. A height that falls there fails if the node
+  took a transaction that its blocks lack, or refused one by its state. Otherwise it may be a replay, and is only counted.
 - A kill keeps the page cache, so the local runs do not test flushing. That takes machines that lose power,
   or the simulator.
 - No validator lies, apart from the one double-sign, and all clocks agree.
@@ -115,4 +115,4 @@ retired ledger is mended, though its `unknown` stays:
 - It does not time the way from an offence to the provider's block: it requires only that the evidence
   arrives, and counts blocks from there.
 - It takes a standby's founding stake from the first answer that names it, and the places that a slash was
-  taken from out of the events, whose sums it checks.
+  taken from out of the events. It checks their sums, and that each names a real validator or withdrawal.
