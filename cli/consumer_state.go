@@ -79,7 +79,8 @@ func withScratchFile(use func(path string) error) error {
 type export struct {
 	File       string     `json:"file"`
 	FirstState chain.Hash `json:"first_state"`
-	// Final means that the ledger is retired, so no later block will change its state.
+	// Final means that the ledger is retired, so it takes no more transactions. Nothing certifies which
+	// block was its last, and the file's height is what binds a successor.
 	Final bool `json:"final"`
 	reading
 }
@@ -89,7 +90,8 @@ func (p *program) exportCommand() *cobra.Command {
 		Use:   "export NAME",
 		Short: "Save a consumer's last certified state, to launch a successor from",
 		Long: `Save a consumer's newest balances and application data, verified against its certified header,
-as a file for harbor consumer launch --state. The state is final once the ledger is retired.`,
+as a file for harbor consumer launch --state. Wait until the ledger is retired, and takes no more transactions.
+A successor has what was saved up to the height that is printed.`,
 		Example: "  harbor consumer export quill --out quill.state",
 		Args:    console.Arguments("NAME"),
 	}
