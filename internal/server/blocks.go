@@ -27,45 +27,57 @@ func (s *service) GetBlocks(ctx context.Context, request *harborv1.GetBlocksRequ
 		return nil, invalid("from_height", errors.New("heights start at 1"))
 	}
 	head := s.awaitHeightFor(ctx, request.FromHeight, wait)
-	response := &harborv1.GetBlocksResponse{Height: head.Height}
-	return response, s.workers.do(ctx, func() error {
-		signers := request.KnownSigners
-		for height, size := request.FromHeight, 0; height <= head.Height && len(response.Blocks) < count && size < api.MaxPageBytes; height++ {
-			block, err := s.encodedBlock(height, request, signers)
-			if err != nil {
-				return s.storeError(height, err)
-			}
-			response.Blocks, signers = append(response.Blocks, block), block.Block.Header.Signers
-			size += proto.Size(block)
+	read := func(page pageRequest) ([]*harborv1.EncodedBlock, error) { return s.readPage(page, head.Height) }
+	page := pageRequest{request.FromHeight, count, request.WithBody, request.WithResults, request.KnownSigners}
+	blocks := s.ahead.take(page)
+	if blocks == nil {
+		if err := s.workers.do(ctx, func() (err error) { blocks, err = read(page); return err }); err != nil {
+			return nil, err
 		}
-		return nil
-	})
+	}
+	// A page that ends short of both the count and the ledger has reached its limit in bytes.
+	if page.from += uint64(len(blocks)); len(blocks) < count && page.from <= head.Height {
+		s.ahead.start(s.workers, page, read)
+	}
+	return &harborv1.GetBlocksResponse{Height: head.Height, Blocks: blocks}, nil
 }
 
-// encodedBlock reads no more of a block than the request needs.
-func (s *service) encodedBlock(height uint64, request *harborv1.GetBlocksRequest, knownSigners string) (*harborv1.EncodedBlock, error) {
-	store := s.node.Blocks()
+func (s *service) readPage(page pageRequest, last uint64) (blocks []*harborv1.EncodedBlock, _ error) {
+	for size := 0; page.from <= last && len(blocks) < page.count && size < api.MaxPageBytes; page.from++ {
+		block, err := s.encodedBlock(page)
+		if err != nil {
+			return nil, s.storeError(page.from, err)
+		}
+		blocks, page.knownSigners = append(blocks, block), block.Block.Header.Signers
+		size += proto.Size(block)
+	}
+	return blocks, nil
+}
+
+// encodedBlock reads no more of a page's first block than the request needs.
+func (s *service) encodedBlock(request pageRequest) (*harborv1.EncodedBlock, error) {
+	store, height := s.node.Blocks(), request.from
 	header, err := store.Header(height)
 	if err != nil {
 		return nil, err
 	}
 	block := &harborv1.EncodedBlock{Block: api.CertifiedHeader(header)}
-	if block.Block.Header.Signers != knownSigners {
+	if block.Block.Header.Signers != request.knownSigners {
 		signers, err := store.Signers(height)
 		if err != nil {
 			return nil, err
 		}
 		block.Signers = api.Validators(signers.Members())
 	}
-	if request.WithBody {
+	if request.withBody {
 		record, err := store.Record(height)
 		if err != nil {
 			return nil, err
 		}
-		if block.Body = record.Body; request.WithResults {
+		if block.Body = record.Body; request.withResults {
 			block.Results = record.Results
 		}
-	} else if request.WithResults {
+	} else if request.withResults {
 		block.Results, err = store.Results(height)
 	}
 	return block, err

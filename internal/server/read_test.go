@@ -94,6 +94,31 @@ func TestLargeBlocksEventsComeInPartsWhoseCursorsResume(t *testing.T) {
 	require.False(t, resumed.Receive())
 }
 
+func TestFullPagesOfBlocksFollowOneAnother(t *testing.T) {
+	s := serve(t, "quill")
+	for range 10 {
+		txs := make([]*chain.Tx, 2500)
+		for i := range txs {
+			txs[i] = s.payment(bob, 1, 0)
+		}
+		s.save(txs...)
+	}
+	pages := 0
+	for height := uint64(1); height <= s.node.Blocks().Last(); pages++ {
+		page, err := s.GetBlocks(t.Context(), &harborv1.GetBlocksRequest{FromHeight: height, WithBody: true, WithResults: true})
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Blocks[0].Signers)
+		for _, block := range page.Blocks {
+			certified, err := api.ParseCertifiedHeader(block.Block)
+			require.NoError(t, err)
+			require.Equal(t, height, certified.Header.Height)
+			require.True(t, chain.HashBody(block.Body) == certified.Header.Body && certified.Header.CommitsTo(block.Results))
+			height++
+		}
+	}
+	require.Equal(t, 3, pages)
+}
+
 func TestPrunedAndNotYetFetchedAreToldApart(t *testing.T) {
 	s := serve(t, "quill")
 	s.pass(10 * chain.Second)

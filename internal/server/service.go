@@ -35,6 +35,7 @@ type service struct {
 	attendance *lru.Cache[uint64, *attendanceRecord]
 	// Relays have workers of their own, so that no crowd of readers holds up a packet.
 	workers, relayWorkers semaphore
+	ahead                 readAhead
 	// loader lets one whole state be checked or written at a time.
 	loader semaphore
 }

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api/harborv1"
+)
+
+func readAsManyAsAsked(request pageRequest) ([]*harborv1.EncodedBlock, error) {
+	return make([]*harborv1.EncodedBlock, request.count), nil
+}
+
+func TestAPageThatWasReadAheadGoesOnceToItsOwnRequest(t *testing.T) {
+	ahead, workers, request := new(readAhead), make(semaphore, 1), pageRequest{from: 5, count: 3}
+	ahead.start(workers, request, readAsManyAsAsked)
+	require.Nil(t, ahead.take(pageRequest{from: 5, count: 3, withBody: true}))
+	require.Len(t, ahead.take(request), 3)
+	require.Nil(t, ahead.take(request))
+
+	ahead.start(workers, request, func(pageRequest) ([]*harborv1.EncodedBlock, error) { return nil, errors.New("damaged") })
+	require.Nil(t, ahead.take(request))
+	require.Empty(t, workers)
+}
+
+func TestReadingAheadTakesOnlyAnIdleWorkerAndHoldsOnePageBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ahead, workers := new(readAhead), make(semaphore, 1)
+		first, second := pageRequest{from: 1, count: 1}, pageRequest{from: 2, count: 1}
+		workers <- struct{}{}
+		ahead.start(workers, first, readAsManyAsAsked)
+		require.Nil(t, ahead.take(first))
+		<-workers
+
+		ahead.start(workers, first, readAsManyAsAsked)
+		synctest.Wait()
+		ahead.start(workers, second, readAsManyAsAsked)
+		require.Nil(t, ahead.take(second))
+		time.Sleep(keepAhead + time.Millisecond)
+		require.Nil(t, ahead.take(first))
+	})
+}
