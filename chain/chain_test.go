@@ -55,6 +55,18 @@ func TestBatchAndSingleChecksAgreeOnAKeyOfSmallOrder(t *testing.T) {
 	require.NoError(t, testKey(1).Public().CheckStrong())
 }
 
+func TestEventsAreCountedWithoutDecoding(t *testing.T) {
+	for _, count := range []int{0, 1, 200} {
+		for _, failure := range []string{"", strings.Repeat("x", 32)} {
+			encoded := codec.Encode(&Result{Failure: failure, Events: make([]Event, count)})
+			require.Equal(t, uint32(count), CountEvents(encoded))
+			for cut := range len(TxID{}) + len(failure) + 2 {
+				require.Zero(t, CountEvents(encoded[:cut]))
+			}
+		}
+	}
+}
+
 func TestEveryResultHasAProofThatFitsOnlyItsOwnPlace(t *testing.T) {
 	for count := 1; count <= 20; count++ {
 		var encoded [][]byte

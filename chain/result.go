@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"harbor/codec"
@@ -15,6 +16,17 @@ type Result struct {
 	// "insufficient_funds", and only the fee was taken. Error text is never hashed.
 	Failure string  `json:"failure,omitempty" max:"32"`
 	Events  []Event `json:"events"`
+}
+
+// CountEvents returns the number of events in an encoded result without decoding them, or 0 if it is none.
+func CountEvents(encoded []byte) uint32 {
+	// The failure is short enough for its length to take one byte.
+	const failureAt = len(TxID{})
+	if len(encoded) <= failureAt {
+		return 0
+	}
+	count, _ := binary.Uvarint(encoded[min(failureAt+1+int(encoded[failureAt]), len(encoded)):])
+	return uint32(count)
 }
 
 // A ResultTree is the Merkle tree of a block's results, from the leaves up. A node without a

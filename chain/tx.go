@@ -115,9 +115,19 @@ func ParseTx(network Hash, raw []byte) (*Tx, error) {
 	}
 	tx.digest = txDigest(network, raw[:size])
 	tx.Sender = tx.Signer.Key.Address()
-	binary.BigEndian.PutUint64(tx.ID[:], uint64(tx.Guard.Expiry)<<16)
-	copy(tx.ID[6:], tx.digest[:])
+	tx.ID = newTxID(tx.Guard.Expiry, tx.digest)
 	return tx, nil
+}
+
+// TxIDOf returns the id of the transaction with an encoded body, whose expiry the caller has read.
+func TxIDOf(network Hash, body []byte, expiry Time) TxID {
+	return newTxID(expiry, txDigest(network, body))
+}
+
+func newTxID(expiry Time, digest Hash) (id TxID) {
+	binary.BigEndian.PutUint64(id[:], uint64(expiry)<<16)
+	copy(id[6:], digest[:])
+	return id
 }
 
 func txDigest(network Hash, body []byte) Hash {

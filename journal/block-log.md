@@ -28,7 +28,7 @@ as a final block. A second head costs 24 bytes. If both are lost, the rest of th
 its parent's certificate. Storing them once saves 6.2 KB of what would be 16.5. The price is that damage to a header
 also costs its child's body.
 
-## Figures
+## Figures of version 1
 
 150 validators, made-up blocks, a real disk with a warm cache, on a busy 32-core AMD EPYC virtual machine. The range
 of four runs of `go test ./internal/blockstore -run '^$' -bench . -cpu 2`:
@@ -43,7 +43,7 @@ of four runs of `go test ./internal/blockstore -run '^$' -bench . -cpu 2`:
 
 Listing a year's 61,593 files adds 0.17 s to a start. A day is 0.89 GB idle and 43 GB at full load. Nearly all of an
 idle block is the attendance's signatures, which the header's hash covers, so only a change of the protocol can
-shrink it. A provider whose stake changes in every block also stores a whole set with each.
+shrink it. A ledger whose stake changed in every block also stored a whole set with each.
 
 ## What the tests found
 
@@ -61,3 +61,76 @@ Cutting or damaging each single byte passed at once. Every bug needed several da
 Seven bugs were planted in a copy: no flush on append, at the start or in the journal; gaps ignored by a search; the
 second head ignored; a damaged lender accepted; a torn tail left in place. The last passed unnoticed, so the test with
 a frame inside a transaction was extended, and now catches it.
+
+## Version 2: half the bytes
+
+A block of 2,000 payments took 467 KB: 286 of body, 170 of results and 8 of fingerprints. The results said almost
+nothing new. Their ids are hashes of the transactions, their senders hashes of the keys, and their recipients stand in
+the operations. Signatures, which nothing shrinks, are 128 KB.
+
+The options ran on a devnet's blocks, from `harbor-lab load` at 2,000 tx/s over a million accounts, on the same busy machine.
+
+| | On disk | More CPU an append |
+| --- | --- | --- |
+| Version 1 | 467 KB | |
+| S2 over body and results (klauspost/compress v1.20.1) | 343 KB | 0.5 ms, to compress |
+| Zstandard at its fastest | 313 KB | 1.9 ms, to compress |
+| Packed, checking every id by its hash | 230 KB | 0.9 ms |
+| **Packed, checking the first id and every expiry** | **230 KB** | **0.6 ms**, on 0.5 |
+
+A compressor cannot see that an id is a hash. Two more were not built. Storing no results would need the old state to
+run a block again. Keeping the ids would cost about 45 KB to save a third of a read.
+
+Trusting the other ids is safe since a stored block's results come from this node's execution, or are under a
+certificate. Whatever the packer cannot take apart is stored plain, so it need not know a later format of transactions.
+
+| A block | Version 1 | Version 2 |
+| --- | --- | --- |
+| 2,000 of the payments mix; items; lending | 467; 519; 534 KB | 230; 275; 220 KB |
+| 150 validators, idle | 10.2 KB | 10.2 KB |
+| 150 validators, a consumer with a packet and new powers | 28.0 KB | 16.8 KB |
+| 150 validators, the provider with 50 transactions and new powers | 33.4 KB | 16.7 KB |
+| Reading the results of 2,000 payments; the whole block | 0.1; 0.2 ms | 1.0 ms for both |
+
+Part of the gain is from accounts that recur within a block. If none did, 2,000 payments would take about 290 KB, by
+arithmetic. The idle block stays, since 9.6 KB of it is 150 signatures that are each stored once.
+
+**Sets.** A set of 150 is 11.4 KB, and every consumer stored it again too whenever stake moved. A change refers to a
+whole set, never to another change, so a read takes two parts. Damage to that set can cost its whole segment, as it
+always could where stake stood still. The writer reads the base back before each change: with a remembered one, a repair
+would rest on the same damaged bytes for ever.
+
+**A wrong guess.** `events --account` was expected to get faster, since a packed block lists its accounts. That helps only
+the API's stream. The command proves that nothing was left out, so it fetches all results, and it became half slower:
+625 ms against 404 for 390,000 events. Unpacking has no hot spot to remove; hashing is a third. But node and client took
+turns, so the node now reads the next page while the client verifies. Medians of two rounds on the same blocks:
+
+| | Version 1 | Version 2 |
+| --- | --- | --- |
+| `events --account`, with no event; with some in most blocks | 422, 355; 602, 556 ms | 330, 311; 505, 491 ms |
+| `tx show` | 21, 17 ms | 16, 17 ms |
+| `harbor-lab audit` | 8.0, 7.6 s | 7.8, 7.7 s |
+
+The node still spends 0.9 ms more on each old block that it serves or replays. It keeps the last four that it unpacked,
+since a client that comes late asks for thousands of receipts from one block.
+
+## Does memory grow with the log?
+
+An hour at 2,000 tx/s had taken a node from 238 to 276 MiB. Two runs of a million accounts at that rate took a heap
+profile every minute, after a collection.
+
+| Run | Live heap | Resident |
+| --- | --- | --- |
+| 50 ms blocks, version 1: 21,000 blocks, as many as six hours have | 135.7 MiB at minute 3, 136.4 at 17 | 183 to 205 MiB, with no trend |
+| One-second blocks, before a stall of 8 s at minute 10 | 138 to 144 MiB | 177 to 199 MiB |
+| The same node in the six minutes after it | 146 to 147 MiB | 198 to 219 MiB |
+
+The suspects were wrong: the store's indexes stop at 16, and its other caches are arrays. Resident memory swings by 20 MiB
+with the collector. A stall leaves a step, because the pool's and the watchers' maps, the write buffers and the state's
+pages keep their largest size, and `GOGC=50` adds half again. Each has a limit. That hour had two overloads, which fits,
+though it was not profiled.
+
+Two things do follow the number of blocks, by arithmetic. The list of segments takes about 4 MB for each year that is
+not pruned. The provider's state holds its history back to the horizon, so it grows for one `unbonding_period`: 15 bytes a block,
+and with 150 validators 0.5 to 1.8 KB more for each block that moves stake. Over 21 days that is 27 MB, and 0.9 to 3 GB if every
+block does. The state root covers it, so only new rules could shrink it.

@@ -27,7 +27,7 @@ func BenchmarkStore(b *testing.B) {
 		name string
 		txs  int
 	}{{"idle", 0}, {"full", 2000}} {
-		l := shape{blocks: blocks, validators: 150, txs: load.txs, txBytes: 150, setEvery: blocks, interval: chain.Second}.ledger(b)
+		l := shape{blocks: blocks, validators: 150, txs: load.txs, setEvery: blocks, interval: chain.Second}.ledger(b)
 		path := b.TempDir()
 		dir, err := disk.OpenDir(path)
 		require.NoError(b, err)

@@ -10,7 +10,7 @@ import (
 	"harbor/codec"
 )
 
-// The parts of a block's frame.
+// The parts of a block's frame. A packed block has its accounts in partResults, and all else in partBody.
 const (
 	partHeader = iota
 	partFingerprints
@@ -28,23 +28,23 @@ func (r *Record) check() error {
 		return fmt.Errorf("block %d comes without the validator set that its header names", header.Height)
 	case len(r.Results) != int(header.TxCount)+1:
 		return fmt.Errorf("block %d has %d results for %d transactions", header.Height, len(r.Results), header.TxCount)
-	case slices.ContainsFunc(r.Results[:header.TxCount], func(result []byte) bool { return len(result) < len(chain.TxID{}) }):
+	case slices.ContainsFunc(r.Results[:header.TxCount], func(result []byte) bool { return len(result) < idBytes }):
 		return fmt.Errorf("a result of block %d lacks its transaction's id", header.Height)
 	}
 	return nil
 }
 
-func (b *batch) addBlock(r *Record, parent lender) frame {
+func (b *batch) addBlock(r *Record, parent lender, p *packer) frame {
+	appendResults, body := func(out []byte) []byte { return codec.Append(out, &r.Results) }, r.Body
+	if p.pack(r) {
+		appendResults, body = func(out []byte) []byte { return codec.Append(out, &p.accounts) }, p.out
+	}
 	return b.add(kindBlock,
 		func(out []byte) []byte { return codec.Append(out, &r.CertifiedHeader) },
 		func(out []byte) []byte { return appendFingerprints(out, r.Results[:r.Header.TxCount]) },
-		func(out []byte) []byte { return codec.Append(out, &r.Results) },
-		func(out []byte) []byte { return parent.appendBody(out, r.Body) },
+		appendResults,
+		func(out []byte) []byte { return parent.appendBody(out, body) },
 	)
-}
-
-func (b *batch) addSet(set *chain.Set) frame {
-	return b.add(kindSet, func(out []byte) []byte { return append(out, set.Encode()...) })
 }
 
 // readValue reads and decodes a part.
@@ -58,18 +58,6 @@ func readValue[T any](file io.ReaderAt, at extent) (*T, error) {
 		return nil, errDamaged
 	}
 	return value, nil
-}
-
-func readSet(file io.ReaderAt, f frame) (*chain.Set, error) {
-	part, err := readPart(file, nil, f.part(0))
-	if err != nil {
-		return nil, err
-	}
-	set, err := chain.DecodeSet(part)
-	if err != nil {
-		return nil, errDamaged
-	}
-	return set, nil
 }
 
 // fingerprintBytes is how much of each transaction's id is kept apart from the results.

@@ -14,10 +14,11 @@ import (
 // is read without the others. The second head lets a scan step over a frame whose first is damaged;
 // searching for the next frame instead could be fooled by a transaction that looks like one.
 //
-// A head is the magic, the version, the kind, and the size of each part with its checksum.
+// A head is the magic, the version, the kind, and the size of each part with its checksum. Version 2
+// only adds forms that the parts themselves announce, so one reader serves both versions.
 const (
 	frameMagic    = "HB"
-	formatVersion = 1
+	formatVersion = 2
 	maxParts      = 4
 	headBytes     = len(frameMagic) + 2 + 4*maxParts + disk.ChecksumBytes
 	// maxFrameBytes is far above the largest block with its results.
@@ -101,8 +102,8 @@ func readHead(file io.ReaderAt, offset uint64) (kind byte, f frame, err error) {
 		return 0, f, errDamaged
 	}
 	head = head[len(frameMagic):]
-	if head[0] != formatVersion {
-		return 0, f, fmt.Errorf("it has format version %d, not %d; run the version of Harbor that wrote it", head[0], formatVersion)
+	if head[0] == 0 || head[0] > formatVersion {
+		return 0, f, fmt.Errorf("it has format version %d, not 1 to %d; run the version of Harbor that wrote it", head[0], formatVersion)
 	}
 	f.Offset = offset
 	for i := range f.Sizes {

@@ -24,11 +24,20 @@ type shape struct {
 	// setEvery is how many blocks a validator set lasts.
 	setEvery int
 	interval chain.Duration
+	// Up to the height plainUntil, transactions are txBytes of noise, which cannot be packed. Then they are payments.
+	plainUntil int
 }
 
 // small has spans of expiry that cover four or five blocks, so that they cross tiny segments.
 func small(blocks int) shape {
 	return shape{blocks: blocks, validators: 2, txs: 2, txBytes: 4, setEvery: 3, interval: 30 * chain.Second}
+}
+
+// mixed is small, but starts with the blocks that testdata/version-1 holds.
+func mixed(blocks int) shape {
+	s := small(blocks)
+	s.plainUntil = 6
+	return s
 }
 
 const (
@@ -42,6 +51,7 @@ type ledger []*blockstore.Record
 func (s shape) ledger(t require.TestingT) ledger {
 	noise := rand.NewChaCha8([32]byte{})
 	fill := func(into []byte) { _, _ = noise.Read(into) }
+	accounts := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 1_000_000)
 	records := ledger{nil}
 	var set *chain.Set
 	for height := 1; height <= s.blocks; height++ {
@@ -64,18 +74,42 @@ func (s shape) ledger(t require.TestingT) ledger {
 			r.Header.Parent, body.Attendance = parent.Header.Hash(), attendance(parent, fill)
 		}
 		for i := range s.txs {
-			id := idExpiring(r.Header.Time.Add(chain.MaxTxLifetime * chain.Duration((i+height)%5) / 4))
-			fill(id[6:])
-			tx := make([]byte, s.txBytes)
-			fill(tx)
-			events := []chain.Event{{Kind: chain.EventTransfer, Amount: 25}}[:min(s.txBytes/100, 1)]
-			body.Txs, r.Results = append(body.Txs, tx), append(r.Results, codec.Encode(&chain.Result{Tx: id, Events: events}))
+			expiry := r.Header.Time.Add(chain.MaxTxLifetime * chain.Duration((i+height)%5) / 4)
+			tx, result := make([]byte, s.txBytes), chain.Result{Tx: idExpiring(expiry)}
+			if height <= s.plainUntil {
+				fill(result.Tx[6:])
+				fill(tx)
+			} else {
+				tx, result = payment(expiry, accounts, fill)
+			}
+			body.Txs, r.Results = append(body.Txs, tx), append(r.Results, codec.Encode(&result))
 		}
 		r.Header.TxCount, r.Body = uint32(s.txs), body.Encode()
 		r.Results = append(r.Results, codec.Encode(&chain.Result{}))
 		records = append(records, r)
 	}
 	return records
+}
+
+func keyOf(account uint64) (key chain.PublicKey) {
+	binary.BigEndian.PutUint64(key[:], account)
+	return key
+}
+
+func payment(expiry chain.Time, accounts *rand.Zipf, fill func([]byte)) ([]byte, chain.Result) {
+	from, to := keyOf(accounts.Uint64()), keyOf(accounts.Uint64()).Address()
+	var noise [4 + len(chain.Signature{})]byte
+	fill(noise[:])
+	signed := codec.Encode(&chain.TxBody{
+		Version:    chain.FormatVersion,
+		Signer:     chain.Signer{Scheme: chain.SchemeEd25519, Key: from},
+		Guard:      chain.Guard{Scheme: chain.SchemeExpiry, Expiry: expiry, Salt: binary.BigEndian.Uint32(noise[:])},
+		Operations: []chain.Operation{{Kind: "pay", Body: append(to[:], 25)}},
+	})
+	return append(signed, noise[4:]...), chain.Result{
+		Tx:     chain.TxIDOf(chain.Hash{}, signed, expiry),
+		Events: []chain.Event{{Kind: chain.EventTransfer, From: from.Address(), To: to, Amount: 25}},
+	}
 }
 
 // attendance is the parent's certificate with the late votes among its signatures.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/disk"
 )
 
@@ -19,9 +20,15 @@ func (s *Store) Signers(height uint64) (*chain.Set, error) {
 	return read(s, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
 }
 
-// Results returns the encoded results at a height. It does not read the body.
+// Results returns the encoded results at a height.
 func (s *Store) Results(height uint64) ([][]byte, error) {
-	return read(s, height, func(r *Record) [][]byte { return r.Results }, (*reading).results)
+	return s.ResultsNaming(height, chain.Address{})
+}
+
+// ResultsNaming is Results, but may return nil, at a fraction of the cost, if no event of the block
+// names an account. The zero address asks for the results in any case.
+func (s *Store) ResultsNaming(height uint64, account chain.Address) ([][]byte, error) {
+	return read(s, height, func(r *Record) [][]byte { return r.Results }, func(r *reading) ([][]byte, error) { return r.results(account) })
 }
 
 // Record returns all that is stored for a height.
@@ -44,6 +51,12 @@ type decodedSet struct {
 	segment *segment
 	frame   frame
 	set     *chain.Set
+}
+
+// An unpackedBlock is kept since a receipt reads its block more than once, and the next is often of the same.
+type unpackedBlock struct {
+	height uint64
+	contents
 }
 
 // read takes something of a block from its cached record, or else from its file.
@@ -147,14 +160,51 @@ func (r *reading) fingerprints() ([]byte, error) {
 	return fingerprints, nil
 }
 
-func (r *reading) results() ([][]byte, error) {
-	results, err := readValue[[][]byte](r.file, r.block.part(partResults))
-	if err != nil {
-		return nil, r.lose(r.block, err)
+func (r *reading) results(account chain.Address) ([][]byte, error) {
+	if known, ok := r.unpackedBefore(); ok {
+		return known.results, nil
 	}
-	return *results, nil
+	results, named, err := r.resultsOrAccounts()
+	if named == nil || !account.IsZero() && !named.mayName(account) {
+		return results, err
+	}
+	unpacked, err := r.unpack(named)
+	return unpacked.results, err
 }
 
+func (r *reading) contents() (contents, error) {
+	if known, ok := r.unpackedBefore(); ok {
+		return known, nil
+	}
+	results, named, err := r.resultsOrAccounts()
+	switch {
+	case err != nil:
+		return contents{}, err
+	case named != nil:
+		return r.unpack(named)
+	}
+	body, err := r.body()
+	return contents{body, results}, err
+}
+
+// resultsOrAccounts returns the results of a plain block, or the accounts of a packed one.
+func (r *reading) resultsOrAccounts() (results [][]byte, named *accounts, err error) {
+	part, err := readPart(r.file, nil, r.block.part(partResults))
+	switch {
+	case err != nil:
+	case isPacked(part):
+		named = new(accounts)
+		err = codec.DecodeInto(part, named)
+	default:
+		err = codec.DecodeInto(part, &results)
+	}
+	if err != nil {
+		return nil, nil, r.lose(r.block, err)
+	}
+	return results, named, nil
+}
+
+// body returns the body of a plain block, or what a packed one has in its place.
 func (r *reading) body() (body []byte, err error) {
 	stored, err := readValue[storedBody](r.file, r.block.part(partBody))
 	if err == nil {
@@ -166,14 +216,37 @@ func (r *reading) body() (body []byte, err error) {
 	return body, nil
 }
 
+func (r *reading) unpack(named *accounts) (contents, error) {
+	header, err := r.header()
+	if err != nil {
+		return contents{}, err
+	}
+	packed, err := r.body()
+	if err != nil {
+		return contents{}, err
+	}
+	unpacked, err := unpack(&header.Header, named, packed)
+	if err != nil {
+		return contents{}, r.lose(r.block, err)
+	}
+	r.store.unpacked[r.height%cachedUnpacked].Store(&unpackedBlock{r.height, unpacked})
+	return unpacked, nil
+}
+
+func (r *reading) unpackedBefore() (contents, bool) {
+	if known := r.store.unpacked[r.height%cachedUnpacked].Load(); known != nil && known.height == r.height {
+		return known.contents, true
+	}
+	return contents{}, false
+}
+
 // record reads every part even if one fails, so that one repair mends all the damage.
 func (r *reading) record() (*Record, error) {
 	signers, signersErr := r.signers()
 	header, headerErr := r.header()
-	results, resultsErr := r.results()
-	body, bodyErr := r.body()
-	if err := cmp.Or(signersErr, headerErr, resultsErr, bodyErr); err != nil {
+	contents, contentsErr := r.contents()
+	if err := cmp.Or(signersErr, headerErr, contentsErr); err != nil {
 		return nil, err
 	}
-	return &Record{CertifiedHeader: *header, Body: body, Results: results, Signers: signers}, nil
+	return &Record{CertifiedHeader: *header, Body: contents.body, Results: contents.results, Signers: signers}, nil
 }

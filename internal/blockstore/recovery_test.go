@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/codec"
 	"harbor/internal/blockstore"
 	"harbor/internal/disk/memdisk"
 )
@@ -69,14 +70,34 @@ func TestDamageOrACutAtAnyByteOfAnOldSegmentIsFoundOnReadAndRepaired(t *testing.
 	folder := l.stored(t)
 	name := names(t, folder)[0]
 	data := readFile(t, folder, name)
+	firstBlock := bytes.Index(data, codec.Encode(&l[1].Header))
 	for at := range data {
 		damaged := bytes.Clone(data)
 		damaged[at] ^= 1 << (at % 8)
-		require.GreaterOrEqual(t, len(l.requireMends(t, withFile(t, folder, name, damaged))), 2, "damage at %d", at)
+		// All of a segment's blocks rest on its first set. Other damage costs a block and its borrower at most.
+		least := 3
+		if at < firstBlock {
+			least = 1
+		}
+		require.GreaterOrEqual(t, len(l.requireMends(t, withFile(t, folder, name, damaged))), least, "damage at %d", at)
 		if at%16 == 0 {
 			require.Contains(t, l.requireMends(t, withFile(t, folder, name, data[:at])), l.last(), "cut at %d", at)
 		}
 	}
+}
+
+func TestNoNewSetRestsOnADamagedOne(t *testing.T) {
+	l := small(tinySegment).ledger(t)
+	folder := memdisk.New()
+	store := open(t, folder)
+	l.appendTo(t, store, 1, 3)
+	name := names(t, folder)[0]
+	file, err := folder.Open(name)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("rot"), int64(bytes.Index(readFile(t, folder, name), l[1].Signers.Encode())))
+	require.NoError(t, err)
+	require.NoError(t, store.Append(l[4]))
+	require.Equal(t, []uint64{4}, l.requireMends(t, folder))
 }
 
 func TestALastBlockThatRotsWhileTheStoreIsOpenIsMissing(t *testing.T) {
@@ -229,7 +250,7 @@ func TestAFullDiskStopsTheStoreUntilItIsOpenedWithRoom(t *testing.T) {
 }
 
 func FuzzSegment(f *testing.F) {
-	l := small(tinySegment + 2).ledger(f)
+	l := mixed(tinySegment + 2).ledger(f)
 	folder := l.stored(f)
 	files := names(f, folder)
 	f.Add(readFile(f, folder, files[0]), false)

@@ -53,6 +53,7 @@ const (
 	// defaultSegmentBlocks weighs the bytes that Open reads against the number of files.
 	defaultSegmentBlocks = 512
 	cachedRecords        = 4
+	cachedUnpacked       = 4
 	cachedIndexes        = 16
 	// cachedFingerprints covers twice chain.MaxTxLifetime at a block a second.
 	cachedFingerprints = 256
@@ -64,9 +65,11 @@ type Store struct {
 	fs            disk.FS
 	segmentBlocks uint64
 	set           atomic.Pointer[decodedSet]
+	unpacked      [cachedUnpacked]atomic.Pointer[unpackedBlock]
 
 	// These are the writer's alone.
 	buffer []byte
+	packer packer
 	lender lender
 	failed error
 

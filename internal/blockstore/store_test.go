@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/blockstore"
 	"harbor/internal/disk"
 	"harbor/internal/disk/memdisk"
@@ -163,6 +164,43 @@ func TestAnIdleBlockRepeatsNeitherItsSetNorItsParentsSignatures(t *testing.T) {
 	require.Equal(t, heights(1, 100), l.held(t, store))
 }
 
+func TestASetThatChangesInPowerAloneIsNotStoredAgain(t *testing.T) {
+	l, folder := shape{blocks: 100, validators: 150, setEvery: 1, interval: chain.Second}.ledger(t), memdisk.New()
+	for height := range l.last() {
+		store, err := blockstore.Open(folder, blockstore.Options{})
+		require.NoError(t, err)
+		before := folder.Used()
+		require.NoError(t, store.Append(l[height+1]))
+		// A store that has just been opened has no lender, so it stores 101 signatures twice.
+		require.True(t, height == 0 || folder.Used()-before < (150+101)*64+1000)
+	}
+	store, err := blockstore.Open(folder, blockstore.Options{})
+	require.NoError(t, err)
+	require.Equal(t, heights(1, 100), l.held(t, store))
+}
+
+func TestAPaymentWithItsResultTakesLessRoomThanItsOwnBytes(t *testing.T) {
+	l := shape{blocks: 2, validators: 4, txs: 2000, setEvery: 2, interval: chain.Second}.ledger(t)
+	require.Less(t, l.stored(t).Used()/2, int64(len(l[2].Body))*85/100)
+}
+
+func TestResultsNamingPassesOverOnlyBlocksWithoutTheAccount(t *testing.T) {
+	l := small(9).ledger(t)
+	folder := l.stored(t)
+	for height := uint64(1); height <= l.last(); height++ {
+		results, err := open(t, folder).ResultsNaming(height, chain.Address{1})
+		require.NoError(t, err)
+		require.Nil(t, results)
+		result, err := codec.Decode[chain.Result](l[height].Results[1])
+		require.NoError(t, err)
+		for _, account := range []chain.Address{result.Events[0].From, result.Events[0].To, {}} {
+			results, err := open(t, folder).ResultsNaming(height, account)
+			require.NoError(t, err)
+			require.Equal(t, l[height].Results, results)
+		}
+	}
+}
+
 func TestMatchingFingerprintsAloneFindNothing(t *testing.T) {
 	l := small(6).ledger(t)
 	id := chain.TxID(l[3].Results[1])
@@ -199,16 +237,16 @@ func TestAnotherSegmentSizeOrVersionIsRefused(t *testing.T) {
 
 	name := names(t, folder)[0]
 	data := readFile(t, folder, name)
-	data[2] = 2
+	data[2] = 3
 	copy(data[20:], disk.Checksum(data[:20], 0))
 	_, err = blockstore.Open(withFile(t, folder, name, data), blockstore.Options{SegmentBlocks: tinySegment})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestSegmentBytesNeverChange(t *testing.T) {
 	folder := small(tinySegment).ledger(t).stored(t)
 	digest := sha256.Sum256(readFile(t, folder, "blocks-000000000001-000000000004.sealed"))
-	require.Equal(t, "d9cc9f7336caef27f6b48b8d939c58314684a1dba719e7bb69ebdc262d37cb39", hex.EncodeToString(digest[:]))
+	require.Equal(t, "749e500097a2b4b884f351de3fbafad6b3e9566b7c121da4597dbd1cb4ee6f31", hex.EncodeToString(digest[:]))
 }
 
 func TestReadersRunBesideTheWriterOnARealDisk(t *testing.T) {

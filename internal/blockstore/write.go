@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,6 +59,8 @@ type plan struct {
 	segment              *segment
 	offset               uint64
 	lacksBlock, lacksSet bool
+	// newestSet is the frame whose base a new set is most likely to fit.
+	newestSet frame
 }
 
 func (s *Store) write(record *Record, flush bool) error {
@@ -68,17 +71,21 @@ func (s *Store) write(record *Record, flush bool) error {
 	height, b := record.Header.Height, batch{offset: p.offset, bytes: s.buffer[:0]}
 	var block, set frame
 	if p.lacksSet {
-		set = b.addSet(record.Signers)
+		// The base is read back each time, so that nothing new rests on damaged bytes.
+		base, _ := s.baseOf(p.segment, p.newestSet)
+		set = b.addSet(record.Signers, base)
 	}
 	if p.lacksBlock {
 		if s.lender.height != height-1 || height == p.segment.first {
 			s.lender = lender{}
 		}
-		block = b.addBlock(record, s.lender)
+		block = b.addBlock(record, s.lender, &s.packer)
 		s.lender = lender{height, block.part(partHeader), record.Certificate.Signatures}
 	}
 	if cap(b.bytes) <= maxKeptBuffer {
 		s.buffer = b.bytes
+	} else {
+		s.packer = packer{}
 	}
 	if len(b.bytes) == 0 {
 		// The block is held, but perhaps from a Fill that has not been flushed.
@@ -118,8 +125,13 @@ func (s *Store) plan(record *Record) (plan, error) {
 		lacksBlock: !x.Blocks[height-seg.first].Frame.exists(), lacksSet: !x.Sets[set].Frame.exists(),
 	}
 	// Whatever cost an old block may have hit its set too, which no read need have noticed.
-	if stored := x.Sets[set].Frame; p.lacksBlock && !p.lacksSet && height <= s.last && !s.isIntact(seg, stored.part(0)) {
-		p.lacksSet, seg.suspects = true, append(seg.suspects, suspect{kindSet, stored})
+	if stored := x.Sets[set].Frame; p.lacksBlock && !p.lacksSet && height <= s.last {
+		if _, intact := s.baseOf(seg, stored); !intact {
+			p.lacksSet, seg.suspects = true, append(seg.suspects, suspect{kindSet, stored})
+		}
+	}
+	if p.lacksSet {
+		p.newestSet = slices.MaxFunc(x.Sets, func(a, b storedSet) int { return cmp.Compare(a.Frame.Offset, b.Frame.Offset) }).Frame
 	}
 	if seg.sealed && (p.lacksBlock || p.lacksSet) {
 		return p, s.rename(seg, false)
@@ -127,11 +139,13 @@ func (s *Store) plan(record *Record) (plan, error) {
 	return p, nil
 }
 
-func (s *Store) isIntact(seg *segment, part extent) bool {
-	return s.withFile(seg, func(file disk.File) error {
-		_, err := readPart(file, nil, part)
+// baseOf returns the base of a stored set, if both are intact.
+func (s *Store) baseOf(seg *segment, set frame) (base baseSet, intact bool) {
+	intact = set.exists() && s.withFile(seg, func(file disk.File) (err error) {
+		base, _, err = readBase(file, set)
 		return err
 	}) == nil
+	return base, intact
 }
 
 func (s *Store) writeBatch(seg *segment, b *batch, flush bool) error {

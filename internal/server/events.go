@@ -72,12 +72,13 @@ func sendEvents(send func(*harborv1.StreamEventsResponse) error, events []*harbo
 
 // eventsAfter returns the matching events of the cursor's block that follow the cursor.
 func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (events []*harborv1.PlacedEvent, _ error) {
-	results, err := s.node.Blocks().Results(after.Height)
+	results, err := s.node.Blocks().ResultsNaming(after.Height, account)
 	if err != nil {
 		return nil, s.storeError(after.Height, err)
 	}
-	// Most blocks do not mention the account, and need no decoding.
-	if !account.IsZero() && !slices.ContainsFunc(results, func(result []byte) bool { return bytes.Contains(result, account[:]) }) {
+	// Most results do not mention the account, and need no decoding.
+	mayMatch := func(result []byte) bool { return account.IsZero() || bytes.Contains(result, account[:]) }
+	if !slices.ContainsFunc(results, mayMatch) {
 		return nil, nil
 	}
 	header, err := s.header(after.Height)
@@ -86,6 +87,10 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 	}
 	var index uint32
 	for _, encoded := range results {
+		if !mayMatch(encoded) {
+			index += chain.CountEvents(encoded)
+			continue
+		}
 		result, err := codec.DecodeShared[chain.Result](encoded)
 		if err != nil {
 			return nil, err

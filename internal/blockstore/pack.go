@@ -1,0 +1,214 @@
+package blockstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+)
+
+// A result says little that its transaction does not: its id is the transaction's hash, and its
+// events mostly name the sender and an address in the operation. So a block is stored packed, each
+// transaction with its result, and with no id, and no key, address or kind twice.
+
+// accounts is what a packed block has in place of its results.
+type accounts struct {
+	// Marker is 0, with which no plain list of results starts.
+	Marker uint8
+	// Senders is the keys that signed, and Others every further address that an event names.
+	Senders []chain.PublicKey
+	Others  []chain.Address
+}
+
+// isPacked tells the two forms of a block's results, or of a set, apart.
+func isPacked(part []byte) bool { return len(part) > 0 && part[0] == 0 }
+
+// The numbers that stand for an account.
+const (
+	nobody = iota
+	theSender
+	firstOther
+)
+
+const (
+	addressBytes = len(chain.Address{})
+	idBytes      = len(chain.TxID{})
+)
+
+// These bound the search of an operation for the addresses that its events name.
+const (
+	maxSought     = 2 * chain.MaxOperations
+	searchedBytes = 64
+)
+
+// txOpening returns the bytes that come before the key in each of a ledger's transactions.
+func txOpening(ledger chain.LedgerID) []byte {
+	return append(codec.Append([]byte{1}, &ledger), byte(chain.SchemeEd25519))
+}
+
+// A packer keeps its room from one block to the next.
+type packer struct {
+	accounts accounts
+	out      []byte
+
+	senders map[chain.PublicKey]int
+	others  map[chain.Address]int
+	words   map[string]int
+	// addresses has the address of each of the senders.
+	addresses []chain.Address
+
+	network chain.Hash
+	opening []byte
+	// These are of the transaction at hand. sought is the places in Others of those that its events name.
+	expiry uint64
+	sender chain.Address
+	sought []int
+}
+
+// pack fills accounts and out. It is false for a block without transactions, and for one that it
+// cannot take apart, as with another format of transactions.
+func (p *packer) pack(r *Record) bool {
+	if r.Header.TxCount == 0 {
+		return false
+	}
+	body, err := chain.DecodeBody(r.Body)
+	if err != nil || len(body.Txs) != int(r.Header.TxCount) {
+		return false
+	}
+	p.reset(&r.Header)
+	frontBytes, resultBytes := len(r.Body), 0
+	for _, tx := range body.Txs {
+		frontBytes -= len(tx) + (bits.Len(uint(len(tx)))+6)/7
+	}
+	for _, result := range r.Results {
+		resultBytes += len(result)
+	}
+	p.out = appendBytes(appendNumber(appendNumber(p.out, len(r.Body)), resultBytes), r.Body[:frontBytes])
+	for i, tx := range body.Txs {
+		if !p.addTx(tx, r.Results[i], i == 0) {
+			return false
+		}
+	}
+	own := r.Results[len(body.Txs)]
+	p.sender = chain.Address{}
+	return resultBytes < maxFrameBytes && bytes.HasPrefix(own, zeros[:idBytes]) && p.addResult(own)
+}
+
+func (p *packer) reset(header *chain.Header) {
+	if p.words == nil {
+		p.senders, p.others, p.words = map[chain.PublicKey]int{}, map[chain.Address]int{}, map[string]int{}
+	}
+	clear(p.senders)
+	clear(p.others)
+	clear(p.words)
+	p.accounts = accounts{Senders: p.accounts.Senders[:0], Others: p.accounts.Others[:0]}
+	p.out, p.addresses = p.out[:0], p.addresses[:0]
+	p.network, p.opening, p.expiry = header.Network, txOpening(header.Ledger), uint64(header.Time)
+}
+
+func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
+	signedBytes := len(tx) - signatureBytes
+	if signedBytes < len(p.opening) || !bytes.HasPrefix(tx, p.opening) {
+		return false
+	}
+	in := cursor{data: tx[:signedBytes], at: len(p.opening)}
+	p.addSender(chain.PublicKey(in.take(len(chain.PublicKey{}))))
+	in.require(in.number() == uint64(chain.SchemeExpiry))
+	expiry, salt := in.number(), in.number()
+	in.require(salt <= math.MaxUint32)
+	p.out = binary.AppendUvarint(p.out, zigzag(expiry-p.expiry))
+	p.out, p.expiry = binary.BigEndian.AppendUint32(p.out, uint32(salt)), expiry
+
+	id := chain.TxID(result)
+	// Execution gives every result its transaction's id. Hashing them all again would add a third to
+	// the work, and one shows that this ledger's ids are made as unpack makes them.
+	in.require(id.Expiry() == chain.Time(expiry) && (!isFirst || id == chain.TxIDOf(p.network, in.data, id.Expiry())))
+	in.require(p.addResult(result))
+
+	// The fee, the transaction that must come first, and the memo.
+	terms := in.at
+	in.number()
+	in.take(in.below(2) * idBytes)
+	in.bytes()
+	p.addWord(in.data[terms:in.at])
+
+	operations := in.count()
+	p.out = appendNumber(p.out, operations)
+	for range operations {
+		p.addWord(in.bytes())
+		p.addOperationBody(in.bytes())
+	}
+	p.out = append(p.out, tx[signedBytes:]...)
+	return in.done()
+}
+
+// zigzag makes a difference that is near zero, on either side, a small number.
+func zigzag(difference uint64) uint64 { return difference<<1 ^ -(difference >> 63) }
+
+func (p *packer) addSender(key chain.PublicKey) {
+	place, known := p.senders[key]
+	if !known {
+		place = len(p.addresses)
+		p.senders[key], p.addresses = place, append(p.addresses, key.Address())
+		p.accounts.Senders = append(p.accounts.Senders, key)
+	}
+	p.out, p.sender = appendNumber(p.out, place), p.addresses[place]
+}
+
+// addResult leaves out the id.
+func (p *packer) addResult(result []byte) bool {
+	in := cursor{data: result, at: idBytes}
+	p.addWord(in.bytes())
+	events := in.count()
+	p.out, p.sought = appendNumber(p.out, events), p.sought[:0]
+	for range events {
+		p.addWord(in.bytes())
+		p.addAccount(chain.Address(in.take(addressBytes)))
+		p.addAccount(chain.Address(in.take(addressBytes)))
+		p.out = binary.AppendUvarint(p.out, in.number())
+		p.out = appendBytes(p.out, in.bytes())
+	}
+	return in.done()
+}
+
+func (p *packer) addAccount(address chain.Address) {
+	switch address {
+	case chain.Address{}:
+		p.out = append(p.out, nobody)
+	case p.sender:
+		p.out = append(p.out, theSender)
+	default:
+		place, known := p.others[address]
+		if !known {
+			place = len(p.accounts.Others)
+			p.others[address], p.accounts.Others = place, append(p.accounts.Others, address)
+		}
+		p.out = appendNumber(p.out, firstOther+place)
+		if len(p.sought) < maxSought && !slices.Contains(p.sought, place) {
+			p.sought = append(p.sought, place)
+		}
+	}
+}
+
+// addOperationBody cuts out one address, which it must search for: only the application knows the fields.
+func (p *packer) addOperationBody(body []byte) {
+	for _, place := range p.sought {
+		if at := bytes.Index(body[:min(len(body), searchedBytes)], p.accounts.Others[place][:]); at >= 0 {
+			p.out = appendBytes(appendBytes(appendNumber(p.out, firstOther+place), body[:at]), body[at+addressBytes:])
+			return
+		}
+	}
+	p.out = appendBytes(append(p.out, nobody), body)
+}
+
+// addWord writes bytes that are likely to recur: the first time after a 0, and then by their number.
+func (p *packer) addWord(word []byte) {
+	number := p.words[string(word)]
+	if p.out = appendNumber(p.out, number); number == 0 {
+		p.out, p.words[string(word)] = appendBytes(p.out, word), len(p.words)+1
+	}
+}

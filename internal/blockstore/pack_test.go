@@ -1,0 +1,125 @@
+package blockstore
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harbor/chain"
+	"harbor/codec"
+)
+
+var testDomain = chain.Domain{Network: chain.Hash{7}, Ledger: 300}
+
+// Accounts are few, so that they recur, and the first address is nobody.
+var (
+	someKeys      = []chain.PublicKey{{1}, {2}, {3}}
+	someAddresses = rapid.SampledFrom([]chain.Address{{}, someKeys[0].Address(), someKeys[1].Address(), {4}, {5}})
+	someWords     = rapid.OneOf(rapid.SampledFrom([]string{"", "pay", "transfer"}), rapid.StringN(0, -1, 32))
+	someBytes     = rapid.SliceOfN(rapid.Byte(), 0, 150)
+)
+
+func drawResult(t *rapid.T) []byte {
+	result := chain.Result{Failure: someWords.Draw(t, "failure")}
+	for range rapid.IntRange(0, 4).Draw(t, "events") {
+		result.Events = append(result.Events, chain.Event{
+			Kind: someWords.Draw(t, "kind"), From: someAddresses.Draw(t, "from"), To: someAddresses.Draw(t, "to"),
+			Amount: rapid.Uint64().Draw(t, "amount"), Subject: someWords.Draw(t, "subject"),
+		})
+	}
+	return codec.Encode(&result)
+}
+
+func drawTx(t *rapid.T) []byte {
+	body := chain.TxBody{
+		Version: chain.FormatVersion, Ledger: testDomain.Ledger,
+		Signer: chain.Signer{Scheme: chain.SchemeEd25519, Key: rapid.SampledFrom(someKeys).Draw(t, "key")},
+		Guard: chain.Guard{
+			Scheme: chain.SchemeExpiry, Expiry: chain.Time(rapid.Uint64Max(uint64(chain.EndOfTime)).Draw(t, "expiry")), Salt: rapid.Uint32().Draw(t, "salt"),
+		},
+		MaxFee: rapid.Uint64Max(chain.MaxAmount).Draw(t, "fee"), Memo: someWords.Draw(t, "memo"),
+		After: rapid.Ptr(rapid.Just(chain.TxID{9}), true).Draw(t, "after"),
+	}
+	for range rapid.IntRange(1, 3).Draw(t, "operations") {
+		address := someAddresses.Draw(t, "address")
+		named := address[:rapid.SampledFrom([]int{0, 19, 20, 20}).Draw(t, "named")]
+		body.Operations = append(body.Operations, chain.Operation{
+			Kind: someWords.Draw(t, "kind"), Body: slices.Concat(someBytes.Draw(t, "before"), named, someBytes.Draw(t, "after")),
+		})
+	}
+	return append(codec.Encode(&body), rapid.SliceOfN(rapid.Byte(), 64, 64).Draw(t, "signature")...)
+}
+
+func drawRecord(t *rapid.T) *Record {
+	r, body := new(Record), chain.Body{Txs: rapid.SliceOfN(rapid.Custom(drawTx), 1, 5).Draw(t, "txs")}
+	for _, raw := range body.Txs {
+		tx, err := chain.ParseTx(testDomain.Network, raw)
+		require.NoError(t, err)
+		result := drawResult(t)
+		copy(result, tx.ID[:])
+		r.Results = append(r.Results, result)
+	}
+	r.Header = chain.Header{Domain: testDomain, Time: 1_800_000_000_000, TxCount: uint32(len(body.Txs))}
+	r.Body, r.Results = body.Encode(), append(r.Results, drawResult(t))
+	return r
+}
+
+func TestEveryValidBlockUnpacksToTheSameBytes(t *testing.T) {
+	var p packer
+	rapid.Check(t, func(t *rapid.T) {
+		r := drawRecord(t)
+		require.True(t, p.pack(r))
+		got, err := unpack(&r.Header, &p.accounts, p.out)
+		require.NoError(t, err)
+		require.Equal(t, contents{r.Body, r.Results}, got)
+	})
+}
+
+// spoil replaces a few bytes with a few others.
+func spoil(t *rapid.T, data []byte, from int) []byte {
+	at := rapid.IntRange(from, len(data)).Draw(t, "at")
+	end := min(at+rapid.IntRange(0, 2).Draw(t, "cut"), len(data))
+	return slices.Concat(data[:at], rapid.SliceOfN(rapid.Byte(), 0, 2).Draw(t, "put"), data[end:])
+}
+
+func TestAMalformedBlockIsLeftPlainOrUnpacksToTheSameBytes(t *testing.T) {
+	var p packer
+	rapid.Check(t, func(t *rapid.T) {
+		r := drawRecord(t)
+		body, err := chain.DecodeBody(r.Body)
+		require.NoError(t, err)
+		if i := rapid.IntRange(0, len(body.Txs)).Draw(t, "place"); i == len(body.Txs) || rapid.Bool().Draw(t, "result") {
+			r.Results[i] = spoil(t, r.Results[i], idBytes)
+		} else {
+			body.Txs[i] = spoil(t, body.Txs[i], 0)
+			id := chain.TxIDOf(testDomain.Network, body.Txs[i][:len(body.Txs[i])-signatureBytes], chain.TxID(r.Results[i]).Expiry())
+			copy(r.Results[i], id[:])
+		}
+		if r.Body = body.Encode(); p.pack(r) {
+			got, err := unpack(&r.Header, &p.accounts, p.out)
+			require.NoError(t, err)
+			require.Equal(t, contents{r.Body, r.Results}, got)
+		}
+	})
+}
+
+func TestABlockWhoseIdsAreMadeAnotherWayIsLeftPlain(t *testing.T) {
+	r := rapid.Custom(drawRecord).Example(1)
+	r.Header.Network = chain.Hash{8}
+	require.False(t, new(packer).pack(r))
+}
+
+func FuzzUnpack(f *testing.F) {
+	var p packer
+	r := rapid.Custom(drawRecord).Example(1)
+	require.True(f, p.pack(r))
+	f.Add(bytes.Clone(p.out))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if got, err := unpack(&r.Header, &p.accounts, packed); err == nil {
+			require.Len(t, got.results, len(r.Results))
+		}
+	})
+}
