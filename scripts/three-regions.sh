@@ -6,6 +6,7 @@
 #   scripts/three-regions.sh bin 60 even|uneven RATE SECONDS
 #
 # LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.
+# CORES=2 gives each validator that many cores of its own, and leaves the rest to the load.
 # FAULT="KILL 0" or "STOP 1 2 3" signals the validators of those numbers 10 s into the load.
 # shellcheck disable=SC2086 # Lists of flags are meant to split.
 set -euo pipefail
@@ -13,6 +14,8 @@ programs=$1 count=$2 stake=$3 rate=$4 seconds=$5
 work=$(mktemp -d) seed=$RANDOM$RANDOM genesis=$(date +%s) prefix=hb$$- started=()
 trap 'kill "${started[@]}" 2>/dev/null; wait; rm -rf "$work"' EXIT
 
+pinned=() cores=${CORES:-0}
+[ "$cores" = 0 ] || taskset -cp "$((count * cores))-$(($(nproc) - 1))" $$ >/dev/null
 "$programs/regions" -prefix "$prefix" >"$work/regions" & started+=($!)
 for _ in $(seq 50); do [ -s "$work/regions" ] || sleep 0.1; done
 inside() { ip netns exec "$prefix$1" "${@:2}"; }
@@ -26,7 +29,9 @@ export HARBOR_HOME=$work/home GOMAXPROCS=${GOMAXPROCS:-2}
 "$programs/harbor-lab" layout --hosts "$hosts" --index "$(seq -s, 0 $((count - 1)))" --seed "$seed" --genesis "$genesis" \
   --stake "$stake" ${LAYOUT:---consumers 1} >/dev/null
 for i in "${!region_of[@]}"; do
-  ip netns exec "$prefix${region_of[i]}" "$programs/harbor" validator run --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
+  [ "$cores" = 0 ] || pinned=(taskset -c "$((i * cores))-$(((i + 1) * cores - 1))")
+  ip netns exec "$prefix${region_of[i]}" "${pinned[@]}" "$programs/harbor" validator run \
+    --home "$HARBOR_HOME/devnet/v$i" >"$work/v$i.log" 2>&1 &
   started+=($!)
 done
 
