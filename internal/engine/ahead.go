@@ -163,19 +163,23 @@ func (e *Engine) onParcel(l *link, parcel *wire.Parcel) error {
 	return err
 }
 
-// open decodes the joined parcel and checks its signatures.
-func (a *ahead) open(network chain.Hash) error {
+// open decodes the joined parcel, and checks the signatures that the pool has not.
+func (a *ahead) open(network chain.Hash, checked *pool.Txs) error {
 	parcel, err := codec.DecodeShared[parcelTxs](a.joined)
 	if err != nil {
 		return err
 	}
 	txs := make([]*chain.Tx, len(parcel.Txs))
+	var unchecked []*chain.Tx
 	for i, raw := range parcel.Txs {
 		if txs[i], err = chain.ParseTx(network, raw); err != nil {
 			return err
 		}
+		if !checked.HasExactly(txs[i]) {
+			unchecked = append(unchecked, txs[i])
+		}
 	}
-	if len(chain.VerifyTxs(txs)) > 0 {
+	if len(chain.VerifyTxs(unchecked)) > 0 {
 		return errors.New("a transaction of the parcel has a bad signature")
 	}
 	a.txs = txs

@@ -28,8 +28,9 @@ type standing struct {
 }
 
 const (
-	// turnLead is how long before its proposal a leader wants the relay's packets.
-	turnLead = 150 * time.Millisecond
+	// turnLead is how long before its proposal a leader wants the relay's packets. On a busy machine
+	// the relay's four calls can take most of that.
+	turnLead = 500 * time.Millisecond
 	// toleratedLag is how many blocks a node may trail by and still answer.
 	toleratedLag = 3
 	askEvery     = time.Second

@@ -113,7 +113,7 @@ func (e *Engine) onShard(l *link, shard *wire.Shard) error {
 	in.done = true
 	var err error
 	if in.joined, err = in.shards.Join(); err == nil && shard.Ahead {
-		err = h.round.ahead.open(e.config.Genesis.Network)
+		err = h.round.ahead.open(e.config.Genesis.Network, e.txs)
 	}
 	if t := h.round.transfer; err == nil && t != nil && t.joined != nil && !t.run && (t.proposal.Splice == nil || h.round.ahead.txs != nil) {
 		t.run = true

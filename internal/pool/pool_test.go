@@ -35,6 +35,16 @@ func TestHeavySendersLeaveRoomForOthers(t *testing.T) {
 	require.Empty(t, p.bySender)
 }
 
+func TestACopyWithAnotherSignatureIsNotTakenForTheCheckedOne(t *testing.T) {
+	p, forged := NewTxs(1000*minWeight), txOf(1, 0)
+	forged.Raw[149]++
+	require.False(t, p.HasExactly(txOf(1, 0)))
+	p.Add(txOf(1, 0), 0)
+	require.True(t, p.HasExactly(txOf(1, 0)))
+	require.True(t, p.Has(forged.ID))
+	require.False(t, p.HasExactly(forged))
+}
+
 func TestInAFullBlockSendersTakeTurns(t *testing.T) {
 	heavy := []*chain.Tx{txOf(1, 0), txOf(1, 1), txOf(1, 2)}
 	light := txOf(2, 0)

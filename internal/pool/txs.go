@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -24,13 +25,18 @@ type Txs struct {
 	capacity, used int
 	usedByWaiting  int
 	txs            []*chain.Tx
-	arrivals       map[chain.TxID]time.Duration
+	byID           map[chain.TxID]arrival
 	bySender       map[chain.Address]int
+}
+
+type arrival struct {
+	tx *chain.Tx
+	at time.Duration
 }
 
 // NewTxs makes a pool of that many bytes. A transaction counts as 256 at least.
 func NewTxs(capacity int) *Txs {
-	return &Txs{capacity: capacity, arrivals: map[chain.TxID]time.Duration{}, bySender: map[chain.Address]int{}}
+	return &Txs{capacity: capacity, byID: map[chain.TxID]arrival{}, bySender: map[chain.Address]int{}}
 }
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
@@ -50,12 +56,18 @@ func (p *Txs) Bytes() int { return p.used }
 
 // Has reports whether a transaction is in the pool.
 func (p *Txs) Has(id chain.TxID) bool {
-	_, held := p.arrivals[id]
+	_, held := p.byID[id]
 	return held
 }
 
+// HasExactly is Has down to the signature, which an id does not cover.
+func (p *Txs) HasExactly(tx *chain.Tx) bool {
+	held := p.byID[tx.ID].tx
+	return held != nil && bytes.Equal(held.Raw, tx.Raw)
+}
+
 // Arrival returns when a transaction in the pool was added.
-func (p *Txs) Arrival(id chain.TxID) time.Duration { return p.arrivals[id] }
+func (p *Txs) Arrival(id chain.TxID) time.Duration { return p.byID[id].at }
 
 // HasRoom reports whether Add would succeed.
 func (p *Txs) HasRoom(tx *chain.Tx) bool {
@@ -69,7 +81,7 @@ func (p *Txs) Add(tx *chain.Tx, now time.Duration) bool {
 		return false
 	}
 	if !p.Has(tx.ID) {
-		p.arrivals[tx.ID] = now
+		p.byID[tx.ID] = arrival{tx, now}
 		p.txs = append(p.txs, tx)
 		p.bySender[tx.Sender] += weight(tx)
 		p.used += weight(tx)
@@ -85,7 +97,7 @@ func (p *Txs) Remove(done func(*chain.Tx) bool) int {
 		if !done(tx) {
 			return false
 		}
-		delete(p.arrivals, tx.ID)
+		delete(p.byID, tx.ID)
 		p.used -= weight(tx)
 		p.usedByWaiting -= waitingWeight(tx)
 		if p.bySender[tx.Sender] -= weight(tx); p.bySender[tx.Sender] == 0 {

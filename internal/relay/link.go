@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor/chain"
@@ -27,6 +28,8 @@ type link struct {
 	toConsumer, toProvider sleep.Bell
 	stop                   context.CancelFunc
 	running                sync.WaitGroup
+	// turned means that the consumer's node has had a turn since the provider's last block.
+	turned atomic.Bool
 
 	mu sync.Mutex
 	// unsettled is the consumer node's list of evidence, less what the provider has applied.
@@ -52,8 +55,16 @@ func (l *link) ringBoth() {
 	l.toProvider.Ring()
 }
 
+// refresh follows a turn's trip with one more at the provider's next block, which may still be in time.
+func (l *link) refresh() {
+	if l.turned.Swap(false) {
+		l.toConsumer.Ring()
+	}
+}
+
 func (l *link) onTurn(turn Turn, newEvidence bool) {
 	if turn.Wanted {
+		l.turned.Store(true)
 		l.toConsumer.Ring()
 	}
 	if newEvidence {

@@ -74,11 +74,13 @@ func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
 			}
 		})
 	})
+	onBlock := (*link).refresh
 	if mode == Eager {
-		r.watchers.Go(func() {
-			watchBlocks(r.ctx, provider, func() { r.eachLink((*link).ringBoth) })
-		})
+		onBlock = (*link).ringBoth
 	}
+	r.watchers.Go(func() {
+		watchBlocks(r.ctx, provider, func() { r.eachLink(onBlock) })
+	})
 	return r
 }
 

@@ -99,6 +99,21 @@ func TestALazyRelayDoesNothingUntilItsOwnNodeIsAboutToLead(t *testing.T) {
 	})
 }
 
+func TestAProviderBlockDuringATurnIsBroughtTooButNoLaterOne(t *testing.T) {
+	withRig(t, relay.Lazy, func(t *testing.T, r *rig) {
+		r.steps(1)
+		r.quill.change(func() { r.quill.leading = true })
+		synctest.Wait()
+		r.quill.change(func() { r.quill.leading = false })
+		r.changeStake()
+		r.changeStake()
+		r.steps(3)
+		_, deliveries := r.quill.counts()
+		require.Equal(t, 1, deliveries)
+		require.False(t, r.caughtUp(r.quill))
+	})
+}
+
 func TestAnEagerRelayServesNodesThatNeverLead(t *testing.T) {
 	withRig(t, relay.Eager, func(t *testing.T, r *rig) {
 		r.changeStake()
