@@ -105,11 +105,12 @@ func TestAProviderBlockDuringATurnIsBroughtTooButNoLaterOne(t *testing.T) {
 		r.quill.change(func() { r.quill.leading = true })
 		synctest.Wait()
 		r.quill.change(func() { r.quill.leading = false })
+		_, before := r.quill.counts()
 		r.changeStake()
 		r.changeStake()
 		r.steps(3)
 		_, deliveries := r.quill.counts()
-		require.Equal(t, 1, deliveries)
+		require.Equal(t, before+1, deliveries)
 		require.False(t, r.caughtUp(r.quill))
 	})
 }
