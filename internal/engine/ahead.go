@@ -71,6 +71,7 @@ func (e *Engine) sendAhead(wake *alarm) {
 	a.txs, a.inbound = txs, inbound{shards: shards, done: true}
 	e.broadcast(&wire.Message{Parcel: &wire.Parcel{Position: h.round.Position, Layout: shards.Layout()}})
 	e.deal(shards, true)
+	e.beginEarly()
 }
 
 // waiting returns up to count of the transactions that this leader holds, apart from its parcel's.

@@ -216,6 +216,7 @@ func (e *Engine) advance() {
 		}
 		if !e.finalize(&wake) && !e.catchUp(&wake) && !e.replayEarly() && !e.vote(&wake) {
 			e.sendAhead(&wake)
+			e.buildEarly(&wake)
 			e.pull(&wake)
 			e.reportConflicts()
 			e.forward(&wake)

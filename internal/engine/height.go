@@ -29,9 +29,10 @@ type height struct {
 type round struct {
 	chain.Position
 	collection
-	transfer *transfer
-	ahead    ahead
-	offered  offered
+	transfer  *transfer
+	ahead     ahead
+	headStart headStart
+	offered   offered
 	// firstSkip is when a skip for this round was first seen, or 0.
 	firstSkip time.Duration
 }
@@ -151,6 +152,7 @@ func (e *Engine) enterRound() {
 	if h.round.firstSkip != 0 {
 		e.links.troubleAt = h.round.firstSkip
 	}
+	h.round.headStart.discard()
 	h.round = round{Position: h.rules.Position()}
 	h.round.collection = e.newCollection()
 	h.tally.Reach(h.round.Round)

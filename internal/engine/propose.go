@@ -47,19 +47,6 @@ func (e *Engine) propose(statement chain.Statement) {
 	e.deal(body, false)
 }
 
-func (e *Engine) build() (*ledger.Executed, error) {
-	h := e.height
-	offer := ledger.Offer{
-		Time: e.blockTime(), Leader: h.set.Members()[h.rules.Self].Name,
-		Deliveries: e.deliveries.Fairest(h.rules.Number),
-		Txs:        slices.Concat(h.round.ahead.txs, e.waiting(chain.MaxBlockTxs-len(h.round.ahead.txs))),
-	}
-	if e.commit != nil {
-		offer.Attendance = e.tallyAt(e.commit.Height).Attendance(e.commit)
-	}
-	return e.machine.Build(offer)
-}
-
 // deal sends each shard to one validator to pass on, or a small body whole to all.
 func (e *Engine) deal(body *spread.Body, ahead bool) {
 	h := e.height

@@ -17,26 +17,59 @@ type Offer struct {
 }
 
 // Build makes the next block from as much of an offer as is valid and fits.
-func (m *Machine) Build(offer Offer) (executed *Executed, err error) {
+func (m *Machine) Build(offer Offer) (*Executed, error) {
+	building, err := m.Begin(offer, len(offer.Txs))
+	if err != nil {
+		return nil, err
+	}
+	return building.Finish()
+}
+
+// A Building is a block that can take further transactions. It ends with Finish, Discard or any Commit.
+type Building struct{ x *execution }
+
+// Begin is Build without the end. It makes room for about so many transactions in all.
+func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
 	x := m.newExecution(offer.Time)
-	defer func() {
-		if err != nil {
-			x.draft.Discard()
-		}
-	}()
 	if err := x.begin(offer.Leader, offer.Attendance); err != nil {
+		x.draft.Discard()
 		return nil, err
 	}
 	for _, delivery := range offer.Deliveries {
 		// What is refused is stale or will fit a later block.
 		_ = x.deliver(delivery)
 	}
-	x.expect(len(offer.Txs))
-	if x.withinLease() {
-		x.applyInOrder(offer.Txs)
-	}
-	return x.finish(x.body.Encode())
+	x.expect(expected)
+	b := &Building{x}
+	b.Add(offer.Txs)
+	return b, nil
 }
+
+// Time returns the block's time.
+func (b *Building) Time() chain.Time { return b.x.app.Time }
+
+// Add applies as many of txs as are valid and fit. One that must follow another needs it in this
+// call or an earlier one.
+func (b *Building) Add(txs []*chain.Tx) {
+	if b.x.withinLease() {
+		b.x.applyInOrder(txs)
+	}
+}
+
+// Settle hashes the changes so far, which leaves Finish less to do.
+func (b *Building) Settle() { b.x.draft.Root() }
+
+// Finish ends the block.
+func (b *Building) Finish() (*Executed, error) {
+	executed, err := b.x.finish(b.x.body.Encode())
+	if err != nil {
+		b.Discard()
+	}
+	return executed, err
+}
+
+// Discard frees a block that will not be finished.
+func (b *Building) Discard() { b.x.draft.Discard() }
 
 // applyInOrder applies what it can of txs, holding each back until the one that it names as
 // coming first has been applied. Each is tried at most twice.

@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// usualNodes is what a validator's machine is tuned for, since a node keeps the settings that it
+// started with while ledgers come and go.
+const usualNodes = 13
+
 // Tuning returns the environment for a process that shares this machine with others like it, so
 // many in all. Whatever the operator has set in the environment wins.
 func Tuning(processes int) []string {
@@ -36,8 +40,12 @@ func isCrowded(processes int) bool { return processes > 8*runtime.GOMAXPROCS(0) 
 // While a Go process works, its runtime looks in on it every 20 µs. With no core to spare, each look
 // displaces another process.
 func TimerSlack(processes int) time.Duration {
-	if isCrowded(processes) {
+	switch {
+	case isCrowded(processes):
 		return 2 * time.Millisecond
+	case processes > runtime.GOMAXPROCS(0):
+		return 500 * time.Microsecond
+	default:
+		return 0
 	}
-	return 0
 }

@@ -31,7 +31,7 @@ var bugs = []bug{
 	{"vote not flushed", "internal/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
 	{"synced block not verified", "internal/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/ledger/execute.go", "if !trust.Certified {", "if false {"},
-	{"parcel not verified", "internal/engine/ahead.go", "len(chain.VerifyTxs(txs)) > 0", "false"},
+	{"parcel not verified", "internal/engine/ahead.go", "len(chain.VerifyTxs(unchecked)) > 0", "len(unchecked) < 0"},
 	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
 
 	// Updates in order, and the lease.

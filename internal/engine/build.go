@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/ledger"
+)
+
+// A leader that has sent a parcel runs it while it waits, so only the remainder stands between the
+// block's due time and its proposal.
+const (
+	// It works in slices with pauses, since a transaction that waits behind it could miss the block.
+	sliceTxs   = 256
+	slicePause = 2 * time.Millisecond
+)
+
+// A headStart is the block that a leader has begun before it is due.
+type headStart struct {
+	block *ledger.Building
+	// added counts the parcel's transactions that block has been given.
+	added    int
+	resumeAt time.Duration
+}
+
+func (s *headStart) discard() {
+	if s.block != nil {
+		s.block.Discard()
+	}
+	*s = headStart{}
+}
+
+func (e *Engine) offer(blockTime chain.Time) ledger.Offer {
+	h := e.height
+	offer := ledger.Offer{Time: blockTime, Leader: h.set.Members()[h.rules.Self].Name, Deliveries: e.deliveries.Fairest(h.rules.Number)}
+	if e.commit != nil {
+		offer.Attendance = e.tallyAt(e.commit.Height).Attendance(e.commit)
+	}
+	return offer
+}
+
+// beginEarly stamps the block with the time at which it will be due.
+func (e *Engine) beginEarly() {
+	h := e.height
+	due := e.config.Clock.Now().Add(chain.DurationOf(max(h.rules.RoundStart()-e.now(), 0)))
+	// Whatever refuses the block now will be met again by build, if it still holds then.
+	h.round.headStart.block, _ = e.machine.Begin(e.offer(max(due, e.blockTime())), len(h.round.ahead.txs)*5/4)
+}
+
+func (e *Engine) buildEarly(wake *alarm) {
+	s, parcel := &e.height.round.headStart, e.height.round.ahead.txs
+	if s.block == nil || s.added == len(parcel) || !wake.reached(s.resumeAt, e.now()) {
+		return
+	}
+	end := min(s.added+sliceTxs, len(parcel))
+	s.block.Add(parcel[s.added:end])
+	if s.added, s.resumeAt = end, e.now()+slicePause; end < len(parcel) {
+		wake.set(s.resumeAt)
+	} else {
+		s.block.Settle()
+	}
+}
+
+// build makes the round's block, which starts with the parcel.
+func (e *Engine) build() (*ledger.Executed, error) {
+	round, now := &e.height.round, e.blockTime()
+	parcel := round.ahead.txs
+	rest := e.waiting(chain.MaxBlockTxs - len(parcel))
+	// After a pause or a step of the clock, voters might refuse the early block's time. And a lease
+	// that has run out by then needs the packet that may have come since.
+	if s := round.headStart; s.block != nil && s.block.Time() <= min(now, e.Head().LeaseEnd) &&
+		now.Since(s.block.Time()).Std() < consensus.BasePatience {
+		round.headStart = headStart{}
+		s.block.Add(parcel[s.added:])
+		s.block.Add(rest)
+		return s.block.Finish()
+	}
+	round.headStart.discard()
+	offer := e.offer(now)
+	offer.Txs = slices.Concat(parcel, rest)
+	return e.machine.Build(offer)
+}
