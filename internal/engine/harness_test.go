@@ -22,7 +22,7 @@ import (
 	"harbor/internal/wire"
 )
 
-// A cluster is a provider's validators on one clock, with links that deliver at once and in order.
+// A cluster is a ledger's validators on one clock, with links that deliver at once and in order.
 // Package lab/sim has the faults; these tests are about single messages.
 type cluster struct {
 	t       testing.TB
@@ -46,6 +46,8 @@ type member struct {
 	cluster *cluster
 	index   int
 	wake    time.Duration
+	// stepped is how far its wall clock is from the others'.
+	stepped time.Duration
 	dropped []peer.ID
 }
 
@@ -71,16 +73,24 @@ func found(t testing.TB, validators int) (*chain.Genesis, *state.Tree) {
 	return genesis, tree
 }
 
-// newCluster returns validators that have just made their third block.
+// newCluster returns a provider's validators that have just made their third block.
 func newCluster(t testing.TB, validators int) *cluster {
+	return newClusterOf(t, validators, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		genesis, tree := found(t, validators)
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
+	})
+}
+
+// newClusterOf is newCluster for the ledger that origin gives to each validator.
+func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *chain.Genesis, *state.Tree)) *cluster {
 	c := &cluster{t: t}
 	for i := range validators {
-		var tree *state.Tree
-		c.genesis, tree = found(t, validators)
+		rules, genesis, tree := origin()
+		c.genesis = genesis
 		m := &member{cluster: c, index: i}
 		var err error
 		m.Engine, err = engine.Open(engine.Config{
-			Genesis: c.genesis, Rules: ledger.Rules{Role: provider.NewRole(), Application: provider.Application},
+			Genesis: genesis, Rules: rules,
 			FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: []chain.PrivateKey{keyOf(i)}, SnapshotStep: 2,
 			Disk: memdisk.New(), Clock: m, Network: m, Background: func(work, done func()) { work(); done() },
 			Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
@@ -100,7 +110,10 @@ func newCluster(t testing.TB, validators int) *cluster {
 	return c
 }
 
-func (m *member) Now() chain.Time                 { return ledgertest.Epoch.Add(chain.DurationOf(m.cluster.now)) }
+func (m *member) Now() chain.Time {
+	return ledgertest.Epoch.Add(chain.DurationOf(m.cluster.now + m.stepped))
+}
+
 func (m *member) Uptime() time.Duration           { return m.cluster.now }
 func (m *member) WakeAt(uptime time.Duration)     { m.wake = uptime }
 func (m *member) SendBulk(id peer.ID, raw []byte) { m.Send(id, raw) }
@@ -164,6 +177,7 @@ func (c *cluster) nextProposal() (leader int, listener *member, proposal *wire.P
 func (c *cluster) payment(alter func(*chain.TxBody)) *chain.Tx {
 	c.salt++
 	body := chain.TxBody{
+		Ledger:     c.genesis.Ledger,
 		Guard:      chain.Guard{Expiry: c.members[0].Now().Add(chain.Minute), Salt: c.salt},
 		Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 1})},
 	}
