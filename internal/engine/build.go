@@ -68,10 +68,7 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	round, now := &e.height.round, e.blockTime()
 	parcel := round.ahead.txs
 	rest := e.waiting(chain.MaxBlockTxs - len(parcel))
-	// After a pause or a step of the clock, voters might refuse the early block's time. And a lease
-	// that has run out by then needs the packet that may have come since.
-	if s := round.headStart; s.block != nil && s.block.Time() <= min(now, e.Head().LeaseEnd) &&
-		now.Since(s.block.Time()).Std() < consensus.BasePatience {
+	if s := round.headStart; e.mayFinish(s, now) {
 		round.headStart = headStart{}
 		s.block.Add(parcel[s.added:])
 		s.block.Add(rest)
@@ -81,4 +78,14 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	offer := e.offer(now)
 	offer.Txs = slices.Concat(parcel, rest)
 	return e.machine.Build(offer)
+}
+
+// mayFinish reports whether a block that was begun early is as good as one begun now.
+func (e *Engine) mayFinish(s headStart, now chain.Time) bool {
+	// Past the lease, voters refuse transactions whatever the block's time is.
+	if s.block == nil || now > e.Head().LeaseEnd {
+		return false
+	}
+	// After a pause or a step of the clock, they might refuse that time.
+	return s.block.Time() <= now && now.Since(s.block.Time()).Std() < consensus.BasePatience
 }

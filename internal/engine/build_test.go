@@ -10,7 +10,10 @@ import (
 	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/engine"
+	"harbor/internal/firststate"
+	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/state"
 	"harbor/internal/wire"
 )
 
@@ -218,4 +221,31 @@ func TestAParcelWithAForgedCopyOfAPooledTransactionIsNotPrepared(t *testing.T) {
 			require.Equal(t, !forged, prepared)
 		})
 	}
+}
+
+func TestALeaseThatEndsAfterTheParcelCostsNoRound(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(parcelSeats, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
+	quill := n.Consumer("quill")
+	c := newClusterOf(t, parcelSeats, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		grants := []firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}}
+		for i := range parcelSeats {
+			grants = append(grants, firststate.Grant{Account: ledgertest.Address(ledgertest.Validator(i)), Amount: ledgertest.Funds})
+		}
+		return quill.Rules(), quill.Genesis, must(firststate.Build(grants))
+	})
+	for head := c.members[0].Head(); head.Time.Add(2*chain.Second) <= head.LeaseEnd; head = c.members[0].Head() {
+		c.reach(head.Height + 1)
+	}
+	leader, _ := c.nextParcel()
+	head := leader.Head()
+	c.pass(100 * time.Millisecond)
+
+	n.Now = head.LeaseEnd
+	require.NoError(t, n.Provider.MakeBlock())
+	c.now = head.LeaseEnd.Since(ledgertest.Epoch).Std() + time.Millisecond
+	packet := &chain.Packet{CertifiedHeader: n.Provider.Last().CertifiedHeader, After: quill.Genesis.Updates}
+	require.NoError(t, leader.Deliver(&chain.Delivery{Packet: packet}))
+
+	_, body := c.requireBlock(head.Height+1, 0, nil)
+	require.Len(t, body.Deliveries, 1)
 }
