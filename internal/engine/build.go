@@ -20,6 +20,8 @@ const (
 // A headStart is the block that a leader has begun before it is due.
 type headStart struct {
 	block *ledger.Building
+	// attendance is the record that block holds.
+	attendance *chain.Certificate
 	// added counts the parcel's transactions that block has been given.
 	added    int
 	resumeAt time.Duration
@@ -34,19 +36,27 @@ func (s *headStart) discard() {
 
 func (e *Engine) offer(blockTime chain.Time) ledger.Offer {
 	h := e.height
-	offer := ledger.Offer{Time: blockTime, Leader: h.set.Members()[h.rules.Self].Name, Deliveries: e.deliveries.Fairest(h.rules.Number)}
-	if e.commit != nil {
-		offer.Attendance = e.tallyAt(e.commit.Height).Attendance(e.commit)
+	return ledger.Offer{
+		Time: blockTime, Leader: h.set.Members()[h.rules.Self].Name,
+		Attendance: e.attendance(), Deliveries: e.deliveries.Fairest(h.rules.Number),
 	}
-	return offer
+}
+
+func (e *Engine) attendance() *chain.Certificate {
+	if e.commit == nil {
+		return nil
+	}
+	return e.tallyAt(e.commit.Height).Attendance(e.commit)
 }
 
 // beginEarly stamps the block with the time at which it will be due.
 func (e *Engine) beginEarly() {
 	h := e.height
 	due := e.config.Clock.Now().Add(chain.DurationOf(max(h.rules.RoundStart()-e.now(), 0)))
+	offer := e.offer(max(due, e.blockTime()))
 	// Whatever refuses the block now will be met again by build, if it still holds then.
-	h.round.headStart.block, _ = e.machine.Begin(e.offer(max(due, e.blockTime())), len(h.round.ahead.txs)*5/4)
+	block, _ := e.machine.Begin(offer, len(h.round.ahead.txs)*5/4)
+	h.round.headStart = headStart{block: block, attendance: offer.Attendance}
 }
 
 func (e *Engine) buildEarly(wake *alarm) {
@@ -86,6 +96,10 @@ func (e *Engine) mayFinish(s headStart, now chain.Time) bool {
 	if s.block == nil || now > e.Head().LeaseEnd {
 		return false
 	}
-	// After a pause or a step of the clock, they might refuse that time.
+	// A distant validator may have no other block to be counted in.
+	if awaitsAbsent(e.Head()) && len(e.attendance().Signatures) > len(s.attendance.Signatures) {
+		return false
+	}
+	// After a pause or a step of the clock, voters might refuse that time.
 	return s.block.Time() <= now && now.Since(s.block.Time()).Std() < consensus.BasePatience
 }

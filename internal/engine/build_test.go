@@ -249,3 +249,28 @@ func TestALeaseThatEndsAfterTheParcelCostsNoRound(t *testing.T) {
 	_, body := c.requireBlock(head.Height+1, 0, nil)
 	require.Len(t, body.Deliveries, 1)
 }
+
+func TestAPatientLeaderRecordsACommitThatFollowsItsParcel(t *testing.T) {
+	const patientAt, distant = 8, 0
+	c := newCluster(t, parcelSeats)
+	var delayed []letter
+	delayUntil := func(done func() bool) {
+		c.until(func() bool {
+			c.letters = slices.DeleteFunc(c.letters, func(l letter) bool {
+				if l.from == distant && c.open(l).Vote != nil {
+					delayed = append(delayed, l)
+					return true
+				}
+				return false
+			})
+			return done()
+		})
+	}
+	delayUntil(func() bool { return len(c.letters) == 0 && c.members[distant].Head().Height == patientAt })
+	require.Equal(t, []string{ledgertest.Validator(distant)}, c.members[distant].Head().Absent)
+	_, parcel := c.nextParcel()
+	c.letters = append(c.letters, delayed...)
+
+	_, body := c.requireBlock(patientAt+1, 0, parcel)
+	require.True(t, body.Attendance.Has(distant))
+}

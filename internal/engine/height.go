@@ -47,6 +47,11 @@ const (
 	patientHeights = 8
 )
 
+// awaitsAbsent reports whether the leader after head waits for the commits of distant validators.
+func awaitsAbsent(head *ledger.Head) bool {
+	return head.Height%patientHeights == 0 && len(head.Absent) > 0
+}
+
 func (e *Engine) enterHeight() {
 	head := e.Head()
 	if err := e.machine.Supported(); err != nil {
@@ -120,7 +125,7 @@ func (e *Engine) due(head *ledger.Head) time.Duration {
 	onGrid := chain.Time(earliest + interval - (earliest+interval-offset)%interval)
 
 	gather := min(gatherTime, head.Settings.BlockInterval.Std()/2)
-	if head.Height%patientHeights == 0 && len(head.Absent) > 0 {
+	if awaitsAbsent(head) {
 		gather = gatherTime
 	}
 	// The upper bound keeps a parent from the future, or a slow clock, from stopping the ledger.
