@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -23,24 +23,12 @@ type forwarding struct {
 	notBefore  time.Duration
 	// quota bounds sent, so that overloaded entry nodes do not bury a leader.
 	quota int
-	// forNext has gone to the likely leader of the next height, and forThis went so at the last.
-	forNext, forThis forwarded
-}
-
-// forwarded is transactions that went to a validator before its height began. After a large block
-// too little of the interval is left for TCP to carry a backlog across the world.
-type forwarded struct {
-	to  chain.PublicKey
-	ids map[chain.TxID]bool
 }
 
 const (
 	// forwardEvery batches a busy node's transactions. A quiet node's leave at once.
 	forwardEvery = 15 * time.Millisecond
-	// A message counts only once it is whole, so a long one would waste what had come by the proposal.
-	forwardTxs = 128
-	// largeBlockTxs is the size of block from which transactions go to the next leader in advance.
-	largeBlockTxs = 4096
+	forwardTxs   = 1024
 )
 
 func (f *forwarding) restart() { f.next, f.sent, f.deliveries, f.via = 0, 0, nil, nil }
@@ -49,7 +37,6 @@ func (f *forwarding) restart() { f.next, f.sent, f.deliveries, f.via = 0, 0, nil
 // from it, and an equal share on top, so all together send at most three blocks' worth.
 func (f *forwarding) afterBlock(saved int, head *ledger.Head) {
 	f.restart()
-	f.forThis, f.forNext = f.forNext, forwarded{}
 	if f.quota = 0; head.Header.TxCount > chain.MaxBlockTxs/2 {
 		f.quota = 2*saved + chain.MaxBlockTxs/head.NextSigners.Len()
 	}
@@ -83,15 +70,10 @@ func (e *Engine) forwardNow() {
 		f.restart()
 		f.to = to
 	}
-	if e.standing.behind {
+	if e.standing.behind || f.to == h.round.Position && h.round.transfer != nil {
 		return
 	}
-	if f.to == h.round.Position && h.round.transfer != nil {
-		e.forwardInAdvance()
-		return
-	}
-	leader := h.rules.Schedule.Leader(f.to.Round)
-	recipients := e.linksTo(leader)
+	recipients := e.linksTo(h.rules.Schedule.Leader(f.to.Round))
 	if h.rules.Self < 0 {
 		if f.via == nil {
 			f.via = e.nextLink(func(l *link) bool { return l.seat(h.set) >= 0 })
@@ -100,12 +82,12 @@ func (e *Engine) forwardNow() {
 			return
 		}
 	}
-	unsent, quota := e.txs.All()[f.next:], f.limit()
-	if f.to.Round == 0 && f.forThis.to == h.set.Members()[leader].Key {
-		unsent = slices.DeleteFunc(slices.Clone(unsent), func(tx *chain.Tx) bool { return f.forThis.ids[tx.ID] })
+	quota := chain.MaxBlockTxs
+	if f.quota > 0 {
+		quota = min(quota, f.quota)
 	}
 	// A backlog leaves an eighth more for those who come later, so that it costs them no block.
-	txs := pool.Fairest(unsent, min(quota, quota+quota/8-f.sent))
+	txs := pool.Fairest(e.txs.All()[f.next:], min(quota, quota+quota/8-f.sent))
 	f.next, f.sent = e.txs.Len(), f.sent+len(txs)
 	var messages []wire.Forward
 	for _, delivery := range e.deliveries.Fairest(h.rules.Number) {
@@ -114,33 +96,6 @@ func (e *Engine) forwardNow() {
 			messages = append(messages, wire.Forward{Position: f.to, Delivery: delivery})
 		}
 	}
-	e.sendForwards(recipients, messages, txs)
-}
-
-// forwardInAdvance sends what has come since the proposal, and so cannot be in it.
-func (e *Engine) forwardInAdvance() {
-	h, f := e.height, &e.forwarding
-	if h.likelyNext == nobody || h.likelyNext == h.rules.Self {
-		return
-	}
-	txs := pool.Fairest(e.txs.All()[f.next:], max(f.limit()-len(f.forNext.ids), 0))
-	recipients := e.linksTo(h.likelyNext)
-	if f.next = e.txs.Len(); len(recipients) == 0 {
-		return
-	}
-	if f.forNext.ids == nil {
-		f.forNext = forwarded{h.set.Members()[h.likelyNext].Key, map[chain.TxID]bool{}}
-	}
-	for _, tx := range txs {
-		f.forNext.ids[tx.ID] = true
-	}
-	e.sendForwards(recipients, nil, txs)
-}
-
-func (f *forwarding) limit() int { return min(cmp.Or(f.quota, chain.MaxBlockTxs), chain.MaxBlockTxs) }
-
-func (e *Engine) sendForwards(recipients []*link, messages []wire.Forward, txs []*chain.Tx) {
-	f := &e.forwarding
 	for batch := range slices.Chunk(txs, forwardTxs) {
 		messages = append(messages, wire.Forward{Position: f.to, Txs: rawOf(batch)})
 	}
@@ -150,4 +105,85 @@ func (e *Engine) sendForwards(recipients []*link, messages []wire.Forward, txs [
 			f.notBefore = e.now() + forwardEvery
 		}
 	}
+}
+
+// offered is what peers have forwarded to this node as the round's leader.
+type offered struct {
+	txs    []*chain.Tx
+	bytes  int
+	byLink map[*link]int
+}
+
+func (e *Engine) onForward(l *link, m *wire.Forward) error {
+	h := e.height
+	if m.Position != (chain.Position{}) {
+		if ok, err := e.atPosition(l, m.Position); !ok {
+			return err
+		}
+	}
+	if m.Delivery != nil && l.deliveries < chain.MaxBlockDeliveries {
+		l.deliveries++
+		// The sender's state may differ by a block, so a refusal blames nobody.
+		_ = e.deliveries.Add(m.Delivery, e.tryDelivery)
+	}
+	switch {
+	case len(m.Txs) == 0:
+	case m.Position == chain.Position{}:
+		return e.takeIn(m.Txs)
+	case h.rules.Leader() == h.rules.Self && h.round.transfer == nil && l.seat(h.set) >= 0:
+		return e.takeOffer(l, m.Txs)
+	}
+	return nil
+}
+
+var errBadForward = errors.New("a forwarded transaction is malformed or badly signed")
+
+// takeOffer takes a block's worth from any member, and past that only an equal share from each link.
+// What the block could not hold costs its sender nothing, so it gets no room.
+func (e *Engine) takeOffer(l *link, raw [][]byte) error {
+	o, members := &e.height.round.offered, e.height.set.Len()
+	admit, done := e.admitNow()
+	defer done()
+	if o.byLink == nil {
+		o.byLink = map[*link]int{}
+	}
+	txs := make([]*chain.Tx, 0, len(raw))
+	for _, each := range raw {
+		if o.bytes >= chain.MaxBlockTxBytes && o.byLink[l] >= chain.MaxBlockTxBytes/members {
+			break
+		}
+		tx, err := chain.ParseTx(e.config.Genesis.Network, each)
+		if err != nil {
+			return errBadForward
+		}
+		if e.machine.Saved(tx.ID) || tx.After == nil && admit(tx) != nil {
+			continue
+		}
+		txs = append(txs, tx)
+		o.bytes += len(each)
+		o.byLink[l] += len(each)
+	}
+	if len(chain.VerifyTxs(txs)) > 0 {
+		return errBadForward
+	}
+	o.txs = append(o.txs, txs...)
+	return nil
+}
+
+// takeIn treats what a follower sends as if a client had.
+func (e *Engine) takeIn(raw [][]byte) error {
+	// A small transaction in the pool must not keep a large message in memory.
+	for i := range raw {
+		raw[i] = slices.Clone(raw[i])
+	}
+	batch := ParseBatch(e.config.Genesis.Network, raw)
+	e.Screen(batch)
+	batch.Verify()
+	e.pool(batch)
+	for _, admission := range batch.Admissions {
+		if refusal := admission.Err; refusal != nil && (refusal.Code == RefusedMalformed || refusal.Code == RefusedSignature) {
+			return errBadForward
+		}
+	}
+	return nil
 }

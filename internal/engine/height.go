@@ -20,10 +20,6 @@ type height struct {
 	// relayers is how many validators, apart from the leader, the shards are cut for.
 	relayers int
 	fetch    fetch
-	// likelyNext is who will lead the next height if the set and its attendance stay as they are. It
-	// is nobody unless blocks are large. offeredNext is what this node has been sent in that role.
-	likelyNext  int
-	offeredNext offered
 	// logRead means that the node's own log has been searched for this height's block.
 	logRead bool
 	round   round
@@ -49,8 +45,6 @@ const (
 	// Every few heights a leader waits that long whatever the block interval, so that a distant
 	// validator attends more than the 5% that it must. There is no need if everyone has just attended.
 	patientHeights = 8
-	// nobody differs from every seat, and from the −1 of a node that has none.
-	nobody = -2
 )
 
 // awaitsAbsent reports whether the leader after head waits for the commits of distant validators.
@@ -75,9 +69,6 @@ func (e *Engine) enterHeight() {
 			Patience: e.patience, ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
 		}, e.now()),
 	}
-	if h.likelyNext = nobody; head.Height > 0 && head.Header.TxCount >= largeBlockTxs {
-		h.likelyNext = consensus.NewSchedule(head.Domain.Ledger, head.Height+2, set, head.Absent).Leader(0)
-	}
 	e.height = h
 	if previous == nil || !slices.EqualFunc(previous.set.Members(), set.Members(), isReachedAlike) {
 		e.chooseTargets()
@@ -89,7 +80,6 @@ func (e *Engine) enterHeight() {
 	e.weighClaims()
 	e.recall()
 	e.enterRound()
-	e.inheritOffers(previous)
 }
 
 // isReachedAlike ignores power, which may change at every block and moves no link.
