@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/wire"
+)
+
+// offered is what peers have forwarded to this node as the round's leader.
+type offered struct {
+	txs    []*chain.Tx
+	bytes  int
+	byLink map[*link]int
+	// checked holds the ids of txs. A client that retries has its transaction offered by many nodes.
+	checked map[chain.TxID]bool
+}
+
+func (e *Engine) onForward(l *link, m *wire.Forward) error {
+	h := e.height
+	if m.Position != (chain.Position{}) {
+		if ok, err := e.atPosition(l, m.Position); !ok {
+			return err
+		}
+	}
+	if m.Delivery != nil && l.deliveries < chain.MaxBlockDeliveries {
+		l.deliveries++
+		// The sender's state may differ by a block, so a refusal blames nobody.
+		_ = e.deliveries.Add(m.Delivery, e.tryDelivery)
+	}
+	switch {
+	case len(m.Txs) == 0:
+	case m.Position == chain.Position{}:
+		return e.takeIn(m.Txs)
+	case h.rules.Leader() == h.rules.Self && h.round.transfer == nil && l.seat(h.set) >= 0:
+		return e.takeOffer(l, m.Txs)
+	}
+	return nil
+}
+
+var errBadForward = errors.New("a forwarded transaction is malformed or badly signed")
+
+// takeOffer takes a block's worth from any member, and past that only an equal share from each link.
+// What the block could not hold costs its sender nothing, so it gets no room.
+func (e *Engine) takeOffer(l *link, raw [][]byte) error {
+	o, members := &e.height.round.offered, e.height.set.Len()
+	admit, done := e.admitNow()
+	defer done()
+	if o.byLink == nil {
+		o.byLink, o.checked = map[*link]int{}, map[chain.TxID]bool{}
+	}
+	txs := make([]*chain.Tx, 0, len(raw))
+	for _, each := range raw {
+		if o.bytes >= chain.MaxBlockTxBytes && o.byLink[l] >= chain.MaxBlockTxBytes/members {
+			break
+		}
+		tx, err := chain.ParseTx(e.config.Genesis.Network, each)
+		if err != nil {
+			return errBadForward
+		}
+		if o.checked[tx.ID] || e.machine.Saved(tx.ID) || tx.After == nil && admit(tx) != nil {
+			continue
+		}
+		txs = append(txs, tx)
+		o.bytes += len(each)
+		o.byLink[l] += len(each)
+	}
+	if len(txs) >= checkApartFrom {
+		e.checkApart(l, txs)
+		return nil
+	}
+	if len(chain.VerifyTxs(txs)) > 0 {
+		return errBadForward
+	}
+	o.add(txs)
+	return nil
+}
+
+func (o *offered) add(txs []*chain.Tx) {
+	o.txs = append(o.txs, txs...)
+	for _, tx := range txs {
+		o.checked[tx.ID] = true
+	}
+}
+
+// checkApartFrom is the size of offer whose signatures would hold up the engine for half a millisecond.
+const checkApartFrom = 20
+
+// checkApart checks an offer on another goroutine. The round's limit on offers bounds how many run.
+func (e *Engine) checkApart(l *link, txs []*chain.Tx) {
+	position := e.height.round.Position
+	var bad []int
+	e.config.Background(func() { bad = chain.VerifyTxs(txs) }, func() {
+		switch {
+		case e.stopped():
+		case len(bad) > 0:
+			e.config.Network.Drop(l.id)
+		case e.height.round.Position == position && e.height.round.offered.checked != nil:
+			e.height.round.offered.add(txs)
+		}
+	})
+}
+
+// takeIn treats what a follower sends as if a client had.
+func (e *Engine) takeIn(raw [][]byte) error {
+	// A small transaction in the pool must not keep a large message in memory.
+	for i := range raw {
+		raw[i] = slices.Clone(raw[i])
+	}
+	batch := ParseBatch(e.config.Genesis.Network, raw)
+	e.Screen(batch)
+	batch.Verify()
+	e.pool(batch)
+	for _, admission := range batch.Admissions {
+		if refusal := admission.Err; refusal != nil && (refusal.Code == RefusedMalformed || refusal.Code == RefusedSignature) {
+			return errBadForward
+		}
+	}
+	return nil
+}
