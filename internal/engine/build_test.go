@@ -24,9 +24,11 @@ const (
 	parcelTxs = 600
 )
 
-func (c *cluster) comingLeader() *member {
+func (c *cluster) comingLeader() *member { return c.leaderOf(0) }
+
+func (c *cluster) leaderOf(round uint32) *member {
 	head := c.members[0].Head()
-	return c.members[consensus.NewSchedule(c.genesis.Ledger, head.Height+1, head.NextSigners, head.Absent).Leader(0)]
+	return c.members[consensus.NewSchedule(c.genesis.Ledger, head.Height+1, head.NextSigners, head.Absent).Leader(round)]
 }
 
 func (m *member) take(txs ...*chain.Tx) {

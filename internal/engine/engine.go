@@ -98,6 +98,8 @@ type Engine struct {
 	detected   []*chain.Evidence
 	upkeep     upkeep
 	standing   standing
+	// checksApart counts the offers whose signatures other goroutines are checking.
+	checksApart int
 
 	wake time.Duration
 	err  error

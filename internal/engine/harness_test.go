@@ -49,6 +49,9 @@ type member struct {
 	// stepped is how far its wall clock is from the others'.
 	stepped time.Duration
 	dropped []peer.ID
+	// While slow is set, background work waits in held.
+	slow bool
+	held []func()
 }
 
 func idOf(index int) peer.ID { return peer.ID{byte(index)} }
@@ -92,7 +95,7 @@ func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *ch
 		m.Engine, err = engine.Open(engine.Config{
 			Genesis: genesis, Rules: rules,
 			FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: []chain.PrivateKey{keyOf(i)}, SnapshotStep: 2,
-			Disk: memdisk.New(), Clock: m, Network: m, Background: func(work, done func()) { work(); done() },
+			Disk: memdisk.New(), Clock: m, Network: m, Background: m.inBackground,
 			Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
 		})
 		require.NoError(t, err)
@@ -125,6 +128,22 @@ func (*member) RoundTrip(peer.ID) time.Duration   { return time.Millisecond }
 
 func (m *member) Send(id peer.ID, raw []byte) {
 	m.cluster.letters = append(m.cluster.letters, letter{m.index, int(id[0]), raw})
+}
+
+func (m *member) inBackground(work, done func()) {
+	m.held = append(m.held, func() { work(); done() })
+	if !m.slow {
+		m.release()
+	}
+}
+
+// release does the background work that waits.
+func (m *member) release() {
+	held := m.held
+	m.held = nil
+	for _, finish := range held {
+		finish()
+	}
 }
 
 // hear hands the member a message from another.

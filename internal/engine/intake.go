@@ -12,7 +12,7 @@ import (
 type offered struct {
 	txs    []*chain.Tx
 	bytes  int
-	byLink map[*link]int
+	bySeat map[int]int
 	// checked holds the ids of txs. A client that retries has its transaction offered by many nodes.
 	checked map[chain.TxID]bool
 }
@@ -41,21 +41,22 @@ func (e *Engine) onForward(l *link, m *wire.Forward) error {
 
 var errBadForward = errors.New("a forwarded transaction is malformed or badly signed")
 
-// takeOffer takes a block's worth from any member, and past that only an equal share from each link.
+// takeOffer takes a block's worth from any member, and past that only an equal share from each.
 // What the block could not hold costs its sender nothing, so it gets no room.
 func (e *Engine) takeOffer(l *link, raw [][]byte) error {
-	o, members := &e.height.round.offered, e.height.set.Len()
+	o, members, seat := &e.height.round.offered, e.height.set.Len(), l.seat(e.height.set)
 	admit, done := e.admitNow()
 	defer done()
-	if o.byLink == nil {
-		o.byLink, o.checked = map[*link]int{}, map[chain.TxID]bool{}
+	if o.bySeat == nil {
+		o.bySeat, o.checked = map[int]int{}, map[chain.TxID]bool{}
 	}
 	txs := make([]*chain.Tx, 0, len(raw))
 	for _, each := range raw {
-		if o.bytes >= chain.MaxBlockTxBytes && o.byLink[l] >= chain.MaxBlockTxBytes/members {
+		if o.bytes >= chain.MaxBlockTxBytes && o.bySeat[seat] >= chain.MaxBlockTxBytes/members {
 			break
 		}
-		tx, err := chain.ParseTx(e.config.Genesis.Network, each)
+		// What is passed over is not counted, so what is kept must not hold it in memory.
+		tx, err := chain.ParseTx(e.config.Genesis.Network, slices.Clone(each))
 		if err != nil {
 			return errBadForward
 		}
@@ -64,9 +65,10 @@ func (e *Engine) takeOffer(l *link, raw [][]byte) error {
 		}
 		txs = append(txs, tx)
 		o.bytes += len(each)
-		o.byLink[l] += len(each)
+		o.bySeat[seat] += len(each)
 	}
-	if len(txs) >= checkApartFrom {
+	// A block that is due, as after a skip, is proposed before another goroutine could answer.
+	if len(txs) >= checkApartFrom && e.checksApart < mostChecksApart && e.now() < e.height.rules.RoundStart() {
 		e.checkApart(l, txs)
 		return nil
 	}
@@ -84,14 +86,20 @@ func (o *offered) add(txs []*chain.Tx) {
 	}
 }
 
-// checkApartFrom is the size of offer whose signatures would hold up the engine for half a millisecond.
-const checkApartFrom = 20
+const (
+	// checkApartFrom is the size of offer whose signatures would hold up the engine for half a millisecond.
+	checkApartFrom = 20
+	// Checks outlive their round, so its limit on offers does not bound them. Past this, senders wait.
+	mostChecksApart = 256
+)
 
-// checkApart checks an offer on another goroutine. The round's limit on offers bounds how many run.
+// checkApart checks an offer on another goroutine.
 func (e *Engine) checkApart(l *link, txs []*chain.Tx) {
 	position := e.height.round.Position
 	var bad []int
+	e.checksApart++
 	e.config.Background(func() { bad = chain.VerifyTxs(txs) }, func() {
+		e.checksApart--
 		switch {
 		case e.stopped():
 		case len(bad) > 0:

@@ -146,6 +146,14 @@ func TestAPooledTransactionDoesNotKeepTheMessageThatBroughtIt(t *testing.T) {
 	require.Equal(t, 1, l.Status().PoolTxs)
 }
 
+func TestAnOfferedTransactionDoesNotKeepTheMessageThatBroughtIt(t *testing.T) {
+	l := newLeader(t)
+	message := l.forward(colleague, l.coming(), append(l.junk(100), l.payments(rich, 1)...))
+	runtime.GC()
+	require.True(t, message.Value() == nil, "the message is still in memory")
+	require.Equal(t, 1, l.nextBlock())
+}
+
 func TestTransactionsWhoseSenderCanPayNoMoreFeesLeaveThePool(t *testing.T) {
 	l := newLeader(t)
 	l.forward(unknown, chain.Position{}, l.payments(poor, 100))
