@@ -12,9 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/sleep"
 	"harbor/lab/figures"
 	"harbor/lab/history"
 	"harbor/lab/load"
+	"harbor/lab/netview"
 )
 
 type loadFlags struct {
@@ -60,7 +63,7 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 		return err
 	}
 	defer net.Close()
-	if err := f.Aim(ctx, net, f.ledgers, f.rate); err != nil {
+	if err := l.aim(ctx, net, f); err != nil {
 		return err
 	}
 	if err := f.setRates(); err != nil {
@@ -92,6 +95,29 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 	}
 	report := summary.Report(summary.Whole(), f.timeline)
 	return cmp.Or(l.Print(report, report.Describe), err, ctx.Err())
+}
+
+const (
+	// A load outlasts outages once it runs, so a short one at its start must not end it either.
+	aimFor   = 30 * time.Second
+	aimEvery = 250 * time.Millisecond
+)
+
+func (l lab) aim(ctx context.Context, net *netview.Network, f *loadFlags) error {
+	for end, first := time.Now().Add(aimFor), true; ; first = false {
+		f.Targets = nil
+		err := f.Aim(ctx, net, f.ledgers, f.rate)
+		outage, ok := errors.AsType[*client.NodeError](err)
+		if !ok || time.Now().After(end) {
+			return err
+		}
+		if first {
+			l.Progress("no node serves %s; waiting for up to %v", outage.Ledger, aimFor)
+		}
+		if !sleep.For(ctx, aimEvery) {
+			return err
+		}
+	}
 }
 
 func (f *loadFlags) setRates() error {
