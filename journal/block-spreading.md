@@ -50,5 +50,5 @@ Rebuilding 290 KB from a random choice of shards, on one core, best of three:
 | Leopard, ms | 0.48 | 0.78 | 0.58 | 1.1 | 1.2 |
 
 Messages cost more than coding: 149 each way take 4 to 8.5 ms a second. So a parcel, which is in no hurry,
-has 12 KiB shards, and a loaded block takes about 65 messages in place of 149. The effect of the count on
-latency at 150 validators was not measured, since the emulated regions could not carry that many.
+has 12 KiB shards, and a loaded block takes about 65 messages in place of 149. On separate machines, with 150
+validators, 3 KiB shards made the p99 100 to 280 ms longer; [wide-network.md](wide-network.md) has those runs.

@@ -90,6 +90,11 @@ prepares, 101 commits, 49 more for attendance, 101 on the provider's packet, and
 comes every block because the load changes stake in every block. Going much lower needs aggregate
 signatures or wider vector code than the library has, and we tried neither.
 
+The same release later kept one block a second on disk on another machine of that type, at 12 ms/s a node and with a
+fifth of it idle. So the target lies within the spread between machines. On a quiet one, `f39d0e8` gave 0.77, 0.77
+and 0.83, which is below the runs above. The baseline was also 3% dearer there than before, and the busy node 13%;
+the two builds were not run in turn, so a small loss since 76b7641 is not ruled out.
+
 ## Wrong guesses
 
 - **That acknowledgements were the cause.** By arithmetic they double a provider node's cost, but only one

@@ -47,6 +47,11 @@ for 130 s, once. The every-block store was wired in for that run only, saving in
 
 The gap in a real node is about half of the benchmark's, and latency is the same.
 
+They ran once more with 150 validators on 64 machines in three regions, for 110 s. With every block, a validator's
+two nodes held 507 MiB, the loaded one took 99 ms/s, and p99 was 1,423 ms. With snapshots they held 366 MiB. But that
+run lacked one of its three senders, so its 63 ms/s and 1,367 ms do not compare. A later build with snapshots took
+77 ms/s at the full rate on the same machines.
+
 ## The choice
 
 Snapshots. Over a validator's 13 nodes they save 0.08 to 0.14 of its one core, and 0.4 to 1.7 GB of its 4 GiB. A node needs
