@@ -97,6 +97,9 @@ An independent review found two faults in the first version. It judged the lease
 voters use their clocks. And it fixed attendance 150 ms early, which cut the wait that protects a distant
 validator from a downtime ban. In both cases the leader now builds afresh.
 
+Five minutes gave 1,479 ms before those fixes, and 1,575 ms after them and the next step. The second run had another
+placement, and its machines lost five times as much time to their hosts. We could not tell which of the three it was.
+
 ## Still open: 20,000 tx/s
 
 Emulation gave 2.7 s with 7 validators and 1.7 to 2.5 s with 16. On 43 machines, with the other ledgers at 200:
