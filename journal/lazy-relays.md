@@ -55,7 +55,7 @@ empty packets.
 ## When the turn begins
 
 A turn first began 150 ms before the proposal. Across regions, with 13 ledgers loaded, a stake change then took
-2.4 s to be in force everywhere, but in four runs of seven the p99 was 3.2 to 3.3 s. The timeline of each
+2.4 s to be in force everywhere, but in three runs of six the p99 was 3.2 to 3.3 s. The timeline of each
 consumer's P showed single blocks that missed a packet which was long final. We put that down to the relay's four
 calls not fitting 150 ms on a busy machine, without timing them. The turn now begins 500 ms before, and the relay
 makes one more trip at the provider's next block. Five minutes on 43 machines gave a p99 of 2.6 s and a worst
