@@ -27,6 +27,13 @@ means that Harbor assembles the batch equation itself, from the library's curve 
 single check still decides every refusal, and a property test compares the two on points of small order,
 encodings that are not canonical and unreduced scalars.
 
+## Not checking twice
+
+An entry node checked its clients' transactions on arrival, and again in the leader's parcel. It now skips one
+whose very bytes are in its pool; the id alone would not do, since it leaves out the signature. By arithmetic that
+saves a node the share of the traffic that it took in: 7% for the busiest of 150, and under 1% for most. It went in
+with other changes, and was not timed alone.
+
 ## Rejected without building
 
 - **Each validator checks two thirds of the signatures.** If those who check a transaction hold over two
