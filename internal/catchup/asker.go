@@ -14,7 +14,8 @@ type source struct {
 	first, final uint64
 	snapshots    []uint64
 	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
-	weight uint64
+	weight    uint64
+	roundTrip time.Duration
 	// benchedUntil is when a source that failed gets its next turn.
 	benchedUntil time.Duration
 	failures     int
@@ -86,6 +87,17 @@ func (a *asker) highest() (height uint64) {
 		height = max(height, s.final)
 	}
 	return height
+}
+
+// nearby returns the longest round trip that is about as short as the nearest validator's.
+func (a *asker) nearby() time.Duration {
+	longest := never
+	for _, s := range a.sources {
+		if s.weight > 1 {
+			longest = min(longest, s.roundTrip+peer.Nearby)
+		}
+	}
+	return longest
 }
 
 func (a *asker) wakeBy(at time.Duration) { a.wake = min(a.wake, at) }

@@ -27,6 +27,7 @@ type Network interface {
 	SendBulk(id peer.ID, message []byte)
 	Queued(id peer.ID) int
 	Drop(id peer.ID)
+	RoundTrip(id peer.ID) time.Duration
 }
 
 // Config is what a Sync works with.
@@ -69,7 +70,10 @@ const (
 	blockWindow = 8
 	// grace lets a block that is being voted on here finish by itself before it is fetched.
 	grace = 250 * time.Millisecond
-	never = time.Duration(1<<63 - 1)
+	// nearWait lets a nearby peer get the newest block too, since a distant one needs several round
+	// trips to send it.
+	nearWait = 150 * time.Millisecond
+	never    = time.Duration(1<<63 - 1)
 )
 
 // NewSync makes a Sync that knows no peer yet.
@@ -84,7 +88,7 @@ func (s *Sync) Close() error { return s.restore.close() }
 func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 	from := s.asker.source(id)
 	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
-	from.weight, s.wake = 1+power, 0
+	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
 }
 
 // Holds takes a sign that a peer has the blocks up to a height.
@@ -142,14 +146,24 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 	if highest <= head.Height {
 		return Found{}
 	}
-	if s.behindSince = min(s.behindSince, now); voting && highest == head.Height+1 && now < s.behindSince+grace {
-		s.asker.wakeBy(s.behindSince + grace)
+	s.behindSince = min(s.behindSince, now)
+	askAt, farthest := s.behindSince, never
+	if voting {
+		askAt += grace
+	}
+	switch {
+	case highest > head.Height+1:
+	case now < askAt:
+		s.asker.wakeBy(askAt)
 		return Found{}
+	case now < askAt+nearWait:
+		s.asker.wakeBy(askAt + nearWait)
+		farthest = s.asker.nearby()
 	}
 	var found Found
 	for height := head.Height + 1; height <= min(head.Height+blockWindow, highest); height++ {
 		want := request{block: wire.WantBlock{Height: height, Part: wire.PartBody}}
-		got := s.asker.ask(want, holdsBlock(height))
+		got := s.asker.ask(want, func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) })
 		if got == nil || height > head.Height+1 {
 			continue
 		}

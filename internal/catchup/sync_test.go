@@ -116,6 +116,7 @@ func (l *laggard) Send(id peer.ID, raw []byte) {
 }
 
 func (l *laggard) SendBulk(id peer.ID, raw []byte) { l.Send(id, raw) }
+func (*laggard) RoundTrip(peer.ID) time.Duration   { return 0 }
 func (*laggard) Queued(peer.ID) int                { return 0 }
 func (l *laggard) Drop(id peer.ID)                 { l.dropped = append(l.dropped, int(id[0])) }
 

@@ -96,6 +96,7 @@ func (l *lesson) play(words []string) {
 	case line == "a third skips":
 		l.situation.OthersSkip = true
 	case words[0] == "leader":
+		l.situation.QuietSince = l.situation.Now
 		l.situation.Leader = map[string]Presence{"present": Present, "quiet": Quiet, "gone": Gone}[last]
 	case line == "may sign":
 		l.situation.MaySign = true

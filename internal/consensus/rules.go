@@ -147,6 +147,8 @@ type Situation struct {
 	// reach hold over a third of the power.
 	OthersSkip bool
 	Leader     Presence
+	// QuietSince is when the first round ended in which a Quiet leader did not speak.
+	QuietSince time.Duration
 }
 
 // Presence is what is known of a leader.
@@ -210,7 +212,7 @@ func (r *Rules) Next(s Situation) Action {
 			return r.sign(chain.KindProposal, r.lock.Block)
 		}
 	}
-	if deadline := r.deadline(s.Leader); s.Now < deadline {
+	if deadline := r.deadline(s); s.Now < deadline {
 		return Action{Wake: deadline}
 	}
 	return r.skip(s) // C5

@@ -21,9 +21,10 @@ const (
 
 // NextPatience returns the patience for the next height, from the last one and from how long the
 // last block took from its proposal until it was final. An overloaded network thus waits longer,
-// where skipping rounds would only add to its load.
+// where skipping rounds would only add to its load. It grows by half at most, since one slow block
+// more often means that validators have just failed, and the next leader may be among them.
 func NextPatience(last, took time.Duration) time.Duration {
-	return min(max(BasePatience, last*9/10, took*3/2), maxPatience)
+	return min(max(BasePatience, last*9/10, took*3/2), last*3/2, maxPatience)
 }
 
 // proposalWait is how long the current round waits for its proposal.
@@ -35,14 +36,15 @@ func (r *Rules) proposalWait() time.Duration {
 func (r *Rules) timeout() time.Duration { return 3 * r.proposalWait() }
 
 // deadline is when to give up on the current round.
-func (r *Rules) deadline(leader Presence) time.Duration {
+func (r *Rules) deadline(s Situation) time.Duration {
 	switch {
 	case r.current.proposal != nil:
 		return r.current.start + r.timeout()
-	case leader == Gone:
+	case s.Leader == Gone:
 		return 0
-	case leader == Quiet:
-		return r.current.start + r.proposalWait()/3
+	case s.Leader == Quiet:
+		// Leaders that fell silent together share one wait.
+		return s.QuietSince + r.proposalWait()/3
 	default:
 		return r.current.start + r.proposalWait()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/ledger"
 	"harbor/internal/pool"
 	"harbor/internal/spread"
 	"harbor/internal/wire"
@@ -17,8 +18,10 @@ import (
 // Validators check their signatures while they would otherwise be idle, and the proposal carries
 // only the remainder of the body.
 const (
-	// The proposal follows by the same ways, so aheadBy need cover only sending and checking.
-	aheadBy = 150 * time.Millisecond
+	// The proposal follows by the same ways, so the lead need cover only sending and checking.
+	leastLead = 150 * time.Millisecond
+	leadPerTx = 15 * time.Microsecond
+	mostLead  = 300 * time.Millisecond
 	// A parcel smaller than this saves less than its own messages cost.
 	smallestParcel = 48 << 10
 	// Those who come after the parcel keep an eighth of a full block.
@@ -46,11 +49,19 @@ func cargoOf(splice *wire.Splice) spread.Cargo {
 	return spread.Remainder
 }
 
+// parcelLead expects a block of the size of the last.
+func parcelLead(head *ledger.Head) time.Duration {
+	if head.Height == 0 {
+		return leastLead
+	}
+	return min(max(leastLead, leadPerTx*time.Duration(head.Header.TxCount)), mostLead)
+}
+
 func (e *Engine) sendAhead(wake *alarm) {
 	h := e.height
 	a := &h.round.ahead
 	if a.considered || h.rules.Leader() != h.rules.Self || !e.takesPart() || h.round.transfer != nil ||
-		h.rules.Lock() != nil || !wake.reached(h.rules.RoundStart()-aheadBy, e.now()) {
+		h.rules.Lock() != nil || !wake.reached(h.rules.RoundStart()-parcelLead(e.Head()), e.now()) {
 		return
 	}
 	a.considered = true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/peer"
 	"harbor/internal/wire"
 )
 
@@ -16,8 +17,9 @@ import (
 const (
 	// With eight, a region of a quarter of the validators has one in nine rounds of ten.
 	collectorCount = 8
-	// nearby is a round trip so short that no collector could beat the leader by much.
-	nearby = 15 * time.Millisecond
+	// askOthersAfter is longer than both phases take. Then one more collector is asked at each askOthersEvery.
+	askOthersAfter = 450 * time.Millisecond
+	askOthersEvery = 150 * time.Millisecond
 )
 
 // collection is the routing of one round's votes.
@@ -25,6 +27,10 @@ type collection struct {
 	// collectors get this validator's votes, the leader first. It asks nearest for certificates.
 	collectors []int
 	nearest    int
+	// unasked are the collectors left to ask with prepare, from askAt on, while the block is not final.
+	prepare chain.Vote
+	unasked []int
+	askAt   time.Duration
 	// subscribers are those who have asked this validator.
 	subscribers []*link
 }
@@ -46,11 +52,11 @@ func (e *Engine) newCollection() collection {
 		if trip != unreachable {
 			most = max(most, trip)
 		}
-		if trip+nearby < least || c.nearest != leader && trip < least {
+		if trip+peer.Nearby < least || c.nearest != leader && trip < least {
 			least, c.nearest = trip, collector
 		}
 	}
-	if most < nearby && c.nearest == leader {
+	if most < peer.Nearby && c.nearest == leader {
 		c.collectors = c.collectors[:1]
 	}
 	return c
@@ -64,7 +70,7 @@ func (e *Engine) roundTrip(index int) time.Duration {
 	switch {
 	case index == h.rules.Self:
 		return 0
-	case len(links) == 0 || e.links.isQuiet(links[0]):
+	case len(links) == 0 || links[0].isQuiet():
 		return unreachable
 	case h.rules.Self >= 0 && sameHost(h.set.Members()[index].Address, h.set.Members()[h.rules.Self].Address):
 		// Within a machine a long trip is a wait for the processor, which more votes would lengthen.
@@ -89,6 +95,25 @@ func (e *Engine) sendToCollectors(vote chain.Vote) {
 	for _, collector := range c.collectors {
 		e.sendTo(collector, c.voteFor(collector, vote))
 	}
+	if vote.Kind == chain.KindPrepare {
+		c.prepare, c.askAt = vote, e.now()+askOthersAfter
+		c.unasked = slices.DeleteFunc(slices.Clone(c.collectors[1:]), func(collector int) bool {
+			return collector == c.nearest || collector == e.height.rules.Self
+		})
+	}
+}
+
+// askOthers saves a round whose leader has stopped since it proposed. The other collectors hold the
+// votes, but answer only those who ask.
+func (e *Engine) askOthers(wake *alarm) {
+	h := e.height
+	c := &h.round.collection
+	if len(c.unasked) == 0 || h.rules.Final() != nil || !wake.reached(c.askAt, e.now()) {
+		return
+	}
+	e.sendTo(c.unasked[0], &wire.Message{Vote: &wire.Vote{Vote: c.prepare, Subscribe: true}})
+	c.unasked, c.askAt = c.unasked[1:], e.now()+askOthersEvery
+	wake.set(c.askAt)
 }
 
 // subscribe takes a voter's request for this round's certificates, and sends what is ready.

@@ -40,7 +40,6 @@ type Network interface {
 	catchup.Network
 	Want(targets []peer.Target)
 	Know(keys []chain.PublicKey)
-	RoundTrip(id peer.ID) time.Duration
 }
 
 // Config is what an engine runs on.
@@ -220,6 +219,7 @@ func (e *Engine) advance() {
 			e.sendAhead(&wake)
 			e.buildEarly(&wake)
 			e.pull(&wake)
+			e.askOthers(&wake)
 			e.reportConflicts()
 			e.forward(&wake)
 			e.watch(&wake)

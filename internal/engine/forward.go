@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"harbor/chain"
 	"harbor/internal/ledger"
+	"harbor/internal/peer"
 	"harbor/internal/pool"
 	"harbor/internal/wire"
 )
@@ -27,7 +29,8 @@ type forwarding struct {
 const (
 	// forwardEvery batches a busy node's transactions. A quiet node's leave at once.
 	forwardEvery = 15 * time.Millisecond
-	forwardTxs   = 1024
+	// A message counts only once it is whole, so it should fit the first window of a connection.
+	forwardTxs = 80
 )
 
 func (f *forwarding) restart() { f.next, f.sent, f.deliveries, f.via = 0, 0, nil, nil }
@@ -41,11 +44,25 @@ func (f *forwarding) afterBlock(saved int, head *ledger.Head) {
 	}
 }
 
+func (f *forwarding) limit() int { return min(cmp.Or(f.quota, chain.MaxBlockTxs), chain.MaxBlockTxs) }
+
 func (e *Engine) forward(wake *alarm) {
-	f := &e.forwarding
-	if (f.next < e.txs.Len() || f.to != e.forwardTo() || len(f.deliveries) < min(e.deliveries.Len(), chain.MaxBlockDeliveries)) &&
-		e.txs.Len()+e.deliveries.Len() > 0 && wake.reached(f.notBefore, e.now()) {
+	f, h, to := &e.forwarding, e.height, e.forwardTo()
+	switch {
+	case e.txs.Len()+e.deliveries.Len() == 0 || e.standing.behind:
+	case to == h.round.Position && h.round.transfer != nil:
+		f.aim(to)
+		e.forwardToSuccessor(wake)
+	case (f.next < e.txs.Len() || f.to != to || len(f.deliveries) < min(e.deliveries.Len(), chain.MaxBlockDeliveries)) &&
+		wake.reached(f.notBefore, e.now()):
 		e.forwardNow()
+	}
+}
+
+func (f *forwarding) aim(to chain.Position) {
+	if to != f.to {
+		f.restart()
+		f.to = to
 	}
 }
 
@@ -65,28 +82,22 @@ func (e *Engine) forwardTo() chain.Position {
 
 func (e *Engine) forwardNow() {
 	h, f := e.height, &e.forwarding
-	if to := e.forwardTo(); to != f.to {
-		f.restart()
-		f.to = to
-	}
-	if e.standing.behind || f.to == h.round.Position && h.round.transfer != nil {
-		return
-	}
+	f.aim(e.forwardTo())
 	recipients := e.linksTo(h.rules.Schedule.Leader(f.to.Round))
 	if h.rules.Self < 0 {
 		if f.via == nil {
-			f.via = e.nextLink(func(l *link) bool { return l.seat(h.set) >= 0 })
+			f.via = e.chooseVia()
 		}
 		if recipients = []*link{f.via}; f.via == nil {
 			return
 		}
 	}
-	quota := chain.MaxBlockTxs
-	if f.quota > 0 {
-		quota = min(quota, f.quota)
+	unsent := e.txs.All()[f.next:]
+	if f.to == h.round.Position && len(h.round.forwarded) > 0 {
+		unsent = slices.DeleteFunc(slices.Clone(unsent), func(tx *chain.Tx) bool { return h.round.forwarded[tx.ID] && e.isYoung(tx) })
 	}
 	// A backlog leaves an eighth more for those who come later, so that it costs them no block.
-	txs := pool.Fairest(e.txs.All()[f.next:], min(quota, quota+quota/8-f.sent))
+	txs := pool.Fairest(unsent, min(f.limit(), f.limit()+f.limit()/8-f.sent))
 	f.next, f.sent = e.txs.Len(), f.sent+len(txs)
 	var messages []wire.Forward
 	for _, delivery := range e.deliveries.Fairest(h.rules.Number) {
@@ -95,6 +106,25 @@ func (e *Engine) forwardNow() {
 			messages = append(messages, wire.Forward{Position: f.to, Delivery: delivery})
 		}
 	}
+	e.sendForwards(recipients, messages, txs)
+}
+
+// chooseVia takes the nearby validators in turn, or all of them once a transaction has missed a block.
+func (e *Engine) chooseVia() *link {
+	farthest := unreachable
+	isMember := func(l *link) bool { return l.seat(e.height.set) >= 0 }
+	if e.txs.Len() > 0 && e.isYoung(e.txs.All()[0]) {
+		for _, l := range e.links.all {
+			if isMember(l) {
+				farthest = min(farthest, e.config.Network.RoundTrip(l.id)+peer.Nearby)
+			}
+		}
+	}
+	return e.nextLink(func(l *link) bool { return isMember(l) && e.config.Network.RoundTrip(l.id) <= farthest })
+}
+
+func (e *Engine) sendForwards(recipients []*link, messages []wire.Forward, txs []*chain.Tx) {
+	f := &e.forwarding
 	for batch := range slices.Chunk(txs, forwardTxs) {
 		messages = append(messages, wire.Forward{Position: f.to, Txs: rawOf(batch)})
 	}

@@ -21,8 +21,9 @@ type height struct {
 	relayers int
 	fetch    fetch
 	// logRead means that the node's own log has been searched for this height's block.
-	logRead bool
-	round   round
+	logRead   bool
+	round     round
+	successor successor
 }
 
 // A round is what the engine holds about the current round alone.
@@ -32,7 +33,9 @@ type round struct {
 	transfer  *transfer
 	ahead     ahead
 	headStart headStart
-	offered   offered
+	offered   *offered
+	// forwarded went to the leader before the height began.
+	forwarded map[chain.TxID]bool
 	// firstSkip is when a skip for this round was first seen, or 0.
 	firstSkip time.Duration
 }
@@ -63,7 +66,7 @@ func (e *Engine) enterHeight() {
 	schedule := consensus.NewSchedule(head.Domain.Ledger, head.Height+1, set, head.Absent)
 	h := &height{
 		set: set, tally: consensus.NewTally(head.Domain, set), blocks: map[chain.Hash]*chain.Block{},
-		relayers: len(schedule.Attending(0)) - 1,
+		relayers: len(schedule.Attending(0)) - 1, successor: newSuccessor(head),
 		rules: consensus.New(consensus.Height{
 			Number: head.Height + 1, Schedule: schedule, Self: e.signer.Seat(set), Due: e.due(head),
 			Patience: e.patience, ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
@@ -80,6 +83,7 @@ func (e *Engine) enterHeight() {
 	e.weighClaims()
 	e.recall()
 	e.enterRound()
+	e.inherit(previous)
 }
 
 // isReachedAlike ignores power, which may change at every block and moves no link.
@@ -155,10 +159,10 @@ func (e *Engine) recall() {
 func (e *Engine) enterRound() {
 	h := e.height
 	if h.round.firstSkip != 0 {
-		e.links.troubleAt = h.round.firstSkip
+		e.links.noteSkipped(h.round.firstSkip, e.now())
 	}
 	h.round.headStart.discard()
-	h.round = round{Position: h.rules.Position()}
+	h.round = round{Position: h.rules.Position(), offered: newOffered()}
 	h.round.collection = e.newCollection()
 	h.tally.Reach(h.round.Round)
 	e.links.earlyDue = true

@@ -8,7 +8,7 @@ import (
 	"harbor/internal/wire"
 )
 
-// offered is what peers have forwarded to this node as the round's leader.
+// offered is what peers have forwarded to this node as a round's leader.
 type offered struct {
 	txs    []*chain.Tx
 	bytes  int
@@ -17,9 +17,14 @@ type offered struct {
 	checked map[chain.TxID]bool
 }
 
+func newOffered() *offered { return &offered{bySeat: map[int]int{}, checked: map[chain.TxID]bool{}} }
+
 func (e *Engine) onForward(l *link, m *wire.Forward) error {
 	h := e.height
-	if m.Position != (chain.Position{}) {
+	leads := h.rules.Leader() == h.rules.Self && h.round.transfer == nil
+	// Its sender may have meant it for the successor, which this node was until a moment ago.
+	overtaken := leads && m.Height+1 == h.rules.Number
+	if m.Position != (chain.Position{}) && !overtaken {
 		if ok, err := e.atPosition(l, m.Position); !ok {
 			return err
 		}
@@ -33,8 +38,11 @@ func (e *Engine) onForward(l *link, m *wire.Forward) error {
 	case len(m.Txs) == 0:
 	case m.Position == chain.Position{}:
 		return e.takeIn(m.Txs)
-	case h.rules.Leader() == h.rules.Self && h.round.transfer == nil && l.seat(h.set) >= 0:
-		return e.takeOffer(l, m.Txs)
+	case l.seat(h.set) < 0:
+	case leads:
+		return e.takeOffer(h.round.offered, l, m.Txs)
+	case h.successor.seat == h.rules.Self:
+		return e.takeOffer(h.successor.offered, l, m.Txs)
 	}
 	return nil
 }
@@ -43,13 +51,10 @@ var errBadForward = errors.New("a forwarded transaction is malformed or badly si
 
 // takeOffer takes a block's worth from any member, and past that only an equal share from each.
 // What the block could not hold costs its sender nothing, so it gets no room.
-func (e *Engine) takeOffer(l *link, raw [][]byte) error {
-	o, members, seat := &e.height.round.offered, e.height.set.Len(), l.seat(e.height.set)
+func (e *Engine) takeOffer(o *offered, l *link, raw [][]byte) error {
+	members, seat := e.height.set.Len(), l.seat(e.height.set)
 	admit, done := e.admitNow()
 	defer done()
-	if o.bySeat == nil {
-		o.bySeat, o.checked = map[int]int{}, map[chain.TxID]bool{}
-	}
 	txs := make([]*chain.Tx, 0, len(raw))
 	for _, each := range raw {
 		if o.bytes >= chain.MaxBlockTxBytes && o.bySeat[seat] >= chain.MaxBlockTxBytes/members {
@@ -68,8 +73,9 @@ func (e *Engine) takeOffer(l *link, raw [][]byte) error {
 		o.bySeat[seat] += len(each)
 	}
 	// A block that is due, as after a skip, is proposed before another goroutine could answer.
-	if len(txs) >= checkApartFrom && e.checksApart < mostChecksApart && e.now() < e.height.rules.RoundStart() {
-		e.checkApart(l, txs)
+	due := o == e.height.round.offered && e.now() >= e.height.rules.RoundStart()
+	if len(txs) >= checkApartFrom && e.checksApart < mostChecksApart && !due {
+		e.checkApart(o, l, txs)
 		return nil
 	}
 	if len(chain.VerifyTxs(txs)) > 0 {
@@ -94,8 +100,7 @@ const (
 )
 
 // checkApart checks an offer on another goroutine.
-func (e *Engine) checkApart(l *link, txs []*chain.Tx) {
-	position := e.height.round.Position
+func (e *Engine) checkApart(o *offered, l *link, txs []*chain.Tx) {
 	var bad []int
 	e.checksApart++
 	e.config.Background(func() { bad = chain.VerifyTxs(txs) }, func() {
@@ -104,8 +109,8 @@ func (e *Engine) checkApart(l *link, txs []*chain.Tx) {
 		case e.stopped():
 		case len(bad) > 0:
 			e.config.Network.Drop(l.id)
-		case e.height.round.Position == position && e.height.round.offered.checked != nil:
-			e.height.round.offered.add(txs)
+		default:
+			o.add(txs)
 		}
 	})
 }

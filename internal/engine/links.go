@@ -15,6 +15,8 @@ type link struct {
 	keys []chain.PublicKey
 	// heardAt is the uptime of its last message.
 	heardAt time.Duration
+	// quietSince is when the first skipped round ended in which it did not speak, or 0 if it has since.
+	quietSince time.Duration
 	// claimed is the highest height that it has said it is at, or 0 before its first status.
 	claimed uint64
 	// deliveries counts what it has forwarded at this height.
@@ -28,8 +30,6 @@ type links struct {
 	all   []*link
 	byID  map[peer.ID]*link
 	byKey map[chain.PublicKey][]*link
-	// troubleAt is when the last skipped round began to fail. Every live validator has spoken since.
-	troubleAt time.Duration
 	// earlyDue means that the position has moved since held messages were last looked at.
 	earlyDue   bool
 	earlyBytes int
@@ -45,7 +45,16 @@ func newLinks() links {
 }
 
 // isQuiet reports whether a peer has been silent since a round in which every live validator spoke.
-func (ls *links) isQuiet(l *link) bool { return l.heardAt < ls.troubleAt }
+func (l *link) isQuiet() bool { return l.quietSince != 0 }
+
+// noteSkipped ends a round in which every live validator should have spoken since the first skip.
+func (ls *links) noteSkipped(firstSkip, now time.Duration) {
+	for _, l := range ls.all {
+		if l.heardAt < firstSkip && !l.isQuiet() {
+			l.quietSince = now
+		}
+	}
+}
 
 func (ls *links) newHeight() {
 	for _, l := range ls.all {
@@ -82,6 +91,7 @@ func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 	}
 	if l.speaksFor(e.height.set, e.height.rules.Leader()) {
 		e.forwarding.restart()
+		e.height.round.forwarded = nil
 	}
 	e.sendStatus(l, true)
 	e.advance()

@@ -64,7 +64,7 @@ func (e *Engine) deal(body *spread.Body, ahead bool) {
 	}
 	for _, relayer := range relayers {
 		links := e.linksTo(relayer)
-		if len(links) == 0 || e.links.isQuiet(links[0]) {
+		if len(links) == 0 || links[0].isQuiet() {
 			continue
 		}
 		if shard.Index, shard.Data = uint8(index), body.Shard(index); shard.Data == nil {

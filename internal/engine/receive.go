@@ -36,7 +36,7 @@ func (e *Engine) Receive(id peer.ID, raw []byte) error {
 	if err != nil {
 		return err
 	}
-	l.heardAt = e.now()
+	l.heardAt, l.quietSince = e.now(), 0
 	err = e.handle(l, early{message, len(raw), e.config.Clock.Now()})
 	e.advance()
 	return err

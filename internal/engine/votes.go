@@ -3,7 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/consensus"
@@ -17,9 +17,10 @@ func (e *Engine) vote(wake *alarm) bool {
 		return false
 	}
 	h := e.height
+	leader, quietSince := e.leaderPresence()
 	action := h.rules.Next(consensus.Situation{
 		Now: e.now(), Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(),
-		OthersSkip: e.othersSkip(), Leader: e.leaderPresence(),
+		OthersSkip: e.othersSkip(), Leader: leader, QuietSince: quietSince,
 	})
 	switch {
 	case action.Sign.Kind == chain.KindProposal:
@@ -71,20 +72,23 @@ func (e *Engine) othersSkip() bool {
 	return h.set.IsOverThird(power)
 }
 
-func (e *Engine) leaderPresence() consensus.Presence {
+func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duration) {
 	h := e.height
 	leader := h.rules.Leader()
 	if leader == h.rules.Self {
-		return consensus.Present
+		return consensus.Present, 0
 	}
 	links := e.linksTo(leader)
 	if _, skipped := h.tally.Vote(h.skip(), leader); skipped || len(links) == 0 {
-		return consensus.Gone
+		return consensus.Gone, 0
 	}
-	if slices.ContainsFunc(links, func(l *link) bool { return !e.links.isQuiet(l) }) {
-		return consensus.Present
+	for _, l := range links {
+		if !l.isQuiet() {
+			return consensus.Present, 0
+		}
+		quietSince = max(quietSince, l.quietSince)
 	}
-	return consensus.Quiet
+	return consensus.Quiet, quietSince
 }
 
 // sign flushes and signs a statement at the current position. A failure stops the node.

@@ -38,6 +38,13 @@ type Executed struct {
 	draft            *state.Draft
 	head             *Head
 	saved, forgotten []savedTx
+	inBlock          outcomes
+}
+
+// Holds reports whether a transaction is in the block.
+func (e *Executed) Holds(id chain.TxID) bool {
+	_, held := e.inBlock[id]
+	return held
 }
 
 // Discard frees a block that will not be committed. After Commit it does nothing.
@@ -237,6 +244,6 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	head.Hash = head.Header.Hash()
 	return &Executed{
 		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results,
-		draft: x.draft, head: head, saved: x.saved, forgotten: forgotten,
+		draft: x.draft, head: head, saved: x.saved, forgotten: forgotten, inBlock: x.inBlock,
 	}, nil
 }

@@ -160,6 +160,9 @@ func (m *Mesh) Queued(id ID) int {
 	return 0
 }
 
+// Nearby is a difference between round trips that is too small to choose a peer by.
+const Nearby = 15 * time.Millisecond
+
 // RoundTrip returns the least of the latest round trips to id, or 0 without a link. There is one
 // by the time of Linked.
 func (m *Mesh) RoundTrip(id ID) time.Duration {
