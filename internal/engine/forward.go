@@ -92,10 +92,9 @@ func (e *Engine) forwardNow() {
 			return
 		}
 	}
-	unsent := e.txs.All()[f.next:]
-	if f.to == h.round.Position && len(h.round.forwarded) > 0 {
-		unsent = slices.DeleteFunc(slices.Clone(unsent), func(tx *chain.Tx) bool { return h.round.forwarded[tx.ID] && e.isYoung(tx) })
-	}
+	unsent := slices.DeleteFunc(slices.Clone(e.txs.All()[f.next:]), func(tx *chain.Tx) bool {
+		return e.isWithNeighbour(tx) || f.to == h.round.Position && h.round.forwarded[tx.ID] && e.isYoung(tx)
+	})
 	// A backlog leaves an eighth more for those who come later, so that it costs them no block.
 	txs := pool.Fairest(unsent, min(f.limit(), f.limit()+f.limit()/8-f.sent))
 	f.next, f.sent = e.txs.Len(), f.sent+len(txs)
