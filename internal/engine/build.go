@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"harbor/chain"
@@ -20,8 +21,6 @@ const (
 // A headStart is the block that a leader has begun before it is due.
 type headStart struct {
 	block *ledger.Building
-	// attendance is the record that block holds.
-	attendance *chain.Certificate
 	// added counts the parcel's transactions that block has been given.
 	added    int
 	resumeAt time.Duration
@@ -34,11 +33,11 @@ func (s *headStart) discard() {
 	*s = headStart{}
 }
 
-func (e *Engine) offer(blockTime chain.Time) ledger.Offer {
+func (e *Engine) offer(blockTime chain.Time, attendance *chain.Certificate) ledger.Offer {
 	h := e.height
 	return ledger.Offer{
 		Time: blockTime, Leader: h.set.Members()[h.rules.Self].Name,
-		Attendance: e.attendance(), Deliveries: e.deliveries.Fairest(h.rules.Number),
+		Attendance: attendance, Deliveries: e.deliveries.Fairest(h.rules.Number),
 	}
 }
 
@@ -53,10 +52,10 @@ func (e *Engine) attendance() *chain.Certificate {
 func (e *Engine) beginEarly() {
 	h := e.height
 	due := e.config.Clock.Now().Add(chain.DurationOf(max(h.rules.RoundStart()-e.now(), 0)))
-	offer := e.offer(max(due, e.blockTime()))
+	offer := e.offer(max(due, e.blockTime()), e.attendance())
 	// Whatever refuses the block now will be met again by build, if it still holds then.
 	block, _ := e.machine.Begin(offer, len(h.round.ahead.txs)*5/4)
-	h.round.headStart = headStart{block: block, attendance: offer.Attendance}
+	h.round.headStart = headStart{block: block}
 }
 
 func (e *Engine) buildEarly(wake *alarm) {
@@ -78,26 +77,28 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	round, now := &e.height.round, e.blockTime()
 	parcel := round.ahead.txs
 	rest := e.waiting(chain.MaxBlockTxs - len(parcel))
-	if s := round.headStart; e.mayFinish(s, now) {
+	// It checks late votes, which a block that was begun early seldom needs.
+	attendance := sync.OnceValue(e.attendance)
+	if s := round.headStart; e.mayFinish(s, now, attendance) {
 		round.headStart = headStart{}
 		s.block.Add(parcel[s.added:])
 		s.block.Add(rest)
 		return s.block.Finish()
 	}
 	round.headStart.discard()
-	offer := e.offer(now)
+	offer := e.offer(now, attendance())
 	offer.Txs = slices.Concat(parcel, rest)
 	return e.machine.Build(offer)
 }
 
 // mayFinish reports whether a block that was begun early is as good as one begun now.
-func (e *Engine) mayFinish(s headStart, now chain.Time) bool {
+func (e *Engine) mayFinish(s headStart, now chain.Time, attendance func() *chain.Certificate) bool {
 	// Past the lease, voters refuse transactions whatever the block's time is.
 	if s.block == nil || now > e.Head().LeaseEnd {
 		return false
 	}
 	// A distant validator may have no other block to be counted in.
-	if awaitsAbsent(e.Head()) && len(e.attendance().Signatures) > len(s.attendance.Signatures) {
+	if awaitsAbsent(e.Head()) && len(attendance().Signatures) > len(s.block.Attendance().Signatures) {
 		return false
 	}
 	// After a pause or a step of the clock, voters might refuse that time.

@@ -48,6 +48,9 @@ func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
 // Time returns the block's time.
 func (b *Building) Time() chain.Time { return b.x.app.Time }
 
+// Attendance returns the block's record of who signed its parent.
+func (b *Building) Attendance() *chain.Certificate { return b.x.body.Attendance }
+
 // Add applies as many of txs as are valid and fit. One that must follow another needs it in this
 // call or an earlier one.
 func (b *Building) Add(txs []*chain.Tx) {
