@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"harbor/codec"
 )
@@ -85,6 +86,18 @@ func DecodeBody(raw []byte) (*Body, error) {
 		return nil, err
 	}
 	return body, nil
+}
+
+// TxsOffset returns where txs start in a body's bytes, counting the length before each. They must be
+// the body's last transactions, or all of them.
+func TxsOffset(body []byte, txs [][]byte) int {
+	// Transactions come last in a body, so the place is counted from its end.
+	offset := len(body)
+	for _, tx := range txs {
+		// A length takes a byte for every seven bits, and one at least.
+		offset -= len(tx) + (bits.Len(uint(len(tx))|1)+6)/7
+	}
+	return offset
 }
 
 // HashBody returns what a header calls a body's bytes.

@@ -55,6 +55,18 @@ func TestBatchAndSingleChecksAgreeOnAKeyOfSmallOrder(t *testing.T) {
 	require.NoError(t, testKey(1).Public().CheckStrong())
 }
 
+func TestTheLastTransactionsOfABodyAreFoundInItsBytes(t *testing.T) {
+	body := Body{Attendance: &Certificate{Signatures: make([]Signature, 3)}}
+	for _, size := range []int{0, 1, 127, 128, MaxTxBytes - 1, MaxTxBytes} {
+		body.Txs = append(body.Txs, make([]byte, size))
+	}
+	raw := body.Encode()
+	for first := range len(body.Txs) + 1 {
+		before := Body{Attendance: body.Attendance, Txs: body.Txs[:first]}
+		require.Equal(t, len(before.Encode()), TxsOffset(raw, body.Txs[first:]), "from transaction %d", first)
+	}
+}
+
 func TestEventsAreCountedWithoutDecoding(t *testing.T) {
 	for _, count := range []int{0, 1, 200} {
 		for _, failure := range []string{"", strings.Repeat("x", 32)} {

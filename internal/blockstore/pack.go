@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 
 	"harbor/chain"
@@ -80,10 +79,7 @@ func (p *packer) pack(r *Record) bool {
 		return false
 	}
 	p.reset(&r.Header)
-	frontBytes, resultBytes := len(r.Body), 0
-	for _, tx := range body.Txs {
-		frontBytes -= len(tx) + (bits.Len(uint(len(tx)))+6)/7
-	}
+	frontBytes, resultBytes := chain.TxsOffset(r.Body, body.Txs), 0
 	for _, result := range r.Results {
 		resultBytes += len(result)
 	}

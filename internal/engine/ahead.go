@@ -140,7 +140,8 @@ func (a *ahead) cutOut(body []byte) (remainder []byte, splice *wire.Splice) {
 	if err != nil {
 		return body, nil
 	}
-	splice = &wire.Splice{}
+	start := chain.TxsOffset(body, decoded.Txs)
+	splice = &wire.Splice{At: uint32(start)}
 	for index, tx := range a.txs {
 		if len(decoded.Txs) > 0 && bytes.Equal(decoded.Txs[0], tx.Raw) {
 			decoded.Txs = decoded.Txs[1:]
@@ -148,13 +149,7 @@ func (a *ahead) cutOut(body []byte) (remainder []byte, splice *wire.Splice) {
 			splice.Omitted = append(splice.Omitted, uint16(index))
 		}
 	}
-	// Transactions come last in a body, so the place is counted from its end.
-	end := len(body)
-	for i := range decoded.Txs {
-		end -= len(codec.Encode(&decoded.Txs[i]))
-	}
-	start := end - len(asInBody(a.kept(splice.Omitted)))
-	splice.At = uint32(start)
+	end := chain.TxsOffset(body, decoded.Txs)
 	return slices.Concat(body[:start], body[end:]), splice
 }
 
