@@ -52,6 +52,8 @@ type Operation struct {
 }
 
 // A TxBody is the signed part of a transaction. Its operations succeed or fail together.
+//
+// For speed, package blockstore reads and writes this layout by hand, and its tests fail if the two differ.
 type TxBody struct {
 	Version uint8    `json:"version"`
 	Ledger  LedgerID `json:"ledger_id"`

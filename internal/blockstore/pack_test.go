@@ -67,14 +67,16 @@ func drawRecord(t *rapid.T) *Record {
 	return r
 }
 
+const layoutsDiffer = "packer.addTx and the unpacker must follow the layouts of chain.TxBody and chain.Result; did one change?"
+
 func TestEveryValidBlockUnpacksToTheSameBytes(t *testing.T) {
 	var p packer
 	rapid.Check(t, func(t *rapid.T) {
 		r := drawRecord(t)
-		require.True(t, p.pack(r))
+		require.True(t, p.pack(r), layoutsDiffer)
 		got, err := unpack(&r.Header, &p.accounts, p.out)
-		require.NoError(t, err)
-		require.Equal(t, contents{r.Body, r.Results}, got)
+		require.NoError(t, err, layoutsDiffer)
+		require.Equal(t, contents{r.Body, r.Results}, got, layoutsDiffer)
 	})
 }
 
