@@ -17,7 +17,6 @@ import (
 	"harbor/lab/figures"
 	"harbor/lab/history"
 	"harbor/lab/load"
-	"harbor/lab/netview"
 )
 
 type loadFlags struct {
@@ -63,7 +62,7 @@ func (l lab) load(ctx context.Context, f *loadFlags) (err error) {
 		return err
 	}
 	defer net.Close()
-	if err := l.aim(ctx, net, f); err != nil {
+	if err := l.aim(ctx, &f.Config, func() error { return f.Aim(ctx, net, f.ledgers, f.rate) }); err != nil {
 		return err
 	}
 	if err := f.setRates(); err != nil {
@@ -103,10 +102,11 @@ const (
 	aimEvery = 250 * time.Millisecond
 )
 
-func (l lab) aim(ctx context.Context, net *netview.Network, f *loadFlags) error {
+// aim calls try, which adds targets to config, until the nodes serve it or the time is up.
+func (l lab) aim(ctx context.Context, config *load.Config, try func() error) error {
 	for end, first := time.Now().Add(aimFor), true; ; first = false {
-		f.Targets = nil
-		err := f.Aim(ctx, net, f.ledgers, f.rate)
+		config.Targets = nil
+		err := try()
 		outage, ok := errors.AsType[*client.NodeError](err)
 		if !ok || time.Now().After(end) {
 			return err
