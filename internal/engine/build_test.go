@@ -225,7 +225,8 @@ func TestAParcelWithAForgedCopyOfAPooledTransactionIsNotPrepared(t *testing.T) {
 	}
 }
 
-func TestALeaseThatEndsAfterTheParcelCostsNoRound(t *testing.T) {
+// newConsumerCluster runs the consumer quill of the network that it returns.
+func newConsumerCluster(t *testing.T) (*cluster, *ledgertest.Network) {
 	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(parcelSeats, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
 	quill := n.Consumer("quill")
 	c := newClusterOf(t, parcelSeats, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
@@ -235,6 +236,12 @@ func TestALeaseThatEndsAfterTheParcelCostsNoRound(t *testing.T) {
 		}
 		return quill.Rules(), quill.Genesis, must(firststate.Build(grants))
 	})
+	return c, n
+}
+
+func TestALeaseThatEndsAfterTheParcelCostsNoRound(t *testing.T) {
+	c, n := newConsumerCluster(t)
+	quill := n.Consumer("quill")
 	for head := c.members[0].Head(); head.Time.Add(2*chain.Second) <= head.LeaseEnd; head = c.members[0].Head() {
 		c.reach(head.Height + 1)
 	}

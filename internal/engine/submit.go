@@ -87,7 +87,9 @@ func (e *Engine) closedToTxs() *Refusal {
 		return refuse(RefusedHalted, "%s is halted for good: it was retired at %v", e.config.Genesis.Name, head.RetireAt)
 	case e.halted():
 		return refuse(RefusedHalted, "%s is halted: its lease ran out at %v with no update from the provider; "+
-			"it resumes by itself when a relay brings one", e.config.Genesis.Name, head.LeaseEnd)
+			"it resumes when a relay brings one, unless the provider has retired it; "+
+			`to find out, send a provider node the query "ledger" with {"id": %d}`,
+			e.config.Genesis.Name, head.LeaseEnd, e.config.Genesis.Ledger)
 	default:
 		return nil
 	}

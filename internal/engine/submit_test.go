@@ -42,6 +42,16 @@ func TestEachBadTransactionIsRefusedByNameAndCostsTheOthersNothing(t *testing.T)
 	require.EqualValues(t, 1, c.members[0].Head().Header.TxCount)
 }
 
+func TestAHaltedNodeSaysHowToLearnWhetherItsLedgerIsRetired(t *testing.T) {
+	c, _ := newConsumerCluster(t)
+	m := c.members[0]
+	c.now = (m.Head().LeaseEnd + 1).Since(ledgertest.Epoch).Std()
+	refusal := m.submit(c.payment(func(*chain.TxBody) {}).Raw)[0].Err
+	require.Equal(t, engine.RefusedHalted, refusal.Code)
+	require.Contains(t, refusal.Detail, "unless the provider has retired it")
+	require.Contains(t, refusal.Detail, `the query "ledger" with {"id": 1}`)
+}
+
 func TestATransactionSentToEveryNodeAgainAndAgainIsSavedOnce(t *testing.T) {
 	c := newCluster(t, 4)
 	tx := c.payment(func(*chain.TxBody) {})
