@@ -38,7 +38,8 @@ func TestCollectorsFinishTheRoundOfALeaderThatFreezesAfterProposing(t *testing.T
 		s := newScript(t, p)
 		c := s.provider()
 		leader := s.nextProposal(c)
-		frozen := append(except(c.nodes, leader)[:2], leader)
+		others := except(c.nodes, leader)
+		frozen := []*node{others[0], others[1], leader}
 		for _, n := range frozen {
 			n.process.pause()
 		}
