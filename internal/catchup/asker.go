@@ -37,6 +37,10 @@ type request struct {
 	chunk wire.WantChunk
 }
 
+func bodyAt(height uint64) request {
+	return request{block: wire.WantBlock{Height: height, Part: wire.PartBody}}
+}
+
 // A question is a request put to one source.
 type question struct {
 	request
@@ -98,6 +102,10 @@ func (a *asker) nearby() time.Duration {
 		}
 	}
 	return longest
+}
+
+func (a *asker) hasAsked(r request) bool {
+	return slices.ContainsFunc(a.questions, func(q *question) bool { return q.request == r })
 }
 
 func (a *asker) wakeBy(at time.Duration) { a.wake = min(a.wake, at) }

@@ -156,14 +156,13 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 	case now < askAt:
 		s.asker.wakeBy(askAt)
 		return Found{}
-	case now < askAt+nearWait:
+	case now < askAt+nearWait && !s.asker.hasAsked(bodyAt(highest)):
 		s.asker.wakeBy(askAt + nearWait)
 		farthest = s.asker.nearby()
 	}
 	var found Found
 	for height := head.Height + 1; height <= min(head.Height+blockWindow, highest); height++ {
-		want := request{block: wire.WantBlock{Height: height, Part: wire.PartBody}}
-		got := s.asker.ask(want, func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) })
+		got := s.asker.ask(bodyAt(height), func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) })
 		if got == nil || height > head.Height+1 {
 			continue
 		}

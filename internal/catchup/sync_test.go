@@ -86,6 +86,7 @@ type laggard struct {
 	now      time.Duration
 	requests []func()
 	dropped  []int
+	trips    map[peer.ID]time.Duration
 	// jumps counts the snapshots that it has taken.
 	jumps int
 }
@@ -115,10 +116,10 @@ func (l *laggard) Send(id peer.ID, raw []byte) {
 	})
 }
 
-func (l *laggard) SendBulk(id peer.ID, raw []byte) { l.Send(id, raw) }
-func (*laggard) RoundTrip(peer.ID) time.Duration   { return 0 }
-func (*laggard) Queued(peer.ID) int                { return 0 }
-func (l *laggard) Drop(id peer.ID)                 { l.dropped = append(l.dropped, int(id[0])) }
+func (l *laggard) SendBulk(id peer.ID, raw []byte)    { l.Send(id, raw) }
+func (l *laggard) RoundTrip(id peer.ID) time.Duration { return l.trips[id] }
+func (*laggard) Queued(peer.ID) int                   { return 0 }
+func (l *laggard) Drop(id peer.ID)                    { l.dropped = append(l.dropped, int(id[0])) }
 
 // run goes on until the node holds every block, or a minute has passed. All that it finds must be true.
 func (l *laggard) run() (finished bool) {
