@@ -31,6 +31,8 @@ const (
 	forwardEvery = 15 * time.Millisecond
 	// A message counts only once it is whole, so it should fit the first window of a connection.
 	forwardTxs = 80
+	// mostForwardTxs is what the wire allows.
+	mostForwardTxs = 1024
 )
 
 func (f *forwarding) restart() { f.next, f.sent, f.deliveries, f.via = 0, 0, nil, nil }
@@ -108,11 +110,12 @@ func (e *Engine) forwardNow() {
 	e.sendForwards(recipients, messages, txs)
 }
 
-// chooseVia takes the nearby validators in turn, or all of them once a transaction has missed a block.
+// chooseVia takes the nearby validators in turn, or all of them once a transaction is no longer young.
+// A delivery has no age to show that it is being dropped, so with one it takes all of them too.
 func (e *Engine) chooseVia() *link {
 	farthest := unreachable
 	isMember := func(l *link) bool { return l.seat(e.height.set) >= 0 }
-	if e.txs.Len() > 0 && e.isYoung(e.txs.All()[0]) {
+	if e.deliveries.Len() == 0 && e.txs.Len() > 0 && e.isYoung(e.txs.All()[0]) {
 		for _, l := range e.links.all {
 			if isMember(l) {
 				farthest = min(farthest, e.config.Network.RoundTrip(l.id)+peer.Nearby)
@@ -124,8 +127,11 @@ func (e *Engine) chooseVia() *link {
 
 func (e *Engine) sendForwards(recipients []*link, messages []wire.Forward, txs []*chain.Tx) {
 	f := &e.forwarding
-	for batch := range slices.Chunk(txs, forwardTxs) {
-		messages = append(messages, wire.Forward{Position: f.to, Txs: rawOf(batch)})
+	// Messages grow as the window does, so that a block's worth fits in earlyMessages.
+	for start := 0; start < len(txs); {
+		end := min(start+min(max(forwardTxs, start/4), mostForwardTxs), len(txs))
+		messages = append(messages, wire.Forward{Position: f.to, Txs: rawOf(txs[start:end])})
+		start = end
 	}
 	for _, l := range recipients {
 		for i := range messages {

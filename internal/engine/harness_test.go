@@ -12,6 +12,7 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/disk/memdisk"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
@@ -32,7 +33,10 @@ type cluster struct {
 	now     time.Duration
 	// letters are the messages that are on their way.
 	letters []letter
-	salt    uint32
+	// loses, if set, sees each letter as it arrives, and may keep it from its reader.
+	loses  func(letter, *wire.Message) bool
+	origin func() (ledger.Rules, *chain.Genesis, *state.Tree)
+	salt   uint32
 }
 
 type letter struct {
@@ -48,6 +52,8 @@ type member struct {
 	wake    time.Duration
 	// stepped is how far its wall clock is from the others'.
 	stepped time.Duration
+	// far are the members to which its round trip is long.
+	far     []int
 	dropped []peer.ID
 	// While slow is set, background work waits in held.
 	slow bool
@@ -86,21 +92,9 @@ func newCluster(t testing.TB, validators int) *cluster {
 
 // newClusterOf is newCluster for the ledger that origin gives to each validator.
 func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *chain.Genesis, *state.Tree)) *cluster {
-	c := &cluster{t: t}
+	c := &cluster{t: t, origin: origin}
 	for i := range validators {
-		rules, genesis, tree := origin()
-		c.genesis = genesis
-		m := &member{cluster: c, index: i}
-		var err error
-		m.Engine, err = engine.Open(engine.Config{
-			Genesis: genesis, Rules: rules,
-			FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: []chain.PrivateKey{keyOf(i)}, SnapshotStep: 2,
-			Disk: memdisk.New(), Clock: m, Network: m, Background: m.inBackground,
-			Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
-		})
-		require.NoError(t, err)
-		m.Start()
-		c.members, c.set = append(c.members, m), m.Head().NextSigners
+		c.set = c.start(keyOf(i)).Head().NextSigners
 	}
 	for _, m := range c.members {
 		for other := range c.members {
@@ -111,6 +105,24 @@ func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *ch
 	}
 	c.reach(3)
 	return c
+}
+
+// start adds a member that has no link yet.
+func (c *cluster) start(keys ...chain.PrivateKey) *member {
+	rules, genesis, tree := c.origin()
+	c.genesis = genesis
+	m := &member{cluster: c, index: len(c.members)}
+	var err error
+	m.Engine, err = engine.Open(engine.Config{
+		Genesis: genesis, Rules: rules,
+		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2,
+		Disk: memdisk.New(), Clock: m, Network: m, Background: m.inBackground,
+		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
+	})
+	require.NoError(c.t, err)
+	m.Start()
+	c.members = append(c.members, m)
+	return m
 }
 
 func (m *member) Now() chain.Time {
@@ -124,7 +136,13 @@ func (m *member) Drop(id peer.ID)                 { m.dropped = append(m.dropped
 func (*member) Queued(peer.ID) int                { return 0 }
 func (*member) Want([]peer.Target)                {}
 func (*member) Know([]chain.PublicKey)            {}
-func (*member) RoundTrip(peer.ID) time.Duration   { return time.Millisecond }
+
+func (m *member) RoundTrip(id peer.ID) time.Duration {
+	if slices.Contains(m.far, int(id[0])) {
+		return 100 * time.Millisecond
+	}
+	return time.Millisecond
+}
 
 func (m *member) Send(id peer.ID, raw []byte) {
 	m.cluster.letters = append(m.cluster.letters, letter{m.index, int(id[0]), raw})
@@ -155,7 +173,7 @@ func (m *member) hear(from int, message *wire.Message) error {
 func (c *cluster) step() {
 	if len(c.letters) > 0 {
 		next := c.letters[0]
-		if c.letters = c.letters[1:]; next.to < len(c.members) {
+		if c.letters = c.letters[1:]; next.to < len(c.members) && (c.loses == nil || !c.loses(next, c.open(next))) {
 			require.NoError(c.t, c.members[next.to].Receive(idOf(next.from), slices.Clone(next.raw)))
 		}
 		return
@@ -234,4 +252,43 @@ func (c *cluster) certify(statement chain.Statement, signers ...int) *chain.Cert
 		votes = append(votes, c.vote(signer, statement))
 	}
 	return new(chain.NewCertificate(c.set, votes))
+}
+
+// takeAll submits transactions in one batch.
+func (m *member) takeAll(txs []*chain.Tx) {
+	var raw [][]byte
+	for _, tx := range txs {
+		raw = append(raw, tx.Raw)
+	}
+	for _, admission := range m.submit(raw...) {
+		require.Nil(m.cluster.t, admission.Err)
+	}
+}
+
+// txsIn returns how many transactions a block holds, once all members have it.
+func (c *cluster) txsIn(height uint64) int {
+	c.reach(height)
+	return int(must(c.members[0].Blocks().Header(height)).Header.TxCount)
+}
+
+// leaderAt expects the set and its attendance to stay as they are.
+func (c *cluster) leaderAt(height uint64) *member {
+	return c.members[consensus.NewSchedule(c.genesis.Ledger, height, c.set, nil).Leader(0)]
+}
+
+// anyBut returns the first member that is none of those.
+func (c *cluster) anyBut(those ...*member) *member {
+	return c.members[slices.IndexFunc(c.members, func(m *member) bool { return !slices.Contains(those, m) })]
+}
+
+// countForwards counts from now on, by reader, the transactions that a member forwards to a position.
+func (m *member) countForwards(to chain.Position) map[int]int {
+	counts := map[int]int{}
+	m.cluster.loses = func(l letter, message *wire.Message) bool {
+		if f := message.Forward; f != nil && l.from == m.index && f.Position == to {
+			counts[l.to] += len(f.Txs)
+		}
+		return false
+	}
+	return counts
 }
