@@ -22,8 +22,9 @@ func newOffered() *offered { return &offered{bySeat: map[int]int{}, checked: map
 func (e *Engine) onForward(l *link, m *wire.Forward) error {
 	h := e.height
 	leads := h.rules.Leader() == h.rules.Self && h.round.transfer == nil
-	// Its sender may have meant it for the successor, which this node was until a moment ago.
-	overtaken := leads && m.Height+1 == h.rules.Number
+	succeeds := h.successor.seat == h.rules.Self
+	// What is meant for the successor is not sent again, so it counts though this node has moved on.
+	overtaken := leads && m.Height+1 == h.rules.Number || succeeds && m.Height == h.rules.Number && m.Round < h.round.Round
 	if m.Position != (chain.Position{}) && !overtaken {
 		if ok, err := e.atPosition(l, m.Position); !ok {
 			return err
@@ -41,7 +42,7 @@ func (e *Engine) onForward(l *link, m *wire.Forward) error {
 	case l.seat(h.set) < 0:
 	case leads:
 		return e.takeOffer(h.round.offered, l, m.Txs)
-	case h.successor.seat == h.rules.Self:
+	case succeeds:
 		return e.takeOffer(h.successor.offered, l, m.Txs)
 	}
 	return nil

@@ -93,6 +93,9 @@ func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 		e.forwarding.restart()
 		e.height.round.forwarded = nil
 	}
+	if s := &e.height.successor; l.speaksFor(e.height.set, s.seat) {
+		s.sent, s.swept = map[chain.TxID]bool{}, false
+	}
 	e.sendStatus(l, true)
 	e.advance()
 }

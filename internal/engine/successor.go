@@ -57,7 +57,9 @@ func (e *Engine) forwardToSuccessor(wake *alarm) {
 		f.next, s.swept = 0, true
 	}
 	unsent := slices.DeleteFunc(slices.Clone(e.txs.All()[f.next:]), func(tx *chain.Tx) bool {
-		return h.executed != nil && h.executed.Holds(tx.ID) || s.sent[tx.ID] || !e.isYoung(tx) || e.isWithNeighbour(tx)
+		// One that this way has failed once takes the usual way, since not every leader takes them early.
+		return h.executed != nil && h.executed.Holds(tx.ID) || s.sent[tx.ID] || h.round.forwarded[tx.ID] ||
+			!e.isYoung(tx) || e.isWithNeighbour(tx)
 	})
 	f.next = e.txs.Len()
 	txs := pool.Fairest(unsent, f.limit()-len(s.sent))
