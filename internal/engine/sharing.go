@@ -34,6 +34,7 @@ func (e *Engine) share(txs []*chain.Tx) {
 	if before <= sharedFrom {
 		s.neighbours, s.turn = e.neighbours(), int(e.config.Salt%chain.MaxValidators)+int(h.rules.Number)
 	}
+	s.neighbours = slices.DeleteFunc(s.neighbours, func(l *link) bool { return e.links.byID[l.id] == nil || l.isQuiet() })
 	// One that waits for another stays where that one is known.
 	for batch := range slices.Chunk(slices.DeleteFunc(txs, func(tx *chain.Tx) bool { return tx.After != nil }), forwardTxs) {
 		s.turn++
