@@ -76,6 +76,7 @@ func (e *Engine) buildEarly(wake *alarm) {
 func (e *Engine) build() (*ledger.Executed, error) {
 	round, now := &e.height.round, e.blockTime()
 	parcel := round.ahead.txs
+	e.checkNow(round.offered)
 	rest := e.waiting(chain.MaxBlockTxs - len(parcel))
 	// It checks late votes, which a block that was begun early seldom needs.
 	attendance := sync.OnceValue(e.attendance)

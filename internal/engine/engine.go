@@ -97,8 +97,8 @@ type Engine struct {
 	detected   []*chain.Evidence
 	upkeep     upkeep
 	standing   standing
-	// checksApart counts the offers whose signatures other goroutines are checking.
-	checksApart int
+	// checkingOffers means that another goroutine is checking a batch of them.
+	checkingOffers bool
 
 	wake time.Duration
 	err  error
@@ -216,6 +216,7 @@ func (e *Engine) advance() {
 			break
 		}
 		if !e.finalize(&wake) && !e.catchUp(&wake) && !e.replayEarly() && !e.vote(&wake) {
+			e.checkOffers(&wake)
 			e.sendAhead(&wake)
 			e.buildEarly(&wake)
 			e.pull(&wake)

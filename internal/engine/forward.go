@@ -27,8 +27,10 @@ type forwarding struct {
 }
 
 const (
-	// forwardEvery batches a busy node's transactions. A quiet node's leave at once.
-	forwardEvery = 15 * time.Millisecond
+	// A busy node batches its transactions, the more the longer there is until the block is due. A
+	// quiet node's leave at once.
+	shortestPause = 15 * time.Millisecond
+	longestPause  = 60 * time.Millisecond
 	// A message counts only once it is whole, so it should fit the first window of a connection.
 	forwardTxs = 80
 	// mostForwardTxs is what the wire allows.
@@ -136,7 +138,7 @@ func (e *Engine) sendForwards(recipients []*link, messages []wire.Forward, txs [
 	for _, l := range recipients {
 		for i := range messages {
 			e.config.Network.SendBulk(l.id, wire.Encode(&wire.Message{Forward: &messages[i]}))
-			f.notBefore = e.now() + forwardEvery
+			f.notBefore = e.now() + min(max(shortestPause, (e.height.rules.RoundStart()-e.now())/8), longestPause)
 		}
 	}
 }

@@ -11,9 +11,10 @@ import (
 
 // A height is all that the engine holds about the height being decided.
 type height struct {
-	rules *consensus.Rules
-	tally *consensus.Tally
-	set   *chain.Set
+	rules   *consensus.Rules
+	tally   *consensus.Tally
+	set     *chain.Set
+	byPower []int
 	// blocks are the candidates known to be valid. Only the latest keeps the state that it leads to.
 	blocks   map[chain.Hash]*chain.Block
 	executed *ledger.Executed
@@ -73,6 +74,7 @@ func (e *Engine) enterHeight() {
 			Patience: e.patience, ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
 		}, e.now()),
 	}
+	h.byPower = orderByPower(set, h.rules.Self)
 	e.height = h
 	if previous == nil || !slices.EqualFunc(previous.set.Members(), set.Members(), isReachedAlike) {
 		e.chooseTargets()

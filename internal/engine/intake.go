@@ -8,17 +8,6 @@ import (
 	"harbor/internal/wire"
 )
 
-// offered is what peers have forwarded to this node as a round's leader.
-type offered struct {
-	txs    []*chain.Tx
-	bytes  int
-	bySeat map[int]int
-	// checked holds the ids of txs. A client that retries has its transaction offered by many nodes.
-	checked map[chain.TxID]bool
-}
-
-func newOffered() *offered { return &offered{bySeat: map[int]int{}, checked: map[chain.TxID]bool{}} }
-
 func (e *Engine) onForward(l *link, m *wire.Forward) error {
 	h := e.height
 	leads := h.rules.Leader() == h.rules.Self && h.round.transfer == nil
@@ -49,72 +38,6 @@ func (e *Engine) onForward(l *link, m *wire.Forward) error {
 }
 
 var errBadForward = errors.New("a forwarded transaction is malformed or badly signed")
-
-// takeOffer takes a block's worth from any member, and past that only an equal share from each.
-// What the block could not hold costs its sender nothing, so it gets no room.
-func (e *Engine) takeOffer(o *offered, l *link, raw [][]byte) error {
-	members, seat := e.height.set.Len(), l.seat(e.height.set)
-	admit, done := e.admitNow()
-	defer done()
-	txs := make([]*chain.Tx, 0, len(raw))
-	for _, each := range raw {
-		if o.bytes >= chain.MaxBlockTxBytes && o.bySeat[seat] >= chain.MaxBlockTxBytes/members {
-			break
-		}
-		// What is passed over is not counted, so what is kept must not hold it in memory.
-		tx, err := chain.ParseTx(e.config.Genesis.Network, slices.Clone(each))
-		if err != nil {
-			return errBadForward
-		}
-		if o.checked[tx.ID] || e.machine.Saved(tx.ID) || tx.After == nil && admit(tx) != nil {
-			continue
-		}
-		txs = append(txs, tx)
-		o.bytes += len(each)
-		o.bySeat[seat] += len(each)
-	}
-	// A block that is due, as after a skip, is proposed before another goroutine could answer.
-	due := o == e.height.round.offered && e.now() >= e.height.rules.RoundStart()
-	if len(txs) >= checkApartFrom && e.checksApart < mostChecksApart && !due {
-		e.checkApart(o, l, txs)
-		return nil
-	}
-	if len(chain.VerifyTxs(txs)) > 0 {
-		return errBadForward
-	}
-	o.add(txs)
-	return nil
-}
-
-func (o *offered) add(txs []*chain.Tx) {
-	o.txs = append(o.txs, txs...)
-	for _, tx := range txs {
-		o.checked[tx.ID] = true
-	}
-}
-
-const (
-	// checkApartFrom is the size of offer whose signatures would hold up the engine for half a millisecond.
-	checkApartFrom = 20
-	// Checks outlive their round, so its limit on offers does not bound them. Past this, senders wait.
-	mostChecksApart = 256
-)
-
-// checkApart checks an offer on another goroutine.
-func (e *Engine) checkApart(o *offered, l *link, txs []*chain.Tx) {
-	var bad []int
-	e.checksApart++
-	e.config.Background(func() { bad = chain.VerifyTxs(txs) }, func() {
-		e.checksApart--
-		switch {
-		case e.stopped():
-		case len(bad) > 0:
-			e.config.Network.Drop(l.id)
-		default:
-			o.add(txs)
-		}
-	})
-}
 
 // takeIn treats what a follower sends as if a client had.
 func (e *Engine) takeIn(raw [][]byte) error {

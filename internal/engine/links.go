@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -138,14 +139,24 @@ func (e *Engine) sendTo(index int, m *wire.Message) {
 // broadcast sends to every member of the current set.
 func (e *Engine) broadcast(m *wire.Message) { e.broadcastBy(e.config.Network.Send, m) }
 
-// broadcastBy starts with the members after this one, so that no validator is always served last.
 func (e *Engine) broadcastBy(send func(peer.ID, []byte), m *wire.Message) {
-	raw, count := wire.Encode(m), e.height.set.Len()
-	for i := range count {
-		for _, l := range e.linksTo((e.height.rules.Self + 1 + i) % count) {
+	raw := wire.Encode(m)
+	for _, index := range e.height.byPower {
+		for _, l := range e.linksTo(index) {
 			send(l.id, raw)
 		}
 	}
+}
+
+// orderByPower is the order of a broadcast, which takes milliseconds: a quorum hears it soonest. Among
+// equals it starts after this validator, so that none is always served last.
+func orderByPower(set *chain.Set, self int) []int {
+	order := make([]int, set.Len())
+	for i := range order {
+		order[i] = (self + 1 + i) % len(order)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(set.Members()[b].Power, set.Members()[a].Power) })
+	return order
 }
 
 // nextLink returns a link for which suits is true, a different one each time, or nil.
