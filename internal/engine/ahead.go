@@ -1,27 +1,24 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/ledger"
 	"harbor/internal/pool"
 	"harbor/internal/spread"
 	"harbor/internal/wire"
 )
 
-// Shortly before its block is due, a leader spreads the transactions that it has so far as a parcel.
-// Validators check their signatures while they would otherwise be idle, and the proposal carries
-// only the remainder of the body.
+// Shortly before its block is due, a leader spreads the block so far as a parcel. Validators check and
+// run it while they would otherwise be idle, and the proposal carries only the remainder of the body.
 const (
-	// The proposal follows by the same ways, so the lead need cover only sending and checking.
-	leastLead = 150 * time.Millisecond
-	leadPerTx = 15 * time.Microsecond
-	mostLead  = 300 * time.Millisecond
+	// The proposal follows by the same ways, so the lead need cover only sending and running.
+	leastLead = 250 * time.Millisecond
+	leadPerTx = 20 * time.Microsecond
+	mostLead  = 400 * time.Millisecond
 	// A parcel smaller than this saves less than its own messages cost.
 	smallestParcel = 48 << 10
 	// Those who come after the parcel keep an eighth of a full block.
@@ -32,14 +29,12 @@ const (
 type ahead struct {
 	// considered means that the leader has had its one chance to send it.
 	considered bool
+	parcel     *wire.Parcel
 	inbound
-	// txs are the parcel's transactions, once their signatures are checked.
-	txs []*chain.Tx
-}
-
-// parcelTxs is what a parcel's shards make.
-type parcelTxs struct {
-	Txs [][]byte `max:"32768"`
+	// opening is the parcel's body without txs. checked means that their signatures hold.
+	opening chain.Body
+	txs     []*chain.Tx
+	checked bool
 }
 
 func cargoOf(splice *wire.Splice) spread.Cargo {
@@ -70,19 +65,28 @@ func (e *Engine) sendAhead(wake *alarm) {
 	}
 	// One that waits for another may be moved in the block, so it goes with the remainder.
 	txs := slices.DeleteFunc(e.waiting(largestParcel), func(tx *chain.Tx) bool { return tx.After != nil })
-	raw := codec.Encode(&parcelTxs{rawOf(txs)})
-	if len(raw) < smallestParcel {
+	size := 0
+	for _, tx := range txs {
+		size += len(tx.Raw)
+	}
+	if size < smallestParcel {
 		return
 	}
-	shards, err := spread.Cut(raw, h.relayers, spread.Parcel)
+	block := e.beginEarly(len(txs))
+	if block == nil {
+		return
+	}
+	body := block.Opening()
+	a.opening, body.Txs = body, rawOf(txs)
+	shards, err := spread.Cut(body.Encode(), h.relayers, spread.Parcel)
 	if err != nil {
 		e.fail(err)
 		return
 	}
-	a.txs, a.inbound = txs, inbound{shards: shards, done: true}
-	e.broadcast(&wire.Message{Parcel: &wire.Parcel{Position: h.round.Position, Layout: shards.Layout()}})
+	a.parcel = &wire.Parcel{Position: h.round.Position, Time: block.Time(), Layout: shards.Layout()}
+	a.txs, a.checked, a.inbound = txs, true, inbound{shards: shards, done: true}
+	e.broadcast(&wire.Message{Parcel: a.parcel})
 	e.deal(shards, true)
-	e.beginEarly()
 }
 
 // waiting returns up to count of the transactions that this leader holds, apart from its parcel's.
@@ -108,51 +112,6 @@ func rawOf(txs []*chain.Tx) [][]byte {
 	return raw
 }
 
-// asInBody returns the bytes that transactions have when they follow each other in a body.
-func asInBody(txs []*chain.Tx) []byte {
-	run := make([]byte, 0, 160*len(txs))
-	for _, tx := range txs {
-		run = codec.Append(run, &tx.Raw)
-	}
-	return run
-}
-
-// kept returns the parcel's transactions without those at some indexes, which are in order.
-func (a *ahead) kept(omitted []uint16) []*chain.Tx {
-	kept := make([]*chain.Tx, 0, len(a.txs))
-	for index, tx := range a.txs {
-		if len(omitted) > 0 && int(omitted[0]) == index {
-			omitted = omitted[1:]
-		} else {
-			kept = append(kept, tx)
-		}
-	}
-	return kept
-}
-
-// cutOut takes the parcel's transactions out of a body that starts with them, and says how to put
-// them back.
-func (a *ahead) cutOut(body []byte) (remainder []byte, splice *wire.Splice) {
-	if a.txs == nil {
-		return body, nil
-	}
-	decoded, err := chain.DecodeBody(body)
-	if err != nil {
-		return body, nil
-	}
-	start := chain.TxsOffset(body, decoded.Txs)
-	splice = &wire.Splice{At: uint32(start)}
-	for index, tx := range a.txs {
-		if len(decoded.Txs) > 0 && bytes.Equal(decoded.Txs[0], tx.Raw) {
-			decoded.Txs = decoded.Txs[1:]
-		} else {
-			splice.Omitted = append(splice.Omitted, uint16(index))
-		}
-	}
-	end := chain.TxsOffset(body, decoded.Txs)
-	return slices.Concat(body[:start], body[end:]), splice
-}
-
 func (e *Engine) onParcel(l *link, parcel *wire.Parcel) error {
 	if ok, err := e.atPosition(l, parcel.Position); !ok {
 		return err
@@ -162,33 +121,46 @@ func (e *Engine) onParcel(l *link, parcel *wire.Parcel) error {
 		return errors.New("a parcel came from another than the round's leader")
 	}
 	shards, err := spread.Expect(parcel.Layout, h.relayers, spread.Parcel)
-	if err == nil && h.round.ahead.shards == nil {
-		h.round.ahead.inbound = inbound{shards: shards, pullAt: e.now() + pullAfter}
+	if err == nil && h.round.ahead.parcel == nil {
+		h.round.ahead.parcel, h.round.ahead.inbound = parcel, inbound{shards: shards, pullAt: e.now() + pullAfter}
 		// Shards may have overtaken it.
 		e.links.earlyDue = true
 	}
 	return err
 }
 
-// open decodes the joined parcel, and checks the signatures that the pool has not.
-func (a *ahead) open(network chain.Hash, checked *pool.Txs) error {
-	parcel, err := codec.DecodeShared[parcelTxs](a.joined)
+// openParcel decodes the joined parcel and begins its block, while another goroutine checks the
+// signatures that the pool has not.
+func (e *Engine) openParcel() error {
+	h := e.height
+	a, position := &h.round.ahead, h.round.Position
+	body, err := chain.DecodeBody(a.joined)
 	if err != nil {
 		return err
 	}
-	txs := make([]*chain.Tx, len(parcel.Txs))
+	txs := make([]*chain.Tx, len(body.Txs))
 	var unchecked []*chain.Tx
-	for i, raw := range parcel.Txs {
-		if txs[i], err = chain.ParseTx(network, raw); err != nil {
+	for i, raw := range body.Txs {
+		if txs[i], err = chain.ParseTx(e.config.Genesis.Network, raw); err != nil {
 			return err
 		}
-		if !checked.HasExactly(txs[i]) {
+		if !e.txs.HasExactly(txs[i]) {
 			unchecked = append(unchecked, txs[i])
 		}
 	}
-	if len(chain.VerifyTxs(unchecked)) > 0 {
-		return errors.New("a transaction of the parcel has a bad signature")
-	}
-	a.txs = txs
+	a.opening, a.txs = openingOf(body), txs
+	e.followEarly()
+	var bad []int
+	e.config.Background(func() { bad = chain.VerifyTxs(unchecked) }, func() {
+		switch {
+		case e.stopped() || e.height.round.Position != position:
+		case len(bad) > 0:
+			e.reportInvalid(errors.New("a transaction of the parcel has a bad signature"))
+		default:
+			a.checked = true
+			e.runIfWhole()
+			e.advance()
+		}
+	})
 	return nil
 }

@@ -10,15 +10,15 @@ import (
 	"harbor/internal/ledger"
 )
 
-// A leader that has sent a parcel runs it while it waits, so only the remainder stands between the
-// block's due time and its proposal.
+// Every validator runs the parcel while it waits, so only the remainder stands between the block's
+// due time and its votes.
 const (
-	// It works in slices with pauses, since a transaction that waits behind it could miss the block.
+	// It works in slices with pauses, so that no transaction or shard waits long behind it.
 	sliceTxs   = 256
-	slicePause = 2 * time.Millisecond
+	slicePause = 500 * time.Microsecond
 )
 
-// A headStart is the block that a leader has begun before it is due.
+// A headStart is the block that a validator has begun before it is due.
 type headStart struct {
 	block *ledger.Building
 	// added counts the parcel's transactions that block has been given.
@@ -49,13 +49,42 @@ func (e *Engine) attendance() *chain.Certificate {
 }
 
 // beginEarly stamps the block with the time at which it will be due.
-func (e *Engine) beginEarly() {
+func (e *Engine) beginEarly(txs int) *ledger.Building {
 	h := e.height
 	due := e.config.Clock.Now().Add(chain.DurationOf(max(h.rules.RoundStart()-e.now(), 0)))
 	offer := e.offer(max(due, e.blockTime()), e.attendance())
 	// Whatever refuses the block now will be met again by build, if it still holds then.
-	block, _ := e.machine.Begin(offer, len(h.round.ahead.txs)*5/4)
+	block, _ := e.machine.Begin(offer, expectedAfter(txs))
 	h.round.headStart = headStart{block: block}
+	return block
+}
+
+func expectedAfter(parcelTxs int) int { return parcelTxs * 3 / 2 }
+
+// followEarly begins the block that the leader's parcel starts.
+func (e *Engine) followEarly() {
+	h := e.height
+	a := &h.round.ahead
+	offer := ledger.Offer{Time: a.parcel.Time, Leader: h.set.Members()[h.rules.Leader()].Name, Attendance: a.opening.Attendance}
+	for i := range a.opening.Deliveries {
+		offer.Deliveries = append(offer.Deliveries, &a.opening.Deliveries[i])
+	}
+	if e.machine.CheckAttendance(offer.Attendance, e.trust()) == nil {
+		// A refusal will be met again when the proposed block is run.
+		h.round.headStart.block, _ = e.machine.Begin(offer, expectedAfter(len(a.txs)))
+	}
+}
+
+// takeHeadStart hands over the early block, with all of the parcel run, if it bears a time.
+func (r *round) takeHeadStart(blockTime chain.Time) *ledger.Building {
+	s := r.headStart
+	if s.block == nil || s.block.Time() != blockTime {
+		r.headStart.discard()
+		return nil
+	}
+	r.headStart = headStart{}
+	s.block.Add(r.ahead.txs[s.added:])
+	return s.block
 }
 
 func (e *Engine) buildEarly(wake *alarm) {
@@ -81,10 +110,9 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	// It checks late votes, which a block that was begun early seldom needs.
 	attendance := sync.OnceValue(e.attendance)
 	if s := round.headStart; e.mayFinish(s, now, attendance) {
-		round.headStart = headStart{}
-		s.block.Add(parcel[s.added:])
-		s.block.Add(rest)
-		return s.block.Finish()
+		block := round.takeHeadStart(s.block.Time())
+		block.Add(rest)
+		return block.Finish()
 	}
 	round.headStart.discard()
 	offer := e.offer(now, attendance())
@@ -99,7 +127,7 @@ func (e *Engine) mayFinish(s headStart, now chain.Time, attendance func() *chain
 		return false
 	}
 	// A distant validator may have no other block to be counted in.
-	if awaitsAbsent(e.Head()) && len(attendance().Signatures) > len(s.block.Attendance().Signatures) {
+	if awaitsAbsent(e.Head()) && len(attendance().Signatures) > len(s.block.Opening().Attendance.Signatures) {
 		return false
 	}
 	// After a pause or a step of the clock, voters might refuse that time.

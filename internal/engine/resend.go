@@ -67,8 +67,8 @@ func (e *Engine) sendVotes(l *link) {
 	for _, statement := range memory.Statements {
 		switch {
 		case statement.Kind == chain.KindProposal:
-			if parcel := h.round.ahead.shards; parcel != nil {
-				e.send(l, &wire.Message{Parcel: &wire.Parcel{Position: h.round.Position, Layout: parcel.Layout()}})
+			if parcel := h.round.ahead.parcel; parcel != nil {
+				e.send(l, &wire.Message{Parcel: parcel})
 			}
 			if h.round.transfer != nil {
 				e.send(l, &wire.Message{Proposal: h.round.transfer.proposal})

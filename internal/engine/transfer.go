@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"harbor/chain"
@@ -61,7 +60,7 @@ func (e *Engine) onProposal(l *link, p *wire.Proposal, arrived chain.Time) error
 	switch {
 	case int(p.Vote.Signer) != leader || !l.speaksFor(h.set, leader):
 		return errors.New("a proposal came from another than the round's leader")
-	case p.Vote.Block != p.Header.Hash() || p.Splice != nil && p.Splice.At > p.Layout.Size || p.Lock != nil && p.Lock.Kind != chain.KindPrepare:
+	case p.Vote.Block != p.Header.Hash() || p.Lock != nil && p.Lock.Kind != chain.KindPrepare:
 		return errors.New("a proposal's parts do not match")
 	}
 	body, err := spread.Expect(p.Layout, h.relayers, cargoOf(p.Splice))
@@ -113,34 +112,57 @@ func (e *Engine) onShard(l *link, shard *wire.Shard) error {
 	in.done = true
 	var err error
 	if in.joined, err = in.shards.Join(); err == nil && shard.Ahead {
-		err = h.round.ahead.open(e.config.Genesis.Network, e.txs)
-	}
-	if t := h.round.transfer; err == nil && t != nil && t.joined != nil && !t.run && (t.proposal.Splice == nil || h.round.ahead.txs != nil) {
-		t.run = true
-		err = e.run(t)
+		err = e.openParcel()
 	}
 	if err != nil {
-		e.log.Warn("the leader proposed an invalid block", "height", shard.Height, "round", shard.Round,
-			"leader", h.set.Members()[h.rules.Leader()].Name, "cause", err)
+		e.reportInvalid(err)
 	}
+	e.runIfWhole()
 	return nil
 }
 
-// run puts the proposed block together, and runs it.
-func (e *Engine) run(t *transfer) error {
+func (e *Engine) reportInvalid(cause error) {
 	h := e.height
+	e.log.Warn("the leader proposed an invalid block", "height", h.round.Height, "round", h.round.Round,
+		"leader", h.set.Members()[h.rules.Leader()].Name, "cause", cause)
+}
+
+func (e *Engine) runIfWhole() {
+	round := &e.height.round
+	if t := round.transfer; t != nil && t.joined != nil && !t.run && (t.proposal.Splice == nil || round.ahead.checked) {
+		t.run = true
+		if err := e.run(t); err != nil {
+			e.reportInvalid(err)
+		}
+	}
+}
+
+// trust spares the votes that the parent's tally has checked.
+func (e *Engine) trust() ledger.Trust {
+	if e.commit == nil {
+		return ledger.Trust{}
+	}
+	return ledger.Trust{Checked: e.tallyAt(e.commit.Height).Checked}
+}
+
+// run puts the proposed block together, and runs it.
+func (e *Engine) run(t *transfer) (err error) {
+	h, trust := e.height, e.trust()
 	block := &chain.Block{Header: t.proposal.Header, Body: t.joined}
-	trust := ledger.Trust{Certified: h.certified(t.proposal.Vote.Block) != nil}
-	if splice := t.proposal.Splice; splice != nil {
-		trust.Txs = h.round.ahead.kept(splice.Omitted)
-		block.Body = slices.Concat(t.joined[:splice.At], asInBody(trust.Txs), t.joined[splice.At:])
+	trust.Certified = h.certified(t.proposal.Vote.Block) != nil
+	splice := t.proposal.Splice
+	if splice != nil {
+		if block.Body, trust.Txs, err = h.round.ahead.putBack(t.joined, splice); err != nil {
+			return err
+		}
 	}
 	if chain.HashBody(block.Body) != block.Header.Body {
 		return errors.New("the shards do not make the body that the header names")
 	}
-	if e.commit != nil {
-		trust.Checked = e.tallyAt(e.commit.Height).Checked
+	if splice != nil && splice.KeepsOpening {
+		trust.Begun = h.round.takeHeadStart(block.Header.Time)
 	}
+	h.round.headStart.discard()
 	executed, err := e.machine.Execute(block, trust)
 	if err == nil {
 		e.addCandidate(block, executed)

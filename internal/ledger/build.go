@@ -48,8 +48,10 @@ func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
 // Time returns the block's time.
 func (b *Building) Time() chain.Time { return b.x.app.Time }
 
-// Attendance returns the block's record of who signed its parent.
-func (b *Building) Attendance() *chain.Certificate { return b.x.body.Attendance }
+// Opening returns the block's body without its transactions.
+func (b *Building) Opening() chain.Body {
+	return chain.Body{Attendance: b.x.body.Attendance, Deliveries: b.x.body.Deliveries}
+}
 
 // Add applies as many of txs as are valid and fit. One that must follow another needs it in this
 // call or an earlier one.

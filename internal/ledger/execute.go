@@ -23,10 +23,17 @@ type Trust struct {
 	Checked func(*chain.Vote) bool
 	// Txs are transactions whose signatures the caller has verified, and that may start the block.
 	Txs []*chain.Tx
+	// Begun is a block with checked attendance, which may be this one as far as Txs. Execute ends it.
+	Begun *Building
 }
 
 // Execute checks that a block validly follows the head, and runs it.
 func (m *Machine) Execute(block *chain.Block, trust Trust) (*Executed, error) {
+	defer func() {
+		if trust.Begun != nil {
+			trust.Begun.Discard()
+		}
+	}()
 	if block.Header.Parent != m.head.Hash {
 		return nil, errors.New("the block does not follow the newest final one")
 	}
@@ -48,24 +55,49 @@ func (m *Machine) Execute(block *chain.Block, trust Trust) (*Executed, error) {
 	if !trust.Certified {
 		signaturesHold = verifyInBackground(txs[checked:])
 	}
-	x := m.newExecution(block.Header.Time)
-	executed, err := x.replay(block, body, txs, trust)
+	executed := trust.Begun.become(&block.Header, txs[checked:])
+	if trust.Begun = nil; executed == nil {
+		x := m.newExecution(block.Header.Time)
+		if executed, err = x.replay(block, body, txs, trust); err != nil {
+			x.draft.Discard()
+		}
+	}
 	if !signaturesHold() {
-		err = errors.New("a transaction has a bad signature")
+		if err == nil {
+			executed.Discard()
+		}
+		return nil, errors.New("a transaction has a bad signature")
 	}
-	if err != nil {
-		x.draft.Discard()
-		return nil, err
+	return executed, err
+}
+
+// become finishes a block with the rest of its transactions, and returns it only if it has a header.
+// Whatever Build makes is valid, and the header covers all of it.
+func (b *Building) become(header *chain.Header, rest []*chain.Tx) *Executed {
+	if b == nil {
+		return nil
 	}
-	return executed, nil
+	b.Add(rest)
+	executed, err := b.Finish()
+	if err != nil || executed.Block.Header != *header {
+		b.Discard()
+		return nil
+	}
+	return executed
+}
+
+// CheckAttendance verifies the signatures in the next block's attendance.
+func (m *Machine) CheckAttendance(attendance *chain.Certificate, trust Trust) error {
+	if attendance == nil || m.head.Height == 0 {
+		return nil
+	}
+	checked := func(vote *chain.Vote) bool { return trust.Certified || trust.Checked != nil && trust.Checked(vote) }
+	return attendance.VerifyExcept(m.head.Domain, m.head.Signers, checked)
 }
 
 func (x *execution) replay(block *chain.Block, body *chain.Body, txs []*chain.Tx, trust Trust) (*Executed, error) {
-	if body.Attendance != nil && x.head.Height > 0 {
-		checked := func(vote *chain.Vote) bool { return trust.Certified || trust.Checked != nil && trust.Checked(vote) }
-		if err := body.Attendance.VerifyExcept(x.head.Domain, x.head.Signers, checked); err != nil {
-			return nil, fmt.Errorf("attendance: %w", err)
-		}
+	if err := x.CheckAttendance(body.Attendance, trust); err != nil {
+		return nil, fmt.Errorf("attendance: %w", err)
 	}
 	if err := x.begin(block.Header.Leader, body.Attendance); err != nil {
 		return nil, err

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// formatVersion covers the hello, the verdict and the frames. It is the first byte on a link, so
-	// that any two versions can tell that they differ.
-	formatVersion = 1
+	// formatVersion covers the hello, the verdict, the frames and the messages in them. It is the first
+	// byte on a link, so that any two versions can tell that they differ.
+	formatVersion = 2
 	maxKeys       = 2
 )
 

@@ -59,17 +59,21 @@ type Proposal struct {
 	Splice *Splice
 }
 
-// A Splice says how the round's parcel fits into the bytes that a proposal's shards make.
+// A Splice says how the round's parcel completes the body that a proposal's shards make: its
+// transactions go first.
 type Splice struct {
-	At uint32
+	// KeepsOpening means that the attendance and the deliveries are the parcel's too.
+	KeepsOpening bool
 	// Omitted lists, in order, the parcel's transactions that the block does not hold after all.
 	Omitted []uint16 `max:"32768"`
 }
 
-// A Parcel announces transactions that the round's leader spreads ahead of its proposal. Its shards
-// make their encoded list.
+// A Parcel announces the start of a block, which the round's leader spreads ahead of its proposal.
+// Its shards make a body.
 type Parcel struct {
 	chain.Position
+	// Time is what the leader means to stamp the block with.
+	Time   chain.Time
 	Layout Layout
 }
 

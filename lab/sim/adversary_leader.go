@@ -5,7 +5,6 @@ import (
 
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/consensus"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
@@ -121,16 +120,21 @@ func (w *world) wrap(proposal *wire.Proposal, executed *ledger.Executed, relayer
 		}
 	}
 	if txs := executed.Body.Txs; len(txs) > 0 && w.chance(0.5) {
-		for i := range txs {
-			body = body[:len(body)-len(codec.Encode(&txs[i]))]
+		split, start, rest := w.rng.IntN(len(txs)+1), *executed.Body, *executed.Body
+		start.Txs, rest.Txs = txs[:split], txs[split:]
+		if proposal.Splice = (&wire.Splice{KeepsOpening: w.chance(0.75)}); proposal.Splice.KeepsOpening {
+			rest.Attendance, rest.Deliveries = nil, nil
 		}
-		cargo, proposal.Splice = spread.Remainder, &wire.Splice{At: uint32(len(body))}
-		parcel := must(spread.Cut(codec.Encode(&txs), relayers, spread.Parcel))
-		messages = append(messages, &wire.Message{Parcel: &wire.Parcel{Position: position, Layout: parcel.Layout()}})
+		cargo, body = spread.Remainder, rest.Encode()
+		parcel := must(spread.Cut(start.Encode(), relayers, spread.Parcel))
+		announcement := &wire.Parcel{Position: position, Time: proposal.Header.Time, Layout: parcel.Layout()}
+		messages = append(messages, &wire.Message{Parcel: announcement})
 		addShards(parcel, true)
-		switch w.rng.IntN(8) {
+		switch w.rng.IntN(10) {
 		case 0:
-			proposal.Splice.At = w.rng.Uint32N(2*proposal.Splice.At + 2)
+			proposal.Splice.KeepsOpening = !proposal.Splice.KeepsOpening
+		case 3:
+			announcement.Time = chain.Time(w.rng.Uint64N(2 * uint64(announcement.Time)))
 		case 1:
 			proposal.Splice.Omitted = []uint16{uint16(w.rng.IntN(4)), uint16(w.rng.IntN(4))}
 		case 2:
