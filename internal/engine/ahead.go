@@ -16,7 +16,7 @@ import (
 // run it while they would otherwise be idle, and the proposal carries only the remainder of the body.
 const (
 	// The proposal follows by the same ways, so the lead need cover only sending and running.
-	leastLead = 250 * time.Millisecond
+	leastLead = 200 * time.Millisecond
 	leadPerTx = 20 * time.Microsecond
 	mostLead  = 400 * time.Millisecond
 	// A parcel smaller than this saves less than its own messages cost.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"time"
@@ -11,12 +12,14 @@ import (
 )
 
 // Prepares and commits go to the leader and to a few other collectors, each of which makes the
-// certificates. A validator asks its nearest collector for them, so on a wide network a phase takes
-// one crossing, as if votes went to everyone, where through the leader alone it takes two. The
-// leader still sends its certificates to all, so a collector that fails costs only that gain.
+// certificates. A validator asks its nearest collectors for them, so on a wide network a phase takes
+// one crossing, as if votes went to everyone, where through the leader alone it takes two. That also
+// spares the leader: two certificates for everyone are several times the size of a block.
 const (
 	// With eight, a region of a quarter of the validators has one in nine rounds of ten.
 	collectorCount = 8
+	// With two, one slow collector costs nothing.
+	askedAtOnce = 2
 	// askOthersAfter is longer than both phases take. Then one more collector is asked at each askOthersEvery.
 	askOthersAfter = 450 * time.Millisecond
 	askOthersEvery = 150 * time.Millisecond
@@ -24,12 +27,11 @@ const (
 
 // collection is the routing of one round's votes.
 type collection struct {
-	// collectors get this validator's votes, the leader first. It asks nearest for certificates.
+	// collectors get this validator's votes, the nearest first. It asks so many of them for certificates.
 	collectors []int
-	nearest    int
-	// unasked are the collectors left to ask with prepare, from askAt on, while the block is not final.
-	prepare chain.Vote
-	unasked []int
+	asked      int
+	// prepare is what asks one more, at askAt, while the block is not final.
+	prepare *chain.Vote
 	askAt   time.Duration
 	// subscribers are those who have asked this validator.
 	subscribers []*link
@@ -38,28 +40,26 @@ type collection struct {
 func (e *Engine) newCollection() collection {
 	h := e.height
 	leader := h.rules.Leader()
-	c := collection{collectors: []int{leader}, nearest: leader}
+	collectors := []int{leader}
 	attending := h.rules.Schedule.Attending(h.round.Round)
 	// The first of that order pass on shards, so collectors come from its end.
-	for i := len(attending) - 1; i >= 0 && len(c.collectors) < collectorCount; i-- {
+	for i := len(attending) - 1; i >= 0 && len(collectors) < collectorCount; i-- {
 		if attending[i] != leader {
-			c.collectors = append(c.collectors, attending[i])
+			collectors = append(collectors, attending[i])
 		}
 	}
-	least, most := e.roundTrip(leader), time.Duration(0)
-	for _, collector := range c.collectors {
-		trip := e.roundTrip(collector)
-		if trip != unreachable {
-			most = max(most, trip)
-		}
-		if trip+peer.Nearby < least || c.nearest != leader && trip < least {
-			least, c.nearest = trip, collector
-		}
+	trips, anyFar := map[int]time.Duration{}, false
+	for _, collector := range collectors {
+		trips[collector] = e.roundTrip(collector)
+		anyFar = anyFar || trips[collector] >= peer.Nearby && trips[collector] != unreachable
 	}
-	if most < peer.Nearby && c.nearest == leader {
-		c.collectors = c.collectors[:1]
+	if !anyFar && trips[leader] != unreachable {
+		return collection{collectors: collectors[:1], asked: 1}
 	}
-	return c
+	// The leader has enough to do, so it is asked only where it is clearly the nearer.
+	trips[leader] += peer.Nearby
+	slices.SortStableFunc(collectors, func(a, b int) int { return cmp.Compare(trips[a], trips[b]) })
+	return collection{collectors: collectors, asked: min(askedAtOnce, len(collectors))}
 }
 
 const unreachable = time.Hour
@@ -87,32 +87,31 @@ func sameHost(a, b string) bool {
 }
 
 func (c *collection) voteFor(collector int, vote chain.Vote) *wire.Message {
-	return &wire.Message{Vote: &wire.Vote{Vote: vote, Subscribe: collector == c.nearest && collector != c.collectors[0]}}
+	return &wire.Message{Vote: &wire.Vote{Vote: vote, Subscribe: slices.Contains(c.collectors[:c.asked], collector)}}
 }
 
 func (e *Engine) sendToCollectors(vote chain.Vote) {
 	c := &e.height.round.collection
-	for _, collector := range c.collectors {
+	// The farthest needs it first.
+	for _, collector := range slices.Backward(c.collectors) {
 		e.sendTo(collector, c.voteFor(collector, vote))
 	}
 	if vote.Kind == chain.KindPrepare {
-		c.prepare, c.askAt = vote, e.now()+askOthersAfter
-		c.unasked = slices.DeleteFunc(slices.Clone(c.collectors[1:]), func(collector int) bool {
-			return collector == c.nearest || collector == e.height.rules.Self
-		})
+		c.prepare, c.askAt = &vote, e.now()+askOthersAfter
 	}
 }
 
-// askOthers saves a round whose leader has stopped since it proposed. The other collectors hold the
-// votes, but answer only those who ask.
+// askOthers saves a round in which the nearest collectors have stopped. The others hold the votes,
+// but answer only those who ask.
 func (e *Engine) askOthers(wake *alarm) {
 	h := e.height
 	c := &h.round.collection
-	if len(c.unasked) == 0 || h.rules.Final() != nil || !wake.reached(c.askAt, e.now()) {
+	if c.prepare == nil || c.asked == len(c.collectors) || h.rules.Final() != nil || !wake.reached(c.askAt, e.now()) {
 		return
 	}
-	e.sendTo(c.unasked[0], &wire.Message{Vote: &wire.Vote{Vote: c.prepare, Subscribe: true}})
-	c.unasked, c.askAt = c.unasked[1:], e.now()+askOthersEvery
+	next := c.collectors[c.asked]
+	c.asked, c.askAt = c.asked+1, e.now()+askOthersEvery
+	e.sendTo(next, c.voteFor(next, *c.prepare))
 	wake.set(c.askAt)
 }
 
@@ -139,13 +138,21 @@ func (e *Engine) publish(certificate *chain.Certificate) {
 	if certificate.Kind == chain.KindSkip || certificate.Position != h.round.Position {
 		return
 	}
-	message := &wire.Message{Certificate: certificate}
-	if h.rules.Leader() == h.rules.Self {
-		e.broadcast(message)
-	} else if len(h.round.subscribers) > 0 {
-		raw := wire.Encode(message)
-		for _, l := range h.round.subscribers {
-			e.config.Network.Send(l.id, raw)
+	raw := wire.Encode(&wire.Message{Certificate: certificate})
+	for _, l := range h.round.subscribers {
+		e.config.Network.Send(l.id, raw)
+	}
+	if certificate.Kind != chain.KindCommit || h.rules.Leader() != h.rules.Self {
+		return
+	}
+	// Those who have not prepared have asked nobody.
+	prepare := certificate.Statement
+	prepare.Kind = chain.KindPrepare
+	for _, index := range h.byPower {
+		if _, prepared := h.tally.Vote(prepare, index); !prepared {
+			for _, l := range e.linksTo(index) {
+				e.config.Network.Send(l.id, raw)
+			}
 		}
 	}
 }
