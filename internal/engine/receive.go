@@ -79,6 +79,10 @@ func (e *Engine) dispatch(l *link, m *wire.Message, arrived chain.Time) error {
 	case m.Candidate != nil:
 		return e.onCandidate(m.Candidate)
 	default:
+		// A peer that has dropped a snapshot holds a newer one, which only its status names.
+		if m.Chunk != nil && len(m.Chunk.Data) == 0 {
+			e.sendStatus(l, true)
+		}
 		return e.sync.Receive(l.id, m, e.now())
 	}
 	return nil
