@@ -58,6 +58,11 @@ func (e *Engine) newCollection() collection {
 	}
 	// The leader has enough to do, so it is asked only where it is clearly the nearer.
 	trips[leader] += peer.Nearby
+	// Those who see no far collector vote to the leader alone, so it may be the only one with a quorum.
+	// A collector therefore asks it, and passes on what it gets.
+	if slices.Contains(collectors[1:], h.rules.Self) && trips[leader] < unreachable {
+		trips[leader] = -1
+	}
 	slices.SortStableFunc(collectors, func(a, b int) int { return cmp.Compare(trips[a], trips[b]) })
 	return collection{collectors: collectors, asked: min(askedAtOnce, len(collectors))}
 }
@@ -126,7 +131,9 @@ func (e *Engine) subscribe(l *link, vote *chain.Vote) {
 		}
 	case vote.Position == h.round.Position && !slices.Contains(h.round.subscribers, l):
 		h.round.subscribers = append(h.round.subscribers, l)
-		if lock := h.rules.Lock(); lock != nil && lock.Round == vote.Round && vote.Kind == chain.KindPrepare {
+		if final := h.rules.Final(); final != nil {
+			e.send(l, &wire.Message{Certificate: final})
+		} else if lock := h.rules.Lock(); lock != nil && lock.Round == vote.Round && vote.Kind == chain.KindPrepare {
 			e.send(l, &wire.Message{Certificate: lock})
 		}
 	}

@@ -166,6 +166,10 @@ func (e *Engine) onVote(l *link, m *wire.Vote) error {
 			round.firstSkip = l.heardAt
 		}
 		e.collect(vote.Statement)
+		// The vote counts at once, but its request for certificates must wait for its round.
+		if m.Subscribe && vote.Round > e.height.round.Round {
+			return errEarly
+		}
 	}
 	return nil
 }
