@@ -55,7 +55,7 @@ func (m *Machine) Execute(block *chain.Block, trust Trust) (*Executed, error) {
 	if !trust.Certified {
 		signaturesHold = verifyInBackground(txs[checked:])
 	}
-	executed := trust.Begun.become(&block.Header, txs[checked:])
+	executed := trust.Begun.become(block, txs[checked:])
 	if trust.Begun = nil; executed == nil {
 		x := m.newExecution(block.Header.Time)
 		if executed, err = x.replay(block, body, txs, trust); err != nil {
@@ -71,15 +71,15 @@ func (m *Machine) Execute(block *chain.Block, trust Trust) (*Executed, error) {
 	return executed, err
 }
 
-// become finishes a block with the rest of its transactions, and returns it only if it has a header.
-// Whatever Build makes is valid, and the header covers all of it.
-func (b *Building) become(header *chain.Header, rest []*chain.Tx) *Executed {
+// become finishes a block with the rest of its transactions, and returns it only if it is the one wanted.
+// Whatever Build makes is valid.
+func (b *Building) become(wanted *chain.Block, rest []*chain.Tx) *Executed {
 	if b == nil {
 		return nil
 	}
 	b.Add(rest)
 	executed, err := b.Finish()
-	if err != nil || executed.Block.Header != *header {
+	if err != nil || executed.Block.Header != wanted.Header || !bytes.Equal(executed.Block.Body, wanted.Body) {
 		b.Discard()
 		return nil
 	}
