@@ -97,7 +97,7 @@ func (e *Engine) forwardNow() {
 		}
 	}
 	unsent := slices.DeleteFunc(slices.Clone(e.txs.All()[f.next:]), func(tx *chain.Tx) bool {
-		return e.isWithNeighbour(tx) || f.to == h.round.Position && h.round.forwarded[tx.ID] && e.isYoung(tx)
+		return f.to == h.round.Position && h.round.forwarded[tx.ID] && e.isYoung(tx)
 	})
 	// A backlog leaves an eighth more for those who come later, so that it costs them no block.
 	txs := pool.Fairest(unsent, min(f.limit(), f.limit()+f.limit()/8-f.sent))

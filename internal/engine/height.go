@@ -25,7 +25,6 @@ type height struct {
 	logRead   bool
 	round     round
 	successor successor
-	sharing   sharing
 }
 
 // A round is what the engine holds about the current round alone.

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"slices"
 
 	"harbor/chain"
 	"harbor/internal/ledger"
@@ -121,9 +120,7 @@ func (b *Batch) Verify() {
 
 // Admit pools the transactions that still stand, and sends them on toward a leader.
 func (e *Engine) Admit(b *Batch) {
-	held := e.txs.Len()
 	e.pool(b)
-	e.share(slices.Clone(e.txs.All()[held:]))
 	e.advance()
 }
 

@@ -58,8 +58,7 @@ func (e *Engine) forwardToSuccessor(wake *alarm) {
 	}
 	unsent := slices.DeleteFunc(slices.Clone(e.txs.All()[f.next:]), func(tx *chain.Tx) bool {
 		// One that this way has failed once takes the usual way, since not every leader takes them early.
-		return h.executed != nil && h.executed.Holds(tx.ID) || s.sent[tx.ID] || h.round.forwarded[tx.ID] ||
-			!e.isYoung(tx) || e.isWithNeighbour(tx)
+		return h.executed != nil && h.executed.Holds(tx.ID) || s.sent[tx.ID] || h.round.forwarded[tx.ID] || !e.isYoung(tx)
 	})
 	f.next = e.txs.Len()
 	txs := pool.Fairest(unsent, f.limit()-len(s.sent))

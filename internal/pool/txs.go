@@ -30,9 +30,8 @@ type Txs struct {
 }
 
 type arrival struct {
-	tx     *chain.Tx
-	at     time.Duration
-	shared bool
+	tx *chain.Tx
+	at time.Duration
 }
 
 // NewTxs makes a pool of that many bytes. A transaction counts as 256 at least.
@@ -70,17 +69,6 @@ func (p *Txs) HasExactly(tx *chain.Tx) bool {
 // Arrival returns when a transaction in the pool was added.
 func (p *Txs) Arrival(id chain.TxID) time.Duration { return p.byID[id].at }
 
-// MarkShared notes that another node has been given a transaction of the pool.
-func (p *Txs) MarkShared(id chain.TxID) {
-	if held, isHeld := p.byID[id]; isHeld {
-		held.shared = true
-		p.byID[id] = held
-	}
-}
-
-// IsShared reports whether MarkShared was called for a transaction.
-func (p *Txs) IsShared(id chain.TxID) bool { return p.byID[id].shared }
-
 // HasRoom reports whether Add would succeed.
 func (p *Txs) HasRoom(tx *chain.Tx) bool {
 	return p.Has(tx.ID) ||
@@ -93,7 +81,7 @@ func (p *Txs) Add(tx *chain.Tx, now time.Duration) bool {
 		return false
 	}
 	if !p.Has(tx.ID) {
-		p.byID[tx.ID] = arrival{tx: tx, at: now}
+		p.byID[tx.ID] = arrival{tx, now}
 		p.txs = append(p.txs, tx)
 		p.bySender[tx.Sender] += weight(tx)
 		p.used += weight(tx)
