@@ -84,7 +84,7 @@ func TestAParcelAndItsRemainderMakeOneBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, parcelSeats)
 			leader, parcel := c.nextParcel()
-			due := leader.Now().Add(150 * chain.Millisecond)
+			due := leader.Now().Add(200 * chain.Millisecond)
 			if !stalls {
 				c.pass(100 * time.Millisecond)
 			}

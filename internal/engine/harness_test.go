@@ -150,9 +150,23 @@ func (m *member) Send(id peer.ID, raw []byte) {
 
 func (m *member) inBackground(work, done func()) {
 	m.held = append(m.held, func() { work(); done() })
-	if !m.slow {
+}
+
+// settle ends the background work of a member that is not slow, outside any call of its engine.
+func (m *member) settle() {
+	for !m.slow && len(m.held) > 0 {
 		m.release()
 	}
+}
+
+func (m *member) Receive(id peer.ID, raw []byte) error {
+	defer m.settle()
+	return m.Engine.Receive(id, raw)
+}
+
+func (m *member) Tick() {
+	m.Engine.Tick()
+	m.settle()
 }
 
 // release does the background work that waits.
@@ -171,6 +185,9 @@ func (m *member) hear(from int, message *wire.Message) error {
 
 // step delivers one message, or else lets time pass until the next alarm.
 func (c *cluster) step() {
+	for _, m := range c.members {
+		m.settle()
+	}
 	if len(c.letters) > 0 {
 		next := c.letters[0]
 		if c.letters = c.letters[1:]; next.to < len(c.members) && (c.loses == nil || !c.loses(next, c.open(next))) {

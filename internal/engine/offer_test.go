@@ -3,6 +3,7 @@ package engine_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // largeOffer is the least that a leader checks on another goroutine.
-const largeOffer = 20
+const largeOffer = 64
 
 var firstRound, secondRound = chain.Position{Height: 4}, chain.Position{Height: 4, Round: 1}
 
@@ -30,6 +31,12 @@ func (m *member) hearOffer(from int, to chain.Position, txs []*chain.Tx) {
 		forward.Txs = append(forward.Txs, tx.Raw)
 	}
 	require.NoError(m.cluster.t, m.hear(from, &wire.Message{Forward: forward}))
+}
+
+// checkAgain lets the pause between two batches pass.
+func (m *member) checkAgain() {
+	m.cluster.now += 10 * time.Millisecond
+	m.Tick()
 }
 
 // withForgery spoils the last signature, which leaves that transaction's id as it was.
@@ -59,9 +66,39 @@ func TestALargeOfferCountsOnceItIsChecked(t *testing.T) {
 	leader.hearOffer(others[0], firstRound, txs)
 	leader.release()
 	leader.hearOffer(others[1], firstRound, txs)
+	leader.checkAgain()
 	require.Empty(t, leader.held, "copies are checked again")
 	leader.hearOffer(others[2], firstRound, c.payments(largeOffer))
+	require.Len(t, leader.held, 1)
 	c.requireBlock(4, 0, txs)
+}
+
+func TestSmallOffersAreCheckedTogetherAndOnlyTheForgerIsBlamed(t *testing.T) {
+	c, leader, others := slowLeader(t)
+	honest := c.payments(1 + largeOffer)
+	for i, tx := range honest {
+		leader.hearOffer(others[i%2], firstRound, []*chain.Tx{tx})
+		if i == largeOffer/2 {
+			leader.hearOffer(others[2], firstRound, c.withForgery(c.payments(3)))
+		}
+	}
+	require.Empty(t, leader.held)
+	leader.checkAgain()
+	require.Len(t, leader.held, 1)
+	leader.hearOffer(others[2], firstRound, c.payments(1))
+	leader.release()
+	require.Equal(t, []peer.ID{idOf(others[2])}, leader.dropped)
+	c.requireBlock(4, 0, honest)
+}
+
+func TestWhatIsUncheckedWhenTheBlockIsDueIsCheckedThen(t *testing.T) {
+	c, leader, others := slowLeader(t)
+	leader.hearOffer(others[0], firstRound, c.payments(largeOffer))
+	waiting := c.payments(largeOffer)
+	leader.hearOffer(others[1], firstRound, c.withForgery(waiting))
+	leader.hearOffer(others[2], firstRound, waiting)
+	c.requireBlock(4, 0, waiting)
+	require.Equal(t, []peer.ID{idOf(others[1])}, leader.dropped)
 }
 
 func TestABadSignatureInALargeOfferDropsTheLinkAndReachesNoBlock(t *testing.T) {
@@ -79,6 +116,7 @@ func TestAForgedCopyDoesNotKeepTheGenuineOfferOut(t *testing.T) {
 	leader.release()
 	leader.hearOffer(others[1], firstRound, c.withForgery(txs))
 	leader.hearOffer(others[2], firstRound, txs)
+	leader.checkAgain()
 	leader.release()
 	require.Equal(t, []peer.ID{idOf(others[0]), idOf(others[1])}, leader.dropped)
 	c.requireBlock(4, 0, txs)
@@ -135,31 +173,35 @@ func TestALargeOfferIsInTheBlockThatFollowsASkip(t *testing.T) {
 }
 
 func TestChecksDoNotPileUp(t *testing.T) {
-	const most = 256
 	c, leader, others := slowLeader(t)
-	txs := c.payments(largeOffer)
-	for range most + 1 {
-		leader.hearOffer(others[0], firstRound, txs)
+	txs := c.payments(10 * largeOffer)
+	for offer := range slices.Chunk(txs, largeOffer) {
+		leader.hearOffer(others[0], firstRound, offer)
+		leader.checkAgain()
 	}
-	require.Equal(t, most, len(leader.held))
+	require.Len(t, leader.held, 1)
 	leader.release()
-	leader.hearOffer(others[0], firstRound, c.payments(largeOffer))
-	require.Len(t, leader.held, 1, "checks that ended still count")
+	require.Len(t, leader.held, 1, "what waited is not checked next")
+	leader.release()
+	require.Empty(t, leader.held)
+	c.requireBlock(4, 0, txs)
 }
 
 func TestANewLinkGivesAMemberNoNewShareOfOffers(t *testing.T) {
 	c, leader, others := slowLeader(t)
 	from := others[0]
 	tx := c.payment(func(body *chain.TxBody) { body.Operations = slices.Repeat(body.Operations, chain.MaxOperations) })
+	// The check of these stays open, so the copies are not yet known as such.
+	leader.hearOffer(from, firstRound, slices.Repeat([]*chain.Tx{tx}, largeOffer))
 	copies := slices.Repeat([]*chain.Tx{tx}, 1024)
 	for range chain.MaxBlockTxBytes/(len(copies)*len(tx.Raw)) + 1 {
 		leader.hearOffer(from, firstRound, copies)
 	}
-	before := len(leader.held)
 	leader.Unlinked(idOf(from))
 	leader.Linked(idOf(from), []chain.PublicKey{keyOf(from).Public()})
-	leader.hearOffer(from, firstRound, copies)
-	require.Equal(t, before, len(leader.held))
-	leader.hearOffer(others[1], firstRound, copies)
-	require.Equal(t, before+1, len(leader.held), "another member has lost its share")
+	leader.hearOffer(from, firstRound, c.payments(1))
+	within := c.payments(1)
+	leader.hearOffer(others[1], firstRound, within)
+	leader.release()
+	c.requireBlock(4, 0, append([]*chain.Tx{tx}, within...))
 }

@@ -2,14 +2,12 @@ package engine_test
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/peer"
 	"harbor/internal/wire"
 )
@@ -187,49 +185,66 @@ func FuzzReceive(f *testing.F) {
 // FuzzParcel has a leader send any parcel, any remainder and any splice, each under a true layout.
 // The listener prepares only if they make the very block that the leader signed.
 func FuzzParcel(f *testing.F) {
-	prepare := func(t testing.TB) (c *cluster, tx *chain.Tx) {
-		c = newCluster(t, 4)
-		tx = c.payment(func(*chain.TxBody) {})
-		require.Nil(t, c.members[0].submit(tx.Raw)[0].Err)
-		return c, tx
+	prepare := func(t testing.TB) *cluster {
+		c := newCluster(t, 4)
+		c.members[0].take(c.payments(2)...)
+		return c
 	}
-	c, tx := prepare(f)
+	c := prepare(f)
 	c.nextProposal()
-	body := c.open(c.letters[slices.IndexFunc(c.letters, func(l letter) bool { return c.open(l).Shard != nil })]).Shard.Data
-	trueParcel, trueRest := codec.Encode(&[][]byte{tx.Raw}), body[:len(body)-len(codec.Encode(&tx.Raw))]
-	end := uint32(len(trueRest))
-	f.Add(trueParcel, trueRest, end, []byte{})
-	f.Add(codec.Encode(&[][]byte{tx.Raw, tx.Raw}), trueRest, end, []byte{1})
-	f.Add(trueParcel, trueRest, end+1, []byte{3, 0})
-	f.Add(trueParcel, trueRest, uint32(0), []byte{})
+	body := c.proposedBody()
+	attendance, txs := body.Attendance, body.Txs
+	encode := func(attendance *chain.Certificate, txs ...[]byte) []byte {
+		return (&chain.Body{Attendance: attendance, Txs: txs}).Encode()
+	}
+	trueParcel, trueRest := encode(attendance, txs[0]), encode(nil, txs[1])
+	f.Add(trueParcel, trueRest, int64(0), true, []byte{})
+	f.Add(trueParcel, trueRest, int64(1), true, []byte{})
+	f.Add(trueParcel, trueRest, int64(-1<<62), true, []byte{})
+	f.Add(trueParcel, trueRest, int64(0), false, []byte{})
+	f.Add(trueParcel, trueRest, int64(0), true, []byte{3, 0})
+	f.Add(encode(nil, txs[0]), encode(attendance, txs[1]), int64(0), false, []byte{})
+	f.Add(encode(attendance, txs[0], txs[0]), trueRest, int64(0), true, []byte{1})
+	f.Add(encode(attendance, txs[1], txs[0]), trueRest, int64(0), true, []byte{0})
+	f.Add(encode(attendance), encode(nil, txs...), int64(0), true, []byte{})
 
-	f.Fuzz(func(t *testing.T, parcel, rest []byte, at uint32, omitted []byte) {
-		c, _ := prepare(t)
+	f.Fuzz(func(t *testing.T, parcel, rest []byte, wrongBy int64, keepsOpening bool, omitted []byte) {
+		c := prepare(t)
 		leader, listener, proposal := c.nextProposal()
-		position := proposal.Vote.Position
-		whole := func(data []byte) wire.Layout {
-			return wire.Layout{Size: uint32(len(data)), Shards: []chain.Hash{sha256.Sum256(data)}}
-		}
-		proposal.Layout, proposal.Splice = whole(rest), &wire.Splice{At: at}
+		proposal.Splice = &wire.Splice{KeepsOpening: keepsOpening}
 		for _, index := range omitted {
 			proposal.Splice.Omitted = append(proposal.Splice.Omitted, uint16(index))
 		}
 		sent := len(c.letters)
-		for _, message := range []*wire.Message{
-			{Parcel: &wire.Parcel{Position: position, Layout: whole(parcel)}}, {Proposal: proposal},
-			{Shard: &wire.Shard{Position: position, Data: rest}}, {Shard: &wire.Shard{Position: position, Ahead: true, Data: parcel}},
-		} {
+		for _, message := range inTwoParts(proposal, proposal.Header.Time+chain.Time(wrongBy), parcel, rest) {
 			if listener.hear(leader, message) != nil {
 				break
 			}
 		}
-		genuine := bytes.Equal(parcel, trueParcel) && bytes.Equal(rest, trueRest) && int(at) == len(rest) && len(omitted) == 0
+		genuine := bytes.Equal(parcel, trueParcel) && bytes.Equal(rest, trueRest) && keepsOpening && len(omitted) == 0
 		if genuine || len(c.letters) > sent {
 			require.NoError(t, listener.hear(leader, &wire.Message{WantCandidate: &wire.WantCandidate{Height: 4, Hash: proposal.Vote.Block}}))
-			require.Equal(t, body, c.open(c.letters[len(c.letters)-1]).Candidate.Body)
+			require.Equal(t, body.Encode(), c.open(c.letters[len(c.letters)-1]).Candidate.Body)
 		}
 		c.reach(5)
 	})
+}
+
+func TestAnEmptyChunkPromptsOneRequestForItsSendersStatus(t *testing.T) {
+	c := newCluster(t, 4)
+	chunk := &wire.Chunk{WantChunk: wire.WantChunk{Height: 2, Piece: 1}, Data: []byte{1}}
+	require.NoError(t, c.members[0].hear(1, &wire.Message{Chunk: chunk}))
+	require.Empty(t, c.letters)
+
+	chunk.Data = nil
+	require.NoError(t, c.members[0].hear(1, &wire.Message{Chunk: chunk}))
+	require.Len(t, c.letters, 1)
+	require.Equal(t, 1, c.letters[0].to)
+	c.step()
+	require.Len(t, c.letters, 1)
+	require.Contains(t, c.open(c.letters[0]).Status.Snapshots, uint64(2))
+	c.step()
+	require.Empty(t, c.letters)
 }
 
 func must[T any](value T, err error) T {
