@@ -28,6 +28,7 @@ const (
 	timeLiar        = "time liar"
 	censor          = "attendance censor"
 	thief           = "thief"
+	falsifier       = "falsifier"
 	badSyncPeer     = "bad sync peer"
 	snapshotDangler = "snapshot dangler"
 	garbler         = "garbage sender"
@@ -41,6 +42,7 @@ var allAdversaries = []adversary{
 	{timeLiar, true, lieAboutTime},
 	{censor, true, censorAttendance},
 	{thief, true, steal},
+	{falsifier, true, falsify},
 	{badSyncPeer, false, serveLies},
 	{snapshotDangler, false, dangleSnapshot},
 	{garbler, false, garble},

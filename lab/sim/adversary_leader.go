@@ -68,6 +68,19 @@ func steal(w *world, v *validator) cheat {
 	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
 }
 
+// falsify spoils a signature in its blocks' attendance.
+func falsify(w *world, v *validator) cheat {
+	propose := forger(v, func(offer *ledger.Offer, _ *ledger.Head) {
+		if offer.Attendance != nil {
+			spoiled := *offer.Attendance
+			spoiled.Signatures = slices.Clone(spoiled.Signatures)
+			spoiled.Signatures[w.rng.IntN(len(spoiled.Signatures))][0]++
+			offer.Attendance = &spoiled
+		}
+	})
+	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
+}
+
 // forger returns a function that sends a block of the cheat's own making in place of its engine's
 // proposal, and reports whether it could make one. Each position has one forgery.
 func forger(v *validator, alter func(*ledger.Offer, *ledger.Head)) func(*end, *wire.Proposal) bool {
@@ -103,13 +116,18 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 		return nil
 	}
 	p.world.reach("forged proposal")
-	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: executed.Hash})
+	header := executed.Block.Header
+	// Now and then it also misstates the outcome.
+	if p.world.chance(0.1) {
+		header.State[0]++
+	}
+	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: header.Hash()})
 	schedule := consensus.NewSchedule(c.genesis.Ledger, position.Height, head.NextSigners, head.Absent)
-	proposal := &wire.Proposal{Vote: vote, Header: executed.Block.Header}
+	proposal := &wire.Proposal{Vote: vote, Header: header}
 	return p.world.wrap(proposal, executed, len(schedule.Attending(0))-1)
 }
 
-// wrap returns the messages that carry a block. Half the time its transactions go ahead as a parcel,
+// wrap returns the messages that carry a block. Half the time its start goes ahead as a parcel,
 // which is now and then spliced wrongly or never sent.
 func (w *world) wrap(proposal *wire.Proposal, executed *ledger.Executed, relayers int) (messages []*wire.Message) {
 	position, body, cargo := proposal.Vote.Position, executed.Block.Body, spread.Entire
@@ -119,7 +137,7 @@ func (w *world) wrap(proposal *wire.Proposal, executed *ledger.Executed, relayer
 			messages = append(messages, &wire.Message{Shard: shard})
 		}
 	}
-	if txs := executed.Body.Txs; len(txs) > 0 && w.chance(0.5) {
+	if txs := executed.Body.Txs; w.chance(0.5) {
 		split, start, rest := w.rng.IntN(len(txs)+1), *executed.Body, *executed.Body
 		start.Txs, rest.Txs = txs[:split], txs[split:]
 		if proposal.Splice = (&wire.Splice{KeepsOpening: w.chance(0.75)}); proposal.Splice.KeepsOpening {
@@ -133,12 +151,12 @@ func (w *world) wrap(proposal *wire.Proposal, executed *ledger.Executed, relayer
 		switch w.rng.IntN(10) {
 		case 0:
 			proposal.Splice.KeepsOpening = !proposal.Splice.KeepsOpening
-		case 3:
-			announcement.Time = chain.Time(w.rng.Uint64N(2 * uint64(announcement.Time)))
 		case 1:
 			proposal.Splice.Omitted = []uint16{uint16(w.rng.IntN(4)), uint16(w.rng.IntN(4))}
 		case 2:
 			messages = messages[:w.rng.IntN(2)]
+		case 3:
+			announcement.Time = chain.Time(w.rng.Uint64N(2 * uint64(announcement.Time)))
 		}
 	}
 	rest := must(spread.Cut(body, relayers, cargo))

@@ -143,6 +143,11 @@ func checkCertified(b *block) error {
 	if !isQuorum(power, b.signers) {
 		return fmt.Errorf("its certificate holds only %d of %v", power, roster{b.signers})
 	}
+	if attendance := b.body.Attendance; attendance != nil {
+		if err := attendance.Verify(b.ledger.genesis.Domain, b.parent().signers); err != nil {
+			return fmt.Errorf("its attendance: %w", err)
+		}
+	}
 	return errors.Join(b.Verify(b.ledger.genesis.Domain, b.signers), b.ledger.decide(b.Header.Height, b.hash()))
 }
 

@@ -31,7 +31,9 @@ var bugs = []bug{
 	{"vote not flushed", "internal/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
 	{"synced block not verified", "internal/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/ledger/execute.go", "if !trust.Certified {", "if false {"},
-	{"parcel not verified", "internal/engine/ahead.go", "len(chain.VerifyTxs(unchecked)) > 0", "len(unchecked) < 0"},
+	{"parcel not verified", "internal/engine/ahead.go", "case len(bad) > 0:", "case len(bad) < 0:"},
+	{"parcel's attendance not verified", "internal/engine/build.go", "e.machine.CheckAttendance(offer.Attendance, e.trust()) == nil", "true"},
+	{"rebuilt header not compared", "internal/ledger/execute.go", "executed.Block.Header != wanted.Header || ", ""},
 	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
 
 	// Updates in order, and the lease.
