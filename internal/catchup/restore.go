@@ -52,6 +52,16 @@ func (r *restore) close() error {
 	return r.download.close()
 }
 
+// loseHelpers stops waiting for those who have dropped the snapshot, and reports whether none is left.
+func (r *restore) loseHelpers(sources []*source) (all bool) {
+	holds := holdsSnapshot(r.height)
+	if len(r.helpers) == 0 {
+		return !slices.ContainsFunc(sources, holds)
+	}
+	r.helpers = slices.DeleteFunc(r.helpers, func(helper *source) bool { return !holds(helper) })
+	return len(r.helpers) == 0
+}
+
 // advanceRestore moves a restore on, starting one if it is called for. restoring means that the
 // snapshot should soon be whole, so that fetching blocks meanwhile would be a waste.
 func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found, restoring bool, err error) {
@@ -61,9 +71,12 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 				from.snapshots = slices.DeleteFunc(from.snapshots, func(h uint64) bool { return h == r.height })
 			}
 		}
-		if s.restore, err = nil, r.close(); err != nil {
-			return Found{}, false, err
-		}
+		s.restore, err = nil, r.close()
+	} else if r != nil && r.loseHelpers(s.asker.sources) {
+		s.restore, err = nil, r.close()
+	}
+	if err != nil {
+		return Found{}, false, err
 	}
 	if s.restore == nil {
 		height := s.chooseSnapshot(head, now)

@@ -139,7 +139,16 @@ func TestAPeerThatDanglesASnapshotHoldsUpNoBlocks(t *testing.T) {
 
 func TestStrangersCannotOutvoteTheSnapshotThatValidatorsOffer(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, calmPlan(4, 0))
+	// In some of these runs the peers drop the snapshot while it is being fetched.
+	for seed := range uint64(24) {
+		restoreAmongStrangers(t, seed)
+	}
+}
+
+func restoreAmongStrangers(t *testing.T, seed uint64) {
+	calm := calmPlan(4, 0)
+	calm.seed = seed
+	s := newScript(t, calm)
 	victim := s.nodes[0]
 	victim.kill()
 	s.grow(s.provider(), 6*s.plan.snapshotStep)
