@@ -37,6 +37,9 @@ const (
 	// stuckAfter is how long blocks may fail to come before any later snapshot will do, and how
 	// long a snapshot may fail to come before another is tried.
 	stuckAfter = 5 * time.Second
+	// giveUpEvery spaces the restores that end because their snapshot was dropped. Each new one may
+	// check again all that has been fetched, and a peer can withdraw and renew an offer at will.
+	giveUpEvery = 2 * time.Second
 	// blocksWait is how long chunks have the links to themselves. It runs once until a snapshot is
 	// whole, so a peer that offers snapshots and never delivers cannot keep blocks from coming.
 	blocksWait = 10 * time.Second
@@ -72,7 +75,8 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 			}
 		}
 		s.restore, err = nil, r.close()
-	} else if r != nil && r.loseHelpers(s.asker.sources) {
+	} else if r != nil && now >= s.mayGiveUpAt && r.loseHelpers(s.asker.sources) {
+		s.mayGiveUpAt = now + giveUpEvery
 		s.restore, err = nil, r.close()
 	}
 	if err != nil {
@@ -99,6 +103,9 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 		err = fmt.Errorf("fetching the state of block %d: %w", r.height, err)
 	}
 	s.asker.wakeBy(r.progressAt + stuckAfter)
+	if now < s.mayGiveUpAt {
+		s.asker.wakeBy(s.mayGiveUpAt)
+	}
 	if restoring = r.chunks != nil && now < s.blocksResumeAt; restoring {
 		s.asker.wakeBy(s.blocksResumeAt)
 	}

@@ -50,6 +50,8 @@ type Sync struct {
 	restore *restore
 	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
 	blocksResumeAt time.Duration
+	// mayGiveUpAt is when a restore may next be ended before it is stuck.
+	mayGiveUpAt time.Duration
 	// head is the height of the node's head, and behindSince when it was first seen to trail there.
 	head        uint64
 	behindSince time.Duration
