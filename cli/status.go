@@ -225,7 +225,8 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 	for _, l := range ledgers {
 		switch {
 		case l.State == api.StateHalted:
-			fmt.Fprintf(w, "%s: its lease ended at %v. It resumes by itself when a relay brings the provider's updates.\n", l.Name, l.LeaseEnd)
+			fmt.Fprintf(w, "%s: its lease ended at %v. Unless it is retired, it resumes when a relay brings the provider's updates.\n",
+				l.Name, l.LeaseEnd)
 		case l.Problem != "" && l.State != api.StateLaunching:
 			fmt.Fprintf(w, "%s: %s\n", l.Name, console.Text(l.Problem))
 		case l.State == api.StateStalled:

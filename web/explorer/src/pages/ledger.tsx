@@ -26,8 +26,8 @@ export function LedgerPage({ ledger }: { ledger: Ledger }) {
       </Heading>
       {state === "halted" && (
         <Notice>
-          Its lease has run out, so it takes no transactions. It resumes by itself when a relay brings news of the
-          provider.
+          Its lease has run out, so it takes no transactions. It resumes when a relay brings news of the provider,
+          unless the provider has retired it.
         </Notice>
       )}
       {node?.problem && <Notice>The node reports: {node.problem}</Notice>}
