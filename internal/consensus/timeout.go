@@ -38,6 +38,9 @@ func (r *Rules) timeout() time.Duration { return 3 * r.proposalWait() }
 // deadline is when to give up on the current round.
 func (r *Rules) deadline(s Situation) time.Duration {
 	switch {
+	case r.current.proposal != nil && s.Leader == Gone:
+		// Collectors can still finish the round, but what the leader had not sent will never come.
+		return r.current.start + r.proposalWait()
 	case r.current.proposal != nil:
 		return r.current.start + r.timeout()
 	case s.Leader == Gone:

@@ -70,3 +70,18 @@ func TestNoGapPassesThreeAndAHalfSecondsWhenThreeTenthsFreeze(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatDiesBetweenItsProposalAndItsShardsIsSoonSkipped(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, widePlan(10))
+	c := s.provider()
+	s.grow(c, 1)
+	stop := s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool { return m.Shard != nil })
+	leader := s.nextProposal(c)
+	since := s.now
+	s.pass(s.plan.latency * 3 / 2)
+	leader.kill()
+	stop()
+	s.grow(c, 1)
+	require.Less(t, s.now-since, 1500*time.Millisecond)
+}
