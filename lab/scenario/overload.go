@@ -19,9 +19,10 @@ import (
 )
 
 var overload = &Scenario{
-	Name:            "overload",
-	Summary:         "one sender floods a consumer with ten times what its blocks can hold",
-	sizes:           Sizes{Validators: 4, Consumers: 1, Duration: 2 * time.Minute},
+	Name:    "overload",
+	Summary: "one sender floods a consumer with ten times what its blocks can hold",
+	// A node remembers ids for so long, so its memory is compared only once they have filled up.
+	sizes:           Sizes{Validators: 4, Consumers: 1, Duration: 3 * chain.MaxTxLifetime.Std()},
 	leastValidators: 4,
 	prepare: func(o *devnet.Options, _ Sizes) {
 		o.Settings.BlockInterval = overloadInterval
