@@ -37,6 +37,9 @@ later rounds' ones.
 The first parcel had to appear in the body unchanged. One transaction that expired in those 150 ms would then
 have voided it, and anyone could have sent one in every block. A proposal now lists what it left out.
 
+The parcel now leaves 200 ms ahead, and every validator runs it as well as checking it;
+[wide-network.md](wide-network.md#sixth-running-the-block-before-it-is-proposed) has that step.
+
 Entry nodes sending their own transactions to everyone would save a further hop. It was not built: a node
 with a tenth of the traffic would upload 4 MB a second for one ledger.
 

@@ -69,7 +69,7 @@ With its home in memory (`TMPDIR=/dev/shm`) the same build kept one block a seco
 
 ## Where it stands
 
-The busy target is met. The `baseline` tag, commit 76b7641 and CometBFT ran in turn, three times each, with
+The busy target is met. The baseline (`1f1daad`), commit 76b7641 and CometBFT ran in turn, three times each, with
 10,000 accounts. Harbor's wait ends at a verified receipt, and CometBFT's at the commit on its entry node.
 
 | | p99, ms | A consumer node, ms/s |
@@ -94,6 +94,10 @@ The same release later kept one block a second on disk on another machine of tha
 fifth of it idle. So the target lies within the spread between machines. On a quiet one, `f39d0e8` gave 0.77, 0.77
 and 0.83, which is below the runs above. The baseline was also 3% dearer there than before, and the busy node 13%;
 the two builds were not run in turn, so a small loss since 76b7641 is not ruled out.
+
+The work for the wide network left this much as it was: `5232933` made 0.73, 0.80 and 0.83 blocks a second. Busy, in turn with
+the baseline's 1,463, 1,463 and 1,503 ms, it gave 1,287, 1,303 and 1,311. `3c22c58` gave 1,287, 1,311 and 1,327 against
+1,479, 1,495 and 1,543, and [the manual](../docs/performance.md#one-machine) has its runs beside CometBFT.
 
 ## Wrong guesses
 

@@ -4,12 +4,12 @@ The goal is a p99 of 1.5 s with one-second blocks. A transaction waits up to a s
 so everything else must fit in about 450 ms: reaching the leader, spreading the block, running it twice and
 two phases of votes. The round trips are 80, 150 and 200 ms.
 
-The starting design is the tag `baseline`, commit `1f1daad`. On one machine it saved 2,000 tx/s with a p99 of
+The starting design, called the baseline, is commit `1f1daad`. On one machine it saved 2,000 tx/s with a p99 of
 1,087 ms at 4 validators, and 1,479 ms at 150.
 
 ## How it was measured, and what that leaves out
 
-150 separate machines could not be had. The first two steps were timed in emulation: `lab/regions` joins three
+At first 150 separate machines could not be had. The first two steps were timed in emulation: `lab/regions` joins three
 network namespaces through a program that delays packets, and `scripts/three-regions.sh` runs a network across
 them. TCP's windows and round trips are real. Loss, bandwidth, and a validator's own cores are not.
 
@@ -18,7 +18,7 @@ The first attempt ran 150 validators, for twelve minutes, and measured nothing: 
 The emulated comparisons are therefore at 60 validators of equal stake, one consumer at 2,000 tx/s, three runs of
 20 s each in turn, on a shared machine at `76b7641`. With eight queues it later carried 150, at a p99 of 1,567 ms.
 
-From the third step on, the runs are on up to 70 separate virtual machines, whose links are tunnels that use
+From the third step on, the runs are on up to 70 separate virtual machines, and from the fifth on 150, whose links are tunnels that use
 their cores. Each run drew a new placement of stake, which alone moves p99 by 150 ms, so only runs that share a
 placement compare.
 
@@ -90,8 +90,8 @@ it waits (`86b447c`). On one placement, before and after, in ms after the block 
 | Provider, before | 43, 118 | 289, 389 | 379, 479 | |
 | Provider, after | 12, 51 | 252, 321 | 339, 407 | |
 
-Voters could do the same for about 20 ms more. They would need the block's time, attendance and packets inside the
-parcel, which changes the wire and makes all validators upgrade together, so it was not built.
+Voters could do the same, we thought for about 20 ms more. They would need the block's time, attendance and packets inside
+the parcel, which changes the wire and makes all validators upgrade together, so it was put off until the sixth step.
 
 An independent review found two faults in the first version. It judged the lease by the early stamp, where
 voters use their clocks. And it fixed attendance 150 ms early, which cut the wait that protects a distant
@@ -99,6 +99,74 @@ validator from a downtime ban. In both cases the leader now builds afresh.
 
 Five minutes gave 1,479 ms before those fixes, and 1,575 ms after them and the next step. The second run had another
 placement, and its machines lost five times as much time to their hosts. We could not tell which of the three it was.
+
+With 150 validators on 64 machines and one loaded consumer, the design so far gave 1,327, 1,383 and 1,495 ms, in
+turn with the baseline's 1,503, 1,567 and 1,711. A node took 70 to 73 ms/s against 94 to 96. The baseline was never run at full scale.
+
+## Fifth: the busiest machines, at full scale
+
+Then all of it ran: 150 four-core machines, 1,950 nodes, 26,000 tx/s. These are short runs on one placement, with
+the p99 of the best ledger and of the worst:
+
+| | p99, ms | The median validator, cores |
+| --- | --- | --- |
+| Lightly loaded ledgers | 1,311 to 1,391 | |
+| Two thirds of the load, at `22714e2` | 1,375 to 1,399 | 0.87 |
+| All of it | 1,455 to 1,575 | 1.19 |
+| **The leader checks forwards in batches, and broadcasts to the largest validators first** (`9da4ba4`) | 1,431 to 1,535 | 1.19 |
+
+So distance leaves 100 to 200 ms, and load takes it. The late blocks were those of the largest validators. They lead most
+often, a leader handles about 1,000 small messages in its second, and each of those also costs the machine a trip through
+its tunnel. The median machine had 2.4 of its 4 cores busy, 1.1 of them for tunnels.
+
+## Sixth: running the block before it is proposed
+
+What was left to win was smaller than the difference between two runs. So each variant below was compared with its
+alternative within one run, on the same machines. The figures are ms from when a block was due until it was final, as median and
+90th percentile.
+
+| | Without | With |
+| --- | --- | --- |
+| **Every voter runs the parcel while it waits** (`3185142`) | 332, 435 | 297, 394 |
+| The same, on the ledgers of items, which are the dearest to run | 361, 458 | 317, 426 |
+| **The leader sends certificates only to those who ask** (`7941833`) | 324, 428 | 305, 404 |
+
+| The parcel leaves this much ahead | 150 ms | **200 ms** | 250 ms |
+| --- | --- | --- | --- |
+| Final | 307, 408 | 296, 386 | 289, 388 |
+
+A longer lead did nothing until voters ran the parcel. It has a price, since the parcel closes the block to packets: at 250 ms
+a stake change took 3.1 to 3.3 s to reach every consumer. Running early costs about 5% more processor time, and it took
+version 2 of the peer links. We chose the wait over the core, since the core was out of reach either way.
+
+The two runs of five minutes came after this, on two new placements, and **both were worse than the short runs**: 1,647 and
+1,767 ms, at 1.30 and 1.37 cores. [The manual](../docs/performance.md#three-regions) has them. The first had its two largest
+validators in the far region. We also found only afterwards that the machines had no NTP, and that in 75 minutes their clocks
+had drifted from within 10 ms to between −113 and +111. A leader proposes by its own clock, so that goes straight into the
+wait. For the second we set the clocks, and its median was about 50 ms lower. But one of its machines lost a fifth of its time to its host, and the tail grew.
+
+One core is further off than the wait. Signatures and running blocks are two thirds of a node, and
+[signatures.md](signatures.md) and [running-blocks.md](running-blocks.md) say what was tried and turned down.
+
+## When validators fail
+
+With 150 validators on 64 machines, one ledger stopped for 5.9 s when 30% froze. We guessed at several frozen leaders in a row.
+The simulator showed otherwise. A leader froze just after its proposal, and its voters waited for a certificate that only it
+would send. The slow block then made the next timeout four times as long. Now voters ask other collectors,
+patience grows by half at most, and quiet leaders share one wait (`dd9f773`). Over 600 seeds of 40 validators, the longest gap
+fell from 6.6 s to 3.1.
+
+At full scale it was still 4.9 s, twice, and 8.8 s in a traced run. The simulator does not charge for processor time, and
+that is what ran out. With 70% left, no quorum forms without the largest validator, which now also leads 19% of the blocks.
+Its machine was 90% busy, and its host took the rest. We suspected the pulls of missing shards and the extra requests for certificates, but
+scaling those changed nothing. The next thing to try is for entry nodes to hold their forwards a little longer, so that a leader gets fewer and larger ones.
+
+Killing the largest validator once left a gap of 4.1 s on the provider. The timing fits a death between the proposal and the
+shards, where a round waited out its whole timeout although the leader's links had closed. `ea40fe6` waits a third as long.
+A test in the simulator fails without it, and it has not been timed on machines.
+
+In the evidence flood, emulation showed the banned validator's own nodes, now outside the set, fetching each block from a distant peer while
+their clients waited. They now use nearby ones (`dd9f773`). At full scale twelve ledgers then stayed within 10%, and one rose by 82%.
 
 ## Still open: 20,000 tx/s
 
@@ -115,10 +183,25 @@ The placements differ, so this ranks the last two and only suggests the rest. Th
 of busy nodes in the far region. Blocks of this size are final after 500 to 800 ms, which leaves two or three round trips
 to move a backlog over a connection that has been idle. What misses one block is sent again by its client after
 2 s, and the leader was checking every copy on the one thread that also builds. Sending in advance addressed the
-first cause while the second still bound. The two were not tried together, and that is the next thing to try.
+first cause while the second still bound. The two had not been tried together.
 
 The review of `ccd2a5c` found that after a skipped round a background check always missed the block, and that
-such checks had no bound across rounds. `816be01` mends both, and was not timed at this rate.
+such checks had no bound across rounds. `816be01` mends both.
+
+Two designs for the backlog were then built. In one, a busy node sends to the leader that it expects next, during the votes
+(`dd9f773`). In the other it shares its transactions with nearby validators, whose connections carry part of them (`22714e2`).
+
+| p99, ms | 24 validators in emulation, two runs | 150 machines | The same at 13,000 tx/s |
+| --- | --- | --- | --- |
+| Neither | 4,639, 4,063 | 9,500, in one share of the load | |
+| **Sending to the next leader** | 2,143, 3,215 | 12,000; and 6,100 in one share | 1,503 |
+| Both | 1,959, 2,007 | 15,200 | |
+| Sharing alone | | | 1,503 |
+
+**Emulation misled us.** There sharing won. On machines it turned a few large forwards into many tiny ones, which the
+leader checked one at a time. `9da4ba4` batches those, and the rate still did not hold: `673fd71` gave 17 s. The limit is no longer the
+backlog but the block, which takes 0.9 to 1.7 s to become final, so that any delay is never made up. Four threads in place of two for Quill's nodes gave 4.0 s, with sharing.
+Below that limit the two designs tied, so the smaller stayed, and `673fd71` removed sharing.
 
 ## Wrong guesses
 
@@ -131,12 +214,14 @@ such checks had no bound across rounds. `816be01` mends both, and was not timed 
 - **That a shorter block interval shortens the wait.** At 10 ms, the two near regions made five blocks a second
   without the third, which fell behind. Their own p99 was 1.9 s, most likely because a leader has had its turn
   before a distant node's forward arrives. It was not traced.
+- **That clocks which agree at the start of a run go on agreeing.**
+- **That 150 validators would each be cheaper than 43,** since each leads less often and serves fewer clients. Four loaded
+  ledgers on shared machines, scaled to 13, gave 1.06 cores. The real thing took 1.19 to 1.37, as much as with 43.
 - **That one run could play two scenarios.** With `retire_after` at 30 s for the slow consumer, the evidence
   flood's 20 s without relays retired all twelve consumers, as the rules say it must.
 
 ## Not known
 
-How 150 validators with a machine each do at full load. Why one ledger of 13 stopped for 5.9 s when 30% of 150
-validators froze; several frozen leaders in a row would explain it. Why an evidence flood, or 100,000 withdrawals,
-slows ledgers that it does not touch; three validators to a machine leave little to absorb either. [one-machine.md](one-machine.md), [signatures.md](signatures.md) and
-[running-blocks.md](running-blocks.md) follow the processor time.
+What the wait is on machines with real network cards, kept clocks and cores of their own. Why two ledgers stalled over
+20 s after the largest validator was killed, and why one consumer's p99 rose in the evidence flood; it had
+already reached 2.3 s once before the flood. [one-machine.md](one-machine.md) follows the processor time further.
