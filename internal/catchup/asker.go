@@ -108,6 +108,10 @@ func (a *asker) hasAsked(r request) bool {
 	return slices.ContainsFunc(a.questions, func(q *question) bool { return q.request == r })
 }
 
+func (a *asker) hasChunkFrom(s *source) bool {
+	return slices.ContainsFunc(a.questions, func(q *question) bool { return q.source == s && q.chunk.Piece > 0 && q.message != nil })
+}
+
 func (a *asker) wakeBy(at time.Duration) { a.wake = min(a.wake, at) }
 
 func (a *asker) bench(s *source) {

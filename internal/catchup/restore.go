@@ -56,12 +56,13 @@ func (r *restore) close() error {
 }
 
 // loseHelpers stops waiting for those who have dropped the snapshot, and reports whether none is left.
-func (r *restore) loseHelpers(sources []*source) (all bool) {
+// One whose answer has come stays, since that may be the last chunk.
+func (r *restore) loseHelpers(a *asker) (all bool) {
 	holds := holdsSnapshot(r.height)
 	if len(r.helpers) == 0 {
-		return !slices.ContainsFunc(sources, holds)
+		return !slices.ContainsFunc(a.sources, holds)
 	}
-	r.helpers = slices.DeleteFunc(r.helpers, func(helper *source) bool { return !holds(helper) })
+	r.helpers = slices.DeleteFunc(r.helpers, func(helper *source) bool { return !holds(helper) && !a.hasChunkFrom(helper) })
 	return len(r.helpers) == 0
 }
 
@@ -75,7 +76,7 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 			}
 		}
 		s.restore, err = nil, r.close()
-	} else if r != nil && now >= s.mayGiveUpAt && r.loseHelpers(s.asker.sources) {
+	} else if r != nil && now >= s.mayGiveUpAt && r.loseHelpers(&s.asker) {
 		s.mayGiveUpAt = now + giveUpEvery
 		s.restore, err = nil, r.close()
 	}

@@ -34,6 +34,20 @@ func TestAPeerThatKeepsWithdrawingItsSnapshotCannotMakeANodeSpin(t *testing.T) {
 	require.LessOrEqual(t, manifests, int(l.now/time.Second))
 }
 
+func TestALastChunkCountsThoughItsSourceHasJustDroppedTheSnapshot(t *testing.T) {
+	h := newHistory(t)
+	var l *laggard
+	l = newLaggard(t, h, 4, func(m *wire.Message) *wire.Message {
+		if m.Chunk != nil && m.Chunk.Piece > 0 {
+			l.OnStatus(peer.ID{}, &wire.Status{First: 1, Final: h.top()}, 1000)
+		}
+		return m
+	})
+	l.OnStatus(peer.ID{}, &wire.Status{First: h.top(), Final: h.top(), Snapshots: []uint64{h.top()}}, 1000)
+	require.True(t, l.run())
+	require.Equal(t, 1, l.jumps)
+}
+
 func TestASnapshotThatItsSourceHasDroppedIsGivenUpAtOnce(t *testing.T) {
 	h := newHistory(t)
 	l := newLaggard(t, h, 4, honest)
