@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"harbor/client"
 	"harbor/internal/devnet"
 	"harbor/internal/provider"
+	"harbor/internal/supervisor"
 	"harbor/lab/figures"
 	"harbor/lab/load"
 	"harbor/lab/netview"
@@ -21,7 +23,7 @@ import (
 var overload = &Scenario{
 	Name:    "overload",
 	Summary: "one sender floods a consumer with ten times what its blocks can hold",
-	// A node remembers ids for so long, so its memory is compared only once they have filled up.
+	// The first third is left out, since a node's record of ids and its caches are still filling.
 	sizes:           Sizes{Validators: 4, Consumers: 1, Duration: 3 * chain.MaxTxLifetime.Std()},
 	leastValidators: 4,
 	prepare: func(o *devnet.Options, _ Sizes) {
@@ -35,8 +37,10 @@ const (
 	// overloadInterval lowers a ledger's capacity until one machine can sign ten times as much.
 	overloadInterval = 10 * chain.Second
 	overloadRate     = 10 * chain.MaxBlockTxs * float64(chain.Second) / float64(overloadInterval)
-	// memoryRise is how much a node's peak memory may grow from the second third of the flood to the last.
-	memoryRise = 1.25
+	// From the flood's second third to its last, the peak of resident memory and the mean heap may grow so much.
+	// The heap is the steadier, and so shows a smaller leak.
+	residentRisePercent = 15
+	heapRisePercent     = 13
 )
 
 func playOverload(s *stage) error {
@@ -83,16 +87,14 @@ func (s *stage) underFlood(victim netview.Ledger, offender string, from time.Tim
 	if err != nil {
 		return err
 	}
-	var peaks [2]uint64
+	var thirds [2]memory
 	var watch errgroup.Group
 	watch.Go(func() error {
 		for elapsed := time.Since(from); elapsed < 3*third; elapsed = time.Since(from) {
 			for _, node := range nodes {
-				_, memory, err := usage.Of(node.PID)
-				if err != nil {
+				if err := thirds[elapsed/third-1].sample(s.ctx, node); err != nil {
 					return fmt.Errorf("the memory of %s of %s cannot be read: %w", node.Ledger, node.Validator, err)
 				}
-				peaks[elapsed/third-1] = max(peaks[elapsed/third-1], memory)
 			}
 			if err := s.sleep(500 * time.Millisecond); err != nil {
 				return err
@@ -103,10 +105,30 @@ func (s *stage) underFlood(victim netview.Ledger, offender string, from time.Tim
 	if err := cmp.Or(s.expectDeliveries(victim, offender), watch.Wait()); err != nil {
 		return err
 	}
-	s.expectPace(float64(peaks[1]) <= memoryRise*float64(peaks[0]),
-		"a node's peak memory was %d MiB in the flood's second third and %d MiB in its last (bound: 25%% more)", peaks[0]>>20, peaks[1]>>20)
+	expectFlat := func(what string, before, after, percent uint64) {
+		s.expectPace(after*100 <= before*(100+percent),
+			"a node's %s was %d MiB in the flood's second third and %d MiB in its last (bound: %d%% more)", what, before>>20, after>>20, percent)
+	}
+	expectFlat("peak memory", thirds[0].peak, thirds[1].peak, residentRisePercent)
+	expectFlat("mean heap", thirds[0].meanHeap(), thirds[1].meanHeap(), heapRisePercent)
 	return nil
 }
+
+// memory sums up the samples of some nodes.
+type memory struct{ peak, heaps, samples uint64 }
+
+func (m *memory) sample(ctx context.Context, node supervisor.Node) error {
+	_, resident, err := usage.Of(node.PID)
+	if err != nil {
+		return err
+	}
+	// The collector's goal is a multiple of what was live, so garbage does not move it.
+	heap, err := usage.Metric(ctx, node.API, "go_memstats_next_gc_bytes")
+	*m = memory{max(m.peak, resident), m.heaps + uint64(heap), m.samples + 1}
+	return err
+}
+
+func (m *memory) meanHeap() uint64 { return m.heaps / max(m.samples, 1) }
 
 func (s *stage) expectDeliveries(victim netview.Ledger, offender string) error {
 	staked, err := s.do(order(s.operators[0], provider.Delegate.With(provider.StakeChange{Validator: devnet.Name(0), Amount: 12_345})))

@@ -118,7 +118,7 @@ func sampleAll(ctx context.Context, processes []supervisor.Node) []sample {
 			s := &samples[i]
 			s.Node, s.at = process, time.Now()
 			if s.cpuSeconds, s.memory, s.err = Of(process.PID); s.err == nil && process.API != "" {
-				s.peerOut, s.err = peerBytesSent(ctx, process.API)
+				s.peerOut, s.err = Metric(ctx, process.API, "harbor_peer_sent_bytes_total")
 			}
 			return nil
 		})
@@ -137,12 +137,10 @@ func Of(pid int) (cpuSeconds float64, memoryBytes uint64, _ error) {
 	return stat.CPUTime(), uint64(stat.ResidentMemory()), err
 }
 
-var (
-	metricsClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	peerSent      = regexp.MustCompile(`(?m)^harbor_peer_sent_bytes_total\S* (\S+)$`)
-)
+var metricsClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func peerBytesSent(ctx context.Context, api string) (float64, error) {
+// Metric reads one of a node's metrics.
+func Metric(ctx context.Context, api, name string) (float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, api+"/metrics", nil)
 	if err != nil {
 		return 0, err
@@ -152,9 +150,9 @@ func peerBytesSent(ctx context.Context, api string) (float64, error) {
 		return 0, err
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, 4<<20))
-	match := peerSent.FindSubmatch(text)
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + `(?:{\S*})? (\S+)$`).FindSubmatch(text)
 	if err := errors.Join(err, response.Body.Close()); err != nil || match == nil {
-		return 0, errors.Join(err, errors.New("the node's metrics have no count of bytes sent"))
+		return 0, errors.Join(err, fmt.Errorf("the node's metrics have no %s", name))
 	}
 	return strconv.ParseFloat(string(match[1]), 64)
 }
