@@ -97,7 +97,8 @@ the two builds were not run in turn, so a small loss since 76b7641 is not ruled 
 
 The work for the wide network left this much as it was: `5232933` made 0.73, 0.80 and 0.83 blocks a second. Busy, in turn with
 the baseline's 1,463, 1,463 and 1,503 ms, it gave 1,287, 1,303 and 1,311. `3c22c58` gave 1,287, 1,311 and 1,327 against
-1,479, 1,495 and 1,543, and [the manual](../docs/performance.md#one-machine) has its runs beside CometBFT.
+1,479, 1,495 and 1,543, and then 1,311 three times against 1,495, 1,511 and 1,519, beside CometBFT's 3,764, 4,198 and 5,652.
+[The manual](../docs/performance.md#one-machine) has the newest runs.
 
 ## Wrong guesses
 
