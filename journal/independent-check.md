@@ -58,7 +58,8 @@ validator crashes. There is one standby, whom stake moves in and out of the set.
 | The same, after the fix | 124,269 | 1,022 | 229,996 | 52,498 | Passed |
 | `-seed 5 -validators 7 -duration 4m30s`, after the fix | 130,936 | 1,039 | 233,481 | 51,152 | Passed |
 
-Seed 8 passed too, at `31294f9`, after the last change to the product. All of these ran on one machine. At `a7e91fb` the witness also recorded four validators on separate machines for 85 s,
+Seed 8 passed too, at `31294f9`. At `63df1c7`, after the last change to the product, so did seeds 4107277882 and
+3567191045, the second with `-rate 1500` and 1.3 million transactions. All of these ran on one machine. At `a7e91fb` the witness also recorded four validators on separate machines for 85 s,
 under 300 tx/s on each of four ledgers. One machine lost power with its unflushed writes, then all four at once; they were
 split two and two; one clock jumped 20 s ahead and back; one lost its whole home; and all lost power again. All 16
 checks held over 27,362 calls and 12,430 receipts, and the audit found all 96,000 of the load's receipts. That run was too
@@ -84,6 +85,22 @@ schedule passed.
   it has not caught up. Only an answer to `min_height` is promised not to be older, so this asked for more
   than the manual gives. Such heights are now counted apart, and a caught-up node must be back at its highest.
   It was the same replay that made `expired` go back, so the first complaint had been a hint.
+
+## Where the overload scenario was wrong
+
+It compared a node's peak memory in the second and last thirds of two minutes, and allowed 25% more. It failed now and then, on
+old code and new. We blamed the two minutes' record of ids, and made the run three times as long. A check by a model that had not
+made that change showed that the ids are only a third of the warm-up, which takes nearer four minutes, and that the longer test was
+the weaker. Leaks were planted to tell:
+
+| Runs that failed | Clean | 128 bytes leak with each transaction | Ids are never forgotten |
+| --- | --- | --- | --- |
+| 2 minutes, 25% | 4 of 9 | 3 of 3 | 2 of 3 |
+| 6 minutes, 25% (`3c22c58`) | 0 of 6 | 0 of 3 | 0 of 2 |
+| **6 minutes, 15%, and 13% on the mean heap** | 0 of 11 | 7 of 7 | 7 of 7 |
+
+The heap does the work: clean runs rose by 9% at most, and leaking ones by 17% at least. It is averaged over the nodes, so a leak on
+just one of them must be four times as large to show.
 
 ## Tried by hand
 

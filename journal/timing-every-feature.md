@@ -55,6 +55,9 @@ a bare map with the same churn grew from 28 to 48 MiB in the same minutes, and s
 hours' worth. Rebuilding the map now and then would save that, for a pause in some block, and was not done. In the last
 25 minutes two nodes were level, and two took one more step of about 10 MiB, which was not traced.
 
+An hour at `3c22c58` stayed between 208 and 212 MiB. Its processor time rose from 85 to 136 ms/s in the last twenty minutes, which looked like
+ageing. But a fresh devnet, loaded beside that one straight afterwards, took the same 150 ms/s: it was the machine.
+
 ## Disk
 
 A block of 2,000 payments takes 467 KB: 286 of transactions, 172 of results and 8 of fingerprints. The results look

@@ -107,7 +107,7 @@ func (s *stage) underFlood(victim netview.Ledger, offender string, from time.Tim
 	}
 	expectFlat := func(what string, before, after, percent uint64) {
 		s.expectPace(after*100 <= before*(100+percent),
-			"a node's %s was %d MiB in the flood's second third and %d MiB in its last (bound: %d%% more)", what, before>>20, after>>20, percent)
+			"the nodes' %s was %d MiB in the flood's second third and %d MiB in its last (bound: %d%% more)", what, before>>20, after>>20, percent)
 	}
 	expectFlat("peak memory", thirds[0].peak, thirds[1].peak, residentRisePercent)
 	expectFlat("mean heap", thirds[0].meanHeap(), thirds[1].meanHeap(), heapRisePercent)
