@@ -51,7 +51,7 @@ func TestClaimForAnotherLedgerCannotBeReused(t *testing.T) {
 
 func TestHelloKeepsItsBytes(t *testing.T) {
 	hello := encodeHello(testDomain, ID{7}, []chain.PrivateKey{chain.KeyFromSeed([32]byte{9})})
-	const want = "0182" +
+	const want = "0282" +
 		"01000000000000000000000000000000000000000000000000000000000000000301" +
 		"bb5c672482b0dcca91a21a4ed63b15afde8aa1378da72cd01b349589d6e7dd6a" +
 		"dabe053137b5d8720036a3d7c21c8ad7631b0dada2a0b546e004bcd0985c010f" +
