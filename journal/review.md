@@ -84,7 +84,5 @@ take a shared resource for nothing.
   nodes could run that block but not fetch it with its results.
 - A checkpoint from a consumer's header is dated by that header, and not by its P. Ignoring such headers
   would expire the checkpoint of a client that only reads one quiet consumer. `docs/promises.md` says so.
-- A node weighs offers of snapshots by power in the set that it knows. If none of its honest peers is in that set, a
-  stranger that keeps offering snapshots and never delivers can stall its restore. Blocks still come, where peers have them.
 - Many slow readers can each hold a page of blocks in a node's memory for up to 50 s. Only the number of
   calls bounds that.

@@ -50,6 +50,14 @@ seed. Each now has a test that fails without the fix.
    kept offering height 10^9 held a wiped node off every real snapshot. Offers and manifests are now
    weighed by stake in the node's own set.
 
+## Chasing snapshots
+
+A node waited 5 s for a snapshot that its peers had already replaced, and by then the next could be gone too. A test failed on
+33 of 200 seeds, and on none once the node gave up as soon as no source held the snapshot (`6750c2d`). That fix needed two more.
+A peer that withdrew and renewed its offer made the node start afresh every few round trips, so it gives up at most every 2 s
+(`921e8a2`). And a last chunk that came together with the withdrawal was thrown away, so a source whose answer has come is kept (`ee172fd`).
+With three unreliable peers, 150 of 150 seeds then finished within a minute, against 148. A chunk that comes just after the withdrawal is still lost.
+
 ## Wrong guesses
 
 - One seed in 8,000 ended with a node that lacked block 1, and I took it for a bug in fetching old
@@ -69,6 +77,6 @@ seed. Each now has a test that fails without the fix.
 - A leader that withholds its shards and certificates, and reveals them just in time, is never skipped, and
   its slow blocks raise everyone's patience. In seed 30858 of an early version, with a fifth of the power,
   it made the blocks that it led take 3 to 5 s. Nothing punishes that.
-- If no validator of a node's own set offers a snapshot, strangers and newer validators weigh the same.
-  Blocks still come.
+- If no validator of a node's own set offers a snapshot, strangers and newer validators weigh the same, so
+  one stranger can stall its restore. Blocks still come.
 - The timeout of a round with a proposal grows to 30 s, so recovery after a long-contested height can take that long.

@@ -168,6 +168,11 @@ A test in the simulator fails without it, and it has not been timed on machines.
 In the evidence flood, emulation showed the banned validator's own nodes, now outside the set, fetching each block from a distant peer while
 their clients waited. They now use nearby ones (`dd9f773`). At full scale twelve ledgers then stayed within 10%, and one rose by 82%.
 
+We tried to find that rise on one machine. With 10 validators and all 13 ledgers at full load, p99 rose by under 2% in two runs. With 150
+validators, 6 consumers and 100 tx/s it went from 1.1 s to 2.9 and 2.8, but only for the 3 s in which the scenario restarts all 150
+provider nodes on the same 32 cores. Without the restart it rose by under 1% in three runs. So neither the copies nor the ban cost
+anything there. That slowed every ledger at once, where at full scale one stood out, so it does not explain the 82%.
+
 ## Still open: 20,000 tx/s
 
 Emulation gave 2.7 s with 7 validators and 1.7 to 2.5 s with 16. On 43 machines, with the other ledgers at 200:
