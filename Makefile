@@ -27,7 +27,7 @@ race:
 
 # The model of the consensus rules. It needs Spin and a C compiler.
 model:
-	model/check.sh
+	internal/consensus/model/check.sh
 
 lint: $(LINT_DIR)/golangci-lint
 	go vet ./...

@@ -7,7 +7,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 var alice, bob = chain.Address{1}, chain.Address{2}

@@ -14,10 +14,10 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/codec"
-	"harbor/internal/consumer"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 const accounts, blockTxs = 1_000_000, 2000

@@ -3,7 +3,7 @@ package cli
 import (
 	"harbor/apps/lending"
 	"harbor/chain"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // An addressBook holds the names by which a person knows some accounts.

@@ -10,7 +10,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/sleep"
 )
 

@@ -14,7 +14,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // applicationOf returns the application that a ledger runs, if this program holds it.

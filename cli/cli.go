@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/app"
-	"harbor/internal/console"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/console"
+	"harbor/internal/host/supervisor"
 )
 
 // Main runs the command that the process's arguments name, and exits. The program can run the

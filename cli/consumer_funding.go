@@ -11,10 +11,10 @@ import (
 	"harbor/app"
 	"harbor/apps/lending"
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/disk"
-	"harbor/internal/firststate"
-	"harbor/internal/grants"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/genesis/grants"
+	"harbor/internal/host/console"
+	"harbor/internal/storage/disk"
 )
 
 // A funding is the flags that say what a new ledger starts with.

@@ -14,8 +14,8 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 )
 
 // A launch is one run of `consumer launch`.

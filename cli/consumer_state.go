@@ -14,12 +14,12 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/internal/disk"
-	"harbor/internal/firststate"
-	"harbor/internal/home"
-	"harbor/internal/provider"
-	"harbor/internal/snapshot"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
 )
 
 func (p *program) approveCommand() *cobra.Command {

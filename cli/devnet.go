@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/devnet"
-	"harbor/internal/home"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/console"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 func (p *program) devnetCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
 )
 
 func (p *program) eventsCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 	"harbor/light"
 )
 

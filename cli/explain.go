@@ -9,7 +9,7 @@ import (
 	"harbor/apps/items"
 	"harbor/apps/lending"
 	"harbor/client"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // A receipt holds only a failure's code. These are the words and the next step for each.

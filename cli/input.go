@@ -15,7 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"harbor/chain"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
 )
 
 // A number is a flag for a whole number that JSON can hold exactly. Unlike the flag library's own,

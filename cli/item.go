@@ -12,7 +12,7 @@ import (
 	"harbor/apps/items"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
 )
 
 func (p *program) itemCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/home"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
 )
 
 // A keyEntry is all that the key commands print, none of it secret.

@@ -11,7 +11,7 @@ import (
 	"harbor/apps/lending"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
 )
 
 func (p *program) loanCommand() *cobra.Command {

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/firststate"
-	"harbor/internal/home"
-	"harbor/internal/network"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/genesis/network"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
 )
 
 func (p *program) networkCommand() *cobra.Command {

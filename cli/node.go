@@ -15,11 +15,11 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/internal/network"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/network"
+	"harbor/internal/host/console"
+	"harbor/internal/host/supervisor"
 	"harbor/internal/node"
-	"harbor/internal/provider"
-	"harbor/internal/supervisor"
 )
 
 // nodeFlags are those of `node run`. All but the ledger are for a follower.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // An operating is a sending in a validator's name, signed by its operator.

@@ -8,7 +8,7 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
 )
 
 func (p *program) payCommand() *cobra.Command {

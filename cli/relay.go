@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/relay/standalone"
+	"harbor/internal/crosschain/relay/standalone"
 )
 
 func (p *program) relayCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/home"
-	"harbor/internal/network"
+	"harbor/internal/genesis/network"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
 )
 
 // runOffline runs a command that needs no network in this process, and returns what it printed.

@@ -11,8 +11,8 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 )
 
 // A loss is one account's part of a penalty.

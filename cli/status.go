@@ -17,8 +17,8 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 )
 
 const (

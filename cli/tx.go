@@ -15,8 +15,8 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 )
 
 func (p *program) txCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 )
 
 // validatorUserCommands are the verbs of `validator` that need no validator's host.

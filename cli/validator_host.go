@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/devnet"
-	"harbor/internal/home"
-	"harbor/internal/provider"
-	"harbor/internal/supervisor"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 // A host is the files of a validator that runs on this machine.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/provider"
-	"harbor/internal/supervisor"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/supervisor"
 )
 
 // A validatorChange is one run of a command that changes what the provider knows of a validator.

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/console"
+	"harbor/internal/host/supervisor"
 )
 
 // An operatorOrder is one of a supervisor's controls, for some ledgers or for all.

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/home"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 // initFlags are those of `validator init`.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/provider"
-	"harbor/internal/supervisor"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/supervisor"
 )
 
 func (p *program) leaveCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/child"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/child"
+	"harbor/internal/host/supervisor"
 )
 
 func (p *program) validatorRunCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
 )
 
 // release is the newest entry of CHANGELOG.md. The Makefile reads it from here.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
 )
 
 const howVotesCount = `The motion passes once validators with over two thirds of the power have cast the same vote,

@@ -8,7 +8,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // refreshWithin is how long the provider gets to say that a remembered name has a new ledger.

@@ -13,8 +13,8 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
-	"harbor/internal/disk"
-	"harbor/internal/snapshot"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/firststate"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
-	"harbor/internal/snapshot"
+	"harbor/internal/storage/snapshot"
 )
 
 func firstState(t *testing.T, accounts int) (chain.Hash, []byte) {

@@ -11,7 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/server/servertest"
+	"harbor/internal/node/server/servertest"
 )
 
 var alice, bob, carol = ledgertest.Key("alice"), ledgertest.Address("bob"), ledgertest.Address("carol")

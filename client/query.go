@@ -9,7 +9,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // An Answer is a query's value, and the block whose state gave it.

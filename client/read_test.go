@@ -14,9 +14,9 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
-	"harbor/internal/server/servertest"
+	"harbor/internal/node/server/servertest"
 )
 
 func lieIn[Answer proto.Message](change func(Answer)) func(*servertest.Port) {

@@ -7,7 +7,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // Retired is why a transaction's fate stays open: its ledger has ended, so no block will come to

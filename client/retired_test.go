@@ -11,10 +11,10 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
-	"harbor/internal/server/servertest"
+	"harbor/internal/node/server/servertest"
 )
 
 // A retiredWorld is one whose quill halted, and was then retired without hearing of it.

@@ -15,7 +15,7 @@ import (
 	"harbor/client"
 	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/server/servertest"
+	"harbor/internal/node/server/servertest"
 )
 
 func onProgress(change func(*harborv1.Progress)) func(proto.Message) {

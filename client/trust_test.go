@@ -11,8 +11,8 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 // replaceSet gives nearly all the power to a validator that the first checkpoint does not know.

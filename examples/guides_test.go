@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet/devnettest"
-	"harbor/internal/home"
+	"harbor/internal/host/devnet/devnettest"
+	"harbor/internal/host/home"
 )
 
 // excerpts returns what the pattern's one group captures in a file.

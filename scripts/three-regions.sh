@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Times a loaded network across three regions that lab/regions makes on this machine.
+# Times a loaded network across three regions that internal/lab/regions makes on this machine.
 # It needs Linux, root and iproute2.
 #
-#   go build -o bin/ ./cmd/... ./lab/regions
+#   go build -o bin/ ./cmd/... ./internal/lab/regions
 #   scripts/three-regions.sh bin 60 even|uneven RATE SECONDS
 #
 # LAYOUT and LOAD replace the flags "--consumers 1" and "--ledger quill". WARM_UP is in seconds.

@@ -15,7 +15,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // Start is the time of every test ledger's first state, 2030-01-01T00:00:00Z.

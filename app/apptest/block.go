@@ -8,8 +8,8 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/snapshot"
-	"harbor/internal/state"
+	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
 )
 
 // rehearsals is how often a block is run and thrown away before it counts. A Go map of two entries

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 
 	"harbor/app"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // Ask is TryAsk for a query that has to succeed.

@@ -10,7 +10,7 @@ import (
 	"harbor/app/apptest"
 	"harbor/apps/lending"
 	"harbor/chain"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 const year = 365 * chain.Day

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/supervisor"
 )
 
 func TestLaunchingAndChangingConsumers(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet"
-	"harbor/internal/devnet/devnettest"
-	"harbor/internal/home"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/devnet/devnettest"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 // patience ends a wait that would otherwise hang. It is no measure of speed.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet"
-	"harbor/internal/home"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
 )
 
 func TestAUserStillFindsANetworkWhoseValidatorsHaveAllMoved(t *testing.T) {

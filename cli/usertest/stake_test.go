@@ -9,8 +9,8 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/devnet"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
 )
 
 func TestADelegatorSeesWhyAWithdrawalWaitsAndWhatASlashTook(t *testing.T) {

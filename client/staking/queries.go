@@ -1,6 +1,6 @@
 package staking
 
-import "harbor/internal/provider"
+import "harbor/internal/crosschain/provider"
 
 // The provider's queries, for client.Query. An answer that has a Next is one page, for client.QueryPages.
 var (

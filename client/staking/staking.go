@@ -9,7 +9,7 @@
 // that code. The rest of it, which founds a network and runs blocks, is not public.
 package staking
 
-import "harbor/internal/provider"
+import "harbor/internal/crosschain/provider"
 
 // Application finds any of the provider's operations and queries by name, those of validators too.
 var Application = provider.Application

@@ -15,7 +15,7 @@ import (
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/server/servertest"
+	"harbor/internal/node/server/servertest"
 )
 
 func TestStakeIsDelegatedAndReadBackVerified(t *testing.T) {

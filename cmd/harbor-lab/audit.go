@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/console"
-	"harbor/lab/audit"
-	"harbor/lab/history"
+	"harbor/internal/host/console"
+	"harbor/internal/lab/audit"
+	"harbor/internal/lab/history"
 )
 
 func (l lab) auditCommand() *cobra.Command {

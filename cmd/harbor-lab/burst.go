@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/devnet"
-	"harbor/internal/home"
-	"harbor/lab/burst"
-	"harbor/lab/netview"
+	"harbor/internal/host/console"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/lab/burst"
+	"harbor/internal/lab/netview"
 )
 
 func (l lab) burstCommand() *cobra.Command {

@@ -11,12 +11,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"harbor/internal/console"
-	"harbor/internal/home"
-	"harbor/internal/provider"
-	"harbor/internal/supervisor"
-	"harbor/lab/fault"
-	"harbor/lab/netview"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/lab/fault"
+	"harbor/internal/lab/netview"
 )
 
 func (l lab) faultCommand() *cobra.Command {

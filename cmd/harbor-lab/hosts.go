@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/devnet"
-	"harbor/lab/usage"
+	"harbor/internal/host/console"
+	"harbor/internal/host/devnet"
+	"harbor/internal/lab/usage"
 )
 
 type layoutFlags struct {

@@ -13,10 +13,10 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/lab/figures"
+	"harbor/internal/lab/history"
+	"harbor/internal/lab/load"
 	"harbor/internal/sleep"
-	"harbor/lab/figures"
-	"harbor/lab/history"
-	"harbor/lab/load"
 )
 
 type loadFlags struct {

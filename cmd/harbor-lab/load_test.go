@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/client"
-	"harbor/internal/console"
-	"harbor/lab/load"
+	"harbor/internal/host/console"
+	"harbor/internal/lab/load"
 )
 
 func TestALoadWaitsOutAShortOutageAtItsStart(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/internal/console"
+	"harbor/internal/host/console"
+	"harbor/internal/lab/netview"
 	"harbor/internal/sleep"
-	"harbor/lab/netview"
 )
 
 // A lab is one run of the command. Each subcommand is built by one of its methods.

@@ -12,14 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/console"
-	"harbor/internal/devnet"
-	"harbor/internal/devnet/devnettest"
-	"harbor/internal/home"
-	"harbor/lab/audit"
-	"harbor/lab/burst"
-	"harbor/lab/figures"
-	"harbor/lab/scenario"
+	"harbor/internal/host/console"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/devnet/devnettest"
+	"harbor/internal/host/home"
+	"harbor/internal/lab/audit"
+	"harbor/internal/lab/burst"
+	"harbor/internal/lab/figures"
+	"harbor/internal/lab/scenario"
 )
 
 // run runs harbor-lab with --json on a home, and returns its output and its line of failure.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/console"
-	"harbor/lab/scenario"
+	"harbor/internal/host/console"
+	"harbor/internal/lab/scenario"
 )
 
 func (l lab) scenarioCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/internal/console"
-	"harbor/lab/sim"
+	"harbor/internal/host/console"
+	"harbor/internal/lab/sim"
 )
 
 // simReport is what the sim command prints.

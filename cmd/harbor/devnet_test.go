@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet"
-	"harbor/internal/home"
-	"harbor/internal/supervisor"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 const smallDevnet = "harbor devnet up --consumers 1 --accounts 10"

@@ -18,8 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet/devnettest"
-	"harbor/internal/home"
+	"harbor/internal/host/devnet/devnettest"
+	"harbor/internal/host/home"
 )
 
 // patience bounds every wait. It is far more than any step needs, so that a loaded machine passes.

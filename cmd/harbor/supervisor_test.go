@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/devnet"
-	"harbor/internal/home"
-	"harbor/internal/provider"
-	"harbor/internal/supervisor"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 func TestASupervisorRestartsWhatCrashesAndRemembersItsOrders(t *testing.T) {

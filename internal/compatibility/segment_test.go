@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/blockstore"
-	"harbor/internal/disk"
-	"harbor/internal/disk/memdisk"
 	"harbor/internal/engine"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/disk/memdisk"
 )
 
 const firstSegment = "blocks-000000000001-000000000512"

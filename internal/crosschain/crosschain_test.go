@@ -11,8 +11,8 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 var (

@@ -9,8 +9,8 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 // backlogged returns a network in which each ledger has something to deliver to the other, and

@@ -7,8 +7,8 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 type consumer struct {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 type position struct{ holder, validator string }

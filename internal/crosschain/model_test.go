@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 // A model follows a network block by block, and fails the test at the first broken rule.

@@ -9,8 +9,8 @@ import (
 
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 // A world does random things to a network, and shows every block to the model. The validator v0

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/pool"
+	"harbor/internal/engine/spread"
 	"harbor/internal/ledger"
-	"harbor/internal/pool"
-	"harbor/internal/spread"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // Shortly before its block is due, a leader spreads the block so far as a parcel. Validators check and

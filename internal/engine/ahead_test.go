@@ -10,7 +10,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // proposedBody returns the body of the small block that is on its way.

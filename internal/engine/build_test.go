@@ -10,11 +10,11 @@ import (
 	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/engine"
-	"harbor/internal/firststate"
+	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/state"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/state"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/catchup"
+	"harbor/internal/engine/catchup"
 	"harbor/internal/ledger"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // A fetch is the search for a block that has a certificate here, but whose body never came.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/peer"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 )
 
 // Prepares and commits go to the leader and to a few other collectors, each of which makes the

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // newWideCluster returns seven validators, all of them collectors, that have just made their fourth

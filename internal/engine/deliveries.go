@@ -6,7 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // maxDetected bounds the double-signs that are kept for relays.

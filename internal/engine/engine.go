@@ -13,15 +13,15 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/blockstore"
-	"harbor/internal/catchup"
 	"harbor/internal/consensus"
-	"harbor/internal/disk"
+	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/catchup"
+	"harbor/internal/engine/pool"
 	"harbor/internal/ledger"
-	"harbor/internal/peer"
-	"harbor/internal/pool"
-	"harbor/internal/signer"
-	"harbor/internal/state"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/state"
 	"harbor/light"
 )
 

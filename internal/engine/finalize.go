@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/blockstore"
 	"harbor/internal/consensus"
 	"harbor/internal/ledger"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
 )
 
 // A Final describes a block that has just become the head.

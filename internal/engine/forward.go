@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/pool"
 	"harbor/internal/ledger"
-	"harbor/internal/peer"
-	"harbor/internal/pool"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 )
 
 // forwarding tracks what the coming leader has been sent. There is no gossip: the node that took

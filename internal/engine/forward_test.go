@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // newFollower returns a node without a key, of whose four validators only the first is nearby.

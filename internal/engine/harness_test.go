@@ -13,18 +13,18 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/consensus"
-	"harbor/internal/disk/memdisk"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/peer"
-	"harbor/internal/provider"
-	"harbor/internal/state"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/state"
 )
 
 // A cluster is a ledger's validators on one clock, with links that deliver at once and in order.
-// Package lab/sim has the faults; these tests are about single messages.
+// Package internal/lab/sim has the faults; these tests are about single messages.
 type cluster struct {
 	t       testing.TB
 	genesis *chain.Genesis

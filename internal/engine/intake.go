@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 func (e *Engine) onForward(l *link, m *wire.Forward) error {

@@ -13,15 +13,15 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/consumer"
-	"harbor/internal/disk/memdisk"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/engine"
-	"harbor/internal/firststate"
+	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/peer"
-	"harbor/internal/state"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/state"
 )
 
 // A leader is a validator with nearly all the power, on a ledger with a fee of 1. It is linked to the

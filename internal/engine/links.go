@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/peer"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 )
 
 // A link is a live peer process.

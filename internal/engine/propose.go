@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/engine/pool"
+	"harbor/internal/engine/spread"
 	"harbor/internal/ledger"
-	"harbor/internal/pool"
-	"harbor/internal/spread"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // propose carries out C1: it builds a block unless the statement names one, and spreads it.

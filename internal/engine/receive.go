@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"harbor/chain"
-	"harbor/internal/peer"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 )
 
 // errEarly means that a message is for a position that the node has not reached yet.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/peer"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 )
 
 func TestAMalformedCertificateIsRefusedBeforeItIsKeptOrPassedOn(t *testing.T) {

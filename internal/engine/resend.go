@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 func (e *Engine) ownStatus(ask bool) *wire.Status {

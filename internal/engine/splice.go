@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 func openingOf(body *chain.Body) chain.Body {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // standing is the node's view of its own health.

@@ -9,7 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 func TestEachBadTransactionIsRefusedByNameAndCostsTheOthersNothing(t *testing.T) {

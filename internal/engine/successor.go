@@ -6,8 +6,8 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/pool"
 	"harbor/internal/ledger"
-	"harbor/internal/pool"
 )
 
 // Transactions usually wait for a block to be final, and then go to the next leader. An idle TCP

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // pressingTxs is the least pool that goes to the successor whatever the time.

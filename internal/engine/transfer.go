@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/spread"
 	"harbor/internal/ledger"
-	"harbor/internal/spread"
-	"harbor/internal/wire"
+	"harbor/internal/p2p/wire"
 )
 
 // A transfer is the current round's proposal, and its body on the way.

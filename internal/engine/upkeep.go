@@ -6,7 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/ledger"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // upkeep is the state of the work that keeps restarts quick and the disk bounded.

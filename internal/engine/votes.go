@@ -7,8 +7,8 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
-	"harbor/internal/signer"
-	"harbor/internal/wire"
+	"harbor/internal/consensus/signer"
+	"harbor/internal/p2p/wire"
 )
 
 // vote asks the rules for their next action, and reports whether there was one.

@@ -82,7 +82,7 @@ func TestNoImportPointsUpTheTable(t *testing.T) {
 }
 
 func TestTheProductImportsNothingOfTheLaboratoryOrOfTests(t *testing.T) {
-	laboratory := regexp.MustCompile(`^(lab|cmd/harbor-lab)(/|$)|(test|memdisk)$`)
+	laboratory := regexp.MustCompile(`^(internal/lab|cmd/harbor-lab)(/|$)|(test|memdisk)$`)
 	for name, imported := range imports(t) {
 		for _, other := range imported {
 			require.True(t, laboratory.MatchString(name) || !laboratory.MatchString(other), "%s imports %s", name, other)

@@ -9,7 +9,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // A block takes no further transaction once it has done this much work or has this many bytes of

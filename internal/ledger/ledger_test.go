@@ -11,10 +11,10 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/codec"
-	"harbor/internal/consumer"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // A pair is a leader's machine and a voter's, on one consumer with a fee of 1 and a long lease.

@@ -12,7 +12,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // ErrUnsupportedVersion means that the ledger has moved to rules that this program lacks.

@@ -10,8 +10,8 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
-	"harbor/internal/provider"
 )
 
 // metrics counts events as they happen. Everything else is read only when Prometheus asks.

@@ -2,11 +2,11 @@ package node
 
 import (
 	"harbor/chain"
-	"harbor/internal/blockstore"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
-	"harbor/internal/server"
-	"harbor/internal/state"
+	"harbor/internal/node/server"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/state"
 )
 
 // service is the server.Node of a running node.

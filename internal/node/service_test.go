@@ -12,8 +12,8 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/engine"
-	"harbor/internal/firststate"
-	"harbor/internal/state"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/storage/state"
 )
 
 func startAlone(t *testing.T) *Node {

@@ -6,7 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
-	"harbor/internal/peer"
+	"harbor/internal/p2p/peer"
 )
 
 // clock is the real engine.Clock.

@@ -10,8 +10,8 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/ledger"
-	"harbor/internal/snapshot"
-	"harbor/internal/state"
+	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
 )
 
 // ErrNoQuorum means that too much power is absent for a block to become final.

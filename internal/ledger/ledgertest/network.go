@@ -18,10 +18,10 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/consumer"
+	"harbor/internal/crosschain/consumer"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger"
-	"harbor/internal/provider"
-	"harbor/internal/state"
+	"harbor/internal/storage/state"
 )
 
 // Funds is what each account and each operator holds on every ledger, apart from its founding stake.

@@ -7,8 +7,8 @@ import (
 
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/provider"
 )
 
 func TestANetworkPaysLaunchesReleasesAndRestarts(t *testing.T) {

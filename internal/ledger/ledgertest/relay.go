@@ -8,8 +8,8 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/relay"
 	"harbor/internal/ledger"
-	"harbor/internal/relay"
 )
 
 // Header implements relay.Source.

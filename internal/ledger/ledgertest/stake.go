@@ -2,7 +2,7 @@ package ledgertest
 
 import (
 	"harbor/chain"
-	"harbor/internal/provider"
+	"harbor/internal/crosschain/provider"
 )
 
 // Delegate returns the operation that bonds an amount with a validator.

@@ -1,0 +1,175 @@
+// Package signer is the only code that signs votes. It enforces rule C6 whatever its caller does:
+// no signature before the flush, none at an earlier position or under a lower lock, and never two
+// that conflict.
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+)
+
+// ErrUnsafe means that a signature would break rule C6.
+var ErrUnsafe = errors.New("refused to sign")
+
+const (
+	fileName      = "votes"
+	formatVersion = 1
+	// emptyAbove is the size past which the file is emptied when a new height begins. By then the
+	// last height's final block is flushed, so nothing in the file is needed.
+	emptyAbove = 4 << 20
+)
+
+// Grounds are what a signature rests on, and must survive a crash with it.
+type Grounds struct {
+	// Opening is the skip certificate that opened the round, and Lock the signer's lock.
+	Opening, Lock *chain.Certificate
+	// Block is the block that is proposed or prepared.
+	Block *chain.Block
+}
+
+// A record holds a statement and those of its grounds that no earlier record holds.
+type record struct {
+	Version   uint8
+	Statement chain.Statement
+	Grounds
+}
+
+// Memory is what the signer holds of the newest height at which it signed.
+type Memory struct {
+	Position      chain.Position
+	Opening, Lock *chain.Certificate
+	// Statements are those signed at Position.
+	Statements []chain.Statement
+	// Blocks are those proposed or prepared in any round of the height.
+	Blocks []*chain.Block
+}
+
+// A Signer signs for one ledger.
+type Signer struct {
+	domain  chain.Domain
+	keys    []chain.PrivateKey
+	journal *disk.Journal
+	memory  Memory
+}
+
+// Open reads what was signed before. Around a rotation there are two keys.
+func Open(fs disk.FS, domain chain.Domain, keys []chain.PrivateKey) (*Signer, error) {
+	journal, records, err := disk.OpenJournal(fs, fileName)
+	if err != nil {
+		return nil, err
+	}
+	s := &Signer{domain: domain, keys: keys, journal: journal}
+	for _, raw := range records {
+		r, err := codec.DecodeShared[record](raw)
+		if err != nil || r.Version != formatVersion {
+			return nil, errors.Join(fmt.Errorf("file %q is not in format version %d", fileName, formatVersion), journal.Close())
+		}
+		s.memory.add(&r)
+	}
+	return s, nil
+}
+
+func (m *Memory) add(r *record) {
+	if r.Statement.Height != m.Position.Height {
+		*m = Memory{}
+	}
+	if r.Statement.Position != m.Position {
+		m.Position, m.Statements = r.Statement.Position, nil
+	}
+	m.Statements = append(m.Statements, r.Statement)
+	if r.Opening != nil {
+		m.Opening = r.Opening
+	}
+	if r.Lock != nil {
+		m.Lock = r.Lock
+	}
+	if r.Block != nil {
+		m.Blocks = append(m.Blocks, r.Block)
+	}
+}
+
+// Memory returns what has been flushed.
+func (s *Signer) Memory() Memory { return s.memory }
+
+// Seat returns the index in set of the member that this signer signs for, or −1.
+func (s *Signer) Seat(set *chain.Set) int {
+	index, _ := s.seat(set)
+	return index
+}
+
+func (s *Signer) seat(set *chain.Set) (int, chain.PrivateKey) {
+	for _, key := range s.keys {
+		if index, isMember := set.ByKey(key.Public()); isMember {
+			return index, key
+		}
+	}
+	return -1, chain.PrivateKey{}
+}
+
+// Sign flushes a statement with its grounds, and only then signs it. Signing the same again is free.
+func (s *Signer) Sign(set *chain.Set, statement chain.Statement, grounds Grounds) (chain.Vote, error) {
+	index, key := s.seat(set)
+	if index < 0 {
+		return chain.Vote{}, fmt.Errorf("%w: no key of this node is in the set", ErrUnsafe)
+	}
+	if !slices.Contains(s.memory.Statements, statement) {
+		if err := s.check(statement, grounds.Lock); err != nil {
+			return chain.Vote{}, err
+		}
+		if err := s.flush(statement, grounds); err != nil {
+			return chain.Vote{}, fmt.Errorf("saving a vote: %w", err)
+		}
+	}
+	return chain.SignVote(s.domain, key, index, statement), nil
+}
+
+func (s *Signer) check(statement chain.Statement, lock *chain.Certificate) error {
+	if statement.Before(s.memory.Position) {
+		return fmt.Errorf("%w: %v is before the flushed position %v", ErrUnsafe, statement.Position, s.memory.Position)
+	}
+	if held := s.memory.Lock; held != nil && held.Height == statement.Height && (lock == nil || lock.Round < held.Round) {
+		return fmt.Errorf("%w: the lock of round %d would be given up", ErrUnsafe, held.Round)
+	}
+	for _, signed := range s.memory.Statements {
+		if signed.Position == statement.Position && signed.Kind == statement.Kind {
+			return fmt.Errorf("%w: another %v is already signed at %v", ErrUnsafe, signed.Kind, signed.Position)
+		}
+	}
+	return nil
+}
+
+func (s *Signer) flush(statement chain.Statement, grounds Grounds) error {
+	held := &s.memory
+	if statement.Height != held.Position.Height {
+		held = &Memory{}
+		if s.journal.Size() > emptyAbove {
+			if err := s.journal.Reset(); err != nil {
+				return err
+			}
+		}
+	}
+	r := record{Version: formatVersion, Statement: statement}
+	if grounds.Opening != held.Opening {
+		r.Opening = grounds.Opening
+	}
+	if grounds.Lock != held.Lock {
+		r.Lock = grounds.Lock
+	}
+	if block := grounds.Block; block != nil &&
+		!slices.ContainsFunc(held.Blocks, func(b *chain.Block) bool { return b.Header == block.Header }) {
+		r.Block = block
+	}
+	if err := s.journal.Append(codec.Encode(&r)); err != nil {
+		return err
+	}
+	s.memory.add(&r)
+	return nil
+}
+
+// Close closes the file.
+func (s *Signer) Close() error { return s.journal.Close() }

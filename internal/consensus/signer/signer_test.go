@@ -1,0 +1,80 @@
+package signer
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/storage/disk/memdisk"
+)
+
+var key = chain.KeyFromSeed([32]byte{1})
+
+func open(t *testing.T, fs *memdisk.Disk) (*Signer, *chain.Set) {
+	set, err := chain.NewSet([]chain.Validator{{Name: "v0", Power: 1, Key: key.Public()}})
+	require.NoError(t, err)
+	s, err := Open(fs, chain.Domain{}, []chain.PrivateKey{chain.KeyFromSeed([32]byte{2}), key})
+	require.NoError(t, err)
+	return s, set
+}
+
+func statement(kind chain.Kind, height uint64, round uint32, block byte) chain.Statement {
+	return chain.Statement{Kind: kind, Position: chain.Position{Height: height, Round: round}, Block: chain.Hash{block}}
+}
+
+func TestWhatWasSignedSurvivesACrashAndBindsTheSigner(t *testing.T) {
+	fs := memdisk.New()
+	s, set := open(t, fs)
+	grounds := Grounds{
+		Opening: &chain.Certificate{Statement: statement(chain.KindSkip, 5, 1, 0)},
+		Lock:    &chain.Certificate{Statement: statement(chain.KindPrepare, 5, 1, 'X')},
+		Block:   &chain.Block{Header: chain.Header{Height: 5}, Body: []byte("body")},
+	}
+	first, err := s.Sign(set, statement(chain.KindPrepare, 5, 2, 'X'), grounds)
+	require.NoError(t, err)
+	require.NoError(t, first.Verify(chain.Domain{}, set))
+
+	fs.Crash(rand.New(rand.NewPCG(1, 1)))
+	s, _ = open(t, fs)
+	require.Equal(t, Memory{
+		Position: first.Position, Opening: grounds.Opening, Lock: grounds.Lock,
+		Statements: []chain.Statement{first.Statement}, Blocks: []*chain.Block{grounds.Block},
+	}, s.Memory())
+
+	again, err := s.Sign(set, first.Statement, grounds)
+	require.NoError(t, err)
+	require.Equal(t, first, again)
+	for _, unsafe := range []chain.Statement{
+		statement(chain.KindPrepare, 5, 2, 'Y'), statement(chain.KindSkip, 5, 1, 0), statement(chain.KindCommit, 4, 9, 'X'),
+	} {
+		_, err := s.Sign(set, unsafe, grounds)
+		require.ErrorIs(t, err, ErrUnsafe, unsafe)
+	}
+	_, err = s.Sign(set, statement(chain.KindPrepare, 5, 3, 'Y'), Grounds{})
+	require.ErrorIs(t, err, ErrUnsafe, "the lock must not be forgotten")
+}
+
+func TestNoSignatureLeavesWithoutItsFlush(t *testing.T) {
+	fs := memdisk.New()
+	s, set := open(t, fs)
+	fs.SetCapacity(1)
+	vote, err := s.Sign(set, statement(chain.KindCommit, 1, 0, 'X'), Grounds{})
+	require.Error(t, err)
+	require.Zero(t, vote)
+}
+
+func TestTheFileDoesNotGrowWithTheLedger(t *testing.T) {
+	fs := memdisk.New()
+	s, set := open(t, fs)
+	for height := uint64(1); height <= 20; height++ {
+		block := &chain.Block{Header: chain.Header{Height: height}, Body: make([]byte, 1<<20)}
+		_, err := s.Sign(set, statement(chain.KindPrepare, height, 0, 'X'), Grounds{Block: block})
+		require.NoError(t, err)
+		require.Less(t, s.journal.Size(), int64(emptyAbove+2<<20))
+	}
+	s, _ = open(t, fs)
+	require.Equal(t, uint64(20), s.Memory().Position.Height)
+	require.Len(t, s.Memory().Blocks, 1)
+}

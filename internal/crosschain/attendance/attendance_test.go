@@ -1,0 +1,145 @@
+package attendance_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
+)
+
+const window = 100
+
+// What the validator v0 does in one block.
+const (
+	present = iota
+	absent
+	outside
+)
+
+type counter struct {
+	draft         *state.Draft
+	context       *app.Context
+	with, without *chain.Set
+	start         chain.Time
+	height        uint64
+	reports       []chain.Downtime
+}
+
+func newCounter(t require.TestingT, validators int) *counter {
+	members := make([]chain.Validator, validators)
+	for i := range members {
+		members[i] = chain.Validator{Name: fmt.Sprintf("v%d", i), Power: 1, Key: chain.PublicKey{byte(i)}}
+	}
+	with, err := chain.NewSet(members)
+	require.NoError(t, err)
+	without, err := chain.NewSet(members[1:])
+	require.NoError(t, err)
+	draft := state.New().Draft()
+	return &counter{draft: draft, context: app.NewRun(draft).Context("c/", app.Moment{}), with: with, without: without}
+}
+
+// run observes blocks in which v0 does one thing and the others attend.
+func (c *counter) run(blocks, deed int) {
+	set := c.with
+	if deed == outside {
+		set = c.without
+	}
+	certificate := &chain.Certificate{Signers: make([]byte, (set.Len()+7)/8)}
+	for i := range certificate.Signers {
+		certificate.Signers[i] = 0xff
+	}
+	if deed == absent {
+		certificate.Signers[0] &^= 1
+	}
+	for range blocks {
+		c.height++
+		record := &ledger.Attendance{Height: c.height, Time: chain.Time(c.height), ProviderHeight: 2 * c.height, Signers: set, Certificate: certificate}
+		c.reports = append(c.reports, attendance.Observe(c.context, record, window, c.start)...)
+	}
+}
+
+func TestNoReportComesBeforeAWholeWindowOfDuty(t *testing.T) {
+	c := newCounter(t, 150)
+	c.run(499, outside)
+	c.run(window-1, absent)
+	require.Empty(t, c.reports)
+	c.run(1, absent)
+	require.Equal(t, []chain.Downtime{{Validator: "v0", FirstProviderHeight: 1000, FirstTime: 500, Height: 599, ProviderHeight: 1198}}, c.reports)
+}
+
+func TestFivePercentIsEnoughAndLessIsNot(t *testing.T) {
+	for attended, reports := range map[int]int{4: 1, 5: 0} {
+		c := newCounter(t, 4)
+		c.run(window-attended, absent)
+		c.run(attended, present)
+		require.Len(t, c.reports, reports)
+	}
+}
+
+func TestLeavingTheSetEndsAWindow(t *testing.T) {
+	c := newCounter(t, 4)
+	c.run(window-1, absent)
+	c.run(1, outside)
+	c.run(window-1, absent)
+	require.Empty(t, c.reports)
+}
+
+func TestNoWindowBeginsBeforeTheStart(t *testing.T) {
+	c := newCounter(t, 4)
+	c.start = 250
+	c.run(349, absent)
+	require.Len(t, c.reports, 1)
+	require.Equal(t, c.start, c.reports[0].FirstTime)
+}
+
+func TestTheStateChangesOnlyWhenSomeoneComesOrGoes(t *testing.T) {
+	c := newCounter(t, 150)
+	empty := c.draft.Root()
+	c.run(10, present)
+	require.Equal(t, empty, c.draft.Root())
+	c.run(1, absent)
+	watching := c.draft.Root()
+	c.run(50, absent)
+	require.Equal(t, watching, c.draft.Root())
+}
+
+func TestEveryReportIsTrueAndNoWholeOutageIsMissed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, deeds := newCounter(t, 4), []int{outside}
+		for range rapid.IntRange(1, 30).Draw(t, "runs") {
+			deed := rapid.SampledFrom([]int{present, present, absent, absent, absent, outside}).Draw(t, "deed")
+			blocks := rapid.IntRange(1, map[int]int{present: 6, absent: 130, outside: 2}[deed]).Draw(t, "blocks")
+			before := len(c.reports)
+			c.run(blocks, deed)
+			for range blocks {
+				deeds = append(deeds, deed)
+			}
+			if deed == absent && blocks >= window {
+				require.Greater(t, len(c.reports), before)
+			}
+		}
+		for _, report := range c.reports {
+			require.Equal(t, chain.Time(report.Height-window+1), report.FirstTime)
+			count := map[int]int{}
+			for _, deed := range deeds[report.FirstTime : report.Height+1] {
+				count[deed]++
+			}
+			require.Zero(t, count[outside])
+			require.Less(t, count[present], 5)
+		}
+	})
+}
+
+func BenchmarkBlockOf150(b *testing.B) {
+	c := newCounter(b, 150)
+	c.run(1, absent)
+	b.ResetTimer()
+	c.run(b.N, absent)
+}

@@ -1,0 +1,146 @@
+// Package consumer is a consumer ledger's half of cross-chain validation. It wraps an application,
+// which cannot reach any of it.
+//
+// Packets bring the provider's updates, which are applied in order (packet.go). The newest packet
+// that came within trust_period fixes P, the provider height whose stake signs the coming blocks,
+// and with it the lease. Each header acknowledges the P that has matured (maturity.go), and commits
+// to an outbox of evidence and downtime reports (outbox.go, evidence.go).
+//
+// A block in which nothing changes reads four small values, and decodes no validator set.
+package consumer
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
+	"harbor/internal/ledger"
+)
+
+// progress is everything small that a consumer knows, in one value.
+type progress struct {
+	// LaunchHeight and LaunchTime are those of the provider block that launched the ledger.
+	LaunchHeight uint64
+	LaunchTime   chain.Time
+	// Newest is the newest packet applied, Updates its end of the log, and Trusted the hash of the set
+	// that those updates make.
+	Newest  providerBlock
+	Updates chain.LogEnd
+	Trusted chain.Hash
+	// P is the newest packet that was fresh when applied, and Signers the hash of its set.
+	P       providerBlock
+	Signers chain.Hash
+
+	Settings chain.Settings
+	Terms    chain.Terms
+	Retiring bool
+	RetireAt chain.Time
+
+	// Horizon is the provider's, as of Newest.
+	Horizon uint64
+	// Marked is the newest P that has begun to mature, and MarkedAt is when.
+	Marked         uint64
+	MarkedAt       chain.Time
+	MaturedThrough uint64
+	Outbox         chain.LogEnd
+}
+
+type providerBlock struct {
+	Height uint64
+	Time   chain.Time
+}
+
+var progressCell = app.NewCell[progress]("progress")
+
+type role struct{}
+
+// NewRole returns the rules that make a ledger a consumer.
+func NewRole() ledger.Role { return role{} }
+
+func (role) Namespace() string { return ledger.ConsumerNamespace }
+
+func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error) {
+	if genesis.Ledger == chain.ProviderID {
+		return ledger.Outcome{}, errors.New("the genesis is the provider's, not a consumer's")
+	}
+	if err := genesis.Settings.Check(); err != nil {
+		return ledger.Outcome{}, fmt.Errorf("the genesis of %s: %w", genesis.Name, err)
+	}
+	set, err := chain.NewSet(genesis.Validators)
+	if err != nil {
+		return ledger.Outcome{}, fmt.Errorf("the genesis of %s: %w", genesis.Name, err)
+	}
+	launch := providerBlock{genesis.ProviderHeight, genesis.Time}
+	p := progress{
+		LaunchHeight: launch.Height, LaunchTime: launch.Time, Newest: launch, Updates: genesis.Updates,
+		Settings: genesis.Settings, Terms: genesis.Terms, Marked: launch.Height, MaturedThrough: launch.Height,
+	}
+	p.trust(c, set)
+	p.moveP(c, launch, set)
+	progressCell.Set(c, p)
+	return p.outcome(set), nil
+}
+
+func (role) Begin(*ledger.Block) {}
+
+func (role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {
+	p := progressCell.Get(b)
+	var err error
+	if delivery.Packet != nil {
+		err = p.applyPacket(b, delivery.Packet)
+	} else {
+		err = p.recordEvidence(b, delivery.Evidence)
+	}
+	if err == nil {
+		progressCell.Set(b.Context, p)
+	}
+	return err
+}
+
+func (role) End(b *ledger.Block) ledger.Outcome {
+	before := progressCell.Get(b)
+	p := before
+	graceEnd := p.LaunchTime.Add(p.Settings.LaunchGrace)
+	for _, downtime := range attendance.Observe(b.Context, b.Attendance, p.Settings.DowntimeWindow, graceEnd) {
+		p.report(b.Context, chain.Report{Downtime: &downtime})
+	}
+	p.mature(b)
+	if p.Outbox.Length > 0 {
+		p.dropConsumed(b.Context)
+	}
+	if p != before {
+		progressCell.Set(b.Context, p)
+	}
+	next := b.Previous.NextSigners
+	if next.Hash() != p.Signers {
+		next = mustHaveSet(setAt(b, p.P.Height))
+	}
+	return p.outcome(next)
+}
+
+func (p *progress) outcome(nextSigners *chain.Set) ledger.Outcome {
+	// Provider time counts and never arrival time, so old packets fed slowly keep nothing alive.
+	leaseEnd := p.P.Time.Add(p.Settings.TrustPeriod)
+	if p.Retiring {
+		leaseEnd = min(leaseEnd, p.RetireAt)
+	}
+	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, Standing: ledger.Standing{
+		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: leaseEnd,
+		Retiring: p.Retiring, RetireAt: p.RetireAt, Settings: p.Settings, Terms: p.Terms,
+	}}
+}
+
+func (role) Entry(v *app.View, after uint64) ([]byte, chain.LogEnd, bool) {
+	entry, found := outbox.Get(v, after)
+	return entry.Report, entry.Before, found
+}
+
+func (role) Inbox(v *app.View, from chain.LedgerID) (ledger.Inbox, bool) {
+	if from != chain.ProviderID {
+		return ledger.Inbox{}, false
+	}
+	p := progressCell.Get(v)
+	return ledger.Inbox{Height: p.Newest.Height, Time: p.Newest.Time, Log: p.Updates, Trusted: trustedSet(v)}, true
+}

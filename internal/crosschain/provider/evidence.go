@@ -1,0 +1,114 @@
+package provider
+
+import (
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/history"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/crosschain/provider/penalty"
+	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/ledger"
+	"harbor/light"
+)
+
+// An inquiry checks one delivery against the provider's own history. Its checks of evidence and of
+// downtime write nothing unless they succeed.
+type inquiry struct {
+	c        *app.Context
+	settings *chain.Settings
+	sets     *history.Sets
+	// lookups counts the sets that were asked for, which is what the work of a report grows with.
+	lookups uint64
+}
+
+func (r *role) newInquiry(b *ledger.Block) *inquiry {
+	return &inquiry{c: b.Context, settings: &b.Previous.Settings, sets: &r.sets}
+}
+
+func (q *inquiry) setAfter(providerHeight uint64) (*chain.Set, error) {
+	q.lookups++
+	return q.sets.After(&q.c.View, providerHeight)
+}
+
+// dutySet is setAfter for a height that a ledger names as the P of its signers.
+func (q *inquiry) dutySet(r *ledgers.Record, providerHeight uint64) (*chain.Set, error) {
+	if providerHeight < r.Launched.Height {
+		return nil, fmt.Errorf("provider height %d is before the launch of %s", providerHeight, r.Name)
+	}
+	return q.setAfter(providerHeight)
+}
+
+func (q *inquiry) secured(id chain.LedgerID) (*ledgers.Record, error) {
+	r, err := ledgers.Get(q.c, id)
+	if err == nil && !r.IsSecured() {
+		return nil, fmt.Errorf("ledger %s is %s, so the provider takes nothing from it", r.Name, r.State)
+	}
+	return r, err
+}
+
+func (q *inquiry) domain(r *ledgers.Record) chain.Domain {
+	return chain.Domain{Network: q.c.Network, Ledger: r.ID}
+}
+
+func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
+	scene, err := q.secured(evidence.Ledger)
+	if err != nil {
+		return err
+	}
+	charge, err := light.ReadEvidence(q.domain(scene), scene.Launched.Height, evidence, q.setAfter)
+	if err != nil {
+		return err
+	}
+	offender := validators.Get(q.c, charge.Offender.Name)
+	proof := &penalty.Proof{
+		Offence: penalty.DoubleSign, Ledger: scene.ID, Height: charge.Height, ProviderHeight: charge.ProviderHeight,
+		Stake: charge.Offender.Power, Votes: []chain.Vote{evidence.First, evidence.Second},
+	}
+	if err := penalty.Weigh(q.c, offender, proof); err != nil {
+		return err
+	}
+	if err := charge.Verify(); err != nil {
+		return err
+	}
+	penalty.Impose(q.c, offender, proof, q.settings)
+	return nil
+}
+
+// downtime takes a report that scene has certified, or that the provider has made of itself.
+func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error {
+	if err := chain.CheckName(report.Validator); err != nil {
+		return err
+	}
+	offender, err := validators.Named(q.c, report.Validator)
+	switch {
+	case err != nil:
+		return err
+	case report.FirstProviderHeight > report.ProviderHeight:
+		return fmt.Errorf("the downtime window of %s ends before it begins", offender.Name)
+	case report.FirstProviderHeight < offender.UnjailedAt || report.FirstTime < graceEnd(scene, q.settings):
+		return fmt.Errorf("%w: the window began before an unjailing or within launch_grace", ledger.ErrRedundant)
+	}
+	set, err := q.dutySet(scene, report.ProviderHeight)
+	if err != nil {
+		return err
+	}
+	index, seated := set.ByName(offender.Name)
+	if !seated {
+		return fmt.Errorf("%s was not in the set after provider block %d", offender.Name, report.ProviderHeight)
+	}
+	proof := &penalty.Proof{
+		Offence: penalty.Downtime, Ledger: scene.ID, Height: report.Height, ProviderHeight: report.ProviderHeight,
+		Stake: set.Members()[index].Power,
+	}
+	if err := penalty.Weigh(q.c, offender, proof); err != nil {
+		return err
+	}
+	penalty.Impose(q.c, offender, proof, q.settings)
+	return nil
+}
+
+func graceEnd(r *ledgers.Record, settings *chain.Settings) chain.Time {
+	return r.Launched.Time.Add(settings.LaunchGrace)
+}

@@ -1,0 +1,121 @@
+package provider
+
+import (
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/history"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/crosschain/provider/penalty"
+	"harbor/internal/crosschain/provider/stake"
+)
+
+// The reasons for which a withdrawal waits. It shows the first that applies.
+const (
+	ReasonUnbonding = "unbonding_period"
+	ReasonConsumers = "consumers"
+	ReasonPenalty   = "penalty"
+	// ReasonQueue means that the horizon has passed it, and only older payouts are ahead.
+	ReasonQueue = "payout_queue"
+)
+
+// A Wait says why stake that left in some block has not been paid.
+type Wait struct {
+	Reason string `json:"reason"`
+	// WaitingFor names the consumers that have not matured through that block.
+	WaitingFor []string `json:"waiting_for"`
+	// Earliest is the end of the unbonding period.
+	Earliest chain.Time `json:"earliest"`
+	// Latest is when it is paid even if those consumers never answer, provided that the provider
+	// keeps its pace and no new penalty or vote intervenes. It is null if only a vote can end the wait.
+	Latest *chain.Time `json:"latest"`
+}
+
+// A gate is everything that holds the horizon, apart from the age of a block.
+type gate struct {
+	v            *app.View
+	consumers    []*ledgers.Record
+	penaltyLimit uint64
+}
+
+func newGate(v *app.View) *gate { return &gate{v, ledgers.Consumers(v), penalty.HorizonLimit(v)} }
+
+// limit returns the height that the horizon may not pass.
+func (g *gate) limit() uint64 {
+	limit := min(g.v.Height, g.penaltyLimit)
+	for _, r := range g.consumers {
+		limit = min(limit, r.Inbox.MaturedThrough)
+	}
+	return limit
+}
+
+// A forecast explains waits as the gate stands now.
+type forecast struct {
+	*gate
+	settings  *chain.Settings
+	deadlines ledgers.Deadlines
+	horizon   uint64
+	// queueBlocks and penaltyBlocks are how long the open payouts and slashes could take.
+	queueBlocks, penaltyBlocks uint64
+}
+
+func newForecast(v *app.View) *forecast {
+	settings := settingsOf(v)
+	return &forecast{
+		gate: newGate(v), settings: settings, deadlines: ledgers.DeadlinesUnder(v, settings), horizon: history.Horizon(v),
+		queueBlocks: stake.BlocksToPayAll(v), penaltyBlocks: penalty.BlocksToSettle(v),
+	}
+}
+
+func (f *forecast) wait(height uint64) Wait {
+	w := Wait{Reason: ReasonQueue, WaitingFor: []string{}, Earliest: f.v.Time}
+	now := ledgers.Now(f.v)
+	free := now
+	if height > f.horizon {
+		block := history.At(f.v, height)
+		w.Earliest = block.UnbondingEnd(f.settings.UnbondingPeriod)
+		free.Time = max(free.Time, w.Earliest)
+		for _, r := range f.consumers {
+			if r.Inbox.MaturedThrough >= height {
+				continue
+			}
+			w.WaitingFor = append(w.WaitingFor, r.Name)
+			if r.State == ledgers.Retiring {
+				free = free.Later(r.RetiresAt)
+			} else {
+				// At worst it acknowledges all that came before, and then stalls.
+				overdue := f.deadlines.Overdue(ledgers.Point{Time: block.Time, Height: height})
+				free = free.Later(f.deadlines.Retirement(f.reach(overdue)))
+			}
+		}
+		switch {
+		case w.Earliest > now.Time:
+			w.Reason = ReasonUnbonding
+		case len(w.WaitingFor) > 0:
+			w.Reason = ReasonConsumers
+		case f.penaltyLimit < height:
+			w.Reason = ReasonPenalty
+		}
+	}
+	blocks := f.queueBlocks
+	if f.penaltyLimit < height {
+		blocks += f.penaltyBlocks
+	}
+	if latest := f.reach(free).Time.Add(f.span(blocks)); latest < chain.EndOfTime {
+		w.Latest = &latest
+	}
+	return w
+}
+
+// reach returns the deadline with a time by which some block will have passed it in height too.
+func (f *forecast) reach(deadline ledgers.Point) ledgers.Point {
+	now := ledgers.Now(f.v)
+	deadline = deadline.Later(now)
+	deadline.Time = max(deadline.Time, now.Time.Add(f.span(deadline.Height-now.Height))).Add(f.span(1))
+	deadline.Height++
+	return deadline
+}
+
+// span allows for blocks that come a tenth slower than block_interval.
+func (f *forecast) span(blocks uint64) chain.Duration {
+	return chain.Duration(blocks) * f.settings.BlockInterval * 11 / 10
+}

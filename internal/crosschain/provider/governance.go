@@ -1,0 +1,212 @@
+package provider
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/crosschain/provider/votes"
+)
+
+// A NewLedger asks the validators to launch a consumer.
+type NewLedger struct {
+	Name  string      `json:"name" max:"32"`
+	Terms chain.Terms `json:"terms"`
+	// FirstState is the root of the ledger's first state, and FirstStateBytes the size of its file.
+	FirstState      chain.Hash `json:"first_state"`
+	FirstStateBytes uint64     `json:"first_state_bytes"`
+	// Deposit is held while the launch waits, and always returned. It matters only when the name
+	// or every place is taken by other waiting launches: one with under half of it gives way.
+	Deposit uint64 `json:"deposit,omitempty"`
+}
+
+// Check refuses a launch that could never succeed.
+func (n NewLedger) Check() error {
+	if err := cmp.Or(chain.CheckName(n.Name), chain.CheckName(n.Terms.Application)); err != nil {
+		return err
+	}
+	switch {
+	case n.Name == chain.ProviderName:
+		return fmt.Errorf("the name %s is reserved; choose another", n.Name)
+	case n.Terms.Application == stakingName:
+		return fmt.Errorf("only the provider runs the application %s", stakingName)
+	case n.Terms.Version == 0:
+		return errors.New("the application's version must be 1 or more")
+	case max(n.Terms.Fee, n.FirstStateBytes, n.Deposit) > chain.MaxAmount:
+		return fmt.Errorf("the fee, the first state's size or the deposit is over the limit of %d", chain.MaxAmount)
+	}
+	return nil
+}
+
+func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Record, error) {
+	r := &ledgers.Record{Name: n.Name, Terms: n.Terms, Bid: ledgers.Bid{
+		Launcher: launcher, Deposit: n.Deposit, FirstState: n.FirstState, FirstStateBytes: n.FirstStateBytes,
+	}}
+	return r, ledgers.Propose(c, r, settingsOf(c))
+}
+
+// An Approval says that a validator holds a launching ledger's application and first state.
+type Approval struct {
+	Validator string         `json:"validator" max:"32"`
+	Ledger    chain.LedgerID `json:"ledger_id"`
+}
+
+// Check refuses an approval from a name that no validator could have.
+func (a Approval) Check() error { return chain.CheckName(a.Validator) }
+
+// What validators vote on.
+type (
+	// A Motion retires a consumer, changes settings or changes a ledger's terms.
+	Motion = votes.Motion
+	// A SettingChange is one setting's new value, in its text form.
+	SettingChange = votes.SettingChange
+	// A TermsChange is a ledger's new version or fee.
+	TermsChange = votes.TermsChange
+)
+
+// A Ballot is one validator's vote for a motion.
+type Ballot struct {
+	Validator string `json:"validator" max:"32"`
+	Motion    Motion `json:"motion"`
+	// Withdraw takes an earlier vote back.
+	Withdraw bool `json:"withdraw,omitempty"`
+}
+
+// Check refuses a vote that could never count.
+func (b Ballot) Check() error { return cmp.Or(chain.CheckName(b.Validator), b.Motion.Check()) }
+
+// Launch enters a ledger as launching. It lapses unless a quorum approves it.
+var Launch = app.NewOperation("launch", func(c *app.Context, n NewLedger) error {
+	_, err := n.propose(c, c.Sender)
+	return err
+})
+
+// Approve backs a launch. The block in which a quorum has approved is the launch height.
+var Approve = app.NewOperation("approve", func(c *app.Context, a Approval) error {
+	v, err := voter(c, a.Validator)
+	if err != nil {
+		return err
+	}
+	r, err := ledgers.Get(c, a.Ledger)
+	if err == nil {
+		r.Approve(c, v.Name)
+	}
+	return err
+})
+
+// Vote backs a motion. A vote for what is already so succeeds and does nothing, since the last
+// validators to vote usually come after the quorum.
+var Vote = app.NewOperation("vote", func(c *app.Context, b Ballot) error {
+	v, err := voter(c, b.Validator)
+	if err != nil {
+		return err
+	}
+	if b.Withdraw {
+		votes.Withdraw(c, v.Name, b.Motion.ID())
+		return nil
+	}
+	carryOut, err := prepare(c, b.Motion)
+	if err == nil && (carryOut != nil || b.Motion.AtHeight > c.Height) {
+		votes.Cast(c, v.Name, b.Motion)
+	}
+	return err
+})
+
+func voter(c *app.Context, name string) (*validators.Record, error) {
+	v, err := operated(c, name)
+	if err == nil && !v.Seated {
+		return nil, ErrNotSeated.Because("%s is not in the validator set, so it has no vote", name)
+	}
+	return v, err
+}
+
+// news is what a block has to tell the consumers, apart from the set.
+type news struct {
+	settings *chain.Settings
+	notices  []chain.Notice
+}
+
+// prepare checks a motion against the state, and returns the step that would carry it out now, or
+// nil if it would change nothing.
+func prepare(c *app.Context, m Motion) (carryOut func(*news), err error) {
+	switch {
+	case m.Retire != nil:
+		return prepareRetirement(c, *m.Retire)
+	case m.Terms != nil:
+		return prepareTerms(c, m.Terms)
+	default:
+		return prepareSettings(c, m)
+	}
+}
+
+func prepareRetirement(c *app.Context, id chain.LedgerID) (func(*news), error) {
+	r, err := ledgers.Get(c, id)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.State == ledgers.Launching:
+		return nil, app.ErrNotAllowed.Because("%s has not launched; it lapses if it is not approved", r.Name)
+	case r.State != ledgers.Running:
+		return nil, nil
+	}
+	return func(n *news) {
+		n.notices = append(n.notices, r.GiveNotice(c, ledgers.DeadlinesUnder(c, settingsOf(c))))
+	}, nil
+}
+
+func prepareTerms(c *app.Context, change *TermsChange) (func(*news), error) {
+	r, err := ledgers.Get(c, change.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	if !r.IsSecured() {
+		return nil, app.ErrNotAllowed.Because("%s is %s, so its terms cannot change", r.Name, r.State)
+	}
+	terms, err := change.Amend(r.Terms)
+	if err != nil {
+		return nil, app.ErrInvalid.Because("%v", err)
+	}
+	if terms == r.Terms {
+		return nil, nil
+	}
+	return func(n *news) {
+		if notice := r.ChangeTerms(c, terms); r.ID != chain.ProviderID {
+			n.notices = append(n.notices, notice)
+		}
+	}, nil
+}
+
+func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
+	before := settingsOf(c)
+	after, err := m.Amend(*before)
+	if err != nil {
+		return nil, app.ErrInvalid.Because("%v", err)
+	}
+	if after == *before {
+		return nil, nil
+	}
+	return func(n *news) {
+		ledgers.ChangePeriods(c, before, &after)
+		settingsCell.Set(c, after)
+		c.Emit(chain.Event{Kind: EventSettings})
+		n.settings = &after
+	}, nil
+}
+
+// enact carries out the motions that are due. Each is checked again, as others may have come first.
+func enact(c *app.Context, signers *chain.Set) (n news) {
+	for _, motion := range votes.Decide(c, signers) {
+		event := chain.Event{Kind: EventEnacted, Subject: motion.ID().String()}
+		if carryOut, err := prepare(c, motion); err != nil {
+			event.Kind = EventVoid
+		} else if carryOut != nil {
+			carryOut(&n)
+		}
+		c.Emit(event)
+	}
+	return n
+}

@@ -1,0 +1,180 @@
+// Package penalty turns any number of proofs of an offence into one ban and one slash.
+package penalty
+
+import (
+	"fmt"
+	"iter"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/history"
+	"harbor/internal/crosschain/provider/stake"
+	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/ledger"
+)
+
+// The offences. Each is also the kind of the event that marks its first proof.
+const (
+	DoubleSign = "double_sign"
+	Downtime   = "downtime"
+)
+
+// The other kinds of event. The Subject of all of them is the validator.
+const (
+	EventBan    = "ban"
+	EventJail   = "jail"
+	EventUnjail = "unjail"
+	// EventSlash gives the amount, in the block that fixes it.
+	EventSlash = "slash"
+)
+
+// SlashDelay is how many blocks after the ban the slash is fixed. All evidence up to then has its
+// say, so the order of a flood does not matter.
+const SlashDelay = 5
+
+// maxRecent caps a validator's penalties above the horizon, by keeping it in jail. Each slash adds
+// an entry to the holdings that it charges, and that cannot be refused at the time.
+const maxRecent = 32
+
+// ErrUnsettled refuses what must wait for a validator's penalty.
+var ErrUnsettled = app.NewFailure("penalty_being_settled")
+
+// A Proof is an offence and the stake that backed it.
+type Proof struct {
+	Offence        string
+	Ledger         chain.LedgerID
+	Height         uint64
+	ProviderHeight uint64
+	Stake          uint64
+	// Votes are the two that conflict. Downtime has none.
+	Votes []chain.Vote
+}
+
+// A Record is one penalty. It is kept for ever.
+type Record struct {
+	// Number counts the network's penalties from 1.
+	Number    uint64
+	Validator string
+	Proof
+	// SlashHeight is the block that fixes the slash. Until then a heavier Proof replaces this one.
+	SlashHeight uint64
+	Collection  stake.Collection
+	Settled     bool
+}
+
+// The keys are inverted, so that the newest comes first.
+type ofValidator struct {
+	Validator      string
+	InvertedNumber uint64
+}
+
+var (
+	records     = app.NewMap[uint64, Record]("penalty")
+	byValidator = app.NewMap[ofValidator, struct{}]("penalty-of")
+	count       = app.NewCell[uint64]("penalty-count")
+)
+
+func get(s app.State, number uint64) Record {
+	r, _ := records.Get(s, ^number)
+	return r
+}
+
+func (r *Record) save(c *app.Context) { records.Set(c, ^r.Number, *r) }
+
+// Amount returns the slash.
+func (r *Record) Amount() uint64 { return r.Collection.Fraction.Of(r.Stake) }
+
+// Newest yields the penalties numbered up to last, newest first.
+func Newest(s app.State, last uint64) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for _, r := range records.From(s, ^last) {
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// Against returns a validator's newest penalties, up to limit, newest first.
+func Against(s app.State, validator string, limit int) (found []Record) {
+	for key := range byValidator.Within(s, ofValidator{Validator: validator}, 1) {
+		if found = append(found, get(s, ^key.InvertedNumber)); len(found) == limit {
+			break
+		}
+	}
+	return found
+}
+
+func answered(v *validators.Record, offence string) *uint64 {
+	if offence == DoubleSign {
+		return &v.DoubleSignPenalty
+	}
+	return &v.DowntimePenalty
+}
+
+// Weigh returns ledger.ErrRedundant if the proof, were it genuine, would change nothing.
+func Weigh(c *app.Context, v *validators.Record, proof *Proof) error {
+	number := *answered(v, proof.Offence)
+	if number == 0 {
+		if proof.Offence == Downtime && v.Banned {
+			return fmt.Errorf("%w: %s is banned", ledger.ErrRedundant, v.Name)
+		}
+		return nil
+	}
+	r := get(c, number)
+	heavier := proof.Stake > r.Stake || proof.Stake == r.Stake && proof.ProviderHeight < r.ProviderHeight
+	if c.Height > r.SlashHeight || !heavier {
+		return fmt.Errorf("%w: %s has its penalty for that offence", ledger.ErrRedundant, v.Name)
+	}
+	return nil
+}
+
+// Impose acts on a genuine proof that Weigh has accepted.
+func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.Settings) {
+	number := answered(v, proof.Offence)
+	if *number != 0 {
+		r := get(c, *number)
+		r.Proof, r.Collection.Height = *proof, proof.ProviderHeight
+		r.save(c)
+		return
+	}
+	r := Record{
+		Number: count.Get(c) + 1, Validator: v.Name, Proof: *proof, SlashHeight: c.Height + SlashDelay,
+		Collection: stake.Collection{Fraction: settings.DoubleSignSlash, Height: proof.ProviderHeight},
+	}
+	if proof.Offence == Downtime {
+		r.Collection.Fraction = settings.DowntimeSlash
+	}
+	r.save(c)
+	count.Set(c, r.Number)
+	byValidator.Set(c, ofValidator{v.Name, ^r.Number}, struct{}{})
+	unsettled.Set(c, r.Number, struct{}{})
+
+	c.Emit(chain.Event{Kind: proof.Offence, Subject: v.Name})
+	v.Change(c, func() {
+		*number = r.Number
+		if proof.Offence == Downtime && settings.DowntimeOutcome == chain.OutcomeJail {
+			v.Jailed = true
+			c.Emit(chain.Event{Kind: EventJail, Subject: v.Name})
+		} else if !v.Banned {
+			v.Banned = true
+			c.Emit(chain.Event{Kind: EventBan, Subject: v.Name})
+		}
+	})
+}
+
+// Unjail lets a jailed validator compete for a seat again. A later outage is a new offence.
+func Unjail(c *app.Context, v *validators.Record) error {
+	if !v.Jailed {
+		return app.ErrNotAllowed.Because("%s is not in jail", v.Name)
+	}
+	if !get(c, v.DowntimePenalty).Settled {
+		return ErrUnsettled.Because("the slash of %s is not collected yet; try again in a few blocks", v.Name)
+	}
+	if recent := Against(c, v.Name, maxRecent); len(recent) == maxRecent && recent[maxRecent-1].SlashHeight > history.Horizon(c) {
+		return app.ErrNotAllowed.Because("%s has had %d penalties lately; wait until the horizon passes the first", v.Name, maxRecent)
+	}
+	v.Change(c, func() { v.Jailed, v.DowntimePenalty, v.UnjailedAt = false, 0, c.Height })
+	c.Emit(chain.Event{Kind: EventUnjail, Subject: v.Name})
+	return nil
+}

@@ -1,0 +1,116 @@
+package provider
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
+	"harbor/internal/crosschain/provider/history"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/crosschain/provider/penalty"
+	"harbor/internal/crosschain/provider/stake"
+	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/ledger"
+)
+
+type role struct{ sets history.Sets }
+
+// NewRole returns what makes a ledger the provider.
+func NewRole() ledger.Role { return new(role) }
+
+func (*role) Namespace() string { return app.Namespace }
+
+// Start writes nothing, since Found has.
+func (*role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error) {
+	set, err := history.Newest(c)
+	if err != nil || !slices.Equal(set.Members(), genesis.Validators) || *settingsOf(c) != genesis.Settings {
+		return ledger.Outcome{}, errors.New("the provider's first state was not founded with this genesis")
+	}
+	return outcome(c, set), nil
+}
+
+func (r *role) Begin(b *ledger.Block) {
+	own, settings := ownRecord(b), settingsOf(b)
+	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, graceEnd(own, settings)) {
+		// A report that is turned away, such as one about a banned last validator, changes nothing.
+		_ = r.newInquiry(b).downtime(own, &report)
+	}
+}
+
+func (r *role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {
+	switch err := delivery.Check(); {
+	case err != nil:
+		return err
+	case delivery.Packet != nil:
+		return r.newInquiry(b).packet(delivery.Packet)
+	default:
+		return r.newInquiry(b).doubleSign(delivery.Evidence)
+	}
+}
+
+func (*role) End(b *ledger.Block) ledger.Outcome {
+	next, err := end(b.Context, b.Previous.NextSigners)
+	if err != nil {
+		// No input leads here, only a pool that holds less than its books say. Going on would
+		// certify wrong balances.
+		panic(fmt.Sprintf("the provider's state contradicts itself at height %d: %v", b.Height, err))
+	}
+	return outcome(b.Context, next)
+}
+
+func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
+	if err := penalty.Settle(c); err != nil {
+		return nil, err
+	}
+	told := enact(c, signers)
+	settings := settingsOf(c)
+	told.notices = append(told.notices, ledgers.RetireDue(c, ledgers.DeadlinesUnder(c, settings))...)
+	launched, err := ledgers.Decide(c, signers)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range launched {
+		told.notices = append(told.notices, chain.Notice{Ledger: r.ID, Kind: chain.NoticeLaunched})
+	}
+
+	if next, err = validators.Elect(c, signers, settings.MaxValidators, told.settings != nil); err != nil {
+		return nil, err
+	}
+	history.Append(c, signers, next, told.settings, told.notices)
+	history.Record(c, settings.UnbondingPeriod)
+	for _, r := range launched {
+		r.RecordGenesis(c, next, history.LogEnd(c), settings)
+	}
+
+	horizon := history.Advance(c, newGate(&c.View).limit(), settings.UnbondingPeriod)
+	return next, stake.PayOut(c, horizon)
+}
+
+func outcome(c *app.Context, next *chain.Set) ledger.Outcome {
+	return ledger.Outcome{NextSigners: next, NextProviderHeight: c.Height, Standing: ledger.Standing{
+		MaturedThrough: history.Horizon(c), Log: history.LogEnd(c),
+		LeaseEnd: chain.EndOfTime, RetireAt: chain.EndOfTime,
+		Settings: settingsCell.Get(c), Terms: ownRecord(c).Terms,
+	}}
+}
+
+// ownRecord returns the provider's entry in the list of ledgers, which Found wrote.
+func ownRecord(s app.State) *ledgers.Record {
+	r, _ := ledgers.Get(s, chain.ProviderID)
+	return r
+}
+
+func (*role) Entry(v *app.View, after uint64) ([]byte, chain.LogEnd, bool) {
+	return history.Entry(v, after)
+}
+
+func (*role) Inbox(v *app.View, from chain.LedgerID) (ledger.Inbox, bool) {
+	r, err := ledgers.Get(v, from)
+	if err != nil || from == chain.ProviderID || !r.IsSecured() {
+		return ledger.Inbox{}, false
+	}
+	return ledger.Inbox{Height: r.Inbox.Height, Time: r.Inbox.Time, Log: r.Inbox.Log, MaturedThrough: r.Inbox.MaturedThrough}, true
+}

@@ -1,0 +1,85 @@
+// Package standalone runs a relay apart from any validator, on the nodes that a profile names.
+package standalone
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/client/staking"
+	"harbor/internal/crosschain/relay"
+	"harbor/internal/sleep"
+)
+
+// discoverEvery is how soon a launch or a retirement is noticed. A new consumer starts with a whole
+// trust_period of lease, so it is in no hurry.
+const discoverEvery = 2 * time.Second
+
+type finder struct {
+	network *client.Client
+	http    *http.Client
+	log     *slog.Logger
+	serving map[chain.LedgerID]relay.Node
+}
+
+// Run relays for every consumer, as they launch and retire, until ctx ends. It fails only if the
+// provider cannot be reached at the start; later outages are waited out.
+func Run(ctx context.Context, network *client.Client, log *slog.Logger) error {
+	f := &finder{network: network, http: api.NewHTTPClient(), log: log}
+	defer f.http.CloseIdleConnections()
+	if err := f.discover(ctx); err != nil {
+		return fmt.Errorf("asking the provider for its consumers: %w", err)
+	}
+	r := relay.Start(f.remote(network.Provider()), relay.Eager, log)
+	defer r.Close()
+	for reachable := true; ; {
+		r.SetConsumers(f.serving)
+		if !sleep.For(ctx, discoverEvery) {
+			return nil
+		}
+		err := f.discover(ctx)
+		if err != nil && reachable && ctx.Err() == nil {
+			log.Warn("the provider does not answer; still trying", "error", err)
+		}
+		reachable = err == nil
+	}
+}
+
+// discover replaces the consumers to serve. After an error they stay as they were.
+func (f *finder) discover(ctx context.Context) error {
+	ledgers, err := staking.Ledgers(ctx, f.network.Provider())
+	if err != nil {
+		return err
+	}
+	// A retiring consumer still needs its notice, and its evidence is still taken.
+	secured := slices.DeleteFunc(ledgers, func(l staking.Ledger) bool {
+		return l.ID == chain.ProviderID || l.State != staking.StateRunning && l.State != staking.StateRetiring
+	})
+	serving := make(map[chain.LedgerID]relay.Node, len(secured))
+	for _, l := range secured {
+		if serving[l.ID] = f.serving[l.ID]; serving[l.ID] == nil {
+			serving[l.ID] = f.remote(f.network.Open(l.Name, l.ID, l.Slot))
+			f.log.Info("relaying", "ledger", l.Name, "ledger_id", l.ID)
+		}
+	}
+	f.serving = serving
+	return nil
+}
+
+// remote takes a ledger's nodes in random order, so that relays do not all lean on the first.
+func (f *finder) remote(l *client.Ledger) relay.Node {
+	urls := l.Nodes()
+	clients := make([]harborv1.LedgerServiceClient, len(urls))
+	for i, pick := range rand.Perm(len(urls)) {
+		clients[i] = api.Dial(f.http, urls[pick])
+	}
+	return relay.Remote(clients...)
+}

@@ -1,0 +1,232 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+)
+
+// A source is a peer, with what it says that it holds.
+type source struct {
+	id           peer.ID
+	first, final uint64
+	snapshots    []uint64
+	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
+	weight    uint64
+	roundTrip time.Duration
+	// benchedUntil is when a source that failed gets its next turn.
+	benchedUntil time.Duration
+	failures     int
+	// answerBytes is the size of its last answer, and so the best guess at its next.
+	answerBytes int
+}
+
+func holdsBlock(height uint64) func(*source) bool {
+	return func(s *source) bool { return s.first <= height && height <= s.final }
+}
+
+func holdsSnapshot(height uint64) func(*source) bool {
+	return func(s *source) bool { return slices.Contains(s.snapshots, height) }
+}
+
+// A request is for a block, or else for a chunk.
+type request struct {
+	block wire.WantBlock
+	chunk wire.WantChunk
+}
+
+func bodyAt(height uint64) request {
+	return request{block: wire.WantBlock{Height: height, Part: wire.PartBody}}
+}
+
+// A question is a request put to one source.
+type question struct {
+	request
+	source  *source
+	overdue time.Duration
+	// late means that another source is being tried, though this one's answer is still welcome.
+	late    bool
+	message *wire.Message
+	wanted  bool
+}
+
+// An asker gets requests answered by whichever sources will. Between begin and end its caller
+// states everything that it wants. Whatever it no longer states is forgotten, so nothing leaks.
+type asker struct {
+	network   Network
+	sources   []*source
+	questions []*question
+	turn      int
+	now, wake time.Duration
+}
+
+const (
+	answerWithin = 2 * time.Second
+	// A source's bench time doubles with each failure in a row, from the first to the longest.
+	firstBench   = 250 * time.Millisecond
+	longestBench = 16 * time.Second
+	// perSource spreads the load, and bounds what one slow source can hold up.
+	perSource = 4
+)
+
+func (a *asker) source(id peer.ID) *source {
+	for _, s := range a.sources {
+		if s.id == id {
+			return s
+		}
+	}
+	a.sources = append(a.sources, &source{id: id})
+	return a.sources[len(a.sources)-1]
+}
+
+func (a *asker) forget(id peer.ID) {
+	a.sources = slices.DeleteFunc(a.sources, func(s *source) bool { return s.id == id })
+	a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return q.source.id == id && q.message == nil })
+}
+
+func (a *asker) highest() (height uint64) {
+	for _, s := range a.sources {
+		height = max(height, s.final)
+	}
+	return height
+}
+
+// nearby returns the longest round trip that is about as short as the nearest validator's.
+func (a *asker) nearby() time.Duration {
+	longest := never
+	for _, s := range a.sources {
+		if s.weight > 1 {
+			longest = min(longest, s.roundTrip+peer.Nearby)
+		}
+	}
+	return longest
+}
+
+func (a *asker) hasAsked(r request) bool {
+	return slices.ContainsFunc(a.questions, func(q *question) bool { return q.request == r })
+}
+
+func (a *asker) hasChunkFrom(s *source) bool {
+	return slices.ContainsFunc(a.questions, func(q *question) bool { return q.source == s && q.chunk.Piece > 0 && q.message != nil })
+}
+
+func (a *asker) wakeBy(at time.Duration) { a.wake = min(a.wake, at) }
+
+func (a *asker) bench(s *source) {
+	s.benchedUntil = a.now + min(firstBench<<min(s.failures, 10), longestBench)
+	s.failures++
+}
+
+func (a *asker) begin(now time.Duration) {
+	a.now, a.wake = now, never
+	for _, q := range a.questions {
+		if q.wanted = false; q.message == nil && !q.late && now >= q.overdue {
+			// One silence counts once, however many questions it leaves open.
+			if q.late = true; now >= q.source.benchedUntil {
+				q.source.failures += 3
+				a.bench(q.source)
+			}
+		}
+	}
+}
+
+// end returns when a question falls overdue or a needed source leaves the bench.
+func (a *asker) end() time.Duration {
+	a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return !q.wanted })
+	for _, q := range a.questions {
+		if q.message == nil && !q.late {
+			a.wakeBy(q.overdue)
+		}
+	}
+	return a.wake
+}
+
+// ask returns the answer to a request if one has come, and otherwise sees that a source for which
+// suits is true is working on it.
+func (a *asker) ask(r request, suits func(*source) bool) *question {
+	var answered *question
+	underWay := false
+	for _, q := range a.questions {
+		if q.request == r && suits(q.source) {
+			q.wanted, underWay = true, underWay || !q.late
+			if q.message != nil {
+				answered = q
+			}
+		}
+	}
+	if answered != nil || underWay {
+		return answered
+	}
+	if s := a.pick(suits); s != nil {
+		a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return q.request == r && q.source == s })
+		a.questions = append(a.questions, &question{request: r, source: s, overdue: a.now + answerWithin, wanted: true})
+		message := &wire.Message{WantBlock: &r.block}
+		if r.block == (wire.WantBlock{}) {
+			message = &wire.Message{WantChunk: &r.chunk}
+		}
+		a.network.Send(s.id, wire.Encode(message))
+	}
+	return nil
+}
+
+func (a *asker) pick(suits func(*source) bool) *source {
+	for range a.sources {
+		a.turn++
+		switch s := a.sources[a.turn%len(a.sources)]; {
+		case !suits(s):
+		case a.now < s.benchedUntil:
+			a.wakeBy(s.benchedUntil)
+		case a.hasRoom(s):
+			return s
+		}
+	}
+	return nil
+}
+
+// hasRoom keeps the answers that a source owes well under the backlog at which it ignores requests.
+func (a *asker) hasRoom(s *source) bool {
+	open := 0
+	for _, q := range a.questions {
+		if q.source == s && q.message == nil && !q.late {
+			open++
+		}
+	}
+	return open < perSource && open*s.answerBytes <= MaxBacklog/2
+}
+
+func payloadBytes(answer *wire.Message) int {
+	if answer.Chunk != nil {
+		return len(answer.Chunk.Data)
+	}
+	size := len(answer.Block.Body)
+	for _, result := range answer.Block.Results {
+		size += len(result)
+	}
+	return size
+}
+
+// onAnswer keeps an answer only if it was asked for. has is false when the source lacks the thing.
+func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool, now time.Duration) {
+	a.now = now
+	for _, q := range a.questions {
+		switch {
+		case q.request != r || q.source.id != id || q.message != nil:
+		case has:
+			q.message, q.source.failures, q.source.answerBytes = message, 0, payloadBytes(message)
+		default:
+			q.late = true
+			q.source.snapshots = slices.DeleteFunc(q.source.snapshots, func(h uint64) bool { return h == r.chunk.Height })
+			a.bench(q.source)
+		}
+	}
+}
+
+// reject throws out an answer that is provably false, and the peer that gave it.
+func (a *asker) reject(q *question) {
+	a.network.Drop(q.source.id)
+	a.forget(q.source.id)
+	a.questions = slices.DeleteFunc(a.questions, func(other *question) bool { return other.source == q.source })
+	a.wakeBy(a.now)
+}

@@ -1,0 +1,84 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
+)
+
+// MaxBacklog is how many bytes may wait for a peer before its further requests are ignored.
+const MaxBacklog = 4 << 20
+
+// backfillWindow is small, since old blocks must not crowd out new ones.
+const backfillWindow = 4
+
+func (s *Sync) serve(id peer.ID, answer func() *wire.Message) {
+	if s.config.Network.Queued(id) <= MaxBacklog {
+		s.config.Network.SendBulk(id, wire.Encode(answer()))
+	}
+}
+
+func serveBlock(blocks *blockstore.Store, want wire.WantBlock) *wire.Block {
+	answer := &wire.Block{WantBlock: want}
+	if want.Part == wire.PartSigners {
+		header, errHeader := blocks.Header(want.Height)
+		signers, errSigners := blocks.Signers(want.Height)
+		if errHeader == nil && errSigners == nil {
+			answer.Header, answer.Signers = header, signers.Members()
+		}
+	} else if record, err := blocks.Record(want.Height); err == nil {
+		answer.Header, answer.Body = &record.CertifiedHeader, record.Body
+		if want.Part == wire.PartAll {
+			answer.Results, answer.Signers = record.Results, record.Signers.Members()
+		}
+	}
+	return answer
+}
+
+// recordOf checks that the parts of a block fit its header, and that the set which the header names
+// certified it. Whether that header belongs to this chain is left to the caller.
+func recordOf(domain chain.Domain, block *wire.Block) (*blockstore.Record, error) {
+	signers, err := chain.NewSet(block.Signers)
+	if err != nil {
+		return nil, err
+	}
+	header := &block.Header.Header
+	if header.Height != block.Height {
+		return nil, errors.New("the block is of another height")
+	}
+	if block.Part == wire.PartAll && (chain.HashBody(block.Body) != header.Body || !header.CommitsTo(block.Results)) {
+		return nil, errors.New("the block's parts do not fit its header")
+	}
+	record := &blockstore.Record{CertifiedHeader: *block.Header, Body: block.Body, Results: block.Results, Signers: signers}
+	return record, block.Header.Verify(domain, signers)
+}
+
+// backfill fetches the blocks that the log lacks below its end, newest first, so that each is
+// proven by the parent hash of the one above. It mends damaged blocks too.
+func (s *Sync) backfill(head *ledger.Head) error {
+	top, hash, missing := s.config.Blocks.Missing()
+	if !missing || top > head.Height {
+		return nil
+	}
+	for height := top; height > 0 && height+backfillWindow > top; height-- {
+		got := s.asker.ask(request{block: wire.WantBlock{Height: height, Part: wire.PartAll}}, holdsBlock(height))
+		if got == nil || height < top {
+			continue
+		}
+		record, err := recordOf(head.Domain, got.message.Block)
+		if err != nil || record.Certificate.Block != hash {
+			s.asker.reject(got)
+			continue
+		}
+		if err := s.config.Blocks.Fill(record); err != nil {
+			return fmt.Errorf("saving block %d: %w", height, err)
+		}
+		s.asker.wakeBy(s.asker.now)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+)
+
+func TestAPeerThatKeepsWithdrawingItsSnapshotCannotMakeANodeSpin(t *testing.T) {
+	h := newHistory(t)
+	var l *laggard
+	offer := func(heights ...uint64) { l.OnStatus(peer.ID{}, &wire.Status{Snapshots: heights}, 0) }
+	// Each manifest has the node read and check again all that it has fetched.
+	manifests := 0
+	fickle := func(m *wire.Message) *wire.Message {
+		switch {
+		case m.Chunk == nil:
+		case m.Chunk.Piece == 0:
+			manifests++
+		default:
+			offer()
+			l.requests = append(l.requests, func() { offer(h.top()) })
+			return nil
+		}
+		return m
+	}
+	l = newLaggard(t, h, 4, fickle)
+	offer(h.top())
+	require.False(t, l.run())
+	require.LessOrEqual(t, manifests, int(l.now/time.Second))
+}
+
+func TestALastChunkCountsThoughItsSourceHasJustDroppedTheSnapshot(t *testing.T) {
+	h := newHistory(t)
+	var l *laggard
+	l = newLaggard(t, h, 4, func(m *wire.Message) *wire.Message {
+		if m.Chunk != nil && m.Chunk.Piece > 0 {
+			l.OnStatus(peer.ID{}, &wire.Status{First: 1, Final: h.top()}, 1000)
+		}
+		return m
+	})
+	l.OnStatus(peer.ID{}, &wire.Status{First: h.top(), Final: h.top(), Snapshots: []uint64{h.top()}}, 1000)
+	require.True(t, l.run())
+	require.Equal(t, 1, l.jumps)
+}
+
+func TestASnapshotThatItsSourceHasDroppedIsGivenUpAtOnce(t *testing.T) {
+	h := newHistory(t)
+	l := newLaggard(t, h, 4, honest)
+	l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{h.top() - 1}}, 1000)
+	_, _, err := l.Advance(l.head, false, l.now)
+	require.NoError(t, err)
+	l.OnStatus(peer.ID{}, &wire.Status{First: 1, Final: h.top(), Snapshots: []uint64{h.top()}}, 1000)
+	_, _, err = l.Advance(l.head, false, l.now)
+	require.NoError(t, err)
+	require.Equal(t, h.top(), l.restore.height)
+}

@@ -1,0 +1,159 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
+)
+
+const (
+	snapshotPrefix = "state-"
+	unfinished     = "state.new"
+	// Two are kept, so that one can be damaged, and a peer can finish fetching the older.
+	keptSnapshots = 2
+)
+
+// Snapshots are the states that a node keeps on its disk, each with its certified header.
+type Snapshots struct {
+	fs disk.FS
+	// heights are in descending order.
+	heights []uint64
+	open    map[uint64]openSnapshot
+}
+
+type openSnapshot struct {
+	*snapshot.File
+	closer io.Closer
+}
+
+func snapshotName(height uint64) string { return fmt.Sprintf("%s%012d", snapshotPrefix, height) }
+
+// OpenSnapshots finds the snapshots in a folder.
+func OpenSnapshots(fs disk.FS) (*Snapshots, error) {
+	names, err := fs.List()
+	if err != nil {
+		return nil, err
+	}
+	s := &Snapshots{fs: fs, open: map[uint64]openSnapshot{}}
+	for _, name := range names {
+		if digits, ok := strings.CutPrefix(name, snapshotPrefix); ok {
+			if height, bad := strconv.ParseUint(digits, 10, 64); bad == nil {
+				err = errors.Join(err, s.Keep(height))
+			}
+		} else if name == unfinished {
+			err = errors.Join(err, fs.Remove(name))
+		}
+	}
+	return s, err
+}
+
+// Heights returns the heights of the snapshots, newest first.
+func (s *Snapshots) Heights() []uint64 { return slices.Clone(s.heights) }
+
+// Write saves a state. Unlike the other methods it may run on another goroutine, one call at a
+// time. Keep then puts the snapshot to use.
+func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version) error {
+	file, err := s.fs.Open(unfinished)
+	if err != nil {
+		return err
+	}
+	if err = snapshot.Write(io.NewOffsetWriter(file, 0), version, codec.Encode(header)); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, s.fs.Remove(unfinished))
+	}
+	return s.fs.Rename(unfinished, snapshotName(header.Header.Height))
+}
+
+// Keep lists a snapshot that has been written, and deletes those that it makes too old.
+func (s *Snapshots) Keep(height uint64) error {
+	if !slices.Contains(s.heights, height) {
+		s.heights = append(s.heights, height)
+		slices.Sort(s.heights)
+		slices.Reverse(s.heights)
+	}
+	if len(s.heights) > keptSnapshots {
+		return s.Remove(s.heights[keptSnapshots])
+	}
+	return nil
+}
+
+// Remove deletes a snapshot.
+func (s *Snapshots) Remove(height uint64) (err error) {
+	if file, isOpen := s.open[height]; isOpen {
+		delete(s.open, height)
+		err = file.closer.Close()
+	}
+	s.heights = slices.DeleteFunc(s.heights, func(h uint64) bool { return h == height })
+	return errors.Join(err, s.fs.Remove(snapshotName(height)))
+}
+
+func (s *Snapshots) file(height uint64) (*snapshot.File, error) {
+	if file, isOpen := s.open[height]; isOpen {
+		return file.File, nil
+	}
+	if !slices.Contains(s.heights, height) {
+		return nil, errors.New("there is no such snapshot")
+	}
+	raw, err := s.fs.Open(snapshotName(height))
+	if err != nil {
+		return nil, err
+	}
+	var file *snapshot.File
+	size, err := raw.Size()
+	if err == nil {
+		file, err = snapshot.Open(raw, size)
+	}
+	if err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	s.open[height] = openSnapshot{file, raw}
+	return file, nil
+}
+
+// Load reads a snapshot's state and header.
+func (s *Snapshots) Load(height uint64) (*state.Tree, *chain.CertifiedHeader, error) {
+	file, err := s.file(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := codec.Decode[chain.CertifiedHeader](file.Note())
+	if err != nil {
+		return nil, nil, err
+	}
+	tree, err := file.Load()
+	return tree, &header, err
+}
+
+func (s *Snapshots) serve(want wire.WantChunk) *wire.Chunk {
+	answer := &wire.Chunk{WantChunk: want}
+	switch file, err := s.file(want.Height); {
+	case err != nil:
+	case want.Piece == 0:
+		answer.Data = file.Manifest()
+	case int(want.Piece) <= file.Chunks():
+		// A damaged chunk is reported as absent.
+		answer.Data, _ = file.Chunk(int(want.Piece) - 1)
+	}
+	return answer
+}
+
+// Close closes the files.
+func (s *Snapshots) Close() (err error) {
+	for height, file := range s.open {
+		delete(s.open, height)
+		err = errors.Join(err, file.closer.Close())
+	}
+	return err
+}

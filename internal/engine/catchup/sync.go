@@ -1,0 +1,180 @@
+// Package catchup brings a node level with its peers, and serves peers that are behind. A short gap
+// is closed block by block, a long one with a snapshot, and the blocks below a snapshot are fetched
+// afterwards. It believes nothing that a peer says until a certificate proves it: a peer that lies
+// or dawdles only loses its turn.
+//
+// Like the engine that calls it, it has no goroutine and no clock.
+package catchup
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/state"
+	"harbor/light"
+)
+
+// A Network is the part of a peer.Mesh that catching up uses.
+type Network interface {
+	Send(id peer.ID, message []byte)
+	SendBulk(id peer.ID, message []byte)
+	Queued(id peer.ID) int
+	Drop(id peer.ID)
+	RoundTrip(id peer.ID) time.Duration
+}
+
+// Config is what a Sync works with.
+type Config struct {
+	Domain     chain.Domain
+	Checkpoint *light.Checkpoint
+	// SnapshotGap is how many blocks ahead a snapshot must be to beat running them.
+	SnapshotGap uint64
+	Disk        disk.FS
+	Blocks      *blockstore.Store
+	Snapshots   *Snapshots
+	Network     Network
+	Log         *slog.Logger
+}
+
+// A Sync is one node's catching up.
+type Sync struct {
+	config  Config
+	asker   asker
+	restore *restore
+	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
+	blocksResumeAt time.Duration
+	// mayGiveUpAt is when a restore may next be ended before it is stuck.
+	mayGiveUpAt time.Duration
+	// head is the height of the node's head, and behindSince when it was first seen to trail there.
+	head        uint64
+	behindSince time.Duration
+	// wake is when to look again if nothing changes, so that a level node spends nothing here.
+	wake time.Duration
+}
+
+// Found is the next step for a node: the block after its head, or the whole state after a later
+// block. Header is certified, and goes with either.
+type Found struct {
+	Header *chain.CertifiedHeader
+	Block  *chain.Block
+	State  *state.Tree
+}
+
+const (
+	// blockWindow is how many blocks are asked for at once.
+	blockWindow = 8
+	// grace lets a block that is being voted on here finish by itself before it is fetched.
+	grace = 250 * time.Millisecond
+	// nearWait lets a nearby peer get the newest block too, since a distant one needs several round
+	// trips to send it.
+	nearWait = 150 * time.Millisecond
+	never    = time.Duration(1<<63 - 1)
+)
+
+// NewSync makes a Sync that knows no peer yet.
+func NewSync(config Config) *Sync {
+	return &Sync{config: config, asker: asker{network: config.Network}, behindSince: never}
+}
+
+// Close closes the file of a snapshot that is half fetched, which a later start resumes.
+func (s *Sync) Close() error { return s.restore.close() }
+
+// OnStatus takes what a peer says that it holds. power is the peer's in the node's own set, or 0.
+func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
+	from := s.asker.source(id)
+	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
+	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
+}
+
+// Holds takes a sign that a peer has the blocks up to a height.
+func (s *Sync) Holds(id peer.ID, height uint64) {
+	from := s.asker.source(id)
+	from.final, s.wake = max(from.final, height), 0
+}
+
+// Unlinked forgets a peer.
+func (s *Sync) Unlinked(id peer.ID) {
+	s.asker.forget(id)
+	s.wake = 0
+}
+
+// Receive takes a request for a block or a chunk, or the answer to one.
+func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) error {
+	switch {
+	case m.WantBlock != nil:
+		s.serve(id, func() *wire.Message { return &wire.Message{Block: serveBlock(s.config.Blocks, *m.WantBlock)} })
+	case m.WantChunk != nil:
+		s.serve(id, func() *wire.Message { return &wire.Message{Chunk: s.config.Snapshots.serve(*m.WantChunk)} })
+	case m.Block != nil:
+		s.asker.onAnswer(id, request{block: m.Block.WantBlock}, m, m.Block.Header != nil, now)
+		s.wake = 0
+	case m.Chunk != nil:
+		s.asker.onAnswer(id, request{chunk: m.Chunk.WantChunk}, m, len(m.Chunk.Data) > 0, now)
+		s.wake = 0
+	default:
+		return errors.New("the message is not about catching up")
+	}
+	return nil
+}
+
+// Advance sends the requests that are due, and returns what it has found, if anything, and when to
+// call again. voting says that the node has a proposal for the next block. An error is the disk's.
+func (s *Sync) Advance(head *ledger.Head, voting bool, now time.Duration) (found Found, wake time.Duration, err error) {
+	if head.Height == s.head && now < s.wake {
+		return Found{}, s.wake, nil
+	}
+	if head.Height != s.head {
+		s.head, s.behindSince = head.Height, never
+	}
+	s.asker.begin(now)
+	found, restoring, err := s.advanceRestore(head, now)
+	if err == nil && found.Header == nil && !restoring {
+		found = s.nextBlock(head, voting, now)
+		err = s.backfill(head)
+	}
+	s.wake = s.asker.end()
+	return found, s.wake, err
+}
+
+func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Found {
+	highest := s.asker.highest()
+	if highest <= head.Height {
+		return Found{}
+	}
+	s.behindSince = min(s.behindSince, now)
+	askAt, farthest := s.behindSince, never
+	if voting {
+		askAt += grace
+	}
+	switch {
+	case highest > head.Height+1:
+	case now < askAt:
+		s.asker.wakeBy(askAt)
+		return Found{}
+	case now < askAt+nearWait && !s.asker.hasAsked(bodyAt(highest)):
+		s.asker.wakeBy(askAt + nearWait)
+		farthest = s.asker.nearby()
+	}
+	var found Found
+	for height := head.Height + 1; height <= min(head.Height+blockWindow, highest); height++ {
+		got := s.asker.ask(bodyAt(height), func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) })
+		if got == nil || height > head.Height+1 {
+			continue
+		}
+		block := got.message.Block
+		if block.Header.Header.Height != height || chain.HashBody(block.Body) != block.Header.Header.Body ||
+			block.Header.Verify(head.Domain, head.NextSigners) != nil {
+			s.asker.reject(got)
+			continue
+		}
+		found = Found{Header: block.Header, Block: &chain.Block{Header: block.Header.Header, Body: block.Body}}
+	}
+	return found
+}

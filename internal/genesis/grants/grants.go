@@ -1,0 +1,150 @@
+// Package grants reads who is to hold how much on a new ledger, as a person types it or a
+// spreadsheet saves it.
+package grants
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"harbor/chain"
+	"harbor/internal/genesis/firststate"
+)
+
+// maxFileBytes bounds a funding file. It is room for a few million accounts.
+const maxFileBytes = 256 << 20
+
+// A Resolver turns the text that names an account, such as a key's name, into its address.
+type Resolver func(text string) (chain.Address, error)
+
+// Parse reads "account=amount".
+func Parse(text string, resolve Resolver) (firststate.Grant, error) {
+	account, amount, found := strings.Cut(text, "=")
+	if !found {
+		return firststate.Grant{}, fmt.Errorf("%.80q is not of the form alice=1000", text)
+	}
+	return parseGrant(strings.TrimSpace(account), strings.TrimSpace(amount), resolve)
+}
+
+func parseGrant(account, amount string, resolve Resolver) (grant firststate.Grant, err error) {
+	if account == "" {
+		return firststate.Grant{}, errors.New("the account is missing")
+	}
+	if grant.Account, err = resolve(account); err != nil {
+		return firststate.Grant{}, err
+	}
+	grant.Amount, err = parseAmount(amount)
+	return grant, err
+}
+
+// Read reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
+// it has just those two columns. With one, it may have others, in any order, and a title above.
+// What could be read in two ways is refused, with its row.
+func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
+	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, decoder), maxFileBytes+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(text) > maxFileBytes:
+		return nil, fmt.Errorf("the file is over the limit of %d MiB", maxFileBytes>>20)
+	case bytes.IndexByte(text, 0) >= 0:
+		return nil, errors.New("the file is not text; save it from the spreadsheet as CSV")
+	}
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	rows, err := readRows(text, separatorOf(text), -1)
+	if err != nil {
+		return nil, err
+	}
+	layout, rows, err := findLayout(rows)
+	if err != nil {
+		return nil, err
+	}
+
+	grants := make([]firststate.Grant, 0, len(rows))
+	funded := make(map[chain.Address]int, len(rows))
+	var total uint64
+	for _, r := range rows {
+		grant, err := layout.grant(r, resolve)
+		if err != nil {
+			return nil, fmt.Errorf("row %d: %w", r.number, err)
+		}
+		if earlier, repeated := funded[grant.Account]; repeated {
+			return nil, fmt.Errorf("row %d: row %d funds the same account; keep one row, with its whole amount", r.number, earlier)
+		}
+		if total += grant.Amount; total > chain.MaxAmount {
+			return nil, fmt.Errorf("row %d: the total passes the limit of %d on a ledger's supply", r.number, chain.MaxAmount)
+		}
+		funded[grant.Account] = r.number
+		grants = append(grants, grant)
+	}
+	if len(grants) == 0 {
+		return nil, errors.New("the file has no row with an account and an amount, such as alice,1000")
+	}
+	return grants, nil
+}
+
+// A row is a line that is not blank. Its cells are trimmed, and the last one is not empty.
+type row struct {
+	number int
+	cells  []string
+}
+
+func (r row) cell(column int) string {
+	if column < len(r.cells) {
+		return r.cells[column]
+	}
+	return ""
+}
+
+// readRows reads up to limit rows, or all if limit is negative. With an error it returns the rows before.
+func readRows(text []byte, separator rune, limit int) ([]row, error) {
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	var rows []row
+	for len(rows) != limit {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			return rows, fmt.Errorf("row %d: a quotation mark is out of place or never closed", malformed.StartLine)
+		}
+		for i := range cells {
+			cells[i] = strings.TrimFunc(cells[i], func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+		}
+		for len(cells) > 0 && cells[len(cells)-1] == "" {
+			cells = cells[:len(cells)-1]
+		}
+		if len(cells) > 0 {
+			number, _ := reader.FieldPos(0)
+			rows = append(rows, row{number, cells})
+		}
+	}
+	return rows, nil
+}
+
+// openingRows is how far down a file its separator and its header are looked for.
+const openingRows = 20
+
+// separatorOf picks the separator that splits the most of the opening rows. The comma loses a tie,
+// because it also occurs inside numbers. A wrong pick cannot misread a file: no account's name
+// holds a separator, so the first row is refused.
+func separatorOf(text []byte) rune {
+	best, mostSplit := ',', 0
+	for _, separator := range "\t;|," {
+		rows, _ := readRows(text, separator, openingRows)
+		if split := len(slices.DeleteFunc(rows, func(r row) bool { return len(r.cells) < 2 })); split > mostSplit {
+			best, mostSplit = separator, split
+		}
+	}
+	return best
+}

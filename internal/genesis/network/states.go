@@ -1,0 +1,49 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/host/home"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/state"
+)
+
+// SaveState writes a first state to a home, and returns its root and the size of its file.
+func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err error) {
+	version := tree.Pin()
+	root = version.Root()
+	version.Release()
+	if err := os.MkdirAll(h.States(), 0o700); err != nil {
+		return root, 0, err
+	}
+	file, err := disk.Replace(h.StatePath(root), 0o600)
+	if err != nil {
+		return root, 0, err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if _, err := firststate.Write(file, tree); err != nil {
+		return root, 0, err
+	}
+	end, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return root, 0, err
+	}
+	return root, uint64(end), file.Keep()
+}
+
+// FetchState gets a first state into a home from any of the provider's nodes, unless it is there.
+func FetchState(ctx context.Context, h home.Home, from *client.Ledger, root chain.Hash) error {
+	if h.HasState(root) {
+		return nil
+	}
+	if err := os.MkdirAll(h.States(), 0o700); err != nil {
+		return err
+	}
+	return from.GetFirstState(ctx, root, h.StatePath(root))
+}

@@ -1,0 +1,50 @@
+// Package devnettest serves tests that run Harbor's programs as real processes.
+package devnettest
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+)
+
+// Build compiles main packages into a folder, each under its own name.
+func Build(folder string, packages ...string) error {
+	if output, err := exec.Command("go", append([]string{"build", "-o", folder}, packages...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
+// Main is the TestMain of a package whose tests all start processes, so -short skips them all. It
+// builds the programs once, and sets bin to their folder.
+func Main(m *testing.M, bin *string, packages ...string) {
+	if flag.Parse(); testing.Short() {
+		return
+	}
+	folder, err := os.MkdirTemp("", "harbor-bin-")
+	if err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(folder) }()
+	if err := Build(folder, packages...); err != nil {
+		panic(err)
+	}
+	*bin = folder
+	m.Run()
+}
+
+// DownAtEnd stops a home's devnet, if one runs, when the test ends.
+func DownAtEnd(t *testing.T, h home.Home) {
+	t.Cleanup(func() {
+		_, err := devnet.Down(context.Background(), h)
+		require.NoError(t, err)
+	})
+}

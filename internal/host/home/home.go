@@ -1,0 +1,78 @@
+// Package home is the folder that --home names: a network's profile, the user's keys, and the
+// places where a devnet or a validator keeps its files.
+package home
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"harbor/internal/storage/disk"
+)
+
+// Variable is the environment variable that names the home when no flag does.
+const Variable = "HARBOR_HOME"
+
+// A Home is an absolute path. The folder is made when something is first written to it.
+type Home string
+
+// Find returns the home at path, or else the one that HARBOR_HOME names, or else ~/.harbor.
+func Find(path string) (Home, error) {
+	if path == "" {
+		path = os.Getenv(Variable)
+	}
+	if path == "" {
+		user, err := os.UserHomeDir()
+		if err != nil {
+			return "", fmt.Errorf("there is no default home (%w); pass --home DIR", err)
+		}
+		path = filepath.Join(user, ".harbor")
+	}
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return "", fmt.Errorf("the home %s is a file; pass a folder to --home", path)
+	}
+	path, err := filepath.Abs(path)
+	return Home(path), err
+}
+
+// Path returns the path of something in the home.
+func (h Home) Path(parts ...string) string {
+	return filepath.Join(append([]string{string(h)}, parts...)...)
+}
+
+// ReadJSON reads a JSON file. For a file that is absent, the error is fs.ErrNotExist.
+func ReadJSON[T any](path string) (*T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	value := new(T)
+	if err := json.Unmarshal(data, value); err != nil {
+		return nil, fmt.Errorf("%s cannot be read: %w", path, err)
+	}
+	return value, nil
+}
+
+// WriteJSON replaces a file with a value in JSON, as WriteFile does.
+func WriteJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'))
+}
+
+// WriteFile replaces a file so that a reader, or a crash, finds either all of the old content or
+// all of the new. It makes the folders above, for their owner alone.
+func WriteFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
+}

@@ -1,0 +1,114 @@
+package home_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+func TestTheFlagWinsOverTheEnvironment(t *testing.T) {
+	flag, variable := t.TempDir(), t.TempDir()
+	t.Setenv(home.Variable, variable)
+	for path, want := range map[string]string{flag: flag, "": variable} {
+		found, err := home.Find(path)
+		require.NoError(t, err)
+		require.Equal(t, home.Home(want), found)
+	}
+}
+
+func TestAFileIsNoHome(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	_, err := home.Find(path)
+	require.ErrorContains(t, err, "is a file")
+}
+
+func TestAKeyIsReadableByItsOwnerAlone(t *testing.T) {
+	h := home.Home(t.TempDir())
+	require.NoError(t, h.AddKey("alice", chain.NewPrivateKey()))
+	info, err := os.Stat(h.KeyPath("alice"))
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o600), info.Mode().Perm())
+
+	require.NoError(t, os.Chmod(h.KeyPath("alice"), 0o644))
+	_, err = h.Key("alice")
+	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestOfRacingKeysWithOneNameExactlyOneIsKept(t *testing.T) {
+	h := home.Home(t.TempDir())
+	var winners atomic.Int32
+	var winner atomic.Value
+	var group sync.WaitGroup
+	for range 8 {
+		group.Go(func() {
+			if key := chain.NewPrivateKey(); h.AddKey("alice", key) == nil {
+				winners.Add(1)
+				winner.Store(key.Address())
+			}
+		})
+	}
+	group.Wait()
+	require.EqualValues(t, 1, winners.Load())
+	kept, err := h.Account("alice")
+	require.NoError(t, err)
+	require.Equal(t, winner.Load(), kept)
+	files, err := os.ReadDir(h.Path("keys"))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+}
+
+func TestAKeysNameCannotLeaveItsFolder(t *testing.T) {
+	h := home.Home(t.TempDir())
+	require.Error(t, h.AddKey("../outside", chain.NewPrivateKey()))
+	_, err := h.Key("../outside")
+	require.ErrorContains(t, err, "lower-case letters")
+}
+
+func TestAnAccountIsANameOrAnAddress(t *testing.T) {
+	h := home.Home(t.TempDir())
+	address := chain.KeyFromSeed([32]byte{1}).Address()
+	found, err := h.Account(address.String())
+	require.NoError(t, err)
+	require.Equal(t, address, found)
+
+	_, err = h.Account(address.String()[:35] + "qqqqqq")
+	require.ErrorContains(t, err, "checksum")
+	_, err = h.Account("nobody")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.ErrorContains(t, err, "harbor keys new nobody")
+}
+
+func TestLedgersComeInOrderOfID(t *testing.T) {
+	h := home.Home(t.TempDir())
+	_, err := h.Ledgers()
+	require.ErrorContains(t, err, "has no network")
+	for _, id := range []chain.LedgerID{10, 2, 0} {
+		require.NoError(t, h.SaveGenesis(&chain.Genesis{Domain: chain.Domain{Ledger: id}}))
+	}
+	all, err := h.Ledgers()
+	require.NoError(t, err)
+	require.Len(t, all, 3)
+	require.Equal(t, []chain.LedgerID{0, 2, 10}, []chain.LedgerID{all[0].Ledger, all[1].Ledger, all[2].Ledger})
+}
+
+func FuzzParseKey(f *testing.F) {
+	f.Add(append(bytes.Repeat([]byte("ab"), 32), '\n'))
+	f.Add([]byte("not a key"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if key, err := home.ParseKey(text); err == nil {
+			seed := key.Seed()
+			require.Equal(t, hex.EncodeToString(seed[:]), string(bytes.ToLower(bytes.TrimSpace(text))))
+		}
+	})
+}

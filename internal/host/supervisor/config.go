@@ -1,0 +1,143 @@
+package supervisor
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+// A Config is a validator's one configuration file. A follower has one too, made from flags.
+type Config struct {
+	Name     string        `toml:"name"`
+	Operator chain.Address `toml:"operator" comment:"The account that controls this validator. Its key need not be on this host."`
+	Address  Endpoint      `toml:"address" comment:"Where peers reach this host, on 32 ports from this one. Change it with 'harbor validator update'."`
+	API      Endpoint      `toml:"api" comment:"Where users reach this host's API, on 32 ports from this one. Empty if it is not published."`
+
+	PeerListen Endpoint `toml:"peer_listen" comment:"Where to listen, if not on the published ports, as behind a router."`
+	APIListen  Endpoint `toml:"api_listen"`
+
+	Seeds       []Endpoint `toml:"seeds" comment:"Peer addresses to try besides those on the provider."`
+	AutoApprove bool       `toml:"auto_approve" comment:"Approve every launch whose application is installed. It needs the operator's key on this host."`
+	Data        string     `toml:"data" comment:"The folder for blocks and state, absolute or relative to the home."`
+	KeepBlocks  uint64     `toml:"keep_blocks" comment:"How many of each ledger's newest blocks to keep, or 0 for all."`
+
+	Programs map[string]string `toml:"programs" comment:"The installed program that runs a builder's application, as in: guestbook = '/usr/local/bin/guestbook'"`
+}
+
+// DefaultData is the data folder unless the configuration names another.
+const DefaultData = "data"
+
+// ErrNoValidator means that a home has no validator's configuration.
+var ErrNoValidator = errors.New("has no validator; make one with `harbor validator init`, or pass --home")
+
+// ConfigPath returns the path of a home's configuration.
+func ConfigPath(h home.Home) string { return h.Path("validator.toml") }
+
+// LoadConfig reads and checks a home's configuration.
+func LoadConfig(h home.Home) (*Config, error) {
+	text, err := os.ReadFile(ConfigPath(h))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the home %s %w", h, ErrNoValidator)
+	} else if err != nil {
+		return nil, err
+	}
+	config, err := parseConfig(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; correct the file", ConfigPath(h), err)
+	}
+	return config, nil
+}
+
+func parseConfig(text []byte) (*Config, error) {
+	config := &Config{Data: DefaultData}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return nil, fmt.Errorf("there is no setting %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return config, config.Check()
+}
+
+// Save checks the configuration and writes it to a home.
+func (c *Config) Save(h home.Home) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return home.WriteFile(ConfigPath(h), text)
+}
+
+// Check refuses a validator's configuration under which its nodes could not run.
+func (c *Config) Check() error {
+	if err := chain.CheckName(c.Name); err != nil {
+		return fmt.Errorf("the validator's %w", err)
+	}
+	peer, api := c.peerListen(), c.apiListen()
+	switch {
+	case c.Operator.IsZero():
+		return errors.New("operator must be an account's address")
+	case !c.Address.reachable():
+		return fmt.Errorf("address %q must name a host that peers can reach, as in node.example.org:26000", c.Address)
+	case !c.API.IsZero() && !c.API.reachable():
+		return fmt.Errorf("api %q must name a host that users can reach, as in node.example.org:26100", c.API)
+	case api.IsZero():
+		return errors.New("api_listen is needed when no api is published, as in 127.0.0.1:26100")
+	case max(peer.Port, api.Port)-min(peer.Port, api.Port) < chain.MaxLedgers:
+		return fmt.Errorf("the base ports %d and %d must be at least %d apart, since each ledger takes the next port", peer.Port, api.Port, chain.MaxLedgers)
+	}
+	for application, program := range c.Programs {
+		if !filepath.IsAbs(program) {
+			return fmt.Errorf("the program for %q must be an absolute path", application)
+		}
+	}
+	return nil
+}
+
+func (c *Config) peerListen() Endpoint { return listenOn(c.PeerListen, c.Address) }
+
+func (c *Config) apiListen() Endpoint { return listenOn(c.APIListen, c.API) }
+
+// listenOn opens a published port on every interface, unless it was published for this host alone.
+func listenOn(chosen, published Endpoint) Endpoint {
+	switch {
+	case !chosen.IsZero():
+		return chosen
+	case published.IsZero() || published.Host == "localhost" || net.ParseIP(published.Host).IsLoopback():
+		return published
+	default:
+		return Endpoint{Port: published.Port}
+	}
+}
+
+// Node says where the node of a ledger is found, whether or not it runs.
+func (c *Config) Node(h home.Home, genesis *chain.Genesis) Node {
+	data := c.Data
+	if !filepath.IsAbs(data) {
+		data = h.Path(data)
+	}
+	return Node{
+		Validator: c.Name, Ledger: genesis.Name, LedgerID: genesis.Ledger,
+		API: c.apiListen().local().URL(genesis.Slot), Peer: c.Address.At(genesis.Slot),
+		// The id keeps apart two ledgers that had the same name.
+		Dir: filepath.Join(data, fmt.Sprintf("%d-%s", genesis.Ledger, genesis.Name)),
+	}
+}

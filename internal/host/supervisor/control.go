@@ -1,0 +1,175 @@
+package supervisor
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+// ErrNotRunning means that no supervisor runs in a home.
+var ErrNotRunning = errors.New("is not running; start it with `harbor validator run`")
+
+// A Node is one ledger's process.
+type Node struct {
+	Validator string         `json:"validator"`
+	Ledger    string         `json:"ledger"`
+	LedgerID  chain.LedgerID `json:"ledger_id"`
+	// PID is 0 while the node is down.
+	PID int `json:"pid"`
+	// API is a URL that works on the node's own host, and Peer is the host and port that peers dial.
+	API  string `json:"api"`
+	Peer string `json:"peer"`
+	// Dir holds all that the node stores, and none of its keys or configuration.
+	Dir string `json:"dir"`
+
+	// Retired means that the node runs only to keep the ledger readable.
+	Retired     bool `json:"retired"`
+	Held        bool `json:"held"`
+	RelayPaused bool `json:"relay_paused"`
+	// Blocked counts the peers that the node was told to refuse.
+	Blocked int `json:"blocked"`
+	// Crashes counts the times that the process ended unasked, and LastCrash is why it last did.
+	Crashes   int    `json:"crashes"`
+	LastCrash string `json:"last_crash,omitempty"`
+
+	// Only Status fills in the rest. Report is nil if the node is down, paused or still starting.
+	Report *Report `json:"report,omitempty"`
+	// SafeToStop means that the validator has left, and this ledger can never again count on it.
+	SafeToStop bool `json:"safe_to_stop"`
+}
+
+// A Launch is a proposed ledger, and what this validator has done about it.
+type Launch struct {
+	Ledger string `json:"ledger"`
+	Step   string `json:"step"`
+}
+
+// A Status is all that a supervisor knows.
+type Status struct {
+	Validator string `json:"validator"`
+	// PID is the supervisor's own.
+	PID      int      `json:"pid"`
+	Nodes    []Node   `json:"nodes"`
+	Launches []Launch `json:"launches"`
+	// Ready means that there is a node for every live ledger on the provider, and that each is at work.
+	Ready bool `json:"ready"`
+}
+
+// A Control gives orders to the supervisor of one home. Where a method takes ledgers' names, none
+// means all. What it sets outlives a node's restart, but not the supervisor's.
+type Control struct{ Home home.Home }
+
+// controlAccess is how to reach a supervisor: a loopback port, and a token that only the home's
+// owner can read. A Unix socket's path would not fit in a deep folder.
+type controlAccess struct {
+	PID     int    `json:"pid"`
+	Address string `json:"address"`
+	Token   string `json:"token"`
+}
+
+func accessPath(h home.Home) string { return h.Path("run", "control.json") }
+
+func lockPath(h home.Home) string { return h.Path("run", "lock") }
+
+type controlRequest struct {
+	Ledgers []string          `json:"ledgers,omitempty"`
+	Keys    []chain.PublicKey `json:"keys,omitempty"`
+}
+
+type controlAnswer struct {
+	Status *Status `json:"status,omitempty"`
+	Error  string  `json:"error,omitempty"`
+}
+
+// controlClient keeps no connection open, and ignores any proxy in the environment.
+var controlClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Nodes lists the nodes in order of ledger id, without asking them anything.
+func (c Control) Nodes(ctx context.Context) ([]Node, error) {
+	status, err := c.call(ctx, "nodes", controlRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return status.Nodes, nil
+}
+
+// Status also asks each node for its report, and waits up to a second for one that is paused.
+func (c Control) Status(ctx context.Context) (*Status, error) {
+	return c.call(ctx, "status", controlRequest{})
+}
+
+// Hold kills nodes at once and keeps them down. It returns when they are gone.
+func (c Control) Hold(ctx context.Context, ledgers ...string) error {
+	return c.order(ctx, "hold", controlRequest{Ledgers: ledgers})
+}
+
+// Release starts nodes that are down, and leaves running ones alone.
+func (c Control) Release(ctx context.Context, ledgers ...string) error {
+	return c.order(ctx, "release", controlRequest{Ledgers: ledgers})
+}
+
+// Roll reads the configuration again and restarts the nodes one at a time. Each must be back at
+// work before the next one stops.
+func (c Control) Roll(ctx context.Context, ledgers ...string) error {
+	return c.order(ctx, "roll", controlRequest{Ledgers: ledgers})
+}
+
+// PauseRelay stops the built-in relay of consumers, both ways. Naming the provider means all.
+func (c Control) PauseRelay(ctx context.Context, ledgers ...string) error {
+	return c.order(ctx, "pause-relay", controlRequest{Ledgers: ledgers})
+}
+
+// ResumeRelay undoes PauseRelay.
+func (c Control) ResumeRelay(ctx context.Context, ledgers ...string) error {
+	return c.order(ctx, "resume-relay", controlRequest{Ledgers: ledgers})
+}
+
+// Block makes the nodes of some ledgers refuse the peers with these signing keys, in place of
+// those that they refused before. No keys lifts the block.
+func (c Control) Block(ctx context.Context, keys []chain.PublicKey, ledgers ...string) error {
+	return c.order(ctx, "block", controlRequest{Ledgers: ledgers, Keys: keys})
+}
+
+func (c Control) order(ctx context.Context, verb string, request controlRequest) error {
+	_, err := c.call(ctx, verb, request)
+	return err
+}
+
+func (c Control) call(ctx context.Context, verb string, request controlRequest) (*Status, error) {
+	pid, err := home.Holder(lockPath(c.Home))
+	if err != nil {
+		return nil, err
+	}
+	// A file that a dead supervisor left names a port that may be anyone's by now.
+	access, err := home.ReadJSON[controlAccess](accessPath(c.Home))
+	if err != nil || access.PID != pid {
+		return nil, fmt.Errorf("the validator in %s %w", c.Home, ErrNotRunning)
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+access.Address+"/"+verb, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	post.Header.Set("Authorization", "Bearer "+access.Token)
+	response, err := controlClient.Do(post)
+	if err != nil {
+		return nil, fmt.Errorf("the supervisor in %s did not answer (%w); see its log", c.Home, err)
+	}
+	var answer controlAnswer
+	if err := errors.Join(json.NewDecoder(response.Body).Decode(&answer), response.Body.Close()); err != nil {
+		return nil, fmt.Errorf("the supervisor in %s gave no answer (%w); see its log", c.Home, err)
+	}
+	if answer.Status == nil {
+		return nil, errors.New(answer.Error)
+	}
+	return answer.Status, nil
+}

@@ -1,0 +1,139 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/client/staking"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/network"
+	"harbor/internal/sleep"
+)
+
+const (
+	// The provider's node says when there is something to see. The slow look keeps the profile fresh.
+	lookInterval = 10 * time.Minute
+	lookRetry    = 2 * time.Second
+)
+
+// follow keeps the supervisor in step with the provider until ctx ends.
+func (s *supervisor) follow(ctx context.Context) {
+	var launchers sync.WaitGroup
+	defer launchers.Wait()
+	// Each ledger that does not run here yet has a goroutine, so a large first state delays no other.
+	underWay := map[chain.LedgerID]sleep.Bell{}
+	for pause := lookInterval; ; {
+		select {
+		case <-s.changed:
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		missing, err := s.look(ctx)
+		if err != nil {
+			// The watch reports a provider node that is down or behind.
+			s.Log.Debug("the provider cannot be read", "cause", err)
+			pause = lookRetry
+			continue
+		}
+		pause = lookInterval
+		for _, id := range missing {
+			if underWay[id] == nil {
+				l := &launcher{supervisor: s, id: id, wake: sleep.NewBell()}
+				underWay[id] = l.wake
+				launchers.Go(func() { l.run(ctx) })
+			}
+		}
+		for id, wake := range underWay {
+			if wake.Ring(); !slices.Contains(missing, id) {
+				delete(underWay, id)
+			}
+		}
+	}
+}
+
+// connect returns a client of the validator's own provider node. That node has verified all that
+// it serves, so the checkpoint serves however old it is.
+func (s *supervisor) connect() (*client.Client, error) {
+	profile, err := s.Home.Profile()
+	if err != nil {
+		return nil, err
+	}
+	own := s.config.Load().Node(s.Home, s.all()[0].genesis).API
+	return client.New(client.Profile{Network: profile.Network, Checkpoint: profile.Checkpoint, Providers: []string{own}}, client.Options{})
+}
+
+// look reads the provider, and returns the live ledgers that have no node here.
+func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err error) {
+	c, err := s.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	ledgers, err := staking.Ledgers(ctx, c.Provider())
+	if err != nil {
+		return nil, err
+	}
+	self, err := s.self(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	var live []chain.LedgerID
+	for _, listed := range ledgers {
+		retired := listed.State == provider.StateRetired
+		if !retired && listed.State != provider.StateLaunching {
+			live = append(live, listed.ID)
+		}
+		if l := s.ledger(listed.ID); l != nil {
+			l.retired.Store(retired)
+		} else if !retired {
+			missing = append(missing, listed.ID)
+		}
+	}
+	s.mu.Lock()
+	s.live = live
+	if gone := self.Status == provider.StatusLeft || self.Status == provider.StatusBanned; gone && !self.InSet {
+		s.leftBy = max(self.LeftSetAt, 1)
+	}
+	s.updateRelay()
+	s.mu.Unlock()
+
+	untidy := s.dropStrayStates(ledgers)
+	if time.Since(s.tidied) >= lookInterval {
+		s.tidied = time.Now()
+		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))
+	}
+	if untidy != nil && ctx.Err() == nil {
+		s.Log.Warn("the home could not be kept up to date", "cause", untidy)
+	}
+	return missing, nil
+}
+
+// self returns the provider's record of this validator, which is empty until it has registered.
+func (s *supervisor) self(ctx context.Context, c *client.Client) (provider.Validator, error) {
+	answer, err := client.Query(ctx, c.Provider(), provider.ValidatorQuery, provider.ValidatorName{Validator: s.config.Load().Name})
+	if errors.Is(err, app.ErrNotFound) {
+		return provider.Validator{}, nil
+	}
+	return answer.Value.Validator, err
+}
+
+// refreshProfile keeps the operator's commands, and a node that loses its disk, able to find and
+// trust the network however long ago the home joined it.
+func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error {
+	published, err := network.PublishedURLs(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
+	learned := c.Profile()
+	return s.Home.EditProfile(func(stored *client.Profile) {
+		stored.Merge(learned)
+		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
+	})
+}

@@ -1,0 +1,229 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/genesis/network"
+	"harbor/internal/sleep"
+	"harbor/internal/storage/disk"
+)
+
+const (
+	// A launcher hands its first state over just after the launch is saved, so the first tries are close.
+	firstLaunchRetry   = 200 * time.Millisecond
+	longestLaunchRetry = time.Minute
+	programTimeout     = 10 * time.Second
+	// maxChecks bounds the first states in transit or being checked, since anyone may propose a launch.
+	maxChecks = 2
+)
+
+// A launcher takes one ledger from its proposal to a running node.
+type launcher struct {
+	*supervisor
+	id   chain.LedgerID
+	wake sleep.Bell
+	// name is the ledger's, once known. verdict is that on its first state, once checked.
+	name    string
+	checked bool
+	verdict error
+}
+
+func (l *launcher) run(ctx context.Context) {
+	defer l.note("")
+	for retry := firstLaunchRetry; ctx.Err() == nil; {
+		done, err := l.advance(ctx)
+		if done {
+			return
+		}
+		var again <-chan time.Time
+		if err != nil {
+			l.note(err.Error())
+			again, retry = time.After(retry), min(retry*3/2, longestLaunchRetry)
+		}
+		select {
+		case <-l.wake:
+		case <-again:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// note records where the launch stands, for `validator status`. Nothing means that it is over.
+func (l *launcher) note(step string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if step == "" {
+		delete(l.launches, l.id)
+	} else if launch := (Launch{l.name, step}); l.launches[l.id] != launch {
+		l.launches[l.id] = launch
+		l.Log.Info("launch", "ledger", l.name, "step", step)
+	}
+}
+
+func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
+	c, err := l.connect()
+	if err != nil {
+		return false, err
+	}
+	defer c.Close()
+	answer, err := client.Query(ctx, c.Provider(), provider.LedgerQuery, provider.LedgerRequest{ID: l.id})
+	listed := &answer.Value
+	switch {
+	case errors.Is(err, app.ErrNotFound), listed.State == provider.StateRetired, l.ledger(l.id) != nil:
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	if l.name = listed.Name; listed.State == provider.StateLaunching {
+		return false, l.consider(ctx, c, listed)
+	}
+	err = l.start(ctx, c, listed)
+	return err == nil, err
+}
+
+// consider gets ready for a ledger that awaits approval, and approves it if that is configured.
+func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
+	if err := l.checkInstalled(ctx, listed.Terms); err != nil {
+		return err
+	}
+	if err := l.checkState(ctx, c, listed); err != nil {
+		return err
+	}
+	config := l.config.Load()
+	switch self, err := l.self(ctx, c); {
+	case err != nil:
+		return err
+	case slices.Contains(listed.Approvals, config.Name):
+		l.note("approved, and waiting for a quorum")
+	case !self.InSet:
+		l.note("ready, and waiting for the validators in the set")
+	case !config.AutoApprove:
+		l.note(fmt.Sprintf("ready; approve it with `harbor consumer approve %s`", listed.Name))
+	default:
+		return l.approve(ctx, c, config)
+	}
+	return nil
+}
+
+func (l *launcher) checkInstalled(ctx context.Context, terms chain.Terms) error {
+	program, err := l.programFor(terms.Application)
+	if err != nil {
+		return err
+	}
+	installed := struct{ Applications map[string]uint32 }{}
+	if program == l.Program {
+		installed.Applications = l.Applications
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, programTimeout)
+		defer cancel()
+		text, err := exec.CommandContext(ctx, program, "version", "--json", "--home", string(l.Home)).Output()
+		if err == nil {
+			err = json.Unmarshal(text, &installed)
+		}
+		if err != nil {
+			return fmt.Errorf("%s does not run as a harbor program: %w", program, err)
+		}
+	}
+	if installed.Applications[terms.Application] < terms.Version {
+		return fmt.Errorf("%s lacks version %d of %s; install a newer one", program, terms.Version, terms.Application)
+	}
+	return nil
+}
+
+func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
+	if l.checked {
+		return l.verdict
+	}
+	if listed.FirstStateBytes > firststate.MaxBytes {
+		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
+	}
+	if err := l.checks.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.checks.Release(1)
+	if err := l.fetchState(ctx, c, listed); err != nil {
+		return err
+	}
+	path := l.Home.StatePath(listed.FirstState)
+	root, err := disk.Read(path, func(file io.ReaderAt, size int64) (chain.Hash, error) {
+		// A file that could not be opened has no verdict yet, and is tried again.
+		l.checked = true
+		return firststate.Verify(file, size)
+	})
+	if l.verdict = err; err == nil && root != listed.FirstState {
+		l.verdict = fmt.Errorf("%s is not the first state that it names", path)
+	}
+	return l.verdict
+}
+
+// fetchState asks those who have approved, if any will serve it, since they must hold it.
+func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *provider.Ledger) (err error) {
+	if l.Home.HasState(listed.FirstState) {
+		return nil
+	}
+	for _, holders := range slices.CompactFunc([][]string{listed.Approvals, nil}, slices.Equal) {
+		var urls []string
+		if urls, err = network.PublishedURLs(ctx, c.Provider(), holders...); err != nil {
+			return err
+		}
+		if err = network.FetchState(ctx, l.Home, c.Provider().At(urls...), listed.FirstState); err == nil {
+			return nil
+		}
+	}
+	l.Log.Debug("no validator served the first state", "ledger", l.name, "cause", err)
+	return errors.New("waiting for a validator that has its first state")
+}
+
+func (l *launcher) approve(ctx context.Context, c *client.Client, config *Config) error {
+	name, err := l.Home.KeyName(config.Operator)
+	if err != nil {
+		return fmt.Errorf("ready, but auto_approve needs the operator's key: %w", err)
+	}
+	key, err := l.Home.Key(name)
+	if err != nil {
+		return err
+	}
+	approval := provider.Approve.With(provider.Approval{Validator: config.Name, Ledger: l.id})
+	tx, err := c.Provider().Sign(ctx, key, client.Draft{Operations: []chain.Operation{approval}})
+	if err != nil {
+		return err
+	}
+	receipt, err := c.Provider().Send(ctx, tx)
+	if err == nil && !receipt.Succeeded() {
+		err = errors.New(receipt.Failure)
+	}
+	if err != nil {
+		return fmt.Errorf("the approval failed: %w", err)
+	}
+	l.wake.Ring()
+	return nil
+}
+
+// start runs the node of a ledger that has launched, whether or not this validator approved it.
+func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
+	genesis, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, provider.LedgerRequest{ID: l.id})
+	if err != nil {
+		return err
+	}
+	if err := l.fetchState(ctx, c, listed); err != nil {
+		return err
+	}
+	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
+		return err
+	}
+	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)
+	l.add(false, genesis.Value)
+	return nil
+}

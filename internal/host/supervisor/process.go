@@ -1,0 +1,133 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/host/child"
+	"harbor/internal/sleep"
+)
+
+// An order goes from a supervisor to a node. Each one holds all that the supervisor wants, so only
+// the newest matters and none need queue for a node that is paused.
+type order struct {
+	Serial  uint64            `json:"serial"`
+	Blocked []chain.PublicKey `json:"blocked,omitempty"`
+	// Only the first order has a Config, and says which ledger to run.
+	Config *Config        `json:"config,omitempty"`
+	Ledger chain.LedgerID `json:"ledger,omitempty"`
+}
+
+// A notice goes from a node to its supervisor.
+type notice struct {
+	// Obeyed is the serial of an order that is in force.
+	Obeyed uint64 `json:"obeyed,omitempty"`
+	// Changed means that the provider's ledgers, or this validator's standing, are not as they were.
+	Changed bool `json:"changed,omitempty"`
+	// Failure is why the node is about to exit.
+	Failure string `json:"failure,omitempty"`
+}
+
+// A process is the supervisor's view of one run of a node.
+type process struct {
+	*child.Process
+	domain chain.Domain
+	api    harborv1.LedgerServiceClient
+	// changed is rung for each notice of a change.
+	changed sleep.Bell
+	// unsent wakes the sender. Only it ever blocks on a node that is paused.
+	unsent sleep.Bell
+
+	mu    sync.Mutex
+	want  order
+	heard notice
+	// noticed is closed and replaced with each notice.
+	noticed chan struct{}
+}
+
+func (p *process) start(command child.Command, first order) (err error) {
+	p.unsent, p.noticed = sleep.NewBell(), make(chan struct{})
+	if p.Process, err = child.Start(command, p.receive); err == nil {
+		go p.send(first)
+	}
+	return err
+}
+
+func (p *process) send(next order) {
+	for p.Send(next) == nil {
+		select {
+		case <-p.unsent:
+		case <-p.Done():
+			return
+		}
+		p.mu.Lock()
+		next = p.want
+		p.mu.Unlock()
+	}
+}
+
+func (p *process) receive(n notice) {
+	if n.Changed {
+		p.changed.Ring()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.heard = notice{Obeyed: max(p.heard.Obeyed, n.Obeyed), Failure: cmp.Or(n.Failure, p.heard.Failure)}
+	close(p.noticed)
+	p.noticed = make(chan struct{})
+}
+
+// block orders the node to refuse some peers, and returns the order's serial at once.
+func (p *process) block(keys []chain.PublicKey) (serial uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.want = order{Serial: p.want.Serial + 1, Blocked: keys}
+	p.unsent.Ring()
+	return p.want.Serial
+}
+
+// awaitObeyed returns once an order is in force, or the process or ctx has ended.
+func (p *process) awaitObeyed(ctx context.Context, serial uint64) {
+	for {
+		p.mu.Lock()
+		obeyed, noticed := p.heard.Obeyed, p.noticed
+		p.mu.Unlock()
+		if obeyed >= serial {
+			return
+		}
+		select {
+		case <-noticed:
+		case <-p.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *process) ended() bool {
+	select {
+	case <-p.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+// cause waits for the process to end, and says why it did.
+func (p *process) cause() string {
+	err := p.Err()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.heard.Failure != "":
+		return p.heard.Failure
+	case err != nil:
+		return err.Error()
+	default:
+		return "it ended without a word"
+	}
+}

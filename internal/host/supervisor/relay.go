@@ -1,0 +1,63 @@
+package supervisor
+
+import (
+	"harbor/api"
+	"harbor/chain"
+	"harbor/internal/crosschain/relay"
+)
+
+// reconnect starts the built-in relay afresh, on the addresses that the configuration now gives.
+func (s *supervisor) reconnect() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return
+	}
+	if s.relay != nil {
+		s.relay.Close()
+	}
+	for _, l := range s.ledgers {
+		l.remote = nil
+	}
+	s.relay = relay.Start(s.remote(s.ledgers[0]), relay.Lazy, s.Log)
+	s.updateRelay()
+}
+
+// pauseRelays pauses or resumes the relay of each chosen consumer. The provider stands for all.
+func (s *supervisor) pauseRelays(chosen []*ledger, paused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if chosen[0].genesis.Ledger == chain.ProviderID {
+		chosen, s.pausedAll = s.ledgers, paused
+	}
+	for _, l := range chosen {
+		l.relayPaused.Store(paused)
+	}
+	s.updateRelay()
+}
+
+// updateRelay tells the relay which consumers to serve. It needs mu.
+func (s *supervisor) updateRelay() {
+	if s.closed || s.relay == nil {
+		return
+	}
+	consumers := map[chain.LedgerID]relay.Node{}
+	var paused []chain.LedgerID
+	for _, l := range s.ledgers[1:] {
+		if l.relayPaused.Load() {
+			paused = append(paused, l.genesis.Ledger)
+		}
+		if !l.retired.Load() {
+			consumers[l.genesis.Ledger] = s.remote(l)
+		}
+	}
+	s.relay.SetPaused(paused)
+	s.relay.SetConsumers(consumers)
+}
+
+func (s *supervisor) remote(l *ledger) relay.Node {
+	if l.remote == nil {
+		l.remote = relay.Remote(api.Dial(s.http, s.config.Load().Node(s.Home, l.genesis).API))
+	}
+	return l.remote
+}

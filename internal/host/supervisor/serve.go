@@ -1,0 +1,101 @@
+package supervisor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/host/child"
+	"harbor/internal/node"
+	"harbor/internal/node/server"
+)
+
+// ServeSupervised is a node's process under a supervisor. It ends when the supervisor hangs up.
+func (s Site) ServeSupervised() error {
+	keepHeadroom()
+	parent, err := child.Parent()
+	if err != nil {
+		return err
+	}
+	if err = s.serve(parent); err != nil {
+		_ = parent.Send(notice{Failure: err.Error()}) // If the supervisor has gone, only the log is left.
+	}
+	return err
+}
+
+func (s Site) serve(parent *child.Link) error {
+	var first order
+	if err := parent.Receive(&first); err != nil {
+		return err
+	}
+	genesis, err := s.Home.Genesis(first.Ledger)
+	if err != nil {
+		return err
+	}
+	config, err := s.Validator(genesis, first.Config)
+	if err != nil {
+		return err
+	}
+	config.Blocked = first.Blocked
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	if first.Ledger == chain.ProviderID {
+		go announceChanges(running, first.Config.Name, parent)
+	}
+	hungUp := make(chan struct{})
+	go func() {
+		defer close(hungUp)
+		for next := first; parent.Send(notice{Obeyed: next.Serial}) == nil; {
+			if next = (order{}); parent.Receive(&next) != nil {
+				return
+			}
+			running.Block(next.Blocked)
+		}
+	}()
+	select {
+	case <-hungUp:
+		return running.Close()
+	case <-running.Done():
+		return cmp.Or(running.Err(), running.Close(), errors.New("the node stopped by itself"))
+	}
+}
+
+// announceChanges wakes the supervisor when a provider block changes something that it acts on.
+// Reading the state here costs far less than a proof for every block would.
+func announceChanges(running *node.Node, validator string, parent *child.Link) {
+	for last := ""; ; {
+		_, next := running.Service().Head()
+		if now, err := summarize(running.Service(), validator); err == nil && now != last {
+			if last = now; parent.Send(notice{Changed: true}) != nil {
+				return
+			}
+		}
+		select {
+		case <-next:
+		case <-running.Done():
+			return
+		}
+	}
+}
+
+func summarize(running server.Node, validator string) (string, error) {
+	head, version, err := running.Pin()
+	if err != nil {
+		return "", err
+	}
+	defer version.Release()
+	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
+	// A validator that has not registered has no record, which is summary enough.
+	self, _ := provider.ValidatorQuery.Answer(view, provider.ValidatorName{Validator: validator})
+	text := fmt.Appendln(nil, self.Status, self.InSet)
+	for id, record := range ledgers.From(view, 0) {
+		text = fmt.Appendln(text, id, record.State, len(record.Bid.Approvals))
+	}
+	return string(text), nil
+}

@@ -1,0 +1,60 @@
+package supervisor
+
+import (
+	"log/slog"
+	"slices"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/host/home"
+	"harbor/internal/node"
+)
+
+// A Site is where a node runs: a home, in a program that holds some applications.
+type Site struct {
+	Home        home.Home
+	Application func(name string) (*app.Application, error)
+	Log         *slog.Logger
+}
+
+// Follower returns the configuration of a node without keys, which only dials out. The caller says
+// where its API listens.
+func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, error) {
+	config := node.Config{
+		Dir: (&Config{Data: DefaultData}).Node(s.Home, genesis).Dir, Genesis: genesis,
+		FirstState: s.Home.StatePath(genesis.FirstState), Log: s.Log.With("ledger", genesis.Name),
+	}
+	profile, err := s.Home.Profile()
+	if err != nil {
+		return config, err
+	}
+	config.Checkpoint = &profile.Checkpoint
+	// A node knows the addresses in its genesis, but every one of them may have changed since.
+	for _, member := range profile.Checkpoint.Set.Members() {
+		known := slices.ContainsFunc(genesis.Validators, func(first chain.Validator) bool { return first.Address == member.Address })
+		if address, err := ParseEndpoint(member.Address); err == nil && !known {
+			seeds = append(slices.Clip(seeds), address)
+		}
+	}
+	for _, seed := range seeds {
+		config.Seeds = append(config.Seeds, seed.At(genesis.Slot))
+	}
+	if genesis.Ledger == chain.ProviderID {
+		config.FirstStates = s.Home.States()
+	} else {
+		config.Application, err = s.Application(genesis.Terms.Application)
+	}
+	return config, err
+}
+
+// Validator returns the configuration of a validator's node.
+func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error) {
+	config, err := s.Follower(genesis, own.Seeds)
+	if err != nil {
+		return config, err
+	}
+	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
+	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
+	config.Keys, err = SigningKeys(s.Home)
+	return config, err
+}

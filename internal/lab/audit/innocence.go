@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"fmt"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+)
+
+// innocence checks that a validator is banned or jailed only on a proof of an offence, and that a
+// slash is charged on one. It enters bans and jailings in the book.
+type innocence struct {
+	counter
+	inbox      *inbox
+	attendance *attendance
+	// claims are the provider's own records of its penalties.
+	claims []provider.Penalty
+}
+
+func (n *innocence) check(b *block) error {
+	timeline, book := n.inbox.timeline, n.inbox.book
+	for _, claim := range n.claims {
+		if claim.Offence != provider.OffenceDowntime {
+			continue
+		}
+		// The provider judges its own attendance without a report, in the block after the window.
+		if claim.BanHeight <= b.Height && b.Height <= claim.SlashHeight && b.Height > 1 {
+			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
+			if n.attendance.confirm(&report) == nil {
+				n.inbox.offer(b, timeline.downtime(chain.ProviderID, &report), nil, false)
+			}
+		}
+	}
+	proven := map[string]string{}
+	for _, event := range b.ownEvents() {
+		switch v := book.validators[event.Subject]; event.Kind {
+		case provider.OffenceDoubleSign, provider.OffenceDowntime:
+			if len(n.inbox.proofs[charge{event.Subject, event.Kind}]) == 0 {
+				return fmt.Errorf("%s is punished for %s, which nothing in the provider's blocks proves", event.Subject, event.Kind)
+			}
+			proven[event.Subject] = event.Kind
+			n.checked++
+		case provider.EventBan, provider.EventJail:
+			due := provider.EventBan
+			if proven[event.Subject] == provider.OffenceDowntime && timeline.newest().settings.DowntimeOutcome == chain.OutcomeJail {
+				due = provider.EventJail
+			}
+			if proven[event.Subject] == "" || event.Kind != due {
+				return fmt.Errorf("%s got a %s that no offence of this block calls for", event.Subject, event.Kind)
+			}
+			v.banned, v.jailed = v.banned || due == provider.EventBan, v.jailed || due == provider.EventJail
+		}
+	}
+	return nil
+}

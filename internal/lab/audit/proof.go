@@ -1,0 +1,84 @@
+package audit
+
+import (
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+)
+
+// A proof is an offence that the audit itself has found proven.
+type proof struct {
+	charge
+	ledger                        chain.LedgerID
+	height, providerHeight, stake uint64
+	// offered is the provider block that it first came in.
+	offered uint64
+	// binding means that the provider had to weigh it in that block. It may put off the tail of a
+	// long outbox, and it makes no report of its own downtime that the audit could see.
+	binding bool
+}
+
+// A charge is what one penalty answers.
+type charge struct{ validator, offence string }
+
+func (p *proof) outweighs(other *proof) bool {
+	return p.stake > other.stake || p.stake == other.stake && p.providerHeight < other.providerHeight
+}
+
+// doubleSign returns what evidence proves, or nil.
+func (t *timeline) doubleSign(network chain.Hash, evidence *chain.Evidence) *proof {
+	first, second, domain := &evidence.First, &evidence.Second, chain.Domain{Network: network, Ledger: evidence.Ledger}
+	signable := first.Kind == chain.KindProposal || first.Kind == chain.KindPrepare || first.Kind == chain.KindCommit
+	if !signable || first.Kind != second.Kind || first.Position != second.Position || first.Signer != second.Signer || first.Block == second.Block {
+		return nil
+	}
+	providerHeight, fixed := t.signersOf(domain, first.Height, evidence.Anchor)
+	if !fixed || int(first.Signer) >= t.moments[providerHeight].set.Len() {
+		return nil
+	}
+	offender := t.moments[providerHeight].set.Members()[first.Signer]
+	if !offender.Key.Verify(first.Digest(domain), first.Signature) || !offender.Key.Verify(second.Digest(domain), second.Signature) {
+		return nil
+	}
+	return &proof{
+		charge: charge{offender.Name, provider.OffenceDoubleSign},
+		ledger: evidence.Ledger, height: first.Height, providerHeight: providerHeight, stake: offender.Power,
+	}
+}
+
+// signersOf returns the P of a height, as the launch or a certified header fixes it.
+func (t *timeline) signersOf(domain chain.Domain, height uint64, anchor *chain.CertifiedHeader) (providerHeight uint64, fixed bool) {
+	var launched uint64
+	if domain.Ledger != chain.ProviderID {
+		c := t.consumers[domain.Ledger]
+		if c == nil || !c.isSecured(uint64(len(t.moments)-1)) {
+			return 0, false
+		}
+		launched = c.launched
+	}
+	if anchor == nil {
+		return launched, height == 1
+	}
+	if _, err := t.certified(anchor); err != nil || anchor.Header.Domain != domain {
+		return 0, false
+	}
+	if anchor.Header.Height == height {
+		return anchor.Header.ProviderHeight, true
+	}
+	return anchor.Header.NextProviderHeight, anchor.Header.Height+1 == height && anchor.Header.NextProviderHeight < uint64(len(t.moments))
+}
+
+// downtime returns what a report proves if it is true, or nil. Its ledger's own audit checks that.
+func (t *timeline) downtime(ledger chain.LedgerID, report *chain.Downtime) *proof {
+	m, err := t.at(report.ProviderHeight)
+	if err != nil {
+		return nil
+	}
+	index, seated := m.set.ByName(report.Validator)
+	if !seated {
+		return nil
+	}
+	return &proof{
+		charge: charge{report.Validator, provider.OffenceDowntime},
+		ledger: ledger, height: report.Height, providerHeight: report.ProviderHeight, stake: m.set.Members()[index].Power,
+	}
+}

@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"fmt"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+)
+
+// release checks that the horizon passes only heights that are an unbonding period old, that every
+// consumer has acknowledged and that no open penalty needs; that only stake which left at or below it
+// is paid; and that no consumer stops counting before its time.
+type release struct {
+	counter
+	book      *book
+	timeline  *timeline
+	assembly  *assembly
+	penalties *penalties
+}
+
+func (r *release) check(b *block) error {
+	if err := r.checkRetirements(b); err != nil {
+		return err
+	}
+	if b.MaturedThrough != r.book.horizon {
+		if err := r.checkHorizon(b); err != nil {
+			return fmt.Errorf("the horizon went to %d, but %w", b.MaturedThrough, err)
+		}
+		r.book.advance(b.MaturedThrough)
+	}
+	for _, event := range b.ownEvents() {
+		if event.Kind == provider.EventPayout {
+			if err := r.checkPayout(event); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *release) checkHorizon(b *block) error {
+	horizon := b.MaturedThrough
+	at, err := r.timeline.at(horizon)
+	switch {
+	case err != nil:
+		return err
+	case horizon < r.book.horizon:
+		return fmt.Errorf("it stood at %d", r.book.horizon)
+	case b.Time.Since(at.time) < at.settings.UnbondingPeriod:
+		return fmt.Errorf("that block is only %v old", b.Time.Since(at.time))
+	case horizon > r.penalties.lowestOpen():
+		return fmt.Errorf("a penalty on the stake of block %d is not settled", r.penalties.lowestOpen())
+	}
+	for _, c := range r.timeline.consumers {
+		if c.isSecured(b.Height) && c.acknowledged < horizon {
+			return fmt.Errorf("%s has acknowledged only %d", c.name, c.acknowledged)
+		}
+	}
+	return nil
+}
+
+func (r *release) checkPayout(event chain.Event) error {
+	v, err := r.book.named(event.Subject)
+	if err != nil {
+		return err
+	}
+	exits := v.exits[event.To]
+	switch {
+	case len(exits) == 0:
+		return fmt.Errorf("%v was paid %d, and has no withdrawal from %s", event.To, event.Amount, v.Name)
+	case exits[0].height > r.book.horizon:
+		return fmt.Errorf("%v was paid for stake that left at height %d, above the horizon %d", event.To, exits[0].height, r.book.horizon)
+	case exits[0].amount != event.Amount:
+		return fmt.Errorf("%v was paid %d for a withdrawal of %d", event.To, event.Amount, exits[0].amount)
+	}
+	r.checked++
+	r.book.total -= event.Amount
+	return v.reduceExit(event.To, exits[0].height, event.Amount)
+}
+
+func (r *release) checkRetirements(b *block) error {
+	for _, event := range b.ownEvents() {
+		for id, c := range r.timeline.consumers {
+			if c.name != event.Subject || !c.isSecured(b.Height) {
+				continue
+			}
+			switch event.Kind {
+			case provider.EventRetiring:
+				settings := r.timeline.newest().settings
+				if c.noticed = b.Height; !r.assembly.votedOut[id] && !r.hasPassed(c.acknowledged+1, settings.MaturityPeriod+settings.RetireAfter) {
+					return fmt.Errorf("%s was given notice, though it was neither overdue nor voted out", c.name)
+				}
+			case provider.EventRetired:
+				settings := r.timeline.moments[c.noticed].settings
+				if c.retired = b.Height; c.noticed == 0 || !r.hasPassed(c.noticed, settings.TrustPeriod+settings.ClockAllowance+settings.MaturityPeriod) {
+					return fmt.Errorf("%s was retired before its last lease and its window for evidence had ended", c.name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// hasPassed reports whether a period has gone by since a provider block, in time and in blocks.
+func (r *release) hasPassed(since uint64, period chain.Duration) bool {
+	now, height := r.timeline.newest(), uint64(len(r.timeline.moments)-1)
+	if since > height {
+		return false
+	}
+	then := &r.timeline.moments[since]
+	return now.time.Since(then.time) >= period && height-since >= min(blocksIn(period, then.settings), blocksIn(period, now.settings))
+}

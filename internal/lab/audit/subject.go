@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harbor/app"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/history"
+	"harbor/internal/lab/netview"
+)
+
+// catchUpWithin is how long the nodes get to answer, and to show a block that the history has, as after a restart.
+const catchUpWithin = 15 * time.Second
+
+// A subject is one ledger under audit.
+type subject struct {
+	netview.Ledger
+	history *history.Batch
+	// known is the highest height that is known to be final before the nodes are asked.
+	known  uint64
+	survey *survey
+	// latePath holds the ledger's state after lateHeader, if a node gave it.
+	latePath   string
+	lateHeader *client.Header
+	counts     []Count
+}
+
+// fixEnd hears every node, and then takes the state that the audit will end with.
+func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
+	for _, seen := range s.history.Blocks {
+		s.known = max(s.known, seen.Height)
+	}
+	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
+		s.survey = surveyNodes(ctx, a.http, s.Name(), s.Nodes())
+		starting := len(s.survey.witnesses) == 0 && s.Record.State == provider.StateRunning
+		if s.survey.height() >= s.known && !starting || time.Now().After(deadline) || ctx.Err() != nil {
+			break
+		}
+	}
+	if len(s.survey.witnesses) == 0 {
+		return ctx.Err()
+	}
+	urls := make([]string, len(s.survey.witnesses))
+	for i, w := range s.survey.witnesses {
+		urls[i] = w.url
+	}
+	// A node that has not caught up gives no state. The report then says that none was compared.
+	s.latePath = filepath.Join(a.folder, fmt.Sprintf("%d.late", s.Record.ID))
+	s.lateHeader, _ = s.At(urls...).Export(ctx, s.latePath)
+	return ctx.Err()
+}
+
+func (s *subject) end() uint64 {
+	if s.lateHeader == nil {
+		return s.survey.height()
+	}
+	return max(s.survey.height(), s.lateHeader.Header.Height)
+}
+
+func (a *auditor) open(ctx context.Context, s *subject) (r *record, err error) {
+	r = &record{history: s.history, sightings: s.survey.sightings, blocks: s.survey.blocks(ctx, s.end())}
+	if r.genesis, err = a.net.Genesis(ctx, s.Ledger); err != nil {
+		return nil, err
+	}
+	path := a.net.Home.StatePath(r.genesis.FirstState)
+	if _, err := os.Stat(path); err != nil {
+		path = filepath.Join(a.folder, fmt.Sprintf("%d.first", s.Record.ID))
+		if err := a.net.Provider().GetFirstState(ctx, r.genesis.FirstState, path); err != nil {
+			return nil, fmt.Errorf("the audit needs the first state of %s: %w", s.Name(), err)
+		}
+	}
+	if r.first, err = loadStatement(path, app.Moment{Domain: s.Domain()}); err != nil {
+		return nil, err
+	}
+	if r.first.root != r.genesis.FirstState {
+		return nil, fmt.Errorf("%s is not the first state of %s; delete it", path, s.Name())
+	}
+	if late := s.lateHeader; late != nil {
+		r.late, err = loadStatement(s.latePath, app.Moment{Domain: s.Domain(), Height: late.Header.Height, Time: late.Header.Time})
+	}
+	return r, err
+}
+
+// checkHeard fails if a ledger went unchecked. Nobody has to run one that has had its notice.
+func (s *subject) checkHeard() error {
+	if len(s.survey.witnesses) > 0 || s.Record.State != provider.StateRunning && s.known == 0 {
+		return nil
+	}
+	return fmt.Errorf("none of the %d nodes of %s answers; start them, or see `harbor devnet nodes` for their hosts", s.survey.unreachable, s.Name())
+}

@@ -1,0 +1,113 @@
+package load
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harbor/app"
+	"harbor/apps/items"
+	"harbor/apps/lending"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/storage/state"
+)
+
+func testAccounts(count int) *Accounts {
+	return NewAccounts(count, func(i int) chain.PrivateKey {
+		return chain.KeyFromSeed(sha256.Sum256([]byte{byte(i), byte(i >> 8), byte(i >> 16)}))
+	})
+}
+
+func TestSharesAndLanesSendEachPlannedTransactionOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rate, shares := rapid.IntRange(1, 30_000).Draw(t, "rate"), rapid.IntRange(1, 150).Draw(t, "shares")
+		sent := make([]int, rate)
+		for share := range shares {
+			for _, l := range lanesOf(float64(rate), share, shares) {
+				for number := l.first; plannedAt(number, float64(rate)) < time.Second; number += l.stride {
+					sent[number]++
+				}
+			}
+		}
+		require.Equal(t, []int{1}, slices.Compact(sent))
+	})
+}
+
+func TestAFewEntryNodesAreBusierAndAllAreUsed(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	entries, uses := newPopularity(150, rng), make([]int, 150)
+	for range 100_000 {
+		uses[entries.draw(rng)]++
+	}
+	slices.Sort(uses)
+	require.Positive(t, uses[0])
+	require.InDelta(t, 33_000, uses[149]+uses[148]+uses[147], 2000)
+}
+
+func TestOnlyTheKeysThatAreUsedAreDerived(t *testing.T) {
+	derived := 0
+	accounts := NewAccounts(1_000_000, func(int) chain.PrivateKey { derived++; return chain.NewPrivateKey() })
+	choices, busiest := newDraw(rand.New(rand.NewPCG(1, 2)), accounts, nil), 0
+	for range 5000 {
+		if choices.account() == accounts.At(0) {
+			busiest++
+		}
+	}
+	require.Less(t, derived, 2500)
+	require.InDelta(t, 5000/8, busiest, 100)
+}
+
+func TestEachMixUsesItsApplicationAndMostlySucceeds(t *testing.T) {
+	for application, kinds := range map[*app.Application]int{payments.Application: 1, items.Application: 6, lending.Application: 6, provider.Application: 4} {
+		t.Run(application.Name, func(t *testing.T) {
+			accounts, validators, store := testAccounts(1000), []string{"v0", "v1"}, state.New().Draft()
+			for i := range accounts.Len() {
+				require.NoError(t, app.Fund(store, accounts.At(i).Address, 1_000_000))
+			}
+			founding := provider.Founding{Time: 1, Settings: chain.DevnetSettings()}
+			for i, name := range validators {
+				founding.Validators = append(founding.Validators, provider.NewFounder(name, accounts.At(i).Address, chain.NewPrivateKey(), "host:1000", "", 1000))
+			}
+			if application == provider.Application {
+				_, err := provider.Found(store, founding)
+				require.NoError(t, err)
+			}
+			choices, fresh := newDraw(rand.New(rand.NewPCG(1, 2)), accounts, validators), mixOf(application.Name, validators)
+			var waiting []story
+			failed, used := 0, map[string]bool{}
+			for height := range uint64(20) {
+				// As in a real block, the acts are drawn before any has run, and run in any order.
+				acts := make([]act, 500)
+				for i := range acts {
+					next := fresh
+					if len(waiting) > 0 {
+						next, waiting = waiting[0], waiting[1:]
+					}
+					acts[i] = next(choices)
+				}
+				choices.Shuffle(len(acts), func(i, j int) { acts[i], acts[j] = acts[j], acts[i] })
+				run := app.NewRun(store)
+				c := run.Context(app.Namespace, app.Moment{Height: height + 1, Time: chain.Time(height + 2), Version: 1})
+				for _, a := range acts {
+					step, err := application.Operation(a.operation.Kind).Decode(a.operation.Body)
+					require.NoError(t, err)
+					c.Sender, used[a.operation.Kind] = a.sender.Address, true
+					if _, err := run.Try(app.TxWork, func() error { return step.Apply(c) }); err != nil {
+						failed++
+					} else if a.next != nil {
+						waiting = append(waiting, a.next)
+					}
+				}
+			}
+			require.Len(t, used, kinds)
+			require.Less(t, failed, 100)
+		})
+	}
+}

@@ -1,0 +1,153 @@
+// Package netview is the laboratory's view of a running network: its ledgers, the nodes that serve
+// them, and what the provider says of its validators.
+package netview
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor/chain"
+	"harbor/client"
+	"harbor/client/staking"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/home"
+)
+
+// A Network is the one that a home's profile names.
+type Network struct {
+	*client.Client
+	Home home.Home
+	// entries, unless empty, are the only hosts or URLs to use.
+	entries []string
+}
+
+// Open reaches a home's network through the nodes on some hosts or at some URLs, or with none
+// through all that it knows. It leaves the home's profile as it is.
+func Open(h home.Home, entries ...string) (*Network, error) {
+	profile, err := h.Profile()
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(*profile, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return &Network{c, h, entries}, nil
+}
+
+// A Ledger is one that has launched, served by the chosen nodes.
+type Ledger struct {
+	*client.Ledger
+	Record provider.Ledger
+}
+
+// startWithin is how long a provider that does not answer is taken to be starting.
+const startWithin = 3 * time.Second
+
+func isDown(err error) bool {
+	_, down := errors.AsType[*client.NodeError](err)
+	return down
+}
+
+// Ledgers lists the ledgers that have launched, retired ones too. The provider is first.
+func (n *Network) Ledgers(ctx context.Context) ([]Ledger, error) {
+	records, err := staking.Ledgers(ctx, n.Provider())
+	for deadline := time.Now().Add(startWithin); isDown(err) && time.Now().Before(deadline); records, err = staking.Ledgers(ctx, n.Provider()) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if isDown(err) {
+		records, err = n.remembered(ctx, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var ledgers []Ledger
+	for _, record := range records {
+		if record.State == provider.StateLaunching {
+			continue
+		}
+		ledger := n.Open(record.Name, record.ID, record.Slot)
+		if len(n.entries) > 0 {
+			ledger = ledger.At(slices.DeleteFunc(ledger.Nodes(), func(node string) bool { return !n.isEntry(node) })...)
+		}
+		ledgers = append(ledgers, Ledger{ledger, record})
+	}
+	return ledgers, nil
+}
+
+// remembered lists the ledgers whose genesis the home holds. Consumers outlive a provider that is
+// down, and that is worth testing. If none of them answers either, the whole network is down.
+func (n *Network) remembered(ctx context.Context, down error) (records []provider.Ledger, _ error) {
+	geneses, err := n.Home.Ledgers()
+	if err != nil {
+		return nil, down
+	}
+	answers := false
+	for _, g := range geneses {
+		records = append(records, provider.Ledger{
+			ID: g.Ledger, Name: g.Name, State: provider.StateRunning, Terms: g.Terms, Slot: g.Slot, LaunchHeight: g.ProviderHeight,
+		})
+		if !answers && g.Ledger != chain.ProviderID {
+			_, err := n.Open(g.Name, g.Ledger, g.Slot).Status(ctx)
+			answers = err == nil
+		}
+	}
+	if !answers {
+		return nil, down
+	}
+	return records, nil
+}
+
+func (n *Network) isEntry(node string) bool {
+	parsed, err := url.Parse(node)
+	return err == nil && (slices.Contains(n.entries, parsed.Hostname()) || slices.Contains(n.entries, node))
+}
+
+// Choose returns the newest ledger of each name.
+func Choose(ledgers []Ledger, names []string) ([]Ledger, error) {
+	newest, known := map[string]Ledger{}, []string{}
+	for _, ledger := range ledgers {
+		newest[ledger.Name()], known = ledger, append(known, ledger.Name())
+	}
+	var chosen []Ledger
+	for i, name := range names {
+		ledger, found := newest[name]
+		if !found {
+			return nil, fmt.Errorf("there is no ledger %.40q; the ledgers are %s", name, strings.Join(known, ", "))
+		}
+		if !slices.Contains(names[:i], name) {
+			chosen = append(chosen, ledger)
+		}
+	}
+	return chosen, nil
+}
+
+// Genesis returns what a ledger started from, proven even if it has no block yet.
+func (n *Network) Genesis(ctx context.Context, ledger Ledger) (*chain.Genesis, error) {
+	if ledger.Record.ID == chain.ProviderID {
+		return n.Provider().Genesis(ctx)
+	}
+	answer, err := client.Query(ctx, n.Provider(), provider.GenesisQuery, provider.LedgerRequest{ID: ledger.Record.ID})
+	return answer.Value, err
+}
+
+// Active names the validators that are in the set and take delegations.
+func (n *Network) Active(ctx context.Context) (names []string, _ error) {
+	validators, err := staking.Validators(ctx, n.Provider())
+	for _, v := range validators {
+		if v.Status == provider.StatusActive {
+			names = append(names, v.Name)
+		}
+	}
+	return names, err
+}
+
+// Penalties lists the provider's records of all penalties, newest first.
+func (n *Network) Penalties(ctx context.Context) ([]provider.Penalty, error) {
+	return staking.Penalties(ctx, n.Provider())
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/state"
+)
+
+const (
+	funds    = 1_000_000
+	basePort = 7000
+)
+
+// users pay each other on every ledger, and delegate on the provider.
+var users = []string{"alice", "bob", "carol", "dave"}
+
+var consumerNames = []string{"quill", "tessel", "brightwater"}
+
+// A validator is one machine, with a node of every ledger and a relay between them.
+type validator struct {
+	validatorPlan
+	index int
+	name  string
+	keys  []chain.PrivateKey
+	// nodes is indexed by ledger id.
+	nodes []*node
+	// cheat is nil for an honest validator.
+	cheat  cheat
+	forges bool
+}
+
+func validatorName(index int) string { return fmt.Sprintf("v%02d", index) }
+
+func (v *validator) String() string { return v.name }
+
+// must is for the simulator's own steps, which fail only through a mistake in it or in the product.
+// The run reports the panic as a violation.
+func must[T any](value T, err error) T {
+	succeed(err)
+	return value
+}
+
+func succeed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (w *world) found() {
+	for i, planned := range w.plan.validators {
+		v := &validator{validatorPlan: planned, index: i, name: validatorName(i)}
+		if v.keys = append(v.keys, ledgertest.SigningKey(v.name)); v.rotates {
+			v.keys = append(v.keys, ledgertest.SigningKey("later "+v.name))
+		}
+		w.validators = append(w.validators, v)
+	}
+	tree, genesis := w.foundProvider()
+	w.ledgers = append(w.ledgers, newChronicle(genesis, tree))
+	view := app.NewUnmeteredView(tree.Pin(), app.Namespace, app.Moment{Domain: genesis.Domain})
+	for _, name := range consumerNames[:w.plan.consumers] {
+		launched := must(provider.GenesisQuery.Answer(view, provider.LedgerRequest{Name: name}))
+		w.ledgers = append(w.ledgers, newChronicle(launched, w.funded(w.plan.ballast)))
+	}
+	for _, v := range w.validators {
+		for _, c := range w.ledgers {
+			v.nodes = append(v.nodes, w.addNode(v.name, v, c))
+		}
+	}
+	if w.plan.follower {
+		w.addNode("follower", nil, w.ledgers[len(w.ledgers)-1])
+	}
+	for _, v := range w.validators {
+		if v.adversary != "" {
+			w.corrupt(v)
+		}
+	}
+}
+
+func (w *world) foundProvider() (*state.Tree, *chain.Genesis) {
+	tree := w.funded(0)
+	draft := tree.Draft()
+	founding := provider.Founding{Time: epoch, Settings: w.plan.settings}
+	for _, v := range w.validators {
+		operator := ledgertest.Address(v.name)
+		succeed(app.Fund(draft, operator, ownStake))
+		address := fmt.Sprintf("%s:%d", v.name, basePort)
+		founding.Validators = append(founding.Validators, provider.NewFounder(v.name, operator, v.keys[0], address, "", ownStake))
+		if v.delegated > 0 {
+			founding.Delegations = append(founding.Delegations, provider.FoundingDelegation{
+				Delegator: ledgertest.Address(users[v.index%len(users)]), Validator: v.name, Amount: v.delegated,
+			})
+		}
+	}
+	firstState := w.funded(w.plan.ballast).Root()
+	for _, name := range consumerNames[:w.plan.consumers] {
+		founding.Consumers = append(founding.Consumers, provider.NewLedger{
+			Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1, Fee: 1}, FirstState: firstState,
+		})
+	}
+	genesis := must(provider.Found(draft, founding))
+	genesis.FirstState = draft.Root()
+	genesis.Network = genesis.NetworkID()
+	draft.Commit()
+	w.stake = newStakeBook(&founding)
+	return tree, genesis
+}
+
+func (w *world) funded(ballast int) *state.Tree {
+	tree := state.New()
+	draft := tree.Draft()
+	for _, name := range users {
+		succeed(app.Fund(draft, ledgertest.Address(name), funds))
+	}
+	for i := range ballast {
+		succeed(app.Fund(draft, chain.ReservedAddress(fmt.Sprint("ballast ", i)), 1))
+	}
+	draft.Commit()
+	return tree
+}
+
+func (w *world) addNode(host string, v *validator, c *chronicle) *node {
+	const usualSkew = 200 * time.Millisecond
+	n := &node{
+		world: w, validator: v, ledger: c, name: host + "/" + c.genesis.Name, disk: memdisk.New(),
+		address: fmt.Sprintf("%s:%d", host, basePort+int(c.genesis.Slot)),
+		skew:    w.upTo(2*usualSkew) - usualSkew, distance: w.upTo(w.plan.latency / 2),
+	}
+	w.nodes, c.nodes = append(w.nodes, n), append(c.nodes, n)
+	return n
+}

@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"strings"
+	"syscall"
+	"time"
+
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/crosschain/consumer"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk/memdisk"
+)
+
+// A node is what outlives a crash: a place in the network, a clock and a disk.
+type node struct {
+	world *world
+	// validator is nil for a follower.
+	validator     *validator
+	ledger        *chronicle
+	name, address string
+	disk          *memdisk.Disk
+	// skew is how far its clock is always off, and step how far a fault has moved it besides.
+	skew, step time.Duration
+	// distance is its share of the latency to any other node.
+	distance time.Duration
+	// uplinkFreeAt is when all the bulk that it has sent will have left.
+	uplinkFreeAt time.Duration
+	seeds        []string
+	// process is nil while the node is down.
+	process *process
+	// heldUntil is when power returns, if it has failed everywhere.
+	heldUntil time.Duration
+	backups   []*memdisk.Disk
+	// recoversAt is the block that it must flush to make up for its last loss of data.
+	recoversAt uint64
+	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
+	lostData bool
+
+	// saved is the highest block for which the present disk could have given a receipt.
+	saved uint64
+	// votedAt is when a prepare or commit last left it.
+	votedAt time.Duration
+	// mayStop lets the engine stop for a cause other than its disk, which is then kept in stopped.
+	mayStop bool
+	stopped error
+}
+
+// A process is one life of a node. It is its engine's Clock and Network.
+type process struct {
+	*node
+	id        peer.ID
+	engine    *engine.Engine
+	startedAt time.Duration
+	// head is the height at which the engine was last seen.
+	head uint64
+	// finalAtStart is the ledger's height when the process began, and answers whether it has caught up since.
+	finalAtStart uint64
+	answers      bool
+	// alarms counts the calls of WakeAt, of which only the last stands.
+	alarms  int
+	targets []peer.Target
+	ends    []*end
+	// pauses counts the faults that hold the process still, and backlog is what came for it meanwhile.
+	pauses  int
+	backlog []func()
+}
+
+func (n *node) String() string { return n.name }
+
+func (n *node) isHonest() bool { return n.validator == nil || n.validator.cheat == nil }
+
+// isAwake reports whether the node would answer a call now.
+func (n *node) isAwake() bool { return n.process != nil && n.process.pauses == 0 }
+
+func (n *node) rules() ledger.Rules {
+	switch {
+	case n.ledger.isProvider():
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}
+	case n.validator != nil && n.validator.program != nil:
+		return ledger.Rules{Role: consumer.NewRole(), Application: n.validator.program}
+	default:
+		return ledger.Rules{Role: consumer.NewRole(), Application: payments.Application}
+	}
+}
+
+// start does nothing to a node that is up, or has no power.
+func (n *node) start() {
+	w := n.world
+	if n.process != nil || w.now < n.heldUntil {
+		return
+	}
+	p := &process{node: n, startedAt: w.now, finalAtStart: n.ledger.height()}
+	binary.BigEndian.PutUint64(p.id[:], w.rng.Uint64())
+	config := engine.Config{
+		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
+		SnapshotStep: w.plan.snapshotStep, Segments: blockstore.Options{SegmentBlocks: w.plan.segmentBlocks},
+		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Log: slog.New(slog.DiscardHandler),
+		OnFinal: p.onFinal, OnTurn: func() {},
+	}
+	if v := n.validator; v != nil {
+		config.Keys, config.KeepBlocks = v.keys, v.keepBlocks
+		config.OnTurn = func() { w.after(time.Millisecond, func() { w.relayFor(v) }) }
+	}
+	if w.trace != nil {
+		config.Log = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+	}
+	w.note("%v starts", n)
+	n.process, n.stopped = p, nil
+	var err error
+	if p.engine, err = engine.Open(config); err != nil {
+		p.onStop(err)
+		return
+	}
+	p.head = p.engine.Head().Height
+	p.checkSaved()
+	p.call(p.engine.Start)
+	w.after(w.upTo(20*time.Millisecond), p.dial)
+}
+
+func withoutTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
+// Write takes the engine's log for the trace.
+func (p *process) Write(line []byte) (int, error) {
+	p.world.note("%v %s", p, strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+// kill ends the process. What it has written still reaches the disk, and its peers soon know.
+func (n *node) kill() { n.halt(2 * n.world.plan.latency) }
+
+// cutPower also drops or tears what was not flushed, and leaves the peers to find out.
+func (n *node) cutPower() {
+	n.halt(pick(n.world.rng, n.world.plan.latency, linkPatience))
+	n.disk.Crash(n.world.rng)
+}
+
+func (n *node) halt(noticedWithin time.Duration) {
+	if p := n.process; p != nil {
+		n.process = nil
+		for _, e := range p.ends {
+			e.closed = true
+			n.world.after(n.world.upTo(noticedWithin), e.far.close)
+		}
+	}
+}
+
+// call runs something in the process: now, or after a pause, or never if the process has ended.
+func (p *process) call(do func()) {
+	switch {
+	case p.process != p:
+	case p.pauses > 0:
+		p.backlog = append(p.backlog, do)
+	default:
+		if do(); p.engine.Err() != nil {
+			p.onStop(p.engine.Err())
+		} else if !p.answers && p.engine.CaughtUp() {
+			p.answers = true
+			p.checkCaughtUp()
+		}
+	}
+}
+
+func (p *process) pause() { p.pauses++ }
+
+func (p *process) resume() {
+	if p.pauses--; p.pauses == 0 {
+		backlog := p.backlog
+		p.backlog = nil
+		for _, do := range backlog {
+			p.call(do)
+		}
+	}
+}
+
+// onStop judges why an engine gave up. After a fault of its disk it is started again, as a
+// supervisor would.
+func (p *process) onStop(cause error) {
+	w := p.world
+	w.note("%v stops: %v", p, cause)
+	switch {
+	case errors.Is(cause, memdisk.ErrFailed):
+		w.reach("crash between two disk operations")
+		p.cutPower()
+		w.after(w.upTo(time.Second), p.start)
+	case errors.Is(cause, syscall.ENOSPC):
+		w.reach("stop on a full disk")
+		p.kill()
+		w.after(time.Second, p.start)
+	case p.mayStop:
+		p.kill()
+		p.stopped = cause
+	default:
+		w.violate(promiseNoStop, "%v stopped: %v", p, cause)
+	}
+}
+
+func (p *process) inBackground(work, done func()) {
+	w := p.world
+	w.after(w.upTo(pick(w.rng, 20*time.Millisecond, 2*time.Second)), func() {
+		p.call(func() {
+			work()
+			w.after(w.upTo(10*time.Millisecond), func() { p.call(done) })
+		})
+	})
+}
+
+// Now implements engine.Clock.
+func (p *process) Now() chain.Time {
+	now := chain.TimeOf(epoch.Std().Add(p.world.now + p.skew + p.step))
+	if p.isHonest() {
+		p.world.latestClock = max(p.world.latestClock, now)
+	}
+	return now
+}
+
+// Uptime implements engine.Clock.
+func (p *process) Uptime() time.Duration { return p.world.now - p.startedAt }
+
+// WakeAt implements engine.Clock.
+func (p *process) WakeAt(uptime time.Duration) {
+	p.alarms++
+	alarm := p.alarms
+	p.world.after(uptime-p.Uptime(), func() {
+		if p.alarms == alarm {
+			p.call(p.engine.Tick)
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var plantedRuns = flag.Int("planted", 0, "plant each bug in a build of its own, and allow this many seeds to catch it")
+
+// A bug is one piece of the product's source, and what to put in its place.
+type bug struct{ name, file, right, wrong string }
+
+var bugs = []bug{
+	// One block at each height, and saved blocks survive.
+	{"weak quorum", "chain/set.go", "3*power > 2*s.power", "2*power > s.power"},
+	{"no lock", "internal/consensus/rules.go", "return r.lock.Block == p.block", "return r.lock.Block == p.block || p.fresh"},
+	{"lock forgotten in a new round", "internal/consensus/rules.go", "r.round, r.opening, r.current = c.Round+1, c,", "r.lock, r.round, r.opening, r.current = nil, c.Round+1, c,"},
+	{"commit on an old prepare certificate", "internal/consensus/rules.go", "r.lock.Round == r.round: // C3", "r.lock.Round <= r.round: // C3"},
+	{"no R1 or R2", "internal/consensus/rules.go", "if !s.MaySign { // R3", "if false {"},
+	{"R1 a round early", "internal/consensus/recovery.go", "Round: at.Round - 1}", "Round: at.Round + 1}"},
+	{"R2 a height early", "internal/consensus/recovery.go", "Height: at.Height - 1}", "Height: at.Height + 1}"},
+	{"block not flushed", "internal/storage/blockstore/write.go", "return s.store(record, true)", "return s.store(record, false)"},
+	{"vote not flushed", "internal/storage/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
+	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
+	{"transactions not verified", "internal/ledger/execute.go", "if !trust.Certified {", "if false {"},
+	{"parcel not verified", "internal/engine/ahead.go", "case len(bad) > 0:", "case len(bad) < 0:"},
+	{"parcel's attendance not verified", "internal/engine/build.go", "e.machine.CheckAttendance(offer.Attendance, e.trust()) == nil", "true"},
+	{"rebuilt header not compared", "internal/ledger/execute.go", "executed.Block.Header != wanted.Header || ", ""},
+	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
+
+	// Updates in order, and the lease.
+	{"reader jumps a gap", "light/packet.go", "\tsize := 0\n", "\tif packet.After.Length > read.Length {\n\t\tread = packet.After\n\t}\n\tsize := 0\n"},
+	{"gap in the log passed over", "internal/crosschain/consumer/packet.go", "\tif err != nil {\n\t\treturn err\n\t}\n\tfor i := range updates",
+		"\tif packet.After.Length > p.Updates.Length {\n\t\tset = trusted\n\t} else if err != nil {\n\t\treturn err\n\t}\n\tfor i := range updates"},
+	{"updates counted but not applied", "internal/crosschain/consumer/packet.go", "p.moveP(b.Context, p.Newest, set)", "p.moveP(b.Context, p.Newest, trusted)"},
+	{"stale packet moves P", "internal/crosschain/consumer/packet.go", "\tif p.isFresh(header, b.Time) {", "\tif true {"},
+	{"ignored lease", "internal/crosschain/consumer/role.go", "p.P.Time.Add(p.Settings.TrustPeriod)", "chain.EndOfTime"},
+	{"lease from arrival time", "internal/crosschain/consumer/packet.go", "p.moveP(b.Context, p.Newest, set)", "p.moveP(b.Context, providerBlock{header.Height, b.Time}, set)"},
+
+	// No early release.
+	{"release one block early", "internal/crosschain/provider/role.go", "stake.PayOut(c, horizon)", "stake.PayOut(c, horizon+1)"},
+	{"first consumer not awaited", "internal/crosschain/provider/gate.go", "for _, r := range g.consumers {", "for _, r := range g.consumers[1:] {"},
+	{"maturity by time alone", "internal/crosschain/consumer/maturity.go", " || b.Height-m.Height < blocks", " || blocks == 0"},
+	{"block from the future", "internal/consensus/rules.go", "header.Time.Since(arrived) <= r.ClockAllowance &&", ""},
+
+	// One exact penalty.
+	{"second slash", "internal/crosschain/provider/penalty/penalty.go", "\tnumber := *answered(v, proof.Offence)\n",
+		"\tif n := answered(v, proof.Offence); *n != 0 && get(c, *n).Settled {\n\t\t*n = 0\n\t}\n\tnumber := *answered(v, proof.Offence)\n"},
+	{"slash on today's stake", "internal/crosschain/provider/evidence.go", "Stake: charge.Offender.Power", "Stake: offender.Stake"},
+	{"first evidence wins", "internal/crosschain/provider/penalty/penalty.go", "r.Proof, r.Collection.Height = *proof, proof.ProviderHeight", ""},
+	{"unbonding stake escapes", "internal/crosschain/provider/stake/charge.go", "(l.Left == 0 || l.Left > r.height)", "l.Left == 0"},
+	{"second vote not verified", "light/evidence.go", "{&c.evidence.First, &c.evidence.Second}", "{&c.evidence.First}"},
+}
+
+// The bugs reach the compiler through an overlay, and never touch the source.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if *plantedRuns == 0 {
+		t.Skip("it builds the simulator once for each bug; ask for it with -planted 2000")
+	}
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			command := exec.CommandContext(t.Context(), b.build(t), "sim", "--json", "--seed", "1", "--runs", strconv.Itoa(*plantedRuns))
+			output, err := command.Output()
+			require.Error(t, err, "no seed caught the bug")
+			var report struct{ Violation *Violation }
+			require.NoError(t, json.Unmarshal(output, &report))
+			t.Logf("%.300s", report.Violation)
+		})
+	}
+}
+
+func (b bug) build(t *testing.T) (program string) {
+	original, folder := must(filepath.Abs(filepath.Join("..", "..", "..", b.file))), t.TempDir()
+	source := string(must(os.ReadFile(original)))
+	require.Equal(t, 1, strings.Count(source, b.right), "the source has changed, and the bug must follow it")
+	changed, overlay, program := filepath.Join(folder, "changed.go"), filepath.Join(folder, "overlay.json"), filepath.Join(folder, "harbor-lab")
+	require.NoError(t, os.WriteFile(changed, []byte(strings.Replace(source, b.right, b.wrong, 1)), 0o600))
+	require.NoError(t, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})), 0o600))
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program, "harbor/cmd/harbor-lab").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
+}

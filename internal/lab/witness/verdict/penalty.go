@@ -1,0 +1,186 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+	"math/big"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/lab/witness/record"
+)
+
+// slashDelay is the blocks from a ban to its slash.
+const slashDelay = 5
+
+// An offence is a proven double-sign: the provider block that carried it, and the P that it is charged on.
+type offence struct{ carried, p uint64 }
+
+func (b *block) proofs() (all []*chain.Evidence) {
+	for _, delivery := range b.deliveries {
+		if delivery.Evidence != nil {
+			all = append(all, delivery.Evidence)
+		}
+	}
+	for _, packet := range b.packets() {
+		for _, entry := range packet.Entries {
+			if report, err := codec.Decode[chain.Report](entry); err == nil && report.DoubleSign != nil {
+				all = append(all, report.DoubleSign)
+			}
+		}
+	}
+	return all
+}
+
+// offences returns what the evidence in the provider's blocks proves, by validator and in order.
+func (e *Evidence) offences(f *finding) map[string][]offence {
+	proven, provider := map[string][]offence{}, e.provider()
+	for _, b := range provider.blocks {
+		for _, proof := range b.proofs() {
+			var p uint64
+			if anchor := proof.Anchor; anchor != nil && anchor.Header.Height == proof.First.Height {
+				p = anchor.Header.ProviderHeight
+			} else if anchor != nil {
+				p = anchor.Header.NextProviderHeight
+			}
+			first, second, set := proof.First, proof.Second, e.sets[provider.setAfter(min(p, b.Height))]
+			if int(first.Signer) >= len(set) || first.Kind != second.Kind || first.Position != second.Position || first.Block == second.Block {
+				continue
+			}
+			domain, offender := chain.Domain{Network: b.Network, Ledger: proof.Ledger}, set[first.Signer]
+			if signedBy(offender.Key, voteDigest(domain, first.Statement), first.Signature[:]) &&
+				signedBy(offender.Key, voteDigest(domain, second.Statement), second.Signature[:]) {
+				f.saw("proofs of a double-sign")
+				proven[offender.Name] = append(proven[offender.Name], offence{b.Height, p})
+			}
+		}
+	}
+	return proven
+}
+
+// heightsOf returns the provider blocks with an event of a kind about a validator, once for each event.
+func (e *Evidence) heightsOf(kind, validator string) (heights []uint64) {
+	for _, b := range e.provider().blocks {
+		for _, event := range b.ownEvents() {
+			if event.Kind == kind && event.Subject == validator {
+				heights = append(heights, b.Height)
+			}
+		}
+	}
+	return heights
+}
+
+// penalties requires one ban and one exact slash for each validator that was made to double-sign, and
+// nothing for any other. A run is far shorter than a downtime window, so no downtime may be punished.
+func (e *Evidence) penalties(f *finding) {
+	book, proven := e.stakeBook(), e.offences(f)
+	e.judgeSubjects(book, f)
+	for _, name := range book.founders {
+		bans, slashes, offences := e.heightsOf("ban", name), e.heightsOf("slash", name), proven[name]
+		if !slices.ContainsFunc(e.notesOf(record.NoteGuilty), func(n note) bool { return n.Validator == name }) {
+			f.saw("honest validators")
+			f.require(len(offences) == 0, "%s double-signed by itself", name)
+			f.require(len(bans)+len(slashes)+len(e.heightsOf("charge", name)) == 0, "%s was punished for nothing", name)
+			continue
+		}
+		if !f.require(len(offences) > 0, "no evidence against %s reached the provider", name) {
+			continue
+		}
+		ban := offences[0].carried
+		f.require(slices.Equal(bans, []uint64{ban}), "%s was banned in blocks %v, not just in %d", name, bans, ban)
+		if !f.require(slices.Equal(slashes, []uint64{ban + slashDelay}), "%s was slashed in blocks %v, not just in %d", name, slashes, ban+slashDelay) {
+			continue
+		}
+		f.saw("slashes")
+		offences = slices.DeleteFunc(offences, func(o offence) bool { return o.carried > ban+slashDelay })
+		worst := slices.MaxFunc(offences, func(a, b offence) int {
+			return cmp.Or(cmp.Compare(book.stake(name, a.p), book.stake(name, b.p)), cmp.Compare(b.p, a.p))
+		})
+		e.judgeSlash(book, name, worst.p, f)
+	}
+}
+
+// judgeSubjects requires that each event of a penalty names what it should. The other checks look events
+// up by their subject, and would pass over one that names nothing.
+func (e *Evidence) judgeSubjects(book *stakeBook, f *finding) {
+	for _, b := range e.provider().blocks {
+		for _, event := range b.ownEvents() {
+			switch event.Kind {
+			case "ban", "slash", "charge", "charged_bond":
+				f.require(slices.Contains(book.founders, event.Subject), "the %s of %q in provider block %d names no validator", event.Kind, event.Subject, b.Height)
+			case "charged_exit":
+				f.saw("charged withdrawals")
+				_, _, ok := book.withdrawal(event)
+				f.require(ok, "the charged_exit of %q in provider block %d names no withdrawal of %v", event.Subject, b.Height, event.From)
+			}
+		}
+	}
+}
+
+// slashOn returns the double-sign fraction of a stake, rounded down.
+func (e *Evidence) slashOn(stake int64) int64 {
+	product := new(big.Int).Mul(big.NewInt(stake), big.NewInt(int64(e.provider().genesis.Settings.DoubleSignSlash)))
+	return product.Div(product, big.NewInt(1_000_000)).Int64()
+}
+
+func (e *Evidence) judgeSlash(book *stakeBook, offender string, p uint64, f *finding) {
+	var fixed, charged, taken, unburned int64
+	charges := map[chain.Address]int64{}
+	for _, b := range e.provider().blocks {
+		charging := ""
+		for _, event := range b.ownEvents() {
+			amount := int64(event.Amount)
+			switch event.Kind {
+			case "slash":
+				if event.Subject == offender {
+					fixed += amount
+				}
+			case "charge":
+				if charging = event.Subject; charging == offender {
+					charges[event.From] += amount
+					charged += amount
+				}
+				unburned += amount
+			case "charged_bond", "charged_exit":
+				if charging == offender {
+					taken += amount
+				}
+			case chain.EventBurn:
+				unburned -= amount
+			}
+		}
+	}
+	want := e.slashOn(book.stake(offender, p))
+	f.require(fixed == want && charged == want && taken == want && unburned == 0,
+		"the slash of %s at P %d should be %d: %d was fixed, %d charged, %d taken, and %d not burned", offender, p, want, fixed, charged, taken, unburned)
+	e.judgeShares(book, offender, p, charges, f)
+}
+
+// judgeShares is exact if the book knows every holder. Otherwise a share may be rounded either way.
+func (e *Evidence) judgeShares(book *stakeBook, offender string, p uint64, charges map[chain.Address]int64, f *finding) {
+	holders := slices.Clone(e.setup.Accounts)
+	if e.setup.OwnNetwork {
+		holders = append(holders, book.operators[offender])
+		for h := range book.bonded {
+			holders = append(holders, h.account)
+		}
+	}
+	slices.SortFunc(holders, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+	var total int64
+	for _, holder := range slices.Compact(holders) {
+		held := book.bonded.at(holding{holder, offender}, p)
+		if holder == book.operators[offender] {
+			held += book.founding[offender]
+		}
+		least := e.slashOn(total+held) - e.slashOn(total)
+		most := least
+		if total += held; !e.setup.OwnNetwork && held > 0 {
+			least, most = e.slashOn(held), e.slashOn(held)+1
+		}
+		if held > 0 {
+			f.saw("holders' shares")
+		}
+		f.require(least <= charges[holder] && charges[holder] <= most, "%v held %d with %s and paid %d, not %d", holder, held, offender, charges[holder], least)
+	}
+}

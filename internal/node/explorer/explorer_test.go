@@ -1,0 +1,65 @@
+package explorer_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/node/explorer"
+)
+
+func serve(t *testing.T, method, path string, change func(*http.Request)) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequestWithContext(t.Context(), method, path, nil), httptest.NewRecorder()
+	if change != nil {
+		change(request)
+	}
+	explorer.Handler().ServeHTTP(response, request)
+	return response
+}
+
+func TestThePageAndAllThatItNamesAreServed(t *testing.T) {
+	page := serve(t, http.MethodGet, "/", nil)
+	require.Equal(t, http.StatusOK, page.Code)
+	require.Contains(t, page.Header().Get("Content-Type"), "text/html")
+	names := regexp.MustCompile(`(?:src|href)="([^"]+)"`).FindAllStringSubmatch(page.Body.String(), -1)
+	require.NotEmpty(t, names)
+	size := 0
+	for _, name := range names {
+		file := serve(t, http.MethodGet, "/"+name[1], nil)
+		require.Equal(t, http.StatusOK, file.Code, name[1])
+		size += file.Body.Len()
+	}
+	require.Less(t, size, 250<<10, "every node carries the bundle, so it stays small")
+}
+
+func TestNothingElseIsServed(t *testing.T) {
+	for _, path := range []string{"/missing.js", "/bundle/index.html", "/..%2Fexplorer.go", "/%2E"} {
+		require.Equal(t, http.StatusNotFound, serve(t, http.MethodGet, path, nil).Code, path)
+	}
+	require.Equal(t, http.StatusNotFound, serve(t, http.MethodPost, "/other.v1.Service/Call", nil).Code)
+	require.Equal(t, http.StatusMethodNotAllowed, serve(t, http.MethodPost, "/", nil).Code)
+}
+
+func TestAnUnchangedFileIsNotSentAgain(t *testing.T) {
+	tag := serve(t, http.MethodGet, "/explorer.js", nil).Header().Get("ETag")
+	withTag := func(r *http.Request) { r.Header.Set("If-None-Match", tag) }
+	require.Equal(t, http.StatusNotModified, serve(t, http.MethodGet, "/explorer.js", withTag).Code)
+	require.Equal(t, http.StatusOK, serve(t, http.MethodGet, "/explorer.css", withTag).Code)
+}
+
+func TestThePageMayCallOnlyItsOwnHost(t *testing.T) {
+	for host, sources := range map[string]string{
+		"127.0.0.1:23200":   "'self' 127.0.0.1:*",
+		"node.example":      "'self' node.example:*",
+		"[::1]:23200":       "'self'",
+		"*":                 "'self'",
+		"a;script-src *:80": "'self'",
+	} {
+		policy := serve(t, http.MethodGet, "/", func(r *http.Request) { r.Host = host }).Header().Get("Content-Security-Policy")
+		require.Contains(t, policy, "default-src 'none';")
+		require.Contains(t, policy, "connect-src "+sources+";", host)
+	}
+}

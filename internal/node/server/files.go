@@ -1,0 +1,187 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
+)
+
+// uploadWithin bounds a whole upload, so that a trickle cannot hold one of the few places.
+const uploadWithin = 10 * time.Minute
+
+// firstStatePath returns where the first state of a root belongs.
+func (s *service) firstStatePath(text string) (root chain.Hash, path string, err error) {
+	if s.options.FirstStates == "" || s.node.Genesis().Ledger != chain.ProviderID {
+		return root, "", refuse(connect.CodeFailedPrecondition, "this node keeps no first states; ask one of the provider's")
+	}
+	if root, err = api.ParseHash(text); err != nil {
+		return root, "", invalid("root", err)
+	}
+	return root, filepath.Join(s.options.FirstStates, root.String()), nil
+}
+
+func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStream[harborv1.PutFirstStateRequest]) (*harborv1.PutFirstStateResponse, error) {
+	if !stream.Receive() && stream.Err() != nil {
+		return nil, stream.Err()
+	}
+	root, path, err := s.firstStatePath(stream.Msg().GetRoot())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(path); err == nil {
+		return new(harborv1.PutFirstStateResponse), nil
+	}
+	limit, err := s.launchedSize(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(s.options.FirstStates, 0o700); err != nil {
+		return nil, s.diskError(err)
+	}
+	file, err := disk.Replace(path, 0o644)
+	if err != nil {
+		return nil, s.diskError(err)
+	}
+	// A part that cannot be removed is only litter.
+	defer func() { _ = file.Cleanup() }()
+	size, err := s.receiveFile(ctx, stream, file, limit)
+	if err != nil {
+		return nil, err
+	}
+	return new(harborv1.PutFirstStateResponse), s.loader.do(ctx, func() error {
+		found, err := firststate.Verify(file, size)
+		if err == nil && found != root {
+			err = errors.New("the file holds a state of another root")
+		}
+		if err != nil {
+			return invalid("data", err)
+		}
+		return s.diskError(file.Keep())
+	})
+}
+
+func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[harborv1.PutFirstStateRequest], file io.Writer, limit int64) (size int64, _ error) {
+	pace, end := paceOf(ctx), time.Now().Add(uploadWithin)
+	for more := true; more; more = stream.Receive() {
+		if size += int64(len(stream.Msg().Data)); size > limit {
+			return 0, refuse(connect.CodeInvalidArgument, "the file is over the %d bytes that its launch allows", limit)
+		}
+		if _, err := file.Write(stream.Msg().Data); err != nil {
+			return 0, s.diskError(err)
+		}
+		pace.readWithin(min(slowAfter, time.Until(end)))
+	}
+	return size, stream.Err()
+}
+
+// launchedSize returns the size that a launch gives for a root. Without a launch nobody may fill the
+// disk. The launcher's receipt can be a block ahead of this node, so it looks at the next one too.
+func (s *service) launchedSize(ctx context.Context, root chain.Hash) (size int64, err error) {
+	var height uint64
+	search := func(head *ledger.Head, version *state.Version) error {
+		height = head.Height
+		for _, record := range ledgers.From(s.roleView(head, version), chain.ProviderID+1) {
+			if record.Bid.FirstState == root && record.State != ledgers.Retired {
+				size = max(size, int64(min(record.Bid.FirstStateBytes, firststate.MaxBytes)))
+			}
+		}
+		return nil
+	}
+	if err = s.withState(ctx, 0, s.workers, search); err == nil && size == 0 {
+		s.awaitHeightFor(ctx, height+1, behindWait)
+		err = s.withState(ctx, 0, s.workers, search)
+	}
+	if err == nil && size == 0 {
+		err = refuse(connect.CodeFailedPrecondition, "no launch names the first state %v; send the launch first", root)
+	}
+	return size, err
+}
+
+func (s *service) GetFirstState(_ context.Context, request *harborv1.GetFirstStateRequest, stream *connect.ServerStream[harborv1.GetFirstStateResponse]) error {
+	root, path, err := s.firstStatePath(request.Root)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return refuse(connect.CodeNotFound, "this node does not hold the first state %v; ask another", root)
+	}
+	if err != nil {
+		return s.diskError(err)
+	}
+	return s.sendFile(file, func(data []byte) error { return stream.Send(&harborv1.GetFirstStateResponse{Data: data}) })
+}
+
+func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, stream *connect.ServerStream[harborv1.ExportResponse]) error {
+	// The state goes to a file first, because a slow reader would otherwise keep it pinned.
+	file, err := os.CreateTemp(s.options.Scratch, "export-")
+	if err != nil {
+		return s.diskError(err)
+	}
+	var header *chain.CertifiedHeader
+	// Once unlinked, the file goes when it is closed, even by a crash.
+	if err = s.diskError(os.Remove(file.Name())); err == nil {
+		err = s.withState(ctx, max(request.MinHeight, 1), s.loader, func(head *ledger.Head, version *state.Version) (err error) {
+			if header, err = s.header(head.Height); err != nil {
+				return err
+			}
+			return s.diskError(snapshot.Write(file, version, codec.Encode(header)))
+		})
+	}
+	if err == nil {
+		err = stream.Send(&harborv1.ExportResponse{Block: api.CertifiedHeader(header)})
+	}
+	if err != nil {
+		_ = file.Close()
+		return err
+	}
+	return s.sendFile(file, func(data []byte) error { return stream.Send(&harborv1.ExportResponse{Data: data}) })
+}
+
+// sendFile sends a whole file in parts, and closes it.
+func (s *service) sendFile(file *os.File, send func([]byte) error) error {
+	// Nothing that is kept was written through this handle.
+	defer func() { _ = file.Close() }()
+	part := make([]byte, api.FilePartBytes)
+	for offset := int64(0); ; offset += int64(len(part)) {
+		size, err := file.ReadAt(part, offset)
+		if size > 0 {
+			if err := send(part[:size]); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return s.diskError(err)
+		}
+	}
+}
+
+// diskError tells the operator what failed, and the caller only that something did, since the error
+// names paths.
+func (s *service) diskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.options.Log.Error("a file of the API failed", "error", err)
+	return refuse(connect.CodeUnavailable, "this node's disk failed; ask another")
+}

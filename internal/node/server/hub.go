@@ -1,0 +1,229 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/internal/sleep"
+	"harbor/internal/storage/blockstore"
+)
+
+// The most ids that one call, and all calls together, may await.
+const (
+	maxWatchedByCall = 65_536
+	maxWatched       = 262_144
+)
+
+// An outcome is the end of the wait for one transaction. A saved one has a height.
+type outcome struct {
+	id     chain.TxID
+	height uint64
+	index  uint32
+	// status is api.StatusExpired or api.StatusUnknown if there is no height.
+	status string
+}
+
+// A hub tells watchers what became of their transactions. While there are any, one goroutine
+// matches each new block against all of them.
+type hub struct {
+	node Node
+	// lookups bounds the reads for old transactions, which anyone can name or send again.
+	lookups semaphore
+	// emptied lets that goroutine end without waiting for a block.
+	emptied sleep.Bell
+
+	mu       sync.Mutex
+	watching map[chain.TxID][]*watcher
+	// held counts the watchers' ids, and the outcomes that they have not taken yet.
+	held    int
+	running bool
+}
+
+// A watcher is one call's ids. The hub's lock guards its fields.
+type watcher struct {
+	ids  map[chain.TxID]struct{}
+	news []outcome
+	wake sleep.Bell
+}
+
+func newHub(node Node) *hub {
+	return &hub{node: node, lookups: make(semaphore, maxWorkers), emptied: sleep.NewBell(), watching: map[chain.TxID][]*watcher{}}
+}
+
+func newWatcher() *watcher {
+	return &watcher{ids: map[chain.TxID]struct{}{}, wake: sleep.NewBell()}
+}
+
+// hasRoom reports whether w may watch so many more ids. Bare ids cost nothing to make up, so half of
+// the room is kept for transactions that the pool has taken.
+func (h *hub) hasRoom(w *watcher, count int, bare bool) bool {
+	limit := maxWatched
+	if bare {
+		limit /= 2
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(w.ids)+len(w.news)+count <= maxWatchedByCall && h.held+count <= limit
+}
+
+// watch adds ids. They are in the hub before the store is searched, so no block falls in between.
+func (h *hub) watch(ctx context.Context, w *watcher, ids []chain.TxID) error {
+	h.mu.Lock()
+	for _, id := range ids {
+		if _, watched := w.ids[id]; !watched {
+			w.ids[id], h.watching[id] = struct{}{}, append(h.watching[id], w)
+			h.held++
+		}
+	}
+	if !h.running && len(h.watching) > 0 {
+		h.running = true
+		head, _ := h.node.Head()
+		go h.run(head.Height)
+	}
+	h.mu.Unlock()
+	for _, id := range ids {
+		if h.node.Pending(id) {
+			continue
+		}
+		if err := h.lookups.do(ctx, func() error { h.search(id); return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// locate looks for a transaction in the store. It is false while a later block could still hold it.
+func locate(node Node, id chain.TxID) (_ outcome, final bool) {
+	// The newest block is read first: the search then covers every block up to it. While a node
+	// replays its log after a restart, that block is the store's last and not yet the head.
+	head, _ := node.Head()
+	blocks, newest, now := node.Blocks(), head.Height, head.Time
+	if last := blocks.Last(); last > newest {
+		if stored, err := blocks.Header(last); err == nil {
+			newest, now = last, stored.Header.Time
+		}
+	}
+	height, index, err := blocks.Find(id)
+	switch {
+	case err == nil:
+		return outcome{id: id, height: height, index: index}, true
+	case newest == 0 || now <= id.Expiry():
+		return outcome{}, false
+	case errors.Is(err, blockstore.ErrAbsent) && newest <= blocks.Last():
+		return outcome{id: id, status: api.StatusExpired}, true
+	}
+	return outcome{id: id, status: api.StatusUnknown}, true
+}
+
+func (h *hub) search(id chain.TxID) {
+	if found, final := locate(h.node, id); final {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.tell(found)
+	}
+}
+
+func (h *hub) tell(o outcome) {
+	for _, w := range h.watching[o.id] {
+		delete(w.ids, o.id)
+		w.news = append(w.news, o)
+		w.wake.Ring()
+	}
+	delete(h.watching, o.id)
+}
+
+// take returns up to limit of a watcher's outcomes, and whether it then awaits no others.
+func (h *hub) take(w *watcher, limit int) (news []outcome, done bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	count := min(limit, len(w.news))
+	if news, w.news = w.news[:count:count], w.news[count:]; len(w.news) > 0 {
+		w.wake.Ring()
+	}
+	h.held -= count
+	return news, len(w.ids)+len(w.news) == 0
+}
+
+// drop ends a watcher.
+func (h *hub) drop(w *watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.held -= len(w.ids) + len(w.news)
+	for id := range w.ids {
+		if h.watching[id] = slices.DeleteFunc(h.watching[id], func(other *watcher) bool { return other == w }); len(h.watching[id]) == 0 {
+			delete(h.watching, id)
+		}
+	}
+	if len(h.watching) == 0 {
+		h.emptied.Ring()
+	}
+}
+
+func (h *hub) run(matched uint64) {
+	for {
+		head, next := h.node.Head()
+		if head.Height > matched {
+			// A block that is not held is passed over. The search at its transactions' expiry decides them.
+			for height := max(matched+1, h.node.Blocks().First()); height <= head.Height; height++ {
+				if results, err := h.node.Blocks().Results(height); err == nil {
+					h.match(height, results)
+				}
+			}
+			matched = head.Height
+			h.settleOutlived(head.Time, next)
+		}
+		if h.stopIfIdle() {
+			return
+		}
+		select {
+		case <-next:
+		case <-h.emptied:
+		}
+	}
+}
+
+// settleOutlived gives way to a new block, so that no number of made-up ids holds up its receipts.
+// What is left is still outlived after that block.
+func (h *hub) settleOutlived(now chain.Time, newBlock <-chan struct{}) {
+	for _, id := range h.outlived(now) {
+		h.search(id)
+		select {
+		case <-newBlock:
+			return
+		default:
+		}
+	}
+}
+
+func (h *hub) match(height uint64, results [][]byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	// A result starts with its transaction's id. The last is the block's own.
+	for index, result := range results[:len(results)-1] {
+		if id := chain.TxID(result); h.watching[id] != nil {
+			h.tell(outcome{id: id, height: height, index: uint32(index)})
+		}
+	}
+}
+
+func (h *hub) outlived(now chain.Time) (ids []chain.TxID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id := range h.watching {
+		if id.Expiry() < now {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (h *hub) stopIfIdle() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.running = len(h.watching) > 0
+	return !h.running
+}

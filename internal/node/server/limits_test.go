@@ -1,0 +1,140 @@
+package server_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"harbor/api"
+	v1 "harbor/api/harborv1"
+	"harbor/internal/node/server/servertest"
+)
+
+func TestBadRequestIsRefusedWithItsCause(t *testing.T) {
+	s, ctx := serve(t, "quill"), t.Context()
+	const invalid, exhausted = connect.CodeInvalidArgument, connect.CodeResourceExhausted
+	for _, c := range []struct {
+		err   error
+		code  connect.Code
+		cause string
+	}{
+		{errorOf(s.Submit(ctx, &v1.SubmitRequest{Transactions: make([][]byte, api.MaxBatch+1)})), invalid, "limit of 1024"},
+		{errorOf(s.Submit(ctx, &v1.SubmitRequest{Transactions: [][]byte{make([]byte, api.MaxRequestBytes)}})), exhausted, "2097152"},
+		{errorOf(s.Submit(ctx, &v1.SubmitRequest{WaitMs: 30_001})), invalid, "limit of 30000"},
+		{errorOf(s.Submit(ctx, &v1.SubmitRequest{TransactionsHex: []string{"0g"}})), invalid, "transactions_hex[0]"},
+		{ending(s.Watch(ctx, &v1.WatchRequest{Ids: []string{"abc"}})), invalid, "ids[0]"},
+		{errorOf(s.GetTransaction(ctx, &v1.GetTransactionRequest{Id: strings.Repeat("z", 64)})), invalid, "hexadecimal"},
+		{errorOf(s.GetTransaction(ctx, &v1.GetTransactionRequest{Id: strings.Repeat("0", 1<<17)})), exhausted, "65536"},
+		{errorOf(s.GetHeader(ctx, &v1.GetHeaderRequest{Height: 99})), connect.CodeNotFound, "newest is 1"},
+		{errorOf(s.GetBlocks(ctx, &v1.GetBlocksRequest{FromHeight: 1, Count: 129})), invalid, "limit of 128"},
+		{errorOf(s.GetBlocks(ctx, &v1.GetBlocksRequest{})), invalid, "heights start at 1"},
+		{errorOf(s.Query(ctx, &v1.QueryRequest{Name: "funds"})), connect.CodeNotFound, "it has balance, supply"},
+		{errorOf(s.Query(ctx, &v1.QueryRequest{Name: "balance", RequestJson: strings.Repeat(" ", api.MaxQueryBytes+1)})), invalid, "limit of 16384"},
+		{ending(s.StreamEvents(ctx, &v1.StreamEventsRequest{Account: "bob"})), invalid, "is not an address"},
+		{errorOf(s.Deliver(ctx, &v1.DeliverRequest{Delivery: []byte{0, 0}})), invalid, "either a packet or evidence"},
+		{errorOf(s.GetInbox(ctx, &v1.GetInboxRequest{FromLedgerId: 7})), connect.CodeNotFound, "from ledger 7"},
+		{ending(s.GetFirstState(ctx, &v1.GetFirstStateRequest{})), connect.CodeFailedPrecondition, "keeps no first states"},
+		{ending(serve(t, "provider").GetFirstState(ctx, &v1.GetFirstStateRequest{Root: "../../key"})), invalid, "root"},
+	} {
+		requireRefusal(t, c.err, c.code, c.cause)
+	}
+}
+
+func TestFullClassOfCallsIsRefusedAndLeavesTheOthersAlone(t *testing.T) {
+	s := serve(t, "quill")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The node's own machine has a quarter more than the limit of 256.
+	for range 320 {
+		stream, err := s.StreamHeaders(ctx, &v1.StreamHeadersRequest{})
+		require.NoError(t, err)
+		next(t, stream)
+	}
+	read := func() error { return errorOf(s.GetBlock(t.Context(), &v1.GetBlockRequest{})) }
+	requireRefusal(t, read(), connect.CodeResourceExhausted, "at most 256 reads")
+	require.NoError(t, errorOf(s.Submit(t.Context(), &v1.SubmitRequest{Transactions: [][]byte{s.payment(bob, 1, 0).Raw}})))
+	cancel()
+	require.Eventually(t, func() bool { return read() == nil }, 20*time.Second, 10*time.Millisecond)
+}
+
+func (s *served) plainHTTP(method, path, body string, header ...string) (int, http.Header, string) {
+	request, err := http.NewRequestWithContext(s.t.Context(), method, s.url+path, strings.NewReader(body))
+	require.NoError(s.t, err)
+	for i := 0; i < len(header); i += 2 {
+		request.Header.Set(header[i], header[i+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s.t, err)
+	text, err := io.ReadAll(response.Body)
+	require.NoError(s.t, err)
+	require.NoError(s.t, response.Body.Close())
+	return response.StatusCode, response.Header, string(text)
+}
+
+func TestEveryProtocolReachesTheSameService(t *testing.T) {
+	s := serve(t, "quill")
+	for _, service := range []v1.LedgerServiceClient{
+		v1.NewLedgerServiceClient(api.NewHTTPClient(), s.url, connect.WithGRPC()),
+		v1.NewLedgerServiceClient(http.DefaultClient, s.url, connect.WithGRPCWeb()),
+		v1.NewLedgerServiceClient(http.DefaultClient, s.url, connect.WithProtoJSON()),
+	} {
+		stream, err := service.StreamHeaders(t.Context(), &v1.StreamHeadersRequest{})
+		require.NoError(t, err)
+		require.Equal(t, uint64(1), next(t, stream).Block.Header.Height)
+	}
+	code, _, text := s.plainHTTP(http.MethodPost, v1.LedgerServiceQueryProcedure, `{"name":"supply","minimum":5}`, "Content-Type", "application/json")
+	require.Equal(t, http.StatusBadRequest, code)
+	require.Contains(t, text, "minimum")
+	_, header, _ := s.plainHTTP(http.MethodOptions, v1.LedgerServiceQueryProcedure, "", "Origin", "https://wallet.example",
+		"Access-Control-Request-Method", "POST", "Access-Control-Request-Headers", "connect-protocol-version,content-type")
+	require.Equal(t, "*", header.Get("Access-Control-Allow-Origin"))
+}
+
+func TestNodeThatIsCatchingUpIsHealthyButNotReady(t *testing.T) {
+	s := serve(t, "quill")
+	codes := func() []int {
+		health, _, _ := s.plainHTTP(http.MethodGet, "/healthz", "")
+		readiness, _, _ := s.plainHTTP(http.MethodGet, "/readyz", "")
+		return []int{health, readiness}
+	}
+	require.Equal(t, []int{200, 200}, codes())
+	s.node.Behave(servertest.Conduct{CatchingUp: true})
+	require.Equal(t, []int{200, 503}, codes())
+}
+
+func TestReaderThatStopsIsCutOffWhileAQuietStreamLivesOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out the 20 s that a reader is given")
+	}
+	t.Parallel()
+	s := serve(t, "quill")
+	s.pass(300_000)
+	quiet, err := s.StreamHeaders(t.Context(), &v1.StreamHeadersRequest{})
+	require.NoError(t, err)
+	height := next(t, quiet).Block.Header.Height
+
+	quietOverHTTP1, err := api.Dial(http.DefaultClient, s.url).StreamHeaders(t.Context(), &v1.StreamHeadersRequest{})
+	require.NoError(t, err)
+	next(t, quietOverHTTP1)
+
+	narrow := api.NewHTTPClient()
+	narrow.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1 << 16
+	stopped, err := api.Dial(narrow, s.url).StreamHeaders(t.Context(), &v1.StreamHeadersRequest{FromHeight: 1})
+	require.NoError(t, err)
+	time.Sleep(23 * time.Second)
+	read := 0
+	for read < int(height) && stopped.Receive() {
+		read++
+	}
+	require.Error(t, stopped.Err())
+
+	s.network.Step()
+	require.Equal(t, height+1, next(t, quiet).Block.Header.Height)
+	require.Equal(t, height+1, next(t, quietOverHTTP1).Block.Header.Height)
+}

@@ -1,0 +1,37 @@
+// Package server serves one node's public API: the Connect service of proto/harbor/v1, health and
+// metrics. It trusts its node and nobody else, so every request has a bound and a refusal.
+package server
+
+import (
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/state"
+)
+
+// A Node is what the API needs of a running ledger. Its methods are called from many goroutines.
+type Node interface {
+	Genesis() *chain.Genesis
+	Rules() ledger.Rules
+	Blocks() *blockstore.Store
+	// Head returns the newest final block, which is flushed and in Blocks. next closes when there
+	// is a newer one.
+	Head() (head *ledger.Head, next <-chan struct{})
+	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
+	Pin() (*ledger.Head, *state.Version, error)
+	Status() engine.Status
+	// Submit checks transactions, signatures included, and answers for each in order.
+	Submit(raw [][]byte) []engine.Admission
+	// Pending reports whether the pool holds id. A transaction leaves the pool after its block is
+	// in Blocks and before Head announces it, so that a watcher misses none.
+	Pending(id chain.TxID) bool
+	// Deliver pools a packet or evidence for the leaders. It returns ledger.ErrRedundant if that
+	// would change nothing, and engine.ErrCatchingUp if the node cannot tell.
+	Deliver(*chain.Delivery) error
+	// Evidence returns the double-signs that this node detected lately.
+	Evidence() []*chain.Evidence
+	// Turn reports whether this node is about to lead, or is halted. changed closes when that
+	// changes, and when there is new Evidence.
+	Turn() (wanted bool, changed <-chan struct{})
+}

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/app"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
+)
+
+func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*harborv1.QueryResponse, error) {
+	application := s.node.Rules().Application
+	query := application.Query(request.Name)
+	if query == nil {
+		names := []string{app.Balance.Name(), app.Supply.Name()}
+		for _, known := range application.Queries {
+			names = append(names, known.Name())
+		}
+		return nil, refuse(connect.CodeNotFound, "application %s has no query %.40q; it has %s", application.Name, request.Name, strings.Join(names, ", "))
+	}
+	if len(request.RequestJson) > api.MaxQueryBytes {
+		return nil, refuse(connect.CodeInvalidArgument, "request_json has %d bytes, over the limit of %d", len(request.RequestJson), api.MaxQueryBytes)
+	}
+	response := new(harborv1.QueryResponse)
+	// Before the first block there is no header to prove anything under.
+	return response, s.withState(ctx, max(request.MinHeight, 1), s.workers, func(head *ledger.Head, version *state.Version) error {
+		var reader app.Reader = version
+		if request.Prove {
+			recorder := version.Record()
+			defer func() { response.Proof = recorder.Proof() }()
+			reader = recorder
+		}
+		response.Height, response.TimeMs = head.Height, uint64(head.Time)
+		answer, err := query.AnswerJSON(app.NewView(reader, app.Namespace, head.Moment()), []byte(request.RequestJson))
+		if response.AnswerJson = validText(string(answer)); err != nil {
+			response.Failure, response.Detail = app.FailureCode(err), validText(err.Error())
+		}
+		if !request.Prove || request.KnownHeight == head.Height {
+			return nil
+		}
+		header, err := s.header(head.Height)
+		if err == nil {
+			response.Block = api.CertifiedHeader(header)
+		}
+		return err
+	})
+}
+
+// validText is for text that an application wrote or that quotes a user. A message with a string
+// that is not UTF-8 could not be sent at all.
+func validText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }

@@ -1,0 +1,197 @@
+package servertest
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/engine"
+	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/state"
+)
+
+// Conduct is how a node behaves. The zero value is well.
+type Conduct struct {
+	// Lagging takes no new block, and CatchingUp admits to being behind.
+	Lagging, CatchingUp bool
+	// Swallowing accepts transactions and drops them.
+	Swallowing bool
+	// Refusal is given to every transaction.
+	Refusal *engine.Refusal
+	// Wanted and Evidence are what a relay is told.
+	Wanted   bool
+	Evidence []*chain.Evidence
+}
+
+// A Node is a server.Node with a block store of its own.
+type Node struct {
+	network *Network
+	ledger  *ledgertest.Ledger
+	blocks  *blockstore.Store
+
+	mu            sync.Mutex
+	conduct       Conduct
+	head          *ledger.Head
+	version       *state.Version
+	next, changed chan struct{}
+	pool          map[chain.TxID]bool
+}
+
+// NewNode adds a node of a ledger, which holds its blocks from a height on.
+func (n *Network) NewNode(name string, from uint64) *Node {
+	blocks, err := blockstore.Open(memdisk.New(), blockstore.Options{})
+	require.NoError(n.t, err)
+	node := &Node{network: n, blocks: blocks, next: make(chan struct{}), changed: make(chan struct{}), pool: map[chain.TxID]bool{}}
+	n.Edit(func(ledgers *ledgertest.Network) {
+		if node.ledger = ledgers.Provider; name != chain.ProviderName {
+			node.ledger = ledgers.Consumer(name)
+		}
+		if from > 1 {
+			node.store(node.ledger.Blocks[from-1])
+		}
+		n.nodes = append(n.nodes, node)
+	})
+	return node
+}
+
+// Behave changes the node's conduct.
+func (n *Node) Behave(conduct Conduct) {
+	n.network.Edit(func(*ledgertest.Network) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		close(n.changed)
+		n.conduct, n.changed = conduct, make(chan struct{})
+	})
+}
+
+// follow runs under the network's lock.
+func (n *Node) follow() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conduct.Lagging || n.head == n.ledger.Head() {
+		return
+	}
+	for _, block := range n.ledger.Blocks[n.blocks.Last():] {
+		n.store(block)
+	}
+	n.head = n.ledger.Head()
+	for id := range n.pool {
+		if id.Expiry() < n.head.Time {
+			delete(n.pool, id)
+		}
+	}
+	if n.version != nil {
+		n.version.Release()
+	}
+	close(n.next)
+	n.version, n.next = n.ledger.Machine().Pin(), make(chan struct{})
+}
+
+func (n *Node) store(block *ledgertest.Block) {
+	record := &blockstore.Record{CertifiedHeader: block.CertifiedHeader, Body: block.Body.Encode(), Signers: block.Signers}
+	for i := range block.Results {
+		record.Results = append(record.Results, codec.Encode(&block.Results[i]))
+		delete(n.pool, block.Results[i].Tx)
+	}
+	require.NoError(n.network.t, n.blocks.Append(record))
+}
+
+// Genesis implements server.Node.
+func (n *Node) Genesis() *chain.Genesis { return n.ledger.Genesis }
+
+// Rules implements server.Node.
+func (n *Node) Rules() ledger.Rules { return n.ledger.Rules() }
+
+// Blocks implements server.Node.
+func (n *Node) Blocks() *blockstore.Store { return n.blocks }
+
+// Head implements server.Node.
+func (n *Node) Head() (*ledger.Head, <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.head, n.next
+}
+
+// Pin implements server.Node.
+func (n *Node) Pin() (*ledger.Head, *state.Version, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conduct.CatchingUp {
+		return nil, nil, engine.ErrCatchingUp
+	}
+	return n.head, n.version.Pin(), nil
+}
+
+// Status implements server.Node.
+func (n *Node) Status() engine.Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	halted := n.conduct.Refusal != nil && n.conduct.Refusal.Code == engine.RefusedHalted
+	return engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Halted: halted, PoolTxs: len(n.pool)}
+}
+
+// Submit implements server.Node. The engine checks form and signatures, and the ledger the rest.
+func (n *Node) Submit(raw [][]byte) []engine.Admission {
+	batch := engine.ParseBatch(n.Genesis().Network, raw)
+	batch.Verify()
+	n.network.mu.Lock()
+	defer n.network.mu.Unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	admit, done := n.ledger.Machine().Admit(n.ledger.Head().Time+1, chain.TimeOf(time.Now()))
+	defer done()
+	for i, admission := range batch.Admissions {
+		if admission.Err != nil || n.conduct.Swallowing || n.pool[admission.ID] {
+			continue
+		}
+		if batch.Admissions[i].Err = n.conduct.Refusal; n.conduct.Refusal != nil || n.ledger.Machine().Saved(admission.ID) {
+			continue
+		}
+		tx, _ := chain.ParseTx(n.Genesis().Network, slices.Clone(raw[i]))
+		if err := admit(tx); err != nil {
+			batch.Admissions[i].Err = &engine.Refusal{Code: engine.RefusedOperation, Detail: err.Error()}
+			continue
+		}
+		n.ledger.Pool(tx)
+		n.pool[tx.ID] = true
+	}
+	return batch.Admissions
+}
+
+// Pending implements server.Node.
+func (n *Node) Pending(id chain.TxID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.pool[id]
+}
+
+// Deliver implements server.Node.
+func (n *Node) Deliver(delivery *chain.Delivery) (err error) {
+	n.network.Edit(func(*ledgertest.Network) {
+		if err = n.ledger.Try(delivery); err == nil {
+			n.ledger.Offer(delivery)
+		}
+	})
+	return err
+}
+
+// Evidence implements server.Node.
+func (n *Node) Evidence() []*chain.Evidence {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.conduct.Evidence
+}
+
+// Turn implements server.Node.
+func (n *Node) Turn() (bool, <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.conduct.Wanted, n.changed
+}

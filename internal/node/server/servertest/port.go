@@ -1,0 +1,103 @@
+package servertest
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbor/internal/node/server"
+)
+
+// A Port is a node's API on a loopback address, which closes when the test ends.
+type Port struct {
+	*Node
+	URL string
+	// FirstStates is the node's folder for them.
+	FirstStates string
+	// Calls counts the requests that have arrived.
+	Calls atomic.Int64
+
+	http *httptest.Server
+	lie  atomic.Pointer[func(proto.Message)]
+	// frozen is locked while no byte may pass.
+	frozen sync.RWMutex
+	thaw   func()
+}
+
+// Serve adds a node of a ledger that holds every block, and serves it.
+func (n *Network) Serve(name string) *Port { return n.NewNode(name, 1).Serve() }
+
+// Serve serves the node's API.
+func (n *Node) Serve() *Port {
+	t := n.network.t
+	p := &Port{Node: n, FirstStates: t.TempDir(), thaw: func() {}}
+	handler := server.New(n, server.Options{FirstStates: p.FirstStates, Scratch: t.TempDir()})
+	p.http = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		p.Calls.Add(1)
+		if lie := p.lie.Load(); lie != nil {
+			forged := newForger(w, r, *lie)
+			defer forged.finish()
+			w = forged
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	p.http.Config.Protocols = new(http.Protocols)
+	p.http.Config.Protocols.SetHTTP1(true)
+	p.http.Config.Protocols.SetUnencryptedHTTP2(true)
+	p.http.Listener = &freezableListener{p.http.Listener, &p.frozen}
+	p.http.Start()
+	p.URL = p.http.URL
+	t.Cleanup(p.Kill)
+	return p
+}
+
+// Lie has change rewrite every answer of the calls that start from now on.
+func (p *Port) Lie(change func(answer proto.Message)) { p.lie.Store(&change) }
+
+// Freeze makes the port like that of a paused process: connections open, and nothing comes back.
+func (p *Port) Freeze() {
+	p.frozen.Lock()
+	p.thaw = sync.OnceFunc(p.frozen.Unlock)
+}
+
+// Thaw ends Freeze.
+func (p *Port) Thaw() { p.thaw() }
+
+// Kill closes the port and its connections.
+func (p *Port) Kill() {
+	// The only error is that of a second call.
+	_ = p.http.Config.Close()
+	p.thaw()
+}
+
+type freezableListener struct {
+	net.Listener
+	frozen *sync.RWMutex
+}
+
+func (l *freezableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return &freezableConnection{connection, l.frozen}, err
+}
+
+type freezableConnection struct {
+	net.Conn
+	frozen *sync.RWMutex
+}
+
+func (c *freezableConnection) Read(into []byte) (int, error) {
+	size, err := c.Conn.Read(into)
+	c.frozen.RLock()
+	defer c.frozen.RUnlock()
+	return size, err
+}
+
+func (c *freezableConnection) Write(data []byte) (int, error) {
+	c.frozen.RLock()
+	defer c.frozen.RUnlock()
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,166 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/state"
+)
+
+const (
+	// maxWorkers is how many calls may read blocks or state at once. The rest wait their turn, so
+	// that readers cannot take the machine from consensus.
+	maxWorkers = 2
+	// behindWait is how long a node that is behind a caller's min_height waits to reach it.
+	behindWait = 2 * time.Second
+)
+
+// service implements harborv1.LedgerServiceHandler.
+type service struct {
+	node       Node
+	options    Options
+	watchers   *hub
+	proofs     *prover
+	attendance *lru.Cache[uint64, *attendanceRecord]
+	// Relays have workers of their own, so that no crowd of readers holds up a packet.
+	workers, relayWorkers semaphore
+	ahead                 readAhead
+	// loader lets one whole state be checked or written at a time.
+	loader semaphore
+}
+
+func newService(node Node, options Options) *service {
+	options.Log = cmp.Or(options.Log, slog.Default())
+	// Only a size below one is an error.
+	attendance, _ := lru.New[uint64, *attendanceRecord](2 * api.MaxAttendanceBlocks)
+	return &service{
+		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
+		workers: make(semaphore, maxWorkers), relayWorkers: make(semaphore, maxWorkers), loader: make(semaphore, 1),
+	}
+}
+
+type semaphore chan struct{}
+
+// do runs work when there is room, unless the caller has gone by then.
+func (s semaphore) do(ctx context.Context, work func() error) error {
+	select {
+	case s <- struct{}{}:
+		defer func() { <-s }()
+		return work()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func refuse(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+func invalid(field string, err error) error {
+	return refuse(connect.CodeInvalidArgument, "%s: %w", field, err)
+}
+
+// checkCount reads a page's size, where 0 means the limit.
+func checkCount(count uint32, limit int) (int, error) {
+	if int(count) > limit {
+		return 0, refuse(connect.CodeInvalidArgument, "count is %d, over the limit of %d", count, limit)
+	}
+	if count == 0 {
+		return limit, nil
+	}
+	return int(count), nil
+}
+
+func checkWait(milliseconds uint32) (time.Duration, error) {
+	wait := time.Duration(milliseconds) * time.Millisecond
+	if wait > api.MaxWait {
+		return 0, refuse(connect.CodeInvalidArgument, "wait_ms is %d, over the limit of %d", milliseconds, api.MaxWait.Milliseconds())
+	}
+	return wait, nil
+}
+
+// awaitHeight returns the head once it is at a height, or as it is when ctx ends.
+func (s *service) awaitHeight(ctx context.Context, height uint64) *ledger.Head {
+	for {
+		head, next := s.node.Head()
+		if head.Height >= height {
+			return head
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return head
+		}
+	}
+}
+
+func (s *service) awaitHeightFor(ctx context.Context, height uint64, wait time.Duration) *ledger.Head {
+	if head, _ := s.node.Head(); head.Height >= height || wait == 0 {
+		return head
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	return s.awaitHeight(ctx, height)
+}
+
+// withState runs read on the newest state, which is not below minHeight.
+func (s *service) withState(ctx context.Context, minHeight uint64, slots semaphore, read func(*ledger.Head, *state.Version) error) error {
+	s.awaitHeightFor(ctx, minHeight, behindWait)
+	return slots.do(ctx, func() error {
+		head, version, err := s.node.Pin()
+		if err != nil {
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
+		defer version.Release()
+		if head.Height < minHeight {
+			return refuse(connect.CodeUnavailable, "this node is at height %d, and the answer must be from %d or later", head.Height, minHeight)
+		}
+		return read(head, version)
+	})
+}
+
+// storeError explains why the block store did not give a final block.
+func (s *service) storeError(height uint64, err error) error {
+	if !errors.Is(err, blockstore.ErrAbsent) {
+		return refuse(connect.CodeUnavailable, "block %d cannot be read now; ask another node", height)
+	}
+	blocks := s.node.Blocks()
+	if missing, _, fetching := blocks.Missing(); fetching && missing >= height {
+		return refuse(connect.CodeUnavailable, "this node has not fetched block %d yet, and holds those from %d; try again, or ask another",
+			height, blocks.First())
+	}
+	return refuse(connect.CodeOutOfRange, "this node has pruned block %d, and holds those from %d; ask one that keeps every block", height, blocks.First())
+}
+
+func (s *service) header(height uint64) (*chain.CertifiedHeader, error) {
+	header, err := s.node.Blocks().Header(height)
+	if err != nil {
+		return nil, s.storeError(height, err)
+	}
+	return header, nil
+}
+
+// finalHeight waits for a height to be final, and reads 0 as the newest.
+func (s *service) finalHeight(ctx context.Context, height uint64, wait time.Duration) (uint64, error) {
+	head := s.awaitHeightFor(ctx, max(height, 1), wait)
+	switch {
+	case head.Height < height:
+		return 0, refuse(connect.CodeNotFound, "there is no block %d yet; this node's newest is %d", height, head.Height)
+	case head.Height == 0:
+		return 0, refuse(connect.CodeUnavailable, "this node has no block yet")
+	case height == 0:
+		return head.Height, nil
+	}
+	return height, nil
+}

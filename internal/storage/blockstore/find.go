@@ -1,0 +1,130 @@
+package blockstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sort"
+
+	"harbor/chain"
+	"harbor/internal/storage/disk"
+)
+
+// blockFingerprints is the fingerprints of one block, as they are stored.
+type blockFingerprints struct {
+	height uint64
+	sorted []byte
+}
+
+// Find returns the place of a transaction. Its id tells the span of time in which its block must
+// lie, so there is no index of transactions: Find searches the fingerprints of each block of that
+// span, and reads results only on a match.
+//
+// ErrAbsent says that no block up to Last holds the transaction. It speaks for no later block, so
+// to call a transaction expired, read the time of Last's header first. If a block that could hold
+// the transaction is absent, damaged or pruned, the error is ErrIncomplete.
+func (s *Store) Find(id chain.TxID) (height uint64, index uint32, err error) {
+	latest := id.Expiry()
+	earliest := latest - min(latest, chain.Time(chain.MaxTxLifetime))
+	next, err := s.lastUpTo(latest)
+	if err != nil {
+		return 0, 0, err
+	}
+	for outcome := ErrAbsent; ; next = height - 1 {
+		var e entry
+		if height, e, err = s.nearest(next); err != nil {
+			return 0, 0, err
+		}
+		// Any heights that were passed over are later than e, and no earlier block has ended the search.
+		if height < next && e.Time < latest {
+			outcome = ErrIncomplete
+		}
+		if height == 0 || e.Time < earliest {
+			return 0, 0, outcome
+		}
+		index, err := s.findIn(height, e, id)
+		switch {
+		case errors.Is(err, ErrAbsent):
+			outcome = ErrIncomplete
+		case err != nil:
+			return 0, 0, err
+		case index >= 0:
+			return height, uint32(index), nil
+		}
+		if e.Time == earliest {
+			return 0, 0, outcome
+		}
+	}
+}
+
+// nearest is atOrBelow for callers that do not hold the mutex.
+func (s *Store) nearest(height uint64) (uint64, entry, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return 0, entry{}, ErrClosed
+	}
+	return s.atOrBelow(height)
+}
+
+// lastUpTo returns the height above which all blocks are known to be later than a time. Most ids are
+// recent, so it steps back from the last block in doubling strides before it bisects.
+func (s *Store) lastUpTo(time chain.Time) (uint64, error) {
+	low, high := uint64(0), s.Last()
+	for stride := uint64(1); low < high; stride = min(2*stride, maxHeight) {
+		probe := high + 1 - min(stride, (high-low+1)/2)
+		height, e, err := s.nearest(probe)
+		switch {
+		case err != nil:
+			return 0, err
+		case e.Time > time:
+			high = height - 1
+		default:
+			low = probe
+		}
+	}
+	return high, nil
+}
+
+// findIn returns the index of a transaction in one block, or −1.
+func (s *Store) findIn(height uint64, e entry, id chain.TxID) (int, error) {
+	if e.Frame.Sizes[partFingerprints] == disk.ChecksumBytes {
+		return -1, nil
+	}
+	sorted, err := s.fingerprintsOf(height)
+	if err != nil {
+		return -1, err
+	}
+	wanted, count := fingerprintOf(id), len(sorted)/fingerprintBytes
+	at := func(i int) uint32 { return binary.BigEndian.Uint32(sorted[i*fingerprintBytes:]) }
+	if i := sort.Search(count, func(i int) bool { return at(i) >= wanted }); i == count || at(i) != wanted {
+		return -1, nil
+	}
+	results, err := s.Results(height)
+	if err != nil {
+		return -1, err
+	}
+	return slices.IndexFunc(results[:min(count, len(results))], func(result []byte) bool {
+		return bytes.HasPrefix(result, id[:])
+	}), nil
+}
+
+func (s *Store) fingerprintsOf(height uint64) ([]byte, error) {
+	slot := &s.fingerprints[height%cachedFingerprints]
+	s.mutex.Lock()
+	cached := *slot
+	s.mutex.Unlock()
+	if cached.height == height {
+		return cached.sorted, nil
+	}
+	fromRecord := func(r *Record) []byte { return appendFingerprints(nil, r.Results[:r.Header.TxCount]) }
+	sorted, err := read(s, height, fromRecord, (*reading).fingerprints)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*slot = blockFingerprints{height, sorted}
+	return sorted, nil
+}

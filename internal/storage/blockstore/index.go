@@ -1,0 +1,159 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+)
+
+// An index says where the intact frames of one segment are.
+type index struct {
+	// Blocks has an element for each height of the segment.
+	Blocks []entry
+	// Sets has an element for each validator set that a block names.
+	Sets []storedSet
+	// End is where the next frame goes. What follows it in the file is torn.
+	End uint64
+}
+
+// An entry locates a block. One without a frame is absent.
+type entry struct {
+	Frame frame
+	Time  chain.Time
+	// Set is the place of the block's signers in Sets.
+	Set uint32
+}
+
+// A storedSet locates a validator set, unless it is lost.
+type storedSet struct {
+	Hash  chain.Hash
+	Frame frame
+}
+
+// holds reports whether a block can be read whole.
+func (x *index) holds(e entry) bool { return e.Frame.exists() && x.Sets[e.Set].Frame.exists() }
+
+func (x *index) isComplete() bool {
+	return !slices.ContainsFunc(x.Blocks, func(e entry) bool { return !x.holds(e) })
+}
+
+// setNumber returns the place of a set in Sets, and makes one if need be.
+func (x *index) setNumber(hash chain.Hash) uint32 {
+	for number, set := range slices.Backward(x.Sets) {
+		if set.Hash == hash {
+			return uint32(number)
+		}
+	}
+	x.Sets = append(x.Sets, storedSet{Hash: hash})
+	return uint32(len(x.Sets) - 1)
+}
+
+// An index's frame ends the file of a sealed segment. Its second part is the frame's own offset,
+// and has a fixed size, so that it is found from the end.
+const pointerBytes = 8 + disk.ChecksumBytes
+
+func (b *batch) addIndex(x *index) {
+	offset := b.end()
+	b.add(kindIndex,
+		func(out []byte) []byte { return codec.Append(out, x) },
+		func(out []byte) []byte { return binary.BigEndian.AppendUint64(out, offset) },
+	)
+}
+
+// readIndex reads the index at the end of a sealed file.
+func readIndex(file io.ReaderAt, size, blocks uint64) (*index, error) {
+	pointer, err := readPart(file, nil, extent{size - pointerBytes, pointerBytes})
+	if err != nil {
+		return nil, err
+	}
+	kind, f, err := readHead(file, binary.BigEndian.Uint64(pointer))
+	if err != nil {
+		return nil, err
+	}
+	if kind != kindIndex || f.end() != size {
+		return nil, errDamaged
+	}
+	x, err := readValue[index](file, f.part(0))
+	if err != nil {
+		return nil, err
+	}
+	astray := func(e entry) bool { return e.Frame.end() > size || e.Frame.exists() && int(e.Set) >= len(x.Sets) }
+	if uint64(len(x.Blocks)) != blocks || x.End != f.Offset || slices.ContainsFunc(x.Blocks, astray) {
+		return nil, errDamaged
+	}
+	return x, nil
+}
+
+// A scanner makes an index by checking every byte of a file.
+type scanner struct {
+	file   io.ReaderAt
+	first  uint64
+	index  *index
+	buffer []byte
+	// headers holds the header parts that are intact, from which a body may borrow.
+	headers map[extent]bool
+}
+
+// scan steps over damaged frames, and ends at one that is cut short or has no intact head.
+func scan(file io.ReaderAt, size, first, blocks uint64) (*index, error) {
+	s := scanner{file: file, first: first, index: &index{Blocks: make([]entry, blocks)}, headers: map[extent]bool{}}
+	for offset := uint64(0); offset < size; {
+		kind, f, err := readHead(file, offset)
+		if errors.Is(err, errDamaged) || err == nil && f.end() > size {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		switch offset = f.end(); kind {
+		case kindBlock:
+			err = s.addBlock(f)
+		case kindSet:
+			err = s.addSet(f)
+		default:
+			continue
+		}
+		if err == nil {
+			s.index.End = offset
+		} else if !errors.Is(err, errDamaged) {
+			return nil, err
+		}
+	}
+	return s.index, nil
+}
+
+func (s *scanner) addSet(f frame) error {
+	set, err := readSet(s.file, f)
+	if err == nil {
+		number := s.index.setNumber(set.Hash())
+		s.index.Sets[number].Frame = f
+	}
+	return err
+}
+
+func (s *scanner) addBlock(f frame) error {
+	certified, err := readValue[chain.CertifiedHeader](s.file, f.part(partHeader))
+	if err != nil {
+		return err
+	}
+	s.headers[f.part(partHeader)] = true
+	for _, part := range []int{partFingerprints, partResults, partBody} {
+		checked, err := readPart(s.file, s.buffer, f.part(part))
+		if err != nil {
+			return err
+		}
+		s.buffer = checked
+	}
+	header := &certified.Header
+	body, err := codec.DecodeShared[storedBody](s.buffer)
+	if err != nil || len(body.Loans) > 0 && !s.headers[body.Lender] || header.Height-s.first >= uint64(len(s.index.Blocks)) {
+		return errDamaged
+	}
+	s.index.Blocks[header.Height-s.first] = entry{Frame: f, Time: header.Time, Set: s.index.setNumber(header.Signers)}
+	return nil
+}

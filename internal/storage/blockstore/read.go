@@ -1,0 +1,252 @@
+package blockstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+)
+
+// Header returns the certified header at a height. It does not read the body.
+func (s *Store) Header(height uint64) (*chain.CertifiedHeader, error) {
+	return read(s, height, func(r *Record) *chain.CertifiedHeader { return new(r.CertifiedHeader) }, (*reading).header)
+}
+
+// Signers returns the validator set that certified a height.
+func (s *Store) Signers(height uint64) (*chain.Set, error) {
+	return read(s, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
+}
+
+// Results returns the encoded results at a height.
+func (s *Store) Results(height uint64) ([][]byte, error) {
+	return s.ResultsNaming(height, chain.Address{})
+}
+
+// ResultsNaming is Results, but may return nil, at a fraction of the cost, if no event of the block
+// names an account. The zero address asks for the results in any case.
+func (s *Store) ResultsNaming(height uint64, account chain.Address) ([][]byte, error) {
+	return read(s, height, func(r *Record) [][]byte { return r.Results }, func(r *reading) ([][]byte, error) { return r.results(account) })
+}
+
+// Record returns all that is stored for a height.
+func (s *Store) Record(height uint64) (*Record, error) {
+	return read(s, height, func(r *Record) *Record { return r }, (*reading).record)
+}
+
+// A reading is one block's place, with its file open. It is used without the store's mutex.
+type reading struct {
+	store   *Store
+	segment *segment
+	height  uint64
+	file    disk.File
+	block   frame
+	set     storedSet
+}
+
+// A decodedSet is the set that was read last, which is most often the one that is wanted next.
+type decodedSet struct {
+	segment *segment
+	frame   frame
+	set     *chain.Set
+}
+
+// An unpackedBlock is kept since a receipt reads its block more than once, and the next is often of the same.
+type unpackedBlock struct {
+	height uint64
+	contents
+}
+
+// read takes something of a block from its cached record, or else from its file.
+func read[T any](s *Store, height uint64, cached func(*Record) T, stored func(*reading) (T, error)) (value T, err error) {
+	record, r, err := s.locate(height)
+	switch {
+	case err != nil:
+		return value, err
+	case record != nil:
+		return cached(record), nil
+	}
+	value, err = stored(r)
+	return value, errors.Join(err, r.file.Close())
+}
+
+// locate returns a block's cached record, or else opens its file.
+func (s *Store) locate(height uint64) (*Record, *reading, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return nil, nil, ErrClosed
+	}
+	seg, e, err := s.entryOf(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	if record := s.records[height%cachedRecords]; record != nil && record.Header.Height == height {
+		return record, nil, nil
+	}
+	file, err := s.fs.Open(seg.name())
+	if err != nil {
+		return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
+	}
+	return nil, &reading{store: s, segment: seg, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
+}
+
+// entryOf returns the entry of a block that is there, and its segment with the index in memory.
+func (s *Store) entryOf(height uint64) (*segment, *entry, error) {
+	if place, found := s.search(height); found && height >= s.floor {
+		seg := s.segments[place]
+		x, err := s.indexOf(seg)
+		if err != nil {
+			return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
+		}
+		if e := &x.Blocks[height-seg.first]; e.Frame.exists() {
+			return seg, e, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("block %d is %w", height, ErrAbsent)
+}
+
+// lose forgets a frame that could not be read, be it the block's or its set's, unless it has been
+// replaced meanwhile. A sector that fails needs the same repair as one that lies.
+func (r *reading) lose(lost frame, cause error) error {
+	s := r.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if seg, e, err := s.entryOf(r.height); err == nil && lost.exists() {
+		switch set := &seg.index.Sets[e.Set]; lost {
+		case e.Frame:
+			*e, seg.suspects = entry{}, append(seg.suspects, suspect{kindBlock, lost})
+		case set.Frame:
+			set.Frame, seg.suspects = frame{}, append(seg.suspects, suspect{kindSet, lost})
+		}
+		s.findHole()
+	}
+	return fmt.Errorf("block %d is %w until it is fetched again: %w", r.height, ErrAbsent, cause)
+}
+
+func (r *reading) header() (*chain.CertifiedHeader, error) {
+	header, err := readValue[chain.CertifiedHeader](r.file, r.block.part(partHeader))
+	if err == nil && header.Header.Height != r.height {
+		err = errDamaged
+	}
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return header, nil
+}
+
+func (r *reading) signers() (*chain.Set, error) {
+	if known := r.store.set.Load(); known != nil && known.segment == r.segment && known.frame == r.set.Frame {
+		return known.set, nil
+	}
+	set, err := readSet(r.file, r.set.Frame)
+	if err == nil && set.Hash() != r.set.Hash {
+		err = errDamaged
+	}
+	if err != nil {
+		return nil, r.lose(r.set.Frame, err)
+	}
+	r.store.set.Store(&decodedSet{r.segment, r.set.Frame, set})
+	return set, nil
+}
+
+func (r *reading) fingerprints() ([]byte, error) {
+	fingerprints, err := readPart(r.file, nil, r.block.part(partFingerprints))
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return fingerprints, nil
+}
+
+func (r *reading) results(account chain.Address) ([][]byte, error) {
+	if known, ok := r.unpackedBefore(); ok {
+		return known.results, nil
+	}
+	results, named, err := r.resultsOrAccounts()
+	if named == nil || !account.IsZero() && !named.mayName(account) {
+		return results, err
+	}
+	unpacked, err := r.unpack(named)
+	return unpacked.results, err
+}
+
+func (r *reading) contents() (contents, error) {
+	if known, ok := r.unpackedBefore(); ok {
+		return known, nil
+	}
+	results, named, err := r.resultsOrAccounts()
+	switch {
+	case err != nil:
+		return contents{}, err
+	case named != nil:
+		return r.unpack(named)
+	}
+	body, err := r.body()
+	return contents{body, results}, err
+}
+
+// resultsOrAccounts returns the results of a plain block, or the accounts of a packed one.
+func (r *reading) resultsOrAccounts() (results [][]byte, named *accounts, err error) {
+	part, err := readPart(r.file, nil, r.block.part(partResults))
+	switch {
+	case err != nil:
+	case isPacked(part):
+		named = new(accounts)
+		err = codec.DecodeInto(part, named)
+	default:
+		err = codec.DecodeInto(part, &results)
+	}
+	if err != nil {
+		return nil, nil, r.lose(r.block, err)
+	}
+	return results, named, nil
+}
+
+// body returns the body of a plain block, or what a packed one has in its place.
+func (r *reading) body() (body []byte, err error) {
+	stored, err := readValue[storedBody](r.file, r.block.part(partBody))
+	if err == nil {
+		body, err = stored.restore(r.file)
+	}
+	if err != nil {
+		return nil, r.lose(r.block, err)
+	}
+	return body, nil
+}
+
+func (r *reading) unpack(named *accounts) (contents, error) {
+	header, err := r.header()
+	if err != nil {
+		return contents{}, err
+	}
+	packed, err := r.body()
+	if err != nil {
+		return contents{}, err
+	}
+	unpacked, err := unpack(&header.Header, named, packed)
+	if err != nil {
+		return contents{}, r.lose(r.block, err)
+	}
+	r.store.unpacked[r.height%cachedUnpacked].Store(&unpackedBlock{r.height, unpacked})
+	return unpacked, nil
+}
+
+func (r *reading) unpackedBefore() (contents, bool) {
+	if known := r.store.unpacked[r.height%cachedUnpacked].Load(); known != nil && known.height == r.height {
+		return known.contents, true
+	}
+	return contents{}, false
+}
+
+// record reads every part even if one fails, so that one repair mends all the damage.
+func (r *reading) record() (*Record, error) {
+	signers, signersErr := r.signers()
+	header, headerErr := r.header()
+	contents, contentsErr := r.contents()
+	if err := cmp.Or(signersErr, headerErr, contentsErr); err != nil {
+		return nil, err
+	}
+	return &Record{CertifiedHeader: *header, Body: contents.body, Results: contents.results, Signers: signers}, nil
+}

@@ -1,0 +1,193 @@
+package blockstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harbor/internal/storage/disk"
+)
+
+// maxHeight is the highest that a file's name has room for: 30,000 years of blocks.
+const maxHeight = 999_999_000_000
+
+// A segment is the file of the heights from first to last. The store's mutex guards it.
+type segment struct {
+	first, last uint64
+	// sealed says that the file held all its heights when it got its index.
+	sealed bool
+	// index is nil only if the segment is sealed and not known to be damaged.
+	index *index
+	// suspects lists the frames that reads have found damaged since the last write.
+	suspects []suspect
+}
+
+type suspect struct {
+	kind  byte
+	frame frame
+}
+
+func (seg *segment) name() string { return segmentName(seg.first, seg.last, seg.sealed) }
+
+func segmentName(first, last uint64, sealed bool) string {
+	state := "open"
+	if sealed {
+		state = "sealed"
+	}
+	return fmt.Sprintf("blocks-%012d-%012d.%s", first, last, state)
+}
+
+// parseSegmentName returns nil for the name of any other file.
+func parseSegmentName(name string) *segment {
+	heights, state, _ := strings.Cut(strings.TrimPrefix(name, "blocks-"), ".")
+	firstText, lastText, _ := strings.Cut(heights, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 64)
+	last, lastErr := strconv.ParseUint(lastText, 10, 64)
+	seg := &segment{first: first, last: last, sealed: state == "sealed"}
+	if firstErr != nil || lastErr != nil || first == 0 || seg.name() != name {
+		return nil
+	}
+	return seg
+}
+
+// newSegment returns the segment that a height belongs in.
+func (s *Store) newSegment(height uint64) *segment {
+	first := height - (height-1)%s.segmentBlocks
+	return &segment{first: first, last: first + s.segmentBlocks - 1}
+}
+
+// listFiles learns the segments and the floor from the names in the folder.
+func (s *Store) listFiles() error {
+	names, err := s.fs.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if floor, ok := parseFloorName(name); ok {
+			s.floor, s.floorName = floor, name
+		}
+		seg := parseSegmentName(name)
+		if seg == nil {
+			continue
+		}
+		if fitting := s.newSegment(seg.first); fitting.first != seg.first || fitting.last != seg.last {
+			return fmt.Errorf("%s is not a segment of %d blocks", name, s.segmentBlocks)
+		}
+		// Restoring a backup over a folder can leave a segment under both names. The sealed one
+		// sorts last, and is whole.
+		if count := len(s.segments); count > 0 && s.segments[count-1].first == seg.first {
+			if err := s.fs.Remove(s.segments[count-1].name()); err != nil {
+				return err
+			}
+			s.segments = s.segments[:count-1]
+		}
+		s.segments = append(s.segments, seg)
+	}
+	return nil
+}
+
+// search returns the place that a height's segment has in the list, or would have.
+func (s *Store) search(height uint64) (place int, found bool) {
+	place, _ = slices.BinarySearchFunc(s.segments, height, func(seg *segment, height uint64) int {
+		return cmp.Compare(seg.last, height)
+	})
+	return place, place < len(s.segments) && s.segments[place].first <= height
+}
+
+// withFile is for the writer, and for callers that hold the mutex: nobody else knows the file's name.
+func (s *Store) withFile(seg *segment, use func(disk.File) error) error {
+	file, err := s.fs.Open(seg.name())
+	if err == nil {
+		err = errors.Join(use(file), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", seg.name(), err)
+	}
+	return nil
+}
+
+// indexOf returns a segment's index, from memory, from the end of its file, or else by a scan.
+func (s *Store) indexOf(seg *segment) (*index, error) {
+	if seg.index == nil {
+		if err := s.withFile(seg, seg.load); err != nil {
+			return nil, err
+		}
+		if seg.sealed && !seg.index.isComplete() {
+			s.findHole()
+		}
+	}
+	if seg.sealed {
+		s.touch(seg)
+	}
+	return seg.index, nil
+}
+
+func (seg *segment) load(file disk.File) error {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	blocks := seg.last - seg.first + 1
+	if seg.sealed {
+		if seg.index, err = readIndex(file, uint64(size), blocks); !errors.Is(err, errDamaged) {
+			return err
+		}
+	}
+	seg.index, err = scan(file, uint64(size), seg.first, blocks)
+	return err
+}
+
+// touch notes the use of a sealed segment's index, and drops the least recently used. One that
+// records damage stays in memory until the repair.
+func (s *Store) touch(seg *segment) {
+	if count := len(s.loaded); count > 0 && s.loaded[count-1] == seg {
+		return
+	}
+	s.loaded = append(slices.DeleteFunc(s.loaded, func(other *segment) bool { return other == seg }), seg)
+	if len(s.loaded) > cachedIndexes {
+		if oldest := s.loaded[0]; oldest.sealed && oldest.index.isComplete() {
+			oldest.index = nil
+		}
+		s.loaded = slices.Delete(s.loaded, 0, 1)
+	}
+}
+
+// atOrBelow returns the highest block up to height that is there, or height 0.
+func (s *Store) atOrBelow(height uint64) (uint64, entry, error) {
+	place, found := s.search(height)
+	if found {
+		place++
+	}
+	for _, seg := range slices.Backward(s.segments[:place]) {
+		x, err := s.indexOf(seg)
+		if err != nil {
+			return 0, entry{}, err
+		}
+		for at := min(height, seg.last); at >= max(seg.first, s.floor); at-- {
+			if e := x.Blocks[at-seg.first]; e.Frame.exists() {
+				return at, e, nil
+			}
+		}
+	}
+	return 0, entry{}, nil
+}
+
+// findHole sets hole. It reads no file.
+func (s *Store) findHole() {
+	height := s.last
+	for _, seg := range slices.Backward(s.segments) {
+		if height > seg.last {
+			break
+		}
+		for seg.index != nil && height >= seg.first && seg.index.holds(seg.index.Blocks[height-seg.first]) {
+			height--
+		}
+		if seg.index == nil {
+			height = min(height, seg.first-1)
+		}
+	}
+	s.hole = max(height, s.floor-1)
+}

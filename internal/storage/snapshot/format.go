@@ -1,0 +1,107 @@
+// Package snapshot keeps one state in a file, and brings it to another node in chunks.
+//
+// A chunk is the proof of a span of consecutive keys, so it is checked against the state's root on
+// its own, whoever sent it. The manifest lists the keys at which the spans meet. Both depend on the
+// state alone, so all honest snapshots of one state have the same manifest and the same chunks.
+//
+// docs/storage.md specifies the bytes.
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/state"
+)
+
+// The limits of a snapshot.
+const (
+	MaxManifestBytes = 2 << 20
+	MaxChunkBytes    = 2 << 20
+	MaxNoteBytes     = 1 << 20
+	// chunkBytes is the size at which a chunk ends, give or take its last entry.
+	chunkBytes = 256 << 10
+	// maxFooterBytes adds to the manifest and the note a size for each chunk.
+	maxFooterBytes = MaxManifestBytes + MaxNoteBytes + 1<<20
+)
+
+// ErrDamaged is wrapped by every error that says that a file's bytes are wrong.
+var ErrDamaged = errors.New("the snapshot is damaged")
+
+// A file is the magic, the version, each chunk, the footer and the footer's length. A checksum
+// follows each of those but the magic and the version, which share one.
+const (
+	magic         = "harbor snapshot\n"
+	formatVersion = 1
+)
+
+// A footer ends a file, so that the file is written in one pass.
+type footer struct {
+	Root       chain.Hash
+	Note       []byte   `max:"1048576"`
+	Manifest   []byte   `max:"2097152"`
+	ChunkSizes []uint32 `max:"65537"`
+}
+
+// A manifest holds the first key of every chunk but the first.
+type manifest struct {
+	Version uint8
+	Cuts    [][]byte `max:"65536"`
+}
+
+func decodeManifest(raw []byte) (*manifest, error) {
+	if len(raw) > MaxManifestBytes {
+		return nil, fmt.Errorf("the manifest has %d bytes, over the limit of %d", len(raw), MaxManifestBytes)
+	}
+	m, err := codec.Decode[manifest](raw)
+	if err != nil {
+		return nil, fmt.Errorf("the manifest has a %w", err)
+	}
+	if m.Version != formatVersion {
+		return nil, fmt.Errorf("the manifest has format version %d, not %d", m.Version, formatVersion)
+	}
+	for i, cut := range m.Cuts {
+		if bytes.Compare(m.span(i).First, cut) >= 0 {
+			return nil, errors.New("the manifest's keys are out of order")
+		}
+	}
+	return &m, nil
+}
+
+func (m *manifest) chunks() int { return len(m.Cuts) + 1 }
+
+func (m *manifest) checkIndex(chunk int) error {
+	if chunk < 0 || chunk >= m.chunks() {
+		return fmt.Errorf("the snapshot has %d chunks, and none numbered %d", m.chunks(), chunk)
+	}
+	return nil
+}
+
+func (m *manifest) span(chunk int) (span state.Span) {
+	if chunk > 0 {
+		span.First = m.Cuts[chunk-1]
+	}
+	if chunk < len(m.Cuts) {
+		span.Next = m.Cuts[chunk]
+	}
+	return span
+}
+
+// confirm ends a builder, whose tree must have the root that the snapshot claims.
+func confirm(builder *state.Builder, root chain.Hash) (*state.Tree, error) {
+	tree := builder.Tree()
+	if err := checkRoot(tree.Root(), root); err != nil {
+		return nil, err
+	}
+	return tree, nil
+}
+
+func checkRoot(found, claimed chain.Hash) error {
+	if found != claimed {
+		return fmt.Errorf("%w: its entries have the root %v, not %v", ErrDamaged, found, claimed)
+	}
+	return nil
+}

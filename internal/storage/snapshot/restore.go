@@ -1,0 +1,81 @@
+package snapshot
+
+import (
+	"bytes"
+	"fmt"
+
+	"harbor/chain"
+	"harbor/internal/storage/state"
+)
+
+// A Restore gathers a state from untrusted chunks, in any order. It belongs to one goroutine.
+//
+// A manifest proves nothing by itself. A false one cannot lead to a false state, but honest chunks
+// do not fit it: so ask for chunks only of peers that sent this very manifest.
+type Restore struct {
+	root     chain.Hash
+	manifest *manifest
+	// The first built chunks are in builder. Later ones wait in early for those before them.
+	builder *state.Builder
+	built   int
+	early   map[int][]byte
+	tree    *state.Tree
+}
+
+// NewRestore starts to gather the state that has a trusted root.
+func NewRestore(root chain.Hash, manifest []byte) (*Restore, error) {
+	decoded, err := decodeManifest(manifest)
+	if err != nil {
+		return nil, err
+	}
+	return &Restore{root: root, manifest: decoded, builder: state.NewBuilder(), early: map[int][]byte{}}, nil
+}
+
+// Chunks returns the number of chunks in all.
+func (r *Restore) Chunks() int { return r.manifest.chunks() }
+
+// Missing returns the chunks that are still to be added, in order.
+func (r *Restore) Missing() []int {
+	var missing []int
+	for i := r.built; i < r.Chunks(); i++ {
+		if _, held := r.early[i]; !held {
+			missing = append(missing, i)
+		}
+	}
+	return missing
+}
+
+// Add checks a chunk against the root and keeps its entries. A refused or repeated chunk changes nothing.
+func (r *Restore) Add(index int, chunk []byte) error {
+	if err := r.manifest.checkIndex(index); err != nil {
+		return err
+	}
+	if len(chunk) > MaxChunkBytes {
+		return fmt.Errorf("chunk %d has %d bytes, over the limit of %d", index, len(chunk), MaxChunkBytes)
+	}
+	if err := r.manifest.span(index).Verify(r.root, chunk); err != nil {
+		return fmt.Errorf("chunk %d is refused: %w", index, err)
+	}
+	if index > r.built {
+		r.early[index] = bytes.Clone(chunk)
+	}
+	for held := index == r.built; held; chunk, held = r.early[r.built] {
+		if err := r.builder.AddSpan(r.manifest.span(r.built), chunk); err != nil {
+			return fmt.Errorf("the trusted root is not that of a state: %w", err)
+		}
+		delete(r.early, r.built)
+		r.built++
+	}
+	return nil
+}
+
+// Tree returns the state, once no chunk is missing.
+func (r *Restore) Tree() (tree *state.Tree, err error) {
+	if r.built < r.Chunks() {
+		return nil, fmt.Errorf("%d of the snapshot's %d chunks are missing", len(r.Missing()), r.Chunks())
+	}
+	if r.tree == nil {
+		r.tree, err = confirm(r.builder, r.root)
+	}
+	return r.tree, err
+}
