@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
@@ -22,6 +23,8 @@ type Final struct {
 	Took time.Duration
 	// LongestWait is the longest that one of the block's transactions spent in this node's pool.
 	LongestWait time.Duration
+	// Trace is zero if the head came as a snapshot.
+	Trace trace.Block
 }
 
 // finalize saves the height's block once it has both a commit certificate and a body, and reports
@@ -45,7 +48,7 @@ func (e *Engine) finalize(wake *alarm) bool {
 		e.fail(err)
 		return true
 	}
-	final := Final{Head: e.Head(), Round: commit.Round}
+	final := Final{Head: e.Head(), Round: commit.Round, Trace: e.traceOf(&block.Header, commit.Round)}
 	if h.round.transfer != nil && commit.Round == h.round.Round {
 		final.Took = max(e.now()-h.rules.RoundStart(), 0)
 	}
@@ -59,6 +62,18 @@ func (e *Engine) finalize(wake *alarm) bool {
 	e.afterBlock()
 	e.enterHeight()
 	return true
+}
+
+// traceOf completes the record of a block that has just been saved.
+func (e *Engine) traceOf(header *chain.Header, round uint32) trace.Block {
+	h := e.height
+	t := h.round.trace
+	if round != h.round.Round {
+		t = trace.Block{}
+	}
+	t.Height, t.Round, t.Leader = header.Height, round, h.set.Members()[h.rules.Schedule.Leader(round)].Name
+	t.Txs, t.Stamp, t.Entered, t.Due, t.Final = int(header.TxCount), header.Time, h.entered, h.due, e.config.Clock.Now()
+	return t
 }
 
 // save runs a final block if it is not the one last run, flushes it, and makes it the head.

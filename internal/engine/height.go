@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
 )
 
@@ -25,6 +26,8 @@ type height struct {
 	logRead   bool
 	round     round
 	successor successor
+	// entered and due are by the wall clock, for the trace.
+	entered, due chain.Time
 }
 
 // A round is what the engine holds about the current round alone.
@@ -39,6 +42,7 @@ type round struct {
 	forwarded map[chain.TxID]bool
 	// firstSkip is when a skip for this round was first seen, or 0.
 	firstSkip time.Duration
+	trace     trace.Block
 }
 
 const (
@@ -74,6 +78,8 @@ func (e *Engine) enterHeight() {
 		}, e.now()),
 	}
 	h.byPower = orderByPower(set, h.rules.Self)
+	h.entered = e.config.Clock.Now()
+	h.due = h.entered.Add(chain.DurationOf(h.rules.RoundStart() - e.now()))
 	e.height = h
 	if previous == nil || !slices.EqualFunc(previous.set.Members(), set.Members(), isReachedAlike) {
 		e.chooseTargets()

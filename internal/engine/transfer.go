@@ -79,6 +79,7 @@ func (e *Engine) onProposal(l *link, p *wire.Proposal, arrived chain.Time) error
 	if h.rules.OnProposal(&p.Header, arrived) {
 		held := h.blocks[p.Vote.Block] != nil
 		h.round.transfer = &transfer{proposal: p, inbound: inbound{shards: body, done: held, pullAt: e.now() + pullAfter}, run: held}
+		h.round.trace.Proposed = arrived
 		// Shards may have overtaken it.
 		e.links.earlyDue = true
 	}
@@ -130,10 +131,11 @@ func (e *Engine) reportInvalid(cause error) {
 func (e *Engine) runIfWhole() {
 	round := &e.height.round
 	if t := round.transfer; t != nil && t.joined != nil && !t.run && (t.proposal.Splice == nil || round.ahead.checked) {
-		t.run = true
+		t.run, round.trace.Whole = true, e.config.Clock.Now()
 		if err := e.run(t); err != nil {
 			e.reportInvalid(err)
 		}
+		round.trace.Executed = e.config.Clock.Now()
 	}
 }
 
@@ -189,6 +191,7 @@ func (e *Engine) pull(wake *alarm) {
 			e.send(l, want)
 		}
 		in.pulls++
+		h.round.trace.Pulls++
 		in.pullAt = e.now() + pullAfter<<min(in.pulls, 4)
 		wake.set(in.pullAt)
 	}

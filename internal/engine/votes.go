@@ -125,6 +125,9 @@ func (e *Engine) cast(statement chain.Statement) {
 		e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
 	} else {
 		e.sendToCollectors(vote)
+		if statement.Kind == chain.KindPrepare {
+			h.round.trace.Prepared = e.config.Clock.Now()
+		}
 	}
 	e.collect(statement)
 }
@@ -215,6 +218,13 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 	}
 	if h.rules.Needs(certificate.Statement) && !e.standing.behind {
 		e.publish(certificate)
+	}
+	if certificate.Position == h.round.Position && h.rules.Needs(certificate.Statement) {
+		if certificate.Kind == chain.KindPrepare {
+			h.round.trace.Locked = e.config.Clock.Now()
+		} else {
+			h.round.trace.Certified = e.config.Clock.Now()
+		}
 	}
 	h.rules.OnCertificate(certificate, e.now())
 	if h.rules.Position() != h.round.Position {

@@ -16,6 +16,7 @@ import (
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
 	"harbor/internal/node/explorer"
 	"harbor/internal/node/server"
@@ -58,6 +59,7 @@ type Node struct {
 	dir     *disk.Dir
 	mesh    *peer.Mesh
 	metrics *metrics
+	trace   trace.Log
 	api     *server.Server
 
 	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
@@ -185,7 +187,14 @@ func (n *Node) onFinal(final engine.Final) {
 	n.newest.Store(final.Head)
 	n.head.raise()
 	n.metrics.observe(final)
+	// A state that came whole, as a snapshot, has no record.
+	if final.Trace.Height > 0 {
+		n.trace.Add(final.Trace)
+	}
 }
+
+// Trace returns the node's records of its newest blocks, oldest first.
+func (n *Node) Trace() []trace.Block { return n.trace.Blocks() }
 
 // Block replaces the keys whose holders get no link.
 func (n *Node) Block(keys []chain.PublicKey) { n.mesh.Block(keys) }

@@ -78,12 +78,14 @@ func accessPath(h home.Home) string { return h.Path("run", "control.json") }
 func lockPath(h home.Home) string { return h.Path("run", "lock") }
 
 type controlRequest struct {
-	Ledgers []string          `json:"ledgers,omitempty"`
-	Keys    []chain.PublicKey `json:"keys,omitempty"`
+	Ledgers  []string          `json:"ledgers,omitempty"`
+	Keys     []chain.PublicKey `json:"keys,omitempty"`
+	Question *question         `json:"question,omitempty"`
 }
 
 type controlAnswer struct {
 	Status *Status `json:"status,omitempty"`
+	Data   []byte  `json:"data,omitempty"`
 	Error  string  `json:"error,omitempty"`
 }
 
@@ -142,34 +144,38 @@ func (c Control) order(ctx context.Context, verb string, request controlRequest)
 }
 
 func (c Control) call(ctx context.Context, verb string, request controlRequest) (*Status, error) {
+	reply, err := c.exchange(ctx, verb, request)
+	return reply.Status, err
+}
+
+func (c Control) exchange(ctx context.Context, verb string, request controlRequest) (reply controlAnswer, _ error) {
 	pid, err := home.Holder(lockPath(c.Home))
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	// A file that a dead supervisor left names a port that may be anyone's by now.
 	access, err := home.ReadJSON[controlAccess](accessPath(c.Home))
 	if err != nil || access.PID != pid {
-		return nil, fmt.Errorf("the validator in %s %w", c.Home, ErrNotRunning)
+		return reply, fmt.Errorf("the validator in %s %w", c.Home, ErrNotRunning)
 	}
 	body, err := json.Marshal(request)
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+access.Address+"/"+verb, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	post.Header.Set("Authorization", "Bearer "+access.Token)
 	response, err := controlClient.Do(post)
 	if err != nil {
-		return nil, fmt.Errorf("the supervisor in %s did not answer (%w); see its log", c.Home, err)
+		return reply, fmt.Errorf("the supervisor in %s did not answer (%w); see its log", c.Home, err)
 	}
-	var answer controlAnswer
-	if err := errors.Join(json.NewDecoder(response.Body).Decode(&answer), response.Body.Close()); err != nil {
-		return nil, fmt.Errorf("the supervisor in %s gave no answer (%w); see its log", c.Home, err)
+	if err := errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close()); err != nil {
+		return reply, fmt.Errorf("the supervisor in %s gave no answer (%w); see its log", c.Home, err)
 	}
-	if answer.Status == nil {
-		return nil, errors.New(answer.Error)
+	if reply.Status == nil {
+		return reply, errors.New(reply.Error)
 	}
-	return answer.Status, nil
+	return reply, nil
 }

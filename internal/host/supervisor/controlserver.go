@@ -56,10 +56,17 @@ func (s *supervisor) answerControl(w http.ResponseWriter, r *http.Request, token
 		return controlAnswer{Error: "the order cannot be read: " + err.Error()}, http.StatusBadRequest
 	}
 	verb := r.PathValue("verb")
-	if err := s.obey(r.Context(), verb, request); err != nil {
+	var data []byte
+	var err error
+	if verb == "inspect" {
+		data, err = s.inspect(r.Context(), request)
+	} else {
+		err = s.obey(r.Context(), verb, request)
+	}
+	if err != nil {
 		return controlAnswer{Error: err.Error()}, http.StatusConflict
 	}
-	return controlAnswer{Status: s.status(r.Context(), verb == "status")}, http.StatusOK
+	return controlAnswer{Status: s.status(r.Context(), verb == "status"), Data: data}, http.StatusOK
 }
 
 func (s *supervisor) obey(ctx context.Context, verb string, request controlRequest) error {

@@ -16,6 +16,8 @@ import (
 type order struct {
 	Serial  uint64            `json:"serial"`
 	Blocked []chain.PublicKey `json:"blocked,omitempty"`
+	// Questions are those still open. A node answers each once.
+	Questions []question `json:"questions,omitempty"`
 	// Only the first order has a Config, and says which ledger to run.
 	Config *Config        `json:"config,omitempty"`
 	Ledger chain.LedgerID `json:"ledger,omitempty"`
@@ -28,7 +30,8 @@ type notice struct {
 	// Changed means that the provider's ledgers, or this validator's standing, are not as they were.
 	Changed bool `json:"changed,omitempty"`
 	// Failure is why the node is about to exit.
-	Failure string `json:"failure,omitempty"`
+	Failure string  `json:"failure,omitempty"`
+	Answer  *answer `json:"answer,omitempty"`
 }
 
 // A process is the supervisor's view of one run of a node.
@@ -44,12 +47,15 @@ type process struct {
 	mu    sync.Mutex
 	want  order
 	heard notice
+	// asked counts the questions so far.
+	asked uint64
 	// noticed is closed and replaced with each notice.
 	noticed chan struct{}
 }
 
 func (p *process) start(command child.Command, first order) (err error) {
 	p.unsent, p.noticed = sleep.NewBell(), make(chan struct{})
+	p.want.Blocked = first.Blocked
 	if p.Process, err = child.Start(command, p.receive); err == nil {
 		go p.send(first)
 	}
@@ -75,6 +81,9 @@ func (p *process) receive(n notice) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if n.Answer != nil {
+		p.deliver(n.Answer)
+	}
 	p.heard = notice{Obeyed: max(p.heard.Obeyed, n.Obeyed), Failure: cmp.Or(n.Failure, p.heard.Failure)}
 	close(p.noticed)
 	p.noticed = make(chan struct{})
@@ -84,7 +93,7 @@ func (p *process) receive(n notice) {
 func (p *process) block(keys []chain.PublicKey) (serial uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.want = order{Serial: p.want.Serial + 1, Blocked: keys}
+	p.want.Serial, p.want.Blocked = p.want.Serial+1, keys
 	p.unsent.Ring()
 	return p.want.Serial
 }

@@ -51,11 +51,19 @@ func (s Site) serve(parent *child.Link) error {
 	hungUp := make(chan struct{})
 	go func() {
 		defer close(hungUp)
+		var taken uint64
 		for next := first; parent.Send(notice{Obeyed: next.Serial}) == nil; {
 			if next = (order{}); parent.Receive(&next) != nil {
 				return
 			}
 			running.Block(next.Blocked)
+			for _, q := range next.Questions {
+				if q.ID > taken {
+					taken = q.ID
+					// If the supervisor has gone, this loop hears of it.
+					go func() { _ = parent.Send(notice{Answer: answerOf(running, q)}) }()
+				}
+			}
 		}
 	}()
 	select {
