@@ -61,6 +61,29 @@ func TestACrashAtAnyDiskOperationAppliesEachBlockOnce(t *testing.T) {
 	s.recovers()
 }
 
+func TestANodeRestartedAfterAFailedFlushKeepsWhatItSavesThroughAPowerCut(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, calmPlan(4, 0))
+	const trials = 20
+	victim := s.nodes[0]
+	for trial := range trials {
+		s.payThrough(victim)
+		// The block's own flush follows the node's last vote.
+		if trial%2 == 0 {
+			s.await("it votes", func() bool { return victim.votedAt == s.now })
+			s.runFor(s.upTo(4 * s.plan.latency))
+		}
+		victim.disk.FailFlush(s.rng)
+		s.await("it stops", func() bool { return victim.process == nil })
+		s.awaitLevel(victim)
+		victim.cutPower()
+		victim.start()
+		s.awaitLevel(victim)
+	}
+	require.Equal(t, trials, s.counts.Reached["stop on a failed flush"])
+	s.recovers()
+}
+
 // The storage packages cut and damage their files at every byte. This takes a sample through a whole node.
 func TestATornOrDamagedFileIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()

@@ -29,6 +29,7 @@ var allFaults = []fault{
 	{"crash", (*world).crash},
 	{"crash of everything", (*world).blackOut},
 	{"crash between disk operations", (*world).failDisk},
+	{"failed flush", (*world).failFlush},
 	{"full disk", (*world).fillDisk},
 	{"damaged disk", (*world).damageDisk},
 	{"wiped disk", (*world).wipeDisk},

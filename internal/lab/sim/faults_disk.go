@@ -24,6 +24,22 @@ func (w *world) failDisk() any {
 	return hit
 }
 
+// failFlush fails a flush soon, and cuts the power some time after the restart. Only that shows what
+// the node has read back from memory and taken for saved.
+func (w *world) failFlush() any {
+	hit := w.victims()
+	for _, n := range hit {
+		disk := n.disk
+		disk.FailFlush(w.rng)
+		w.later(func() {
+			disk.FailFlush(nil)
+			n.cutPower()
+			w.later(n.start)
+		})
+	}
+	return hit
+}
+
 func (w *world) fillDisk() any {
 	n := pick(w.rng, w.nodes...)
 	disk := n.disk

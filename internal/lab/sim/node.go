@@ -195,6 +195,10 @@ func (p *process) onStop(cause error) {
 		w.reach("crash between two disk operations")
 		p.cutPower()
 		w.after(w.upTo(time.Second), p.start)
+	case errors.Is(cause, syscall.EIO):
+		w.reach("stop on a failed flush")
+		p.kill()
+		w.after(200*time.Millisecond, p.start)
 	case errors.Is(cause, syscall.ENOSPC):
 		w.reach("stop on a full disk")
 		p.kill()

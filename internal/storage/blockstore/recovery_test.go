@@ -263,3 +263,20 @@ func FuzzSegment(f *testing.F) {
 		l.requireMends(t, withFile(t, folder, name, data))
 	})
 }
+
+func TestAStoreOpenedAfterAFailedFlushKeepsAllThatItThenShowsOrTakes(t *testing.T) {
+	l := small(2*tinySegment + 1).ledger(t)
+	for seed := range uint64(200) {
+		folder, rng := memdisk.New(), rand.New(rand.NewPCG(seed, 0))
+		store, failing := open(t, folder), 1+seed%l.last()
+		l.appendTo(t, store, 1, failing-1)
+		folder.FailFlush(rng)
+		require.ErrorIs(t, store.Append(l[failing]), syscall.EIO)
+
+		store = open(t, folder)
+		require.GreaterOrEqual(t, store.Last(), failing-1)
+		l.appendTo(t, store, store.Last()+1, l.last())
+		folder.Crash(rng)
+		require.Equal(t, heights(1, l.last()), l.held(t, open(t, folder)), "seed %d", seed)
+	}
+}

@@ -145,14 +145,13 @@ func (s *Store) findLast() (err error) {
 }
 
 func (s *Store) recoverSegment(seg *segment) error {
-	if _, err := s.indexOf(seg); err != nil {
+	if err := s.withFile(seg, disk.Settle); err != nil {
 		return err
 	}
-	if seg.index.isComplete() {
-		return s.seal(seg)
+	if _, err := s.indexOf(seg); err != nil || !seg.index.isComplete() {
+		return err
 	}
-	// A killed process may have written blocks that it never flushed.
-	return s.withFile(seg, disk.File.Sync)
+	return s.seal(seg)
 }
 
 // Last returns the highest height that has been stored, or 0.

@@ -27,9 +27,22 @@ type File interface {
 	// Reserve hints that a range will be written. It changes neither content nor size, and Truncate
 	// gives back what it took past the end.
 	Reserve(offset, length int64)
-	// Sync makes every change to the file durable, whichever File made it.
+	// Sync makes every change to the file durable, whichever File made it. If it fails, those changes
+	// may stay readable and yet never reach the disk, however many later calls succeed.
 	Sync() error
+	// DropCache makes later reads come from the disk, except for changes that await a Sync.
+	DropCache() error
 	Close() error
+}
+
+// Settle makes all that a file is read to hold durable, whatever became of the process that wrote it.
+// The flush keeps what a killed one left. It does nothing for one whose own flush failed: Linux has
+// marked those pages as written, and goes on serving them from memory.
+func Settle(file File) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return file.DropCache()
 }
 
 // CutTo drops whatever a file has past size. It does so durably, lest a crash put the old bytes

@@ -46,6 +46,9 @@ func (j *Journal) recover() (records [][]byte, err error) {
 	if err != nil || size == 0 {
 		return nil, err
 	}
+	if err := Settle(j.file); err != nil {
+		return nil, err
+	}
 	rest := make([]byte, min(size, maxJournalBytes))
 	if _, err := io.ReadFull(io.NewSectionReader(j.file, 0, size), rest); err != nil {
 		return nil, err
@@ -66,11 +69,7 @@ func (j *Journal) recover() (records [][]byte, err error) {
 		}
 		rest, j.size = rest[end:], j.size+end
 	}
-	if err := CutTo(j.file, j.size); err != nil {
-		return nil, err
-	}
-	// A killed process may have written records that it never flushed.
-	return records, j.file.Sync()
+	return records, CutTo(j.file, j.size)
 }
 
 // Append adds records with one write and one flush. A crash meanwhile may keep only the first few.

@@ -101,6 +101,23 @@ func TestAJournalFlushesOncePerAppendAndWhatAKilledProcessLeft(t *testing.T) {
 	require.Equal(t, seen, kept)
 }
 
+func TestAJournalOpenedAfterAFailedFlushKeepsAllThatItThenShowsOrTakes(t *testing.T) {
+	for seed := range uint64(100) {
+		folder, rng := memdisk.New(), rand.New(rand.NewPCG(seed, 0))
+		journal, _ := openJournal(t, folder)
+		require.NoError(t, journal.Append([]byte("before")))
+		folder.FailFlush(rng)
+		require.ErrorIs(t, journal.Append([]byte("in doubt")), syscall.EIO)
+
+		journal, seen := openJournal(t, folder)
+		require.Contains(t, seen, "before")
+		require.NoError(t, journal.Append([]byte("after")))
+		folder.Crash(rng)
+		_, kept := openJournal(t, folder)
+		require.Equal(t, append(seen, "after"), kept, "seed %d", seed)
+	}
+}
+
 func TestAFullDiskStopsAJournalUntilItIsOpenedAgain(t *testing.T) {
 	folder := memdisk.New()
 	journal, _ := openJournal(t, folder)

@@ -9,6 +9,8 @@ import (
 type content struct {
 	data      []byte
 	unflushed []change
+	// stored is what the disk held at the last flush, if a failed one has left it unlike the cache.
+	stored *content
 }
 
 // A change is a write of data at offset or, if data is nil, a truncation to offset.
@@ -45,8 +47,39 @@ func (c *content) resize(size int64) {
 	c.data = append(c.data[:kept], make([]byte, size-kept)...)
 }
 
+func (c *content) flush() {
+	if c.stored != nil {
+		for _, done := range c.unflushed {
+			c.stored.apply(done.offset, done.data)
+		}
+	}
+	c.unflushed = nil
+}
+
+// failFlush is Linux's: the disk gets no more than a crash would leave, the file keeps its size and
+// reads as before, and no later flush tries those changes again.
+func (c *content) failFlush(rng *rand.Rand) {
+	cached := slices.Clone(c.data)
+	c.crash(rng)
+	c.resize(int64(len(cached)))
+	c.data, c.stored = cached, &content{data: c.data}
+}
+
+// dropCache forgets what only a failed flush has left readable.
+func (c *content) dropCache() {
+	if c.stored == nil {
+		return
+	}
+	pending := c.unflushed
+	*c = *c.stored
+	for _, redone := range pending {
+		c.change(redone.offset, redone.data)
+	}
+}
+
 // crash undoes the unflushed changes, then redoes some of each, whatever became of the others.
 func (c *content) crash(rng *rand.Rand) {
+	c.dropCache()
 	for _, undone := range slices.Backward(c.unflushed) {
 		c.resize(undone.oldSize)
 		copy(c.data[min(undone.offset, undone.oldSize):], undone.oldData)

@@ -3,6 +3,7 @@ package memdisk
 import (
 	"bytes"
 	"io/fs"
+	"syscall"
 )
 
 // A file is a disk.File on a Disk.
@@ -76,8 +77,20 @@ func (*file) Reserve(int64, int64) {}
 
 func (f *file) Sync() error {
 	return f.change(func() error {
-		f.content.unflushed = nil
+		if rng := f.disk.flushFailure; rng != nil && len(f.content.unflushed) > 0 {
+			f.disk.flushFailure = nil
+			f.content.failFlush(rng)
+			return syscall.EIO
+		}
+		f.content.flush()
 		f.disk.flushes++
+		return nil
+	})
+}
+
+func (f *file) DropCache() error {
+	return f.use(func() error {
+		f.content.dropCache()
 		return nil
 	})
 }

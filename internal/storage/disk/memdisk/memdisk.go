@@ -1,5 +1,5 @@
-// Package memdisk is a disk.FS in memory that can lose power, fill up and rot. Given the same calls
-// and the same random numbers it does the same, so a seed replays any failure.
+// Package memdisk is a disk.FS in memory that can lose power, fail a flush, fill up and rot. Given the
+// same calls and the same random numbers it does the same, so a seed replays any failure.
 package memdisk
 
 import (
@@ -31,6 +31,8 @@ type Disk struct {
 	capacity    int64
 	changesLeft int64
 	flushes     int
+	// flushFailure decides what the next flush loses, if that is to fail.
+	flushFailure *rand.Rand
 }
 
 // New returns an empty disk without a limit on its size.
@@ -132,6 +134,14 @@ func (d *Disk) FailAfter(changes int) {
 	if d.changesLeft = int64(changes); changes < 0 {
 		d.changesLeft = never
 	}
+}
+
+// FailFlush makes the next flush that has something to write fail with syscall.EIO. What it does not
+// write can still be read, until a crash or DropCache. A nil rng calls the failure off.
+func (d *Disk) FailFlush(rng *rand.Rand) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.flushFailure = rng
 }
 
 // Used returns the sum of the files' sizes.

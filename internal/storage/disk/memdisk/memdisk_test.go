@@ -87,3 +87,32 @@ func TestDamageChangesOneByteAndSparesAClone(t *testing.T) {
 	require.Equal(t, "aaaa", content(t, clone))
 	require.Empty(t, memdisk.New().Damage(rng))
 }
+
+func TestWhatAFailedFlushLosesCanBeReadUntilTheCacheIsGone(t *testing.T) {
+	outcomes := map[string]bool{}
+	for seed := range uint64(100) {
+		var found []string
+		for _, crash := range []bool{false, true} {
+			d, file := flushed(t, "safe-")
+			rng := rand.New(rand.NewPCG(seed, 0))
+			d.FailFlush(rng)
+			_, err := file.WriteAt([]byte("lost"), 5)
+			require.NoError(t, err)
+			require.ErrorIs(t, file.Sync(), syscall.EIO)
+			_, err = file.WriteAt([]byte("-later"), 9)
+			require.NoError(t, err)
+			require.NoError(t, file.Sync())
+			require.Equal(t, "safe-lost-later", content(t, d))
+			if crash {
+				d.Crash(rng)
+			} else {
+				require.NoError(t, file.DropCache())
+			}
+			found = append(found, content(t, d))
+		}
+		require.Equal(t, found[0], found[1])
+		require.Regexp(t, "^safe-....-later$", found[0])
+		outcomes[found[0]] = true
+	}
+	require.True(t, outcomes["safe-\x00\x00\x00\x00-later"] && outcomes["safe-lost-later"])
+}
