@@ -29,7 +29,7 @@ var bugs = []bug{
 	{"R2 a height early", "internal/consensus/recovery.go", "Height: at.Height - 1}", "Height: at.Height + 1}"},
 	{"block not flushed", "internal/storage/blockstore/write.go", "return s.store(record, true)", "return s.store(record, false)"},
 	{"vote not flushed", "internal/storage/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
-	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "return file.DropCache()", "return nil"},
+	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, 0)", "io.Discard"},
 	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/ledger/execute.go", "if !trust.Certified {", "if false {"},
 	{"parcel not verified", "internal/engine/ahead.go", "case len(bad) > 0:", "case len(bad) < 0:"},

@@ -91,8 +91,8 @@ type Store struct {
 	closed       bool
 }
 
-// Open opens the store in a folder, whose other files it leaves alone. It reads the segments that
-// are not sealed, so that what it then says of them is both intact and durable.
+// Open opens the store in a folder, whose other files it leaves alone. It settles and reads the
+// segments that are not sealed, so that what it then says of them is both durable and intact.
 func Open(fs disk.FS, options Options) (*Store, error) {
 	s := &Store{fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1}
 	if err := s.recover(); err != nil {

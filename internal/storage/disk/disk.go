@@ -30,19 +30,27 @@ type File interface {
 	// Sync makes every change to the file durable, whichever File made it. If it fails, those changes
 	// may stay readable and yet never reach the disk, however many later calls succeed.
 	Sync() error
-	// DropCache makes later reads come from the disk, except for changes that await a Sync.
-	DropCache() error
 	Close() error
 }
 
-// Settle makes all that a file is read to hold durable, whatever became of the process that wrote it.
-// The flush keeps what a killed one left. It does nothing for one whose own flush failed: Linux has
-// marked those pages as written, and goes on serving them from memory.
+// settleBytes is how much Settle holds in memory at a time.
+const settleBytes = 1 << 20
+
+// Settle makes all that a file reads as durable, whatever became of the process that wrote it.
+//
+// A flush alone would not: after one has failed, Linux takes those pages for written and goes on
+// serving them from memory. So Settle writes every byte again. A crash meanwhile harms none, since
+// the old and the new are the same.
 func Settle(file File) error {
-	if err := file.Sync(); err != nil {
+	size, err := file.Size()
+	if err != nil {
 		return err
 	}
-	return file.DropCache()
+	content := io.NewSectionReader(file, 0, size)
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), content, make([]byte, min(size+1, settleBytes))); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // CutTo drops whatever a file has past size. It does so durably, lest a crash put the old bytes

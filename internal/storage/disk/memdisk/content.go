@@ -95,10 +95,21 @@ func (c *content) crash(rng *rand.Rand) {
 			case cutShort:
 				data = data[:cut]
 			case holed:
-				clear(data[cut : cut+1+rng.IntN(len(data)-cut)])
+				c.spoil(redone.offset+int64(cut), data[cut:cut+1+rng.IntN(len(data)-cut)])
 			}
 		}
 		c.apply(redone.offset, data)
 	}
 	c.unflushed = nil
+}
+
+// spoil zeroes a part of a write, except for the bytes that the disk holds already. Every log relies
+// on that, since each append writes the file's last page again.
+func (c *content) spoil(offset int64, part []byte) {
+	held := c.data[min(offset, int64(len(c.data))):]
+	for i := range part {
+		if i >= len(held) || held[i] != part[i] {
+			part[i] = 0
+		}
+	}
 }

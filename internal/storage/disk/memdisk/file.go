@@ -88,13 +88,6 @@ func (f *file) Sync() error {
 	})
 }
 
-func (f *file) DropCache() error {
-	return f.use(func() error {
-		f.content.dropCache()
-		return nil
-	})
-}
-
 func (f *file) Close() error {
 	return f.use(func() error {
 		f.closed = true

@@ -137,7 +137,7 @@ func (d *Disk) FailAfter(changes int) {
 }
 
 // FailFlush makes the next flush that has something to write fail with syscall.EIO. What it does not
-// write can still be read, until a crash or DropCache. A nil rng calls the failure off.
+// write can still be read, until a crash. A nil rng calls the failure off.
 func (d *Disk) FailFlush(rng *rand.Rand) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

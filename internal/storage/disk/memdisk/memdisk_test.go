@@ -88,31 +88,22 @@ func TestDamageChangesOneByteAndSparesAClone(t *testing.T) {
 	require.Empty(t, memdisk.New().Damage(rng))
 }
 
-func TestWhatAFailedFlushLosesCanBeReadUntilTheCacheIsGone(t *testing.T) {
+func TestWhatAFailedFlushLosesCanBeReadUntilACrash(t *testing.T) {
 	outcomes := map[string]bool{}
 	for seed := range uint64(100) {
-		var found []string
-		for _, crash := range []bool{false, true} {
-			d, file := flushed(t, "safe-")
-			rng := rand.New(rand.NewPCG(seed, 0))
-			d.FailFlush(rng)
-			_, err := file.WriteAt([]byte("lost"), 5)
-			require.NoError(t, err)
-			require.ErrorIs(t, file.Sync(), syscall.EIO)
-			_, err = file.WriteAt([]byte("-later"), 9)
-			require.NoError(t, err)
-			require.NoError(t, file.Sync())
-			require.Equal(t, "safe-lost-later", content(t, d))
-			if crash {
-				d.Crash(rng)
-			} else {
-				require.NoError(t, file.DropCache())
-			}
-			found = append(found, content(t, d))
-		}
-		require.Equal(t, found[0], found[1])
-		require.Regexp(t, "^safe-....-later$", found[0])
-		outcomes[found[0]] = true
+		d, file := flushed(t, "safe-")
+		rng := rand.New(rand.NewPCG(seed, 0))
+		d.FailFlush(rng)
+		_, err := file.WriteAt([]byte("lost"), 5)
+		require.NoError(t, err)
+		require.ErrorIs(t, file.Sync(), syscall.EIO)
+		_, err = file.WriteAt([]byte("-later"), 9)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		require.Equal(t, "safe-lost-later", content(t, d))
+		d.Crash(rng)
+		require.Regexp(t, "^safe-....-later$", content(t, d))
+		outcomes[content(t, d)] = true
 	}
 	require.True(t, outcomes["safe-\x00\x00\x00\x00-later"] && outcomes["safe-lost-later"])
 }
