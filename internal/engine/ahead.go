@@ -148,10 +148,11 @@ func (e *Engine) openParcel() error {
 			unchecked = append(unchecked, txs[i])
 		}
 	}
+	e.config.Work.TxsParsed.Add(uint64(len(txs)))
 	a.opening, a.txs = openingOf(body), txs
 	e.followEarly()
 	var bad []int
-	e.config.Background(func() { bad = chain.VerifyTxs(unchecked) }, func() {
+	e.config.Background(func() { bad = verifyTxs(e.config.Work, unchecked) }, func() {
 		switch {
 		case e.stopped() || e.height.round.Position != position:
 		case len(bad) > 0:

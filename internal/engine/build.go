@@ -76,14 +76,15 @@ func (e *Engine) followEarly() {
 }
 
 // takeHeadStart hands over the early block, with all of the parcel run, if it bears a time.
-func (r *round) takeHeadStart(blockTime chain.Time) *ledger.Building {
+func (e *Engine) takeHeadStart(blockTime chain.Time) *ledger.Building {
+	r := &e.height.round
 	s := r.headStart
 	if s.block == nil || s.block.Time() != blockTime {
 		r.headStart.discard()
 		return nil
 	}
 	r.headStart = headStart{}
-	s.block.Add(r.ahead.txs[s.added:])
+	s.block.Add(e.toRun(r.ahead.txs[s.added:]))
 	return s.block
 }
 
@@ -93,7 +94,7 @@ func (e *Engine) buildEarly(wake *alarm) {
 		return
 	}
 	end := min(s.added+sliceTxs, len(parcel))
-	s.block.Add(parcel[s.added:end])
+	s.block.Add(e.toRun(parcel[s.added:end]))
 	if s.added, s.resumeAt = end, e.now()+slicePause; end < len(parcel) {
 		wake.set(s.resumeAt)
 	} else {
@@ -110,13 +111,13 @@ func (e *Engine) build() (*ledger.Executed, error) {
 	// It checks late votes, which a block that was begun early seldom needs.
 	attendance := sync.OnceValue(e.attendance)
 	if s := round.headStart; e.mayFinish(s, now, attendance) {
-		block := round.takeHeadStart(s.block.Time())
-		block.Add(rest)
+		block := e.takeHeadStart(s.block.Time())
+		block.Add(e.toRun(rest))
 		return block.Finish()
 	}
 	round.headStart.discard()
 	offer := e.offer(now, attendance())
-	offer.Txs = slices.Concat(parcel, rest)
+	offer.Txs = e.toRun(slices.Concat(parcel, rest))
 	return e.machine.Build(offer)
 }
 

@@ -7,6 +7,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/catchup"
 	"harbor/internal/engine/pool"
+	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/storage/blockstore"
@@ -67,6 +69,8 @@ type Config struct {
 	// Background runs work on another goroutine, and afterwards calls done as the engine's caller.
 	Background func(work, done func())
 	Log        *slog.Logger
+	// Work, if set, is where the engine counts the costly things that it does.
+	Work *trace.Work
 	// OnFinal is called once a block is flushed, and OnTurn when Turn or Evidence has changed.
 	OnFinal func(Final)
 	OnTurn  func()
@@ -112,6 +116,7 @@ const (
 
 // Open recovers a node from its disk, whatever that holds. It does not use the network yet.
 func Open(config Config) (_ *Engine, err error) {
+	config.Work = cmp.Or(config.Work, new(trace.Work))
 	e := &Engine{
 		config: config, log: config.Log, links: newLinks(), txs: pool.NewTxs(poolBytes),
 		patience: consensus.BasePatience, wake: consensus.Forever,

@@ -80,7 +80,7 @@ func (e *Engine) traceOf(header *chain.Header, round uint32) trace.Block {
 func (e *Engine) save(block *chain.Block, commit *chain.Certificate) error {
 	h, number := e.height, block.Header.Height
 	if h.executed == nil || h.executed.Hash != commit.Block {
-		executed, err := e.machine.Execute(block, ledger.Trust{Certified: true})
+		executed, err := e.execute(block, ledger.Trust{Certified: true})
 		if err != nil {
 			return fmt.Errorf("this node disagrees with certified block %d, so its program differs from the quorum's; "+
 				"install the version that they run: %w", number, err)
@@ -169,6 +169,7 @@ func (e *Engine) catchUp(wake *alarm) bool {
 	case err != nil:
 		e.fail(err)
 	case found.Block != nil:
+		e.config.Work.VoteSignatures.Add(uint64(len(found.Header.Certificate.Signatures)))
 		h.tally.AddCertificate(&found.Header.Certificate)
 		if final := h.rules.Final(); final != nil && final.Block != found.Header.Certificate.Block {
 			e.fail(fmt.Errorf("two blocks are certified at height %d: over a third of the power is faulty", final.Height))

@@ -49,6 +49,7 @@ func (e *Engine) takeOffer(o *offered, l *link, raw [][]byte) error {
 		if err != nil {
 			return errBadForward
 		}
+		e.config.Work.TxsParsed.Add(1)
 		if o.checked[tx.ID] || e.machine.Saved(tx.ID) || tx.After == nil && admit(tx) != nil {
 			continue
 		}
@@ -70,7 +71,7 @@ func (e *Engine) checkOffers(wake *alarm) {
 			var bad []int
 			batch := o.nextBatch(e.now())
 			e.checkingOffers = true
-			e.config.Background(func() { bad = verifyOffers(batch) }, func() {
+			e.config.Background(func() { bad = e.verifyOffers(batch) }, func() {
 				if e.checkingOffers = false; !e.stopped() {
 					e.settle(o, batch, bad)
 					e.advance()
@@ -83,7 +84,7 @@ func (e *Engine) checkOffers(wake *alarm) {
 func (e *Engine) checkNow(o *offered) {
 	for len(o.unchecked) > 0 {
 		batch := o.nextBatch(e.now())
-		e.settle(o, batch, verifyOffers(batch))
+		e.settle(o, batch, e.verifyOffers(batch))
 	}
 }
 
@@ -94,12 +95,12 @@ func (o *offered) nextBatch(now time.Duration) []offer {
 	return batch
 }
 
-func verifyOffers(batch []offer) (bad []int) {
+func (e *Engine) verifyOffers(batch []offer) (bad []int) {
 	txs := make([]*chain.Tx, len(batch))
 	for i := range batch {
 		txs[i] = batch[i].tx
 	}
-	return chain.VerifyTxs(txs)
+	return verifyTxs(e.config.Work, txs)
 }
 
 // settle keeps a checked batch, apart from all that came with a bad signature's sender.

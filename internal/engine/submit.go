@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"harbor/chain"
+	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
 )
 
@@ -14,11 +15,12 @@ type Batch struct {
 	// Admissions has one answer for each transaction, and is complete after Admit.
 	Admissions []Admission
 	txs        []*chain.Tx
+	work       *trace.Work
 }
 
 // ParseBatch decodes transactions, which keep raw.
 func ParseBatch(network chain.Hash, raw [][]byte) *Batch {
-	b := &Batch{Admissions: make([]Admission, len(raw)), txs: make([]*chain.Tx, len(raw))}
+	b := &Batch{Admissions: make([]Admission, len(raw)), txs: make([]*chain.Tx, len(raw)), work: new(trace.Work)}
 	for i := range raw {
 		var err error
 		if b.txs[i], err = chain.ParseTx(network, raw[i]); err != nil {
@@ -50,6 +52,8 @@ var refusalCodes = []struct {
 
 // Screen refuses what no block could hold, and what the pool has no room for.
 func (e *Engine) Screen(b *Batch) {
+	b.work = e.config.Work
+	b.work.TxsParsed.Add(uint64(len(b.txs)))
 	closed := e.closedToTxs()
 	admit, done := e.admitNow()
 	defer done()
@@ -113,7 +117,7 @@ func (b *Batch) Verify() {
 			standing, places = append(standing, tx), append(places, i)
 		}
 	}
-	for _, bad := range chain.VerifyTxs(standing) {
+	for _, bad := range verifyTxs(b.work, standing) {
 		b.Admissions[places[bad]].Err = refuse(RefusedSignature, "the signature is bad, or was made for another network")
 	}
 }

@@ -144,7 +144,7 @@ func (e *Engine) trust() ledger.Trust {
 	if e.commit == nil {
 		return ledger.Trust{}
 	}
-	return ledger.Trust{Checked: e.tallyAt(e.commit.Height).Checked}
+	return ledger.Trust{Checked: e.countUnchecked(e.tallyAt(e.commit.Height).Checked)}
 }
 
 // run puts the proposed block together, and runs it.
@@ -162,10 +162,10 @@ func (e *Engine) run(t *transfer) (err error) {
 		return errors.New("the shards do not make the body that the header names")
 	}
 	if splice != nil && splice.KeepsOpening {
-		trust.Begun = h.round.takeHeadStart(block.Header.Time)
+		trust.Begun = e.takeHeadStart(block.Header.Time)
 	}
 	h.round.headStart.discard()
-	executed, err := e.machine.Execute(block, trust)
+	executed, err := e.execute(block, trust)
 	if err == nil {
 		e.addCandidate(block, executed)
 	}

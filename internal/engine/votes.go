@@ -163,6 +163,7 @@ func (e *Engine) onVote(l *link, m *wire.Vote) error {
 	if m.Subscribe {
 		e.subscribe(l, vote)
 	}
+	e.config.Work.VoteSignatures.Add(1)
 	tally.Add(vote)
 	if current {
 		if round := &e.height.round; vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
@@ -200,7 +201,7 @@ func (e *Engine) checkAndAccept(certificate *chain.Certificate) error {
 	if !h.rules.Needs(certificate.Statement) {
 		return nil
 	}
-	if err := certificate.VerifyExcept(e.config.Genesis.Domain, h.set, h.tally.Checked); err != nil {
+	if err := certificate.VerifyExcept(e.config.Genesis.Domain, h.set, e.countUnchecked(h.tally.Checked)); err != nil {
 		return err
 	}
 	h.tally.AddCertificate(certificate)
