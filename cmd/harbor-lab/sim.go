@@ -70,6 +70,7 @@ func (l lab) simCommand() *cobra.Command {
 	command.Flags().IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "how many to run at a time")
 	command.Flags().BoolVar(&trace, "trace", false, "run one seed, and write each fault, block and log line to standard error")
 	seedFlag(command, &report.Seed)
+	command.AddCommand(l.simExamCommand())
 	return command
 }
 

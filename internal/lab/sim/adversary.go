@@ -33,6 +33,8 @@ const (
 	snapshotDangler = "snapshot dangler"
 	garbler         = "garbage sender"
 	mute            = "mute"
+	lateLeader      = "late leader"
+	repeater        = "repeater"
 )
 
 var allAdversaries = []adversary{
@@ -47,6 +49,8 @@ var allAdversaries = []adversary{
 	{snapshotDangler, false, dangleSnapshot},
 	{garbler, false, garble},
 	{mute, false, keepSilent},
+	{lateLeader, false, leadLate},
+	{repeater, false, repeatSaved},
 }
 
 func (w *world) corrupt(v *validator) {

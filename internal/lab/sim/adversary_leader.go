@@ -122,9 +122,14 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 		header.State[0]++
 	}
 	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: header.Hash()})
-	schedule := consensus.NewSchedule(c.genesis.Ledger, position.Height, head.NextSigners, head.Absent)
 	proposal := &wire.Proposal{Vote: vote, Header: header}
-	return p.world.wrap(proposal, executed, len(schedule.Attending(0))-1)
+	return p.world.wrap(proposal, executed, len(p.schedule().Attending(0))-1)
+}
+
+// schedule says who leads at the height that the process is deciding.
+func (p *process) schedule() *consensus.Schedule {
+	head := p.engine.Head()
+	return consensus.NewSchedule(p.ledger.genesis.Ledger, head.Height+1, head.NextSigners, head.Absent)
 }
 
 // wrap returns the messages that carry a block. Half the time its start goes ahead as a parcel,

@@ -102,6 +102,9 @@ func (p *process) onFinal(final engine.Final) {
 	case head.Hash != c.blocks[head.Height].hash():
 		w.violate(promiseOneBlock, "%v saved block %v at height %d, and another node %v", p, head.Hash, head.Height, c.blocks[head.Height].hash())
 	}
+	if w.onShown != nil {
+		p.afterWork(func() { w.onShown(p, head.Height) })
+	}
 }
 
 func (p *process) readHead() *block {
@@ -131,6 +134,9 @@ func (w *world) record(b *block) {
 	w.counts.Transactions += len(b.txs)
 	w.note("%v block %d: round %d, leader %s, P %d, %d transactions, %d deliveries, next %v", b.ledger, b.Header.Height,
 		b.Certificate.Round, b.Header.Leader, b.Header.NextProviderHeight, len(b.txs), len(b.body.Deliveries), roster{b.next})
+	if len(b.body.Encode()) >= 100<<10 {
+		w.reach("block of 100 KiB or more")
+	}
 	if b.Certificate.Round > 0 {
 		w.reach("block of a later round")
 	}

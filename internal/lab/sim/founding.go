@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"harbor/app"
@@ -21,7 +22,13 @@ const (
 // users pay each other on every ledger, and delegate on the provider.
 var users = []string{"alice", "bob", "carol", "dave"}
 
-var consumerNames = []string{"quill", "tessel", "brightwater"}
+func consumerNames(count int) []string {
+	names := []string{"quill", "tessel", "brightwater"}
+	for len(names) < count {
+		names = append(names, fmt.Sprint("ledger", len(names)+1))
+	}
+	return names[:count]
+}
 
 // A validator is one machine, with a node of every ledger and a relay between them.
 type validator struct {
@@ -34,6 +41,9 @@ type validator struct {
 	// cheat is nil for an honest validator.
 	cheat  cheat
 	forges bool
+	// holdsBack, if set, returns how long a cheat delays a message that one of its processes sends now.
+	holdsBack func(p *process, lane int) time.Duration
+	machine   machine
 }
 
 func validatorName(index int) string { return fmt.Sprintf("v%02d", index) }
@@ -55,7 +65,7 @@ func succeed(err error) {
 
 func (w *world) found() {
 	for i, planned := range w.plan.validators {
-		v := &validator{validatorPlan: planned, index: i, name: validatorName(i)}
+		v := &validator{validatorPlan: planned, index: i, name: validatorName(i), machine: w.newMachine()}
 		if v.keys = append(v.keys, ledgertest.SigningKey(v.name)); v.rotates {
 			v.keys = append(v.keys, ledgertest.SigningKey("later "+v.name))
 		}
@@ -64,7 +74,7 @@ func (w *world) found() {
 	tree, genesis := w.foundProvider()
 	w.ledgers = append(w.ledgers, newChronicle(genesis, tree))
 	view := app.NewUnmeteredView(tree.Pin(), app.Namespace, app.Moment{Domain: genesis.Domain})
-	for _, name := range consumerNames[:w.plan.consumers] {
+	for _, name := range consumerNames(w.plan.consumers) {
 		launched := must(provider.GenesisQuery.Answer(view, provider.LedgerRequest{Name: name}))
 		w.ledgers = append(w.ledgers, newChronicle(launched, w.funded(w.plan.ballast)))
 	}
@@ -99,7 +109,7 @@ func (w *world) foundProvider() (*state.Tree, *chain.Genesis) {
 		}
 	}
 	firstState := w.funded(w.plan.ballast).Root()
-	for _, name := range consumerNames[:w.plan.consumers] {
+	for _, name := range consumerNames(w.plan.consumers) {
 		founding.Consumers = append(founding.Consumers, provider.NewLedger{
 			Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1, Fee: 1}, FirstState: firstState,
 		})
@@ -115,7 +125,7 @@ func (w *world) foundProvider() (*state.Tree, *chain.Genesis) {
 func (w *world) funded(ballast int) *state.Tree {
 	tree := state.New()
 	draft := tree.Draft()
-	for _, name := range users {
+	for _, name := range slices.Concat(users, w.plan.senders) {
 		succeed(app.Fund(draft, ledgertest.Address(name), funds))
 	}
 	for i := range ballast {
@@ -126,11 +136,10 @@ func (w *world) funded(ballast int) *state.Tree {
 }
 
 func (w *world) addNode(host string, v *validator, c *chronicle) *node {
-	const usualSkew = 200 * time.Millisecond
 	n := &node{
 		world: w, validator: v, ledger: c, name: host + "/" + c.genesis.Name, disk: memdisk.New(),
 		address: fmt.Sprintf("%s:%d", host, basePort+int(c.genesis.Slot)),
-		skew:    w.upTo(2*usualSkew) - usualSkew, distance: w.upTo(w.plan.latency / 2),
+		skew:    w.upTo(2*w.plan.skew) - w.plan.skew, distance: w.upTo(w.plan.latency / 2),
 	}
 	w.nodes, c.nodes = append(w.nodes, n), append(c.nodes, n)
 	return n

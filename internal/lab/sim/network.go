@@ -55,6 +55,11 @@ type end struct {
 	// held is what has come for this end during a cut, and givesUpAt when that cut ends the link.
 	held      [][]byte
 	givesUpAt time.Duration
+	// unread has arrived and waits for the loop, which takes its links in turn.
+	unread [][]byte
+	// outbox is what waits for the validator's uplink in a run with costs, and unsent its bytes.
+	outbox [2]line
+	unsent int
 }
 
 const (
@@ -134,14 +139,14 @@ func (w *world) tendLinks() {
 
 func (e *end) tend() {
 	switch w := e.owner.world; {
-	case !w.mesh.isCut(e.far.owner.node, e.owner.node):
+	case !w.mesh.isCut(e.far.owner.node, e.owner.node) && !e.far.owner.isFrozen():
 		held := e.held
 		e.held, e.givesUpAt = nil, 0
 		for _, raw := range held {
 			e.arrive(raw)
 		}
 	case e.givesUpAt == 0:
-		e.givesUpAt = w.now + w.upTo(linkPatience)
+		e.givesUpAt = w.now + w.plan.linkTimeout.least + w.upTo(w.plan.linkTimeout.most-w.plan.linkTimeout.least)
 	case w.now >= e.givesUpAt:
 		e.close()
 	}
@@ -185,13 +190,32 @@ func (e *end) carry(raw []byte, lane int) {
 	if e.closed {
 		return
 	}
-	from, to, w := e.owner.node, e.far.owner.node, e.owner.world
+	from, w := e.owner.node, e.owner.world
 	w.fingerprint = w.fingerprint*31 + uint64(w.now) + uint64(crc32.ChecksumIEEE(raw))
-	delay := 50*time.Microsecond + from.distance + to.distance + w.upTo(w.plan.latency/10)
+	var delay time.Duration
+	if v := from.validator; v != nil && v.holdsBack != nil {
+		delay = v.holdsBack(e.owner, lane)
+	}
+	if w.plan.costs != nil {
+		e.transmit(raw, lane, func() { e.travel(raw, lane, delay) })
+		return
+	}
 	if lane == bulkLane {
 		from.uplinkFreeAt = max(from.uplinkFreeAt, w.now) + time.Duration(len(raw))*perByte
 		delay += from.uplinkFreeAt - w.now
 	}
+	e.travel(raw, lane, delay)
+}
+
+// oneWay is the least time that a message takes.
+func oneWay(from, to *node) time.Duration {
+	return 50*time.Microsecond + from.distance + to.distance + roundTrips[from.region()][to.region()]/2
+}
+
+// travel takes a message that has left its machine to the far end.
+func (e *end) travel(raw []byte, lane int, delay time.Duration) {
+	from, to, w := e.owner.node, e.far.owner.node, e.owner.world
+	delay += oneWay(from, to) + w.upTo(w.plan.latency/10)
 	arrive := func() { e.far.arrive(raw) }
 	for _, detour := range w.mesh.detours {
 		if extras := (*detour)(from, to); extras != nil {
@@ -212,15 +236,25 @@ func (e *end) arrive(raw []byte) {
 	case len(e.held) > 0 || p.world.mesh.isCut(sender.node, p.node):
 		e.held = append(e.held, raw)
 	default:
-		p.call(func() {
-			if e.closed {
-				return
-			}
-			// The engine keeps what it is given, so no two may share it.
-			if err := p.engine.Receive(sender.id, slices.Clone(raw)); err != nil {
-				e.drop(err.Error())
-			}
-		})
+		if e.unread = append(e.unread, raw); len(e.unread) == 1 {
+			p.call(e.read)
+		}
+	}
+}
+
+func (e *end) read() {
+	if e.closed {
+		e.unread = nil
+		return
+	}
+	p, raw := e.owner, e.unread[0]
+	if e.unread = e.unread[1:]; len(e.unread) > 0 {
+		p.call(e.read)
+	}
+	p.chargeMessage(raw)
+	// The engine keeps what it is given, so no two may share it.
+	if err := p.engine.Receive(e.far.owner.id, slices.Clone(raw)); err != nil {
+		e.drop(err.Error())
 	}
 }
 
@@ -243,6 +277,7 @@ func (e *end) drop(cause string) {
 // Queued implements engine.Network.
 func (p *process) Queued(id peer.ID) (bytes int) {
 	if e := p.endTo(id); e != nil {
+		bytes = e.unsent
 		for _, raw := range e.far.held {
 			bytes += len(raw)
 		}
@@ -259,7 +294,7 @@ func (*process) Know([]chain.PublicKey) {}
 // RoundTrip implements engine.Network.
 func (p *process) RoundTrip(id peer.ID) time.Duration {
 	if e := p.endTo(id); e != nil {
-		return 2 * (50*time.Microsecond + p.distance + e.far.owner.distance)
+		return 2 * oneWay(p.node, e.far.owner.node)
 	}
 	return 0
 }

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/crosschain/provider"
@@ -68,9 +67,12 @@ type process struct {
 	alarms  int
 	targets []peer.Target
 	ends    []*end
-	// pauses counts the faults that hold the process still, and backlog is what came for it meanwhile.
+	// pauses counts the faults that hold the process still, and busy means that its loop is in a call.
+	// backlog is what came for it meanwhile.
 	pauses  int
+	busy    bool
 	backlog []func()
+	meter   meter
 }
 
 func (n *node) String() string { return n.name }
@@ -83,11 +85,11 @@ func (n *node) isAwake() bool { return n.process != nil && n.process.pauses == 0
 func (n *node) rules() ledger.Rules {
 	switch {
 	case n.ledger.isProvider():
-		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}
+		return ledger.Rules{Role: provider.NewRole(), Application: paddedStaking}
 	case n.validator != nil && n.validator.program != nil:
 		return ledger.Rules{Role: consumer.NewRole(), Application: n.validator.program}
 	default:
-		return ledger.Rules{Role: consumer.NewRole(), Application: payments.Application}
+		return ledger.Rules{Role: consumer.NewRole(), Application: paddedPayments}
 	}
 }
 
@@ -103,7 +105,7 @@ func (n *node) start() {
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: blockstore.Options{SegmentBlocks: w.plan.segmentBlocks},
 		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Log: slog.New(slog.DiscardHandler),
-		OnFinal: p.onFinal, OnTurn: func() {},
+		OnFinal: p.onFinal, OnTurn: func() {}, Work: &p.meter.work,
 	}
 	if v := n.validator; v != nil {
 		config.Keys, config.KeepBlocks = v.keys, v.keepBlocks
@@ -157,15 +159,27 @@ func (n *node) halt(noticedWithin time.Duration) {
 	}
 }
 
-// call runs something in the process: now, or after a pause, or never if the process has ended.
+// call runs something in the process's loop: now, or once the loop is free, or never if the process has ended.
 func (p *process) call(do func()) {
-	switch {
-	case p.process != p:
-	case p.pauses > 0:
-		p.backlog = append(p.backlog, do)
-	default:
-		if do(); p.engine.Err() != nil {
-			p.onStop(p.engine.Err())
+	p.backlog = append(p.backlog, do)
+	p.runBacklog()
+}
+
+func (p *process) runBacklog() {
+	for p.process == p && p.pauses == 0 && !p.busy && len(p.backlog) > 0 {
+		do := p.backlog[0]
+		p.backlog, p.busy = p.backlog[1:], true
+		if p.world.plan.costs == nil {
+			do()
+			p.busy = false
+		} else {
+			p.runAtCost(do, func() {
+				p.busy = false
+				p.runBacklog()
+			})
+		}
+		if err := p.engine.Err(); err != nil {
+			p.onStop(err)
 		} else if !p.answers && p.engine.CaughtUp() {
 			p.answers = true
 			p.checkCaughtUp()
@@ -176,13 +190,8 @@ func (p *process) call(do func()) {
 func (p *process) pause() { p.pauses++ }
 
 func (p *process) resume() {
-	if p.pauses--; p.pauses == 0 {
-		backlog := p.backlog
-		p.backlog = nil
-		for _, do := range backlog {
-			p.call(do)
-		}
-	}
+	p.pauses--
+	p.runBacklog()
 }
 
 // onStop judges why an engine gave up. After a fault of its disk it is started again, as a
@@ -213,6 +222,10 @@ func (p *process) onStop(cause error) {
 
 func (p *process) inBackground(work, done func()) {
 	w := p.world
+	if w.plan.costs != nil {
+		p.afterWork(func() { p.runAtCost(work, func() { p.call(done) }) })
+		return
+	}
 	w.after(w.upTo(pick(w.rng, 20*time.Millisecond, 2*time.Second)), func() {
 		p.call(func() {
 			work()
@@ -223,7 +236,7 @@ func (p *process) inBackground(work, done func()) {
 
 // Now implements engine.Clock.
 func (p *process) Now() chain.Time {
-	now := chain.TimeOf(epoch.Std().Add(p.world.now + p.skew + p.step))
+	now := chain.TimeOf(epoch.Std().Add(p.world.now + p.spent() + p.skew + p.step))
 	if p.isHonest() {
 		p.world.latestClock = max(p.world.latestClock, now)
 	}
@@ -231,13 +244,13 @@ func (p *process) Now() chain.Time {
 }
 
 // Uptime implements engine.Clock.
-func (p *process) Uptime() time.Duration { return p.world.now - p.startedAt }
+func (p *process) Uptime() time.Duration { return p.world.now + p.spent() - p.startedAt }
 
 // WakeAt implements engine.Clock.
 func (p *process) WakeAt(uptime time.Duration) {
 	p.alarms++
 	alarm := p.alarms
-	p.world.after(uptime-p.Uptime(), func() {
+	p.world.after(p.startedAt+uptime-p.world.now, func() {
 		if p.alarms == alarm {
 			p.call(p.engine.Tick)
 		}

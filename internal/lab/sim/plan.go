@@ -21,22 +21,33 @@ type plan struct {
 	consumers  int
 	// follower adds a node without a key to the last ledger.
 	follower bool
+	// senders are funded beside the usual users.
+	senders []string
 	// ballast is how many idle accounts each consumer has, to make its snapshots large.
 	ballast int
 	// latency is the longest that a message takes between two validators in fair weather.
 	latency                     time.Duration
 	snapshotStep, segmentBlocks uint64
+	// skew is the most that a clock is off in fair weather.
+	skew time.Duration
+	// linkTimeout bounds how long a link survives in silence.
+	linkTimeout struct{ least, most time.Duration }
+	// costs is nil in a run in which computing takes no time.
+	costs *costs
 
 	storm, faultGap time.Duration
 	// faults are the kinds that this run uses. A few kinds, often, dig deeper than all of them seldom.
 	faults []fault
 	// churn is how many stake changes are sent each second.
 	churn int
+	// heavy adds enough padded payments for blocks of 100 to 300 KiB on one ledger.
+	heavy bool
 }
 
 type validatorPlan struct {
 	// delegated is its stake at the founding beyond its own. Traffic never takes the sum past ceiling.
 	delegated, ceiling uint64
+	region             region
 	// adversary names how it cheats, or is empty.
 	adversary string
 	// keepBlocks, unless 0, makes its nodes prune.
@@ -54,8 +65,9 @@ func calmPlan(validators, consumers int) plan {
 	settings.RetireAfter, settings.MaxValidators = chain.Never, uint64(validators)
 	p := plan{
 		settings: settings, validators: make([]validatorPlan, validators), consumers: consumers,
-		latency: 20 * time.Millisecond, snapshotStep: 4, segmentBlocks: 8,
+		latency: 20 * time.Millisecond, snapshotStep: 4, segmentBlocks: 8, skew: 200 * time.Millisecond,
 	}
+	p.linkTimeout.most = linkPatience
 	for i := range p.validators {
 		p.validators[i].ceiling = ownStake
 	}
@@ -80,6 +92,7 @@ func drawPlan(seed uint64) plan {
 		p.faults = append(p.faults, allFaults[i])
 	}
 	p.drawValidators(rng)
+	p.heavy = seats >= 5 && rng.IntN(3) == 0
 	return p
 }
 

@@ -44,10 +44,23 @@ func (w *world) startTraffic() {
 	if w.plan.settings.MaxValidators >= 5 {
 		w.inStorm(8*time.Second, func() { w.submit(w.bulk(pick(w.rng, w.ledgers...), pick(w.rng, 24, 64, 90))...) })
 	}
+	if w.plan.heavy {
+		w.startHeavyLoad(pick(w.rng, w.ledgers...))
+	}
 	for _, v := range w.validators {
 		if v.rotates {
 			w.after(w.upTo(w.plan.storm), func() { w.submit(w.rotation(v)) })
 		}
+	}
+}
+
+// startHeavyLoad sends about 200 KiB a second for a part of the storm, spread over the second so that a
+// leader has several parts to send.
+func (w *world) startHeavyLoad(c *chronicle) {
+	const span, gap, bytes = 8 * time.Second, 50 * time.Millisecond, 10 << 10
+	start := w.upTo(w.plan.storm - span)
+	for at := start; at < start+span; at += gap {
+		w.after(at+w.upTo(gap), func() { w.submit(w.padded(c, pick(w.rng, users...), bytes)) })
 	}
 }
 
@@ -142,15 +155,31 @@ func (n *node) take(orders ...*order) bool {
 	if !n.isAwake() {
 		return false
 	}
-	raw := make([][]byte, len(orders))
-	for i, o := range orders {
-		raw[i] = o.Raw
-	}
-	p, batch := n.process, engine.ParseBatch(n.ledger.genesis.Network, raw)
+	p, batch := n.process, batchOf(orders)
 	p.call(func() {
 		p.engine.Screen(batch)
 		batch.Verify()
 		p.engine.Admit(batch)
 	})
 	return !slices.ContainsFunc(batch.Admissions, func(a engine.Admission) bool { return a.Err != nil })
+}
+
+// takeAtCost is take as a real node does it, with the costly steps beside the loop.
+func (p *process) takeAtCost(orders []*order, answer func([]engine.Admission)) {
+	batch := batchOf(orders)
+	p.inBackground(func() { p.meter.extra += p.world.plan.costs.ofEntry(len(orders)) }, func() {
+		p.engine.Screen(batch)
+		p.inBackground(batch.Verify, func() {
+			p.engine.Admit(batch)
+			p.afterWork(func() { answer(batch.Admissions) })
+		})
+	})
+}
+
+func batchOf(orders []*order) *engine.Batch {
+	raw := make([][]byte, len(orders))
+	for i, o := range orders {
+		raw[i] = o.Raw
+	}
+	return engine.ParseBatch(orders[0].ledger.genesis.Network, raw)
 }

@@ -38,6 +38,8 @@ type world struct {
 	latestClock chain.Time
 	stake       *stakeBook
 	checkers    []checker
+	// onShown, if set, is told when a node shows a block to its clients.
+	onShown func(p *process, height uint64)
 
 	trace       io.Writer
 	counts      Counts
