@@ -12,6 +12,8 @@ type AnyOperation interface {
 	Kind() string
 	// FirstVersion is the version of the application that brought the operation.
 	FirstVersion() uint32
+	// FirstRules is the version of Harbor's own rules that the operation needs, or 0.
+	FirstRules() uint32
 	// Decode reads and checks an operation's body, and returns the step that applies it.
 	Decode(body []byte) (Step, error)
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
@@ -31,6 +33,7 @@ type Operation[T any] struct {
 	kind  string
 	apply func(*Context, T) error
 	since uint32
+	rules uint32
 	hints func(*Hints, T)
 }
 
@@ -58,6 +61,16 @@ func (o *Operation[T]) Since(version uint32) *Operation[T] {
 
 // FirstVersion implements AnyOperation.
 func (o *Operation[T]) FirstVersion() uint32 { return o.since }
+
+// SinceRules is Since for an operation that needs a version of Harbor's own rules. It is known from
+// the block after the one in which the ledger moves to them.
+func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
+	o.rules = version
+	return o
+}
+
+// FirstRules implements AnyOperation.
+func (o *Operation[T]) FirstRules() uint32 { return o.rules }
 
 // Kind returns the operation's name.
 func (o *Operation[T]) Kind() string { return o.kind }

@@ -41,6 +41,8 @@ type Moment struct {
 	Time   chain.Time
 	// Version is the version of the application's rules that is in force. It is 0 in a query.
 	Version uint32
+	// Rules is the version of Harbor's own rules that is in force, in a query too.
+	Rules uint32
 }
 
 // A View reads one namespace of the state, and every balance.
@@ -61,14 +63,22 @@ type meter struct {
 
 var errOverrun = ErrTooMuchWork.Because("it reads or writes more state than one call may")
 
-// NewView is for programs that run applications. Its budget is QueryWork.
+// NewView is for programs that run applications. Its budget is QueryWork. If moment names no Rules,
+// it reads them from the state.
 func NewView(reader Reader, namespace string, moment Moment) *View {
-	return &View{Moment: moment, reader: reader, namespace: namespace, meter: &meter{left: QueryWork}}
+	return newView(reader, namespace, moment, QueryWork)
 }
 
 // NewUnmeteredView is NewView for a ledger's own rules, which bound their work themselves.
 func NewUnmeteredView(reader Reader, namespace string, moment Moment) *View {
-	return &View{Moment: moment, reader: reader, namespace: namespace, meter: &meter{left: math.MaxUint64}}
+	return newView(reader, namespace, moment, math.MaxUint64)
+}
+
+func newView(reader Reader, namespace string, moment Moment, budget uint64) *View {
+	if moment.Rules == 0 && reader != nil {
+		moment.Rules = RulesOf(reader)
+	}
+	return &View{Moment: moment, reader: reader, namespace: namespace, meter: &meter{left: budget}}
 }
 
 // State is a View or a Context.

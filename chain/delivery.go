@@ -107,7 +107,7 @@ type Packet struct {
 }
 
 // A Delivery is what relays bring into a block. It proves itself, so it has no sender and pays no
-// fee. Exactly one of its fields is set.
+// fee. Exactly one of its fields is set, except in the mark that a leader adds: see MovesRules.
 type Delivery struct {
 	Packet   *Packet   `json:"packet,omitempty"`
 	Evidence *Evidence `json:"evidence,omitempty"`

@@ -18,13 +18,23 @@ type Genesis struct {
 	Terms      Terms       `json:"terms"`
 	// FirstState is the root of the state that the ledger is given: balances and application data.
 	FirstState Hash `json:"first_state"`
+	// Rules is the version of Harbor's own rules that the ledger starts on, or 0 for the first.
+	Rules uint32 `json:"rules,omitempty" codec:"added"`
+}
+
+// StartOn sets the version of Harbor's own rules that the ledger starts on.
+func (g *Genesis) StartOn(rules uint32) {
+	if g.Rules = 0; rules > FirstRules {
+		g.Rules = rules
+	}
 }
 
 // Hash returns the parent hash of the ledger's first block.
 func (g *Genesis) Hash() Hash { return hashOf("genesis", g) }
 
 // NetworkID derives a network's id from its provider's genesis, whatever its Network field holds.
+// The first state records the rules, so they are left out, and clients of every release find one id.
 func (g Genesis) NetworkID() Hash {
-	g.Network = Hash{}
+	g.Network, g.Rules = Hash{}, 0
 	return hashOf("network", &g)
 }

@@ -42,6 +42,8 @@ type ledgerStatus struct {
 	MaturedThrough *uint64       `json:"matured_through,omitempty"`
 	LeaseEnd       chain.Time    `json:"lease_end,omitzero"`
 	Horizon        *uint64       `json:"horizon,omitempty"`
+	// Rules is the version of Harbor's own rules that is in force.
+	Rules uint32 `json:"rules,omitempty"`
 	// Problem is why the figures are missing or old.
 	Problem string `json:"problem,omitempty"`
 }
@@ -163,7 +165,7 @@ func inspect(ctx context.Context, ledger *client.Ledger) *ledgerStatus {
 		s.Height = ledger.Seen()
 	}
 	if asking.Wait(); silence == nil {
-		s.State, s.Application, s.LeaseEnd = told.State, told.Terms.Application, told.LeaseEnd
+		s.State, s.Application, s.LeaseEnd, s.Rules = told.State, told.Terms.Application, told.LeaseEnd, told.Rules
 	}
 	switch problem := cmp.Or(silence, err); {
 	case errors.Is(problem, context.DeadlineExceeded):
@@ -213,14 +215,18 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 		}
 		return *n
 	}
-	console.Row(w, "LEDGER", "APPLICATION", "STATE", "HEIGHT", "VALIDATORS", "POWER", "PROVIDER HEIGHT", "MATURED THROUGH")
+	console.Row(w, "LEDGER", "APPLICATION", "STATE", "HEIGHT", "VALIDATORS", "POWER", "PROVIDER HEIGHT", "MATURED THROUGH", "RULES")
 	for _, l := range ledgers {
 		var power uint64
 		for _, validator := range l.Validators {
 			power += validator.Power
 		}
+		var rules any = l.Rules
+		if l.Rules == 0 {
+			rules = "-"
+		}
 		console.Row(w, l.Name, cmp.Or(l.Application, "-"), l.State, l.Height, len(l.Validators), console.Amount(power),
-			optional(l.ProviderHeight), optional(cmp.Or(l.MaturedThrough, l.Horizon)))
+			optional(l.ProviderHeight), optional(cmp.Or(l.MaturedThrough, l.Horizon)), rules)
 	}
 	for _, l := range ledgers {
 		switch {

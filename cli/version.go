@@ -20,11 +20,12 @@ type build struct {
 	Commit       string            `json:"commit,omitempty"`
 	Go           string            `json:"go"`
 	Format       int               `json:"format"`
+	Rules        uint32            `json:"rules"`
 	Applications map[string]uint32 `json:"applications"`
 }
 
 func (p *program) build() build {
-	b := build{Version: release, Go: runtime.Version(), Format: int(chain.FormatVersion), Applications: map[string]uint32{}}
+	b := build{Version: release, Go: runtime.Version(), Format: int(chain.FormatVersion), Rules: chain.NewestRules, Applications: map[string]uint32{}}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
@@ -54,6 +55,7 @@ func (p *program) versionCommand() *cobra.Command {
 				}
 				console.Row(w, "Built with", b.Go)
 				console.Row(w, "Format", b.Format)
+				console.Row(w, "Rules", b.Rules)
 				for _, name := range p.applicationNames() {
 					console.Row(w, "Application "+name, b.Applications[name])
 				}

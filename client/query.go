@@ -9,7 +9,6 @@ import (
 	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/storage/state"
 )
 
 // An Answer is a query's value, and the block whose state gave it.
@@ -74,16 +73,12 @@ func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byt
 }
 
 func prove[Value any](ctx context.Context, l *Ledger, name string, request []byte, run func(*app.View) (Value, error)) (Answer[Value], error) {
-	type outcome struct {
-		Answer[Value]
-		failure error
-	}
 	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen(), Prove: true}
 	known := l.seen.newest.Load()
 	if known != nil {
 		message.KnownHeight = known.Header.Height
 	}
-	best, err := askFresh(ctx, l, 0, func(ctx context.Context, n *node) (o outcome, _ error) {
+	best, err := askFresh(ctx, l, 0, func(ctx context.Context, n *node) (o outcome[Value], _ error) {
 		response, err := n.service().Query(ctx, message)
 		if err != nil {
 			return o, err
@@ -98,17 +93,8 @@ func prove[Value any](ctx context.Context, l *Ledger, name string, request []byt
 		if header.Height < message.MinHeight {
 			return o, fmt.Errorf("it answered from height %d, and %d has been seen", header.Height, message.MinHeight)
 		}
-		partial, err := state.OpenProof(header.State, response.Proof)
-		if err != nil {
-			return o, fmt.Errorf("it sent a false proof: %w", err)
-		}
-		o.Height, o.Time = header.Height, header.Time
-		o.Value, o.failure = run(app.NewView(partial, app.Namespace, app.Moment{Domain: l.domain, Height: o.Height, Time: o.Time}))
-		if err := partial.Err(); err != nil {
-			return o, fmt.Errorf("its proof lacks what query %s reads, so it lies or runs another version: %w", name, err)
-		}
-		return o, nil
-	}, func(o outcome) (uint64, bool) { return o.Height, isRecent(o.Time) })
+		return runOverProof(header, response.Proof, name, run)
+	}, func(o outcome[Value]) (uint64, bool) { return o.Height, isRecent(o.Time) })
 	if err != nil {
 		return Answer[Value]{}, err
 	}

@@ -26,7 +26,9 @@ type Status struct {
 	MaturedThrough uint64
 	// Updates is how many a consumer has applied, or the provider has made.
 	Updates uint64
-	Node    *harborv1.NodeStatus
+	// Rules is the version of Harbor's own rules that is in force.
+	Rules uint32
+	Node  *harborv1.NodeStatus
 }
 
 // Status asks a node how the ledger is. If that node sees trouble it asks a few others, since the
@@ -53,6 +55,6 @@ func (l *Ledger) askStatus(ctx context.Context, n *node) (*Status, error) {
 	return &Status{
 		URL: n.url, State: m.State, Height: m.Height, Time: chain.Time(m.TimeMs), Terms: terms, Settings: settings,
 		LeaseEnd: chain.Time(m.LeaseEndMs), RetireAt: chain.Time(m.RetireAtMs), ProviderHeight: m.ProviderHeight,
-		MaturedThrough: m.MaturedThrough, Updates: m.Updates, Node: m.Node,
+		MaturedThrough: m.MaturedThrough, Updates: m.Updates, Node: m.Node, Rules: max(m.Rules, chain.FirstRules),
 	}, nil
 }

@@ -13,6 +13,10 @@
 // A `max:"N"` tag bounds the length of a string or slice field. Maps, floats, signed integers,
 // interfaces and recursive types have no encoding: using one panics at the first call, not on
 // some later input.
+//
+// A struct grows by fields at its end that are tagged `codec:"added"`. Each is left out while it and
+// all after it are zero, so values from before keep their bytes. Such a struct must be the whole of
+// what is encoded, and never a part of another value.
 package codec
 
 import (

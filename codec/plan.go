@@ -19,6 +19,8 @@ type plan struct {
 	// minSize lets a slice refuse a length that its input cannot fill before it allocates.
 	minSize    int
 	holdsBytes bool
+	// openEnded means that the encoding runs to the end of the input, so nothing may follow it.
+	openEnded bool
 }
 
 var (
@@ -30,12 +32,21 @@ func planFor(t reflect.Type) *plan {
 	if p, ok := plans.Load(t); ok {
 		return p.(*plan)
 	}
-	p := build(t, math.MaxInt32, nil)
+	p := buildAny(t, math.MaxInt32, nil)
 	plans.Store(t, p)
 	return p
 }
 
+// build plans a part of another value.
 func build(t reflect.Type, limit int, parents []reflect.Type) *plan {
+	p := buildAny(t, limit, parents)
+	if p.openEnded {
+		panic(fmt.Sprintf("codec: %v has added fields, so it cannot be part of another value", t))
+	}
+	return p
+}
+
+func buildAny(t reflect.Type, limit int, parents []reflect.Type) *plan {
 	if slices.Contains(parents, t) {
 		panic(fmt.Sprintf("codec: %v is recursive, so its depth has no bound", t))
 	}
@@ -120,7 +131,7 @@ func sequencePlan(elements []*plan) *plan {
 }
 
 func structPlan(t reflect.Type, parents []reflect.Type) *plan {
-	fields := make([]*plan, t.NumField())
+	fields, original := make([]*plan, t.NumField()), 0
 	for i := range fields {
 		field := t.Field(i)
 		if !field.IsExported() {
@@ -135,8 +146,20 @@ func structPlan(t reflect.Type, parents []reflect.Type) *plan {
 			}
 		}
 		fields[i] = build(field.Type, limit, parents)
+		if field.Tag.Get("codec") != "added" {
+			if original++; original <= i {
+				panic(fmt.Sprintf("codec: field %s of %v follows an added one", field.Name, t))
+			}
+		}
 	}
-	return partsPlan(fields, reflect.Value.Field, func(i int) string { return t.Field(i).Name })
+	name := func(i int) string { return t.Field(i).Name }
+	whole := partsPlan(fields, reflect.Value.Field, name)
+	if original == len(fields) {
+		return whole
+	}
+	p := withAdded(partsPlan(fields[:original], reflect.Value.Field, name), original, fields[original:])
+	p.bounds, p.holdsBytes = whole.bounds, whole.holdsBytes
+	return p
 }
 
 func partsPlan(parts []*plan, part func(reflect.Value, int) reflect.Value, name func(int) string) *plan {

@@ -881,8 +881,10 @@ type Genesis struct {
 	Settings       *Settings    `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	Terms          *Terms       `protobuf:"bytes,10,opt,name=terms,proto3" json:"terms,omitempty"`
 	FirstState     string       `protobuf:"bytes,11,opt,name=first_state,json=firstState,proto3" json:"first_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of Harbor's own rules that the ledger starts on, or 0 for the first.
+	Rules         uint32 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -992,6 +994,13 @@ func (x *Genesis) GetFirstState() string {
 	return ""
 }
 
+func (x *Genesis) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 var File_harbor_v1_chain_proto protoreflect.FileDescriptor
 
 const file_harbor_v1_chain_proto_rawDesc = "" +
@@ -1067,7 +1076,7 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\x05Terms\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x10\n" +
-	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\x87\x03\n" +
+	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\x9d\x03\n" +
 	"\aGenesis\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -1083,7 +1092,8 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\x05terms\x18\n" +
 	" \x01(\v2\x10.harbor.v1.TermsR\x05terms\x12\x1f\n" +
 	"\vfirst_state\x18\v \x01(\tR\n" +
-	"firstStateB\x15Z\x13harbor/api/harborv1b\x06proto3"
+	"firstState\x12\x14\n" +
+	"\x05rules\x18\f \x01(\rR\x05rulesB\x15Z\x13harbor/api/harborv1b\x06proto3"
 
 var (
 	file_harbor_v1_chain_proto_rawDescOnce sync.Once

@@ -83,8 +83,10 @@ type GetStatusResponse struct {
 	// When a retiring ledger makes its last block.
 	RetireAtMs uint64 `protobuf:"varint,14,opt,name=retire_at_ms,json=retireAtMs,proto3" json:"retire_at_ms,omitempty"`
 	// The lowest height from which this node holds every block.
-	FirstHeight   uint64      `protobuf:"varint,15,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	Node          *NodeStatus `protobuf:"bytes,16,opt,name=node,proto3" json:"node,omitempty"`
+	FirstHeight uint64      `protobuf:"varint,15,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	Node        *NodeStatus `protobuf:"bytes,16,opt,name=node,proto3" json:"node,omitempty"`
+	// The version of Harbor's own rules that is in force.
+	Rules         uint32 `protobuf:"varint,17,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *GetStatusResponse) GetNode() *NodeStatus {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -3093,7 +3102,7 @@ var File_harbor_v1_ledger_proto protoreflect.FileDescriptor
 const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x16harbor/v1/ledger.proto\x12\tharbor.v1\x1a\x15harbor/v1/chain.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x90\x04\n" +
+	"\x10GetStatusRequest\"\xa6\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -3113,7 +3122,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\fretire_at_ms\x18\x0e \x01(\x04R\n" +
 	"retireAtMs\x12!\n" +
 	"\ffirst_height\x18\x0f \x01(\x04R\vfirstHeight\x12)\n" +
-	"\x04node\x18\x10 \x01(\v2\x15.harbor.v1.NodeStatusR\x04node\"\xa0\x02\n" +
+	"\x04node\x18\x10 \x01(\v2\x15.harbor.v1.NodeStatusR\x04node\x12\x14\n" +
+	"\x05rules\x18\x11 \x01(\rR\x05rules\"\xa0\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +

@@ -47,7 +47,7 @@ type Ledger struct {
 // New starts a ledger on the application's newest version. Each prepare adds to its first state.
 func New(t T, application *app.Application, funds Funds, prepare ...func(app.Store) error) *Ledger {
 	t.Helper()
-	l := &Ledger{t, application, state.New(), app.Moment{Time: Start, Version: application.Version}}
+	l := &Ledger{t, application, state.New(), app.Moment{Time: Start, Version: application.Version, Rules: chain.NewestRules}}
 	first := l.tree.Draft()
 	problems := []error{application.Check()}
 	for name, amount := range funds {

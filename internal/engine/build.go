@@ -38,7 +38,19 @@ func (e *Engine) offer(blockTime chain.Time, attendance *chain.Certificate) ledg
 	return ledger.Offer{
 		Time: blockTime, Leader: h.set.Members()[h.rules.Self].Name,
 		Attendance: attendance, Deliveries: e.deliveries.Fairest(h.rules.Number),
+		Rules: ledger.QuorumRules(h.set, e.rulesOf),
 	}
+}
+
+// rulesOf returns the newest version of Harbor's rules that the validator in a seat has announced.
+func (e *Engine) rulesOf(seat int) (version uint32) {
+	if seat == e.height.rules.Self {
+		return chain.NewestRules
+	}
+	for _, l := range e.linksTo(seat) {
+		version = max(version, l.rules)
+	}
+	return version
 }
 
 func (e *Engine) attendance() *chain.Certificate {

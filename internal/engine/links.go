@@ -20,6 +20,8 @@ type link struct {
 	quietSince time.Duration
 	// claimed is the highest height that it has said it is at, or 0 before its first status.
 	claimed uint64
+	// rules is the newest version of Harbor's rules that it has announced.
+	rules uint32
 	// deliveries counts what it has forwarded at this height.
 	deliveries int
 	early      []early

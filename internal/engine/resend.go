@@ -9,7 +9,7 @@ import (
 
 func (e *Engine) ownStatus(ask bool) *wire.Status {
 	status := &wire.Status{
-		Position: e.flushedPosition(), Ask: ask,
+		Position: e.flushedPosition(), Ask: ask, Rules: chain.NewestRules,
 		First: e.blocks.First(), Final: e.blocks.Last(), Snapshots: e.snapshots.Heights(),
 	}
 	if lock := e.height.rules.Lock(); lock != nil && lock.Height == status.Position.Height {
@@ -25,7 +25,7 @@ func (e *Engine) onStatus(l *link, status *wire.Status) {
 	for _, key := range l.keys {
 		e.recovery.OnAnswer(key, status.Position)
 	}
-	l.claimed = max(l.claimed, status.Position.Height)
+	l.claimed, l.rules = max(l.claimed, status.Position.Height), status.Rules
 	h := e.height
 	var power uint64
 	if seat := l.seat(h.set); seat >= 0 {

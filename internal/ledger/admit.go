@@ -46,6 +46,11 @@ func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
 			err := fmt.Errorf("%w: version %d of %s has no operation %q", ErrOperation, terms.Version, terms.Application, operation.Kind)
 			return decodedTx{Tx: tx, err: err}
 		}
+		if needed := handler.FirstRules(); needed > m.head.Rules {
+			err := fmt.Errorf("%w: %s needs version %d of Harbor's rules, to which the ledger moves once a quorum of its validators has upgraded",
+				ErrOperation, operation.Kind, needed)
+			return decodedTx{Tx: tx, err: err}
+		}
 		step, err := handler.Decode(operation.Body)
 		if err != nil {
 			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)}

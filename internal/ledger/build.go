@@ -14,6 +14,9 @@ type Offer struct {
 	Attendance *chain.Certificate
 	Deliveries []*chain.Delivery
 	Txs        []*chain.Tx
+	// Rules is the version of Harbor's rules to move to, if the ledger is behind it. A voter leaves it
+	// 0, since the marks of a move lead the Deliveries that it has from the leader.
+	Rules uint32
 }
 
 // Build makes the next block from as much of an offer as is valid and fits.
@@ -31,7 +34,7 @@ type Building struct{ x *execution }
 // Begin is Build without the end. It makes room for about so many transactions in all.
 func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
 	x := m.newExecution(offer.Time)
-	if err := x.begin(offer.Leader, offer.Attendance); err != nil {
+	if err := x.begin(offer.Leader, offer.Attendance, offer.movesFrom(m.head.Rules)); err != nil {
 		x.draft.Discard()
 		return nil, err
 	}

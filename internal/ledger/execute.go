@@ -99,10 +99,11 @@ func (x *execution) replay(block *chain.Block, body *chain.Body, txs []*chain.Tx
 	if err := x.CheckAttendance(body.Attendance, trust); err != nil {
 		return nil, fmt.Errorf("attendance: %w", err)
 	}
-	if err := x.begin(block.Header.Leader, body.Attendance); err != nil {
+	moves := len(body.Deliveries) - len(body.Relayed())
+	if err := x.begin(block.Header.Leader, body.Attendance, moves); err != nil {
 		return nil, err
 	}
-	for i := range body.Deliveries {
+	for i := moves; i < len(body.Deliveries); i++ {
 		if err := x.deliver(&body.Deliveries[i]); err != nil {
 			return nil, fmt.Errorf("delivery %d: %w", i, err)
 		}

@@ -74,15 +74,16 @@ type execution struct {
 
 func (m *Machine) newExecution(time chain.Time) *execution {
 	x := &execution{Machine: m, draft: m.tree.Draft()}
-	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version}
+	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
 	x.run = app.NewRun(x.draft)
 	x.app = x.run.Context(app.Namespace, moment)
 	x.role = &Block{Context: x.run.Context(m.rules.Role.Namespace(), moment), Previous: &m.head.Outcome}
 	return x
 }
 
-// begin checks all about the block that needs no signature, and lets the role begin.
-func (x *execution) begin(leader string, attendance *chain.Certificate) error {
+// begin checks all about the block that needs no signature, moves the rules by so many versions,
+// and lets the role begin.
+func (x *execution) begin(leader string, attendance *chain.Certificate, moves int) error {
 	head := x.head
 	index, isMember := head.NextSigners.ByName(leader)
 	switch {
@@ -105,6 +106,11 @@ func (x *execution) begin(leader string, attendance *chain.Certificate) error {
 		x.role.Attendance = &Attendance{head.Height, head.Time, head.Header.ProviderHeight, head.Signers, attendance}
 	}
 	x.leader, x.body.Attendance = head.NextSigners.Members()[index], attendance
+	for range moves {
+		if err := x.moveRules(); err != nil {
+			return err
+		}
+	}
 	x.rules.Role.Begin(x.role)
 	return nil
 }
@@ -218,7 +224,7 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 		_ = x.runApplication(chain.Address{}, app.QueryWork, everyBlock)
 	}
 	parent := x.head
-	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners}
+	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
 	head.Outcome = x.rules.Role.End(x.role)
 	x.addResult(chain.Result{Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {

@@ -21,6 +21,8 @@ type Head struct {
 	// Header and Signers are nil at height 0.
 	Header  *chain.Header
 	Signers *chain.Set
+	// Rules is the version of Harbor's own rules that the block ran under.
+	Rules uint32
 	Outcome
 	// Absent names the validators that the block's attendance record leaves out, in order.
 	Absent []string
@@ -28,5 +30,5 @@ type Head struct {
 
 // Moment describes the head's state to a query.
 func (h *Head) Moment() app.Moment {
-	return app.Moment{Domain: h.Domain, Height: h.Height, Time: h.Time}
+	return app.Moment{Domain: h.Domain, Height: h.Height, Time: h.Time, Rules: h.Rules}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrUnsupportedVersion means that the ledger has moved to rules that this program lacks.
-var ErrUnsupportedVersion = errors.New("this program lacks the application's version")
+var ErrUnsupportedVersion = errors.New("this program is too old for the ledger")
 
 // namespace holds what the engine itself needs, so that a snapshot proves all of it.
 const namespace = "l/"
@@ -48,7 +48,14 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	if draft.Root() != genesis.FirstState {
 		return nil, errors.New("the first state is not the one that the genesis names")
 	}
-	head := &Head{Domain: genesis.Domain, Time: genesis.Time, Hash: genesis.Hash()}
+	head := &Head{Domain: genesis.Domain, Time: genesis.Time, Hash: genesis.Hash(), Rules: max(genesis.Rules, chain.FirstRules)}
+	if genesis.Ledger == chain.ProviderID && app.RulesOf(draft) != head.Rules {
+		return nil, errors.New("the provider's first state was not founded on the rules that its genesis names")
+	}
+	if err := checkRules(head.Rules, 1); err != nil {
+		return nil, err
+	}
+	app.SetRules(draft, head.Rules)
 	run, moment := app.NewRun(draft), head.Moment()
 	moment.Version = genesis.Terms.Version
 	var err error
@@ -68,6 +75,11 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 		return nil, fmt.Errorf("the state is not that of block %d of %s", header.Height, genesis.Name)
 	}
 	head := &Head{Domain: header.Domain, Height: header.Height, Time: header.Time, Hash: header.Hash(), Header: header}
+	head.Rules = app.RulesOf(version)
+	// Newer rules may store even the head in another form.
+	if err := checkRules(head.Rules, head.Height); err != nil {
+		return nil, err
+	}
 	view := app.NewUnmeteredView(version, namespace, head.Moment())
 	stored := headCell.Get(view)
 	head.NextProviderHeight, head.Standing, head.Absent = stored.NextProviderHeight, stored.Standing, stored.Absent

@@ -26,6 +26,8 @@ type Founding struct {
 	Delegations []FoundingDelegation `json:"delegations,omitempty"`
 	// Consumers run from height 0, with the ids and slots 1, 2, … in this order.
 	Consumers []NewLedger `json:"consumers,omitempty"`
+	// Rules is the version of Harbor's own rules that every first ledger starts on, or 0 for the newest.
+	Rules uint32 `json:"rules,omitempty"`
 }
 
 // A Founder is the public record of a first validator. Its key's proof names the zero network.
@@ -63,9 +65,12 @@ func Found(store app.Store, founding Founding) (*chain.Genesis, error) {
 		return nil, errors.New("the founding has no time")
 	case founding.Fee > chain.MaxAmount:
 		return nil, fmt.Errorf("the fee is over the limit of %d", chain.MaxAmount)
+	case founding.Rules > chain.NewestRules:
+		return nil, fmt.Errorf("this program has Harbor's rules only up to version %d", chain.NewestRules)
 	}
 	run := app.NewRun(store)
-	c := run.Context(app.Namespace, app.Moment{Time: founding.Time})
+	c := run.Context(app.Namespace, app.Moment{Time: founding.Time, Rules: cmp.Or(founding.Rules, chain.NewestRules)})
+	app.SetRules(store, c.Rules)
 	terms := chain.Terms{Application: stakingName, Version: Application.Version, Fee: founding.Fee}
 	settingsCell.Set(c, *settings)
 	ledgers.Found(c, terms)
@@ -83,7 +88,9 @@ func Found(store app.Store, founding Founding) (*chain.Genesis, error) {
 			return nil, fmt.Errorf("consumer %.40q: %w", consumer.Name, err)
 		}
 	}
-	return &chain.Genesis{Name: chain.ProviderName, Time: founding.Time, Validators: set.Members(), Settings: *settings, Terms: terms}, nil
+	genesis := &chain.Genesis{Name: chain.ProviderName, Time: founding.Time, Validators: set.Members(), Settings: *settings, Terms: terms}
+	genesis.StartOn(c.Rules)
+	return genesis, nil
 }
 
 func foundStake(run *app.Run, c *app.Context, founding *Founding) error {

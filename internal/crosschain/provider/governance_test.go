@@ -54,7 +54,7 @@ func TestTheBlockInWhichAQuorumHasApprovedIsTheLaunchHeight(t *testing.T) {
 	require.EqualValues(t, ledgertest.Funds, w.Provider.Balance("alice"))
 	require.Equal(t, &chain.Genesis{
 		Domain: chain.Domain{Network: w.Provider.Genesis.Network, Ledger: 4}, Name: "new", Slot: 4, Time: head.Time, ProviderHeight: head.Height,
-		Updates: head.Log, Validators: head.NextSigners.Members(), Settings: head.Settings, Terms: waiting.Terms, FirstState: waiting.FirstState,
+		Updates: head.Log, Validators: head.NextSigners.Members(), Settings: head.Settings, Terms: waiting.Terms, Rules: chain.NewestRules, FirstState: waiting.FirstState,
 	}, w.Consumer("new").Genesis)
 	w.approve("new", "v5")
 }

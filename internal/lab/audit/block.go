@@ -52,7 +52,7 @@ func decodeBlock(message *harborv1.EncodedBlock) (*block, error) {
 	if len(body.Txs) != int(b.TxCount) || len(message.Results) != len(body.Txs)+1 || chain.NewResultTree(message.Results).Root() != b.Results {
 		return nil, errors.New("the results are not the ones that the header names")
 	}
-	b.attendance, b.deliveries = body.Attendance, body.Deliveries
+	b.attendance, b.deliveries = body.Attendance, body.Relayed()
 	b.txs, b.results = make([]*chain.Tx, len(body.Txs)), make([]chain.Result, len(message.Results))
 	for i, encoded := range message.Results {
 		if err := codec.DecodeInto(encoded, &b.results[i]); err != nil {

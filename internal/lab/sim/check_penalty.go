@@ -73,7 +73,7 @@ func (p *penaltyCheck) reportsIn(b *block) (reports []report, _ error) {
 			reports = append(reports, report{chain.Report{Downtime: downtime}, b.ledger})
 		}
 	}
-	for _, delivery := range b.body.Deliveries {
+	for _, delivery := range b.body.Relayed() {
 		if evidence := delivery.Evidence; evidence != nil {
 			reports = append(reports, report{chain.Report{DoubleSign: evidence}, p.ledgers[evidence.Ledger]})
 			continue

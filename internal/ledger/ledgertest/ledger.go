@@ -17,12 +17,14 @@ import (
 // ErrNoQuorum means that too much power is absent for a block to become final.
 var ErrNoQuorum = errors.New("the validators present are no quorum")
 
-// A Ledger is one ledger, run by one machine. A test steers it through the three switches.
+// A Ledger is one ledger, run by one machine. A test steers it through the fields that come first.
 type Ledger struct {
 	// Stopped keeps Network.Step from making its blocks, and Cut from relaying to or from it.
 	Stopped, Cut bool
 	// Absent names the validators that sign none of its blocks.
 	Absent []string
+	// MoveTo is the version of Harbor's rules that its next block moves to, if it is behind that.
+	MoveTo uint32
 
 	Genesis *chain.Genesis
 	// Blocks holds every block; that of height h is at h−1.
@@ -142,7 +144,7 @@ func (l *Ledger) MakeBlock() error {
 		return ErrNoQuorum
 	}
 	offer := ledger.Offer{
-		Time: max(l.network.Now, head.Time+1), Deliveries: l.deliveries,
+		Time: max(l.network.Now, head.Time+1), Deliveries: l.deliveries, Rules: l.MoveTo,
 		Leader: signers.Members()[head.Height%uint64(signers.Len())].Name,
 	}
 	l.deliveries = nil

@@ -44,6 +44,8 @@ type Config struct {
 	Delegations []provider.FoundingDelegation
 	// Consumers run payments from height 0.
 	Consumers []string
+	// Rules is the version of Harbor's rules at the founding; the newest unless set.
+	Rules uint32
 }
 
 // Settings are a devnet's with an unbonding period of 100 s, a maturity period of 60 s and a trust
@@ -97,7 +99,7 @@ func New(t require.TestingT, config Config) *Network {
 func (n *Network) found(config *Config) {
 	tree := n.funded()
 	draft := tree.Draft()
-	founding := provider.Founding{Time: n.Now, Settings: config.Settings, Delegations: config.Delegations}
+	founding := provider.Founding{Time: n.Now, Settings: config.Settings, Delegations: config.Delegations, Rules: config.Rules}
 	for i, stake := range config.Stakes {
 		name := Validator(i)
 		require.NoError(n.t, app.Fund(draft, Address(name), stake))

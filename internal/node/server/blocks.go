@@ -118,8 +118,8 @@ func (s *service) describeBlock(height uint64, from, count int, response *harbor
 	if body.Attendance != nil {
 		response.Attendance = api.Certificate(body.Attendance)
 	}
-	for i := range body.Deliveries {
-		text, err := json.Marshal(&body.Deliveries[i])
+	for _, delivery := range body.Relayed() {
+		text, err := json.Marshal(&delivery)
 		if err != nil {
 			return err
 		}

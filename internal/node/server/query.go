@@ -36,7 +36,10 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 			reader = recorder
 		}
 		response.Height, response.TimeMs = head.Height, uint64(head.Time)
-		answer, err := query.AnswerJSON(app.NewView(reader, app.Namespace, head.Moment()), []byte(request.RequestJson))
+		moment := head.Moment()
+		// Reading the rules puts them in the proof, where the client's run of the query finds them.
+		moment.Rules = app.RulesOf(reader)
+		answer, err := query.AnswerJSON(app.NewView(reader, app.Namespace, moment), []byte(request.RequestJson))
 		if response.AnswerJson = validText(string(answer)); err != nil {
 			response.Failure, response.Detail = app.FailureCode(err), validText(err.Error())
 		}

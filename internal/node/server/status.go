@@ -19,7 +19,7 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 		State: stateOf(head, status, chain.TimeOf(time.Now())), Height: head.Height, TimeMs: uint64(head.Time),
 		Terms: api.Terms(head.Terms), Settings: api.Settings(&head.Settings),
 		ProviderHeight: head.NextProviderHeight, MaturedThrough: head.MaturedThrough, Updates: updates,
-		FirstHeight: s.node.Blocks().First(),
+		FirstHeight: s.node.Blocks().First(), Rules: head.Rules,
 		Node: &harborv1.NodeStatus{
 			Round: status.Round, NetworkHeight: status.NetworkHeight, CaughtUp: status.CaughtUp,
 			Validator: status.Validator, Signing: status.Signing, Missed: status.Missed, Peers: uint32(status.Peers),

@@ -46,6 +46,8 @@ type Status struct {
 	Snapshots    []uint64 `max:"2"`
 	// Ask requests whatever the receiver has that the sender lacks.
 	Ask bool
+	// Rules is the newest version of Harbor's rules that the sender's program has.
+	Rules uint32
 }
 
 // A Proposal offers a block, whose body follows in shards. It counts only from the round's leader.

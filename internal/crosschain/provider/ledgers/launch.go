@@ -150,8 +150,10 @@ func (r *Record) Start(c *app.Context) error {
 
 // RecordGenesis fixes what the ledger starts from, given the provider as its launch block left it.
 func (r *Record) RecordGenesis(c *app.Context, set *chain.Set, updates chain.LogEnd, settings *chain.Settings) {
-	geneses.Set(c, r.ID, chain.Genesis{
+	genesis := chain.Genesis{
 		Domain: chain.Domain{Ledger: r.ID}, Name: r.Name, Slot: r.Slot, Time: c.Time, ProviderHeight: c.Height,
 		Updates: updates, Validators: set.Members(), Settings: *settings, Terms: r.Terms, FirstState: r.Bid.FirstState,
-	})
+	}
+	genesis.StartOn(c.Rules)
+	geneses.Set(c, r.ID, genesis)
 }

@@ -1,0 +1,29 @@
+package chain
+
+// The versions of Harbor's own rules, which say what a block does whatever its application is. A
+// program runs every version up to its newest, so that old blocks replay.
+const (
+	// FirstRules are those of release 0.1.0.
+	FirstRules  uint32 = 1
+	NewestRules uint32 = 2
+)
+
+// EventRules is the kind of the event in a block that moves its ledger to newer rules. Its Subject
+// is their version.
+const EventRules = "rules"
+
+// MovesRules reports whether the delivery is the mark that moves a ledger to the next version of the
+// rules. The mark is a delivery with no content, and only other marks may come before it in a block.
+//
+// Every program can decode it, and none that lacks that version votes for it. So the block's
+// certificate is itself the proof that a quorum runs the new rules.
+func (d *Delivery) MovesRules() bool { return d.Packet == nil && d.Evidence == nil }
+
+// Relayed returns the body's packets and evidence: its deliveries after the marks of a move.
+func (b *Body) Relayed() []Delivery {
+	relayed := b.Deliveries
+	for len(relayed) > 0 && relayed[0].MovesRules() {
+		relayed = relayed[1:]
+	}
+	return relayed
+}
