@@ -25,6 +25,11 @@ func Verify(domain chain.Domain, trusted *chain.Set, header *chain.CertifiedHead
 	return header.Verify(domain, signers)
 }
 
+// Overlaps reports whether those who a certificate says signed hold over a third of trusted.
+func Overlaps(trusted, signers *chain.Set, certificate *chain.Certificate) bool {
+	return trusted.IsOverThird(overlap(trusted, signers, certificate))
+}
+
 // overlap is the power in trusted of the keys that the certificate claims. It matches keys, never
 // names, since whoever made up the other set could give any key a trusted name.
 func overlap(trusted, signers *chain.Set, certificate *chain.Certificate) (power uint64) {

@@ -53,8 +53,9 @@ type Config struct {
 	// Keys are none for a follower, and two around a rotation.
 	Keys  []chain.PrivateKey
 	Seeds []string
-	// Checkpoint, if set, is trusted for snapshots in place of an older set on the disk.
+	// Checkpoint, if set, is believed in place of any older set, unless Liable speaks for that one.
 	Checkpoint *light.Checkpoint
+	Liable     light.Liable
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
 	KeepBlocks uint64
 	// SnapshotStep and Segments are zero except in a simulation, which has few blocks to play with.
@@ -139,7 +140,7 @@ func Open(config Config) (_ *Engine, err error) {
 		return nil, err
 	}
 	e.sync = catchup.NewSync(catchup.Config{
-		Domain: config.Genesis.Domain, Checkpoint: config.Checkpoint, SnapshotGap: 4 * e.snapshotStep(),
+		Domain: config.Genesis.Domain, Checkpoint: config.Checkpoint, Liable: config.Liable, SnapshotGap: 4 * e.snapshotStep(),
 		Disk: config.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: config.Network, Log: e.log,
 	})
 	e.recovery = consensus.NewRecovery(e.ownKeys(), e.flushedPosition())

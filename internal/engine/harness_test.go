@@ -21,6 +21,7 @@ import (
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk/memdisk"
 	"harbor/internal/storage/state"
+	"harbor/light"
 )
 
 // A cluster is a ledger's validators on one clock, with links that deliver at once and in order.
@@ -37,6 +38,8 @@ type cluster struct {
 	loses  func(letter, *wire.Message) bool
 	origin func() (ledger.Rules, *chain.Genesis, *state.Tree)
 	salt   uint32
+	// checkpoint is given to the members that start from now on.
+	checkpoint *light.Checkpoint
 }
 
 type letter struct {
@@ -115,7 +118,7 @@ func (c *cluster) start(keys ...chain.PrivateKey) *member {
 	var err error
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
-		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2,
+		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2, Checkpoint: c.checkpoint,
 		Disk: memdisk.New(), Clock: m, Network: m, Background: m.inBackground,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
 	})

@@ -58,6 +58,7 @@ func (e *Engine) handle(l *link, in early) error {
 
 func (e *Engine) dispatch(l *link, m *wire.Message, arrived chain.Time) error {
 	switch {
+	case (m.Vote != nil || m.Certificate != nil || m.Proposal != nil || m.Parcel != nil) && e.sync.Doubts(e.Head()):
 	case m.Shard != nil:
 		return e.onShard(l, m.Shard)
 	case m.Vote != nil:

@@ -27,11 +27,7 @@ func (e *Engine) onStatus(l *link, status *wire.Status) {
 	}
 	l.claimed, l.rules = max(l.claimed, status.Position.Height), status.Rules
 	h := e.height
-	var power uint64
-	if seat := l.seat(h.set); seat >= 0 {
-		power = h.set.Members()[seat].Power
-	}
-	e.sync.OnStatus(l.id, status, power)
+	e.sync.OnStatus(l.id, status, e.sync.PowerOf(e.Head(), l.keys))
 	e.weighClaims()
 
 	if status.Position.Height == h.rules.Number && l.seat(h.set) >= 0 {

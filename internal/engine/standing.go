@@ -61,7 +61,9 @@ func (e *Engine) weighClaims() {
 			break
 		}
 	}
-	if !s.joined && e.hasJoined() {
+	if e.sync.Doubts(e.Head()) {
+		s.behind, s.joined = true, false
+	} else if !s.joined && e.hasJoined() {
 		s.joined = true
 		// Peers sent no lock or vote while this node stood at an older height.
 		if h.rules.Number > s.startHeight {

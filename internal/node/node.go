@@ -43,6 +43,8 @@ type Config struct {
 	PeerListen, APIListen string
 	Seeds                 []string
 	Checkpoint            *light.Checkpoint
+	// Liable, on a consumer, asks the provider about a set that the checkpoint does not cover.
+	Liable light.Liable
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
 	KeepBlocks uint64
 	// FirstStates is the folder from which a provider node serves new ledgers' first states.
@@ -128,7 +130,7 @@ func (n *Node) startEngine() (err error) {
 	network := &lateMesh{}
 	opened, err := engine.Open(engine.Config{
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
-		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
+		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.inBackground, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise,
 	})

@@ -21,7 +21,12 @@ type source struct {
 	failures     int
 	// answerBytes is the size of its last answer, and so the best guess at its next.
 	answerBytes int
+	// trialAt is its place in the queue of those whose newest header is tried as an anchor.
+	trialAt time.Duration
+	lacks   lack
 }
+
+func is(s *source) func(*source) bool { return func(other *source) bool { return other == s } }
 
 func holdsBlock(height uint64) func(*source) bool {
 	return func(s *source) bool { return s.first <= height && height <= s.final }
@@ -77,7 +82,7 @@ func (a *asker) source(id peer.ID) *source {
 			return s
 		}
 	}
-	a.sources = append(a.sources, &source{id: id})
+	a.sources = append(a.sources, &source{id: id, trialAt: a.now})
 	return a.sources[len(a.sources)-1]
 }
 

@@ -25,7 +25,9 @@ func (s *Sync) serve(id peer.ID, answer func() *wire.Message) {
 
 func serveBlock(blocks *blockstore.Store, want wire.WantBlock) *wire.Block {
 	answer := &wire.Block{WantBlock: want}
-	if want.Part == wire.PartSigners {
+	if want.Part == wire.PartAncestors {
+		answer.Body = serveAncestors(blocks, want.Height)
+	} else if want.Part == wire.PartSigners {
 		header, errHeader := blocks.Header(want.Height)
 		signers, errSigners := blocks.Signers(want.Height)
 		if errHeader == nil && errSigners == nil {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"harbor/chain"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
@@ -19,16 +18,15 @@ import (
 // A restore fetches one snapshot: first its block, then its manifest, then its chunks.
 type restore struct {
 	height uint64
-	// steps holds the headers fetched to bridge a change of the set.
-	steps map[uint64]*blockstore.Record
+	steps
 	// record is set once the block is trusted.
 	record *blockstore.Record
 	// helpers are the sources asked for the manifest, and later those that gave the chosen one.
 	helpers  []*source
 	chunks   *snapshot.Restore
 	download *download
-	// progressAt is when the last step succeeded, and loggedAt when the operator was last told.
-	progressAt, loggedAt time.Duration
+	// loggedAt is when the operator was last told.
+	loggedAt time.Duration
 }
 
 const (
@@ -45,8 +43,6 @@ const (
 	blocksWait = 10 * time.Second
 	logEvery   = 5 * time.Second
 )
-
-var errNotYet = errors.New("the header has not come yet")
 
 func (r *restore) close() error {
 	if r == nil || r.download == nil {
@@ -88,7 +84,7 @@ func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found
 		if height == 0 {
 			return Found{}, false, nil
 		}
-		s.restore = &restore{height: height, steps: map[uint64]*blockstore.Record{}, progressAt: now}
+		s.restore = &restore{height: height, steps: steps{progressAt: now}}
 	}
 	r := s.restore
 	if r.record == nil {
@@ -137,7 +133,7 @@ func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) (best uint64
 	return best
 }
 
-// trustBlock fetches the snapshot's block, and links it to a set that the node already trusts.
+// trustBlock fetches the snapshot's block, and links it to validators who are still liable.
 func (s *Sync) trustBlock(head *ledger.Head) {
 	r := s.restore
 	got := s.asker.ask(request{block: wire.WantBlock{Height: r.height, Part: wire.PartAll}}, holdsSnapshot(r.height))
@@ -149,37 +145,21 @@ func (s *Sync) trustBlock(head *ledger.Head) {
 		s.asker.reject(got)
 		return
 	}
-	if checkpoint := s.config.Checkpoint; checkpoint != nil && checkpoint.ProviderHeight > head.NextProviderHeight &&
-		light.Verify(head.Domain, checkpoint.Set, &record.CertifiedHeader, record.Signers) == nil {
-		r.record, r.progressAt = record, s.asker.now
-		return
+	fetch := s.fetchSteps(&r.steps, got.source)
+	switch hash, linked := s.anchor.hashAt(r.height); {
+	case linked && hash != record.Certificate.Block:
+		err = errors.New("the block is no ancestor of the anchor")
+	case linked:
+	case s.isBeforeCheckpoint(head):
+		err = s.vouch(record, fetch)
+	default:
+		err = light.Reach(head.Domain, head.Height+1, head.NextSigners, &record.CertifiedHeader, record.Signers, fetch)
 	}
-	// The steps come from the source of the block, so that a failure is surely its own.
-	switch err := light.Reach(head.Domain, head.Height+1, head.NextSigners, &record.CertifiedHeader, record.Signers, s.stepsFrom(got.source)); {
-	case err == nil:
+	if err == nil {
 		r.record, r.progressAt = record, s.asker.now
-	case !errors.Is(err, errNotYet):
-		clear(r.steps)
+	} else if !errors.Is(err, errNotYet) {
+		clear(r.fetched)
 		s.asker.reject(got)
-	}
-}
-
-func (s *Sync) stepsFrom(from *source) light.Fetch {
-	r := s.restore
-	return func(height uint64) (*chain.CertifiedHeader, *chain.Set, error) {
-		if r.steps[height] == nil {
-			want := request{block: wire.WantBlock{Height: height, Part: wire.PartSigners}}
-			got := s.asker.ask(want, func(other *source) bool { return other == from })
-			if got == nil {
-				return nil, nil, errNotYet
-			}
-			step, err := recordOf(s.config.Domain, got.message.Block)
-			if err != nil {
-				return nil, nil, err
-			}
-			r.steps[height], r.progressAt = step, s.asker.now
-		}
-		return &r.steps[height].CertifiedHeader, r.steps[height].Signers, nil
 	}
 }
 
@@ -196,7 +176,7 @@ func (s *Sync) chooseManifest() error {
 	var answers []*question
 	for _, helper := range r.helpers {
 		want := request{chunk: wire.WantChunk{Height: r.height}}
-		if got := s.asker.ask(want, func(other *source) bool { return other == helper }); got != nil {
+		if got := s.asker.ask(want, is(helper)); got != nil {
 			answers = append(answers, got)
 		}
 	}

@@ -1,7 +1,7 @@
 // Package catchup brings a node level with its peers, and serves peers that are behind. A short gap
 // is closed block by block, a long one with a snapshot, and the blocks below a snapshot are fetched
-// afterwards. It believes nothing that a peer says until a certificate proves it: a peer that lies
-// or dawdles only loses its turn.
+// afterwards. It believes nothing that a peer says until validators who are still liable have signed
+// it, or a later header (anchor.go). A peer that lies or dawdles only loses its turn.
 //
 // Like the engine that calls it, it has no goroutine and no clock.
 package catchup
@@ -34,6 +34,8 @@ type Network interface {
 type Config struct {
 	Domain     chain.Domain
 	Checkpoint *light.Checkpoint
+	// Liable, if set, speaks for sets that the checkpoint is too far from, such as a halted consumer's.
+	Liable light.Liable
 	// SnapshotGap is how many blocks ahead a snapshot must be to beat running them.
 	SnapshotGap uint64
 	Disk        disk.FS
@@ -48,6 +50,9 @@ type Sync struct {
 	config  Config
 	asker   asker
 	restore *restore
+	belief  belief
+	anchor  anchor
+	trial   *trial
 	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
 	blocksResumeAt time.Duration
 	// mayGiveUpAt is when a restore may next be ended before it is stuck.
@@ -86,9 +91,12 @@ func NewSync(config Config) *Sync {
 // Close closes the file of a snapshot that is half fetched, which a later start resumes.
 func (s *Sync) Close() error { return s.restore.close() }
 
-// OnStatus takes what a peer says that it holds. power is the peer's in the node's own set, or 0.
+// OnStatus takes what a peer says that it holds. power is what PowerOf gives for it.
 func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 	from := s.asker.source(id)
+	if from.weight == 0 && power > 0 {
+		from.trialAt = 0
+	}
 	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
 	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
 }
@@ -113,7 +121,7 @@ func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) error {
 	case m.WantChunk != nil:
 		s.serve(id, func() *wire.Message { return &wire.Message{Chunk: s.config.Snapshots.serve(*m.WantChunk)} })
 	case m.Block != nil:
-		s.asker.onAnswer(id, request{block: m.Block.WantBlock}, m, m.Block.Header != nil, now)
+		s.asker.onAnswer(id, request{block: m.Block.WantBlock}, m, m.Block.Header != nil || m.Block.Part == wire.PartAncestors, now)
 		s.wake = 0
 	case m.Chunk != nil:
 		s.asker.onAnswer(id, request{chunk: m.Chunk.WantChunk}, m, len(m.Chunk.Data) > 0, now)
@@ -132,12 +140,15 @@ func (s *Sync) Advance(head *ledger.Head, voting bool, now time.Duration) (found
 	}
 	if head.Height != s.head {
 		s.head, s.behindSince = head.Height, never
+		if head.Height >= s.anchor.top {
+			s.anchor = anchor{}
+		}
 	}
 	s.asker.begin(now)
 	found, restoring, err := s.advanceRestore(head, now)
 	if err == nil && found.Header == nil && !restoring {
 		found = s.nextBlock(head, voting, now)
-		err = s.backfill(head)
+		err = errors.Join(s.backfill(head), s.keepAncestors(), s.config.Blocks.Sweep())
 	}
 	s.wake = s.asker.end()
 	return found, s.wake, err
@@ -149,6 +160,14 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 		return Found{}
 	}
 	s.behindSince = min(s.behindSince, now)
+	var linked chain.Hash
+	doubts := s.Doubts(head)
+	if doubts {
+		var known bool
+		if linked, known = s.linkedHash(head); !known {
+			return Found{}
+		}
+	}
 	askAt, farthest := s.behindSince, never
 	if voting {
 		askAt += grace
@@ -170,7 +189,7 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 		}
 		block := got.message.Block
 		if block.Header.Header.Height != height || chain.HashBody(block.Body) != block.Header.Header.Body ||
-			block.Header.Verify(head.Domain, head.NextSigners) != nil {
+			doubts && block.Header.Certificate.Block != linked || block.Header.Verify(head.Domain, head.NextSigners) != nil {
 			s.asker.reject(got)
 			continue
 		}

@@ -22,7 +22,7 @@ import (
 
 // A history is a ledger's blocks, with a snapshot of the newest, as an honest peer holds them.
 type history struct {
-	ledger *ledgertest.Ledger
+	ledger, provider *ledgertest.Ledger
 	// heads is indexed by height.
 	heads  []*ledger.Head
 	config Config
@@ -40,23 +40,32 @@ func emptyConfig(t testing.TB, domain chain.Domain) Config {
 
 // newHistory has every seat change hands on the way, so that the first set cannot vouch for the last.
 func newHistory(t testing.TB) *history {
+	return historyOf(t, chain.ProviderName, 12, func(step int) string { return ledgertest.Validator(4 + step/3) })
+}
+
+// historyOf returns a ledger of a network in which alice backs some validator at each step.
+func historyOf(t testing.TB, name string, steps int, backed func(step int) string) *history {
 	settings := ledgertest.Settings()
 	settings.MaxValidators = 4
-	n := ledgertest.New(t, ledgertest.Config{Settings: settings, Stakes: ledgertest.Equal(8, 1000)})
-	h := &history{ledger: n.Provider, heads: []*ledger.Head{n.Provider.Head()}, config: emptyConfig(t, n.Provider.Genesis.Domain)}
-	for step := range 12 {
-		n.Do("alice", provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(4 + step/3), Amount: 1}))
-		block := n.Provider.Last()
+	n := ledgertest.New(t, ledgertest.Config{Settings: settings, Stakes: ledgertest.Equal(8, 1000), Consumers: []string{"quill"}})
+	l := n.Provider
+	if name != chain.ProviderName {
+		l = n.Consumer(name)
+	}
+	h := &history{ledger: l, provider: n.Provider, heads: []*ledger.Head{l.Head()}, config: emptyConfig(t, l.Genesis.Domain)}
+	for step := range steps {
+		n.Do("alice", provider.Delegate.With(provider.StakeChange{Validator: backed(step), Amount: 1}))
+		block := l.Last()
 		record := &blockstore.Record{CertifiedHeader: block.CertifiedHeader, Body: block.Body.Encode(), Signers: block.Signers}
 		for i := range block.Results {
 			record.Results = append(record.Results, codec.Encode(&block.Results[i]))
 		}
 		require.NoError(t, h.config.Blocks.Append(record))
-		h.heads = append(h.heads, n.Provider.Head())
+		h.heads = append(h.heads, l.Head())
 	}
-	version := n.Provider.Machine().Pin()
+	version := l.Machine().Pin()
 	defer version.Release()
-	require.NoError(t, h.config.Snapshots.Write(&n.Provider.Last().CertifiedHeader, version))
+	require.NoError(t, h.config.Snapshots.Write(&l.Last().CertifiedHeader, version))
 	require.NoError(t, h.config.Snapshots.Keep(h.top()))
 	return h
 }

@@ -135,6 +135,8 @@ const (
 	PartSigners
 	// PartAll is enough to store the block without running it.
 	PartAll
+	// PartAncestors alone comes without it. Body holds a list of encoded headers from that height down.
+	PartAncestors
 )
 
 // WantBlock asks for a final block.

@@ -17,7 +17,7 @@ func parseFloorName(name string) (floor uint64, ok bool) {
 }
 
 // Prune drops the blocks below a height for good, but never the last. Their space is freed a whole
-// segment at a time.
+// segment at a time, and their headers stay: see Ancestors.
 func (s *Store) Prune(below uint64) error {
 	if below = min(below, s.Last()); s.failed != nil || below <= s.floor {
 		return s.failed
@@ -46,15 +46,35 @@ func (s *Store) saveFloor(floor uint64) error {
 	return file.Close()
 }
 
-// removePruned deletes the segments that lie wholly below the floor.
+// sweptAtOnce bounds the segments that one call deletes, since each one's headers are read first.
+const sweptAtOnce = 16
+
+// Sweep deletes more of the pruned segments, if Prune has left any.
+func (s *Store) Sweep() error {
+	if s.failed != nil {
+		return s.failed
+	}
+	return s.stopOn(s.removePruned())
+}
+
+// removePruned deletes segments that lie wholly below the floor, and keeps their headers.
 func (s *Store) removePruned() error {
 	s.mutex.Lock()
 	count, _ := s.search(s.floor)
-	pruned := slices.Clone(s.segments[:count])
-	s.segments = slices.Delete(s.segments, 0, count)
+	pruned := slices.Clone(s.segments[:min(count, sweptAtOnce)])
 	s.mutex.Unlock()
 	for _, seg := range pruned {
-		if err := s.fs.Remove(seg.name()); err != nil {
+		runs := s.runsIn(seg)
+		noRoom := s.writeRuns(runs)
+		s.mutex.Lock()
+		s.segments, s.gap = slices.Delete(s.segments, 0, 1), nil
+		s.mutex.Unlock()
+		err := s.fs.Remove(seg.name())
+		// Pruning must be able to free a disk that is full.
+		if err == nil && noRoom != nil {
+			err = s.writeRuns(runs)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -86,16 +86,26 @@ func (s *Store) locate(height uint64) (*Record, *reading, error) {
 	if record := s.records[height%cachedRecords]; record != nil && record.Header.Height == height {
 		return record, nil, nil
 	}
+	r, err := s.open(seg, e, height)
+	return nil, r, err
+}
+
+func (s *Store) open(seg *segment, e *entry, height uint64) (*reading, error) {
 	file, err := s.fs.Open(seg.name())
 	if err != nil {
-		return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)
+		return nil, fmt.Errorf("cannot read block %d: %w", height, err)
 	}
-	return nil, &reading{store: s, segment: seg, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
+	return &reading{store: s, segment: seg, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
 }
 
 // entryOf returns the entry of a block that is there, and its segment with the index in memory.
 func (s *Store) entryOf(height uint64) (*segment, *entry, error) {
-	if place, found := s.search(height); found && height >= s.floor {
+	return s.entryFrom(s.floor, height)
+}
+
+// entryFrom is entryOf under another floor. A pruned block is there until its segment is deleted.
+func (s *Store) entryFrom(floor, height uint64) (*segment, *entry, error) {
+	if place, found := s.search(height); found && height >= floor {
 		seg := s.segments[place]
 		x, err := s.indexOf(seg)
 		if err != nil {

@@ -69,6 +69,9 @@ func (s *Store) listFiles() error {
 		if floor, ok := parseFloorName(name); ok {
 			s.floor, s.floorName = floor, name
 		}
+		if r, ok := parseRunName(name); ok {
+			s.addRun(r)
+		}
 		seg := parseSegmentName(name)
 		if seg == nil {
 			continue

@@ -59,8 +59,8 @@ const (
 	cachedFingerprints = 256
 )
 
-// A Store holds blocks. Append, Fill, Prune and Close are for one goroutine at a time, the writer.
-// The rest are safe on any, and do not wait for a block's flush.
+// A Store holds blocks. Append, Fill, KeepAncestors, Prune, Sweep and Close are for one goroutine at a
+// time, the writer. The rest are safe on any, and do not wait for a block's flush.
 type Store struct {
 	fs            disk.FS
 	segmentBlocks uint64
@@ -85,7 +85,11 @@ type Store struct {
 	floor     uint64
 	floorName string
 	// hole is the highest height up to last that is not held, or floor−1.
-	hole         uint64
+	hole uint64
+	// runs lists the files of kept headers in order of their last height, and gap is what
+	// MissingAncestor found, until that may have changed.
+	runs         []run
+	gap          *gap
 	records      [cachedRecords]*Record
 	fingerprints [cachedFingerprints]blockFingerprints
 	closed       bool

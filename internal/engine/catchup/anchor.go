@@ -1,0 +1,174 @@
+package catchup
+
+import (
+	"errors"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
+	"harbor/light"
+)
+
+// A node that is behind its checkpoint passes through sets that may have withdrawn, and can sign
+// anything at no cost. It takes no block on their word. It finds an anchor, which is a later header
+// that liable validators signed, and follows parent hashes down from there to its own head.
+
+const (
+	// maxLinked bounds the hashes held below an anchor. Peers have a snapshot far nearer than that.
+	maxLinked = 1 << 16
+	// retrialAfter spaces the trials of one source.
+	retrialAfter = time.Second
+	// liableEvery is how often Config.Liable is asked again.
+	liableEvery = 100 * time.Millisecond
+)
+
+// An anchor holds the proven hashes from a height down.
+type anchor struct {
+	top    uint64
+	hashes []chain.Hash
+}
+
+func (a *anchor) hashAt(height uint64) (hash chain.Hash, known bool) {
+	if height > a.top || a.top-height >= uint64(len(a.hashes)) {
+		return hash, false
+	}
+	return a.hashes[a.top-height], true
+}
+
+// A trial judges one source's newest header as an anchor.
+type trial struct {
+	from   *source
+	height uint64
+	// record is its header, once that has come.
+	record *blockstore.Record
+	steps
+}
+
+// A belief is the verdict on the set last judged, which seldom changes.
+type belief struct {
+	set      chain.Hash
+	believed bool
+}
+
+func (s *Sync) isBeforeCheckpoint(head *ledger.Head) bool {
+	return s.config.Checkpoint != nil && head.NextProviderHeight < s.config.Checkpoint.ProviderHeight
+}
+
+// Doubts reports whether the set that signs the block after head may have nothing left to lose. The
+// node must then take no vote or certificate for that block, sign nothing and not call itself caught up.
+func (s *Sync) Doubts(head *ledger.Head) bool {
+	if !s.isBeforeCheckpoint(head) {
+		return false
+	}
+	set := head.NextSigners
+	if s.belief.set != set.Hash() {
+		s.belief = belief{set.Hash(), light.Covers(s.config.Checkpoint.Set, set)}
+	}
+	s.belief.believed = s.belief.believed || s.isLiable(head.NextProviderHeight, set)
+	return !s.belief.believed
+}
+
+// PowerOf returns the power of a peer's keys in the newest set that the node knows.
+func (s *Sync) PowerOf(head *ledger.Head, keys []chain.PublicKey) uint64 {
+	set := head.NextSigners
+	if s.isBeforeCheckpoint(head) {
+		set = s.config.Checkpoint.Set
+	}
+	for _, key := range keys {
+		if index, isMember := set.ByKey(key); isMember {
+			return set.Members()[index].Power
+		}
+	}
+	return 0
+}
+
+func (s *Sync) isLiable(providerHeight uint64, set *chain.Set) bool {
+	return s.config.Liable != nil && s.config.Liable(providerHeight, set)
+}
+
+// vouch decides whether liable validators signed a header. errNotYet leaves that open, and any other
+// error is the fault of the source.
+func (s *Sync) vouch(record *blockstore.Record, fetch light.Fetch) error {
+	checkpoint, domain, header := s.config.Checkpoint, s.config.Domain, &record.CertifiedHeader
+	if domain.Ledger == chain.ProviderID && header.Header.Height > checkpoint.ProviderHeight {
+		return light.Reach(domain, checkpoint.ProviderHeight+1, checkpoint.Set, header, record.Signers, fetch)
+	}
+	if light.Overlaps(checkpoint.Set, record.Signers, &header.Certificate) || s.isLiable(header.Header.ProviderHeight, record.Signers) {
+		return nil
+	}
+	s.asker.wakeBy(s.asker.now + liableEvery)
+	return errNotYet
+}
+
+// linkedHash returns the hash that the block after head must have, once an anchor has proven it.
+func (s *Sync) linkedHash(head *ledger.Head) (hash chain.Hash, known bool) {
+	if s.anchor.top <= head.Height {
+		s.findAnchor(head)
+	}
+	a := &s.anchor
+	for a.top > head.Height && len(a.hashes) < maxLinked {
+		if hash, known = a.hashAt(head.Height + 1); known {
+			break
+		}
+		lowest := len(a.hashes) - 1
+		headers := s.askAncestors(light.Link{Height: a.top - uint64(lowest), Hash: a.hashes[lowest]})
+		if headers == nil {
+			break
+		}
+		for i := range headers {
+			a.hashes = append(a.hashes, headers[i].Parent)
+		}
+	}
+	return hash, known
+}
+
+// findAnchor tries the sources in turn, so that those on a false history cannot keep it from the others.
+func (s *Sync) findAnchor(head *ledger.Head) {
+	if s.trial == nil || s.asker.now >= s.trial.progressAt+answerWithin {
+		s.nextTrial(head)
+	}
+	t := s.trial
+	if t == nil {
+		return
+	}
+	s.asker.wakeBy(t.progressAt + answerWithin)
+	got := s.asker.ask(request{block: wire.WantBlock{Height: t.height, Part: wire.PartSigners}}, is(t.from))
+	if got == nil {
+		return
+	}
+	if t.record == nil {
+		var err error
+		if t.record, err = recordOf(head.Domain, got.message.Block); err != nil {
+			s.trial = nil
+			s.asker.reject(got)
+			return
+		}
+	}
+	switch err := s.vouch(t.record, s.fetchSteps(&t.steps, t.from)); {
+	case err == nil:
+		s.trial, s.anchor = nil, anchor{t.height, []chain.Hash{t.record.Certificate.Block}}
+	case !errors.Is(err, errNotYet):
+		s.trial = nil
+		s.asker.reject(got)
+	}
+}
+
+func (s *Sync) nextTrial(head *ledger.Head) {
+	s.trial = nil
+	var next *source
+	for _, from := range s.asker.sources {
+		if from.final > head.Height && (next == nil || from.trialAt < next.trialAt || from.trialAt == next.trialAt && from.weight > next.weight) {
+			next = from
+		}
+	}
+	switch now := s.asker.now; {
+	case next == nil:
+	case now < next.trialAt:
+		s.asker.wakeBy(next.trialAt)
+	default:
+		next.trialAt = now + retrialAfter
+		s.trial = &trial{from: next, height: next.final, steps: steps{progressAt: now}}
+	}
+}

@@ -1,0 +1,114 @@
+package blockstore
+
+import (
+	"errors"
+
+	"harbor/chain"
+	"harbor/light"
+)
+
+// Ancestors returns headers from top down, pruned ones too: at least one, and at most count or
+// light.MaxAncestors. They are what links an old receipt to a header that a client believes.
+func (s *Store) Ancestors(top uint64, count int) ([]chain.Header, error) {
+	count = min(max(count, 1), light.MaxAncestors)
+	headers, err := s.readRun(top)
+	if err != nil {
+		headers, err = s.headersDown(top, count)
+	}
+	return headers[:min(count, len(headers))], err
+}
+
+// headersDown reads segments as far as they are unbroken. It fails only if it gets no header.
+func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err error) {
+	for len(headers) < count {
+		header, err := s.headerEvenIfPruned(top - uint64(len(headers)))
+		if err != nil && len(headers) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		headers = append(headers, header.Header)
+	}
+	return headers, nil
+}
+
+func (s *Store) headerEvenIfPruned(height uint64) (*chain.CertifiedHeader, error) {
+	var r *reading
+	s.mutex.Lock()
+	seg, e, err := s.entryFrom(1, height)
+	if s.closed {
+		err = ErrClosed
+	} else if err == nil {
+		r, err = s.open(seg, e, height)
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	header, err := r.header()
+	return header, errors.Join(err, r.file.Close())
+}
+
+// runsIn returns the headers that a segment holds, cut at its holes.
+func (s *Store) runsIn(seg *segment) (runs [][]chain.Header) {
+	for top := seg.last; top >= seg.first; {
+		headers, err := s.headersDown(top, int(min(top-seg.first+1, light.MaxAncestors)))
+		if err == nil {
+			runs = append(runs, headers)
+		}
+		top -= uint64(max(len(headers), 1))
+	}
+	return runs
+}
+
+// KeepAncestors stores headers that the caller has verified, newest first, without their blocks.
+func (s *Store) KeepAncestors(headers []chain.Header) error {
+	if s.failed != nil {
+		return s.failed
+	}
+	return s.stopOn(s.writeRuns([][]chain.Header{headers}))
+}
+
+// A gap is the highest header that is absent below a hole. Its height is 0 if there is none.
+type gap struct {
+	hole uint64
+	light.Link
+}
+
+// MissingAncestor returns the highest header below First that Ancestors lacks.
+func (s *Store) MissingAncestor() (light.Link, bool) {
+	s.mutex.Lock()
+	if s.gap == nil || s.gap.hole != s.hole {
+		s.gap = &gap{s.hole, light.Link{Height: s.highestAbsent(s.hole)}}
+	}
+	asked := s.gap
+	found := *asked
+	s.mutex.Unlock()
+	if found.Height == 0 || found.Hash != (chain.Hash{}) {
+		return found.Link, found.Height > 0
+	}
+	above, err := s.Ancestors(found.Height+1, 1)
+	if err != nil {
+		return light.Link{}, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	asked.Hash = above[0].Parent
+	return asked.Link, true
+}
+
+func (s *Store) highestAbsent(top uint64) uint64 {
+	for top > 0 {
+		place, found := s.search(top)
+		if r, kept := s.runOf(top); kept {
+			top = r.first - 1
+		} else if found && s.segments[place].index == nil {
+			top = s.segments[place].first - 1
+		} else if _, _, err := s.entryFrom(1, top); err == nil {
+			top--
+		} else {
+			break
+		}
+	}
+	return top
+}

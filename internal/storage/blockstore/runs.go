@@ -1,0 +1,144 @@
+package blockstore
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+	"harbor/light"
+)
+
+// A run is a file of up to light.MaxAncestors consecutive headers, whose blocks are gone. It is
+// written once, and may overlap others.
+type run struct{ first, last uint64 }
+
+const (
+	runFormat     = "headers-%012d-%012d"
+	unfinishedRun = "headers.new"
+	// maxRunBytes is well over what a run's headers take, packed or not.
+	maxRunBytes = 1024 * light.MaxAncestors
+)
+
+func (r run) name() string { return fmt.Sprintf(runFormat, r.first, r.last) }
+
+func parseRunName(name string) (r run, ok bool) {
+	_, err := fmt.Sscanf(name, runFormat, &r.first, &r.last)
+	return r, err == nil && r.name() == name && r.first > 0 && r.last-r.first < light.MaxAncestors
+}
+
+func compareRuns(a, b run) int {
+	return cmp.Or(cmp.Compare(a.last, b.last), cmp.Compare(a.first, b.first))
+}
+
+func (s *Store) addRun(r run) {
+	if place, listed := slices.BinarySearchFunc(s.runs, r, compareRuns); !listed {
+		s.runs = slices.Insert(s.runs, place, r)
+	}
+	s.gap = nil
+}
+
+func (s *Store) runOf(height uint64) (run, bool) {
+	place, _ := slices.BinarySearchFunc(s.runs, run{last: height}, compareRuns)
+	for _, r := range s.runs[place:] {
+		if r.first <= height {
+			return r, true
+		}
+		if r.last >= height+light.MaxAncestors {
+			break
+		}
+	}
+	return run{}, false
+}
+
+// packRun takes headers newest first. It leaves out each parent's hash that the next header gives.
+func packRun(headers []chain.Header) []byte {
+	headers = slices.Clone(headers)
+	for i := range len(headers) - 1 {
+		headers[i].Parent = chain.Hash{}
+	}
+	var packed bytes.Buffer
+	// Neither this level nor a buffer can fail.
+	w, _ := flate.NewWriter(&packed, flate.BestSpeed)
+	_, _ = w.Write(codec.Encode(&headers))
+	_ = w.Close()
+	return append(packed.Bytes(), disk.Checksum(packed.Bytes(), 0)...)
+}
+
+func (r run) unpack(file disk.File) ([]chain.Header, error) {
+	summed, err := io.ReadAll(io.NewSectionReader(file, 0, maxRunBytes))
+	packed, intact := disk.Checked(summed, 0)
+	if err != nil || !intact {
+		return nil, cmp.Or(err, errDamaged)
+	}
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxRunBytes))
+	if err != nil {
+		return nil, err
+	}
+	headers, err := codec.DecodeShared[[]chain.Header](encoded)
+	if err != nil || uint64(len(headers)) != r.last-r.first+1 || headers[0].Height != r.last {
+		return nil, errDamaged
+	}
+	for i := len(headers) - 2; i >= 0; i-- {
+		headers[i].Parent = headers[i+1].Hash()
+	}
+	return headers, nil
+}
+
+func (s *Store) writeRuns(runs [][]chain.Header) error {
+	for _, headers := range runs {
+		r := run{headers[len(headers)-1].Height, headers[0].Height}
+		file, err := s.fs.Open(unfinishedRun)
+		if err != nil {
+			return err
+		}
+		if err = file.Truncate(0); err == nil {
+			_, err = file.WriteAt(packRun(headers), 0)
+		}
+		if err == nil {
+			err = file.Sync()
+		}
+		if err = errors.Join(err, file.Close()); err == nil {
+			err = s.fs.Rename(unfinishedRun, r.name())
+		}
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.addRun(r)
+		s.mutex.Unlock()
+	}
+	return nil
+}
+
+// readRun returns the headers from top down to the start of its run. A run that is damaged is
+// deleted, and MissingAncestor then names it.
+func (s *Store) readRun(top uint64) ([]chain.Header, error) {
+	var file disk.File
+	err := ErrAbsent
+	s.mutex.Lock()
+	r, found := s.runOf(top)
+	if found {
+		file, err = s.fs.Open(r.name())
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, fmt.Errorf("header %d: %w", top, err)
+	}
+	headers, damage := r.unpack(file)
+	if err := file.Close(); damage == nil {
+		return headers[r.last-top:], err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if place, listed := slices.BinarySearchFunc(s.runs, r, compareRuns); listed {
+		s.runs, s.gap, err = slices.Delete(s.runs, place, place+1), nil, s.fs.Remove(r.name())
+	}
+	return nil, fmt.Errorf("header %d is %w until it is fetched again: %w", top, ErrAbsent, errors.Join(damage, err))
+}
