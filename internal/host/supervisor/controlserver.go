@@ -13,10 +13,18 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"harbor/internal/budget"
 )
 
-// maxControlRequest has room for the keys of the largest set.
-const maxControlRequest = 64 << 10
+const (
+	// maxControlRequest has room for the keys of the largest set.
+	maxControlRequest = 64 << 10
+	// maxControlConnections keeps other users of the machine, who can connect too, from taking the supervisor's files.
+	maxControlConnections = 64
+)
+
+type connectionKey struct{}
 
 // listenForControl serves the controls until the returned server is closed.
 func (s *supervisor) listenForControl() (*http.Server, error) {
@@ -38,9 +46,14 @@ func (s *supervisor) listenForControl() (*http.Server, error) {
 		w.WriteHeader(code)
 		_ = json.NewEncoder(w).Encode(answer) // It fails only if the caller has gone.
 	})
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second}
+	server := &http.Server{
+		Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, MaxHeaderBytes: 4 << 10,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, c)
+		},
+	}
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(budget.Limit(listener, maxControlConnections)); !errors.Is(err, http.ErrServerClosed) {
 			s.Log.Error("the controls have stopped; restart the validator to get them back", "cause", err)
 		}
 	}()
@@ -51,6 +64,8 @@ func (s *supervisor) answerControl(w http.ResponseWriter, r *http.Request, token
 	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
 		return controlAnswer{Error: "only the owner of the validator's home may control it"}, http.StatusUnauthorized
 	}
+	// Only a connection with the token is safe from being cut off for a newer one.
+	defer r.Context().Value(connectionKey{}).(*budget.Conn).Serve()()
 	var request controlRequest
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxControlRequest)).Decode(&request); err != nil {
 		return controlAnswer{Error: "the order cannot be read: " + err.Error()}, http.StatusBadRequest

@@ -3,12 +3,11 @@
 package explorer
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"embed"
 	"fmt"
-	"io/fs"
+	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -28,20 +27,24 @@ func Handler() http.Handler {
 
 func serveFile(w http.ResponseWriter, r *http.Request) {
 	path := "bundle/" + cmp.Or(r.PathValue("file"), "index.html")
-	// A copy for each request is cheaper than one that every node keeps, since most are never looked at.
-	content, err := fs.ReadFile(bundle, path)
-	if err != nil {
+	// The file is read in place. A copy would be held for as long as a caller does not take it.
+	file, err := bundle.Open(path)
+	content, seekable := file.(io.ReadSeeker)
+	if err != nil || !seekable {
 		http.NotFound(w, r)
 		return
 	}
+	hash := sha256.New()
+	// An embedded file cannot fail, and needs no closing. ServeContent rewinds it.
+	_, _ = io.Copy(hash, content)
 	header := w.Header()
 	header.Set("Content-Security-Policy", policyFor(r.Host))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	// The browser asks each time, so it sees an upgrade at once, and otherwise gets no body.
 	header.Set("Cache-Control", "no-cache")
-	header.Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(content)))
-	http.ServeContent(w, r, path, time.Time{}, bytes.NewReader(content))
+	header.Set("ETag", fmt.Sprintf(`"%.12x"`, hash.Sum(nil)))
+	http.ServeContent(w, r, path, time.Time{}, content)
 }
 
 // policyHost is the hosts that a policy can name. The syntax has no room for an IPv6 address.

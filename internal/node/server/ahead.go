@@ -33,26 +33,22 @@ type pageAhead struct {
 }
 
 // start does nothing unless a worker is idle and no other page is held.
-func (a *readAhead) start(workers semaphore, request pageRequest, read func(pageRequest) ([]*harborv1.EncodedBlock, error)) {
+func (a *readAhead) start(idle workers, request pageRequest, read func(pageRequest) ([]*harborv1.EncodedBlock, error)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.page != nil {
 		return
 	}
-	select {
-	case workers <- struct{}{}:
-	default:
-		return
-	}
 	blocks := make(chan []*harborv1.EncodedBlock, 1)
-	a.page = &pageAhead{request, blocks}
-	go func() {
+	started := idle.TryGo(func() {
 		// A caller that gets nothing reads the page itself, and so learns the error.
 		page, _ := read(request)
-		<-workers
 		blocks <- page
 		time.AfterFunc(keepAhead, func() { a.remove(request) })
-	}()
+	})
+	if started {
+		a.page = &pageAhead{request, blocks}
+	}
 }
 
 // take returns the page for a request, or nil if it was not read ahead.

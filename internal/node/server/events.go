@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -46,17 +47,33 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		var events []*harborv1.PlacedEvent
-		if err := s.workers.do(ctx, func() (err error) { events, err = s.eventsAfter(after, account); return err }); err != nil {
+		if err := s.sendBlock(ctx, stream.Send, after, account, after.Height == head.Height || after.Height%progressEvery == 0); err != nil {
 			return err
-		}
-		if len(events) > 0 || after.Height == head.Height || after.Height%progressEvery == 0 {
-			if err := sendEvents(stream.Send, events, after.Height); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// sendBlock sends the matching events of the cursor's block. If there are none, it sends only when it must.
+func (s *service) sendBlock(ctx context.Context, send func(*harborv1.StreamEventsResponse) error, after *harborv1.Cursor, account chain.Address, must bool) error {
+	var events []*harborv1.PlacedEvent
+	var cost int
+	err := s.workers.do(ctx, func() (err error) {
+		if events, err = s.eventsAfter(after, account); err != nil {
+			return err
+		}
+		for _, event := range events {
+			cost += eventBytes + proto.Size(event)
+		}
+		// The largest block must stay readable.
+		cost = min(cost, memoryBudget/2)
+		return callOf(ctx).hold(cost)
+	})
+	if err != nil || len(events) == 0 && !must {
+		return err
+	}
+	defer callOf(ctx).release(cost)
+	return sendEvents(send, events, after.Height)
 }
 
 // sendEvents sends a block's events. Only the last message's cursor is past the block.

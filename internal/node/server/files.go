@@ -78,7 +78,7 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 }
 
 func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[harborv1.PutFirstStateRequest], file io.Writer, limit int64) (size int64, _ error) {
-	pace, end := paceOf(ctx), time.Now().Add(uploadWithin)
+	end := time.Now().Add(uploadWithin)
 	for more := true; more; more = stream.Receive() {
 		if size += int64(len(stream.Msg().Data)); size > limit {
 			return 0, refuse(connect.CodeInvalidArgument, "the file is over the %d bytes that its launch allows", limit)
@@ -86,7 +86,7 @@ func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[
 		if _, err := file.Write(stream.Msg().Data); err != nil {
 			return 0, s.diskError(err)
 		}
-		pace.readWithin(min(slowAfter, time.Until(end)))
+		callOf(ctx).readWithin(min(slowAfter, time.Until(end)))
 	}
 	return size, stream.Err()
 }

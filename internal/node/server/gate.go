@@ -2,82 +2,149 @@ package server
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
+	connectcors "connectrpc.com/cors"
+	"connectrpc.com/grpcreflect"
+	"github.com/rs/cors"
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/internal/budget"
 )
 
-// maxSmallRequestBytes bounds the requests that carry no transaction, delivery or file.
-const maxSmallRequestBytes = 64 << 10
-
-// A class is calls that cost alike, and so share a limit on how many run at once.
-type class struct {
-	name          string
-	limit         int
-	largeRequests bool
-}
-
-var (
-	smallCalls  = &class{name: "small calls", limit: 2048}
-	submissions = &class{name: "submissions", limit: 1024, largeRequests: true}
-	deliveries  = &class{name: "deliveries", limit: 64, largeRequests: true}
-	queries     = &class{name: "queries", limit: 512}
-	bulkReads   = &class{name: "reads of blocks, events and logs", limit: 256}
-	uploads     = &class{name: "uploads", limit: 4, largeRequests: true}
-	downloads   = &class{name: "downloads", limit: 32}
-	exports     = &class{name: "exports", limit: 2}
+const (
+	// maxSmallRequestBytes bounds the requests that carry no transaction, delivery or file.
+	maxSmallRequestBytes = 64 << 10
+	// maxRefusals bounds the calls that are being told that there is no memory, since nothing pays for them.
+	maxRefusals = 256
 )
 
-// classes lists every procedure that is not a small call.
-var classes = map[string]*class{
-	harborv1.LedgerServiceSubmitProcedure:        submissions,
-	harborv1.LedgerServiceWatchProcedure:         submissions,
-	harborv1.LedgerServicePipelineProcedure:      submissions,
-	harborv1.LedgerServiceDeliverProcedure:       deliveries,
-	harborv1.LedgerServiceQueryProcedure:         queries,
-	harborv1.LedgerServiceGetBlocksProcedure:     bulkReads,
-	harborv1.LedgerServiceGetBlockProcedure:      bulkReads,
-	harborv1.LedgerServiceStreamEventsProcedure:  bulkReads,
-	harborv1.LedgerServiceStreamHeadersProcedure: bulkReads,
-	harborv1.LedgerServiceGetLogProcedure:        bulkReads,
-	harborv1.LedgerServicePutFirstStateProcedure: uploads,
-	harborv1.LedgerServiceGetFirstStateProcedure: downloads,
-	harborv1.LedgerServiceExportProcedure:        exports,
+// A procedure says what its calls take, beside memory. The zero value is one small request.
+type procedure struct {
+	largeRequests, manyRequests bool
+	// maxFiles bounds the calls at once, if each keeps a file open.
+	maxFiles int
 }
 
-// A gate admits each request within its class's quota, and gives it deadlines.
+var procedures = map[string]procedure{
+	harborv1.LedgerServiceSubmitProcedure:        {largeRequests: true},
+	harborv1.LedgerServiceWatchProcedure:         {largeRequests: true},
+	harborv1.LedgerServicePipelineProcedure:      {largeRequests: true, manyRequests: true},
+	harborv1.LedgerServiceDeliverProcedure:       {largeRequests: true},
+	harborv1.LedgerServicePutFirstStateProcedure: {largeRequests: true, manyRequests: true, maxFiles: 4},
+	harborv1.LedgerServiceGetFirstStateProcedure: {maxFiles: 32},
+	harborv1.LedgerServiceExportProcedure:        {maxFiles: 2},
+
+	"/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo":      {manyRequests: true},
+	"/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo": {manyRequests: true},
+}
+
+func (p procedure) requestLimit() int {
+	if p.largeRequests {
+		return api.MaxRequestBytes
+	}
+	return maxSmallRequestBytes
+}
+
+// A gate makes each request a call: it pays for its memory and files, and has deadlines.
 type gate struct {
-	next    http.Handler
-	quotas  map[*class]*quota
-	refusal *connect.ErrorWriter
+	next     http.Handler
+	cors     *cors.Cors
+	memory   *budget.Budget
+	files    map[string]*budget.Budget
+	refusals *budget.Budget
+	errors   *connect.ErrorWriter
 }
 
 func newGate(next http.Handler) *gate {
-	g := &gate{next: next, quotas: map[*class]*quota{smallCalls: {limit: smallCalls.limit}}, refusal: connect.NewErrorWriter()}
-	for _, class := range classes {
-		g.quotas[class] = &quota{limit: class.limit}
+	g := &gate{
+		next: next, memory: budget.New(memoryBudget), files: map[string]*budget.Budget{},
+		refusals: budget.New(maxRefusals), errors: connect.NewErrorWriter(),
+		// Any page may call any node: the API has no cookies or secrets, and all that it changes is signed.
+		cors: cors.New(cors.Options{
+			AllowedOrigins: []string{"*"}, AllowedMethods: connectcors.AllowedMethods(),
+			AllowedHeaders: connectcors.AllowedHeaders(), ExposedHeaders: connectcors.ExposedHeaders(), MaxAge: 7200,
+		}),
+	}
+	for path, p := range procedures {
+		if p.maxFiles > 0 {
+			g.files[path] = budget.New(p.maxFiles)
+		}
 	}
 	return g
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	class := classes[r.URL.Path]
-	if class == nil {
-		class = smallCalls
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	c := &call{
+		caller: callerOf(r, cancel), memory: g.memory, control: http.NewResponseController(w),
+		json: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"),
 	}
-	pace := pace{http.NewResponseController(w)}
-	pace.readWithin(slowAfter)
-	pace.writeWithin(api.MaxWait + slowAfter)
-	release, ok := g.quotas[class].take(r.RemoteAddr)
-	if !ok {
-		// A client that has gone needs no refusal.
-		_ = g.refusal.Write(w, r, refuse(connect.CodeResourceExhausted,
-			"this node runs at most %d %s at once, and a quarter of that for one host; try again, or ask another", class.limit, class.name))
-		return
+	defer c.caller.Serve()()
+	defer c.end()
+	c.readWithin(slowAfter)
+	c.writeWithin(api.MaxWait + slowAfter)
+
+	serve := g.serve
+	if err := c.hold(callBytes + sizeOfHeaders(r)); err != nil {
+		if !g.refusals.Take(c.caller, 1) {
+			c.caller.Cut()
+			return
+		}
+		defer g.refusals.Give(c.caller, 1)
+		c.writeWithin(time.Second)
+		serve = func(http.ResponseWriter, *http.Request) error { return err }
 	}
-	defer release()
-	g.next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), paceKey{}, pace)))
+	out := awaitingWriter{w, c.caller}
+	g.cors.ServeHTTP(out, r.WithContext(context.WithValue(ctx, callKey{}, c)), func(w http.ResponseWriter, r *http.Request) {
+		if err := serve(w, r); err != nil {
+			// A client that has gone needs no refusal.
+			_ = g.errors.Write(w, r, err)
+		}
+	})
+	// HTTP/2 would send the rest after the call has ended, when nothing pays for the wait.
+	if r.ProtoMajor == 2 {
+		out.Flush()
+	}
+}
+
+// serve returns an error only if nothing has been answered.
+func (g *gate) serve(w http.ResponseWriter, r *http.Request) (err error) {
+	c, p := callOf(r.Context()), procedures[r.URL.Path]
+	if files := g.files[r.URL.Path]; files != nil {
+		if !files.Take(c.caller, 1) {
+			return refuse(connect.CodeResourceExhausted, "this node runs at most %d such calls at once; try again, or ask another", p.maxFiles)
+		}
+		defer files.Give(c.caller, 1)
+		if err := c.hold(api.FilePartBytes); err != nil {
+			return err
+		}
+	}
+	var body io.Reader
+	if p.manyRequests {
+		var stop func()
+		body, stop = c.streamRequests(r.Context(), r.Body, p.requestLimit())
+		defer stop()
+	} else if body, err = c.readRequest(r.Body, p.requestLimit()); err != nil {
+		return err
+	}
+	r.Body = io.NopCloser(body)
+	g.next.ServeHTTP(w, r)
+	return nil
+}
+
+func sizeOfHeaders(r *http.Request) int {
+	size := 2 * len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += headerBytes + len(name) + len(value)
+		}
+	}
+	return size
 }

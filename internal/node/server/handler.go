@@ -6,11 +6,9 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
-	connectcors "connectrpc.com/cors"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"github.com/rs/cors"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -29,24 +27,18 @@ type Options struct {
 }
 
 // New returns the handler of a node's whole API port.
-func New(node Node, options Options) http.Handler {
+func New(node Node, options Options) http.Handler { return newGate(newRoutes(node, options)) }
+
+func newRoutes(node Node, options Options) http.Handler {
 	service := newService(node, options)
 	mux := http.NewServeMux()
 	// Hashes and signatures do not compress, so gzip would only cost time.
-	common := connect.WithHandlerOptions(connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(streamPacer{}),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	path, small := harborv1.NewLedgerServiceHandler(service, common, connect.WithReadMaxBytes(maxSmallRequestBytes))
-	_, large := harborv1.NewLedgerServiceHandler(service, common, connect.WithReadMaxBytes(api.MaxRequestBytes))
-	mux.Handle(path, small)
-	for procedure, class := range classes {
-		if class.largeRequests {
-			mux.Handle(procedure, large)
-		}
-	}
-
+	common := connect.WithHandlerOptions(connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(meter{}),
+		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	mux.Handle(harborv1.NewLedgerServiceHandler(service, common, connect.WithReadMaxBytes(api.MaxRequestBytes)))
 	reflector := grpcreflect.NewStaticReflector(harborv1.LedgerServiceName)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(maxSmallRequestBytes)))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxSmallRequestBytes)))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, common))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, common))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", service.serveReadiness)
 	if options.Metrics != nil {
@@ -55,12 +47,7 @@ func New(node Node, options Options) http.Handler {
 	if options.Root != nil {
 		mux.Handle("/", options.Root)
 	}
-
-	// Any page may call any node: the API has no cookies or secrets, and all that it changes is signed.
-	return cors.New(cors.Options{
-		AllowedOrigins: []string{"*"}, AllowedMethods: connectcors.AllowedMethods(),
-		AllowedHeaders: connectcors.AllowedHeaders(), ExposedHeaders: connectcors.ExposedHeaders(), MaxAge: 7200,
-	}).Handler(newGate(mux))
+	return mux
 }
 
 // serveReadiness says whether the node answers queries. A halted ledger's does.

@@ -53,7 +53,7 @@ func (s *service) firstSince(since chain.Time, newest uint64) (uint64, error) {
 		}
 	}
 	if low > newest {
-		return 0, refuse(connect.CodeNotFound, "there is no block since %v yet", since)
+		return 0, s.notYet("there is no block since %v yet", since)
 	}
 	if low == first && first > 1 {
 		// An earlier block could be the one.
@@ -88,6 +88,7 @@ func (s *service) GetValidators(ctx context.Context, request *harborv1.GetValida
 		if height, err = s.finalHeight(ctx, request.Height, 0); err != nil {
 			return nil, err
 		}
+		defer s.briefly()()
 		if set, err = s.node.Blocks().Signers(height); err != nil {
 			return nil, s.storeError(height, err)
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -12,11 +13,8 @@ import (
 	"harbor/internal/storage/blockstore"
 )
 
-// The most ids that one call, and all calls together, may await.
-const (
-	maxWatchedByCall = 65_536
-	maxWatched       = 262_144
-)
+// maxWatchedByCall is the most ids that one call may await.
+const maxWatchedByCall = 65_536
 
 // An outcome is the end of the wait for one transaction. A saved one has a height.
 type outcome struct {
@@ -32,14 +30,14 @@ type outcome struct {
 type hub struct {
 	node Node
 	// lookups bounds the reads for old transactions, which anyone can name or send again.
-	lookups semaphore
+	lookups workers
 	// emptied lets that goroutine end without waiting for a block.
 	emptied sleep.Bell
 
 	mu       sync.Mutex
 	watching map[chain.TxID][]*watcher
-	// held counts the watchers' ids, and the outcomes that they have not taken yet.
-	held    int
+	// peak is the most ids that watching has held.
+	peak    int
 	running bool
 }
 
@@ -48,26 +46,48 @@ type watcher struct {
 	ids  map[chain.TxID]struct{}
 	news []outcome
 	wake sleep.Bell
+	// call has paid for room, which is the most ids and news that there have been, and coming of them are
+	// promised to a request under way.
+	call         *call
+	room, coming int
 }
 
 func newHub(node Node) *hub {
-	return &hub{node: node, lookups: make(semaphore, maxWorkers), emptied: sleep.NewBell(), watching: map[chain.TxID][]*watcher{}}
+	return &hub{node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell(), watching: map[chain.TxID][]*watcher{}}
 }
 
-func newWatcher() *watcher {
-	return &watcher{ids: map[chain.TxID]struct{}{}, wake: sleep.NewBell()}
+func newWatcher(ctx context.Context) *watcher {
+	return &watcher{ids: map[chain.TxID]struct{}{}, wake: sleep.NewBell(), call: callOf(ctx)}
 }
 
-// hasRoom reports whether w may watch so many more ids. Bare ids cost nothing to make up, so half of
-// the room is kept for transactions that the pool has taken.
-func (h *hub) hasRoom(w *watcher, count int, bare bool) bool {
-	limit := maxWatched
-	if bare {
-		limit /= 2
-	}
+// makeRoom reports whether w may watch so many more ids, and pays for them.
+func (h *hub) makeRoom(w *watcher, count int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(w.ids)+len(w.news)+count <= maxWatchedByCall && h.held+count <= limit
+	needed := len(w.ids) + len(w.news) + count
+	if needed > maxWatchedByCall || needed > w.room && w.call.hold((needed-w.room)*watchedBytes) != nil {
+		return false
+	}
+	w.room, w.coming = max(w.room, needed), count
+	return true
+}
+
+// shrunk returns a copy of a map, which is the only way to free the room that it once needed.
+func shrunk[Value any](wide map[chain.TxID]Value) map[chain.TxID]Value {
+	narrow := make(map[chain.TxID]Value, len(wide))
+	maps.Copy(narrow, wide)
+	return narrow
+}
+
+// shrink gives back the room of w and of the hub, once most of it is empty.
+func (h *hub) shrink(w *watcher) {
+	if needed := len(w.ids) + len(w.news) + w.coming; needed < w.room/4 {
+		w.call.release((w.room - needed) * watchedBytes)
+		w.ids, w.news, w.room = shrunk(w.ids), append([]outcome(nil), w.news...), needed
+	}
+	if len(h.watching) < h.peak/4 {
+		h.watching, h.peak = shrunk(h.watching), len(h.watching)
+	}
 }
 
 // watch adds ids. They are in the hub before the store is searched, so no block falls in between.
@@ -76,9 +96,9 @@ func (h *hub) watch(ctx context.Context, w *watcher, ids []chain.TxID) error {
 	for _, id := range ids {
 		if _, watched := w.ids[id]; !watched {
 			w.ids[id], h.watching[id] = struct{}{}, append(h.watching[id], w)
-			h.held++
 		}
 	}
+	w.coming, h.peak = 0, max(h.peak, len(h.watching))
 	if !h.running && len(h.watching) > 0 {
 		h.running = true
 		head, _ := h.node.Head()
@@ -144,7 +164,7 @@ func (h *hub) take(w *watcher, limit int) (news []outcome, done bool) {
 	if news, w.news = w.news[:count:count], w.news[count:]; len(w.news) > 0 {
 		w.wake.Ring()
 	}
-	h.held -= count
+	h.shrink(w)
 	return news, len(w.ids)+len(w.news) == 0
 }
 
@@ -152,12 +172,13 @@ func (h *hub) take(w *watcher, limit int) (news []outcome, done bool) {
 func (h *hub) drop(w *watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.held -= len(w.ids) + len(w.news)
 	for id := range w.ids {
 		if h.watching[id] = slices.DeleteFunc(h.watching[id], func(other *watcher) bool { return other == w }); len(h.watching[id]) == 0 {
 			delete(h.watching, id)
 		}
 	}
+	w.ids, w.news = nil, nil
+	h.shrink(w)
 	if len(h.watching) == 0 {
 		h.emptied.Ring()
 	}

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -44,23 +43,6 @@ func TestBadRequestIsRefusedWithItsCause(t *testing.T) {
 	} {
 		requireRefusal(t, c.err, c.code, c.cause)
 	}
-}
-
-func TestFullClassOfCallsIsRefusedAndLeavesTheOthersAlone(t *testing.T) {
-	s := serve(t, "quill")
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	// The node's own machine has a quarter more than the limit of 256.
-	for range 320 {
-		stream, err := s.StreamHeaders(ctx, &v1.StreamHeadersRequest{})
-		require.NoError(t, err)
-		next(t, stream)
-	}
-	read := func() error { return errorOf(s.GetBlock(t.Context(), &v1.GetBlockRequest{})) }
-	requireRefusal(t, read(), connect.CodeResourceExhausted, "at most 256 reads")
-	require.NoError(t, errorOf(s.Submit(t.Context(), &v1.SubmitRequest{Transactions: [][]byte{s.payment(bob, 1, 0).Raw}})))
-	cancel()
-	require.Eventually(t, func() bool { return read() == nil }, 20*time.Second, 10*time.Millisecond)
 }
 
 func (s *served) plainHTTP(method, path, body string, header ...string) (int, http.Header, string) {

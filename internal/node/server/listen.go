@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"harbor/internal/budget"
 )
 
 const (
@@ -37,7 +39,7 @@ func Listen(address string, node Node, options Options) (*Server, error) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
-	s, handler := &Server{address: listener.Addr()}, New(node, options)
+	s, handler := &Server{address: listener.Addr()}, newGate(newRoutes(node, options))
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !s.calls.TryRLock() {
@@ -47,14 +49,14 @@ func Listen(address string, node Node, options Options) (*Server, error) {
 			handler.ServeHTTP(w, r)
 		}),
 		Protocols: &protocols, ReadHeaderTimeout: slowAfter, IdleTimeout: idleAfter, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn), ConnContext: withConnection,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConnectionCalls, MaxReadFrameSize: 64 << 10,
+			MaxConcurrentStreams: maxConnectionCalls, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: windowBytes,
 			SendPingTimeout: time.Minute, WriteByteTimeout: slowAfter,
 		},
 	}
 	s.serving.Go(func() {
-		if err := s.http.Serve(&boundedListener{listener, &quota{limit: maxConnections}}); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(meteredListener{budget.Limit(listener, maxConnections), handler.memory}); !errors.Is(err, http.ErrServerClosed) {
 			log.Error("the API has stopped", "error", err)
 		}
 	})
@@ -70,38 +72,4 @@ func (s *Server) Close() error {
 	s.serving.Wait()
 	s.calls.Lock()
 	return err
-}
-
-// A boundedListener turns away connections past its quota, where netutil.LimitListener would leave
-// them waiting: a client that is refused at once can go to another node.
-type boundedListener struct {
-	net.Listener
-	quota *quota
-}
-
-const tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\nthis node has too many connections; ask another\n"
-
-func (l *boundedListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if release, ok := l.quota.take(connection.RemoteAddr().String()); ok {
-			return &countedConnection{connection, sync.OnceFunc(release)}, nil
-		}
-		// A new socket's buffer is empty, so this cannot block, and a failure changes nothing.
-		fmt.Fprint(connection, tooManyConnections)
-		_ = connection.Close()
-	}
-}
-
-type countedConnection struct {
-	net.Conn
-	release func()
-}
-
-func (c *countedConnection) Close() error {
-	c.release()
-	return c.Conn.Close()
 }

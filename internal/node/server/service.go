@@ -13,6 +13,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/state"
@@ -22,6 +23,9 @@ const (
 	// maxWorkers is how many calls may read blocks or state at once. The rest wait their turn, so
 	// that readers cannot take the machine from consensus.
 	maxWorkers = 2
+	// maxBatches is how many batches of transactions the node is given at once.
+	maxBatches     = 16
+	maxHeaderReads = 16
 	// behindWait is how long a node that is behind a caller's min_height waits to reach it.
 	behindWait = 2 * time.Second
 )
@@ -34,10 +38,14 @@ type service struct {
 	proofs     *prover
 	attendance *lru.Cache[uint64, *attendanceRecord]
 	// Relays have workers of their own, so that no crowd of readers holds up a packet.
-	workers, relayWorkers semaphore
+	workers, relayWorkers workers
 	ahead                 readAhead
 	// loader lets one whole state be checked or written at a time.
-	loader semaphore
+	loader workers
+	// entry hands batches to the node.
+	entry workers
+	// headerReads bounds the files that are open for reads too short to queue for.
+	headerReads chan struct{}
 }
 
 func newService(node Node, options Options) *service {
@@ -46,20 +54,8 @@ func newService(node Node, options Options) *service {
 	attendance, _ := lru.New[uint64, *attendanceRecord](2 * api.MaxAttendanceBlocks)
 	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
-		workers: make(semaphore, maxWorkers), relayWorkers: make(semaphore, maxWorkers), loader: make(semaphore, 1),
-	}
-}
-
-type semaphore chan struct{}
-
-// do runs work when there is room, unless the caller has gone by then.
-func (s semaphore) do(ctx context.Context, work func() error) error {
-	select {
-	case s <- struct{}{}:
-		defer func() { <-s }()
-		return work()
-	case <-ctx.Done():
-		return ctx.Err()
+		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
+		entry: newWorkers(maxBatches), headerReads: make(chan struct{}, maxHeaderReads),
 	}
 }
 
@@ -115,7 +111,7 @@ func (s *service) awaitHeightFor(ctx context.Context, height uint64, wait time.D
 }
 
 // withState runs read on the newest state, which is not below minHeight.
-func (s *service) withState(ctx context.Context, minHeight uint64, slots semaphore, read func(*ledger.Head, *state.Version) error) error {
+func (s *service) withState(ctx context.Context, minHeight uint64, slots workers, read func(*ledger.Head, *state.Version) error) error {
 	s.awaitHeightFor(ctx, minHeight, behindWait)
 	return slots.do(ctx, func() error {
 		head, version, err := s.node.Pin()
@@ -143,7 +139,22 @@ func (s *service) storeError(height uint64, err error) error {
 	return refuse(connect.CodeOutOfRange, "this node has pruned block %d, and holds those from %d; ask one that keeps every block", height, blocks.First())
 }
 
+// briefly waits for room to open a file, until done.
+func (s *service) briefly() (done func()) {
+	s.headerReads <- struct{}{}
+	return func() { <-s.headerReads }
+}
+
+// notYet says that something has not happened, which a node that is behind cannot know.
+func (s *service) notYet(format string, arguments ...any) error {
+	if !s.node.Status().CaughtUp {
+		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
+	}
+	return refuse(connect.CodeNotFound, format, arguments...)
+}
+
 func (s *service) header(height uint64) (*chain.CertifiedHeader, error) {
+	defer s.briefly()()
 	header, err := s.node.Blocks().Header(height)
 	if err != nil {
 		return nil, s.storeError(height, err)
@@ -156,7 +167,7 @@ func (s *service) finalHeight(ctx context.Context, height uint64, wait time.Dura
 	head := s.awaitHeightFor(ctx, max(height, 1), wait)
 	switch {
 	case head.Height < height:
-		return 0, refuse(connect.CodeNotFound, "there is no block %d yet; this node's newest is %d", height, head.Height)
+		return 0, s.notYet("there is no block %d yet; this node's newest is %d", height, head.Height)
 	case head.Height == 0:
 		return 0, refuse(connect.CodeUnavailable, "this node has no block yet")
 	case height == 0:

@@ -20,14 +20,14 @@ import (
 )
 
 const (
-	// maxMessageOutcomes bounds the receipts and expiries of one message.
-	maxMessageOutcomes = 4096
+	// These bound the receipts and expiries of one message, when memory is short and when it is not.
+	minMessageOutcomes, maxMessageOutcomes = 64, 4096
 	// pipelineIdleAfter is how long a pipeline may go without a request. It outlasts any transaction.
 	pipelineIdleAfter = 5 * time.Minute
 )
 
-var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions, and a node %d of which half by id alone; wait for some, or ask another node",
-	maxWatchedByCall, maxWatched)
+var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions, and fewer while this node is short of memory; wait for some, or ask another node",
+	maxWatchedByCall)
 
 func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (*harborv1.Progress, error) {
 	wait, err := checkWait(request.WaitMs)
@@ -44,12 +44,15 @@ func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (
 	}
 	var w *watcher
 	if wait > 0 {
-		w = newWatcher()
+		w = newWatcher(ctx)
 		defer s.watchers.drop(w)
 	}
 	progress, err := s.admit(ctx, w, &harborv1.WatchRequest{Transactions: transactions})
 	if err != nil || w == nil {
 		return progress, err
+	}
+	if _, err := w.call.holdAnswer(progress); err != nil {
+		return nil, err
 	}
 	return progress, s.report(ctx, progress, s.collect(ctx, w, wait))
 }
@@ -72,7 +75,7 @@ func (s *service) collect(ctx context.Context, w *watcher, wait time.Duration) (
 }
 
 func (s *service) Watch(ctx context.Context, request *harborv1.WatchRequest, stream *connect.ServerStream[harborv1.Progress]) error {
-	w := newWatcher()
+	w := newWatcher(ctx)
 	defer s.watchers.drop(w)
 	progress, err := s.admit(ctx, w, request)
 	if err != nil {
@@ -87,21 +90,19 @@ func (s *service) Watch(ctx context.Context, request *harborv1.WatchRequest, str
 }
 
 func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harborv1.WatchRequest, harborv1.Progress]) error {
-	w := newWatcher()
+	w := newWatcher(ctx)
 	defer s.watchers.drop(w)
-	var sending sync.Mutex
-	send := func(progress *harborv1.Progress) error {
-		sending.Lock()
-		defer sending.Unlock()
-		return stream.Send(progress)
-	}
 	// Receipts have their own goroutine, so that none waits behind a batch of signatures.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var reporting sync.WaitGroup
 	noMore := make(chan struct{})
-	reporting.Go(func() { cancel(cmp.Or(s.sendNews(ctx, w, send, noMore), io.EOF)) })
-	if err := s.answerRequests(ctx, w, stream.Receive, send); !errors.Is(err, io.EOF) {
+	reporting.Go(func() {
+		cancel(cmp.Or(s.sendNews(ctx, w, stream.Send, noMore), io.EOF))
+		// The client must not have to send again to learn that no more news will come.
+		w.call.stopReading()
+	})
+	if err := s.answerRequests(ctx, w, stream.Receive, stream.Send); !errors.Is(err, io.EOF) {
 		cancel(err)
 	}
 	close(noMore)
@@ -114,7 +115,7 @@ func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harbo
 
 func (s *service) answerRequests(ctx context.Context, w *watcher, receive func() (*harborv1.WatchRequest, error), send func(*harborv1.Progress) error) error {
 	for ctx.Err() == nil {
-		paceOf(ctx).readWithin(pipelineIdleAfter)
+		callOf(ctx).readWithin(pipelineIdleAfter)
 		request, err := receive()
 		if err != nil {
 			return err
@@ -133,7 +134,8 @@ func (s *service) answerRequests(ctx context.Context, w *watcher, receive func()
 // sendNews sends a watcher's outcomes, until noMore has closed and it awaits none.
 func (s *service) sendNews(ctx context.Context, w *watcher, send func(*harborv1.Progress) error, noMore <-chan struct{}) error {
 	for {
-		news, done := s.watchers.take(w, maxMessageOutcomes)
+		// Messages shrink as memory runs short, so that a large block's receipts slow down and do not fail.
+		news, done := s.watchers.take(w, min(max(w.call.memory.Free()/(16*receiptBytes), minMessageOutcomes), maxMessageOutcomes))
 		if len(news) > 0 {
 			progress := new(harborv1.Progress)
 			if err := s.report(ctx, progress, news); err != nil {
@@ -168,14 +170,20 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 			return nil, invalid(fmt.Sprintf("ids[%d]", i), err)
 		}
 	}
+	if err := callOf(ctx).hold(count * admissionBytes); err != nil {
+		return nil, err
+	}
+	defer callOf(ctx).release(count * admissionBytes)
 	var admissions []engine.Admission
-	switch hasRoom := w == nil || s.watchers.hasRoom(w, count, len(named) > 0); {
+	switch hasRoom := w == nil || s.watchers.makeRoom(w, count); {
 	case !hasRoom && len(named) > 0:
 		return nil, refuse(connect.CodeResourceExhausted, "%s", tooManyWatched)
 	case !hasRoom:
 		admissions = slices.Repeat([]engine.Admission{{Err: &engine.Refusal{Code: engine.RefusedPoolFull, Detail: tooManyWatched}}}, count)
 	case len(request.Transactions) > 0:
-		admissions = s.node.Submit(request.Transactions)
+		if err := s.entry.do(ctx, func() error { admissions = s.node.Submit(request.Transactions); return nil }); err != nil {
+			return nil, err
+		}
 	}
 	progress, accepted := answerOf(admissions)
 	if w != nil {
@@ -207,6 +215,8 @@ func (s *service) report(ctx context.Context, progress *harborv1.Progress, news 
 	head, _ := s.node.Head()
 	progress.Height, progress.TimeMs = head.Height, uint64(head.Time)
 	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Compare(a.height, b.height) })
+	c, paid := callOf(ctx), 0
+	defer func() { c.release(paid) }()
 	var block *provenBlock
 	var group *harborv1.Receipts
 	for i, o := range news {
@@ -225,6 +235,11 @@ func (s *service) report(ctx context.Context, progress *harborv1.Progress, news 
 			group = &harborv1.Receipts{Block: block.header}
 			progress.Receipts = append(progress.Receipts, group)
 		}
+		cost := receiptBytes + 2*len(block.results[o.index])
+		if err := c.hold(cost); err != nil {
+			return err
+		}
+		paid += cost
 		result, err := block.prove(o.index)
 		if err != nil {
 			return err

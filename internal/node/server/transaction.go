@@ -21,7 +21,7 @@ func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTrans
 		return nil, err
 	}
 	if wait > 0 {
-		w := newWatcher()
+		w := newWatcher(ctx)
 		defer s.watchers.drop(w)
 		if _, err := s.admit(ctx, w, &harborv1.WatchRequest{Ids: []string{request.Id}}); err != nil {
 			return nil, err

@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"harbor/internal/budget"
 )
 
 const (
@@ -22,6 +24,7 @@ var errAccept = errors.New("cannot accept connections; check the limit on open f
 
 // An arrival is an inbound connection that is not yet a link.
 type arrival struct {
+	conn   *net.TCPConn
 	source netip.Prefix
 	key    tag // from its knock; guarded by Mesh.mu
 	cancel context.CancelFunc
@@ -40,10 +43,11 @@ func listen(address string) (*net.TCPListener, error) {
 }
 
 func (m *Mesh) acceptAll() {
+	room := budget.FileShare(maxArrivals)
 	for m.ctx.Err() == nil {
 		conn, err := m.listener.AcceptTCP()
 		if err == nil {
-			m.arrive(conn)
+			m.arrive(conn, room)
 		} else if m.ctx.Err() == nil {
 			m.log.report("peer not accepted", fmt.Errorf("%w: %w", errAccept, err))
 			pause(m.ctx, acceptPause, nil)
@@ -51,12 +55,15 @@ func (m *Mesh) acceptAll() {
 	}
 }
 
-func (m *Mesh) arrive(conn *net.TCPConn) {
+func (m *Mesh) arrive(conn *net.TCPConn, room int) {
 	ctx, cancel := context.WithCancel(m.ctx)
-	a := &arrival{source: sourceOf(conn.RemoteAddr()), cancel: cancel, done: make(chan struct{})}
+	a := &arrival{conn: conn, source: sourceOf(conn.RemoteAddr()), cancel: cancel, done: make(chan struct{})}
 	m.mu.Lock()
-	if len(m.arrivals) == maxArrivals {
-		m.dismiss(greediest(m.arrivals))
+	if len(m.arrivals) == room {
+		// Its file is closed here and now, since a flood can outrun its goroutine.
+		oldest := greediest(m.arrivals)
+		m.dismiss(oldest)
+		defer func() { _ = oldest.conn.Close() }()
 	}
 	m.arrivals = append(m.arrivals, a)
 	m.mu.Unlock()

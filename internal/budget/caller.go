@@ -1,0 +1,83 @@
+package budget
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Caller is one connection from outside. It holds parts of budgets, and can be cut off to free them.
+type Caller struct {
+	host   netip.Addr
+	cut    func()
+	wasCut atomic.Bool
+	// waitingSince is when the process began to wait for the caller, or nil if it does not.
+	waitingSince atomic.Pointer[time.Time]
+
+	mu           sync.Mutex
+	calls, waits int
+}
+
+// NewCaller describes the connection from an address. cut must end all that it has under way.
+func NewCaller(address string, cut func()) *Caller {
+	c := &Caller{host: hostOf(address), cut: cut}
+	c.count(0, 0)
+	return c
+}
+
+// hostOf counts a whole IPv6 network as one host, since one machine can have all of it.
+func hostOf(address string) netip.Addr {
+	parsed, _ := netip.ParseAddrPort(address)
+	host := parsed.Addr().Unmap()
+	if host.Is6() && !host.IsLoopback() {
+		return netip.PrefixFrom(host, 64).Masked().Addr()
+	}
+	return host
+}
+
+// Serve notes that a call runs, until done. A caller without one is idle.
+func (c *Caller) Serve() (done func()) {
+	c.count(1, 0)
+	return func() { c.count(-1, 0) }
+}
+
+// Await notes that a call waits for the caller to send or take the rest of a message, until done.
+func (c *Caller) Await() (done func()) {
+	c.count(0, 1)
+	return func() { c.count(0, -1) }
+}
+
+// Idle reports whether no call runs.
+func (c *Caller) Idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.calls == 0
+}
+
+// Cut ends the connection. The caller gets nothing more from any budget.
+func (c *Caller) Cut() {
+	c.wasCut.Store(true)
+	c.cut()
+}
+
+func (c *Caller) count(calls, waits int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls, c.waits = c.calls+calls, c.waits+waits
+	switch {
+	case c.calls > 0 && c.waits == 0:
+		c.waitingSince.Store(nil)
+	// Only a message that is complete starts the clock again.
+	case waits < 0 || c.waitingSince.Load() == nil:
+		c.waitingSince.Store(new(time.Now()))
+	}
+}
+
+// waited returns for how long the caller has been idle, or has completed no message that is under way.
+func (c *Caller) waited(now time.Time) time.Duration {
+	if since := c.waitingSince.Load(); since != nil {
+		return now.Sub(*since)
+	}
+	return 0
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"harbor/internal/budget"
+)
+
+// holdAnswer pays for a message until its caller has taken it.
+func (c *call) holdAnswer(message any) (cost int, _ error) {
+	copies := answerCopies
+	if c.json {
+		copies = jsonAnswerCopies
+	}
+	// The largest block must stay readable, also as JSON.
+	cost = min(copies*proto.Size(message.(proto.Message)), memoryBudget/2)
+	return cost, c.hold(cost)
+}
+
+// meter is an interceptor that makes every answer pay for its memory, and cuts off a stream whose
+// client does not take a message.
+type meter struct{}
+
+func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err == nil {
+			_, err = callOf(ctx).holdAnswer(response.Any())
+		}
+		if err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
+}
+
+func (meter) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (meter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		c := callOf(ctx)
+		c.rest()
+		// The end of the stream is a message too.
+		defer c.writeWithin(slowAfter)
+		return next(ctx, &meteredStream{StreamingHandlerConn: stream, call: c})
+	}
+}
+
+// A meteredStream may be sent to by several goroutines.
+type meteredStream struct {
+	connect.StreamingHandlerConn
+	call    *call
+	sending sync.Mutex
+}
+
+// Receive calls Connect only once a whole message is here. Connect would wait with a buffer from its
+// pool in hand, which may be the largest that any earlier request needed.
+func (s *meteredStream) Receive(message any) error {
+	if s.call.requests != nil {
+		if err := s.call.requests.next(); err != nil {
+			return err
+		}
+	}
+	return s.StreamingHandlerConn.Receive(message)
+}
+
+func (s *meteredStream) Send(message any) error {
+	cost, err := s.call.holdAnswer(message)
+	if err != nil {
+		return err
+	}
+	defer s.call.release(cost)
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	s.call.writeWithin(slowAfter)
+	defer s.call.rest()
+	return s.StreamingHandlerConn.Send(message)
+}
+
+// An awaitingWriter lets the budgets know for how long a caller has not taken its answer.
+type awaitingWriter struct {
+	http.ResponseWriter
+	caller *budget.Caller
+}
+
+func (w awaitingWriter) Write(data []byte) (int, error) {
+	defer w.caller.Await()()
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush fails only if the client has gone, and the next write reports that.
+func (w awaitingWriter) Flush() {
+	defer w.caller.Await()()
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+}

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbor/internal/budget"
+)
+
+// memoryBudget is all the memory that callers together can make a node hold. The collector adds half
+// again, which leaves a node room for its own work under 300 MiB.
+const memoryBudget = 96 << 20
+
+// What things cost in that budget. Each figure is above what was measured.
+const (
+	// connectionBytes and callBytes are buffers and the stacks of goroutines.
+	connectionBytes = 48 << 10
+	callBytes       = 48 << 10
+	headerBytes     = 160
+	// requestCopies is how often a request's bytes are held: as read, twice in Connect's buffer, and decoded.
+	requestCopies = 4
+	// An answer is held as a message and encoded. JSON is longer, and grows by doubling.
+	answerCopies, jsonAnswerCopies = 2, 5
+	// admissionBytes is a parsed transaction with its answer, and watchedBytes an id that is awaited.
+	admissionBytes = 768
+	watchedBytes   = 256
+	// A decoded event, and a result with its proof, take so much beside their own bytes.
+	eventBytes, receiptBytes = 512, 1024
+)
+
+// slowAfter is how long a client may take to send a request, or to take one message.
+const slowAfter = 20 * time.Second
+
+// errNoMemory is a function since Connect adds to the errors that it is given.
+func errNoMemory() error {
+	return refuse(connect.CodeResourceExhausted,
+		"this node's %d MiB for calls are in use, and this caller holds the most; finish some calls, or ask another node", memoryBudget>>20)
+}
+
+// A call is one request's hold on the node: its memory, its place in queues, and its deadlines.
+type call struct {
+	caller  *budget.Caller
+	memory  *budget.Budget
+	held    atomic.Int64
+	json    bool
+	control *http.ResponseController
+	// requests is nil unless the call is a stream of them.
+	requests *requestStream
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// hold takes bytes from the budget, until release or the call's end.
+func (c *call) hold(bytes int) error {
+	if !c.memory.Take(c.caller, bytes) {
+		return errNoMemory()
+	}
+	c.held.Add(int64(bytes))
+	return nil
+}
+
+func (c *call) release(bytes int) {
+	c.held.Add(-int64(bytes))
+	c.memory.Give(c.caller, bytes)
+}
+
+func (c *call) end() { c.release(int(c.held.Load())) }
+
+// Setting a deadline fails only if the client has gone, and the next read or write reports that.
+
+func (c *call) readWithin(limit time.Duration) { _ = c.control.SetReadDeadline(time.Now().Add(limit)) }
+
+func (c *call) stopReading() { c.readWithin(-time.Second) }
+
+func (c *call) writeWithin(limit time.Duration) {
+	_ = c.control.SetWriteDeadline(time.Now().Add(limit))
+}
+
+// rest lets a stream stay quiet for as long as it has nothing to send.
+func (c *call) rest() { _ = c.control.SetWriteDeadline(time.Time{}) }
+
+// workers run calls' jobs, in turns that are fair among callers.
+type workers struct{ *budget.Queue }
+
+func newWorkers(count int) workers { return workers{budget.NewQueue(count)} }
+
+// do runs work in the call's turn, unless the caller has gone by then.
+func (w workers) do(ctx context.Context, work func() error) error {
+	return w.Do(ctx, callOf(ctx).caller, work)
+}

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"harbor/api"
+)
+
+// maxRequestValues is a full batch and a request's few other fields. The codecs count before they
+// decode, since 2 MiB can hold a million empty transactions, which would take 40 MiB as a message.
+const maxRequestValues = api.MaxBatch + 16
+
+var errTooManyValues = fmt.Errorf("the request has more transactions, ids or fields than the limit of %d", api.MaxBatch)
+
+// protoCodec does not append to a buffer from Connect's pool, as Connect's own does: a small answer
+// that is never read would then keep a large buffer.
+type protoCodec struct{}
+
+func (protoCodec) Name() string { return "proto" }
+
+func (protoCodec) Marshal(value any) ([]byte, error) { return proto.Marshal(value.(proto.Message)) }
+
+func (protoCodec) Unmarshal(encoded []byte, value any) error {
+	message := value.(proto.Message)
+	if err := checkFields(encoded, message.ProtoReflect().Descriptor().Fields()); err != nil {
+		return err
+	}
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
+}
+
+// checkFields also refuses groups, which proto3 lacks, and which nest deep enough to cost megabytes of stack.
+func checkFields(encoded []byte, known protoreflect.FieldDescriptors) error {
+	for count := 1; len(encoded) > 0; count++ {
+		number, kind, tagSize := protowire.ConsumeTag(encoded)
+		switch {
+		case tagSize < 0:
+			return protowire.ParseError(tagSize)
+		case kind == protowire.StartGroupType:
+			return errors.New("the request holds a group, which proto3 does not have")
+		case count > maxRequestValues:
+			return errTooManyValues
+		}
+		size := protowire.ConsumeFieldValue(number, kind, encoded[tagSize:])
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if field := known.ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
+			inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
+			if err := checkFields(inner, field.Message().Fields()); err != nil {
+				return err
+			}
+		}
+		encoded = encoded[tagSize+size:]
+	}
+	return nil
+}
+
+// jsonCodec differs from Connect's own for the sake of people with curl: fields have the schema's
+// names, zeros are shown, and a misspelt field is refused rather than ignored.
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(value any) ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(value.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(text []byte, value any) error {
+	switch {
+	case len(text) == 0:
+		return nil
+	case countValues(text) > maxRequestValues:
+		return errTooManyValues
+	}
+	return protojson.Unmarshal(text, value.(proto.Message))
+}
+
+// countValues counts the innermost values of JSON, by the commas outside its strings.
+func countValues(text []byte) int {
+	count, quoted := 1, false
+	for i := 0; i < len(text); i++ {
+		switch {
+		case text[i] == '\\':
+			i++
+		case text[i] == '"':
+			quoted = !quoted
+		case text[i] == ',' && !quoted:
+			count++
+		}
+	}
+	return count
+}
