@@ -113,10 +113,12 @@ func (c claim) exceeds(other claim) bool {
 func (b *Budget) chooseLoser(taker *Caller, amount int) (loser *Caller) {
 	now := time.Now()
 	own, greatest := b.claimOn(taker, now), claim{}
+	// Otherwise a crowd that connects afresh each second would shut out every newcomer.
+	modest := own.holds <= b.limit/64
 	for c := range b.callers {
 		other := b.claimOn(c, now)
 		holdsMore := other.hostHolds > own.hostHolds+amount || c.host == taker.host && other.holds > own.holds+amount
-		wastes := other.stalled == 1 && other.hostHolds >= own.hostHolds
+		wastes := other.hostHolds >= own.hostHolds && (other.stalled == 1 || modest && c.Idle())
 		if c != taker && (holdsMore || wastes) && (loser == nil || other.exceeds(greatest)) {
 			loser, greatest = c, other
 		}

@@ -1,10 +1,8 @@
 package server_test
 
 import (
-	"context"
 	"encoding/binary"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
@@ -137,43 +135,41 @@ func TestStatusWaitsForTheBlock(t *testing.T) {
 	require.JSONEq(t, `{"to":"`+bob.String()+`","amount":25}`, response.Transaction.Operations[0].ArgumentsJson)
 }
 
-func TestWatchedIDsAreBoundedAndMadeUpOnesCrowdOutNoTransaction(t *testing.T) {
+func TestWatchedIDsAreBoundedAndMadeUpOnesCrowdOutNoOtherCaller(t *testing.T) {
 	s := serve(t, "quill")
-	fill := func(ctx context.Context, tag byte) *connect.BidiStreamForClientSimple[harborv1.WatchRequest, harborv1.Progress] {
-		stream, err := s.Pipeline(ctx)
-		require.NoError(t, err)
-		for batch := range 64 {
+	type pipeline = connect.BidiStreamForClientSimple[harborv1.WatchRequest, harborv1.Progress]
+	fill := func(from harborv1.LedgerServiceClient, tag byte) (*pipeline, error) {
+		stream, err := from.Pipeline(t.Context())
+		for batch := 0; batch < 64 && err == nil; batch++ {
 			request := new(harborv1.WatchRequest)
 			for i := range api.MaxBatch {
 				id := chain.TxID{0: 0xee, 31: tag}
 				binary.BigEndian.PutUint32(id[8:], uint32(batch*api.MaxBatch+i))
 				request.Ids = append(request.Ids, id.String())
 			}
-			require.NoError(t, stream.Send(request))
-			require.NoError(t, errorOf(stream.Receive()))
+			// Receive tells why a stream has ended.
+			_ = stream.Send(request)
+			_, err = stream.Receive()
 		}
-		return stream
+		return stream, err
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	full, tx := fill(ctx, 0), s.payment(bob, 1, 0)
+	full, err := fill(s, 0)
+	require.NoError(t, err)
+	tx := s.payment(bob, 1, 0)
 	require.NoError(t, full.Send(&harborv1.WatchRequest{Transactions: [][]byte{tx.Raw}}))
 	progress, err := full.Receive()
 	require.NoError(t, err)
 	require.Equal(t, api.RefusedPoolFull, progress.Refusals[0].Code)
 	require.False(t, s.node.Pending(tx.ID))
 
-	streams := append([]*connect.BidiStreamForClientSimple[harborv1.WatchRequest, harborv1.Progress]{full}, fill(ctx, 1))
-	watch := func() error {
-		return errorOf(s.GetTransaction(t.Context(), &harborv1.GetTransactionRequest{Id: tx.ID.String(), WaitMs: 1}))
+	for tag := byte(1); err == nil; tag++ {
+		require.Less(t, tag, byte(8))
+		_, err = fill(s, tag)
 	}
-	requireRefusal(t, watch(), connect.CodeResourceExhausted, "half by id alone")
-	progress, err = s.Submit(t.Context(), &harborv1.SubmitRequest{Transactions: [][]byte{tx.Raw}, WaitMs: 1})
+	requireRefusal(t, err, connect.CodeResourceExhausted, "ask another node")
+	other := api.Dial(api.NewHTTPClient(), s.url)
+	require.NoError(t, errorOf(fill(other, 9)))
+	progress, err = other.Submit(t.Context(), &harborv1.SubmitRequest{Transactions: [][]byte{tx.Raw}, WaitMs: 1})
 	require.NoError(t, err)
 	require.Len(t, progress.Accepted, 1)
-	cancel()
-	for stream := range slices.Values(streams) {
-		_, _ = stream.CloseRequest(), stream.CloseResponse()
-	}
-	require.Eventually(t, func() bool { return watch() == nil }, 20*time.Second, 10*time.Millisecond)
 }

@@ -21,6 +21,7 @@ type forger struct {
 	isStream bool
 	change   func(proto.Message)
 	held     []byte
+	finished bool
 }
 
 const envelopeBytes = 5
@@ -44,6 +45,10 @@ func (f *forger) Flush() {
 }
 
 func (f *forger) finish() {
+	if f.finished {
+		return
+	}
+	f.finished = !f.isStream
 	out := f.held
 	switch {
 	case !f.isStream && f.Header().Get("Content-Type") == "application/proto":
