@@ -32,7 +32,7 @@ func (l lab) root() *cobra.Command {
   harbor-lab fault kill --validator v2
   harbor-lab audit --history run.history`,
 	}
-	root.AddCommand(l.loadCommand(), l.reportCommand(), l.faultCommand(), l.burstCommand(), l.auditCommand(), l.scenarioCommand(), l.simCommand(), l.layoutCommand(), l.usageCommand())
+	root.AddCommand(l.loadCommand(), l.reportCommand(), l.faultCommand(), l.burstCommand(), l.auditCommand(), l.scenarioCommand(), l.simCommand(), l.witnessCommand(), l.layoutCommand(), l.usageCommand())
 	return root
 }
 

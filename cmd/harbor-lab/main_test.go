@@ -69,6 +69,12 @@ func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 		"scenario mayhem":                   "choose from update-storm",
 		"scenario chaos --validators 3":     "--validators 4 or more",
 		"layout --hosts a --seed 1 --genesis 1 --index 1": "there is no validator 1",
+		"sim exam --phases storm":                         "there is no phase",
+		"sim exam --adversary pirate":                     "late-leader",
+		"sim exam --validators 4":                         "--validators is from 15",
+		"sim exam --block-interval 0s":                    "block_interval",
+		"witness --validators 3":                          "4 or more",
+		"witness check " + h.Path("junk"):                 "junk",
 		"usage --duration 0s":                             "above zero",
 	} {
 		refused(t, h, line, cause)

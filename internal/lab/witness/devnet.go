@@ -1,4 +1,4 @@
-package main
+package witness
 
 import (
 	"context"
@@ -35,19 +35,12 @@ func complete(command *exec.Cmd) error {
 	return nil
 }
 
-func startDevnet(ctx context.Context, o options) (devnet, error) {
-	d := devnet{bin: o.bin, home: filepath.Join(o.out, "home")}
+func startDevnet(ctx context.Context, o Options) (devnet, error) {
+	d := devnet{bin: o.Programs, home: filepath.Join(o.Folder, "home")}
 	if _, err := os.Stat(d.home); err == nil {
-		return d, fmt.Errorf("%s is left from another run; choose another -out", d.home)
+		return d, fmt.Errorf("%s is left from another run; choose another --out", d.home)
 	}
-	if d.bin == "" {
-		d.bin = filepath.Join(o.out, "bin")
-		build := exec.CommandContext(ctx, "go", "build", "-o", d.bin+"/", "harbor/cmd/harbor", "harbor/cmd/harbor-lab")
-		if err := complete(build); err != nil {
-			return d, err
-		}
-	}
-	up := []string{"devnet", "up", "--detach", "--standby", "1", "--validators", fmt.Sprint(o.validators)}
+	up := []string{"devnet", "up", "--detach", "--standby", "1", "--validators", fmt.Sprint(o.Validators)}
 	for _, setting := range devnetSettings {
 		up = append(up, "--set", setting)
 	}
@@ -55,7 +48,7 @@ func startDevnet(ctx context.Context, o options) (devnet, error) {
 }
 
 // breakDevnet records a devnet of its own, under load and through a schedule of faults.
-func breakDevnet(ctx context.Context, o options, out *record.Writer) (err error) {
+func breakDevnet(ctx context.Context, o Options, out *record.Writer) (err error) {
 	d, err := startDevnet(ctx, o)
 	if err != nil {
 		return err
@@ -72,16 +65,16 @@ func breakDevnet(ctx context.Context, o options, out *record.Writer) (err error)
 	var background sync.WaitGroup
 	var loadErr error
 	background.Go(func() { clients.Run(running) })
-	if o.rate > 0 {
+	if o.Rate > 0 {
 		background.Go(func() {
-			load := d.command(running, "harbor-lab", "load", "--duration", (o.duration + time.Hour).String(),
-				"--rate", fmt.Sprint(o.rate), "--lifetime", "20s")
+			load := d.command(running, "harbor-lab", "load", "--duration", (o.Duration + time.Hour).String(),
+				"--rate", fmt.Sprint(o.Rate), "--lifetime", "20s")
 			if err := complete(load); running.Err() == nil {
 				loadErr = errors.Join(errors.New("the background load ended early"), err)
 			}
 		})
 	}
-	err = newSaboteur(d, o, clients, out).run(ctx, o.duration)
+	err = newSaboteur(d, o, clients, out).run(ctx, o.Duration, o.Short)
 	stop()
 	background.Wait()
 	if err = errors.Join(err, loadErr); err == nil {

@@ -1,4 +1,4 @@
-package main
+package witness
 
 import (
 	"context"
@@ -24,20 +24,30 @@ type saboteur struct {
 	validators []string
 	began      time.Time
 	offended   bool
+	progress   func(format string, arguments ...any)
 	err        error
 }
 
-func newSaboteur(d devnet, o options, clients *crowd.Crowd, out *record.Writer) *saboteur {
-	s := &saboteur{devnet: d, clients: clients, out: out, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now()}
-	for i := range o.validators + 1 {
+func newSaboteur(d devnet, o Options, clients *crowd.Crowd, out *record.Writer) *saboteur {
+	s := &saboteur{devnet: d, clients: clients, out: out, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), progress: o.Progress}
+	for i := range o.Validators + 1 {
 		s.validators = append(s.validators, fmt.Sprint("v", i))
 	}
 	return s
 }
 
-// run deals every fault once in a random order, and again while duration lasts.
-func (s *saboteur) run(ctx context.Context, duration time.Duration) error {
+// deck returns the faults. The short one still has a halt, a fork's chance, a loss of data and a slash.
+func (s *saboteur) deck(short bool) []func(context.Context) {
 	deck := []func(context.Context){
+		func(ctx context.Context) { s.outage(ctx, "relay-stop", "relay-start", trustPeriod) },
+		func(ctx context.Context) { s.partition(ctx, len(s.validators)/2) },
+		func(ctx context.Context) { s.loseData(ctx, "wipe") },
+		s.powerCuts, s.doubleSign,
+	}
+	if short {
+		return deck
+	}
+	return append(deck,
 		func(ctx context.Context) {
 			s.outage(ctx, "kill", "restart", 4*time.Second, "--validator", s.anyValidator())
 		},
@@ -46,17 +56,19 @@ func (s *saboteur) run(ctx context.Context, duration time.Duration) error {
 		},
 		func(ctx context.Context) { s.outage(ctx, "pause", "resume", 4*time.Second) },
 		func(ctx context.Context) { s.outage(ctx, "kill", "restart", trustPeriod, "--ledger", "provider") },
-		func(ctx context.Context) { s.outage(ctx, "relay-stop", "relay-start", trustPeriod) },
 		// Long enough for one consumer to hold withdrawals whose period has passed.
 		func(ctx context.Context) {
 			s.outage(ctx, "relay-stop", "relay-start", 2*trustPeriod, "--ledger", devnetLedgers[1+s.rng.IntN(3)])
 		},
 		func(ctx context.Context) { s.partition(ctx, 1) },
-		func(ctx context.Context) { s.partition(ctx, len(s.validators)/2) },
-		func(ctx context.Context) { s.loseData(ctx, "wipe") },
 		func(ctx context.Context) { s.loseData(ctx, "rollback") },
-		s.powerCuts, s.doubleSign, s.stopAndStart,
-	}
+		s.stopAndStart,
+	)
+}
+
+// run deals every fault once in a random order, and again while duration lasts.
+func (s *saboteur) run(ctx context.Context, duration time.Duration, short bool) error {
+	deck := s.deck(short)
 	for dealt := 0; s.err == nil && (time.Since(s.began) < duration || duration == 0 && dealt < len(deck)); dealt++ {
 		if dealt%len(deck) == 0 {
 			s.rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
@@ -87,7 +99,7 @@ func (s *saboteur) try(ctx context.Context, program string, arguments ...string)
 		return s.err
 	}
 	text := strings.Join(arguments, " ")
-	fmt.Printf("%5.0fs  %s\n", time.Since(s.began).Seconds(), text)
+	s.progress("%5.0fs  %s", time.Since(s.began).Seconds(), text)
 	s.out.Note(record.Note{Kind: record.NoteFault, Text: text})
 	return complete(s.devnet.command(ctx, program, arguments...))
 }

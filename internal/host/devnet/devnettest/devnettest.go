@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +17,14 @@ import (
 	"harbor/internal/host/home"
 )
 
-// Build compiles main packages into a folder, each under its own name.
+// Build compiles main packages into a folder, each under its own name. A test under the race detector
+// gets programs that are too.
 func Build(folder string, packages ...string) error {
-	if output, err := exec.Command("go", append([]string{"build", "-o", folder}, packages...)...).CombinedOutput(); err != nil {
+	arguments := []string{"build", "-o", folder}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		arguments = append(arguments, "-race")
+	}
+	if output, err := exec.Command("go", append(arguments, packages...)...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil

@@ -1,0 +1,22 @@
+package witness
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A second opinion is worth nothing if it calls the code that it judges.
+func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
+	require.NoError(t, err)
+	var shared []string
+	for path := range strings.FieldsSeq(string(output)) {
+		if strings.HasPrefix(path, "harbor/") && !strings.HasPrefix(path, "harbor/internal/lab/witness") {
+			shared = append(shared, path)
+		}
+	}
+	require.ElementsMatch(t, []string{"harbor/chain", "harbor/codec"}, shared)
+}
