@@ -7,7 +7,7 @@ import (
 
 // A content is one file's bytes, and the changes to them that a crash can still undo.
 type content struct {
-	data      []byte
+	data      pages
 	unflushed []change
 	// stored is what the disk held at the last flush, if a failed one has left it unlike the cache.
 	stored *content
@@ -23,28 +23,21 @@ type change struct {
 }
 
 func (c *content) change(offset int64, data []byte) {
-	size := int64(len(c.data))
-	end := size
-	if data != nil {
-		end = min(offset+int64(len(data)), size)
+	replaced := int64(len(data))
+	if data == nil {
+		replaced = c.data.size
 	}
 	c.unflushed = append(c.unflushed, change{
-		offset: offset, data: slices.Clone(data),
-		oldSize: size, oldData: slices.Clone(c.data[min(offset, end):end]),
+		offset: offset, data: slices.Clone(data), oldSize: c.data.size, oldData: c.data.read(offset, replaced),
 	})
 	c.apply(offset, data)
 }
 
 func (c *content) apply(offset int64, data []byte) {
-	if end := offset + int64(len(data)); data == nil || end > int64(len(c.data)) {
-		c.resize(end)
+	if end := offset + int64(len(data)); data == nil || end > c.data.size {
+		c.data.resize(end)
 	}
-	copy(c.data[offset:], data)
-}
-
-func (c *content) resize(size int64) {
-	kept := min(size, int64(len(c.data)))
-	c.data = append(c.data[:kept], make([]byte, size-kept)...)
+	c.data.write(offset, data)
 }
 
 func (c *content) flush() {
@@ -59,9 +52,9 @@ func (c *content) flush() {
 // failFlush is Linux's: the disk gets no more than a crash would leave, the file keeps its size and
 // reads as before, and no later flush tries those changes again.
 func (c *content) failFlush(rng *rand.Rand) {
-	cached := slices.Clone(c.data)
+	cached := c.data.clone()
 	c.crash(rng)
-	c.resize(int64(len(cached)))
+	c.data.resize(cached.size)
 	c.data, c.stored = cached, &content{data: c.data}
 }
 
@@ -81,8 +74,8 @@ func (c *content) dropCache() {
 func (c *content) crash(rng *rand.Rand) {
 	c.dropCache()
 	for _, undone := range slices.Backward(c.unflushed) {
-		c.resize(undone.oldSize)
-		copy(c.data[min(undone.offset, undone.oldSize):], undone.oldData)
+		c.data.resize(undone.oldSize)
+		c.data.write(undone.offset, undone.oldData)
 	}
 	const kept, dropped, cutShort, holed, fates = 0, 1, 2, 3, 4
 	for _, redone := range c.unflushed {
@@ -106,7 +99,7 @@ func (c *content) crash(rng *rand.Rand) {
 // spoil zeroes a part of a write, except for the bytes that the disk holds already. Every log relies
 // on that, since each append writes the file's last page again.
 func (c *content) spoil(offset int64, part []byte) {
-	held := c.data[min(offset, int64(len(c.data))):]
+	held := c.data.read(offset, int64(len(part)))
 	for i := range part {
 		if i >= len(held) || held[i] != part[i] {
 			part[i] = 0

@@ -1,7 +1,7 @@
 package memdisk
 
 import (
-	"bytes"
+	"io"
 	"io/fs"
 	"syscall"
 )
@@ -38,11 +38,14 @@ func (f *file) change(do func() error) error {
 }
 
 func (f *file) ReadAt(into []byte, offset int64) (read int, err error) {
-	err = f.use(func() (err error) {
-		if len(into) > 0 {
-			read, err = bytes.NewReader(f.content.data).ReadAt(into, offset)
+	err = f.use(func() error {
+		if offset < 0 {
+			return fs.ErrInvalid
 		}
-		return err
+		if read = len(f.content.data.readAt(into, offset)); read < len(into) {
+			return io.EOF
+		}
+		return nil
 	})
 	return read, err
 }
@@ -60,7 +63,7 @@ func (f *file) WriteAt(data []byte, offset int64) (written int, err error) {
 
 func (f *file) Size() (size int64, err error) {
 	err = f.use(func() error {
-		size = int64(len(f.content.data))
+		size = f.content.data.size
 		return nil
 	})
 	return size, err

@@ -97,7 +97,7 @@ func (d *Disk) Clone() *Disk {
 	defer d.mutex.Unlock()
 	clone := New()
 	for name, c := range d.files {
-		clone.files[name] = &content{data: slices.Clone(c.data)}
+		clone.files[name] = &content{data: c.data.clone()}
 	}
 	return clone
 }
@@ -106,13 +106,14 @@ func (d *Disk) Clone() *Disk {
 func (d *Disk) Damage(rng *rand.Rand) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	names := slices.DeleteFunc(d.names(), func(name string) bool { return len(d.files[name].data) == 0 })
+	names := slices.DeleteFunc(d.names(), func(name string) bool { return d.files[name].data.size == 0 })
 	if len(names) == 0 {
 		return ""
 	}
 	name := names[rng.IntN(len(names))]
-	data := d.files[name].data
-	data[rng.IntN(len(data))] ^= byte(1 + rng.IntN(255))
+	data := &d.files[name].data
+	offset := int64(rng.IntN(int(data.size)))
+	data.write(offset, []byte{data.read(offset, 1)[0] ^ byte(1+rng.IntN(255))})
 	return name
 }
 
@@ -162,7 +163,7 @@ func (d *Disk) names() []string { return slices.Sorted(maps.Keys(d.files)) }
 
 func (d *Disk) used() (bytes int64) {
 	for _, c := range d.files {
-		bytes += int64(len(c.data))
+		bytes += c.data.size
 	}
 	return bytes
 }
@@ -172,7 +173,7 @@ func (d *Disk) fit(c *content, data []byte, offset int64) ([]byte, error) {
 	if d.capacity == never {
 		return data, nil
 	}
-	room := max(d.capacity-d.used(), 0) + int64(len(c.data)) - offset
+	room := max(d.capacity-d.used(), 0) + c.data.size - offset
 	if room < int64(len(data)) {
 		return data[:max(room, 0)], syscall.ENOSPC
 	}
