@@ -23,6 +23,7 @@ var allFaults = []fault{
 	{"partition", func(w *world) any { return w.partition(true) }},
 	{"one-way partition", func(w *world) any { return w.partition(false) }},
 	{"pause", (*world).pause},
+	{"slow background jobs", (*world).slowJobs},
 	{"clock step", (*world).stepClock},
 	{"relay cut", (*world).cutRelay},
 	{"rogue relay", (*world).relayRoguishly},
@@ -162,6 +163,16 @@ func (w *world) pause() any {
 			p.pause()
 			w.later(p.resume)
 		}
+	}
+	return hit
+}
+
+// slowJobs lets the loop run on while its jobs end late and in any order.
+func (w *world) slowJobs() any {
+	hit := w.victims()
+	for _, n := range hit {
+		n.slowJobs++
+		w.after(min(w.upTo(20*time.Second), w.calmAt-w.now), func() { n.slowJobs-- })
 	}
 	return hit
 }

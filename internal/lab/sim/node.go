@@ -38,6 +38,8 @@ type node struct {
 	// heldUntil is when power returns, if it has failed everywhere.
 	heldUntil time.Duration
 	backups   []*memdisk.Disk
+	// slowJobs counts the faults that hold up its background jobs.
+	slowJobs int
 	// recoversAt is the block that it must flush to make up for its last loss of data.
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
@@ -226,7 +228,12 @@ func (p *process) inBackground(work, done func()) {
 		p.afterWork(func() { p.runAtCost(work, func() { p.call(done) }) })
 		return
 	}
-	w.after(w.upTo(pick(w.rng, 20*time.Millisecond, 2*time.Second)), func() {
+	// A block may need several jobs in turn, so slow ones are the exception unless a fault makes them the rule.
+	longest := 20 * time.Millisecond
+	if p.slowJobs > 0 && w.chance(0.5) || w.now < w.calmAt && w.chance(0.03) {
+		longest = 2 * time.Second
+	}
+	w.after(w.upTo(longest), func() {
 		p.call(func() {
 			work()
 			w.after(w.upTo(10*time.Millisecond), func() { p.call(done) })
