@@ -36,3 +36,6 @@ const (
 	RefusedHalted     = "halted"
 	RefusedCatchingUp = "catching_up"
 )
+
+// RefusedAfter is the code of refusal for a transaction whose predecessor failed or expired.
+const RefusedAfter = "after_failed"

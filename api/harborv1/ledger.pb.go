@@ -509,7 +509,10 @@ type WatchRequest struct {
 	// Signed transactions in the canonical encoding.
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// Transactions that were handed in before, or elsewhere.
-	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	Ids []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Asks for a sign of life: while the stream awaits an outcome, the node sends a message whenever
+	// it has sent none for this long. The least is 100. With 0, the stream's last value stays.
+	HeartbeatMs   uint32 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +561,13 @@ func (x *WatchRequest) GetIds() []string {
 	return nil
 }
 
+func (x *WatchRequest) GetHeartbeatMs() uint32 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
 // News of transactions. Only receipts prove anything.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -573,8 +583,14 @@ type Progress struct {
 	// Ids that are past their expiry, when this node lacks blocks that could hold them.
 	Unknown []string `protobuf:"bytes,6,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// Of the node's newest final block.
-	Height        uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
-	TimeMs        uint64 `protobuf:"varint,8,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
+	TimeMs uint64 `protobuf:"varint,8,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The node is behind or cut off, so what it holds may not reach a leader. A stream gets a message
+	// as soon as this changes.
+	CatchingUp bool `protobuf:"varint,9,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// Ids that this call handed in, and that have left the node's pool unsaved. The call awaits them
+	// no longer. Hand one in again to learn why.
+	Dropped       []string `protobuf:"bytes,10,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +681,20 @@ func (x *Progress) GetTimeMs() uint64 {
 	return 0
 }
 
+func (x *Progress) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *Progress) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
 // Why a node did not take a transaction.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -673,7 +703,7 @@ type Refusal struct {
 	// Empty if the transaction could not be read.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// malformed, bad_signature, wrong_ledger, expired, expiry_too_far, unknown_sender, fee_too_low,
-	// invalid_operation, pool_full, halted or catching_up.
+	// invalid_operation, after_failed, pool_full, halted or catching_up.
 	Code          string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
 	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3144,10 +3174,11 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12)\n" +
-	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"D\n" +
+	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"g\n" +
 	"\fWatchRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"\x95\x02\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12!\n" +
+	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\"\xd0\x02\n" +
 	"\bProgress\x12'\n" +
 	"\x0fanswers_request\x18\x01 \x01(\bR\x0eanswersRequest\x12\x1a\n" +
 	"\baccepted\x18\x02 \x03(\tR\baccepted\x12.\n" +
@@ -3156,7 +3187,11 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\aexpired\x18\x05 \x03(\tR\aexpired\x12\x18\n" +
 	"\aunknown\x18\x06 \x03(\tR\aunknown\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12\x17\n" +
-	"\atime_ms\x18\b \x01(\x04R\x06timeMs\"[\n" +
+	"\atime_ms\x18\b \x01(\x04R\x06timeMs\x12\x1f\n" +
+	"\vcatching_up\x18\t \x01(\bR\n" +
+	"catchingUp\x12\x18\n" +
+	"\adropped\x18\n" +
+	" \x03(\tR\adropped\"[\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +

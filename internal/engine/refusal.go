@@ -29,6 +29,7 @@ const (
 	RefusedUnknownSender = "unknown_sender"
 	RefusedFee           = "fee_too_low"
 	RefusedOperation     = "invalid_operation"
+	RefusedAfter         = "after_failed"
 	RefusedPoolFull      = "pool_full"
 	RefusedHalted        = "halted"
 	RefusedCatchingUp    = "catching_up"

@@ -37,6 +37,8 @@ func (s service) Status() (status engine.Status) {
 	return status
 }
 
+func (s service) Changed() <-chan struct{} { return s.head.next() }
+
 func (s service) Submit(raw [][]byte) []engine.Admission {
 	batch := engine.ParseBatch(s.config.Genesis.Network, raw)
 	s.verifying.Lock()

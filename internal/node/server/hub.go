@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor/api"
 	"harbor/chain"
@@ -16,12 +17,15 @@ import (
 // maxWatchedByCall is the most ids that one call may await.
 const maxWatchedByCall = 65_536
 
+// statusDropped ends the wait of a call whose transaction has left the pool unsaved.
+const statusDropped = "dropped"
+
 // An outcome is the end of the wait for one transaction. A saved one has a height.
 type outcome struct {
 	id     chain.TxID
 	height uint64
 	index  uint32
-	// status is api.StatusExpired or api.StatusUnknown if there is no height.
+	// status is api.StatusExpired, api.StatusUnknown or statusDropped if there is no height.
 	status string
 }
 
@@ -33,6 +37,8 @@ type hub struct {
 	lookups workers
 	// emptied lets that goroutine end without waiting for a block.
 	emptied sleep.Bell
+	// currentUntil holds the node's Changed channel from when it was last found caught up.
+	currentUntil atomic.Value
 
 	mu       sync.Mutex
 	watching map[chain.TxID][]*watcher
@@ -43,7 +49,8 @@ type hub struct {
 
 // A watcher is one call's ids. The hub's lock guards its fields.
 type watcher struct {
-	ids  map[chain.TxID]struct{}
+	// ids is true for a transaction that the call handed in, and false for one that it only named.
+	ids  map[chain.TxID]bool
 	news []outcome
 	wake sleep.Bell
 	// call has paid for room, which is the most ids and news that there have been, and coming of them are
@@ -57,7 +64,7 @@ func newHub(node Node) *hub {
 }
 
 func newWatcher(ctx context.Context) *watcher {
-	return &watcher{ids: map[chain.TxID]struct{}{}, wake: sleep.NewBell(), call: callOf(ctx)}
+	return &watcher{ids: map[chain.TxID]bool{}, wake: sleep.NewBell(), call: callOf(ctx)}
 }
 
 // makeRoom reports whether w may watch so many more ids, and pays for them.
@@ -91,11 +98,13 @@ func (h *hub) shrink(w *watcher) {
 }
 
 // watch adds ids. They are in the hub before the store is searched, so no block falls in between.
-func (h *hub) watch(ctx context.Context, w *watcher, ids []chain.TxID) error {
+func (h *hub) watch(ctx context.Context, w *watcher, accepted, named []chain.TxID) error {
+	ids := slices.Concat(accepted, named)
 	h.mu.Lock()
-	for _, id := range ids {
-		if _, watched := w.ids[id]; !watched {
-			w.ids[id], h.watching[id] = struct{}{}, append(h.watching[id], w)
+	for i, id := range ids {
+		handedIn, watched := w.ids[id]
+		if w.ids[id] = handedIn || i < len(accepted); !watched {
+			h.watching[id] = append(h.watching[id], w)
 		}
 	}
 	w.coming, h.peak = 0, max(h.peak, len(h.watching))
@@ -139,21 +148,45 @@ func locate(node Node, id chain.TxID) (_ outcome, final bool) {
 	return outcome{id: id, status: api.StatusUnknown}, true
 }
 
-func (h *hub) search(id chain.TxID) {
-	if found, final := locate(h.node, id); final {
+// search tells what the store knows of an id, and reports whether that is final.
+func (h *hub) search(id chain.TxID) bool {
+	found, final := locate(h.node, id)
+	if final {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.tell(found)
 	}
+	return final
 }
 
+// tell ends the waits for an id. One that was only named may still be saved through another node,
+// so a drop does not end the wait for it.
 func (h *hub) tell(o outcome) {
-	for _, w := range h.watching[o.id] {
+	h.watching[o.id] = slices.DeleteFunc(h.watching[o.id], func(w *watcher) bool {
+		if o.status == statusDropped && !w.ids[o.id] {
+			return false
+		}
 		delete(w.ids, o.id)
 		w.news = append(w.news, o)
 		w.wake.Ring()
+		return true
+	})
+	if len(h.watching[o.id]) == 0 {
+		delete(h.watching, o.id)
 	}
-	delete(h.watching, o.id)
+}
+
+// isCurrent reports whether the node is caught up. While it is, all messages share one look at its status.
+func (h *hub) isCurrent() bool {
+	changed := h.node.Changed()
+	if h.currentUntil.Load() == changed {
+		return true
+	}
+	current := h.node.Status().CaughtUp
+	if current {
+		h.currentUntil.Store(changed)
+	}
+	return current
 }
 
 // take returns up to limit of a watcher's outcomes, and whether it then awaits no others.
@@ -195,7 +228,7 @@ func (h *hub) run(matched uint64) {
 				}
 			}
 			matched = head.Height
-			h.settleOutlived(head.Time, next)
+			h.settle(head.Time, next)
 		}
 		if h.stopIfIdle() {
 			return
@@ -207,11 +240,18 @@ func (h *hub) run(matched uint64) {
 	}
 }
 
-// settleOutlived gives way to a new block, so that no number of made-up ids holds up its receipts.
-// What is left is still outlived after that block.
-func (h *hub) settleOutlived(now chain.Time, newBlock <-chan struct{}) {
-	for _, id := range h.outlived(now) {
-		h.search(id)
+// settle ends the waits for what has expired or left the pool. It gives way to a new block, so that
+// no number of made-up ids holds up its receipts. What is left is settled after that block.
+func (h *hub) settle(now chain.Time, newBlock <-chan struct{}) {
+	for _, id := range h.unsettled(now) {
+		// The pool is read first, since a transaction reaches the store before it leaves the pool.
+		if id.Expiry() < now {
+			h.search(id)
+		} else if !h.node.Pending(id) && !h.search(id) {
+			h.mu.Lock()
+			h.tell(outcome{id: id, status: statusDropped})
+			h.mu.Unlock()
+		}
 		select {
 		case <-newBlock:
 			return
@@ -231,11 +271,12 @@ func (h *hub) match(height uint64, results [][]byte) {
 	}
 }
 
-func (h *hub) outlived(now chain.Time) (ids []chain.TxID) {
+// unsettled returns the ids that are outlived, or that the pool should hold.
+func (h *hub) unsettled(now chain.Time) (ids []chain.TxID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for id := range h.watching {
-		if id.Expiry() < now {
+	for id, watchers := range h.watching {
+		if id.Expiry() < now || slices.ContainsFunc(watchers, func(w *watcher) bool { return w.ids[id] }) {
 			ids = append(ids, id)
 		}
 	}

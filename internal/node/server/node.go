@@ -21,6 +21,8 @@ type Node interface {
 	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
 	Pin() (*ledger.Head, *state.Version, error)
 	Status() engine.Status
+	// Changed returns a channel that closes when Status().CaughtUp may have changed.
+	Changed() <-chan struct{}
 	// Submit checks transactions, signatures included, and answers for each in order.
 	Submit(raw [][]byte) []engine.Admission
 	// Pending reports whether the pool holds id. A transaction leaves the pool after its block is

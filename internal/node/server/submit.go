@@ -81,28 +81,32 @@ func (s *service) Watch(ctx context.Context, request *harborv1.WatchRequest, str
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(progress); err != nil {
+	out := newFeed(w, stream.Send)
+	defer out.stop()
+	if err := out.answer(request, progress); err != nil {
 		return err
 	}
 	noMore := make(chan struct{})
 	close(noMore)
-	return s.sendNews(ctx, w, stream.Send, noMore)
+	return s.sendNews(ctx, w, out, noMore)
 }
 
 func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harborv1.WatchRequest, harborv1.Progress]) error {
 	w := newWatcher(ctx)
 	defer s.watchers.drop(w)
+	out := newFeed(w, stream.Send)
+	defer out.stop()
 	// Receipts have their own goroutine, so that none waits behind a batch of signatures.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var reporting sync.WaitGroup
 	noMore := make(chan struct{})
 	reporting.Go(func() {
-		cancel(cmp.Or(s.sendNews(ctx, w, stream.Send, noMore), io.EOF))
+		cancel(cmp.Or(s.sendNews(ctx, w, out, noMore), io.EOF))
 		// The client must not have to send again to learn that no more news will come.
 		w.call.stopReading()
 	})
-	if err := s.answerRequests(ctx, w, stream.Receive, stream.Send); !errors.Is(err, io.EOF) {
+	if err := s.answerRequests(ctx, w, stream.Receive, out); !errors.Is(err, io.EOF) {
 		cancel(err)
 	}
 	close(noMore)
@@ -113,7 +117,7 @@ func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harbo
 	return nil
 }
 
-func (s *service) answerRequests(ctx context.Context, w *watcher, receive func() (*harborv1.WatchRequest, error), send func(*harborv1.Progress) error) error {
+func (s *service) answerRequests(ctx context.Context, w *watcher, receive func() (*harborv1.WatchRequest, error), out *feed) error {
 	for ctx.Err() == nil {
 		callOf(ctx).readWithin(pipelineIdleAfter)
 		request, err := receive()
@@ -124,24 +128,25 @@ func (s *service) answerRequests(ctx context.Context, w *watcher, receive func()
 		if err != nil {
 			return err
 		}
-		if err := send(progress); err != nil {
+		if err := out.answer(request, progress); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// sendNews sends a watcher's outcomes, until noMore has closed and it awaits none.
-func (s *service) sendNews(ctx context.Context, w *watcher, send func(*harborv1.Progress) error, noMore <-chan struct{}) error {
+// sendNews sends a watcher's outcomes and the node's signs of life, until noMore has closed and it awaits none.
+func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-chan struct{}) error {
 	for {
+		changed := s.node.Changed()
 		// Messages shrink as memory runs short, so that a large block's receipts slow down and do not fail.
 		news, done := s.watchers.take(w, min(max(w.call.memory.Free()/(16*receiptBytes), minMessageOutcomes), maxMessageOutcomes))
-		if len(news) > 0 {
+		if len(news) > 0 || out.owesWord(s.watchers.isCurrent(), !done) {
 			progress := new(harborv1.Progress)
 			if err := s.report(ctx, progress, news); err != nil {
 				return err
 			}
-			if err := send(progress); err != nil {
+			if err := out.send(progress); err != nil {
 				return err
 			}
 		}
@@ -150,6 +155,7 @@ func (s *service) sendNews(ctx context.Context, w *watcher, send func(*harborv1.
 		}
 		select {
 		case <-w.wake:
+		case <-changed:
 		case <-noMore:
 			noMore = nil
 		case <-ctx.Done():
@@ -187,7 +193,7 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	}
 	progress, accepted := answerOf(admissions)
 	if w != nil {
-		if err := s.watchers.watch(ctx, w, append(accepted, named...)); err != nil {
+		if err := s.watchers.watch(ctx, w, accepted, named); err != nil {
 			return nil, err
 		}
 	}
@@ -213,7 +219,7 @@ func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []c
 // report adds outcomes to a message, with each block's header and certificate once.
 func (s *service) report(ctx context.Context, progress *harborv1.Progress, news []outcome) error {
 	head, _ := s.node.Head()
-	progress.Height, progress.TimeMs = head.Height, uint64(head.Time)
+	progress.Height, progress.TimeMs, progress.CatchingUp = head.Height, uint64(head.Time), !s.watchers.isCurrent()
 	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Compare(a.height, b.height) })
 	c, paid := callOf(ctx), 0
 	defer func() { c.release(paid) }()
@@ -226,6 +232,9 @@ func (s *service) report(ctx context.Context, progress *harborv1.Progress, news 
 			continue
 		case o.status == api.StatusUnknown:
 			progress.Unknown = append(progress.Unknown, o.id.String())
+			continue
+		case o.status == statusDropped:
+			progress.Dropped = append(progress.Dropped, o.id.String())
 			continue
 		case i == 0 || o.height != news[i-1].height:
 			var err error

@@ -21,7 +21,7 @@ import (
 type Conduct struct {
 	// Lagging takes no new block, and CatchingUp admits to being behind.
 	Lagging, CatchingUp bool
-	// Swallowing accepts transactions and drops them.
+	// Swallowing accepts transactions, calls them pending, and brings them to no leader.
 	Swallowing bool
 	// Refusal is given to every transaction.
 	Refusal *engine.Refusal
@@ -41,14 +41,17 @@ type Node struct {
 	head          *ledger.Head
 	version       *state.Version
 	next, changed chan struct{}
-	pool          map[chain.TxID]bool
+	pool          map[chain.TxID]*chain.Tx
+	// failed has the transactions that are saved as failed, and handedIn all that came, in order.
+	failed   map[chain.TxID]bool
+	handedIn []chain.TxID
 }
 
 // NewNode adds a node of a ledger, which holds its blocks from a height on.
 func (n *Network) NewNode(name string, from uint64) *Node {
 	blocks, err := blockstore.Open(memdisk.New(), blockstore.Options{})
 	require.NoError(n.t, err)
-	node := &Node{network: n, blocks: blocks, next: make(chan struct{}), changed: make(chan struct{}), pool: map[chain.TxID]bool{}}
+	node := &Node{network: n, blocks: blocks, next: make(chan struct{}), changed: make(chan struct{}), pool: map[chain.TxID]*chain.Tx{}, failed: map[chain.TxID]bool{}}
 	n.Edit(func(ledgers *ledgertest.Network) {
 		if node.ledger = ledgers.Provider; name != chain.ProviderName {
 			node.ledger = ledgers.Consumer(name)
@@ -82,8 +85,8 @@ func (n *Node) follow() {
 		n.store(block)
 	}
 	n.head = n.ledger.Head()
-	for id := range n.pool {
-		if id.Expiry() < n.head.Time {
+	for id, tx := range n.pool {
+		if id.Expiry() < n.head.Time || n.followsFailure(tx) {
 			delete(n.pool, id)
 		}
 	}
@@ -99,8 +102,22 @@ func (n *Node) store(block *ledgertest.Block) {
 	for i := range block.Results {
 		record.Results = append(record.Results, codec.Encode(&block.Results[i]))
 		delete(n.pool, block.Results[i].Tx)
+		if block.Results[i].Failure != "" {
+			n.failed[block.Results[i].Tx] = true
+		}
 	}
 	require.NoError(n.network.t, n.blocks.Append(record))
+}
+
+func (n *Node) followsFailure(tx *chain.Tx) bool {
+	return tx.After != nil && (n.failed[*tx.After] || tx.After.Expiry() < n.head.Time && !n.ledger.Machine().Saved(*tx.After))
+}
+
+// HandedIn returns every transaction that the node was sent, copies included, in order.
+func (n *Node) HandedIn() []chain.TxID {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.handedIn)
 }
 
 // Genesis implements server.Node.
@@ -137,6 +154,12 @@ func (n *Node) Status() engine.Status {
 	return engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Halted: halted, PoolTxs: len(n.pool)}
 }
 
+// Changed implements server.Node.
+func (n *Node) Changed() <-chan struct{} {
+	_, changed := n.Turn()
+	return changed
+}
+
 // Submit implements server.Node. The engine checks form and signatures, and the ledger the rest.
 func (n *Node) Submit(raw [][]byte) []engine.Admission {
 	batch := engine.ParseBatch(n.Genesis().Network, raw)
@@ -148,19 +171,27 @@ func (n *Node) Submit(raw [][]byte) []engine.Admission {
 	admit, done := n.ledger.Machine().Admit(n.ledger.Head().Time+1, chain.TimeOf(time.Now()))
 	defer done()
 	for i, admission := range batch.Admissions {
-		if admission.Err != nil || n.conduct.Swallowing || n.pool[admission.ID] {
+		if n.handedIn = append(n.handedIn, admission.ID); admission.Err != nil || n.pool[admission.ID] != nil {
+			continue
+		}
+		tx, _ := chain.ParseTx(n.Genesis().Network, slices.Clone(raw[i]))
+		if n.conduct.Swallowing {
+			n.pool[tx.ID] = tx
 			continue
 		}
 		if batch.Admissions[i].Err = n.conduct.Refusal; n.conduct.Refusal != nil || n.ledger.Machine().Saved(admission.ID) {
 			continue
 		}
-		tx, _ := chain.ParseTx(n.Genesis().Network, slices.Clone(raw[i]))
+		if n.followsFailure(tx) {
+			batch.Admissions[i].Err = &engine.Refusal{Code: engine.RefusedAfter, Detail: "its predecessor failed or expired"}
+			continue
+		}
 		if err := admit(tx); err != nil {
 			batch.Admissions[i].Err = &engine.Refusal{Code: engine.RefusedOperation, Detail: err.Error()}
 			continue
 		}
 		n.ledger.Pool(tx)
-		n.pool[tx.ID] = true
+		n.pool[tx.ID] = tx
 	}
 	return batch.Admissions
 }
@@ -169,7 +200,7 @@ func (n *Node) Submit(raw [][]byte) []engine.Admission {
 func (n *Node) Pending(id chain.TxID) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.pool[id]
+	return n.pool[id] != nil
 }
 
 // Deliver implements server.Node.
