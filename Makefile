@@ -7,7 +7,7 @@ LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
 VERSION   := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cli/version.go)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build demo test race model lint generate web web-check web-test dist clean
+.PHONY: build demo test race planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -21,9 +21,18 @@ demo: build
 test:
 	go test -count=1 -timeout 20m ./...
 
-# The race detector needs a C compiler. -short leaves out the tests that start processes.
+# The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 race:
 	go test -timeout 20m -race -short ./...
+	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
+
+# Each planted bug in a build of its own, which some seed of the simulator must catch.
+planted:
+	go test -count=1 -timeout 1h -v -run Planted ./internal/lab/sim -planted 2000
+
+# A devnet through five kinds of fault, judged from the outside. A run that fails leaves its record.
+witness: build
+	folder=$$(mktemp -d) && bin/harbor-lab witness --short --out "$$folder" && rm -r "$$folder"
 
 # The model of the consensus rules. It needs Spin and a C compiler.
 model:

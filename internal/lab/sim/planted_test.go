@@ -68,7 +68,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), b.build(t), "sim", "--json", "--seed", "1", "--runs", strconv.Itoa(*plantedRuns))
+			// Most bugs fall to one of the first seeds, so more workers for each would mostly be wasted.
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), b.build(t), "sim", "--json", "--seed", "1", "--runs", strconv.Itoa(*plantedRuns), "--workers", "8")
 			output, err := command.Output()
 			require.Error(t, err, "no seed caught the bug")
 			var report struct{ Violation *Violation }
