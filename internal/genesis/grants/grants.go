@@ -96,6 +96,8 @@ func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
 type row struct {
 	number int
 	cells  []string
+	// text is the row as the file has it.
+	text []byte
 }
 
 func (r row) cell(column int) string {
@@ -111,6 +113,7 @@ func readRows(text []byte, separator rune, limit int) ([]row, error) {
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 	var rows []row
 	for len(rows) != limit {
+		start := reader.InputOffset()
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			break
@@ -126,7 +129,7 @@ func readRows(text []byte, separator rune, limit int) ([]row, error) {
 		}
 		if len(cells) > 0 {
 			number, _ := reader.FieldPos(0)
-			rows = append(rows, row{number, cells})
+			rows = append(rows, row{number, cells, text[start:reader.InputOffset()]})
 		}
 	}
 	return rows, nil

@@ -63,9 +63,28 @@ func (l layout) grant(r row, resolve Resolver) (firststate.Grant, error) {
 		return firststate.Grant{}, fmt.Errorf("there are %d columns, not %d; write amounts without separators, "+
 			"and put a header such as account,amount,note above any other columns", len(r.cells), l.width)
 	}
+	if whole := l.splitAmount(r); whole != "" {
+		return firststate.Grant{}, fmt.Errorf("%q is ambiguous, as it may be one amount or several columns; "+
+			"write the amount in digits alone, or put it in quotation marks if it is %s", whole, r.cell(l.amount))
+	}
 	grant, err := parseGrant(r.cell(l.account), r.cell(l.amount), resolve)
 	if err != nil && r.number == 1 && !slices.ContainsFunc(r.cells, looksLikeNumber) {
 		err = fmt.Errorf("%w (a header must have the titles account and amount)", err)
 	}
 	return grant, err
 }
+
+// splitAmount returns the cells from the amount on, if they may be one number that its own commas cut up.
+func (l layout) splitAmount(r row) string {
+	if l.amount+1 >= len(r.cells) {
+		return ""
+	}
+	match := grouped.FindStringSubmatch(strings.Join(r.cells[l.amount:], ","))
+	// With another separator, or with quotation marks, the file does not hold that text.
+	if match == nil || strings.Contains(r.cells[l.amount], ",") || !strings.Contains(withoutSpaces(string(r.text)), match[1]) {
+		return ""
+	}
+	return match[1]
+}
+
+func withoutSpaces(text string) string { return strings.Join(strings.Fields(text), "") }
