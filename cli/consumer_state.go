@@ -14,6 +14,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/host/console"
@@ -138,8 +139,20 @@ func (e *export) write(ctx context.Context, ledger *client.Ledger, scratch strin
 	if err != nil {
 		return err
 	}
+	version := successor.Pin()
+	defer version.Release()
+	e.FirstState = version.Root()
+	// The note names the ledger. Another's export may be all that is left of that one.
+	note := codec.Encode(&header.Header.Domain)
 	var file bytes.Buffer
-	if e.FirstState, err = firststate.Write(&file, successor); err != nil {
+	if err := snapshot.Write(&file, version, note); err != nil {
+		return err
+	}
+	err = disk.CheckOutput(e.File, "an export of this ledger", func(old *io.SectionReader) bool {
+		opened, err := snapshot.Open(old, old.Size())
+		return err == nil && bytes.Equal(opened.Note(), note)
+	})
+	if err != nil {
 		return err
 	}
 	return home.WriteFile(e.File, file.Bytes())

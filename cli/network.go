@@ -158,7 +158,7 @@ func (p *program) exportNetwork(ctx context.Context, path string) error {
 	profile := c.Profile()
 	profile.Providers, profile.Published = urls, urls
 	file := network.Invitation(genesis, profile)
-	if err := home.WriteJSON(path, file); err != nil {
+	if err := file.Export(p.Home, path); err != nil {
 		return err
 	}
 	return p.describeNetwork(file, fmt.Sprintf("Wrote %s, for `harbor network join`.", path))

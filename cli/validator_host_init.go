@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
@@ -83,6 +84,10 @@ func (p *program) initValidator(name string, flags initFlags) error {
 		return err
 	}
 	path := cmp.Or(flags.out, p.Home.Path(name+".json"))
+	// The check comes after the keys are made, since the path may be that of one.
+	if err := home.CheckOutput(path, "a validator's public record", func(old *provider.Founder) bool { return old.Check() == nil }); err != nil {
+		return err
+	}
 	if err := home.WriteJSON(path, record); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
@@ -128,6 +129,11 @@ func (l lab) doubleSignCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if out != "" && len(names) != 1 {
 				return errors.New("--out holds one piece of evidence; name one --ledger")
+			}
+			if out != "" {
+				if err := home.CheckOutput(out, "evidence", func(old *chain.Evidence) bool { return old.First.Signature != chain.Signature{} }); err != nil {
+					return err
+				}
 			}
 			var offences []*fault.Offence
 			err := l.onLedgers(command.Context(), func(_ *netview.Network, ledgers []netview.Ledger) (err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"harbor/chain"
 	"harbor/client"
@@ -43,6 +44,22 @@ func (b *Birth) File(apis []string) (*File, error) {
 // Invitation returns what others join a running network with, from a profile that is up to date.
 func Invitation(genesis *chain.Genesis, profile client.Profile) *File {
 	return &File{Version: fileVersion, Genesis: genesis, Profile: profile}
+}
+
+// Export writes the file over nothing but another network file. A founding file may hold the only
+// copy of a first state, so it gives way only if the home has that state too.
+func (f *File) Export(h home.Home, path string) error {
+	err := home.CheckOutput(path, "a network file that can be made again", func(old *File) bool {
+		if old.Genesis == nil {
+			return false
+		}
+		_, err := os.Stat(h.StatePath(old.Genesis.FirstState))
+		return len(old.FirstState) == 0 || err == nil
+	})
+	if err != nil {
+		return err
+	}
+	return home.WriteJSON(path, f)
 }
 
 // ParseFile reads a file and checks that its parts belong together.

@@ -5,6 +5,7 @@ package home
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -54,6 +55,17 @@ func ReadJSON[T any](path string) (*T, error) {
 		return nil, fmt.Errorf("%s cannot be read: %w", path, err)
 	}
 	return value, nil
+}
+
+// maxOutputBytes is more than any output in JSON has, the largest being a network's founding file.
+const maxOutputBytes = 512 << 20
+
+// CheckOutput is disk.CheckOutput for a T in JSON.
+func CheckOutput[T any](path, what string, isEarlier func(*T) bool) error {
+	return disk.CheckOutput(path, what, func(file *io.SectionReader) bool {
+		value, decoder := new(T), json.NewDecoder(io.LimitReader(file, maxOutputBytes))
+		return decoder.Decode(value) == nil && !decoder.More() && isEarlier(value)
+	})
 }
 
 // WriteJSON replaces a file with a value in JSON, as WriteFile does.

@@ -14,6 +14,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/storage/disk"
 )
 
 // A Summary is the measurements of one load, or of several shares merged.
@@ -156,7 +157,10 @@ const (
 
 // Save writes the summary to a file.
 func (s *Summary) Save(path string) error {
-	file, err := os.Create(path)
+	file, err := disk.CreateOutput(path, "a summary", func(old *io.SectionReader) bool {
+		packed, err := gzip.NewReader(old)
+		return err == nil && packed.Name == summaryName
+	})
 	if err == nil {
 		err = errors.Join(s.encode(file), file.Close())
 	}

@@ -11,6 +11,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/storage/disk"
 )
 
 const (
@@ -31,7 +32,7 @@ type Writer struct {
 
 // Create starts a history file for the load with that seed.
 func Create(path string, seed uint64) (*Writer, error) {
-	file, err := os.Create(path)
+	file, err := disk.CreateOutput(path, "a history", func(old *io.SectionReader) bool { return hasMagic(old) })
 	if err != nil {
 		return nil, fmt.Errorf("cannot write the history: %w", err)
 	}
@@ -113,7 +114,7 @@ func Load(paths ...string) (map[chain.Domain]*Batch, error) {
 
 func decode(r io.Reader, ledgers map[chain.Domain]*Batch) error {
 	var prefix [4]byte
-	if _, err := io.ReadFull(r, prefix[:]); err != nil || string(prefix[:]) != magic {
+	if !hasMagic(r) {
 		return errors.New("it does not start like one")
 	}
 	for {
@@ -146,4 +147,10 @@ func decode(r io.Reader, ledgers map[chain.Domain]*Batch) error {
 		all.Blocks = append(all.Blocks, batch.Blocks...)
 		all.Reads = append(all.Reads, batch.Reads...)
 	}
+}
+
+func hasMagic(r io.Reader) bool {
+	var prefix [len(magic)]byte
+	_, err := io.ReadFull(r, prefix[:])
+	return err == nil && string(prefix[:]) == magic
 }
