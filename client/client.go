@@ -16,17 +16,18 @@ import (
 // DefaultPatience is the default of Options.Patience.
 const DefaultPatience = 10 * time.Second
 
-// How many validator sets and verified headers a client keeps.
+// How many validator sets, verified headers and proven hashes a client keeps.
 const (
 	cachedSets    = 64
 	cachedHeaders = 512
+	cachedLinks   = 16_384
 )
 
 // Options adjust a Client. The zero value is a good one.
 type Options struct {
 	// Node is the URL of the only node to ask. The provider's nodes are then needed only to prove
-	// what that node cannot: a validator set that has moved far, a name without its first block, or a
-	// retirement.
+	// what that node cannot: a validator set that has moved far, a name without its first block, a
+	// retirement, or the date of a checkpoint that no recent transaction gives.
 	Node string
 	// Save is given the profile whenever its checkpoint, ledgers or heights have moved forward. Calls
 	// do not overlap, and each ends before the answer that caused it is returned.
@@ -42,12 +43,15 @@ type Client struct {
 	http    *http.Client
 	sets    *lru.Cache[chain.Hash, *chain.Set]
 	headers *lru.Cache[chain.Hash, *Header]
+	links   *lru.Cache[place, chain.Hash]
 	// provider is what the user gets. anyProvider ignores Options.Node, for the client's own proofs.
 	provider, anyProvider *Ledger
 
 	mu      sync.Mutex
 	profile Profile
 	seen    map[chain.LedgerID]*seen
+	// renewedAt is when the provider was last asked for a header only to date the checkpoint.
+	renewedAt time.Time
 }
 
 // New returns a client. It makes no connection until the first call.
@@ -61,6 +65,7 @@ func New(profile Profile, options Options) (*Client, error) {
 	// Only a size below one is an error.
 	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)
 	c.headers, _ = lru.New[chain.Hash, *Header](cachedHeaders)
+	c.links, _ = lru.New[place, chain.Hash](cachedLinks)
 
 	urls := profile.urlsOf(chain.ProviderName, 0)
 	if options.Node != "" {

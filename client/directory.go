@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -112,6 +115,18 @@ func (c *Client) nameOf(ctx context.Context, id chain.LedgerID) (string, error) 
 	return record.Name, nil
 }
 
+// nodesOf returns every URL at which a ledger whose name is proven may be served.
+func (c *Client) nodesOf(name string, id chain.LedgerID) (urls []string) {
+	profile := c.Profile()
+	if known := profile.Ledgers[name]; known.ID == id {
+		urls = profile.urlsOf(name, known.Slot)
+	}
+	if node := c.options.Node; node != "" && !slices.Contains(urls, node) {
+		urls = append(slices.Clip(urls), node)
+	}
+	return urls
+}
+
 // Genesis returns what the ledger started from. The network's id proves the provider's, and the
 // first header a consumer's.
 func (l *Ledger) Genesis(ctx context.Context) (*chain.Genesis, error) {
@@ -125,17 +140,29 @@ func (l *Ledger) Genesis(ctx context.Context) (*chain.Genesis, error) {
 		}
 		proven := genesis.NetworkID() == l.domain.Network
 		if l.domain.Ledger != chain.ProviderID {
-			first, err := l.askHeader(ctx, n, &harborv1.GetHeaderRequest{Height: 1})
+			hash, err := l.genesisHash(ctx, n)
 			if err != nil {
 				return nil, err
 			}
-			proven = first.Header.Parent == genesis.Hash()
+			proven = hash == genesis.Hash()
 		}
 		if !proven {
 			return nil, errors.New("it sent a false genesis")
 		}
 		return genesis, nil
 	})
+}
+
+func (l *Ledger) genesisHash(ctx context.Context, n *node) (chain.Hash, error) {
+	first, err := l.askHeader(ctx, n, &harborv1.GetHeaderRequest{Height: 1})
+	switch {
+	case err == nil:
+		return first.Header.Parent, nil
+	case connect.CodeOf(err) == connect.CodeOutOfRange:
+		return l.linkedHash(ctx, 0)
+	default:
+		return chain.Hash{}, err
+	}
 }
 
 func askGenesis(ctx context.Context, n *node) (*chain.Genesis, error) {

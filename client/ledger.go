@@ -48,7 +48,7 @@ func (c *Client) seenOn(id chain.LedgerID) *seen {
 	if c.seen[id] == nil {
 		c.seen[id] = new(seen)
 		for _, remembered := range c.profile.Ledgers {
-			if remembered.ID == id {
+			if remembered.ID == id && remembered.Time != 0 {
 				c.seen[id].height.Store(remembered.Height)
 			}
 		}

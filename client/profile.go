@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,8 +34,10 @@ type Profile struct {
 type Known struct {
 	ID   chain.LedgerID `json:"id"`
 	Slot uint8          `json:"slot"`
-	// Height is the highest seen. No later answer is older.
-	Height uint64 `json:"height"`
+	// Height is the highest seen, and Time that of its block. No later answer is older. A height
+	// without a time counts for nothing: release 0.1.0 wrote those, and could be given a false one.
+	Height uint64     `json:"height"`
+	Time   chain.Time `json:"time,omitzero"`
 }
 
 // Check refuses a profile that a client could not start from.
@@ -54,8 +57,10 @@ func (p *Profile) Check() error {
 }
 
 // TooOld reports whether the checkpoint has outlived TrustFor.
-func (p *Profile) TooOld() bool {
-	return p.TrustFor != 0 && chain.TimeOf(time.Now()).Since(p.Checkpoint.Time) > p.TrustFor
+func (p *Profile) TooOld() bool { return p.isOlderThan(p.TrustFor) }
+
+func (p *Profile) isOlderThan(age chain.Duration) bool {
+	return p.TrustFor != 0 && chain.TimeOf(time.Now()).Since(p.Checkpoint.Time) > age
 }
 
 // Merge adds what another client has learned of the same network, so that programs that share a
@@ -64,9 +69,7 @@ func (p *Profile) Merge(other Profile) {
 	if other.Network != p.Network {
 		return
 	}
-	if other.Checkpoint.ProviderHeight > p.Checkpoint.ProviderHeight {
-		p.Checkpoint = other.Checkpoint
-	}
+	p.Checkpoint = p.Checkpoint.Merge(other.Checkpoint)
 	for name, known := range other.Ledgers {
 		p.learn(name, known)
 	}
@@ -91,7 +94,7 @@ func (p *Profile) Follow(published []string) {
 // learn keeps the newest ledger of a name, which has the highest id, and reports any change.
 func (p *Profile) learn(name string, news Known) bool {
 	old, had := p.Ledgers[name]
-	if had && (news.ID < old.ID || news.ID == old.ID && news.Height <= old.Height) {
+	if had && cmp.Or(cmp.Compare(news.ID, old.ID), cmp.Compare(news.Time, old.Time), cmp.Compare(news.Height, old.Height)) <= 0 {
 		return false
 	}
 	if p.Ledgers == nil {

@@ -97,7 +97,7 @@ func (r *Receipt) checkComplete() error {
 }
 
 // VerifyReceipt checks every field of a receipt. It needs a node only if the profile does not know
-// the ledger yet, or the validator set has moved far from the checkpoint.
+// the ledger yet, or the validator set has moved far from the checkpoint, in either direction.
 func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	if err := r.checkComplete(); err != nil {
 		return err
@@ -114,14 +114,17 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	if err := verifyResult(&result, r.Header); err != nil {
 		return fmt.Errorf("the receipt's id, events or proof are false: %w", err)
 	}
-	// This passes by the cache, because the receipt's own certificate must be good.
-	header := &Header{chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, r.Signers}
-	if err := c.newLedger("", Known{ID: r.Header.Ledger}, nil).advanceFar(ctx, header); err != nil {
-		return fmt.Errorf("the receipt's block does not verify: %w", err)
-	}
 	name, err := c.nameOf(ctx, r.Header.Ledger)
-	if err == nil && name != r.Ledger {
+	if err != nil {
+		return err
+	}
+	if name != r.Ledger {
 		return fmt.Errorf("the receipt is from ledger %s, not %.40q", name, r.Ledger)
 	}
-	return err
+	// This passes by the cache, because the receipt's own certificate must be good.
+	header := &Header{chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, r.Signers}
+	if err := c.newLedger("", Known{ID: r.Header.Ledger}, c.nodesOf(name, r.Header.Ledger)).verifyFar(ctx, header); err != nil {
+		return fmt.Errorf("the receipt's block does not verify: %w", err)
+	}
+	return nil
 }

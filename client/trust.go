@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -103,13 +104,14 @@ func (l *Ledger) Verify(ctx context.Context, certified *chain.CertifiedHeader, s
 		err = l.advance(header, func(uint64) (*chain.CertifiedHeader, *chain.Set, error) { return nil, nil, errNeedsProvider })
 	}
 	l.seen.verifying.Unlock()
-	if errors.Is(err, errNeedsProvider) {
-		err = l.advanceFar(ctx, header)
+	if errors.Is(err, errNeedsProvider) || errors.Is(err, light.ErrOldSet) {
+		err = l.verifyFar(ctx, header)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("header %d does not verify: %w", certified.Header.Height, err)
 	}
 	l.saw(header)
+	l.renewCheckpoint(ctx)
 	return header, nil
 }
 
@@ -122,28 +124,72 @@ func (l *Ledger) advance(header *Header, provider light.Fetch) error {
 	if checkpoint, err = checkpoint.Advance(l.domain.Ledger, &header.CertifiedHeader, header.Signers, provider); err != nil {
 		return err
 	}
-	l.client.update(func(p *Profile) bool {
-		moved := checkpoint.ProviderHeight > p.Checkpoint.ProviderHeight
-		if moved {
-			p.Checkpoint = checkpoint
-		}
-		// A ledger that is still proving its name is not remembered yet.
-		return l.name != "" && p.learn(l.name, Known{l.domain.Ledger, l.slot, header.Header.Height}) || moved
-	})
-	l.client.headers.Add(header.Header.Hash(), header)
+	l.keep(header, checkpoint)
 	return nil
 }
 
-// advanceFar is advance with the provider's help. A provider node can make up a step of the way, so
-// a failure is put to a second one.
-func (l *Ledger) advanceFar(ctx context.Context, header *Header) error {
-	provider := l.client.anyProvider
-	err := l.advance(header, l.client.providerHeaders(ctx))
-	if _, unserved := errors.AsType[*NodeError](err); err == nil || unserved || len(provider.nodes) < 2 {
+// keep remembers a header that has been verified.
+func (l *Ledger) keep(header *Header, checkpoint light.Checkpoint) {
+	l.client.update(func(p *Profile) bool {
+		before := p.Checkpoint
+		p.Checkpoint = before.Merge(checkpoint)
+		// A ledger that is still proving its name is not remembered yet.
+		return l.name != "" && p.learn(l.name, Known{l.domain.Ledger, l.slot, header.Header.Height, header.Header.Time}) || p.Checkpoint != before
+	})
+	l.client.headers.Add(header.Header.Hash(), header)
+}
+
+// verifyFar is advance with the help of other nodes. A header of a set that has been replaced is
+// believed if that set is still liable, or else by its link to a header that is believed.
+func (l *Ledger) verifyFar(ctx context.Context, header *Header) error {
+	err := l.advanceFar(ctx, header)
+	if !errors.Is(err, light.ErrOldSet) {
 		return err
 	}
-	provider.moveOn()
-	return l.advance(header, l.client.providerHeaders(ctx))
+	// The link needs no provider, so one that is down is not waited for.
+	brief, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	if err = l.verifyOldSet(brief, header); err != nil {
+		err = l.verifyLink(ctx, header, err)
+	}
+	if err == nil {
+		l.keep(header, light.Checkpoint{})
+	}
+	return err
+}
+
+func (l *Ledger) advanceFar(ctx context.Context, header *Header) error {
+	return l.client.withProvider(ctx, func(provider light.Fetch) error { return l.advance(header, provider) })
+}
+
+// withProvider runs a proof over the provider's headers. A node can make up a step of the way, so a
+// failure is put to a second one.
+func (c *Client) withProvider(ctx context.Context, prove func(light.Fetch) error) error {
+	err := prove(c.providerHeaders(ctx))
+	if _, unserved := errors.AsType[*NodeError](err); err == nil || unserved || errors.Is(err, light.ErrOldSet) || len(c.anyProvider.nodes) < 2 {
+		return err
+	}
+	c.anyProvider.moveOn()
+	return prove(c.providerHeaders(ctx))
+}
+
+// renewCheckpoint keeps the checkpoint young for a client that reads only a quiet consumer, whose
+// headers seldom date it.
+func (l *Ledger) renewCheckpoint(ctx context.Context) {
+	c := l.client
+	c.mu.Lock()
+	due := l.domain.Ledger != chain.ProviderID && c.profile.isOlderThan(c.profile.TrustFor/2) &&
+		chain.DurationOf(time.Since(c.renewedAt)) > min(chain.Minute, c.profile.TrustFor/8)
+	if due {
+		c.renewedAt = time.Now()
+	}
+	c.mu.Unlock()
+	if due {
+		ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+		defer cancel()
+		// The checkpoint is still good, and this is tried again.
+		_, _ = c.anyProvider.Header(ctx, 0)
+	}
 }
 
 func (l *Ledger) saw(header *Header) {

@@ -8,8 +8,12 @@ import (
 	"harbor/codec"
 )
 
-// MaxAncestors is the most headers that one page of ancestors holds.
-const MaxAncestors = 512
+const (
+	// MilestoneEvery is how many blocks lie between the headers whose hashes a ledger's state keeps.
+	MilestoneEvery = 1024
+	// MaxAncestors is the most headers that one page of ancestors holds.
+	MaxAncestors = 512
+)
 
 // A Link is a height and the hash that its header is proven to have. At height 0 it is the genesis's.
 type Link struct {

@@ -7,6 +7,8 @@
 // only to a header that it has checked. The same keys sign every ledger of a network, so one
 // trusted set serves for all of them.
 //
-// A set deserves trust only while its stake can still be slashed. Keeping it that fresh is the
-// caller's job: nothing here reads a clock.
+// A set deserves trust only while its stake is liable, which means that it can still be slashed.
+// Trust therefore moves forward from a checkpoint, and back only as far as the provider's horizon.
+// An older header is believed by its Link to one that is, whoever signed it. Keeping the checkpoint
+// and the horizon fresh is the caller's job: nothing here reads a clock.
 package light

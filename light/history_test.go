@@ -109,7 +109,7 @@ func copyOf[T any](value *T) *T {
 // consumerHeader is a block of Quill at a height, signed by the stake after provider block p.
 func consumerHeader(height, p uint64, signers *chain.Set, absent ...string) *chain.CertifiedHeader {
 	return new(ledgertest.Certify(&chain.Header{
-		Version: chain.FormatVersion, Domain: quill, Height: height, Time: 5000,
+		Version: chain.FormatVersion, Domain: quill, Height: height, Time: 5000, TxCount: 1,
 		Signers: signers.Hash(), ProviderHeight: p, NextSigners: signers.Hash(), NextProviderHeight: p,
 	}, signers, absent...))
 }

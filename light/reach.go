@@ -22,7 +22,8 @@ type foothold struct {
 
 // Reach is Verify for a header at any distance, earlier or later. Trusted is the set that signs
 // height from of the same ledger. Where the sets overlap too little, Reach first gains trust in the
-// header halfway there. It fetches nothing if Verify would do.
+// header halfway there. It fetches nothing if Verify would do. It believes the sets on the way, so
+// the caller must know that the earlier end is still liable.
 func Reach(domain chain.Domain, from uint64, trusted *chain.Set, target *chain.CertifiedHeader, signers *chain.Set, fetch Fetch) error {
 	here := foothold{height: from, signers: trusted}
 	pending := []foothold{{target.Header.Height, target, signers}}

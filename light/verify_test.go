@@ -97,14 +97,28 @@ func TestACheckpointFollowsTheProviderToAConsumersHeader(t *testing.T) {
 
 	for _, p := range []uint64{0, 30} {
 		same, err := moved.Advance(quill.Ledger, consumerHeader(1, p, h.sets[p]), h.sets[p], h.fetch)
-		require.NoError(t, err, "an old receipt still verifies")
+		require.ErrorIs(t, err, light.ErrOldSet)
 		require.Equal(t, moved, same, "a checkpoint never moves back")
+		require.NoError(t, moved.VerifyLiable(p, h.sets[p], p, h.fetch))
+		require.ErrorContains(t, moved.VerifyLiable(p, h.sets[p], p+1, h.fetch), "no longer liable")
+		require.ErrorContains(t, moved.VerifyLiable(p+60, h.sets[p], p+1, h.fetch), "not the provider's set")
 	}
 
 	strangers := equals(t, 100, 4)
 	kept, err := h.checkpoint(0).Advance(quill.Ledger, consumerHeader(9, 50, strangers), strangers, h.fetch)
 	require.ErrorContains(t, err, "not the provider's set")
 	require.Equal(t, h.checkpoint(0), kept)
+}
+
+func TestAHandOverDoesNotMakeItsOldSetLookYoung(t *testing.T) {
+	h := drifting(t, 100, 5)
+	start := h.checkpoint(0)
+	handOver := consumerHeader(9, 1, h.sets[1]).Header
+	handOver.TxCount, handOver.NextProviderHeight, handOver.NextSigners = 0, 100, h.sets[100].Hash()
+	moved, err := start.Advance(quill.Ledger, new(ledgertest.Certify(&handOver, h.sets[1])), h.sets[1], h.fetch)
+	require.NoError(t, err)
+	require.Equal(t, start.Time, moved.Time)
+	require.Less(t, moved.Time, handOver.Time)
 }
 
 func TestACheckpointSurvivesJSON(t *testing.T) {

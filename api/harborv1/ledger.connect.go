@@ -53,6 +53,12 @@ const (
 	// LedgerServiceStreamHeadersProcedure is the fully-qualified name of the LedgerService's
 	// StreamHeaders RPC.
 	LedgerServiceStreamHeadersProcedure = "/harbor.v1.LedgerService/StreamHeaders"
+	// LedgerServiceGetMilestoneProcedure is the fully-qualified name of the LedgerService's
+	// GetMilestone RPC.
+	LedgerServiceGetMilestoneProcedure = "/harbor.v1.LedgerService/GetMilestone"
+	// LedgerServiceGetAncestorsProcedure is the fully-qualified name of the LedgerService's
+	// GetAncestors RPC.
+	LedgerServiceGetAncestorsProcedure = "/harbor.v1.LedgerService/GetAncestors"
 	// LedgerServiceGetBlocksProcedure is the fully-qualified name of the LedgerService's GetBlocks RPC.
 	LedgerServiceGetBlocksProcedure = "/harbor.v1.LedgerService/GetBlocks"
 	// LedgerServiceGetBlockProcedure is the fully-qualified name of the LedgerService's GetBlock RPC.
@@ -104,6 +110,10 @@ type LedgerServiceClient interface {
 	GetHeader(context.Context, *GetHeaderRequest) (*GetHeaderResponse, error)
 	// Certified headers in order, as they become final.
 	StreamHeaders(context.Context, *StreamHeadersRequest) (*connect.ServerStreamForClient[StreamHeadersResponse], error)
+	// The newest header, and a proof under it of the first milestone from a height on.
+	GetMilestone(context.Context, *GetMilestoneRequest) (*GetMilestoneResponse, error)
+	// Headers from a height down, without certificates. A node keeps these when it prunes.
+	GetAncestors(context.Context, *GetAncestorsRequest) (*GetAncestorsResponse, error)
 	// A range of blocks in the canonical encoding, for programs that verify.
 	GetBlocks(context.Context, *GetBlocksRequest) (*GetBlocksResponse, error)
 	// One block decoded, for people and explorers.
@@ -189,6 +199,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceStreamHeadersProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("StreamHeaders")),
+			connect.WithClientOptions(opts...),
+		),
+		getMilestone: connect.NewClient[GetMilestoneRequest, GetMilestoneResponse](
+			httpClient,
+			baseURL+LedgerServiceGetMilestoneProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetMilestone")),
+			connect.WithClientOptions(opts...),
+		),
+		getAncestors: connect.NewClient[GetAncestorsRequest, GetAncestorsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetAncestorsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetAncestors")),
 			connect.WithClientOptions(opts...),
 		),
 		getBlocks: connect.NewClient[GetBlocksRequest, GetBlocksResponse](
@@ -282,6 +304,8 @@ type ledgerServiceClient struct {
 	getTransaction *connect.Client[GetTransactionRequest, GetTransactionResponse]
 	getHeader      *connect.Client[GetHeaderRequest, GetHeaderResponse]
 	streamHeaders  *connect.Client[StreamHeadersRequest, StreamHeadersResponse]
+	getMilestone   *connect.Client[GetMilestoneRequest, GetMilestoneResponse]
+	getAncestors   *connect.Client[GetAncestorsRequest, GetAncestorsResponse]
 	getBlocks      *connect.Client[GetBlocksRequest, GetBlocksResponse]
 	getBlock       *connect.Client[GetBlockRequest, GetBlockResponse]
 	getValidators  *connect.Client[GetValidatorsRequest, GetValidatorsResponse]
@@ -355,6 +379,24 @@ func (c *ledgerServiceClient) GetHeader(ctx context.Context, req *GetHeaderReque
 // StreamHeaders calls harbor.v1.LedgerService.StreamHeaders.
 func (c *ledgerServiceClient) StreamHeaders(ctx context.Context, req *StreamHeadersRequest) (*connect.ServerStreamForClient[StreamHeadersResponse], error) {
 	return c.streamHeaders.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetMilestone calls harbor.v1.LedgerService.GetMilestone.
+func (c *ledgerServiceClient) GetMilestone(ctx context.Context, req *GetMilestoneRequest) (*GetMilestoneResponse, error) {
+	response, err := c.getMilestone.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAncestors calls harbor.v1.LedgerService.GetAncestors.
+func (c *ledgerServiceClient) GetAncestors(ctx context.Context, req *GetAncestorsRequest) (*GetAncestorsResponse, error) {
+	response, err := c.getAncestors.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetBlocks calls harbor.v1.LedgerService.GetBlocks.
@@ -476,6 +518,10 @@ type LedgerServiceHandler interface {
 	GetHeader(context.Context, *GetHeaderRequest) (*GetHeaderResponse, error)
 	// Certified headers in order, as they become final.
 	StreamHeaders(context.Context, *StreamHeadersRequest, *connect.ServerStream[StreamHeadersResponse]) error
+	// The newest header, and a proof under it of the first milestone from a height on.
+	GetMilestone(context.Context, *GetMilestoneRequest) (*GetMilestoneResponse, error)
+	// Headers from a height down, without certificates. A node keeps these when it prunes.
+	GetAncestors(context.Context, *GetAncestorsRequest) (*GetAncestorsResponse, error)
 	// A range of blocks in the canonical encoding, for programs that verify.
 	GetBlocks(context.Context, *GetBlocksRequest) (*GetBlocksResponse, error)
 	// One block decoded, for people and explorers.
@@ -557,6 +603,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceStreamHeadersProcedure,
 		svc.StreamHeaders,
 		connect.WithSchema(ledgerServiceMethods.ByName("StreamHeaders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetMilestoneHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetMilestoneProcedure,
+		svc.GetMilestone,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetMilestone")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetAncestorsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetAncestorsProcedure,
+		svc.GetAncestors,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetAncestors")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetBlocksHandler := connect.NewUnaryHandlerSimple(
@@ -655,6 +713,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetHeaderHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamHeadersProcedure:
 			ledgerServiceStreamHeadersHandler.ServeHTTP(w, r)
+		case LedgerServiceGetMilestoneProcedure:
+			ledgerServiceGetMilestoneHandler.ServeHTTP(w, r)
+		case LedgerServiceGetAncestorsProcedure:
+			ledgerServiceGetAncestorsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBlocksProcedure:
 			ledgerServiceGetBlocksHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBlockProcedure:
@@ -720,6 +782,14 @@ func (UnimplementedLedgerServiceHandler) GetHeader(context.Context, *GetHeaderRe
 
 func (UnimplementedLedgerServiceHandler) StreamHeaders(context.Context, *StreamHeadersRequest, *connect.ServerStream[StreamHeadersResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.StreamHeaders is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetMilestone(context.Context, *GetMilestoneRequest) (*GetMilestoneResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetMilestone is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetAncestors(context.Context, *GetAncestorsRequest) (*GetAncestorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetAncestors is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetBlocks(context.Context, *GetBlocksRequest) (*GetBlocksResponse, error) {

@@ -1295,6 +1295,203 @@ func (x *StreamHeadersResponse) GetBlock() *CertifiedHeader {
 	return nil
 }
 
+type GetMilestoneRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMilestoneRequest) Reset() {
+	*x = GetMilestoneRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMilestoneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMilestoneRequest) ProtoMessage() {}
+
+func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMilestoneRequest.ProtoReflect.Descriptor instead.
+func (*GetMilestoneRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetMilestoneRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// A milestone is the hash of an old header, which the state keeps. GetAncestors leads from there,
+// or from the newest header if there is none yet, to the height that was asked for.
+type GetMilestoneResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *CertifiedHeader       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// A proof of state under the header.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMilestoneResponse) Reset() {
+	*x = GetMilestoneResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMilestoneResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMilestoneResponse) ProtoMessage() {}
+
+func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMilestoneResponse.ProtoReflect.Descriptor instead.
+func (*GetMilestoneResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetMilestoneResponse) GetBlock() *CertifiedHeader {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *GetMilestoneResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type GetAncestorsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The most to return; 0 is the limit. The page may be shorter.
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAncestorsRequest) Reset() {
+	*x = GetAncestorsRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAncestorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAncestorsRequest) ProtoMessage() {}
+
+func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAncestorsRequest.ProtoReflect.Descriptor instead.
+func (*GetAncestorsRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetAncestorsRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetAncestorsRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type GetAncestorsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the canonical encoding: that of the height, then its parent, and so on.
+	Headers       [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAncestorsResponse) Reset() {
+	*x = GetAncestorsResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAncestorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAncestorsResponse) ProtoMessage() {}
+
+func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAncestorsResponse.ProtoReflect.Descriptor instead.
+func (*GetAncestorsResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetAncestorsResponse) GetHeaders() [][]byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 type GetBlocksRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
@@ -1313,7 +1510,7 @@ type GetBlocksRequest struct {
 
 func (x *GetBlocksRequest) Reset() {
 	*x = GetBlocksRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1522,7 @@ func (x *GetBlocksRequest) String() string {
 func (*GetBlocksRequest) ProtoMessage() {}
 
 func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1535,7 @@ func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetBlocksRequest) GetFromHeight() uint64 {
@@ -1394,7 +1591,7 @@ type GetBlocksResponse struct {
 
 func (x *GetBlocksResponse) Reset() {
 	*x = GetBlocksResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1603,7 @@ func (x *GetBlocksResponse) String() string {
 func (*GetBlocksResponse) ProtoMessage() {}
 
 func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1616,7 @@ func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetBlocksResponse) GetBlocks() []*EncodedBlock {
@@ -1451,7 +1648,7 @@ type EncodedBlock struct {
 
 func (x *EncodedBlock) Reset() {
 	*x = EncodedBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1660,7 @@ func (x *EncodedBlock) String() string {
 func (*EncodedBlock) ProtoMessage() {}
 
 func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1673,7 @@ func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedBlock.ProtoReflect.Descriptor instead.
 func (*EncodedBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EncodedBlock) GetBlock() *CertifiedHeader {
@@ -1520,7 +1717,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1729,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1742,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -1587,7 +1784,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1796,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1809,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBlockResponse) GetBlock() *CertifiedHeader {
@@ -1667,7 +1864,7 @@ type GetValidatorsRequest struct {
 
 func (x *GetValidatorsRequest) Reset() {
 	*x = GetValidatorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1876,7 @@ func (x *GetValidatorsRequest) String() string {
 func (*GetValidatorsRequest) ProtoMessage() {}
 
 func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1889,7 @@ func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetValidatorsRequest) GetHeight() uint64 {
@@ -1713,7 +1910,7 @@ type GetValidatorsResponse struct {
 
 func (x *GetValidatorsResponse) Reset() {
 	*x = GetValidatorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1922,7 @@ func (x *GetValidatorsResponse) String() string {
 func (*GetValidatorsResponse) ProtoMessage() {}
 
 func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1935,7 @@ func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetValidatorsResponse) GetHeight() uint64 {
@@ -1765,7 +1962,7 @@ type GetAttendanceRequest struct {
 
 func (x *GetAttendanceRequest) Reset() {
 	*x = GetAttendanceRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1974,7 @@ func (x *GetAttendanceRequest) String() string {
 func (*GetAttendanceRequest) ProtoMessage() {}
 
 func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1987,7 @@ func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAttendanceRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetAttendanceRequest) GetCount() uint32 {
@@ -1812,7 +2009,7 @@ type GetAttendanceResponse struct {
 
 func (x *GetAttendanceResponse) Reset() {
 	*x = GetAttendanceResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2021,7 @@ func (x *GetAttendanceResponse) String() string {
 func (*GetAttendanceResponse) ProtoMessage() {}
 
 func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2034,7 @@ func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAttendanceResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetAttendanceResponse) GetFromHeight() uint64 {
@@ -1875,7 +2072,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2084,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2097,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Attendance) GetName() string {
@@ -1947,7 +2144,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2156,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2169,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueryRequest) GetName() string {
@@ -2026,7 +2223,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2235,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2248,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryResponse) GetAnswerJson() string {
@@ -2115,7 +2312,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2324,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2337,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -2170,7 +2367,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2379,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2392,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamEventsRequest) GetAfter() *Cursor {
@@ -2230,7 +2427,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2439,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2452,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*PlacedEvent {
@@ -2286,7 +2483,7 @@ type PlacedEvent struct {
 
 func (x *PlacedEvent) Reset() {
 	*x = PlacedEvent{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2495,7 @@ func (x *PlacedEvent) String() string {
 func (*PlacedEvent) ProtoMessage() {}
 
 func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2508,7 @@ func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacedEvent.ProtoReflect.Descriptor instead.
 func (*PlacedEvent) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PlacedEvent) GetCursor() *Cursor {
@@ -2354,7 +2551,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2563,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2576,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -2411,7 +2608,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2620,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2633,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -2478,7 +2675,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2687,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2700,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -2539,7 +2736,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2748,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2761,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -2626,7 +2823,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2835,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2848,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -2671,7 +2868,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2880,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2893,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -2720,7 +2917,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2929,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2942,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -2786,7 +2983,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2995,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +3008,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -2861,7 +3058,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3070,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3083,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -2911,7 +3108,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3120,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3133,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 type GetFirstStateRequest struct {
@@ -2948,7 +3145,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3157,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3170,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -2993,7 +3190,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3202,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3215,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -3038,7 +3235,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3247,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3260,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -3085,7 +3282,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3294,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3307,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -3232,7 +3429,17 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\"I\n" +
 	"\x15StreamHeadersResponse\x120\n" +
-	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"\xc7\x01\n" +
+	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"-\n" +
+	"\x13GetMilestoneRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"^\n" +
+	"\x14GetMilestoneResponse\x120\n" +
+	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"C\n" +
+	"\x13GetAncestorsRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"0\n" +
+	"\x14GetAncestorsResponse\x12\x18\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\"\xc7\x01\n" +
 	"\x10GetBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
@@ -3362,7 +3569,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\x83\f\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\xa5\r\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -3372,7 +3579,9 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\bPipeline\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress(\x010\x01\x12U\n" +
 	"\x0eGetTransaction\x12 .harbor.v1.GetTransactionRequest\x1a!.harbor.v1.GetTransactionResponse\x12F\n" +
 	"\tGetHeader\x12\x1b.harbor.v1.GetHeaderRequest\x1a\x1c.harbor.v1.GetHeaderResponse\x12T\n" +
-	"\rStreamHeaders\x12\x1f.harbor.v1.StreamHeadersRequest\x1a .harbor.v1.StreamHeadersResponse0\x01\x12F\n" +
+	"\rStreamHeaders\x12\x1f.harbor.v1.StreamHeadersRequest\x1a .harbor.v1.StreamHeadersResponse0\x01\x12O\n" +
+	"\fGetMilestone\x12\x1e.harbor.v1.GetMilestoneRequest\x1a\x1f.harbor.v1.GetMilestoneResponse\x12O\n" +
+	"\fGetAncestors\x12\x1e.harbor.v1.GetAncestorsRequest\x1a\x1f.harbor.v1.GetAncestorsResponse\x12F\n" +
 	"\tGetBlocks\x12\x1b.harbor.v1.GetBlocksRequest\x1a\x1c.harbor.v1.GetBlocksResponse\x12C\n" +
 	"\bGetBlock\x12\x1a.harbor.v1.GetBlockRequest\x1a\x1b.harbor.v1.GetBlockResponse\x12R\n" +
 	"\rGetValidators\x12\x1f.harbor.v1.GetValidatorsRequest\x1a .harbor.v1.GetValidatorsResponse\x12R\n" +
@@ -3399,7 +3608,7 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
@@ -3419,131 +3628,140 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetHeaderResponse)(nil),      // 15: harbor.v1.GetHeaderResponse
 	(*StreamHeadersRequest)(nil),   // 16: harbor.v1.StreamHeadersRequest
 	(*StreamHeadersResponse)(nil),  // 17: harbor.v1.StreamHeadersResponse
-	(*GetBlocksRequest)(nil),       // 18: harbor.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),      // 19: harbor.v1.GetBlocksResponse
-	(*EncodedBlock)(nil),           // 20: harbor.v1.EncodedBlock
-	(*GetBlockRequest)(nil),        // 21: harbor.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),       // 22: harbor.v1.GetBlockResponse
-	(*GetValidatorsRequest)(nil),   // 23: harbor.v1.GetValidatorsRequest
-	(*GetValidatorsResponse)(nil),  // 24: harbor.v1.GetValidatorsResponse
-	(*GetAttendanceRequest)(nil),   // 25: harbor.v1.GetAttendanceRequest
-	(*GetAttendanceResponse)(nil),  // 26: harbor.v1.GetAttendanceResponse
-	(*Attendance)(nil),             // 27: harbor.v1.Attendance
-	(*QueryRequest)(nil),           // 28: harbor.v1.QueryRequest
-	(*QueryResponse)(nil),          // 29: harbor.v1.QueryResponse
-	(*Cursor)(nil),                 // 30: harbor.v1.Cursor
-	(*StreamEventsRequest)(nil),    // 31: harbor.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),   // 32: harbor.v1.StreamEventsResponse
-	(*PlacedEvent)(nil),            // 33: harbor.v1.PlacedEvent
-	(*GetLogRequest)(nil),          // 34: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 35: harbor.v1.GetLogResponse
-	(*GetInboxRequest)(nil),        // 36: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 37: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 38: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 39: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 40: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 41: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 42: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 43: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 44: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 45: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 46: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 47: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 48: harbor.v1.Terms
-	(*Settings)(nil),               // 49: harbor.v1.Settings
-	(*Genesis)(nil),                // 50: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 51: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 52: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 53: harbor.v1.Validator
-	(*Result)(nil),                 // 54: harbor.v1.Result
-	(*Event)(nil),                  // 55: harbor.v1.Event
-	(*Certificate)(nil),            // 56: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 57: harbor.v1.LogEnd
+	(*GetMilestoneRequest)(nil),    // 18: harbor.v1.GetMilestoneRequest
+	(*GetMilestoneResponse)(nil),   // 19: harbor.v1.GetMilestoneResponse
+	(*GetAncestorsRequest)(nil),    // 20: harbor.v1.GetAncestorsRequest
+	(*GetAncestorsResponse)(nil),   // 21: harbor.v1.GetAncestorsResponse
+	(*GetBlocksRequest)(nil),       // 22: harbor.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),      // 23: harbor.v1.GetBlocksResponse
+	(*EncodedBlock)(nil),           // 24: harbor.v1.EncodedBlock
+	(*GetBlockRequest)(nil),        // 25: harbor.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),       // 26: harbor.v1.GetBlockResponse
+	(*GetValidatorsRequest)(nil),   // 27: harbor.v1.GetValidatorsRequest
+	(*GetValidatorsResponse)(nil),  // 28: harbor.v1.GetValidatorsResponse
+	(*GetAttendanceRequest)(nil),   // 29: harbor.v1.GetAttendanceRequest
+	(*GetAttendanceResponse)(nil),  // 30: harbor.v1.GetAttendanceResponse
+	(*Attendance)(nil),             // 31: harbor.v1.Attendance
+	(*QueryRequest)(nil),           // 32: harbor.v1.QueryRequest
+	(*QueryResponse)(nil),          // 33: harbor.v1.QueryResponse
+	(*Cursor)(nil),                 // 34: harbor.v1.Cursor
+	(*StreamEventsRequest)(nil),    // 35: harbor.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),   // 36: harbor.v1.StreamEventsResponse
+	(*PlacedEvent)(nil),            // 37: harbor.v1.PlacedEvent
+	(*GetLogRequest)(nil),          // 38: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 39: harbor.v1.GetLogResponse
+	(*GetInboxRequest)(nil),        // 40: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 41: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 42: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 43: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 44: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 45: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 46: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 47: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 48: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 49: harbor.v1.GetFirstStateResponse
+	(*ExportRequest)(nil),          // 50: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 51: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 52: harbor.v1.Terms
+	(*Settings)(nil),               // 53: harbor.v1.Settings
+	(*Genesis)(nil),                // 54: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 55: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 56: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 57: harbor.v1.Validator
+	(*Result)(nil),                 // 58: harbor.v1.Result
+	(*Event)(nil),                  // 59: harbor.v1.Event
+	(*Certificate)(nil),            // 60: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 61: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	48, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	49, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	52, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	53, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
-	50, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	54, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
 	8,  // 4: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
 	9,  // 5: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	51, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	52, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	55, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	56, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
 	12, // 8: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	52, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	51, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	56, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	55, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
 	13, // 11: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	51, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	51, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	20, // 14: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	51, // 15: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	53, // 16: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	51, // 17: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	12, // 18: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	54, // 19: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	55, // 20: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	56, // 21: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	53, // 22: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	27, // 23: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	51, // 24: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	30, // 25: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	33, // 26: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	30, // 27: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	30, // 28: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	55, // 29: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	57, // 30: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	57, // 31: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	57, // 32: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	53, // 33: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	49, // 34: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	51, // 35: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 36: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	3,  // 37: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	5,  // 38: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	6,  // 39: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	6,  // 40: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	10, // 41: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	14, // 42: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	16, // 43: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	18, // 44: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	21, // 45: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	23, // 46: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	25, // 47: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	28, // 48: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	31, // 49: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	34, // 50: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	36, // 51: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	38, // 52: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	40, // 53: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	42, // 54: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	44, // 55: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	46, // 56: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 57: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	4,  // 58: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	7,  // 59: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	7,  // 60: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	7,  // 61: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	11, // 62: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	15, // 63: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	17, // 64: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	19, // 65: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	22, // 66: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	24, // 67: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	26, // 68: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	29, // 69: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	32, // 70: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	35, // 71: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	37, // 72: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	39, // 73: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	41, // 74: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	43, // 75: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	45, // 76: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	47, // 77: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	57, // [57:78] is the sub-list for method output_type
-	36, // [36:57] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	55, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	55, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	55, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	24, // 15: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
+	55, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	57, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	55, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	12, // 19: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	58, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	59, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	60, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	57, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	31, // 24: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	55, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	34, // 26: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	37, // 27: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	34, // 28: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	34, // 29: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	59, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	61, // 31: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	61, // 32: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	61, // 33: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	57, // 34: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	53, // 35: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	55, // 36: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 37: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	3,  // 38: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	5,  // 39: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	6,  // 40: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	6,  // 41: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	10, // 42: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	14, // 43: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	16, // 44: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	18, // 45: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	20, // 46: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	22, // 47: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	25, // 48: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	27, // 49: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	29, // 50: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	32, // 51: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	35, // 52: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	38, // 53: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	40, // 54: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	42, // 55: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	44, // 56: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	46, // 57: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	48, // 58: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	50, // 59: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 60: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	4,  // 61: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	7,  // 62: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	7,  // 63: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	7,  // 64: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	11, // 65: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	15, // 66: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	17, // 67: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	19, // 68: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	21, // 69: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	23, // 70: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	26, // 71: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	28, // 72: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	30, // 73: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	33, // 74: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	36, // 75: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	39, // 76: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	41, // 77: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	43, // 78: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	45, // 79: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	47, // 80: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	49, // 81: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	51, // 82: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	60, // [60:83] is the sub-list for method output_type
+	37, // [37:60] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
@@ -3558,7 +3776,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

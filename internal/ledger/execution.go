@@ -236,6 +236,7 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	}
 	own := x.run.Context(namespace, x.role.Moment)
 	head.store(own, parent)
+	markMilestone(own, parent)
 	forgotten := remember(own, x.saved)
 
 	block := &chain.Block{Body: body, Header: chain.Header{

@@ -31,7 +31,7 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	config.Checkpoint = &profile.Checkpoint
 	// A node knows the addresses in its genesis, but every one of them may have changed since.
 	for _, member := range profile.Checkpoint.Set.Members() {
-		known := slices.ContainsFunc(genesis.Validators, func(first chain.Validator) bool { return first.Address == member.Address })
+		known := slices.ContainsFunc(genesis.Validators, func(first chain.Validator) bool { return first.Address == member.Address && first.Key == member.Key })
 		if address, err := ParseEndpoint(member.Address); err == nil && !known {
 			seeds = append(slices.Clip(seeds), address)
 		}
@@ -42,6 +42,7 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	if genesis.Ledger == chain.ProviderID {
 		config.FirstStates = s.Home.States()
 	} else {
+		config.Liable = newLiability(s.Home, config.Log).isLiable
 		config.Application, err = s.Application(genesis.Terms.Application)
 	}
 	return config, err

@@ -1,6 +1,6 @@
 import { shiftPort } from "./api.js";
 import { parsePeriod } from "./chain/time.js";
-import { History } from "./history.js";
+import { History, type Seen } from "./history.js";
 import { type Cancellable, Ledger } from "./ledger.js";
 import type { Checkpoint } from "./light.js";
 import { hashGenesis, required } from "./messages.js";
@@ -21,7 +21,7 @@ export interface Profile {
   /** By ledger name, URLs that replace that rule. */
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */
-  ledgers?: Record<string, Place & { height: number }>;
+  ledgers?: Record<string, Place & Seen>;
 }
 
 interface Place {
@@ -51,18 +51,15 @@ export class Client {
     this.#options = options;
     this.#trust = new Trust(profile.checkpoint, parsePeriod(profile.trust_for), this.#nodesOf(providerName, 0));
     const { [providerName]: provider, ...consumers } = profile.ledgers ?? {};
-    this.#provider = this.#remember(providerName, { id: 0, slot: 0 }, provider?.height ?? 0);
-    for (const [name, known] of Object.entries(consumers)) this.#remember(name, known, known.height);
+    this.#provider = this.#remember(providerName, { id: 0, slot: 0 }, provider);
+    for (const [name, known] of Object.entries(consumers)) this.#remember(name, known, known);
   }
 
   /** The profile as it stands now. Store it, so that the next run starts from a newer checkpoint. */
   get profile(): Profile {
     // Of two ledgers with one name the newer has the higher id, and so is written last.
     const entries = [...this.#entries.values()].sort((a, b) => a.id - b.id);
-    const ledgers = entries.map(({ id, slot, ledger, history }) => [
-      ledger.name,
-      { id, slot, height: history.highest },
-    ]);
+    const ledgers = entries.map(({ id, slot, ledger, history }) => [ledger.name, { id, slot, ...history.seen }]);
     return { ...this.#profile, checkpoint: this.#trust.checkpoint, ledgers: Object.fromEntries(ledgers) };
   }
 
@@ -82,10 +79,13 @@ export class Client {
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(value);
     const id = signed.header.ledger_id;
-    await this.#trust.verify(id, signed, options.signal);
-    const { name } = this.#entries.get(id)?.ledger ?? (await this.#discover({ id }, options));
-    if (this.#entries.get(id)?.ledger.name !== receipt.ledger)
-      throw new Error(`the receipt names another ledger than its own, ${name}`);
+    if (!this.#entries.has(id)) await this.#discover({ id }, options);
+    const entry = this.#entries.get(id);
+    if (entry?.ledger.name !== receipt.ledger) {
+      throw new Error(`the receipt names another ledger than its own, ${entry?.ledger.name ?? id}`);
+    }
+    const nodes = this.#nodesOf(receipt.ledger, entry.slot);
+    await this.#trust.verify(id, signed, (read) => nodes.askOnce(read, options.signal), options.signal);
     return receipt;
   }
 
@@ -97,26 +97,25 @@ export class Client {
       options,
     );
     if (hint.state === "launching") throw new Error(`ledger ${hint.name} awaits its validators' approval`);
-    const history = this.#historyOf(hint.id, 0);
+    const history = this.#historyOf(hint.id);
     const genesis = await this.#nodesOf(hint.name, hint.slot).ask(async (attempt) => {
       const claimed = required((await attempt.service.getGenesis({}, attempt.options)).genesis, "genesis");
-      if ((await history.header(attempt, 1)).header.parent !== hashGenesis(claimed))
-        throw new Error("it sent a false genesis");
+      if ((await history.genesisHash(attempt)) !== hashGenesis(claimed)) throw new Error("it sent a false genesis");
       return claimed;
     }, options.signal);
     const id = genesis.ledgerId;
-    return this.#entries.get(id)?.ledger ?? this.#remember(genesis.name, { id, slot: genesis.slot }, history.highest);
+    return this.#entries.get(id)?.ledger ?? this.#remember(genesis.name, { id, slot: genesis.slot }, history.seen);
   }
 
-  #remember(name: string, { id, slot }: Place, height: number): Ledger {
-    const history = this.#historyOf(id, height);
+  #remember(name: string, { id, slot }: Place, seen?: Seen): Ledger {
+    const history = this.#historyOf(id, seen);
     const ledger = new Ledger(name, this.#nodesOf(name, slot), history);
     this.#entries.set(id, { id, slot, ledger, history });
     return ledger;
   }
 
-  #historyOf(id: number, height: number): History {
-    return new History({ network: this.#profile.network, ledger_id: id }, this.#trust, height);
+  #historyOf(id: number, seen?: Seen): History {
+    return new History({ network: this.#profile.network, ledger_id: id }, this.#trust, seen);
   }
 
   #nodesOf(name: string, slot: number): Nodes {

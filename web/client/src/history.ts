@@ -1,3 +1,4 @@
+import { Code, ConnectError } from "@connectrpc/connect";
 import type { CertifiedHeader } from "./api.js";
 import type { Domain, SignedHeader } from "./chain/header.js";
 import { ResultTree } from "./chain/result.js";
@@ -14,27 +15,39 @@ export interface Block extends SignedHeader {
   tree: ResultTree;
 }
 
+/** A block's height and time. A height alone counts for nothing: release 0.1.0 could be given a false one. */
+export interface Seen {
+  height: number;
+  time?: string;
+}
+
 /** Reads one ledger's headers and results from a node, and throws unless they verify. */
 export class History {
-  #highest: number;
+  #seen: Seen;
 
   constructor(
     readonly domain: Domain,
     readonly trust: Trust,
-    highest: number,
+    seen?: Seen,
   ) {
-    this.#highest = highest;
+    this.#seen = seen?.time ? { height: seen.height, time: seen.time } : { height: 0 };
   }
 
-  /** The greatest height that has been verified. */
+  /** The newest block that has been verified. */
+  get seen(): Seen {
+    return this.#seen;
+  }
+
+  /** Its height. */
   get highest(): number {
-    return this.#highest;
+    return this.#seen.height;
   }
 
   /** Verifies a header that a node sent. */
   async believe(attempt: Attempt, message: CertifiedHeader | undefined): Promise<SignedHeader> {
     const signed = await this.trust.believe(this.domain, attempt, message);
-    this.#highest = Math.max(this.#highest, signed.header.height);
+    const { height, time } = signed.header;
+    if (height > this.highest) this.#seen = { height, time };
     return signed;
   }
 
@@ -44,6 +57,16 @@ export class History {
     const signed = await this.believe(attempt, block);
     if (height > 0 && signed.header.height !== height) throw new Error(`it sent another header than ${height}`);
     return signed;
+  }
+
+  /** Returns the hash of the ledger's genesis. A node that has pruned the first block still has its header. */
+  async genesisHash(attempt: Attempt): Promise<string> {
+    try {
+      return (await this.header(attempt, 1)).header.parent;
+    } catch (cause) {
+      if (!(cause instanceof ConnectError) || cause.code !== Code.OutOfRange) throw cause;
+      return this.trust.linkedHash(this.domain.ledger_id, 0, (read) => read(attempt));
+    }
   }
 
   /** Returns the height of the first block that is not before a time. Its parent proves that. */

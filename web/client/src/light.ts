@@ -1,7 +1,8 @@
 // Trust in headers, by the same rules as package light in Go.
 
-import { claimedSigners, type Domain, type SignedHeader, verifyCertificate } from "./chain/header.js";
+import { claimedSigners, type Domain, type Header, type SignedHeader, verifyCertificate } from "./chain/header.js";
 import { type Validator, ValidatorSet } from "./chain/set.js";
+import { parseTime } from "./chain/time.js";
 
 const maxFetches = 4096;
 
@@ -9,7 +10,7 @@ const maxFetches = 4096;
 export interface Checkpoint {
   network: string;
   provider_height: number;
-  /** When the set was known to be in force. */
+  /** When the set was known to be in force, or under a lease. */
   time: string;
   validators: readonly Validator[];
 }
@@ -24,9 +25,19 @@ interface Foothold {
   signed?: SignedHeader;
 }
 
+/** A header's signers are from before the checkpoint's, and prove nothing unless they are still liable. */
+export class OldSetError extends Error {
+  override readonly name = "OldSetError";
+
+  constructor(more = "") {
+    super(`the header's validators have been replaced${more}`);
+  }
+}
+
 /**
  * Verifies a header of any of the network's ledgers, and returns the newer of the checkpoint and the one that the
- * header amounts to. If the two sets overlap too little, it follows the provider's headers from one to the other.
+ * header amounts to. If the two sets overlap too little, it follows the provider's headers forward from one to the
+ * other. It never goes back: that is an OldSetError.
  */
 export async function advance(
   checkpoint: Checkpoint,
@@ -34,21 +45,49 @@ export async function advance(
   signed: SignedHeader,
   provider: FetchHeader,
 ): Promise<Checkpoint> {
-  const { network } = checkpoint;
-  verifyCertificate({ network, ledger_id: ledgerId }, signed);
-  const trusted = new ValidatorSet(checkpoint.validators);
-  const { provider_height, time } = signed.header;
-  if (!overlaps(trusted, signed)) {
-    // This asks for the block that made the set and not the next, which the set signs, since that may not exist yet.
-    const domain = { network, ledger_id: 0 };
-    const maker = await fetchCertified(domain, Math.max(provider_height, 1), provider);
-    await reach(domain, { height: checkpoint.provider_height + 1, signers: trusted }, maker, provider);
-    if (signed.signers.hash !== (provider_height === 0 ? maker.header.signers : maker.header.next_signers)) {
-      throw new Error(`the header's signers are not the provider's set after block ${provider_height}`);
-    }
+  verifyCertificate({ network: checkpoint.network, ledger_id: ledgerId }, signed);
+  if (!overlaps(new ValidatorSet(checkpoint.validators), signed)) {
+    if (signed.header.provider_height <= checkpoint.provider_height) throw new OldSetError();
+    await reachSigners(checkpoint, signed, provider);
   }
-  if (provider_height <= checkpoint.provider_height) return checkpoint;
-  return { network, provider_height, time, validators: signed.signers.members };
+  return merge(checkpoint, { ...checkpoint, ...datingOf(signed.header), validators: signed.signers.members });
+}
+
+// A consumer's block without transactions may be a hand-over, whose set is as old as the halt was long.
+function datingOf(header: Header): { provider_height: number; time?: string } {
+  const { provider_height, next_provider_height, time } = header;
+  if (header.ledger_id === 0 || header.tx_count > 0) return { provider_height, time };
+  const renewed = next_provider_height > provider_height && header.next_signers === header.signers;
+  return renewed ? { provider_height: next_provider_height, time } : { provider_height };
+}
+
+/** Returns the later set of two checkpoints, which is no older than either. */
+export function merge(a: Checkpoint, b: Checkpoint): Checkpoint {
+  const later = b.provider_height > a.provider_height ? b : a;
+  return { ...later, time: parseTime(b.time) > parseTime(a.time) ? b.time : a.time };
+}
+
+/** Checks that a header's signers can still be slashed. The horizon is from a recent, believed provider's header. */
+export async function verifyLiable(
+  checkpoint: Checkpoint,
+  signed: SignedHeader,
+  horizon: number,
+  provider: FetchHeader,
+): Promise<void> {
+  if (signed.header.provider_height < horizon) throw new OldSetError(", and are no longer liable");
+  await reachSigners(checkpoint, signed, provider);
+}
+
+// This asks for the block that made the set and not the next, which the set signs, since that may not exist yet.
+async function reachSigners(checkpoint: Checkpoint, signed: SignedHeader, provider: FetchHeader): Promise<void> {
+  const { provider_height } = signed.header;
+  const domain = { network: checkpoint.network, ledger_id: 0 };
+  const maker = await fetchCertified(domain, Math.max(provider_height, 1), provider);
+  const start = { height: checkpoint.provider_height + 1, signers: new ValidatorSet(checkpoint.validators) };
+  await reach(domain, start, maker, provider);
+  if (signed.signers.hash !== (provider_height === 0 ? maker.header.signers : maker.header.next_signers)) {
+    throw new Error(`the header's signers are not the provider's set after block ${provider_height}`);
+  }
 }
 
 // It matches keys, never names, since whoever made up the other set could give any key a trusted name.

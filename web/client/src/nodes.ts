@@ -73,6 +73,20 @@ export class Nodes {
     }
   }
 
+  /** Is ask for a read that may be hopeless, such as one about a forgery: each node gets one try. */
+  async askOnce<T>(read: (attempt: Attempt) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const deadline = Date.now() + this.patienceMs;
+    for (let tries = 1; ; tries++) {
+      const attempt = this.attempt(signal);
+      try {
+        return await read(attempt);
+      } catch (cause) {
+        this.moveOn(attempt);
+        if (tries >= this.count || signal?.aborted || Date.now() > deadline) throw cause;
+      }
+    }
+  }
+
   /** Rests once every node has had a try, so that nodes which fail at once are not flooded. */
   async pauseAfter(tries: number): Promise<void> {
     if (tries % this.count === 0) await new Promise((resume) => setTimeout(resume, pauseMs));

@@ -3,14 +3,29 @@ import { type Domain, type SignedHeader, verifyCertificate } from "./chain/heade
 import { ValidatorSet } from "./chain/set.js";
 import { parseTime } from "./chain/time.js";
 import { CheckpointTooOldError } from "./errors.js";
-import { advance, type Checkpoint } from "./light.js";
+import { advance, type Checkpoint, merge, OldSetError, verifyLiable } from "./light.js";
+import { Links, milestoneIn } from "./link.js";
 import { required, signedHeaderOf } from "./messages.js";
 import type { Attempt, Nodes } from "./nodes.js";
+
+/** How old a provider's header may be and still say who is liable. */
+const horizonWithinMs = 60_000;
+/** How long the provider is waited for where the client can do without it. */
+const briefMs = 1200;
+
+/** Runs a read on one of a ledger's nodes, or on each in turn. */
+export type Via = <T>(read: (attempt: Attempt) => Promise<T>) => Promise<T>;
+
+function brief(signal?: AbortSignal): AbortSignal {
+  return AbortSignal.any([AbortSignal.timeout(briefMs), ...(signal ? [signal] : [])]);
+}
 
 /** Holds a client's checkpoint, and moves it forward with each header that it verifies. */
 export class Trust {
   #checkpoint: Checkpoint;
   #lastSet: ValidatorSet;
+  #renewedAt = 0;
+  readonly #links = new Links();
   readonly #trustForMs: number;
   readonly #provider: Nodes;
 
@@ -27,20 +42,92 @@ export class Trust {
     return this.#checkpoint;
   }
 
-  /** Proves that a header is final on a ledger. It calls the provider only if the set has moved far. */
-  async verify(ledgerId: number, signed: SignedHeader, signal?: AbortSignal): Promise<void> {
-    if (this.#trustForMs > 0 && Date.now() - parseTime(this.#checkpoint.time) > this.#trustForMs) {
-      throw new CheckpointTooOldError();
+  /**
+   * Proves that a header is final on a ledger. It calls nodes only if the set has moved far. A set that has been
+   * replaced is believed while it is liable, and after that its header only by a link to one that is believed.
+   */
+  async verify(ledgerId: number, signed: SignedHeader, via: Via, signal?: AbortSignal): Promise<void> {
+    try {
+      await this.#verifySigners(ledgerId, signed, signal, true);
+    } catch (doubt) {
+      signal?.throwIfAborted();
+      if (!(doubt instanceof OldSetError)) throw doubt;
+      const hash = await this.linkedHash(ledgerId, signed.header.height, via).catch((cause: unknown) => {
+        signal?.throwIfAborted();
+        throw new Error(`${doubt.message}; and nothing links it to a newer header: ${cause}`, { cause });
+      });
+      if (hash !== signed.certificate.block) {
+        throw new Error("the header is forged: its validators have been replaced, and the ledger has another block");
+      }
     }
-    const next = await advance(this.#checkpoint, ledgerId, signed, (height) => this.#providerHeader(height, signal));
-    if (next.provider_height > this.#checkpoint.provider_height) this.#checkpoint = next;
+    if (ledgerId !== 0) await this.#renew(signal);
   }
 
   /** Verifies a header that a node sent. */
   async believe(domain: Domain, attempt: Attempt, message: api.CertifiedHeader | undefined): Promise<SignedHeader> {
     const signed = await this.#withSigners(attempt, required(message, "block"));
-    await this.verify(domain.ledger_id, signed, attempt.options.signal);
+    await this.verify(domain.ledger_id, signed, (read) => read(attempt), attempt.options.signal);
     return signed;
+  }
+
+  /** Returns the hash that a ledger has at a height, which at 0 is that of its genesis. */
+  linkedHash(ledgerId: number, height: number, via: Via): Promise<string> {
+    return via((attempt) =>
+      this.#links.hashAt(ledgerId, height, attempt, async () => {
+        const { block, proof } = await attempt.service.getMilestone({ height: BigInt(height) }, attempt.options);
+        const anchor = await this.#withSigners(attempt, required(block, "block"));
+        await this.#verifySigners(ledgerId, anchor, attempt.options.signal, false);
+        if (anchor.header.height < height) throw new Error(`its newest block is ${anchor.header.height}`);
+        const newest = { height: anchor.header.height, hash: anchor.certificate.block };
+        return milestoneIn(anchor.header.state, proof, height) ?? newest;
+      }),
+    );
+  }
+
+  async #verifySigners(ledgerId: number, signed: SignedHeader, signal: AbortSignal | undefined, hurried: boolean) {
+    if (this.#isOlderThan(this.#trustForMs)) throw new CheckpointTooOldError();
+    try {
+      const next = await advance(this.#checkpoint, ledgerId, signed, (height) => this.#providerHeader(height, signal));
+      this.#checkpoint = merge(this.#checkpoint, next);
+    } catch (doubt) {
+      // The provider's own newest set is never older than a checkpoint.
+      if (!(doubt instanceof OldSetError) || ledgerId === 0) throw doubt;
+      await this.#verifyLiable(signed, hurried ? brief(signal) : signal).catch((cause: unknown) => {
+        throw cause instanceof OldSetError ? cause : new OldSetError(`, and are not shown to be liable: ${cause}`);
+      });
+    }
+  }
+
+  async #verifyLiable(signed: SignedHeader, signal?: AbortSignal): Promise<void> {
+    const horizon = await this.#horizon(signal);
+    await verifyLiable(this.#checkpoint, signed, horizon, (height) => this.#providerHeader(height, signal));
+  }
+
+  /** The horizon is never from before the checkpoint, nor from long ago. */
+  #horizon(signal?: AbortSignal): Promise<number> {
+    const { network, provider_height } = this.#checkpoint;
+    const withinMs = Math.min(horizonWithinMs, this.#trustForMs / 2 || horizonWithinMs);
+    return this.#provider.ask(async (attempt) => {
+      const { block } = await attempt.service.getHeader({}, attempt.options);
+      const { header } = await this.believe({ network, ledger_id: 0 }, attempt, block);
+      if (header.height < provider_height || Date.now() - parseTime(header.time) > withinMs) {
+        throw new Error(`its newest block, ${header.height}, is too old`);
+      }
+      return header.matured_through;
+    }, signal);
+  }
+
+  /** Keeps the checkpoint young for a client that reads only a quiet consumer, whose headers seldom date it. */
+  async #renew(signal?: AbortSignal): Promise<void> {
+    const everyMs = Math.min(60_000, this.#trustForMs / 8);
+    if (!this.#isOlderThan(this.#trustForMs / 2) || Date.now() - this.#renewedAt < everyMs) return;
+    this.#renewedAt = Date.now();
+    // The checkpoint is still good, and this is tried again.
+    await this.#horizon(brief(signal)).catch(() => {});
+  }
+
+  #isOlderThan(ageMs: number): boolean {
+    return this.#trustForMs > 0 && Date.now() - parseTime(this.#checkpoint.time) > ageMs;
   }
 
   async #withSigners({ service, options }: Attempt, message: api.CertifiedHeader): Promise<SignedHeader> {

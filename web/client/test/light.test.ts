@@ -4,7 +4,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Certificate, commitDigest, type Header, hashHeader, type SignedHeader } from "../src/chain/header.js";
 import { Key } from "../src/chain/key.js";
 import { ValidatorSet } from "../src/chain/set.js";
-import { advance, type Checkpoint } from "../src/light.js";
+import { advance, type Checkpoint, OldSetError, verifyLiable } from "../src/light.js";
 
 const zeros = "00".repeat(32);
 const network = "ab".repeat(32);
@@ -87,15 +87,26 @@ test("signers with over a third of the trusted set are believed alone, and exact
   );
 });
 
-test("a set that was replaced is followed through the provider, forward and back", async () => {
+test("a set that was replaced is followed forward through the provider, and back only to the horizon", async () => {
   assert.deepEqual(
     await advance(checkpointAt(0), 1, certify(6, { provider_height: 12 }), fetchHeader),
     checkpointAt(12),
   );
-  assert.deepEqual(
-    await advance(checkpointAt(12), 1, certify(0, { provider_height: 2 }), fetchHeader),
-    checkpointAt(12),
-  );
+  const old = certify(0, { provider_height: 2 });
+  await assert.rejects(advance(checkpointAt(12), 1, old, fetchHeader), OldSetError);
+  await verifyLiable(checkpointAt(12), old, 2, fetchHeader);
+  await assert.rejects(verifyLiable(checkpointAt(12), old, 3, fetchHeader), /no longer liable/);
+  const misdated = certify(0, { provider_height: 7 });
+  await assert.rejects(verifyLiable(checkpointAt(12), misdated, 3, fetchHeader), /not the provider's set/);
+});
+
+test("a hand-over does not make its old set look young", async () => {
+  const later = "2027-02-15T08:00:00.000Z";
+  const dated = async (fields: Partial<Header>) =>
+    (await advance(checkpointAt(0), 1, certify(0, { provider_height: 2, time: later, ...fields }), noProvider)).time;
+  assert.equal(await dated({ next_provider_height: 12, next_signers: setOf(6).hash }), time);
+  assert.equal(await dated({ next_provider_height: 3 }), later);
+  assert.equal(await dated({ tx_count: 1 }), later);
 });
 
 test("strangers with trusted names are refused, even with a provider that they forged", async () => {

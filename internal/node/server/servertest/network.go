@@ -30,7 +30,12 @@ func New(t testing.TB, age time.Duration) *Network { return NewUnder(t, age, cha
 // NewUnder is New with other settings than a real network's.
 func NewUnder(t testing.TB, age time.Duration, settings chain.Settings) *Network {
 	start := chain.TimeOf(time.Now().Add(-age))
-	return &Network{t: t, ledgers: ledgertest.New(t, ledgertest.Config{Settings: settings, Start: start, Consumers: []string{"quill"}})}
+	return NewOf(t, ledgertest.Config{Settings: settings, Start: start, Consumers: []string{"quill"}})
+}
+
+// NewOf founds any network. Two of one config start alike, so one can be a fork of the other.
+func NewOf(t testing.TB, config ledgertest.Config) *Network {
+	return &Network{t: t, ledgers: ledgertest.New(t, config)}
 }
 
 // Edit calls change with the ledgers to itself, and then gives every node the new blocks.

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harbor/v1/ledger.proto.
  */
 export const file_harbor_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCKEAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0iwAEKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkiEwoRR2V0R2VuZXNpc1JlcXVlc3QiOQoSR2V0R2VuZXNpc1Jlc3BvbnNlEiMKB2dlbmVzaXMYASABKAsyEi5oYXJib3IudjEuR2VuZXNpcyJQCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgd3YWl0X21zGAIgASgNEhgKEHRyYW5zYWN0aW9uc19oZXgYAyADKAkiRwoMV2F0Y2hSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBILCgNpZHMYAiADKAkSFAoMaGVhcnRiZWF0X21zGAMgASgNIusBCghQcm9ncmVzcxIXCg9hbnN3ZXJzX3JlcXVlc3QYASABKAgSEAoIYWNjZXB0ZWQYAiADKAkSJAoIcmVmdXNhbHMYAyADKAsyEi5oYXJib3IudjEuUmVmdXNhbBIlCghyZWNlaXB0cxgEIAMoCzITLmhhcmJvci52MS5SZWNlaXB0cxIPCgdleHBpcmVkGAUgAygJEg8KB3Vua25vd24YBiADKAkSDgoGaGVpZ2h0GAcgASgEEg8KB3RpbWVfbXMYCCABKAQSEwoLY2F0Y2hpbmdfdXAYCSABKAgSDwoHZHJvcHBlZBgKIAMoCSJCCgdSZWZ1c2FsEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgJEgwKBGNvZGUYAyABKAkSDgoGZGV0YWlsGAQgASgJIl8KCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJImsKDFF1ZXJ5UmVxdWVzdBIMCgRuYW1lGAEgASgJEhQKDHJlcXVlc3RfanNvbhgCIAEoCRISCgptaW5faGVpZ2h0GAMgASgEEg0KBXByb3ZlGAQgASgIEhQKDGtub3duX2hlaWdodBgFIAEoBCKgAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiJwoGQ3Vyc29yEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDSJYChNTdHJlYW1FdmVudHNSZXF1ZXN0EiAKBWFmdGVyGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgdhY2NvdW50GAIgASgJEg4KBmZvbGxvdxgDIAEoCCJhChRTdHJlYW1FdmVudHNSZXNwb25zZRImCgZldmVudHMYASADKAsyFi5oYXJib3IudjEuUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAIgASgLMhEuaGFyYm9yLnYxLkN1cnNvciJuCgtQbGFjZWRFdmVudBIhCgZjdXJzb3IYASABKAsyES5oYXJib3IudjEuQ3Vyc29yEg8KB3RpbWVfbXMYAiABKAQSCgoCaWQYAyABKAkSHwoFZXZlbnQYBCABKAsyEC5oYXJib3IudjEuRXZlbnQiLQoNR2V0TG9nUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVjb3VudBgCIAEoDSJ0Cg5HZXRMb2dSZXNwb25zZRIhCgZiZWZvcmUYASABKAsyES5oYXJib3IudjEuTG9nRW5kEg8KB2VudHJpZXMYAiADKAwSHgoDZW5kGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIOCgZoZWlnaHQYBCABKAQiPwoPR2V0SW5ib3hSZXF1ZXN0EhYKDmZyb21fbGVkZ2VyX2lkGAEgASgNEhQKDHdpdGhfdHJ1c3RlZBgCIAEoCCLPAQoQR2V0SW5ib3hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBBIeCgNsb2cYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEhcKD21hdHVyZWRfdGhyb3VnaBgEIAEoBBIlCgd0cnVzdGVkGAUgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvchITCgtvd25fdGltZV9tcxgGIAEoBBIlCghzZXR0aW5ncxgHIAEoCzITLmhhcmJvci52MS5TZXR0aW5ncyIiCg5EZWxpdmVyUmVxdWVzdBIQCghkZWxpdmVyeRgBIAEoDCIkCg9EZWxpdmVyUmVzcG9uc2USEQoJcmVkdW5kYW50GAEgASgIIlIKD1dhaXRUdXJuUmVxdWVzdBIVCg1zZXJ2ZWRfaGVpZ2h0GAEgASgEEhcKD2V2aWRlbmNlX2RpZ2VzdBgCIAEoCRIPCgd3YWl0X21zGAMgASgNIm0KEFdhaXRUdXJuUmVzcG9uc2USDgoGd2FudGVkGAEgASgIEg4KBmhhbHRlZBgCIAEoCBIOCgZoZWlnaHQYAyABKAQSEAoIZXZpZGVuY2UYBCADKAwSFwoPZXZpZGVuY2VfZGlnZXN0GAUgASgJIjIKFFB1dEZpcnN0U3RhdGVSZXF1ZXN0EgwKBHJvb3QYASABKAkSDAoEZGF0YRgCIAEoDCIXChVQdXRGaXJzdFN0YXRlUmVzcG9uc2UiJAoUR2V0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCSIlChVHZXRGaXJzdFN0YXRlUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIjCg1FeHBvcnRSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiSQoORXhwb3J0UmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEgwKBGRhdGEYAiABKAwygwwKDUxlZGdlclNlcnZpY2USRgoJR2V0U3RhdHVzEhsuaGFyYm9yLnYxLkdldFN0YXR1c1JlcXVlc3QaHC5oYXJib3IudjEuR2V0U3RhdHVzUmVzcG9uc2USSQoKR2V0R2VuZXNpcxIcLmhhcmJvci52MS5HZXRHZW5lc2lzUmVxdWVzdBodLmhhcmJvci52MS5HZXRHZW5lc2lzUmVzcG9uc2USNwoGU3VibWl0EhguaGFyYm9yLnYxLlN1Ym1pdFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MSNwoFV2F0Y2gSFy5oYXJib3IudjEuV2F0Y2hSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzMAESPAoIUGlwZWxpbmUSFy5oYXJib3IudjEuV2F0Y2hSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzKAEwARJVCg5HZXRUcmFuc2FjdGlvbhIgLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0VHJhbnNhY3Rpb25SZXNwb25zZRJGCglHZXRIZWFkZXISGy5oYXJib3IudjEuR2V0SGVhZGVyUmVxdWVzdBocLmhhcmJvci52MS5HZXRIZWFkZXJSZXNwb25zZRJUCg1TdHJlYW1IZWFkZXJzEh8uaGFyYm9yLnYxLlN0cmVhbUhlYWRlcnNSZXF1ZXN0GiAuaGFyYm9yLnYxLlN0cmVhbUhlYWRlcnNSZXNwb25zZTABEkYKCUdldEJsb2NrcxIbLmhhcmJvci52MS5HZXRCbG9ja3NSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEJsb2Nrc1Jlc3BvbnNlEkMKCEdldEJsb2NrEhouaGFyYm9yLnYxLkdldEJsb2NrUmVxdWVzdBobLmhhcmJvci52MS5HZXRCbG9ja1Jlc3BvbnNlElIKDUdldFZhbGlkYXRvcnMSHy5oYXJib3IudjEuR2V0VmFsaWRhdG9yc1JlcXVlc3QaIC5oYXJib3IudjEuR2V0VmFsaWRhdG9yc1Jlc3BvbnNlElIKDUdldEF0dGVuZGFuY2USHy5oYXJib3IudjEuR2V0QXR0ZW5kYW5jZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0QXR0ZW5kYW5jZVJlc3BvbnNlEjoKBVF1ZXJ5EhcuaGFyYm9yLnYxLlF1ZXJ5UmVxdWVzdBoYLmhhcmJvci52MS5RdWVyeVJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLmhhcmJvci52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAESPQoGR2V0TG9nEhguaGFyYm9yLnYxLkdldExvZ1JlcXVlc3QaGS5oYXJib3IudjEuR2V0TG9nUmVzcG9uc2USQwoIR2V0SW5ib3gSGi5oYXJib3IudjEuR2V0SW5ib3hSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEluYm94UmVzcG9uc2USQAoHRGVsaXZlchIZLmhhcmJvci52MS5EZWxpdmVyUmVxdWVzdBoaLmhhcmJvci52MS5EZWxpdmVyUmVzcG9uc2USQwoIV2FpdFR1cm4SGi5oYXJib3IudjEuV2FpdFR1cm5SZXF1ZXN0GhsuaGFyYm9yLnYxLldhaXRUdXJuUmVzcG9uc2USVAoNUHV0Rmlyc3RTdGF0ZRIfLmhhcmJvci52MS5QdXRGaXJzdFN0YXRlUmVxdWVzdBogLmhhcmJvci52MS5QdXRGaXJzdFN0YXRlUmVzcG9uc2UoARJUCg1HZXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLkdldEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldEZpcnN0U3RhdGVSZXNwb25zZTABEj8KBkV4cG9ydBIYLmhhcmJvci52MS5FeHBvcnRSZXF1ZXN0GhkuaGFyYm9yLnYxLkV4cG9ydFJlc3BvbnNlMAFCFVoTaGFyYm9yL2FwaS9oYXJib3J2MWIGcHJvdG8z", [file_harbor_v1_chain]);
+  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCKEAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0iwAEKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkiEwoRR2V0R2VuZXNpc1JlcXVlc3QiOQoSR2V0R2VuZXNpc1Jlc3BvbnNlEiMKB2dlbmVzaXMYASABKAsyEi5oYXJib3IudjEuR2VuZXNpcyJQCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgd3YWl0X21zGAIgASgNEhgKEHRyYW5zYWN0aW9uc19oZXgYAyADKAkiRwoMV2F0Y2hSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBILCgNpZHMYAiADKAkSFAoMaGVhcnRiZWF0X21zGAMgASgNIusBCghQcm9ncmVzcxIXCg9hbnN3ZXJzX3JlcXVlc3QYASABKAgSEAoIYWNjZXB0ZWQYAiADKAkSJAoIcmVmdXNhbHMYAyADKAsyEi5oYXJib3IudjEuUmVmdXNhbBIlCghyZWNlaXB0cxgEIAMoCzITLmhhcmJvci52MS5SZWNlaXB0cxIPCgdleHBpcmVkGAUgAygJEg8KB3Vua25vd24YBiADKAkSDgoGaGVpZ2h0GAcgASgEEg8KB3RpbWVfbXMYCCABKAQSEwoLY2F0Y2hpbmdfdXAYCSABKAgSDwoHZHJvcHBlZBgKIAMoCSJCCgdSZWZ1c2FsEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgJEgwKBGNvZGUYAyABKAkSDgoGZGV0YWlsGAQgASgJIl8KCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIiUKE0dldE1pbGVzdG9uZVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlAKFEdldE1pbGVzdG9uZVJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchINCgVwcm9vZhgCIAEoDCI0ChNHZXRBbmNlc3RvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDSInChRHZXRBbmNlc3RvcnNSZXNwb25zZRIPCgdoZWFkZXJzGAEgAygMIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJImsKDFF1ZXJ5UmVxdWVzdBIMCgRuYW1lGAEgASgJEhQKDHJlcXVlc3RfanNvbhgCIAEoCRISCgptaW5faGVpZ2h0GAMgASgEEg0KBXByb3ZlGAQgASgIEhQKDGtub3duX2hlaWdodBgFIAEoBCKgAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiJwoGQ3Vyc29yEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDSJYChNTdHJlYW1FdmVudHNSZXF1ZXN0EiAKBWFmdGVyGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgdhY2NvdW50GAIgASgJEg4KBmZvbGxvdxgDIAEoCCJhChRTdHJlYW1FdmVudHNSZXNwb25zZRImCgZldmVudHMYASADKAsyFi5oYXJib3IudjEuUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAIgASgLMhEuaGFyYm9yLnYxLkN1cnNvciJuCgtQbGFjZWRFdmVudBIhCgZjdXJzb3IYASABKAsyES5oYXJib3IudjEuQ3Vyc29yEg8KB3RpbWVfbXMYAiABKAQSCgoCaWQYAyABKAkSHwoFZXZlbnQYBCABKAsyEC5oYXJib3IudjEuRXZlbnQiLQoNR2V0TG9nUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVjb3VudBgCIAEoDSJ0Cg5HZXRMb2dSZXNwb25zZRIhCgZiZWZvcmUYASABKAsyES5oYXJib3IudjEuTG9nRW5kEg8KB2VudHJpZXMYAiADKAwSHgoDZW5kGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIOCgZoZWlnaHQYBCABKAQiPwoPR2V0SW5ib3hSZXF1ZXN0EhYKDmZyb21fbGVkZ2VyX2lkGAEgASgNEhQKDHdpdGhfdHJ1c3RlZBgCIAEoCCLPAQoQR2V0SW5ib3hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBBIeCgNsb2cYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEhcKD21hdHVyZWRfdGhyb3VnaBgEIAEoBBIlCgd0cnVzdGVkGAUgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvchITCgtvd25fdGltZV9tcxgGIAEoBBIlCghzZXR0aW5ncxgHIAEoCzITLmhhcmJvci52MS5TZXR0aW5ncyIiCg5EZWxpdmVyUmVxdWVzdBIQCghkZWxpdmVyeRgBIAEoDCIkCg9EZWxpdmVyUmVzcG9uc2USEQoJcmVkdW5kYW50GAEgASgIIlIKD1dhaXRUdXJuUmVxdWVzdBIVCg1zZXJ2ZWRfaGVpZ2h0GAEgASgEEhcKD2V2aWRlbmNlX2RpZ2VzdBgCIAEoCRIPCgd3YWl0X21zGAMgASgNIm0KEFdhaXRUdXJuUmVzcG9uc2USDgoGd2FudGVkGAEgASgIEg4KBmhhbHRlZBgCIAEoCBIOCgZoZWlnaHQYAyABKAQSEAoIZXZpZGVuY2UYBCADKAwSFwoPZXZpZGVuY2VfZGlnZXN0GAUgASgJIjIKFFB1dEZpcnN0U3RhdGVSZXF1ZXN0EgwKBHJvb3QYASABKAkSDAoEZGF0YRgCIAEoDCIXChVQdXRGaXJzdFN0YXRlUmVzcG9uc2UiJAoUR2V0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCSIlChVHZXRGaXJzdFN0YXRlUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIjCg1FeHBvcnRSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiSQoORXhwb3J0UmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEgwKBGRhdGEYAiABKAwypQ0KDUxlZGdlclNlcnZpY2USRgoJR2V0U3RhdHVzEhsuaGFyYm9yLnYxLkdldFN0YXR1c1JlcXVlc3QaHC5oYXJib3IudjEuR2V0U3RhdHVzUmVzcG9uc2USSQoKR2V0R2VuZXNpcxIcLmhhcmJvci52MS5HZXRHZW5lc2lzUmVxdWVzdBodLmhhcmJvci52MS5HZXRHZW5lc2lzUmVzcG9uc2USNwoGU3VibWl0EhguaGFyYm9yLnYxLlN1Ym1pdFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MSNwoFV2F0Y2gSFy5oYXJib3IudjEuV2F0Y2hSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzMAESPAoIUGlwZWxpbmUSFy5oYXJib3IudjEuV2F0Y2hSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzKAEwARJVCg5HZXRUcmFuc2FjdGlvbhIgLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0VHJhbnNhY3Rpb25SZXNwb25zZRJGCglHZXRIZWFkZXISGy5oYXJib3IudjEuR2V0SGVhZGVyUmVxdWVzdBocLmhhcmJvci52MS5HZXRIZWFkZXJSZXNwb25zZRJUCg1TdHJlYW1IZWFkZXJzEh8uaGFyYm9yLnYxLlN0cmVhbUhlYWRlcnNSZXF1ZXN0GiAuaGFyYm9yLnYxLlN0cmVhbUhlYWRlcnNSZXNwb25zZTABEk8KDEdldE1pbGVzdG9uZRIeLmhhcmJvci52MS5HZXRNaWxlc3RvbmVSZXF1ZXN0Gh8uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlc3BvbnNlEk8KDEdldEFuY2VzdG9ycxIeLmhhcmJvci52MS5HZXRBbmNlc3RvcnNSZXF1ZXN0Gh8uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1Jlc3BvbnNlEkYKCUdldEJsb2NrcxIbLmhhcmJvci52MS5HZXRCbG9ja3NSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEJsb2Nrc1Jlc3BvbnNlEkMKCEdldEJsb2NrEhouaGFyYm9yLnYxLkdldEJsb2NrUmVxdWVzdBobLmhhcmJvci52MS5HZXRCbG9ja1Jlc3BvbnNlElIKDUdldFZhbGlkYXRvcnMSHy5oYXJib3IudjEuR2V0VmFsaWRhdG9yc1JlcXVlc3QaIC5oYXJib3IudjEuR2V0VmFsaWRhdG9yc1Jlc3BvbnNlElIKDUdldEF0dGVuZGFuY2USHy5oYXJib3IudjEuR2V0QXR0ZW5kYW5jZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0QXR0ZW5kYW5jZVJlc3BvbnNlEjoKBVF1ZXJ5EhcuaGFyYm9yLnYxLlF1ZXJ5UmVxdWVzdBoYLmhhcmJvci52MS5RdWVyeVJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLmhhcmJvci52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAESPQoGR2V0TG9nEhguaGFyYm9yLnYxLkdldExvZ1JlcXVlc3QaGS5oYXJib3IudjEuR2V0TG9nUmVzcG9uc2USQwoIR2V0SW5ib3gSGi5oYXJib3IudjEuR2V0SW5ib3hSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEluYm94UmVzcG9uc2USQAoHRGVsaXZlchIZLmhhcmJvci52MS5EZWxpdmVyUmVxdWVzdBoaLmhhcmJvci52MS5EZWxpdmVyUmVzcG9uc2USQwoIV2FpdFR1cm4SGi5oYXJib3IudjEuV2FpdFR1cm5SZXF1ZXN0GhsuaGFyYm9yLnYxLldhaXRUdXJuUmVzcG9uc2USVAoNUHV0Rmlyc3RTdGF0ZRIfLmhhcmJvci52MS5QdXRGaXJzdFN0YXRlUmVxdWVzdBogLmhhcmJvci52MS5QdXRGaXJzdFN0YXRlUmVzcG9uc2UoARJUCg1HZXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLkdldEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldEZpcnN0U3RhdGVSZXNwb25zZTABEj8KBkV4cG9ydBIYLmhhcmJvci52MS5FeHBvcnRSZXF1ZXN0GhkuaGFyYm9yLnYxLkV4cG9ydFJlc3BvbnNlMAFCFVoTaGFyYm9yL2FwaS9oYXJib3J2MWIGcHJvdG8z", [file_harbor_v1_chain]);
 
 /**
  * @generated from message harbor.v1.GetStatusRequest
@@ -686,6 +686,93 @@ export const StreamHeadersResponseSchema: GenMessage<StreamHeadersResponse> = /*
   messageDesc(file_harbor_v1_ledger, 17);
 
 /**
+ * @generated from message harbor.v1.GetMilestoneRequest
+ */
+export type GetMilestoneRequest = Message<"harbor.v1.GetMilestoneRequest"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message harbor.v1.GetMilestoneRequest.
+ * Use `create(GetMilestoneRequestSchema)` to create a new message.
+ */
+export const GetMilestoneRequestSchema: GenMessage<GetMilestoneRequest> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 18);
+
+/**
+ * A milestone is the hash of an old header, which the state keeps. GetAncestors leads from there,
+ * or from the newest header if there is none yet, to the height that was asked for.
+ *
+ * @generated from message harbor.v1.GetMilestoneResponse
+ */
+export type GetMilestoneResponse = Message<"harbor.v1.GetMilestoneResponse"> & {
+  /**
+   * @generated from field: harbor.v1.CertifiedHeader block = 1;
+   */
+  block?: CertifiedHeader | undefined;
+
+  /**
+   * A proof of state under the header.
+   *
+   * @generated from field: bytes proof = 2;
+   */
+  proof: Uint8Array;
+};
+
+/**
+ * Describes the message harbor.v1.GetMilestoneResponse.
+ * Use `create(GetMilestoneResponseSchema)` to create a new message.
+ */
+export const GetMilestoneResponseSchema: GenMessage<GetMilestoneResponse> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 19);
+
+/**
+ * @generated from message harbor.v1.GetAncestorsRequest
+ */
+export type GetAncestorsRequest = Message<"harbor.v1.GetAncestorsRequest"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * The most to return; 0 is the limit. The page may be shorter.
+   *
+   * @generated from field: uint32 count = 2;
+   */
+  count: number;
+};
+
+/**
+ * Describes the message harbor.v1.GetAncestorsRequest.
+ * Use `create(GetAncestorsRequestSchema)` to create a new message.
+ */
+export const GetAncestorsRequestSchema: GenMessage<GetAncestorsRequest> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 20);
+
+/**
+ * @generated from message harbor.v1.GetAncestorsResponse
+ */
+export type GetAncestorsResponse = Message<"harbor.v1.GetAncestorsResponse"> & {
+  /**
+   * In the canonical encoding: that of the height, then its parent, and so on.
+   *
+   * @generated from field: repeated bytes headers = 1;
+   */
+  headers: Uint8Array[];
+};
+
+/**
+ * Describes the message harbor.v1.GetAncestorsResponse.
+ * Use `create(GetAncestorsResponseSchema)` to create a new message.
+ */
+export const GetAncestorsResponseSchema: GenMessage<GetAncestorsResponse> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 21);
+
+/**
  * @generated from message harbor.v1.GetBlocksRequest
  */
 export type GetBlocksRequest = Message<"harbor.v1.GetBlocksRequest"> & {
@@ -733,7 +820,7 @@ export type GetBlocksRequest = Message<"harbor.v1.GetBlocksRequest"> & {
  * Use `create(GetBlocksRequestSchema)` to create a new message.
  */
 export const GetBlocksRequestSchema: GenMessage<GetBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 18);
+  messageDesc(file_harbor_v1_ledger, 22);
 
 /**
  * @generated from message harbor.v1.GetBlocksResponse
@@ -757,7 +844,7 @@ export type GetBlocksResponse = Message<"harbor.v1.GetBlocksResponse"> & {
  * Use `create(GetBlocksResponseSchema)` to create a new message.
  */
 export const GetBlocksResponseSchema: GenMessage<GetBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 19);
+  messageDesc(file_harbor_v1_ledger, 23);
 
 /**
  * @generated from message harbor.v1.EncodedBlock
@@ -795,7 +882,7 @@ export type EncodedBlock = Message<"harbor.v1.EncodedBlock"> & {
  * Use `create(EncodedBlockSchema)` to create a new message.
  */
 export const EncodedBlockSchema: GenMessage<EncodedBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 20);
+  messageDesc(file_harbor_v1_ledger, 24);
 
 /**
  * @generated from message harbor.v1.GetBlockRequest
@@ -826,7 +913,7 @@ export type GetBlockRequest = Message<"harbor.v1.GetBlockRequest"> & {
  * Use `create(GetBlockRequestSchema)` to create a new message.
  */
 export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 21);
+  messageDesc(file_harbor_v1_ledger, 25);
 
 /**
  * @generated from message harbor.v1.GetBlockResponse
@@ -876,7 +963,7 @@ export type GetBlockResponse = Message<"harbor.v1.GetBlockResponse"> & {
  * Use `create(GetBlockResponseSchema)` to create a new message.
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 22);
+  messageDesc(file_harbor_v1_ledger, 26);
 
 /**
  * @generated from message harbor.v1.GetValidatorsRequest
@@ -895,7 +982,7 @@ export type GetValidatorsRequest = Message<"harbor.v1.GetValidatorsRequest"> & {
  * Use `create(GetValidatorsRequestSchema)` to create a new message.
  */
 export const GetValidatorsRequestSchema: GenMessage<GetValidatorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 23);
+  messageDesc(file_harbor_v1_ledger, 27);
 
 /**
  * @generated from message harbor.v1.GetValidatorsResponse
@@ -919,7 +1006,7 @@ export type GetValidatorsResponse = Message<"harbor.v1.GetValidatorsResponse"> &
  * Use `create(GetValidatorsResponseSchema)` to create a new message.
  */
 export const GetValidatorsResponseSchema: GenMessage<GetValidatorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 24);
+  messageDesc(file_harbor_v1_ledger, 28);
 
 /**
  * @generated from message harbor.v1.GetAttendanceRequest
@@ -938,7 +1025,7 @@ export type GetAttendanceRequest = Message<"harbor.v1.GetAttendanceRequest"> & {
  * Use `create(GetAttendanceRequestSchema)` to create a new message.
  */
 export const GetAttendanceRequestSchema: GenMessage<GetAttendanceRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 25);
+  messageDesc(file_harbor_v1_ledger, 29);
 
 /**
  * @generated from message harbor.v1.GetAttendanceResponse
@@ -967,7 +1054,7 @@ export type GetAttendanceResponse = Message<"harbor.v1.GetAttendanceResponse"> &
  * Use `create(GetAttendanceResponseSchema)` to create a new message.
  */
 export const GetAttendanceResponseSchema: GenMessage<GetAttendanceResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 26);
+  messageDesc(file_harbor_v1_ledger, 30);
 
 /**
  * @generated from message harbor.v1.Attendance
@@ -1003,7 +1090,7 @@ export type Attendance = Message<"harbor.v1.Attendance"> & {
  * Use `create(AttendanceSchema)` to create a new message.
  */
 export const AttendanceSchema: GenMessage<Attendance> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 27);
+  messageDesc(file_harbor_v1_ledger, 31);
 
 /**
  * @generated from message harbor.v1.QueryRequest
@@ -1046,7 +1133,7 @@ export type QueryRequest = Message<"harbor.v1.QueryRequest"> & {
  * Use `create(QueryRequestSchema)` to create a new message.
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 28);
+  messageDesc(file_harbor_v1_ledger, 32);
 
 /**
  * @generated from message harbor.v1.QueryResponse
@@ -1095,7 +1182,7 @@ export type QueryResponse = Message<"harbor.v1.QueryResponse"> & {
  * Use `create(QueryResponseSchema)` to create a new message.
  */
 export const QueryResponseSchema: GenMessage<QueryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 29);
+  messageDesc(file_harbor_v1_ledger, 33);
 
 /**
  * A place in the stream of events: after every earlier block, and after the first `index` events
@@ -1120,7 +1207,7 @@ export type Cursor = Message<"harbor.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 30);
+  messageDesc(file_harbor_v1_ledger, 34);
 
 /**
  * @generated from message harbor.v1.StreamEventsRequest
@@ -1151,7 +1238,7 @@ export type StreamEventsRequest = Message<"harbor.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 31);
+  messageDesc(file_harbor_v1_ledger, 35);
 
 /**
  * @generated from message harbor.v1.StreamEventsResponse
@@ -1175,7 +1262,7 @@ export type StreamEventsResponse = Message<"harbor.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 32);
+  messageDesc(file_harbor_v1_ledger, 36);
 
 /**
  * @generated from message harbor.v1.PlacedEvent
@@ -1211,7 +1298,7 @@ export type PlacedEvent = Message<"harbor.v1.PlacedEvent"> & {
  * Use `create(PlacedEventSchema)` to create a new message.
  */
 export const PlacedEventSchema: GenMessage<PlacedEvent> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 33);
+  messageDesc(file_harbor_v1_ledger, 37);
 
 /**
  * @generated from message harbor.v1.GetLogRequest
@@ -1237,7 +1324,7 @@ export type GetLogRequest = Message<"harbor.v1.GetLogRequest"> & {
  * Use `create(GetLogRequestSchema)` to create a new message.
  */
 export const GetLogRequestSchema: GenMessage<GetLogRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 34);
+  messageDesc(file_harbor_v1_ledger, 38);
 
 /**
  * @generated from message harbor.v1.GetLogResponse
@@ -1275,7 +1362,7 @@ export type GetLogResponse = Message<"harbor.v1.GetLogResponse"> & {
  * Use `create(GetLogResponseSchema)` to create a new message.
  */
 export const GetLogResponseSchema: GenMessage<GetLogResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 35);
+  messageDesc(file_harbor_v1_ledger, 39);
 
 /**
  * @generated from message harbor.v1.GetInboxRequest
@@ -1299,7 +1386,7 @@ export type GetInboxRequest = Message<"harbor.v1.GetInboxRequest"> & {
  * Use `create(GetInboxRequestSchema)` to create a new message.
  */
 export const GetInboxRequestSchema: GenMessage<GetInboxRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 36);
+  messageDesc(file_harbor_v1_ledger, 40);
 
 /**
  * @generated from message harbor.v1.GetInboxResponse
@@ -1354,7 +1441,7 @@ export type GetInboxResponse = Message<"harbor.v1.GetInboxResponse"> & {
  * Use `create(GetInboxResponseSchema)` to create a new message.
  */
 export const GetInboxResponseSchema: GenMessage<GetInboxResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 37);
+  messageDesc(file_harbor_v1_ledger, 41);
 
 /**
  * @generated from message harbor.v1.DeliverRequest
@@ -1373,7 +1460,7 @@ export type DeliverRequest = Message<"harbor.v1.DeliverRequest"> & {
  * Use `create(DeliverRequestSchema)` to create a new message.
  */
 export const DeliverRequestSchema: GenMessage<DeliverRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 38);
+  messageDesc(file_harbor_v1_ledger, 42);
 
 /**
  * @generated from message harbor.v1.DeliverResponse
@@ -1392,7 +1479,7 @@ export type DeliverResponse = Message<"harbor.v1.DeliverResponse"> & {
  * Use `create(DeliverResponseSchema)` to create a new message.
  */
 export const DeliverResponseSchema: GenMessage<DeliverResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 39);
+  messageDesc(file_harbor_v1_ledger, 43);
 
 /**
  * The call returns once the node wants packets for a block above served_height, or its evidence
@@ -1424,7 +1511,7 @@ export type WaitTurnRequest = Message<"harbor.v1.WaitTurnRequest"> & {
  * Use `create(WaitTurnRequestSchema)` to create a new message.
  */
 export const WaitTurnRequestSchema: GenMessage<WaitTurnRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 40);
+  messageDesc(file_harbor_v1_ledger, 44);
 
 /**
  * @generated from message harbor.v1.WaitTurnResponse
@@ -1469,7 +1556,7 @@ export type WaitTurnResponse = Message<"harbor.v1.WaitTurnResponse"> & {
  * Use `create(WaitTurnResponseSchema)` to create a new message.
  */
 export const WaitTurnResponseSchema: GenMessage<WaitTurnResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 41);
+  messageDesc(file_harbor_v1_ledger, 45);
 
 /**
  * @generated from message harbor.v1.PutFirstStateRequest
@@ -1495,7 +1582,7 @@ export type PutFirstStateRequest = Message<"harbor.v1.PutFirstStateRequest"> & {
  * Use `create(PutFirstStateRequestSchema)` to create a new message.
  */
 export const PutFirstStateRequestSchema: GenMessage<PutFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 42);
+  messageDesc(file_harbor_v1_ledger, 46);
 
 /**
  * @generated from message harbor.v1.PutFirstStateResponse
@@ -1508,7 +1595,7 @@ export type PutFirstStateResponse = Message<"harbor.v1.PutFirstStateResponse"> &
  * Use `create(PutFirstStateResponseSchema)` to create a new message.
  */
 export const PutFirstStateResponseSchema: GenMessage<PutFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 43);
+  messageDesc(file_harbor_v1_ledger, 47);
 
 /**
  * @generated from message harbor.v1.GetFirstStateRequest
@@ -1525,7 +1612,7 @@ export type GetFirstStateRequest = Message<"harbor.v1.GetFirstStateRequest"> & {
  * Use `create(GetFirstStateRequestSchema)` to create a new message.
  */
 export const GetFirstStateRequestSchema: GenMessage<GetFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 44);
+  messageDesc(file_harbor_v1_ledger, 48);
 
 /**
  * @generated from message harbor.v1.GetFirstStateResponse
@@ -1544,7 +1631,7 @@ export type GetFirstStateResponse = Message<"harbor.v1.GetFirstStateResponse"> &
  * Use `create(GetFirstStateResponseSchema)` to create a new message.
  */
 export const GetFirstStateResponseSchema: GenMessage<GetFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 45);
+  messageDesc(file_harbor_v1_ledger, 49);
 
 /**
  * @generated from message harbor.v1.ExportRequest
@@ -1563,7 +1650,7 @@ export type ExportRequest = Message<"harbor.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 46);
+  messageDesc(file_harbor_v1_ledger, 50);
 
 /**
  * @generated from message harbor.v1.ExportResponse
@@ -1589,7 +1676,7 @@ export type ExportResponse = Message<"harbor.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 47);
+  messageDesc(file_harbor_v1_ledger, 51);
 
 /**
  * Every node of every ledger serves this. None of it is administrative.
@@ -1676,6 +1763,26 @@ export const LedgerService: GenService<{
     methodKind: "server_streaming";
     input: typeof StreamHeadersRequestSchema;
     output: typeof StreamHeadersResponseSchema;
+  },
+  /**
+   * The newest header, and a proof under it of the first milestone from a height on.
+   *
+   * @generated from rpc harbor.v1.LedgerService.GetMilestone
+   */
+  getMilestone: {
+    methodKind: "unary";
+    input: typeof GetMilestoneRequestSchema;
+    output: typeof GetMilestoneResponseSchema;
+  },
+  /**
+   * Headers from a height down, without certificates. A node keeps these when it prunes.
+   *
+   * @generated from rpc harbor.v1.LedgerService.GetAncestors
+   */
+  getAncestors: {
+    methodKind: "unary";
+    input: typeof GetAncestorsRequestSchema;
+    output: typeof GetAncestorsResponseSchema;
   },
   /**
    * A range of blocks in the canonical encoding, for programs that verify.

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
+	"harbor/light"
+)
+
+// A place is a height of one ledger.
+type place struct {
+	ledger chain.LedgerID
+	height uint64
+}
+
+// verifyLink proves that a header is an ancestor of one that liable validators signed. doubt is why
+// its own signatures do not count.
+func (l *Ledger) verifyLink(ctx context.Context, header *Header, doubt error) error {
+	hash, err := l.linkedHash(ctx, header.Header.Height)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; and nothing links it to a newer header: %w", doubt, err)
+	case hash != header.Header.Hash():
+		return fmt.Errorf("it is forged: %w, and the ledger has another block at that height", light.ErrOldSet)
+	}
+	return nil
+}
+
+// linkedHash returns the hash that the ledger has at a height. It walks down from the next milestone.
+func (l *Ledger) linkedHash(ctx context.Context, height uint64) (_ chain.Hash, err error) {
+	link, known := l.knownLink(height)
+	if !known {
+		link, err = ask(ctx, l, 0, func(ctx context.Context, n *node) (light.Link, error) { return l.askMilestone(ctx, n, height) })
+	}
+	for err == nil && link.Height > height {
+		top := link
+		link, err = ask(ctx, l, 0, func(ctx context.Context, n *node) (light.Link, error) { return l.descend(ctx, n, top, height) })
+	}
+	return link.Hash, err
+}
+
+// knownLink returns a proven hash at or a little above a height, so that a reader of many old
+// blocks fetches each header once.
+func (l *Ledger) knownLink(height uint64) (light.Link, bool) {
+	for _, at := range []uint64{height, (height/light.MilestoneEvery + 1) * light.MilestoneEvery} {
+		if hash, known := l.client.links.Get(place{l.domain.Ledger, at}); known && at >= height {
+			return light.Link{Height: at, Hash: hash}, true
+		}
+	}
+	return light.Link{}, false
+}
+
+func (l *Ledger) askMilestone(ctx context.Context, n *node, height uint64) (light.Link, error) {
+	response, err := n.service().GetMilestone(ctx, &harborv1.GetMilestoneRequest{Height: height})
+	if err != nil {
+		return light.Link{}, err
+	}
+	anchor, err := l.believeAnchor(ctx, n, response.Block)
+	if err != nil {
+		return light.Link{}, err
+	}
+	if anchor.Height < height {
+		return light.Link{}, fmt.Errorf("its newest block is %d", anchor.Height)
+	}
+	partial, err := state.OpenProof(anchor.State, response.Proof)
+	if err != nil {
+		return light.Link{}, fmt.Errorf("it sent a false proof: %w", err)
+	}
+	link, found := ledger.MilestoneFrom(partial, height)
+	if !found {
+		link = light.LinkOf(anchor)
+	}
+	return link, partial.Err()
+}
+
+// believeAnchor is believe for a header that must stand without a link.
+func (l *Ledger) believeAnchor(ctx context.Context, n *node, message *harborv1.CertifiedHeader) (*chain.Header, error) {
+	certified, err := l.parseHeader(message)
+	if err != nil {
+		return nil, err
+	}
+	signers, err := l.client.fetchSet(ctx, n, certified.Header.Signers, certified.Header.Height)
+	if err != nil {
+		return nil, err
+	}
+	header := &Header{*certified, signers}
+	if err = l.advanceFar(ctx, header); errors.Is(err, light.ErrOldSet) {
+		err = l.verifyOldSet(ctx, header)
+	}
+	return &header.Header, err
+}
+
+// descend follows one page of parent hashes from top toward a height, and returns where it got to.
+func (l *Ledger) descend(ctx context.Context, n *node, top light.Link, height uint64) (light.Link, error) {
+	request := &harborv1.GetAncestorsRequest{Height: top.Height, Count: uint32(min(top.Height-height, light.MaxAncestors))}
+	response, err := n.service().GetAncestors(ctx, request)
+	if err != nil {
+		return top, err
+	}
+	headers, err := top.Descend(response.Headers[:min(len(response.Headers), int(request.Count))])
+	if err != nil {
+		return top, fmt.Errorf("it sent false ancestors: %w", err)
+	}
+	for i := range headers {
+		if top = light.Parent(&headers[i]); top.Height-height < light.MilestoneEvery || top.Height%light.MilestoneEvery == 0 {
+			l.client.links.Add(place{l.domain.Ledger, top.Height}, top.Hash)
+		}
+	}
+	return top, nil
+}
