@@ -12,5 +12,5 @@
 //	balance, err := client.Query(ctx, quill, app.Balance, app.BalanceRequest{Account: payment.To})
 //
 // Sending the same transaction again is always safe. Signing a new one for the same purpose is safe
-// after [ErrExpired], or after a receipt that shows a failure.
+// after [ErrExpired] or [ErrAfterFailed], or after a receipt that shows a failure.
 package client

@@ -1,9 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,45 +23,67 @@ const (
 	// batchGap is the least time between two requests to a node. A lone transaction leaves at once,
 	// and a flood shares requests.
 	batchGap = 4 * time.Millisecond
-	// behindAfter is how far a node's newest block may trail the newest that any node has proven.
-	behindAfter = 2500 * chain.Millisecond
+	// longestReading is how long a node is excused while the client works through one of its messages.
+	longestReading = time.Second
 )
 
-var errBehind = errors.New("it is behind the other nodes")
+var errRedial = errors.New("its connection is silent")
 
 // A lane is a Sender's stream to one node. The Sender's lock guards its fields.
 type lane struct {
 	index int
 	node  *node
 	wake  sleep.Bell
-	// open is whether the stream is running or being opened.
-	open bool
-	// fault is why the node is not used now, and probed is when it was last tried.
-	fault  error
-	probed time.Time
-	// heard is when the node last answered.
-	heard time.Time
+	health
+	// excusedUntil, in Unix nanoseconds, covers the time in which the client itself is not listening.
+	excusedUntil atomic.Int64
+
+	// hangUp ends the stream, and is nil without one. streams counts those that have ended, and
+	// greeted is whether this one has brought a message.
+	hangUp  context.CancelCauseFunc
+	streams uint32
+	greeted bool
+	// shunsShared means that the connection which the client's calls share has gone silent.
+	shunsShared bool
+
 	// flights are those that rely on this node.
-	flights map[*flight]struct{}
+	flights flightSet
 	// queued is the next request, and unanswered those that were sent, oldest first.
 	queued     request
 	unanswered []request
+	// servedAt is when it last brought receipts, and servedOrder the earliest flight among them.
+	servedAt    time.Time
+	servedOrder uint64
+	// retryAt ends the pause of the flights that it turned away.
+	retryAt time.Time
+	// scoutAt is when one of its flights may next be copied while the ledger seems stalled.
+	scoutAt time.Time
 }
 
 // A request with no flights asks whether the node works.
 type request struct {
 	since   time.Time
-	flights []*flight
+	flights []ticket
+}
+
+// A ticket is a flight's place in a request.
+type ticket struct {
+	flight *flight
+	number uint32
 }
 
 type pipeline = connect.BidiStreamForClientSimple[harborv1.WatchRequest, harborv1.Progress]
 
-// waitingSince returns the age of the oldest request without an answer.
-func (l *lane) waitingSince() (since time.Time, waiting bool) {
-	if len(l.unanswered) > 0 {
-		return l.unanswered[0].since, true
+// oldestRequest returns the oldest request without an answer, or nil.
+func (l *lane) oldestRequest() *request {
+	switch {
+	case len(l.unanswered) > 0:
+		return &l.unanswered[0]
+	case l.queued.since.IsZero():
+		return nil
+	default:
+		return &l.queued
 	}
-	return l.queued.since, !l.queued.since.IsZero()
 }
 
 // enqueue adds a flight, or nil for a probe, to a lane's next request.
@@ -65,20 +92,33 @@ func (s *Sender) enqueue(lane *lane, f *flight, now time.Time) {
 		lane.queued.since = now
 	}
 	if f != nil {
-		lane.queued.flights = append(lane.queued.flights, f)
+		lane.queued.flights = append(lane.queued.flights, ticket{f, f.ticket})
 	}
 	lane.wake.Ring()
-	if !lane.open {
-		lane.open = true
-		s.running.Go(func() { s.closed(lane, s.stream(lane)) })
+	if lane.hangUp == nil {
+		ctx, hangUp := context.WithCancelCause(s.ctx)
+		lane.hangUp = hangUp
+		alone := lane.shunsShared
+		s.running.Go(func() {
+			err := s.stream(ctx, lane, alone)
+			s.closed(lane, cmp.Or(context.Cause(ctx), err))
+			hangUp(nil)
+		})
 	}
 }
 
 // stream runs a lane until it breaks, and says why it did.
-func (s *Sender) stream(lane *lane) error {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (s *Sender) stream(ctx context.Context, lane *lane, alone bool) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := lane.node.service().Pipeline(ctx)
+	n := lane.node
+	if alone {
+		var err error
+		if n, err = dialAlone(ctx, n.url); err != nil {
+			return err
+		}
+	}
+	stream, err := n.service().Pipeline(ctx)
 	if err != nil {
 		return err
 	}
@@ -92,7 +132,9 @@ func (s *Sender) stream(lane *lane) error {
 	for err == nil {
 		var progress *harborv1.Progress
 		if progress, err = stream.Receive(); err == nil {
-			err = s.read(ctx, lane, progress)
+			lane.excusedUntil.Store(time.Now().Add(longestReading).UnixNano())
+			err = s.read(ctx, lane, n, progress)
+			lane.excusedUntil.Store(time.Now().Add(tickEvery).UnixNano())
 		}
 	}
 	cancel()
@@ -101,26 +143,53 @@ func (s *Sender) stream(lane *lane) error {
 	return err
 }
 
+// dialAlone returns a node with a new connection of its own, which closes with ctx.
+func dialAlone(ctx context.Context, nodeURL string) (*node, error) {
+	parsed, err := api.ParseURL(nodeURL)
+	if err != nil {
+		return nil, err
+	}
+	client := api.NewHTTPClient()
+	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))
+	connection, err := client.Transport.(*http.Transport).NewClientConn(ctx, parsed.Scheme, address)
+	if err != nil {
+		return nil, err
+	}
+	// Nothing is left to do about a failure to close.
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	client.Transport = connection
+	service := api.Dial(client, nodeURL)
+	return &node{url: nodeURL, service: func() harborv1.LedgerServiceClient { return service }}, nil
+}
+
 func (s *Sender) closed(lane *lane, err error) {
 	s.mu.Lock()
 	defer s.unlock()
-	_, waiting := lane.waitingSince()
+	now, inUse := time.Now(), lane.oldestRequest() != nil || len(lane.flights) > 0
 	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
 		for _, unsent := range lane.unanswered {
-			for _, f := range unsent.flights {
-				f.written--
+			for _, t := range unsent.flights {
+				t.flight.written--
 			}
 		}
 	}
-	lane.open, lane.queued, lane.unanswered = false, request{}, nil
+	lane.hangUp, lane.greeted, lane.queued, lane.unanswered = nil, false, request{}, nil
+	lane.streams++
+	switch {
+	case s.ctx.Err() != nil:
+	case errors.Is(err, errRedial):
+		lane.shunsShared = true
+		s.bench(lane, errSilent, now, now)
+		s.enqueue(lane, nil, now)
 	// A node closes a stream that has been idle for long, and that is no fault.
-	if waiting || len(lane.flights) > 0 {
-		s.bench(lane, err, time.Now())
+	case inUse:
+		lane.diedAt, s.searchAt = now, now
+		s.bench(lane, err, now, now)
 	}
 }
 
 func (s *Sender) write(ctx context.Context, lane *lane, stream *pipeline) {
-	for {
+	for ctx.Err() == nil {
 		message, more := s.nextRequest(lane)
 		if message != nil && (stream.Send(message) != nil || !more && !sleep.For(ctx, batchGap)) {
 			return
@@ -129,7 +198,6 @@ func (s *Sender) write(ctx context.Context, lane *lane, stream *pipeline) {
 			select {
 			case <-lane.wake:
 			case <-ctx.Done():
-				return
 			}
 		}
 	}
@@ -143,11 +211,16 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 		return nil, false
 	}
 	message = new(harborv1.WatchRequest)
+	if !lane.greeted {
+		message.HeartbeatMs = uint32(heartbeat.Milliseconds())
+	}
 	sent, rest := request{since: lane.queued.since}, lane.queued.flights
 	for size := 0; len(rest) > 0 && len(sent.flights) < api.MaxBatch && size < api.MaxRequestBytes/2; rest = rest[1:] {
-		if f := rest[0]; f.lane == lane {
-			sent.flights, message.Transactions = append(sent.flights, f), append(message.Transactions, f.tx.Raw)
+		if f := rest[0].flight; f.ticket == rest[0].number {
+			sent.flights, message.Transactions = append(sent.flights, rest[0]), append(message.Transactions, f.tx.Raw)
 			size += len(f.tx.Raw)
+			f.forgetHold(lane)
+			f.holds = append(f.holds, hold{lane, lane.streams})
 			f.written++
 		}
 	}
@@ -158,11 +231,12 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 	return message, len(rest) > 0
 }
 
-// read handles one message. An error means that the node lied, and ends its stream.
-func (s *Sender) read(ctx context.Context, lane *lane, progress *harborv1.Progress) error {
+// read handles one message, which came from n. An error means that the node lied, and ends its stream.
+func (s *Sender) read(ctx context.Context, lane *lane, n *node, progress *harborv1.Progress) error {
+	now := time.Now()
 	var receipts []*Receipt
 	for _, group := range progress.Receipts {
-		header, err := s.ledger.believe(ctx, lane.node, group.Block)
+		header, err := s.ledger.believe(ctx, n, group.Block)
 		if err != nil {
 			return err
 		}
@@ -177,15 +251,35 @@ func (s *Sender) read(ctx context.Context, lane *lane, progress *harborv1.Progre
 	}
 	s.mu.Lock()
 	defer s.unlock()
-	for _, receipt := range receipts {
-		if f := s.flights[receipt.ID]; f != nil {
-			s.finish(f, receipt, nil)
+	s.served(lane, receipts, now)
+	if progress.AnswersRequest {
+		if err := s.answered(lane, progress, now); err != nil {
+			return err
 		}
 	}
-	if progress.AnswersRequest {
-		return s.answered(lane, progress, time.Now())
+	// No word of expiry is believed, but the node has let go of these too.
+	for _, text := range slices.Concat(progress.Dropped, progress.Expired, progress.Unknown) {
+		var id chain.TxID
+		if id.UnmarshalText([]byte(text)) == nil && s.flights[id] != nil {
+			s.dropped(s.flights[id], lane, now)
+		}
 	}
+	s.hear(lane, progress, now)
 	return nil
+}
+
+// served ends the flights that a lane has brought receipts for.
+func (s *Sender) served(lane *lane, receipts []*Receipt, now time.Time) {
+	concluded, earliest := make([]conclusion, 0, len(receipts)), uint64(math.MaxUint64)
+	for _, receipt := range receipts {
+		if f := s.flights[receipt.ID]; f != nil {
+			concluded, earliest = append(concluded, conclusion{f, receipt, nil}), min(earliest, f.order)
+		}
+	}
+	if len(concluded) > 0 {
+		lane.servedAt, lane.servedOrder, lane.probes, lane.redials = now, earliest, 0, 0
+		s.conclude(concluded, now)
+	}
 }
 
 // answered handles the answer to a lane's oldest request.
@@ -193,20 +287,25 @@ func (s *Sender) answered(lane *lane, progress *harborv1.Progress, now time.Time
 	if len(lane.unanswered) == 0 {
 		return errors.New("it answered a request that was not made")
 	}
-	flights, refusals := lane.unanswered[0].flights, progress.Refusals
-	lane.unanswered, lane.fault, lane.heard = lane.unanswered[1:], nil, now
-	for index, f := range flights {
+	asked, refusals := lane.unanswered[0], progress.Refusals
+	lane.unanswered, lane.height = lane.unanswered[1:], progress.Height
+	// An answer that has waited through a fault says nothing of the round trip.
+	if lane.fault == nil || now.Sub(asked.since) < longestLateness {
+		lane.measure(now.Sub(asked.since))
+	}
+	for index, t := range asked.flights {
+		f := t.flight
 		if len(refusals) == 0 || int(refusals[0].Index) != index {
-			f.accepted = true
+			if f.accepted = true; f.lane == lane {
+				f.claimed = progress.Height
+			}
 			continue
 		}
-		if f.written--; s.isLive(f) && f.lane == lane {
+		f.written--
+		if f.forgetHold(lane); f.lane == lane {
 			s.refused(f, lane, &Refusal{refusals[0].Code, refusals[0].Detail}, now)
 		}
 		refusals = refusals[1:]
-	}
-	if newest := s.ledger.seen.newest.Load(); newest != nil && newest.Header.Time.Since(chain.Time(progress.TimeMs)) > behindAfter && s.hasOtherThan(lane) {
-		s.bench(lane, errBehind, now)
 	}
 	return nil
 }

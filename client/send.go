@@ -9,7 +9,7 @@ import (
 )
 
 // A Refusal is why nodes would not take a transaction. Unless the ledger has one working node, two
-// said so. It is still their word, not a proof: only ErrExpired is that.
+// said so. It is still their word, not a proof: only ErrExpired and ErrAfterFailed are that.
 type Refusal struct {
 	// Code is stable, and docs/api.md lists them. Detail is for people.
 	Code, Detail string
@@ -37,7 +37,8 @@ func (u *Undecided) Error() string {
 func (u *Undecided) Unwrap() error { return u.Cause }
 
 // Send hands in a transaction and returns its verified receipt, also if the transaction failed. The
-// errors that tell its fate are ErrExpired, *Refusal and *Undecided; after any other, no node got it.
+// errors that tell its fate are ErrExpired, ErrAfterFailed, *Refusal and *Undecided; after any other,
+// no node got it.
 func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	type outcome struct {
 		receipt *Receipt

@@ -17,7 +17,8 @@ const (
 	// DefaultMaxPending is the default of SenderOptions.MaxPending.
 	DefaultMaxPending = 1 << 20
 
-	// reviewEvery is how often a Sender looks for silent nodes and overdue transactions.
+	// tickEvery is how often a Sender looks at its nodes, and reviewEvery at all of its transactions.
+	tickEvery   = 25 * time.Millisecond
 	reviewEvery = 100 * time.Millisecond
 	// settleEvery spaces the attempts to prove what became of transactions past their expiry.
 	settleEvery = time.Second
@@ -42,7 +43,7 @@ type SenderOptions struct {
 }
 
 // A Sender has many transactions in flight, over one stream to each entry node. It sends the same
-// bytes through other nodes until each is saved or expired. It is safe for concurrent use.
+// bytes through another node when one fails, until each is saved or expired. It is safe for concurrent use.
 type Sender struct {
 	ledger  *Ledger
 	options SenderOptions
@@ -50,53 +51,35 @@ type Sender struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu       sync.Mutex
-	lanes    []*lane
-	flights  map[chain.TxID]*flight
+	mu      sync.Mutex
+	lanes   []*lane
+	flights map[chain.TxID]*flight
+	// sent counts the calls of Send, to keep their order.
+	sent uint64
+	routing
+	chains
 	settling bool
 	// ended holds outcomes until mu is released, because a callback may call Send.
 	ended []func()
 }
 
-// A flight is a transaction that awaits its outcome.
-type flight struct {
-	tx   *chain.Tx
-	done func(*Receipt, error)
-	// lane carries it now, and is nil while it waits for one. next is where the search for one starts.
-	lane *lane
-	next int
-	// due is when it goes to another node, and tries is how often it has.
-	due     time.Time
-	tries   int
-	started time.Time
-	// written counts the nodes that may have got it and have not refused it. accepted means that one
-	// said that it has it.
-	written  int
-	accepted bool
-	refuser  *lane
-	// trouble is the last reason for its delay.
-	trouble error
-}
-
 // NewSender returns a sender, which the caller closes.
 func (l *Ledger) NewSender(options SenderOptions) *Sender {
 	options.MaxPending = cmp.Or(options.MaxPending, DefaultMaxPending)
-	s := &Sender{ledger: l, options: options, flights: map[chain.TxID]*flight{}}
+	s := &Sender{ledger: l, options: options, flights: map[chain.TxID]*flight{}, chains: newChains()}
+	s.waiting = flightSet{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i, n := range l.nodes {
-		s.lanes = append(s.lanes, &lane{index: i, node: n, flights: map[*flight]struct{}{}, wake: sleep.NewBell()})
+		s.lanes = append(s.lanes, &lane{index: i, node: n, flights: flightSet{}, wake: sleep.NewBell()})
 	}
-	s.running.Go(func() {
-		for sleep.For(s.ctx, reviewEvery) {
-			s.review(time.Now())
-		}
-	})
+	s.running.Go(s.watch)
 	return s
 }
 
 // Send starts a transaction on its way through an entry node, which is an index into Ledger.Nodes
 // or AnyNode, and returns at once. Unless it returns an error, done is called exactly once with what
 // Ledger.Send would return. done holds up other outcomes while it runs, and must not call Close.
+// A transaction whose predecessor is still in flight goes through the same node, behind it.
 func (s *Sender) Send(tx *chain.Tx, entry int, done func(*Receipt, error)) error {
 	if err := s.ledger.checkUsable(); err != nil {
 		return err
@@ -114,9 +97,10 @@ func (s *Sender) Send(tx *chain.Tx, entry int, done func(*Receipt, error)) error
 	case s.flights[tx.ID] != nil:
 		return ErrDuplicate
 	}
-	f := &flight{tx: tx, done: done, next: entry % len(s.lanes), started: time.Now()}
+	s.sent++
+	f := &flight{tx: tx, done: done, order: s.sent, entry: s.lanes[entry%len(s.lanes)], started: time.Now()}
 	s.flights[tx.ID] = f
-	s.route(f, f.started)
+	s.launch(f)
 	return nil
 }
 
@@ -144,41 +128,47 @@ func (s *Sender) unlock() {
 func (s *Sender) isLive(f *flight) bool { return s.flights[f.tx.ID] == f }
 
 func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
-	f.leaveLane()
+	s.ground(f)
 	delete(s.flights, f.tx.ID)
+	s.unlink(f)
 	s.ended = append(s.ended, func() { f.done(receipt, err) })
 }
 
-func (f *flight) leaveLane() {
-	if f.lane != nil {
-		delete(f.lane.flights, f)
-		f.lane = nil
+// watch keeps the sender's time until it closes.
+func (s *Sender) watch() {
+	var reviewed time.Time
+	var excused bool
+	for asleep := time.Now(); sleep.For(s.ctx, tickEvery); asleep = time.Now() {
+		s.mu.Lock()
+		now := time.Now()
+		// If this process was held up, its streams get a tick to read what came meanwhile.
+		if excused = !excused && now.Sub(asleep) > 3*tickEvery; !excused {
+			s.judgeLanes(now)
+		}
+		if now.Sub(reviewed) >= reviewEvery {
+			reviewed = now
+			s.review(now)
+		}
+		s.dispatch(now)
+		s.unlock()
 	}
 }
 
 // review moves on what has waited too long.
 func (s *Sender) review(now time.Time) {
-	s.mu.Lock()
-	defer s.unlock()
-	for _, lane := range s.lanes {
-		// A node that works through a backlog is not silent, and moving its flights would add to the load.
-		if since, waiting := lane.waitingSince(); waiting && lane.fault == nil && min(now.Sub(since), now.Sub(lane.heard)) > answerWithin {
-			s.bench(lane, errSilent, now)
-		}
-	}
 	var overdue []chain.TxID
-	var outage bool
+	var late []*flight
 	for id, f := range s.flights {
 		switch {
-		case !s.options.Persist && !f.accepted && now.Sub(f.started) > s.ledger.client.options.Patience && f.trouble != nil:
+		case !s.options.Persist && !f.accepted && now.Sub(f.started) > s.ledger.client.options.Patience && s.troubleOf(f) != nil:
 			s.giveUp(f)
 		case isOverdue(id, now):
 			overdue = append(overdue, id)
-		case now.After(f.due) && !outage:
-			// In an outage, one flight's search probes every node on behalf of all that persist.
-			outage = !s.route(f, now) && s.options.Persist
+		case f.lane != nil && now.After(f.due) && s.predecessorOf(f) == nil:
+			late = append(late, f)
 		}
 	}
+	s.copyNeglected(late, now)
 	if len(overdue) > 0 && !s.settling {
 		s.settling = true
 		s.running.Go(func() { s.settle(overdue) })
@@ -193,19 +183,21 @@ func (s *Sender) settle(ids []chain.TxID) {
 	_, ended := errors.AsType[*Retired](err)
 	now := time.Now()
 	s.mu.Lock()
+	var concluded []conclusion
 	for _, id := range ids {
 		f := s.flights[id]
 		receipt, final := settled[id]
 		switch {
 		case f == nil:
 		case receipt != nil:
-			s.finish(f, receipt, nil)
+			concluded = append(concluded, conclusion{f, receipt, nil})
 		case final:
-			s.finish(f, nil, ErrExpired)
+			concluded = append(concluded, conclusion{f, nil, ErrExpired})
 		case ended || min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:
-			s.finish(f, nil, &Undecided{id, cmp.Or(err, errNoBlocks)})
+			concluded = append(concluded, conclusion{f, nil, &Undecided{id, cmp.Or(err, errNoBlocks)}})
 		}
 	}
+	s.conclude(concluded, now)
 	s.unlock()
 	sleep.For(s.ctx, settleEvery)
 	s.mu.Lock()
