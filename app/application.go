@@ -18,7 +18,8 @@ type Application struct {
 	Operations []AnyOperation
 	Queries    []AnyQuery
 	// EveryBlock, if set, runs after the transactions of each block that may hold some. Like an
-	// operation it is metered, and if it fails it changes nothing.
+	// operation it is metered, and if it fails it changes nothing: nodes log that, and the block's own
+	// result has the failure's code.
 	EveryBlock func(*Context) error
 }
 

@@ -4,12 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"runtime"
 	"strings"
 )
 
 // A Failure is a reason for which a transaction fails. Only its code goes in the receipt, so
 // wording can change without changing any block.
-type Failure struct{ code, detail string }
+type Failure struct {
+	code, detail string
+	// callers is where a panic came from. Any sender may cause one, so it is formatted only if shown.
+	callers *[32]uintptr
+}
 
 // The failures that every ledger can give.
 var (
@@ -74,6 +79,26 @@ func recoverInto(err *error) {
 	case *Failure:
 		*err = cause
 	default:
-		*err = ErrPanic.Because("the application panicked: %v", cause)
+		failure := ErrPanic.Because("the application panicked: %v", cause)
+		failure.callers = new([32]uintptr)
+		runtime.Callers(2, failure.callers[:])
+		*err = failure
 	}
+}
+
+// PanicStack returns the calls that led to the panic that err stands for, or nothing if it was none.
+// It is for logs and tests: it differs from one build to another, so no block may depend on it.
+func PanicStack(err error) string {
+	failure, ok := errors.AsType[*Failure](err)
+	if !ok || failure == nil || failure.callers == nil {
+		return ""
+	}
+	var stack strings.Builder
+	for frames, more := runtime.CallersFrames(failure.callers[:]), true; more; {
+		var frame runtime.Frame
+		if frame, more = frames.Next(); frame.Function != "" && !strings.HasPrefix(frame.Function, "runtime.") {
+			fmt.Fprintf(&stack, "%s\n\t%s:%d\n", frame.Function, frame.File, frame.Line)
+		}
+	}
+	return stack.String()
 }

@@ -13,7 +13,8 @@ import (
 type Result struct {
 	Tx TxID `json:"id"`
 	// Failure is empty on success. Otherwise it is a short, stable code such as
-	// "insufficient_funds", and only the fee was taken. Error text is never hashed.
+	// "insufficient_funds", and only the fee was taken. Error text is never hashed. In a block's
+	// own result, from rules version 2, it is why EveryBlock failed; the events stand all the same.
 	Failure string  `json:"failure,omitempty" max:"32"`
 	Events  []Event `json:"events"`
 }

@@ -168,6 +168,8 @@ func inspect(ctx context.Context, ledger *client.Ledger) *ledgerStatus {
 		s.State, s.Application, s.LeaseEnd, s.Rules = told.State, told.Terms.Application, told.LeaseEnd, told.Rules
 	}
 	switch problem := cmp.Or(silence, err); {
+	case silence == nil && told.State == api.StateStalled && told.Node.Problem != "" && !told.Node.WrongKey:
+		s.Problem = fmt.Sprintf("%s says: %.300s", told.URL, told.Node.Problem)
 	case errors.Is(problem, context.DeadlineExceeded):
 		s.Problem = fmt.Sprintf("no node answered within %v", statusWithin)
 	case problem != nil:

@@ -145,7 +145,7 @@ Given ones are written to that file, and running nodes then move to them one at 
 		if err := c.host.Save(c.host.Home); err != nil {
 			return err
 		}
-		return c.roll(ctx)
+		return c.roll(ctx, func(control supervisor.Control, ctx context.Context) error { return control.Roll(ctx) })
 	})
 }
 
@@ -168,10 +168,10 @@ func (c *validatorChange) move(address, api string) (err error) {
 }
 
 // roll restarts the nodes if they run. If they do not, they will read the files when they start.
-func (c *validatorChange) roll(ctx context.Context) error {
+func (c *validatorChange) roll(ctx context.Context, restart func(supervisor.Control, context.Context) error) error {
 	if _, err := c.host.control().Nodes(ctx); errors.Is(err, supervisor.ErrNotRunning) {
 		return nil
 	}
 	c.Progress("Restarting the nodes of %s one at a time", c.host.Name)
-	return c.host.control().Roll(ctx)
+	return restart(c.host.control(), ctx)
 }

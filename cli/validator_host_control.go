@@ -72,6 +72,8 @@ func (p *program) validatorStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [NAME]",
 		Short: "Show how this validator's nodes are doing, and which may stop",
+		Long: `Show how this validator's nodes are doing, and which may stop. It also fails if a node has a problem
+that will not pass by itself, such as the wrong signing key.`,
 		Example: `  harbor validator status
   harbor validator status --wait 10m`,
 		Args: cobra.MaximumNArgs(1),
@@ -80,11 +82,13 @@ func (p *program) validatorStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			status, err := h.await(command.Context(), wait, "at work", func(status *supervisor.Status) bool { return wait == 0 || status.Ready })
+			status, err := h.await(command.Context(), wait, "at work", func(status *supervisor.Status) bool {
+				return wait == 0 || status.Ready || status.Problem() != nil
+			})
 			if err != nil {
 				return err
 			}
-			return p.Print(status, func(w io.Writer) { describeSupervisor(w, status) })
+			return cmp.Or(p.Print(status, func(w io.Writer) { describeSupervisor(w, status) }), status.Problem())
 		},
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for every ledger's node to be caught up and, if in the set, signing")
@@ -138,7 +142,7 @@ func describeSupervisor(w io.Writer, status *supervisor.Status) {
 		if node.SafeToStop {
 			condition += ", safe to stop"
 		}
-		console.Row(w, node.Ledger, pidText(node.PID), report.Height, report.Peers, report.Missed, node.Crashes, condition)
+		console.Row(w, node.Ledger, pidText(node.PID), report.Height, report.Peers, max(report.Missed, report.WindowMissed), node.Crashes, condition)
 	}
 	for _, launch := range status.Launches {
 		fmt.Fprintf(w, "\nLaunch of %s: %s\n", launch.Ledger, console.Text(launch.Step))

@@ -65,7 +65,7 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 		return err
 	}
 	if len(keys) > 1 && keys[1].Public() == registered.Key {
-		return c.roll(ctx)
+		return c.roll(ctx, supervisor.Control.RollForRotation)
 	}
 	// If neither key is the published one, that one is lost, and there is nothing left to protect.
 	if len(keys) > 1 && keys[0].Public() == registered.Key {
@@ -76,7 +76,7 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 	if err := supervisor.AddSigningKey(c.host.Home, chain.NewPrivateKey()); err != nil {
 		return err
 	}
-	return c.roll(ctx)
+	return c.roll(ctx, supervisor.Control.RollForRotation)
 }
 
 // checkUnused refuses while a ledger may still need the key before the published one. A node holds

@@ -10,23 +10,36 @@ groups:
           summary: "The node at {{ $labels.instance }} does not answer."
           action: "Run `harbor validator status`. A retired ledger's node may simply have given up its slot."
 
+      - alert: HarborWrongSigningKey
+        expr: harbor_wrong_key == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: the node lacks the signing key that is published under its validator's name."
+          action: "Restore that key, or run `harbor validator rotate-key`, before the downtime penalty comes."
+
+      # The penalty counts a window, so these two do: a validator that attends one block in 25 never misses
+      # 30 in a row. One that has come back is let off once it has attended as many blocks as it missed.
       - alert: HarborMissingBlocks
-        expr: harbor_missed_blocks >= 30 and harbor_in_set == 1
+        expr: >-
+          (harbor_window_missed_blocks >= 30 and harbor_window_missed_blocks > harbor_window_attended_blocks
+          or harbor_missed_blocks >= 30) and harbor_in_set == 1
         for: 1m
         labels: { severity: warn }
         annotations:
-          summary: "{{ $labels.ledger }}: this validator has missed {{ $value }} blocks in a row."
+          summary: "{{ $labels.ledger }}: this validator has missed {{ $value }} blocks of its downtime window."
           action: "Check the node's peers, its disk and the host's clock."
 
       - alert: HarborDowntimePenaltyAhead
-        expr: harbor_missed_blocks / harbor_downtime_window_blocks > 0.02 and harbor_in_set == 1
+        expr: >-
+          (harbor_window_missed_blocks > harbor_window_attended_blocks or harbor_missed_blocks)
+          / harbor_downtime_window_blocks > 0.02 and harbor_in_set == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: {{ $value | humanizePercentage }} of the downtime window is missed. The penalty comes at 95%."
           action: "Bring the node back now. By default the penalty is a permanent ban."
 
       - alert: HarborNotSigning
-        expr: harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0
+        expr: harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0 and harbor_handler_stuck == 0
         for: 5m
         labels: { severity: page }
         annotations:
@@ -34,7 +47,7 @@ groups:
           action: "It signs once it has caught up and heard from a quorum. Check its peers."
 
       - alert: HarborNodeProblem
-        expr: harbor_problem == 1
+        expr: harbor_problem == 1 and harbor_wrong_key == 0 and harbor_handler_stuck == 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node reports a problem, such as its key running on two hosts."
@@ -59,12 +72,28 @@ groups:
   - name: harbor-network
     rules:
       - alert: HarborLedgerStalled
-        expr: harbor_stalled == 1
+        expr: harbor_stalled == 1 and harbor_handler_stuck == 0
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }} makes no blocks."
           action: "A third of the power is down or cut off, or this node is. Compare with another validator's API."
+
+      - alert: HarborApplicationStuck
+        expr: harbor_handler_stuck == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: a handler of the application does not return, so the node runs no block."
+          action: "`harbor validator status` names it, and the log has its stack. Give both to the application's builder."
+
+      - alert: HarborApplicationFailing
+        expr: >-
+          (increase(harbor_every_block_failures_total[10m]) > 0 or increase(harbor_handler_panics_total[10m]) > 0)
+          and harbor_caught_up == 1
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.ledger }}: a handler of the application panics, or its EveryBlock fails."
+          action: "The ledger runs on without what that code was to do. Give the log's cause and stack to the application's builder."
 
       - alert: HarborLeaseRunningOut
         expr: harbor_update_lag_seconds > harbor_lease_left_seconds / 3 and harbor_halted == 0

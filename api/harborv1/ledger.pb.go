@@ -256,7 +256,12 @@ type NodeStatus struct {
 	PoolTxs   uint32 `protobuf:"varint,8,opt,name=pool_txs,json=poolTxs,proto3" json:"pool_txs,omitempty"`
 	PoolBytes uint32 `protobuf:"varint,9,opt,name=pool_bytes,json=poolBytes,proto3" json:"pool_bytes,omitempty"`
 	// Something that the operator should see.
-	Problem       string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The blocks of the validator's open downtime window so far. Both are 0 once it has attended 5% of a window.
+	WindowMissed   uint64 `protobuf:"varint,11,opt,name=window_missed,json=windowMissed,proto3" json:"window_missed,omitempty"`
+	WindowAttended uint64 `protobuf:"varint,12,opt,name=window_attended,json=windowAttended,proto3" json:"window_attended,omitempty"`
+	// The node lacks the signing key that the ledger has under its validator's name.
+	WrongKey      bool `protobuf:"varint,13,opt,name=wrong_key,json=wrongKey,proto3" json:"wrong_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +364,27 @@ func (x *NodeStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetWindowMissed() uint64 {
+	if x != nil {
+		return x.WindowMissed
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWindowAttended() uint64 {
+	if x != nil {
+		return x.WindowAttended
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWrongKey() bool {
+	if x != nil {
+		return x.WrongKey
+	}
+	return false
 }
 
 type GetGenesisRequest struct {
@@ -3350,7 +3376,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"retireAtMs\x12!\n" +
 	"\ffirst_height\x18\x0f \x01(\x04R\vfirstHeight\x12)\n" +
 	"\x04node\x18\x10 \x01(\v2\x15.harbor.v1.NodeStatusR\x04node\x12\x14\n" +
-	"\x05rules\x18\x11 \x01(\rR\x05rules\"\xa0\x02\n" +
+	"\x05rules\x18\x11 \x01(\rR\x05rules\"\x8b\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -3364,7 +3390,10 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"pool_bytes\x18\t \x01(\rR\tpoolBytes\x12\x18\n" +
 	"\aproblem\x18\n" +
-	" \x01(\tR\aproblem\"\x13\n" +
+	" \x01(\tR\aproblem\x12#\n" +
+	"\rwindow_missed\x18\v \x01(\x04R\fwindowMissed\x12'\n" +
+	"\x0fwindow_attended\x18\f \x01(\x04R\x0ewindowAttended\x12\x1b\n" +
+	"\twrong_key\x18\r \x01(\bR\bwrongKey\"\x13\n" +
 	"\x11GetGenesisRequest\"B\n" +
 	"\x12GetGenesisResponse\x12,\n" +
 	"\agenesis\x18\x01 \x01(\v2\x12.harbor.v1.GenesisR\agenesis\"w\n" +

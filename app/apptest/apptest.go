@@ -12,6 +12,7 @@ package apptest
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"harbor/app"
 	"harbor/chain"
@@ -88,10 +89,20 @@ func (l *Ledger) Wait(span chain.Duration) Result {
 	return l.advance(max(span, chain.Millisecond), nil)[0]
 }
 
-// Send runs one transaction in a block of its own.
+func (l *Ledger) everyBlockFailed(err error) string {
+	return fmt.Sprintf("EveryBlock failed in block %d with %s, and changed nothing: %v\n%s",
+		l.moment.Height, app.FailureCode(err), err, app.PanicStack(err))
+}
+
+// Send runs one transaction in a block of its own. It fails the test if EveryBlock panics or runs out
+// of work there; a test that expects that uses Block.
 func (l *Ledger) Send(from string, operations ...chain.Operation) Result {
 	l.t.Helper()
-	return l.Block(Tx{from, operations})[0]
+	results := l.Block(Tx{from, operations})
+	if err := results[1].Err; errors.Is(err, app.ErrPanic) || errors.Is(err, app.ErrTooMuchWork) {
+		l.t.Fatalf("%s", l.everyBlockFailed(err))
+	}
+	return results[0]
 }
 
 // Must is Send for a transaction that has to succeed. It returns the events.
@@ -99,7 +110,7 @@ func (l *Ledger) Must(from string, operations ...chain.Operation) []chain.Event 
 	l.t.Helper()
 	result := l.Send(from, operations...)
 	if result.Err != nil {
-		l.t.Fatalf("the transaction of %s failed with %s: %v", from, app.FailureCode(result.Err), result.Err)
+		l.t.Fatalf("the transaction of %s failed with %s: %v\n%s", from, app.FailureCode(result.Err), result.Err, app.PanicStack(result.Err))
 	}
 	return result.Events
 }

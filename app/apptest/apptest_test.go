@@ -135,3 +135,26 @@ func TestAQueryThatAClientCouldNotVerifyFailsTheTest(t *testing.T) {
 	require.Contains(t, ask(random), "on a client")
 	require.Contains(t, ask(), "not among")
 }
+
+type logger struct {
+	recorder
+	lines *[]any
+}
+
+func (l logger) Log(line ...any) { *l.lines = append(*l.lines, line...) }
+
+func TestAnEveryBlockThatBreaksIsNeverSilent(t *testing.T) {
+	for want, everyBlock := range map[string]func(*app.Context) error{
+		`(?s)application_panic.*no refund.*apptest_test.go`: func(*app.Context) error { panic("no refund") },
+		`too_much_work`: func(c *app.Context) error { c.Spend(app.QueryWork + 1); return nil },
+	} {
+		application := *payments.Application
+		application.EveryBlock = everyBlock
+		require.Regexp(t, "EveryBlock failed in block 1 with "+want, string(complaint(func(t apptest.T) {
+			apptest.New(t, &application, apptest.Funds{"alice": 1}).Must("alice", payBob(1))
+		})))
+		var lines []any
+		require.Error(t, apptest.New(logger{lines: &lines}, &application, nil).Wait(chain.Second).Err)
+		require.Regexp(t, want, fmt.Sprint(lines...))
+	}
+}

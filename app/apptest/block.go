@@ -53,6 +53,10 @@ func (l *Ledger) advance(span chain.Duration, txs []Tx) []Result {
 			l.t.Fatalf("two runs of block %d gave %s: %s", l.moment.Height, difference, advice)
 		}
 	}
+	// Few tests look at this result, and they would only see that something did not happen.
+	if test, logs := l.t.(interface{ Log(...any) }); logs && final.results[len(txs)].Err != nil {
+		test.Log(l.everyBlockFailed(final.results[len(txs)].Err))
+	}
 	return final.results
 }
 

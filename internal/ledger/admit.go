@@ -40,7 +40,7 @@ type decodedTx struct {
 // decode puts the steps in room, if they fit.
 func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
 	terms, steps := &m.head.Terms, room[:0]
-	for _, operation := range tx.Operations {
+	for i, operation := range tx.Operations {
 		handler := m.rules.Application.Operation(operation.Kind)
 		if handler == nil || handler.FirstVersion() > terms.Version {
 			err := fmt.Errorf("%w: version %d of %s has no operation %q", ErrOperation, terms.Version, terms.Application, operation.Kind)
@@ -51,8 +51,9 @@ func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
 				ErrOperation, operation.Kind, needed)
 			return decodedTx{Tx: tx, err: err}
 		}
+		call := m.rules.Watch.begin(partCheck, &tx.Operations[i].Kind)
 		step, err := handler.Decode(operation.Body)
-		if err != nil {
+		if call.end(err); err != nil {
 			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)}
 		}
 		steps = append(steps, step)

@@ -177,7 +177,7 @@ func (x *execution) apply(tx decodedTx) error {
 		return err
 	}
 	if failure == nil {
-		failure = x.runApplication(tx.Sender, app.TxWork, tx.applySteps)
+		failure = x.applySteps(tx)
 	}
 	x.addResult(chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
 	x.txBytes += len(tx.Raw)
@@ -187,13 +187,34 @@ func (x *execution) apply(tx decodedTx) error {
 	return nil
 }
 
-func (tx decodedTx) applySteps(c *app.Context) error {
-	for _, step := range tx.steps {
-		if err := step.Apply(c); err != nil {
-			return err
+func (x *execution) applySteps(tx decodedTx) error {
+	call := x.rules.Watch.begin(partApply, nil)
+	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
+		for i, step := range tx.steps {
+			call.moveTo(&tx.Operations[i].Kind)
+			if err := step.Apply(c); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	call.end(failure)
+	return failure
+}
+
+// runEveryBlock returns the failure code for the block's own result. A failure is undone, and must
+// not stop the ledger.
+func (x *execution) runEveryBlock() string {
+	everyBlock := x.rules.Application.EveryBlock
+	if everyBlock == nil || !x.withinLease() {
+		return ""
 	}
-	return nil
+	call := x.rules.Watch.begin(partEveryBlock, nil)
+	failure := x.runApplication(chain.Address{}, app.QueryWork, everyBlock)
+	if call.end(failure); x.role.Rules < 2 {
+		return ""
+	}
+	return app.FailureCode(failure)
 }
 
 // runApplication restores the context afterwards, since a handler could have overwritten any of it.
@@ -219,14 +240,11 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	if !x.withinLease() && !x.hasPacket {
 		return nil, ErrHalted
 	}
-	if everyBlock := x.rules.Application.EveryBlock; everyBlock != nil && x.withinLease() {
-		// A failure is undone, and must not stop the ledger.
-		_ = x.runApplication(chain.Address{}, app.QueryWork, everyBlock)
-	}
+	failure := x.runEveryBlock()
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
 	head.Outcome = x.rules.Role.End(x.role)
-	x.addResult(chain.Result{Events: append(x.ownEvents, x.run.TakeEvents()...)})
+	x.addResult(chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {
 		for index, member := range parent.Signers.Members() {
 			if !attendance.Has(index) {

@@ -9,6 +9,8 @@ import (
 type Rules struct {
 	Role        Role
 	Application *app.Application
+	// Watch may be nil.
+	Watch *Watch
 }
 
 // A Head is the newest final block and what it fixes for the next. It never changes.

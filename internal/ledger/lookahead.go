@@ -20,7 +20,12 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 		for next := range slices.Chunk(txs, len(window)) {
 			for i, tx := range next {
 				window[i] = x.decode(tx, window[i].steps)
+				call := x.rules.Watch.begin(partHints, nil)
+				if len(tx.Operations) == 1 {
+					call.moveTo(&tx.Operations[0].Kind)
+				}
 				hints.Collect(tx.Sender, window[i].steps)
+				call.end(nil)
 			}
 			x.draft.Prefetch(hints.Take())
 			for _, tx := range window[:len(next)] {

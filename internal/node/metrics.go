@@ -20,6 +20,7 @@ type metrics struct {
 
 	blockInterval, consensus, wait prometheus.Histogram
 	saved, skipped                 prometheus.Counter
+	panics, everyBlockFailures     prometheus.Counter
 	submitted                      *prometheus.CounterVec
 
 	lastBlock chain.Time
@@ -39,6 +40,8 @@ func newMetrics(n *Node) *metrics {
 	m.wait = histogram("harbor_longest_wait_seconds", "For each block, the longest that one of its transactions waited in this node's pool.")
 	m.saved = with.NewCounter(prometheus.CounterOpts{Name: "harbor_transactions_saved_total", Help: "Transactions in final blocks."})
 	m.skipped = with.NewCounter(prometheus.CounterOpts{Name: "harbor_rounds_skipped_total", Help: "Rounds that ended without a block."})
+	m.panics = with.NewCounter(prometheus.CounterOpts{Name: "harbor_handler_panics_total", Help: "Panics in the handler or the Check of an operation."})
+	m.everyBlockFailures = with.NewCounter(prometheus.CounterOpts{Name: "harbor_every_block_failures_total", Help: "Runs of EveryBlock that failed."})
 	m.submitted = with.NewCounterVec(prometheus.CounterOpts{
 		Name: "harbor_transactions_submitted_total", Help: "Transactions that clients sent here, by outcome.",
 	}, []string{"outcome"})
@@ -95,6 +98,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	flag("signing", "Whether this node may vote.", status.Signing)
 	flag("problem", "Whether the node's status names a problem, such as its key running twice.", status.Problem != "")
 	gauge("missed_blocks", "Blocks in a row that this validator did not attend.", float64(status.Missed))
+	flag("wrong_key", "Whether the node lacks the signing key that the ledger has under its validator's name.", status.WrongKey)
+	flag("handler_stuck", "Whether a handler of the application has not returned for seconds.", g.handlers.stuck() != nil)
+	gauge("window_missed_blocks", "Blocks of its open downtime window that this validator did not attend.", float64(status.Window.Missed))
+	gauge("window_attended_blocks", "Blocks of its open downtime window that this validator attended.", float64(status.Window.Attended))
 	gauge("downtime_window_blocks", "The window in which a validator must attend 5% of blocks.", float64(head.Settings.DowntimeWindow))
 	gauge("absent_validators", "Validators that the newest block's attendance leaves out.", float64(len(head.Absent)))
 	gauge("peers", "Links to other nodes.", float64(status.Peers))

@@ -37,6 +37,8 @@ type Config struct {
 	FirstState string
 	// Application is nil on the provider.
 	Application *app.Application
+	// Validator is the name that the node is judged by, whatever its keys. A follower has none.
+	Validator string
 	// Keys are none for a follower, and two around a rotation.
 	Keys []chain.PrivateKey
 	// PeerListen is empty for outbound links only, and APIListen for no API.
@@ -55,14 +57,15 @@ type Config struct {
 
 // A Node is one running ledger.
 type Node struct {
-	config  Config
-	rules   ledger.Rules
-	started time.Time
-	dir     *disk.Dir
-	mesh    *peer.Mesh
-	metrics *metrics
-	trace   trace.Log
-	api     *server.Server
+	config   Config
+	rules    ledger.Rules
+	started  time.Time
+	dir      *disk.Dir
+	mesh     *peer.Mesh
+	metrics  *metrics
+	handlers *handlerWatch
+	trace    trace.Log
+	api      *server.Server
 
 	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
 	// which spares a hand-over to another for each message.
@@ -111,8 +114,15 @@ func Start(config Config) (_ *Node, err error) {
 		}
 	}()
 	n.metrics = newMetrics(n)
+	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
+	n.rules.Watch = &ledger.Watch{OnFault: n.handlers.onFault}
+	// It starts first, since a restart may meet the same handler as it replays a block.
+	go n.everySecond(func() { n.handlers.look(n.rules.Watch.Running()) })
 	if err := n.startEngine(); err != nil {
 		return nil, err
+	}
+	if config.Validator != "" {
+		go n.everySecond((&keyAlarm{node: n}).look)
 	}
 	if config.APIListen != "" {
 		if err := n.startAPI(); err != nil {
@@ -185,6 +195,19 @@ func (n *Node) inBackground(work, done func()) {
 	})
 }
 
+func (n *Node) everySecond(do func()) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			do()
+		case <-n.done:
+			return
+		}
+	}
+}
+
 func (n *Node) onFinal(final engine.Final) {
 	n.newest.Store(final.Head)
 	n.head.raise()
@@ -217,6 +240,10 @@ func (n *Node) Err() error {
 // Close stops the node. Nothing is lost by killing it instead.
 func (n *Node) Close() error {
 	n.stop(nil)
+	if err := n.handlers.stuck(); err != nil {
+		// Nothing can interrupt it, so only the end of the process frees the files.
+		return err
+	}
 	var errs []error
 	if n.api != nil {
 		errs = append(errs, n.api.Close())

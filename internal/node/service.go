@@ -23,6 +23,9 @@ func (s service) Head() (head *ledger.Head, next <-chan struct{}) {
 }
 
 func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
+	if err := s.handlers.stuck(); err != nil {
+		return nil, nil, err
+	}
 	err = engine.ErrCatchingUp
 	s.with(func(e *engine.Engine) {
 		if e.CaughtUp() {
@@ -32,8 +35,15 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 	return head, version, err
 }
 
-func (s service) Status() (status engine.Status) {
-	s.with(func(e *engine.Engine) { status = e.Status() })
+func (s service) Status() (status server.Status) {
+	if err := s.handlers.stuck(); err != nil {
+		// The engine may never answer again.
+		head := s.newest.Load()
+		status.Height, status.Time, status.Stalled, status.Problem = head.Height, head.Time, true, err.Error()
+	} else {
+		s.with(func(e *engine.Engine) { status.Status = e.Status() })
+	}
+	s.judge(&status)
 	return status
 }
 

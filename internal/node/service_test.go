@@ -13,25 +13,30 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/genesis/firststate"
-	"harbor/internal/storage/state"
 )
 
-func startAlone(t *testing.T) *Node {
+func startAlone(t *testing.T, changes ...func(*Config)) *Node {
 	key, settings := chain.NewPrivateKey(), chain.DefaultSettings()
 	settings.BlockInterval = 20 * chain.Millisecond
 	file, err := os.Create(filepath.Join(t.TempDir(), "first"))
 	require.NoError(t, err)
-	root, err := firststate.Write(file, state.New())
+	tree, err := firststate.Build([]firststate.Grant{{Account: key.Address(), Amount: 1000}})
+	require.NoError(t, err)
+	root, err := firststate.Write(file, tree)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	n, err := Start(Config{
+	config := Config{
 		Dir: t.TempDir(), FirstState: file.Name(), Application: payments.Application, Keys: []chain.PrivateKey{key},
 		Log: slog.New(slog.DiscardHandler),
 		Genesis: &chain.Genesis{
 			Domain: chain.Domain{Ledger: 1}, Name: "quill", Time: chain.TimeOf(time.Now()), FirstState: root, Settings: settings,
 			Terms: chain.Terms{Application: "payments", Version: 1}, Validators: []chain.Validator{{Name: "v0", Power: 1, Key: key.Public()}},
 		},
-	})
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	n, err := Start(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, n.Close()) })
 	return n

@@ -50,6 +50,22 @@ func Observe(c *app.Context, record *ledger.Attendance, window uint64, start cha
 	return reports
 }
 
+// A Window is how a validator's open window stands. It is zero while none is open.
+type Window struct{ Missed, Attended uint64 }
+
+// WindowOf reads a validator's open window from the state of the role that observes it.
+func WindowOf(v *app.View, validator string) Window {
+	for _, w := range watches.Get(v) {
+		if w.Validator == validator {
+			// A block records the attendance of its parent.
+			newest := v.Height - 1
+			attended := w.count(newest, w.PresentSince != 0)
+			return Window{Missed: newest - w.FirstHeight + 1 - attended, Attended: attended}
+		}
+	}
+	return Window{}
+}
+
 func advance(open []watch, record *ledger.Attendance, window uint64) (kept []watch, reports []chain.Downtime) {
 	members := record.Signers.Members()
 	for i := range members {

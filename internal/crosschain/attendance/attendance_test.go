@@ -83,6 +83,23 @@ func TestFivePercentIsEnoughAndLessIsNot(t *testing.T) {
 	}
 }
 
+func TestAWindowShowsWhatThePenaltyCounts(t *testing.T) {
+	c := newCounter(t, 4)
+	open := func() attendance.Window {
+		return attendance.WindowOf(app.NewView(c.draft, "c/", app.Moment{Height: c.height + 1}), "v0")
+	}
+	c.run(7, present)
+	require.Zero(t, open())
+	for i := range uint64(3) {
+		c.run(24, absent)
+		require.Equal(t, attendance.Window{Missed: 24 * (i + 1), Attended: i}, open())
+		c.run(1, present)
+		require.Equal(t, attendance.Window{Missed: 24 * (i + 1), Attended: i + 1}, open())
+	}
+	c.run(2, present)
+	require.Zero(t, open())
+}
+
 func TestLeavingTheSetEndsAWindow(t *testing.T) {
 	c := newCounter(t, 4)
 	c.run(window-1, absent)

@@ -100,8 +100,24 @@ func TestASilentNodeCountsAsMissingBlocks(t *testing.T) {
 		"in the set":      {seated, 125, 95},
 		"outside the set": {&Report{}, 0, 0},
 	} {
-		missed, limit := (&drift{last: test.last, heardAt: start}).missed(genesis, start.Add(time.Minute))
-		require.Equal(t, []uint64{test.missed, test.limit}, []uint64{missed, limit}, name)
+		r := (&drift{last: test.last, heardAt: start}).estimate(genesis, start.Add(time.Minute))
+		require.Equal(t, []uint64{test.missed, test.limit}, []uint64{r.Missed, r.missedLimit()}, name)
+		require.Equal(t, test.missed > 0, r.drifting(), name)
+	}
+}
+
+func TestTheWarningCountsWhatThePenaltyCounts(t *testing.T) {
+	for name, test := range map[string]struct {
+		Report
+		warned bool
+	}{
+		"one block in 25":            {Report{Missed: 6, WindowMissed: 30, WindowAttended: 1}, true},
+		"stopped late in its window": {Report{Missed: 30, WindowMissed: 31, WindowAttended: 400}, true},
+		"a restart":                  {Report{Missed: 20, WindowMissed: 20}, false},
+		"back from an outage":        {Report{WindowMissed: 100, WindowAttended: 100}, false},
+	} {
+		test.DowntimeWindow = 10_000
+		require.Equal(t, test.warned, test.drifting(), name)
 	}
 }
 

@@ -80,6 +80,7 @@ func lockPath(h home.Home) string { return h.Path("run", "lock") }
 type controlRequest struct {
 	Ledgers  []string          `json:"ledgers,omitempty"`
 	Keys     []chain.PublicKey `json:"keys,omitempty"`
+	Rotating bool              `json:"rotating,omitempty"`
 	Question *question         `json:"question,omitempty"`
 }
 
@@ -120,6 +121,11 @@ func (c Control) Release(ctx context.Context, ledgers ...string) error {
 // work before the next one stops.
 func (c Control) Roll(ctx context.Context, ledgers ...string) error {
 	return c.order(ctx, "roll", controlRequest{Ledgers: ledgers})
+}
+
+// RollForRotation is Roll for all nodes, before a new signing key is published. The old one may be lost.
+func (c Control) RollForRotation(ctx context.Context) error {
+	return c.order(ctx, "roll", controlRequest{Rotating: true})
 }
 
 // PauseRelay stops the built-in relay of consumers, both ways. Naming the provider means all.

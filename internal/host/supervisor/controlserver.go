@@ -99,7 +99,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	case "release":
 		return each(chosen, func(_ int, l *ledger) error { return l.release() })
 	case "roll":
-		return s.roll(ctx, chosen)
+		return s.roll(ctx, chosen, request.Rotating)
 	case "pause-relay", "resume-relay":
 		s.pauseRelays(chosen, verb == "pause-relay")
 		return nil

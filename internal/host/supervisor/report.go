@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"harbor/api"
@@ -26,15 +28,35 @@ type Report struct {
 	Peers   int  `json:"peers"`
 	InSet   bool `json:"in_set"`
 	Signing bool `json:"signing"`
-	// Missed counts the blocks in a row that the validator did not attend, against DowntimeWindow.
+	// WrongKey means that the node lacks the signing key that the ledger has under the validator's name.
+	WrongKey bool `json:"wrong_key"`
+	// Missed counts the blocks in a row that the validator did not attend. WindowMissed and
+	// WindowAttended are what the penalty has counted so far, against DowntimeWindow.
 	Missed         uint64         `json:"missed"`
+	WindowMissed   uint64         `json:"window_missed"`
+	WindowAttended uint64         `json:"window_attended"`
 	DowntimeWindow uint64         `json:"downtime_window"`
 	BlockInterval  chain.Duration `json:"block_interval"`
 	Problem        string         `json:"problem,omitempty"`
 }
 
 // Working reports whether a node has caught up and, if it is in the set, votes.
-func (r *Report) Working() bool { return r != nil && r.CaughtUp && (!r.InSet || r.Signing) }
+func (r *Report) Working() bool {
+	return r != nil && r.CaughtUp && !r.WrongKey && (!r.InSet || r.Signing)
+}
+
+// warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.
+const warnAfterBlocks = 30
+
+// missedLimit is the number of a window's blocks after which a validator can be punished.
+func (r *Report) missedLimit() uint64 { return r.DowntimeWindow - r.DowntimeWindow/20 }
+
+// drifting reports whether the validator is on its way to a downtime penalty: it has stopped, or it
+// misses most of its window. One that has come back is soon neither, though its window stays open.
+func (r *Report) drifting() bool {
+	enough := max(min(warnAfterBlocks, r.missedLimit()/4), 1)
+	return r.Missed >= enough || r.WindowMissed >= enough && r.WindowMissed > r.WindowAttended
+}
 
 // past reports whether a ledger has done with a validator that had left by a provider height. To
 // be outside its set is not enough, since an update on the way may still bring the validator in.
@@ -60,6 +82,7 @@ func (p *process) ask(ctx context.Context) *Report {
 		Halted: status.State == api.StateHalted, Stalled: status.State == api.StateStalled, Ended: status.State == api.StateRetired,
 		Peers: int(node.GetPeers()), InSet: node.GetValidator() != "", Signing: node.GetSigning(), Missed: node.GetMissed(),
 		DowntimeWindow: settings.GetDowntimeWindow(), BlockInterval: chain.Duration(settings.GetBlockIntervalMs()), Problem: node.GetProblem(),
+		WindowMissed: node.GetWindowMissed(), WindowAttended: node.GetWindowAttended(), WrongKey: node.GetWrongKey(),
 	}
 }
 
@@ -86,7 +109,23 @@ func (n *Node) Condition() string {
 		return "following"
 	case !r.Signing:
 		return "waiting to sign"
+	case r.drifting():
+		return fmt.Sprintf("signing, but missed %d blocks; the penalty comes after %d", max(r.Missed, r.WindowMissed), r.missedLimit())
 	default:
 		return "signing"
 	}
+}
+
+// Problem returns what an operator must act on, or nil.
+func (s *Status) Problem() error {
+	// Once the provider has the key, a consumer that lacks it only awaits that update.
+	rotated := slices.ContainsFunc(s.Nodes, func(n Node) bool {
+		return n.LedgerID == chain.ProviderID && n.Report != nil && n.Report.CaughtUp && !n.Report.WrongKey
+	})
+	for _, n := range s.Nodes {
+		if r := n.Report; r != nil && r.Problem != "" && !n.Retired && !r.Ended && (!r.WrongKey || !rotated) {
+			return fmt.Errorf("the node of %s: %s", n.Ledger, r.Problem)
+		}
+	}
+	return nil
 }

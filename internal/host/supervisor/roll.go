@@ -16,8 +16,9 @@ const (
 )
 
 // roll restarts nodes one at a time, and stops at the first that does not come back, so that a bad
-// program or configuration takes down one ledger's node and not all.
-func (s *supervisor) roll(ctx context.Context, ledgers []*ledger) error {
+// program or configuration takes down one ledger's node and not all. Only amid a rotation may a node
+// come back without the published key, which is then about to be replaced.
+func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool) error {
 	if !s.rolling.TryLock() {
 		return errors.New("the nodes are already being restarted; wait for that to finish")
 	}
@@ -42,14 +43,14 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger) error {
 		defer s.reconnect()
 	}
 	for _, l := range ledgers {
-		if err := s.rollOne(ctx, l); err != nil {
+		if err := s.rollOne(ctx, l, rotating); err != nil {
 			return fmt.Errorf("the node of %s %w; later ones were left running as they were", l.genesis.Name, err)
 		}
 	}
 	return nil
 }
 
-func (s *supervisor) rollOne(ctx context.Context, l *ledger) error {
+func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) error {
 	before := l.state().process.ask(ctx)
 	if err := l.restart(); err != nil {
 		return fmt.Errorf("did not start (%w)", err)
@@ -62,6 +63,10 @@ func (s *supervisor) rollOne(ctx context.Context, l *ledger) error {
 		switch {
 		case report.Working(), report != nil && (!before.Working() || report.CaughtUp && (report.Halted || report.Ended)):
 			return nil
+		case report != nil && report.WrongKey && rotating:
+			return nil
+		case report != nil && report.WrongKey:
+			return fmt.Errorf("came back unable to sign (%s)", report.Problem)
 		case p.ended():
 			return fmt.Errorf("stopped at once (%s)", p.cause())
 		case !sleep.For(ctx, rollPoll):

@@ -54,6 +54,7 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	if err != nil {
 		return config, err
 	}
+	config.Validator = own.Name
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
 	config.Keys, err = SigningKeys(s.Home)

@@ -12,8 +12,6 @@ import (
 const (
 	watchInterval = 10 * time.Second
 	warnInterval  = time.Minute
-	// warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.
-	warnAfterBlocks = 30
 )
 
 // A drift follows one ledger for signs of a downtime penalty.
@@ -23,15 +21,16 @@ type drift struct {
 	heardAt, warnedAt time.Time
 }
 
-// missed estimates the blocks in a row that the validator has not attended, and those after which
-// it can be punished. A node that says nothing is taken to miss one each block interval.
-func (d *drift) missed(genesis *chain.Genesis, now time.Time) (missed, limit uint64) {
-	last := cmp.Or(d.last, &Report{DowntimeWindow: genesis.Settings.DowntimeWindow, BlockInterval: genesis.Settings.BlockInterval})
-	if d.last != nil && (!last.InSet || last.Ended) {
-		return 0, 0
+// estimate brings the last report up to date. A node that says nothing is taken to miss a block
+// each block interval.
+func (d *drift) estimate(genesis *chain.Genesis, now time.Time) *Report {
+	if d.last != nil && (!d.last.InSet || d.last.Ended) {
+		return new(Report)
 	}
+	last := *cmp.Or(d.last, &Report{DowntimeWindow: genesis.Settings.DowntimeWindow, BlockInterval: genesis.Settings.BlockInterval})
 	silent := uint64(now.Sub(d.heardAt) / max(last.BlockInterval.Std(), time.Millisecond))
-	return last.Missed + silent, last.DowntimeWindow - last.DowntimeWindow/20
+	last.Missed, last.WindowMissed = last.Missed+silent, last.WindowMissed+silent
+	return &last
 }
 
 // watch is silent while all is well, and otherwise says so every warnInterval until it is put right.
@@ -57,10 +56,11 @@ func (s *supervisor) watch(ctx context.Context) {
 			if node.Report != nil && node.Report.CaughtUp && !node.Report.Stalled {
 				d.last, d.heardAt = node.Report, now
 			}
-			if missed, limit := d.missed(l.genesis, now); missed > 0 && missed >= min(warnAfterBlocks, limit/4) && now.Sub(d.warnedAt) >= warnInterval {
+			if r := d.estimate(l.genesis, now); r.drifting() && now.Sub(d.warnedAt) >= warnInterval {
 				d.warnedAt = now
-				l.log.Error("DOWNTIME PENALTY AHEAD, unless the whole ledger has stopped: this validator signs no blocks",
-					"missed_in_a_row", missed, "penalty_after", limit, "node", node.Condition())
+				l.log.Error("DOWNTIME PENALTY AHEAD, unless the whole ledger has stopped: this validator signs few blocks or none",
+					"missed_in_window", r.WindowMissed, "attended_in_window", r.WindowAttended, "missed_in_a_row", r.Missed,
+					"penalty_after", r.missedLimit(), "node", node.Condition())
 			}
 		}
 	}

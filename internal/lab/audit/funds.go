@@ -28,7 +28,7 @@ func newFunds(first, late *statement) *funds {
 func (f *funds) check(b *block) error {
 	for _, result := range b.results {
 		for _, event := range result.Events {
-			if result.Failure != "" && event.Kind != chain.EventFee {
+			if result.Failure != "" && result.Tx != (chain.TxID{}) && event.Kind != chain.EventFee {
 				return fmt.Errorf("failed transaction %v did more than pay its fee", result.Tx)
 			}
 			if err := f.move(event); err != nil {

@@ -4,11 +4,21 @@ package server
 
 import (
 	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/state"
 )
+
+// A Status is what the engine says of itself, with how the ledger judges the node's validator.
+type Status struct {
+	engine.Status
+	// Window is what the downtime penalty has counted so far.
+	Window attendance.Window
+	// WrongKey means that the node lacks the signing key that the ledger has under its validator's name.
+	WrongKey bool
+}
 
 // A Node is what the API needs of a running ledger. Its methods are called from many goroutines.
 type Node interface {
@@ -20,7 +30,7 @@ type Node interface {
 	Head() (head *ledger.Head, next <-chan struct{})
 	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
 	Pin() (*ledger.Head, *state.Version, error)
-	Status() engine.Status
+	Status() Status
 	// Changed returns a channel that closes when Status().CaughtUp may have changed.
 	Changed() <-chan struct{}
 	// Submit checks transactions, signatures included, and answers for each in order.

@@ -16,7 +16,7 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 	head, updates := s.headAndUpdates()
 	response := &harborv1.GetStatusResponse{
 		Network: genesis.Network.String(), LedgerId: uint32(genesis.Ledger), Name: genesis.Name, Slot: uint32(genesis.Slot),
-		State: stateOf(head, status, chain.TimeOf(time.Now())), Height: head.Height, TimeMs: uint64(head.Time),
+		State: stateOf(head, status.Status, chain.TimeOf(time.Now())), Height: head.Height, TimeMs: uint64(head.Time),
 		Terms: api.Terms(head.Terms), Settings: api.Settings(&head.Settings),
 		ProviderHeight: head.NextProviderHeight, MaturedThrough: head.MaturedThrough, Updates: updates,
 		FirstHeight: s.node.Blocks().First(), Rules: head.Rules,
@@ -24,6 +24,7 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 			Round: status.Round, NetworkHeight: status.NetworkHeight, CaughtUp: status.CaughtUp,
 			Validator: status.Validator, Signing: status.Signing, Missed: status.Missed, Peers: uint32(status.Peers),
 			PoolTxs: uint32(status.PoolTxs), PoolBytes: uint32(status.PoolBytes), Problem: status.Problem,
+			WindowMissed: status.Window.Missed, WindowAttended: status.Window.Attended, WrongKey: status.WrongKey,
 		},
 	}
 	if genesis.Ledger != chain.ProviderID {

@@ -12,6 +12,7 @@ import (
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
 	"harbor/internal/storage/state"
@@ -147,11 +148,11 @@ func (n *Node) Pin() (*ledger.Head, *state.Version, error) {
 }
 
 // Status implements server.Node.
-func (n *Node) Status() engine.Status {
+func (n *Node) Status() server.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	halted := n.conduct.Refusal != nil && n.conduct.Refusal.Code == engine.RefusedHalted
-	return engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Halted: halted, PoolTxs: len(n.pool)}
+	return server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Halted: halted, PoolTxs: len(n.pool)}}
 }
 
 // Changed implements server.Node.

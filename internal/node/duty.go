@@ -1,0 +1,69 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger"
+	"harbor/internal/node/server"
+)
+
+// judge adds to a status what the ledger holds against the validator's name. The engine knows the
+// validator only by its keys, so with the wrong ones it takes the node for a follower.
+func (s service) judge(status *server.Status) {
+	name := s.config.Validator
+	if name == "" {
+		return
+	}
+	if _, seated := s.newest.Load().NextSigners.ByName(name); seated {
+		status.Validator = name
+	}
+	// A node that is catching up passes through sets with keys that it has rightly retired.
+	head, version, err := s.Pin()
+	if err != nil {
+		return
+	}
+	defer version.Release()
+	view := app.NewUnmeteredView(version, s.rules.Role.Namespace(), head.Moment())
+	status.Window = attendance.WindowOf(view, name)
+	key, needed := neededKey(head, view, name)
+	status.WrongKey = needed && !slices.ContainsFunc(s.config.Keys, func(own chain.PrivateKey) bool { return own.Public() == key })
+	if status.WrongKey && status.Problem == "" {
+		status.Problem = fmt.Sprintf("WRONG SIGNING KEY: %s has %v for %s, and this home does not, so it cannot sign there; "+
+			"restore that key to signing/ and run `harbor validator restart`, or run `harbor validator rotate-key`", s.config.Genesis.Name, key, name)
+	}
+}
+
+// neededKey returns the key with which a validator is to sign. Only the provider knows that of one
+// which is outside the set, and may be given a seat in any block.
+func neededKey(head *ledger.Head, view *app.View, name string) (key chain.PublicKey, needed bool) {
+	if seat, seated := head.NextSigners.ByName(name); seated {
+		return head.NextSigners.Members()[seat].Key, true
+	}
+	if head.Domain.Ledger != chain.ProviderID {
+		return key, false
+	}
+	record, err := provider.ValidatorQuery.Answer(view, provider.ValidatorName{Validator: name})
+	return record.Key, err == nil && record.Status != provider.StatusBanned && record.Status != provider.StatusLeft
+}
+
+// A keyAlarm logs a wrong key at once, and again every logEvery until it is put right.
+type keyAlarm struct {
+	node     *Node
+	loggedAt time.Time
+}
+
+func (a *keyAlarm) look() {
+	if time.Since(a.loggedAt) < logEvery {
+		return
+	}
+	if status := a.node.Service().Status(); status.WrongKey {
+		a.loggedAt = time.Now()
+		a.node.config.Log.Error(status.Problem)
+	}
+}

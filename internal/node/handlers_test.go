@@ -1,0 +1,103 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/codec"
+)
+
+const patience, poll = time.Minute, 20 * time.Millisecond
+
+// A faulty node runs an application whose one operation is "refund".
+type faulty struct {
+	*Node
+	t       *testing.T
+	refund  chain.Operation
+	logPath string
+}
+
+func startFaulty(t *testing.T, refund, everyBlock func(*app.Context) error) *faulty {
+	operation := app.NewOperation("refund", func(c *app.Context, _ struct{}) error { return refund(c) })
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	n := startAlone(t, func(config *Config) {
+		config.Application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{operation}, EveryBlock: everyBlock}
+		config.Log, config.Genesis.Rules = slog.New(slog.NewTextHandler(log, nil)), chain.NewestRules
+	})
+	require.Eventually(t, func() bool { return n.Service().Status().Height > 0 }, patience, poll)
+	return &faulty{n, t, operation.With(struct{}{}), log.Name()}
+}
+
+func (f *faulty) signRefund(salt uint32) []byte {
+	tx, err := chain.SignTx(f.config.Genesis.Network, f.config.Keys[0], chain.TxBody{
+		Ledger: 1, Guard: chain.Guard{Expiry: chain.TimeOf(time.Now().Add(patience)), Salt: salt}, Operations: []chain.Operation{f.refund},
+	})
+	require.NoError(f.t, err)
+	return tx.Raw
+}
+
+func (f *faulty) log() string {
+	text, _ := os.ReadFile(f.logPath)
+	return string(text)
+}
+
+func (f *faulty) metric(name string) (value float64) {
+	families, _ := f.metrics.registry.Gather()
+	for _, family := range families {
+		if family.GetName() == name {
+			value = family.Metric[0].GetCounter().GetValue() + family.Metric[0].GetGauge().GetValue()
+		}
+	}
+	return value
+}
+
+func TestPanicsAreAllCountedAndOneIsLoggedWithItsStack(t *testing.T) {
+	f := startFaulty(t, func(*app.Context) error { panic("no such bid") }, nil)
+	for salt := range uint32(20) {
+		require.Nil(t, f.Service().Submit([][]byte{f.signRefund(salt)})[0].Err)
+	}
+	require.Eventually(t, func() bool { return f.metric("harbor_handler_panics_total") >= 20 }, patience, poll)
+	require.Regexp(t, `operation \\"refund.*no such bid.*handlers_test.go:`, f.log())
+	require.Equal(t, 1, strings.Count(f.log(), "no such bid"))
+}
+
+func TestAnEveryBlockThatRunsOutOfWorkLeavesATrace(t *testing.T) {
+	f := startFaulty(t, nil, func(c *app.Context) error { c.Spend(app.QueryWork + 1); return nil })
+	require.Eventually(t, func() bool { return f.Service().Status().Height > 10 }, patience, poll)
+	require.GreaterOrEqual(t, f.metric("harbor_every_block_failures_total"), 10.0)
+	require.Equal(t, 1, strings.Count(f.log(), "in=EveryBlock code=too_much_work"))
+	record, err := f.Service().Blocks().Record(1)
+	require.NoError(t, err)
+	own, err := codec.Decode[chain.Result](record.Results[0])
+	require.NoError(t, err)
+	require.Equal(t, "too_much_work", own.Failure)
+}
+
+func TestAHandlerThatDoesNotReturnIsNamed(t *testing.T) {
+	release := make(chan struct{})
+	f := startFaulty(t, func(*app.Context) error { <-release; return nil }, nil)
+	go f.Service().Submit([][]byte{f.signRefund(0)})
+	require.Eventually(t, func() bool { return f.handlers.stuck() != nil }, patience, poll)
+
+	status := f.Service().Status()
+	require.True(t, status.Stalled)
+	require.Contains(t, status.Problem, `the handler of operation "refund" has not returned`)
+	require.Regexp(t, `has not returned.*handlers_test.go:`, f.log())
+	require.Equal(t, 1.0, f.metric("harbor_handler_stuck"))
+
+	close(release)
+	require.Eventually(t, func() bool {
+		now := f.Service().Status()
+		return now.Problem == "" && now.Height > status.Height
+	}, patience, poll)
+}
