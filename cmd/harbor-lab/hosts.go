@@ -121,5 +121,6 @@ func describeUsage(w io.Writer, report *usage.Report) {
 		row(ledger.Name, ledger.Cost)
 	}
 	row(fmt.Sprintf("a whole validator (of %d)", len(report.Validators)), report.Validator)
-	fmt.Fprintf(w, "Over %.0f s the host sent %.2f Mbit/s. Processes left out as down or restarted: %d.\n", report.Seconds, report.HostMbitS, report.Unmeasured)
+	fmt.Fprintf(w, "Over %.0f s the host used %.2f cores, and sent %.2f Mbit/s and %.0f TCP packets a second. Processes left out as down or restarted: %d.\n",
+		report.Seconds, report.HostCores, report.HostMbitS, report.HostSegmentsS, report.Unmeasured)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/lab/figures"
 	"harbor/internal/lab/history"
@@ -121,66 +120,28 @@ func (l lab) aim(ctx context.Context, config *load.Config, try func() error) err
 }
 
 func (f *loadFlags) setRates() error {
-	for name, text := range f.rates {
+	rates, err := parseRates(f.rates)
+	for name, rate := range rates {
 		i := slices.IndexFunc(f.Targets, func(t load.Target) bool { return t.Ledger.Name() == name })
-		rate, err := strconv.ParseFloat(text, 64)
-		if i < 0 || err != nil {
-			return fmt.Errorf("--rate-of %.40s=%.40s must name a loaded ledger and a rate, as in quill=20000", name, text)
+		if i < 0 {
+			return badRate(name, f.rates[name])
 		}
 		f.Targets[i].Rate = rate
 	}
-	return nil
+	return err
 }
 
-func (l lab) reportCommand() *cobra.Command {
-	var from, to offset
-	var timeline bool
-	command := &cobra.Command{
-		Use:   "report SUMMARY...",
-		Short: "Merge the summaries of a load's shares, and show each ledger over a window",
-		Example: `  harbor-lab report hosts/*/share.summary
-  harbor-lab report --from 120s --to 150s --timeline hosts/*/share.summary`,
-		Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) error {
-			summary, err := figures.Load(paths...)
-			if err != nil {
-				return err
-			}
-			window := figures.Window{From: from.at(summary.Start, summary.Start), To: to.at(summary.Start, summary.End)}
-			if max(window.From, summary.Start) >= min(window.To, summary.End) {
-				return fmt.Errorf("the window holds none of the load, which ran from %v to %v; change --from or --to", summary.Start, summary.End)
-			}
-			report := summary.Report(window, timeline)
-			return l.Print(report, report.Describe)
-		},
+// parseRates reads the values of --rate-of.
+func parseRates(texts map[string]string) (rates map[string]float64, err error) {
+	rates = map[string]float64{}
+	for name, text := range texts {
+		if rates[name], err = strconv.ParseFloat(text, 64); err != nil {
+			return nil, badRate(name, text)
+		}
 	}
-	command.Flags().Var(&from, "from", "the window's start: a time, or a span since the load's start such as 120s")
-	command.Flags().Var(&to, "to", "the window's end, likewise")
-	command.Flags().BoolVar(&timeline, "timeline", false, "also show each second")
-	return command
+	return rates, nil
 }
 
-// An offset is a flag that takes a moment, or a span since a start that is not known yet.
-type offset struct {
-	moment
-	span *time.Duration
-}
-
-func (o *offset) Set(text string) error {
-	if span, err := time.ParseDuration(text); err == nil {
-		o.span = &span
-		return nil
-	}
-	return o.moment.Set(text)
-}
-
-func (o *offset) at(start, unset chain.Time) chain.Time {
-	switch {
-	case o.span != nil:
-		return start.Add(chain.DurationOf(*o.span))
-	case o.IsZero():
-		return unset
-	default:
-		return chain.TimeOf(o.Time)
-	}
+func badRate(name, text string) error {
+	return fmt.Errorf("--rate-of %.40s=%.40s must name a loaded ledger and a rate, as in quill=20000", name, text)
 }

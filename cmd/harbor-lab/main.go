@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -33,6 +35,7 @@ func (l lab) root() *cobra.Command {
   harbor-lab audit --history run.history`,
 	}
 	root.AddCommand(l.loadCommand(), l.reportCommand(), l.faultCommand(), l.burstCommand(), l.auditCommand(), l.scenarioCommand(), l.simCommand(), l.witnessCommand(), l.layoutCommand(), l.usageCommand())
+	root.AddCommand(l.traceCommand(), l.profileCommand(), l.examCommand())
 	return root
 }
 
@@ -42,6 +45,15 @@ func (l lab) network(entries []string) (*netview.Network, error) {
 		entries = []string{l.Node}
 	}
 	return netview.Open(l.Home, entries...)
+}
+
+// harborProgram returns the value of --program, or else the path of the harbor beside this program.
+func harborProgram(given string) (string, error) {
+	if given != "" {
+		return given, nil
+	}
+	own, err := os.Executable()
+	return filepath.Join(filepath.Dir(own), "harbor"), err
 }
 
 func entryFlag(command *cobra.Command, entries *[]string) {

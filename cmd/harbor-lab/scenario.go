@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -28,11 +26,10 @@ func (l lab) scenarioCommand() *cobra.Command {
   harbor-lab scenario chaos --seed 7 --duration 60s`,
 		Args: console.Arguments("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			own, err := os.Executable()
-			if err != nil {
+			var err error
+			if options.Program, err = harborProgram(options.Program); err != nil {
 				return err
 			}
-			options.Program = cmp.Or(options.Program, filepath.Join(filepath.Dir(own), "harbor"))
 			options.Folder, options.Progress = l.Home.Path("scenarios"), l.Progress
 			result, err := scenario.Run(command.Context(), arguments[0], options)
 			if result == nil {

@@ -3,6 +3,7 @@ package devnet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -18,6 +19,28 @@ func (p *Plan) Local(h home.Home) []string {
 		_, err := os.Stat(supervisor.ConfigPath(ValidatorHome(h, name)))
 		return err != nil
 	})
+}
+
+// Controls returns those of the named validators on this machine, or with no names of all. A home
+// without a devnet is taken to be a real validator's.
+func Controls(h home.Home, names []string) (controls []supervisor.Control, _ error) {
+	plan, err := Load(h)
+	if errors.Is(err, ErrNoDevnet) {
+		return []supervisor.Control{{Home: h}}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	local := plan.Local(h)
+	if len(names) == 0 {
+		names = local
+	}
+	for _, name := range names {
+		if !slices.Contains(local, name) {
+			return nil, fmt.Errorf("no validator %.40q runs on this host; `harbor devnet nodes` lists them", name)
+		}
+		controls = append(controls, Control(h, name))
+	}
+	return controls, nil
 }
 
 // Nodes lists the nodes on this machine, by validator and then ledger. One that is down has PID 0.

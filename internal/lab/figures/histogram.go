@@ -79,3 +79,11 @@ func (h *Histogram) Quantile(q float64) uint64 {
 	}
 	return 0
 }
+
+// Quantile returns the least of some sorted values that a share q of them do not exceed, or zero if there are none.
+func Quantile[T cmp.Ordered](sorted []T, q float64) (value T) {
+	if len(sorted) == 0 {
+		return value
+	}
+	return sorted[max(int(math.Ceil(q*float64(len(sorted)))), 1)-1]
+}

@@ -38,7 +38,7 @@ func (r *Report) Describe(table io.Writer) {
 	}
 	if lag := r.StakeLag; lag != nil {
 		fmt.Fprintf(table, "%d stake changes were in force on every consumer after: p50 %s, p99 %s, max %s ms\n",
-			lag.Changes, milliseconds(lag.P50Ms), milliseconds(lag.P99Ms), milliseconds(lag.MaxMs))
+			lag.Changes, Milliseconds(lag.P50Ms), Milliseconds(lag.P99Ms), Milliseconds(lag.MaxMs))
 	}
 	if r.Merged != r.Shares {
 		fmt.Fprintf(table, "These figures count %d shares of a load that has %d.\n", r.Merged, r.Shares)
@@ -48,10 +48,11 @@ func (r *Report) Describe(table io.Writer) {
 
 func (s *Span) cells() string {
 	return fmt.Sprintf("%d\t%d\t%d\t%s\t%s\t%s\t%d\t", s.Sent, s.Saved, s.Failed,
-		milliseconds(s.P50Ms), milliseconds(s.P99Ms), milliseconds(s.MaxMs), s.LongestGapMs)
+		Milliseconds(s.P50Ms), Milliseconds(s.P99Ms), Milliseconds(s.MaxMs), s.LongestGapMs)
 }
 
-func milliseconds(wait uint64) string {
+// Milliseconds writes a wait, which may be Endless.
+func Milliseconds(wait uint64) string {
 	if wait == Endless {
 		return "endless"
 	}

@@ -50,6 +50,11 @@ type Report struct {
 	// HostMbitS is all that the host sent on other interfaces than loopback: API answers, packet
 	// headers and any load generator too.
 	HostMbitS float64 `json:"host_mbit_s"`
+	// HostSegmentsS is the TCP packets that the host sent a second, on any interface. Unlike an
+	// interface's own count, it is the same whether the kernel or the card cuts them to size.
+	HostSegmentsS float64 `json:"host_segments_s"`
+	// HostCores takes in every process, and the kernel's work on packets.
+	HostCores float64 `json:"host_cores"`
 	// Unmeasured counts the processes that were down, frozen or restarted during the window.
 	Unmeasured int `json:"unmeasured"`
 }
@@ -69,7 +74,7 @@ func Measure(ctx context.Context, h home.Home, validators []string, window time.
 	if err != nil {
 		return nil, err
 	}
-	hostBefore, err := hostBytesSent()
+	hostBefore, err := sampleHost()
 	if err != nil {
 		return nil, fmt.Errorf("usage reads /proc, which only Linux has: %w", err)
 	}
@@ -77,30 +82,23 @@ func Measure(ctx context.Context, h home.Home, validators []string, window time.
 	if !sleep.For(ctx, time.Until(start.Add(window))) {
 		return nil, ctx.Err()
 	}
-	hostAfter, err := hostBytesSent()
+	hostAfter, err := sampleHost()
 	seconds := time.Since(start).Seconds()
 	report := summarize(before, sampleAll(ctx, processes))
-	report.Seconds, report.HostMbitS = seconds, megabits(float64(hostAfter-hostBefore))/seconds
+	report.Seconds, report.HostMbitS = seconds, megabits(hostAfter.bytesSent-hostBefore.bytesSent)/seconds
+	report.HostCores = (hostAfter.busySeconds - hostBefore.busySeconds) / seconds
+	report.HostSegmentsS = (hostAfter.segmentsSent - hostBefore.segmentsSent) / seconds
 	return report, err
 }
 
 // list finds the processes under a devnet's home, or under a real validator's.
 func list(ctx context.Context, h home.Home, validators []string) (processes []supervisor.Node, _ error) {
-	homes := []home.Home{h}
-	if plan, err := devnet.Load(h); err == nil {
-		local := plan.Local(h)
-		if homes = nil; len(validators) == 0 {
-			validators = local
-		}
-		for _, name := range validators {
-			if !slices.Contains(local, name) {
-				return nil, fmt.Errorf("no validator %.40q runs on this host; `harbor devnet nodes` lists them", name)
-			}
-			homes = append(homes, devnet.ValidatorHome(h, name))
-		}
+	controls, err := devnet.Controls(h, validators)
+	if err != nil {
+		return nil, err
 	}
-	for _, own := range homes {
-		status, err := supervisor.Control{Home: own}.Status(ctx)
+	for _, control := range controls {
+		status, err := control.Status(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -139,32 +137,52 @@ func Of(pid int) (cpuSeconds float64, memoryBytes uint64, _ error) {
 
 var metricsClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// Metric reads one of a node's metrics.
-func Metric(ctx context.Context, api, name string) (float64, error) {
+// Metrics reads all of a node's metrics, as Prometheus does.
+func Metrics(ctx context.Context, api string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, api+"/metrics", nil)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	response, err := metricsClient.Do(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, 4<<20))
+	return text, errors.Join(err, response.Body.Close())
+}
+
+// Metric reads one of a node's metrics.
+func Metric(ctx context.Context, api, name string) (float64, error) {
+	text, err := Metrics(ctx, api)
 	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + `(?:{\S*})? (\S+)$`).FindSubmatch(text)
-	if err := errors.Join(err, response.Body.Close()); err != nil || match == nil {
+	if err != nil || match == nil {
 		return 0, errors.Join(err, fmt.Errorf("the node's metrics have no %s", name))
 	}
 	return strconv.ParseFloat(string(match[1]), 64)
 }
 
-func hostBytesSent() (uint64, error) {
+// A hostSample is the whole host's counters at one time.
+type hostSample struct{ bytesSent, segmentsSent, busySeconds float64 }
+
+func sampleHost() (hostSample, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, err
+		return hostSample{}, err
 	}
-	devices, err := fs.NetDev()
+	self, err := fs.Self()
+	if err != nil {
+		return hostSample{}, err
+	}
+	devices, devicesErr := fs.NetDev()
+	stat, statErr := fs.Stat()
+	protocols, protocolsErr := self.Snmp()
 	delete(devices, "lo")
-	return devices.Total().TxBytes, err
+	cpu := stat.CPUTotal
+	sample := hostSample{bytesSent: float64(devices.Total().TxBytes), busySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ}
+	if sent := protocols.OutSegs; sent != nil {
+		sample.segmentsSent = *sent
+	}
+	return sample, errors.Join(devicesErr, statErr, protocolsErr)
 }
 
 func megabits(bytes float64) float64 { return bytes * 8 / 1e6 }
