@@ -1,0 +1,113 @@
+# Tests of the alert rules: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: one block in 25
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x60'
+      - series: 'harbor_missed_blocks{ledger="quill"}'
+        values: '12+0x60'
+      - series: 'harbor_window_missed_blocks{ledger="quill"}'
+        values: '0+9.6x60'
+      - series: 'harbor_window_attended_blocks{ledger="quill"}'
+        values: '0+0.4x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="HarborMissingBlocks"}', value: 1 }
+          - { labels: '{alertname="HarborDowntimePenaltyAhead"}', value: 1 }
+  - name: stopped after attending much of its window
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x60'
+      - series: 'harbor_missed_blocks{ledger="quill"}'
+        values: '0+10x60'
+      - series: 'harbor_window_missed_blocks{ledger="quill"}'
+        values: '1+10x60'
+      - series: 'harbor_window_attended_blocks{ledger="quill"}'
+        values: '450+0x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="HarborMissingBlocks"}', value: 1 }
+          - { labels: '{alertname="HarborDowntimePenaltyAhead"}', value: 1 }
+  - name: back from an outage
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x60'
+      - series: 'harbor_missed_blocks{ledger="quill"}'
+        values: '0+0x60'
+      - series: 'harbor_window_missed_blocks{ledger="quill"}'
+        values: '210+0x60'
+      - series: 'harbor_window_attended_blocks{ledger="quill"}'
+        values: '0+10x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+  - name: wrong key
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x60'
+      - series: 'harbor_wrong_key{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_problem{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_handler_stuck{ledger="quill"}'
+        values: '0+0x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples:
+          - { labels: '{alertname="HarborWrongSigningKey"}', value: 1 }
+  - name: a stuck handler is no lost quorum
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x60'
+      - series: 'harbor_wrong_key{ledger="quill"}'
+        values: '0+0x60'
+      - series: 'harbor_problem{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_handler_stuck{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_stalled{ledger="quill"}'
+        values: '1+0x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="HarborApplicationStuck"}', value: 1 }
+  - name: EveryBlock fails
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x60'
+      - series: 'harbor_every_block_failures_total{ledger="quill"}'
+        values: '0+10x60'
+      - series: 'harbor_caught_up{ledger="quill"}'
+        values: '1+0x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="HarborApplicationFailing"}', value: 1 }
