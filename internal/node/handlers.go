@@ -97,8 +97,8 @@ func ledgerStacks() (stacks string) {
 	var all bytes.Buffer
 	_ = pprof.Lookup("goroutine").WriteTo(&all, 1) // A buffer takes everything.
 	for stack := range strings.SplitSeq(all.String(), "\n\n") {
-		if strings.Contains(stack, "harbor/internal/ledger.") {
-			stacks += stack + "\n"
+		if _, frames, _ := strings.Cut(stack, "#"); strings.Contains(frames, "harbor/internal/ledger.") {
+			stacks += "#" + frames + "\n"
 		}
 	}
 	return stacks

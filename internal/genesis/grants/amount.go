@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/width"
+
 	"harbor/chain"
 )
 
@@ -33,6 +35,8 @@ func looksLikeNumber(cell string) bool {
 
 // parseAmount reads a whole number, with any grouping and zero decimals that leave it in no doubt.
 func parseAmount(text string) (uint64, error) {
+	// East Asian keyboards type digits and commas in full width.
+	text = width.Fold.String(text)
 	if amount, err := strconv.ParseUint(text, 10, 64); err == nil && amount <= chain.MaxAmount {
 		return amount, nil
 	}

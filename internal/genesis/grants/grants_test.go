@@ -35,6 +35,7 @@ var sameFunding = map[string]string{
 	"an old Mac":                       "alice,1500000\rbob,25\r",
 	"German":                           "alice;1.500.000,00\nbob;25,00\n",
 	"French":                           "alice;1\u202f500\u202f000\nbob;25\n",
+	"Japanese":                         "alice,１，５００，０００\nbob,２５\n",
 	"American":                         "alice,\"1,500,000.00\"\nbob,25.0\n",
 	"a separator hint":                 "sep=;\nalice;1500000\nbob;25\n",
 	"blank rows and columns":           "\n,,,\n,alice,1500000,\n \n,bob,25,\n,,,\n",
