@@ -95,7 +95,7 @@ func Genesis(g *chain.Genesis) *harborv1.Genesis {
 		Network: g.Network.String(), LedgerId: uint32(g.Ledger), Name: g.Name, Slot: uint32(g.Slot),
 		TimeMs: uint64(g.Time), ProviderHeight: g.ProviderHeight, Updates: LogEnd(g.Updates),
 		Validators: Validators(g.Validators), Settings: Settings(&g.Settings), Terms: Terms(g.Terms),
-		FirstState: g.FirstState.String(), Rules: g.Rules,
+		FirstState: g.FirstState.String(), Rules: g.Rules, StateLimitMib: g.StateTerms.LimitMiB, StatePrice: g.StateTerms.Price,
 	}
 }
 
@@ -109,6 +109,7 @@ func ParseGenesis(m *harborv1.Genesis) (*chain.Genesis, error) {
 		Updates: f.logEnd("updates", m.GetUpdates()), Validators: f.validators(m.GetValidators()),
 		Settings: f.settings(m.GetSettings()), Terms: f.terms(m.GetTerms()),
 		FirstState: f.hash("first_state", m.GetFirstState()), Rules: m.GetRules(),
+		StateTerms: chain.StateTerms{LimitMiB: m.GetStateLimitMib(), Price: m.GetStatePrice()},
 	}
 	if f.err != nil {
 		return nil, f.err

@@ -28,6 +28,10 @@ func (c *Context) write(key, value []byte) {
 		r.saved, w.existed = r.store.Delete(key, append(r.saved, key...))
 	} else {
 		r.saved, w.existed = r.store.Set(key, value, append(r.saved, key...))
+		r.growth += EntrySize(len(key), len(value))
+	}
+	if w.existed {
+		r.growth -= EntrySize(len(key), len(r.saved)-w.keyEnd)
 	}
 	if w.valueEnd = len(r.saved); r.depth > 0 {
 		r.undo = append(r.undo, w)

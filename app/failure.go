@@ -27,6 +27,10 @@ var (
 	ErrNotAllowed        = NewFailure("not_allowed")
 	ErrInsufficientFunds = NewFailure("insufficient_funds")
 	ErrAfterFailed       = NewFailure("earlier_transaction_failed")
+	// ErrStateFull means that the ledger's state is at its limit, and ErrStateCost that the
+	// transaction's MaxFee does not cover the price of what it adds.
+	ErrStateFull = NewFailure("state_full")
+	ErrStateCost = NewFailure("state_costs_over_max_fee")
 )
 
 var codePattern = regexp.MustCompile(`^[a-z][a-z0-9_]{0,31}$`)

@@ -12,8 +12,6 @@ type AnyOperation interface {
 	Kind() string
 	// FirstVersion is the version of the application that brought the operation.
 	FirstVersion() uint32
-	// FirstRules is the version of Harbor's own rules that the operation needs, or 0.
-	FirstRules() uint32
 	// Decode reads and checks an operation's body, and returns the step that applies it.
 	Decode(body []byte) (Step, error)
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
@@ -24,6 +22,10 @@ type AnyOperation interface {
 // A Step is a decoded operation.
 type Step interface {
 	Apply(*Context) error
+	// FirstRules is the version of Harbor's own rules that the step needs, or 0.
+	FirstRules() uint32
+	// IsVital reports whether its operation is marked Vital.
+	IsVital() bool
 	hint(*Hints)
 }
 
@@ -34,6 +36,7 @@ type Operation[T any] struct {
 	apply func(*Context, T) error
 	since uint32
 	rules uint32
+	vital bool
 	hints func(*Hints, T)
 }
 
@@ -63,14 +66,19 @@ func (o *Operation[T]) Since(version uint32) *Operation[T] {
 func (o *Operation[T]) FirstVersion() uint32 { return o.since }
 
 // SinceRules is Since for an operation that needs a version of Harbor's own rules. It is known from
-// the block after the one in which the ledger moves to them.
+// the block after the one in which the ledger moves to them. Where only some arguments need them,
+// T says so with a method FirstRules() uint32.
 func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
 	o.rules = version
 	return o
 }
 
-// FirstRules implements AnyOperation.
-func (o *Operation[T]) FirstRules() uint32 { return o.rules }
+// Vital marks an operation that must work even when the ledger's state is full, such as taking funds
+// out. What it adds is neither refused nor priced, so the operation must bound that itself.
+func (o *Operation[T]) Vital() *Operation[T] {
+	o.vital = true
+	return o
+}
 
 // Kind returns the operation's name.
 func (o *Operation[T]) Kind() string { return o.kind }
@@ -86,6 +94,15 @@ type step[T any] struct {
 }
 
 func (s *step[T]) Apply(c *Context) error { return s.operation.apply(c, s.arguments) }
+
+func (s *step[T]) IsVital() bool { return s.operation.vital }
+
+func (s *step[T]) FirstRules() uint32 {
+	if arguments, ok := any(&s.arguments).(interface{ FirstRules() uint32 }); ok {
+		return max(s.operation.rules, arguments.FirstRules())
+	}
+	return s.operation.rules
+}
 
 func (s *step[T]) hint(h *Hints) {
 	if s.operation.hints != nil {

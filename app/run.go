@@ -17,6 +17,8 @@ type Run struct {
 	saved []byte
 	depth int
 	value []byte
+	// growth is the change in the size of the state.
+	growth int64
 }
 
 type write struct {
@@ -44,6 +46,7 @@ func (r *Run) TakeEvents() []chain.Event {
 // writes and its events are undone.
 func (r *Run) Try(budget uint64, do func() error) (work uint64, err error) {
 	outer, writes, saved, events := r.meter, len(r.undo), len(r.saved), len(r.events)
+	growth := r.growth
 	budget = min(budget, outer.left)
 	r.meter = meter{left: budget}
 	r.depth++
@@ -57,7 +60,7 @@ func (r *Run) Try(budget uint64, do func() error) (work uint64, err error) {
 		r.meter = meter{outer.left - work, outer.overrun}
 		if err != nil {
 			r.revert(writes)
-			r.events = r.events[:events]
+			r.events, r.growth = r.events[:events], growth
 		}
 		if err != nil || r.depth == 0 {
 			r.undo, r.saved = r.undo[:writes], r.saved[:saved]

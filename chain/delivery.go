@@ -53,6 +53,8 @@ const (
 	NoticeRetired
 	// NoticeTerms carries a consumer's new Terms.
 	NoticeTerms
+	// NoticeStateTerms carries its new StateTerms; see StateNotice.
+	NoticeStateTerms
 )
 
 // A Notice is news for one consumer, which it cannot skip because it is in the log.

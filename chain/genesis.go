@@ -20,6 +20,8 @@ type Genesis struct {
 	FirstState Hash `json:"first_state"`
 	// Rules is the version of Harbor's own rules that the ledger starts on, or 0 for the first.
 	Rules uint32 `json:"rules,omitempty" codec:"added"`
+	// StateTerms are a consumer's. The provider's are in its first state.
+	StateTerms StateTerms `json:"state_terms,omitzero" codec:"added"`
 }
 
 // StartOn sets the version of Harbor's own rules that the ledger starts on.

@@ -59,7 +59,8 @@ type TxBody struct {
 	Ledger  LedgerID `json:"ledger_id"`
 	Signer  Signer   `json:"signer"`
 	Guard   Guard    `json:"guard"`
-	// MaxFee is the most that the sender will pay. The ledger charges its own flat fee.
+	// MaxFee is the most that the sender will pay. The ledger charges its own flat fee, and its price
+	// for the state that the transaction adds.
 	MaxFee uint64 `json:"max_fee"`
 	// After names a transaction that must have succeeded within MaxTxLifetime before this one.
 	After      *TxID       `json:"after,omitempty"`

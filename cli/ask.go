@@ -64,10 +64,18 @@ func (p *program) ledgerRecords(ctx context.Context) ([]provider.Ledger, error) 
 
 // ledgerRecord returns what the provider knows of the newest ledger of a name.
 func (p *program) ledgerRecord(ctx context.Context, name string) (provider.Ledger, error) {
+	return askOfLedger(ctx, p, provider.LedgerQuery, name)
+}
+
+func (p *program) ledgerDetail(ctx context.Context, name string) (provider.LedgerDetail, error) {
+	return askOfLedger(ctx, p, provider.LedgerDetailQuery, name)
+}
+
+func askOfLedger[Value any](ctx context.Context, p *program, query *app.Query[provider.LedgerRequest, Value], name string) (record Value, _ error) {
 	if err := chain.CheckName(name); err != nil {
-		return provider.Ledger{}, fmt.Errorf("ledger %w", err)
+		return record, fmt.Errorf("ledger %w", err)
 	}
-	record, err := askProvider(ctx, p, provider.LedgerQuery, provider.LedgerRequest{Name: name})
+	record, err := askProvider(ctx, p, query, provider.LedgerRequest{Name: name})
 	if errors.Is(err, app.ErrNotFound) {
 		err = unknownLedger(name, err)
 	}

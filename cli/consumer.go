@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"time"
 
@@ -59,41 +58,6 @@ func (p *program) proposeRetirement(ctx context.Context, args []string) (provide
 	return provider.Motion{Retire: &record.ID}, err
 }
 
-func (p *program) upgradeCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "upgrade NAME",
-		Short:   "Vote, as a validator, for a new version of a ledger's application, or a new fee",
-		Long:    "Install the version first: a node that lacks it stops when it comes into force.",
-		Example: "  harbor consumer upgrade quill --fee 2 --from v0\n  harbor consumer upgrade bazaar --version 2 --at-height 5000 --from v0",
-		Args:    console.Arguments("NAME"),
-	}
-	version, fee := numberFlag(command, "version", "the application's new version"), numberFlag(command, "fee", "the new fee of each transaction")
-	force := command.Flags().Bool("force", false, "vote even though this program has only an older version")
-	command.MarkFlagsOneRequired("version", "fee")
-	return p.voteCommand(command, func(ctx context.Context, args []string) (provider.Motion, error) {
-		record, err := p.ledgerRecord(ctx, args[0])
-		if err != nil {
-			return provider.Motion{}, err
-		}
-		change := &provider.TermsChange{Ledger: record.ID, Version: uint32(min(*version, math.MaxUint32))}
-		if command.Flags().Changed("fee") {
-			change.Fee = fee
-		}
-		held, _ := p.application(record.Terms.Application)
-		if record.ID == chain.ProviderID {
-			held = provider.Application
-		}
-		if held != nil && uint64(held.Version) < *version && !*force {
-			return provider.Motion{}, fmt.Errorf("this program has only version %d of %s, and nodes without version %d would stop; "+
-				"vote with the new program, or pass --force", held.Version, held.Name, *version)
-		}
-		if _, err := change.Amend(record.Terms); err != nil {
-			return provider.Motion{}, fmt.Errorf("%w; see `harbor consumer show %s`", err, record.Name)
-		}
-		return provider.Motion{Terms: change}, nil
-	})
-}
-
 func (p *program) listConsumers(ctx context.Context) error {
 	records, err := p.ledgerRecords(ctx)
 	if err != nil {
@@ -110,7 +74,10 @@ func (p *program) listConsumers(ctx context.Context) error {
 
 // A consumerReport is the provider's record, with the state that the consumer's own nodes show.
 type consumerReport struct {
-	provider.Ledger
+	provider.LedgerDetail
+	// StateBytes and StateLimit are as the consumer's nodes give them.
+	StateBytes     uint64     `json:"state_bytes,omitempty"`
+	StateLimit     uint64     `json:"state_limit_bytes,omitempty"`
 	Height         uint64     `json:"height"`
 	ProviderHeight uint64     `json:"provider_height"`
 	LeaseEnd       chain.Time `json:"lease_end,omitzero"`
@@ -121,11 +88,11 @@ func (p *program) showConsumer(ctx context.Context, name string) error {
 	if name == chain.ProviderName {
 		return errNotConsumer
 	}
-	record, err := p.ledgerRecord(ctx, name)
+	detail, err := p.ledgerDetail(ctx, name)
 	if err != nil {
 		return err
 	}
-	report := consumerReport{Ledger: record}
+	record, report := detail.Ledger, consumerReport{LedgerDetail: detail}
 	// With --node only the provider's node may be asked.
 	if record.State != provider.StateLaunching && p.Node == "" {
 		ledger, err := p.ledger(ctx, name)
@@ -136,6 +103,7 @@ func (p *program) showConsumer(ctx context.Context, name string) error {
 		live.add(record)
 		report.State, report.Height, report.ProviderHeight = live.State, live.Height, *live.ProviderHeight
 		report.LeaseEnd, report.Problem = live.LeaseEnd, live.Problem
+		report.StateBytes, report.StateLimit = live.StateBytes, live.StateLimit
 	}
 	return p.Print(report, func(w io.Writer) { report.describe(w, record.State) })
 }
@@ -153,10 +121,15 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	console.Row(w, "State", r.State)
 	console.Row(w, "Application", fmt.Sprintf("%s, version %d", r.Terms.Application, r.Terms.Version))
 	console.Row(w, "Fee", console.Amount(r.Terms.Fee))
-	console.Row(w, "First state", r.FirstState)
+	console.Row(w, "Price of state", console.Amount(r.StateTerms.Price)+" for each KiB")
+	console.Row(w, "Size of state", r.describeSize())
+	console.Row(w, "First state", fmt.Sprintf("%v (%s bytes)", r.FirstState, console.Amount(r.FirstStateBytes)))
 	if recordedState == provider.StateLaunching {
 		console.Row(w, "Launcher", r.Launcher)
 		console.Row(w, "Approved by", describeApprovals(r.Ledger))
+		if r.Contested {
+			console.Row(w, "Beware", fmt.Sprintf("it may have replaced another launch of this name, so an approval needs --id %d", r.ID))
+		}
 	} else {
 		console.Row(w, "Launched", fmt.Sprintf("at provider height %d", r.LaunchHeight))
 		console.Row(w, "Acknowledged", fmt.Sprintf("through provider height %d", r.MaturedThrough))
@@ -173,6 +146,16 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	if r.Problem != "" {
 		console.Row(w, "Problem", r.Problem)
 	}
+}
+
+func (r *consumerReport) describeSize() string {
+	switch {
+	case r.StateLimit > 0:
+		return fmt.Sprintf("%.1f MiB, of at most %s", float64(r.StateBytes)/(1<<20), console.Amount(r.StateLimit>>20))
+	case r.StateTerms.LimitMiB > 0:
+		return fmt.Sprintf("at most %s MiB", console.Amount(uint64(r.StateTerms.LimitMiB)))
+	}
+	return fmt.Sprintf("at most %s MiB, or twice its first size, from version 2 of Harbor's rules", console.Amount(chain.DefaultStateLimitMiB))
 }
 
 func describeApprovals(record provider.Ledger) string {

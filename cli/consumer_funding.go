@@ -75,6 +75,8 @@ func (f *funding) build(application *app.Application, launcher chain.Address) (f
 	return written.Bytes(), root, err
 }
 
+func (f *funding) isEmpty() bool { return len(f.grants)+len(f.files) == 0 && f.predecessor == "" }
+
 func (f *funding) readGrants() (all []firststate.Grant, _ error) {
 	for _, text := range f.grants {
 		grant, err := grants.Parse(text, f.p.Home.Account)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"harbor/api"
@@ -16,7 +17,10 @@ import (
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
+	"harbor/internal/sleep"
 )
+
+const handOverRetry = 3 * time.Second
 
 // A launch is one run of `consumer launch`.
 type launch struct {
@@ -26,6 +30,7 @@ type launch struct {
 	version     *uint64
 	fee         *uint64
 	deposit     *uint64
+	state       stateFlags
 	wait        time.Duration
 }
 
@@ -46,7 +51,8 @@ nothing on the provider. If the command is cut short, run it again: it carries o
 		sending: p.sending(command), funding: p.funding(command),
 		application: requiredFlag(command, "app", "the `application`: payments, items, lending or a builder's own"),
 		version:     numberFlag(command, "version", "the application's version (default the newest in this program)"),
-		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays"),
+		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays (default 1, or 0 on a devnet)"),
+		state:       newStateFlags(command, " (default the fee, or 0 on a devnet)"),
 		deposit:     numberFlag(command, "deposit", "funds to hold while the launch waits, to outbid another for its name or place"),
 	}
 	command.Flags().DurationVar(&l.wait, "wait", time.Minute, "how long to wait for approval and the first block; with 0, do not wait")
@@ -59,16 +65,14 @@ func (l *launch) run(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if err := l.setPrices(ctx, &request); err != nil {
+		return err
+	}
 	receipt, record, err := l.enter(ctx, request)
 	if err != nil || l.signOnly {
 		return err
 	}
-	providerLedger, err := l.p.ledger(ctx, chain.ProviderName)
-	if err != nil {
-		return err
-	}
-	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(request.FirstStateBytes))
-	if err := providerLedger.PutFirstState(ctx, request.FirstState, bytes.NewReader(firstState), int64(len(firstState))); err != nil {
+	if err := l.handOver(ctx, request.FirstState, firstState); err != nil {
 		return fmt.Errorf("the launch of %s is entered, but no validator took its first state (%w); run the same command again", name, err)
 	}
 	summary := fmt.Sprintf("The launch of %s awaits approval; see `harbor consumer show %[1]s`", name)
@@ -110,18 +114,58 @@ func (l *launch) prepare(name string) (request provider.NewLedger, firstState []
 	return request, firstState, err
 }
 
+// setPrices charges for transactions and state unless the flags say otherwise, since anyone could fill
+// a free ledger. A devnet's stay free, so that sums come out round.
+func (l *launch) setPrices(ctx context.Context, request *provider.NewLedger) error {
+	c, err := l.p.Connect()
+	if err != nil {
+		return err
+	}
+	var price uint64
+	// Only a devnet's validators are trusted for ever.
+	if c.Profile().TrustFor != 0 {
+		if !l.command.Flags().Changed("fee") {
+			if request.Terms.Fee = 1; l.funding.isEmpty() {
+				return errors.New("the ledger would have no funds to pay its fee with; add --fund, or pass --fee 0 to let anyone fill it for nothing")
+			}
+		}
+		if !l.p.isOnFirstRules(ctx, chain.ProviderName) {
+			price = request.Terms.Fee
+		}
+	}
+	request.StateTerms, err = l.state.terms(price)
+	return err
+}
+
+// handOver tries again for as long as the command may wait, since the launches that take the
+// validators' room for waiting ones may be about to start.
+func (l *launch) handOver(ctx context.Context, root chain.Hash, firstState []byte) error {
+	ledger, err := l.p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return err
+	}
+	l.p.Progress("Handing the validators its first state (%s bytes).", console.Amount(uint64(len(firstState))))
+	for end := time.Now().Add(l.wait); ; {
+		err = ledger.PutFirstState(ctx, root, bytes.NewReader(firstState), int64(len(firstState)))
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || time.Now().After(end) || !sleep.For(ctx, handOverRetry) {
+			return err
+		}
+	}
+}
+
 // enter sends the launch, unless this very one is waiting already. Then there is no receipt.
 func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client.Receipt, provider.Ledger, error) {
 	var record provider.Ledger
 	if !l.signOnly {
-		var err error
-		switch record, err = l.p.ledgerRecord(ctx, request.Name); {
+		waiting, err := l.p.ledgerDetail(ctx, request.Name)
+		switch record = waiting.Ledger; {
 		case errors.Is(err, app.ErrNotFound) || err == nil && record.State == provider.StateRetired:
 		case err != nil:
 			return nil, record, err
 		case record.State != provider.StateLaunching:
 			return nil, record, fmt.Errorf("the name %s is in use by a ledger that is %s; choose another", record.Name, record.State)
-		case record.FirstState == request.FirstState && record.Terms == request.Terms && record.Deposit >= request.Deposit:
+		case record.FirstState == request.FirstState && record.FirstStateBytes == request.FirstStateBytes &&
+			record.Terms == request.Terms && waiting.StateTerms == request.StateTerms && record.Deposit >= request.Deposit:
 			l.p.Progress("This launch is entered already, so it carries on.")
 			return nil, record, nil
 		}
@@ -158,8 +202,8 @@ func (l *launch) await(ctx context.Context, record *provider.Ledger) error {
 	case err == nil || ctx.Err() != nil || patient.Err() == nil:
 		return err
 	case record.State == provider.StateLaunching:
-		return fmt.Errorf("%s still awaits approval after %v, and has that of %s; the launch stands, so ask validators to install %s and run `harbor consumer approve %[1]s`",
-			record.Name, l.wait, describeApprovals(*record), record.Terms.Application)
+		return fmt.Errorf("%s still awaits approval after %v, and has that of %s; the launch stands, so ask validators to install %s and run `harbor consumer approve %[1]s --id %[5]d`",
+			record.Name, l.wait, describeApprovals(*record), record.Terms.Application, record.ID)
 	default:
 		return fmt.Errorf("%s is approved, but has made no block after %v; see `harbor status`", record.Name, l.wait)
 	}

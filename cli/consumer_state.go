@@ -23,51 +23,6 @@ import (
 	"harbor/internal/storage/snapshot"
 )
 
-func (p *program) approveCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "approve NAME",
-		Short: "Approve a launch, as a validator that has installed its application",
-		Long: `Approve a launch, as a validator. This fetches and checks the ledger's first state. Install
-its application first: once over two thirds of the power approve, every validator must run it.`,
-		Example: "  harbor consumer approve mint --from v0",
-		Args:    console.Arguments("NAME"),
-	}
-	o := p.operating(command)
-	command.RunE = func(command *cobra.Command, args []string) error {
-		ctx := command.Context()
-		record, err := p.ledgerRecord(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		v, err := o.identify(ctx)
-		if err != nil {
-			return err
-		}
-		if record.State == provider.StateLaunching {
-			if err := p.checkFirstState(ctx, record.FirstState); err != nil {
-				return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", record.Name, err)
-			}
-		}
-		summary := fmt.Sprintf("%s approved %s, which runs version %d of %s", v.Name, record.Name, record.Terms.Version, record.Terms.Application)
-		return o.send(ctx, chain.ProviderName, summary, provider.Approve.With(provider.Approval{Validator: v.Name, Ledger: record.ID}))
-	}
-	return command
-}
-
-func (p *program) checkFirstState(ctx context.Context, root chain.Hash) error {
-	ledger, err := p.ledger(ctx, chain.ProviderName)
-	if err != nil {
-		return err
-	}
-	return withScratchFile(func(path string) error {
-		if err := ledger.GetFirstState(ctx, root, path); err != nil {
-			return err
-		}
-		_, err := disk.Read(path, firststate.Load)
-		return err
-	})
-}
-
 func withScratchFile(use func(path string) error) error {
 	folder, err := os.MkdirTemp("", "harbor-")
 	if err != nil {

@@ -49,6 +49,7 @@ type foundingFlags struct {
 	changes        []string
 	out            string
 	fee, allowance uint64
+	state          stateFlags
 }
 
 func (p *program) networkInitCommand() *cobra.Command {
@@ -67,6 +68,7 @@ as RECORD=AMOUNT. No private key is needed, and the home is not changed.`,
 	command.Flags().StringArrayVar(&flags.funding.files, "fund-file", nil, "a `CSV` of accounts and their first balances")
 	command.Flags().StringArrayVar(&flags.changes, "set", nil, console.SettingsUsage)
 	command.Flags().Var(number{&flags.fee, 0}, "fee", "the provider's fee for a transaction; with 0, anyone can fill its blocks and state for nothing")
+	flags.state = newStateFlags(command, " (default the fee)")
 	command.Flags().Var(number{&flags.allowance, 0}, "allowance", "what each operator holds besides its stake, to send transactions")
 	command.Flags().StringVar(&flags.out, "out", "network.json", "the `file` to write")
 	return command
@@ -75,6 +77,10 @@ as RECORD=AMOUNT. No private key is needed, and the home is not changed.`,
 func (p *program) initNetwork(records []string, flags foundingFlags) error {
 	founding := provider.Founding{Time: chain.TimeOf(time.Now()), Settings: chain.DefaultSettings(), Fee: flags.fee}
 	if err := console.ChangeSettings(&founding.Settings, flags.changes); err != nil {
+		return err
+	}
+	var err error
+	if founding.StateTerms, err = flags.state.terms(flags.fee); err != nil {
 		return err
 	}
 	grants, err := flags.funding.readGrants()

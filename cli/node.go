@@ -149,7 +149,7 @@ func (p *program) fetchLedger(ctx context.Context, name string, log *slog.Logger
 			return nil, err
 		}
 	}
-	if err := network.FetchState(ctx, p.Home, c.Provider(), genesis.FirstState); err != nil {
+	if err := network.FetchState(ctx, p.Home, c.Provider(), genesis.FirstState, network.LongestState); err != nil {
 		log.Warn("the first state cannot be fetched, so the node starts only if it has run before", "cause", err)
 	}
 	return genesis, ctx.Err()

@@ -31,7 +31,7 @@ func (p *program) sending(command *cobra.Command) *sending {
 	flags.StringVar(&s.draft.Memo, "memo", "", "public `text` to save with the transaction")
 	flags.StringVar(&s.after, "after", "", "run only after the transaction with this `id` has succeeded")
 	flags.DurationVar(&s.draft.Lifetime, "expires-in", client.DefaultLifetime, "how long the transaction stays valid, at most 2m")
-	flags.Var(number{&s.draft.MaxFee, 0}, "max-fee", "the highest fee to accept (default the ledger's fee)")
+	flags.Var(number{&s.draft.MaxFee, 0}, "max-fee", "the highest fee to accept (default the ledger's fee, and its price for the state that this is likely to add)")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "print the signed transaction, for harbor tx send, and do not send it")
 	return s
 }
@@ -117,7 +117,7 @@ func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key chain.Pri
 	brief, cancel := context.WithTimeout(ctx, offlineAfter)
 	defer cancel()
 	if status, err := ledger.Status(brief); err == nil {
-		s.draft.MaxFee = status.Terms.Fee
+		s.draft.MaxFee = status.MaxFee(s.draft.Operations)
 	} else {
 		s.p.Progress("No node told the fee, so this transaction accepts none. If %s charges one, pass --max-fee.", ledger.Name())
 	}

@@ -44,6 +44,9 @@ type ledgerStatus struct {
 	Horizon        *uint64       `json:"horizon,omitempty"`
 	// Rules is the version of Harbor's own rules that is in force.
 	Rules uint32 `json:"rules,omitempty"`
+	// StateBytes is the size of the state, and StateLimit its limit.
+	StateBytes uint64 `json:"state_bytes,omitempty"`
+	StateLimit uint64 `json:"state_limit_bytes,omitempty"`
 	// Problem is why the figures are missing or old.
 	Problem string `json:"problem,omitempty"`
 }
@@ -166,6 +169,7 @@ func inspect(ctx context.Context, ledger *client.Ledger) *ledgerStatus {
 	}
 	if asking.Wait(); silence == nil {
 		s.State, s.Application, s.LeaseEnd, s.Rules = told.State, told.Terms.Application, told.LeaseEnd, told.Rules
+		s.StateBytes, s.StateLimit = told.StateBytes, told.StateLimit
 	}
 	switch problem := cmp.Or(silence, err); {
 	case silence == nil && told.State == api.StateStalled && told.Node.Problem != "" && !told.Node.WrongKey:
@@ -239,6 +243,9 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 			fmt.Fprintf(w, "%s: %s\n", l.Name, console.Text(l.Problem))
 		case l.State == api.StateStalled:
 			fmt.Fprintf(w, "%s: no block since %v; over two thirds of the power must be up and connected.\n", l.Name, l.Time)
+		case l.StateBytes > l.StateLimit/10*9:
+			fmt.Fprintf(w, "%s: its state is at %s of its limit, where it takes nothing new. Validators raise that with `harbor consumer upgrade %[1]s --state-limit MIB`.\n",
+				l.Name, percentage(l.StateBytes, l.StateLimit))
 		}
 	}
 }

@@ -145,6 +145,6 @@ func describeSupervisor(w io.Writer, status *supervisor.Status) {
 		console.Row(w, node.Ledger, pidText(node.PID), report.Height, report.Peers, max(report.Missed, report.WindowMissed), node.Crashes, condition)
 	}
 	for _, launch := range status.Launches {
-		fmt.Fprintf(w, "\nLaunch of %s: %s\n", launch.Ledger, console.Text(launch.Step))
+		fmt.Fprintf(w, "\nLaunch of %s (id %d): %s\n", launch.Ledger, launch.ID, console.Text(launch.Step))
 	}
 }

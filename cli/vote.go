@@ -17,8 +17,11 @@ import (
 const howVotesCount = `The motion passes once validators with over two thirds of the power have cast the same vote,
 with the same --at-height. harbor settings show lists the votes under way.`
 
-// voteCommand makes command cast a validator's vote on the motion that propose returns.
-func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.Context, args []string) (provider.Motion, error)) *cobra.Command {
+// voteCommand makes command cast a validator's vote on the motion that propose returns, once the
+// validator has passed the checks.
+func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.Context, args []string) (provider.Motion, error),
+	checks ...func(ctx context.Context, validator string) error,
+) *cobra.Command {
 	command.Long = strings.TrimSpace(command.Short+".\n"+command.Long) + "\n\n" + howVotesCount
 	o := p.operating(command)
 	height := numberFlag(command, "at-height", "the provider block that makes the change (default the one that completes the quorum)")
@@ -36,6 +39,11 @@ func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.C
 		v, err := o.identify(ctx)
 		if err != nil {
 			return err
+		}
+		for _, check := range checks {
+			if err := check(ctx, v.Name); err != nil && !*withdraw {
+				return err
+			}
 		}
 		receipt, err := o.submit(ctx, chain.ProviderName, provider.Vote.With(provider.Ballot{Validator: v.Name, Motion: motion, Withdraw: *withdraw}))
 		if receipt == nil {
@@ -99,6 +107,9 @@ func describeMotion(m provider.Motion, ledgers []provider.Ledger) string {
 		}
 		if m.Terms.Fee != nil {
 			text += fmt.Sprintf(" --fee %d", *m.Terms.Fee)
+		}
+		for _, change := range m.Settings {
+			text += " " + stateFlagOf[change.Name] + " " + change.Value
 		}
 	default:
 		text = "settings vote"

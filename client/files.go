@@ -90,12 +90,17 @@ func (l *Ledger) PutFirstState(ctx context.Context, root chain.Hash, file io.Rea
 // GetFirstState fetches the first state of a root from whichever of the provider's nodes has it. The
 // file appears at path only once it is verified.
 func (l *Ledger) GetFirstState(ctx context.Context, root chain.Hash, path string) error {
+	return l.GetFirstStateWithin(ctx, root, path, maxFileBytes)
+}
+
+// GetFirstStateWithin is GetFirstState for a file of at most limit bytes, such as the size that its launch gives.
+func (l *Ledger) GetFirstStateWithin(ctx context.Context, root chain.Hash, path string, limit int64) error {
 	return l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func()) error {
 		stream, err := n.service().GetFirstState(ctx, &harborv1.GetFirstStateRequest{Root: root.String()})
 		if err != nil {
 			return err
 		}
-		return download(stream, (*harborv1.GetFirstStateResponse).GetData, moved, root, path)
+		return download(stream, (*harborv1.GetFirstStateResponse).GetData, moved, root, path, limit)
 	})
 }
 
@@ -120,7 +125,7 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 		if header.Header.Height < floor {
 			return fmt.Errorf("it offered the state of height %d, and %d has been seen", header.Header.Height, floor)
 		}
-		return download(stream, (*harborv1.ExportResponse).GetData, moved, header.Header.State, path)
+		return download(stream, (*harborv1.ExportResponse).GetData, moved, header.Header.State, path, maxFileBytes)
 	})
 	if err != nil {
 		return nil, err
@@ -129,7 +134,7 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 }
 
 // download keeps the rest of a stream at path, if it is a snapshot of the state with that root.
-func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(), root chain.Hash, path string) (err error) {
+func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(), root chain.Hash, path string, limit int64) (err error) {
 	file, err := disk.Replace(path, 0o644)
 	if err != nil {
 		return err
@@ -138,8 +143,8 @@ func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*
 	var size int64
 	for stream.Receive() {
 		part := data(stream.Msg())
-		if size += int64(len(part)); size > maxFileBytes || len(part) == 0 {
-			return errors.New("it sent a file that does not end")
+		if size += int64(len(part)); size > limit || len(part) == 0 {
+			return fmt.Errorf("it sent a file that does not end within %d bytes", limit)
 		}
 		if _, err := file.Write(part); err != nil {
 			return err

@@ -105,3 +105,28 @@ func TestEvidenceIsDeliveredAndThenRedundant(t *testing.T) {
 		w.Step()
 	}
 }
+
+func TestANodeKeepsOnlyTheUnapprovedFirstStatesThatHaveRoom(t *testing.T) {
+	w := runningWorld(t)
+	l := w.connect(w.profile(), client.Options{}).Provider()
+	launch := func(name string, accounts int, deposit uint64) (chain.Hash, error) {
+		root, file := firstState(t, accounts)
+		w.Edit(func(n *ledgertest.Network) {
+			request := n.NewLedger(name)
+			request.FirstState, request.FirstStateBytes, request.Deposit = root, 70<<20, deposit
+			n.Do("alice", provider.Launch.With(request))
+		})
+		return root, l.PutFirstState(t.Context(), root, bytes.NewReader(file), int64(len(file)))
+	}
+	first, err := launch("first", 1, 0)
+	require.NoError(t, err)
+	require.Error(t, l.GetFirstStateWithin(t.Context(), first, filepath.Join(t.TempDir(), "state"), 10))
+	_, err = launch("second", 2, 0)
+	require.ErrorContains(t, err, "no room for a first state of that size")
+	third, err := launch("third", 3, 1)
+	require.NoError(t, err)
+
+	kept, err := filepath.Glob(filepath.Join(w.provider.FirstStates, "*"))
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(w.provider.FirstStates, third.String())}, kept)
+}

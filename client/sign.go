@@ -20,7 +20,7 @@ type Draft struct {
 	Memo       string
 	// After names a transaction that must have succeeded first.
 	After *chain.TxID
-	// MaxFee is the most to pay. The ledger charges its own flat fee, however high this is.
+	// MaxFee is the most to pay. The ledger charges its own fee and price of state, however high this is.
 	MaxFee uint64
 	// Lifetime is from now to the expiry, up to chain.MaxTxLifetime. Zero is DefaultLifetime.
 	Lifetime time.Duration
@@ -44,7 +44,7 @@ func Sign(domain chain.Domain, key chain.PrivateKey, draft Draft) (*chain.Tx, er
 	})
 }
 
-// Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's fee, which
+// Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's prices, which
 // is safe because a false answer cannot raise what is charged.
 func (l *Ledger) Sign(ctx context.Context, key chain.PrivateKey, draft Draft) (*chain.Tx, error) {
 	if draft.MaxFee == 0 {
@@ -52,7 +52,7 @@ func (l *Ledger) Sign(ctx context.Context, key chain.PrivateKey, draft Draft) (*
 		if err != nil {
 			return nil, l.blameRetirement(ctx, err)
 		}
-		draft.MaxFee = min(status.Terms.Fee, chain.MaxAmount)
+		draft.MaxFee = status.MaxFee(draft.Operations)
 	}
 	return Sign(l.domain, key, draft)
 }

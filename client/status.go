@@ -28,7 +28,20 @@ type Status struct {
 	Updates uint64
 	// Rules is the version of Harbor's own rules that is in force.
 	Rules uint32
-	Node  *harborv1.NodeStatus
+	// StateBytes is the size of the state, and StateLimit its limit. Both are 0 under the first rules.
+	// StatePrice is that of chain.StateTerms.
+	StateBytes, StateLimit, StatePrice uint64
+	Node                               *harborv1.NodeStatus
+}
+
+// MaxFee returns a Draft.MaxFee that covers the fee and the price of the state that the operations
+// are likely to add: twice their own bytes, and a KiB for each.
+func (s *Status) MaxFee(operations []chain.Operation) uint64 {
+	var growth uint64
+	for _, operation := range operations {
+		growth += chain.PricedBytes + 2*uint64(len(operation.Body))
+	}
+	return min(min(s.Terms.Fee, chain.MaxAmount)+growth/chain.PricedBytes*min(s.StatePrice, chain.MaxStatePrice), chain.MaxAmount)
 }
 
 // Status asks a node how the ledger is. If that node sees trouble it asks a few others, since the
@@ -56,5 +69,6 @@ func (l *Ledger) askStatus(ctx context.Context, n *node) (*Status, error) {
 		URL: n.url, State: m.State, Height: m.Height, Time: chain.Time(m.TimeMs), Terms: terms, Settings: settings,
 		LeaseEnd: chain.Time(m.LeaseEndMs), RetireAt: chain.Time(m.RetireAtMs), ProviderHeight: m.ProviderHeight,
 		MaturedThrough: m.MaturedThrough, Updates: m.Updates, Node: m.Node, Rules: max(m.Rules, chain.FirstRules),
+		StateBytes: m.StateBytes, StateLimit: m.StateLimitBytes, StatePrice: m.StatePrice,
 	}, nil
 }

@@ -882,7 +882,10 @@ type Genesis struct {
 	Terms          *Terms       `protobuf:"bytes,10,opt,name=terms,proto3" json:"terms,omitempty"`
 	FirstState     string       `protobuf:"bytes,11,opt,name=first_state,json=firstState,proto3" json:"first_state,omitempty"`
 	// The version of Harbor's own rules that the ledger starts on, or 0 for the first.
-	Rules         uint32 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`
+	// A consumer's first limit on its state, or 0 for the default, and its price for each KiB.
+	StateLimitMib uint32 `protobuf:"varint,13,opt,name=state_limit_mib,json=stateLimitMib,proto3" json:"state_limit_mib,omitempty"`
+	StatePrice    uint64 `protobuf:"varint,14,opt,name=state_price,json=statePrice,proto3" json:"state_price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1004,20 @@ func (x *Genesis) GetRules() uint32 {
 	return 0
 }
 
+func (x *Genesis) GetStateLimitMib() uint32 {
+	if x != nil {
+		return x.StateLimitMib
+	}
+	return 0
+}
+
+func (x *Genesis) GetStatePrice() uint64 {
+	if x != nil {
+		return x.StatePrice
+	}
+	return 0
+}
+
 var File_harbor_v1_chain_proto protoreflect.FileDescriptor
 
 const file_harbor_v1_chain_proto_rawDesc = "" +
@@ -1076,7 +1093,7 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	"\x05Terms\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x10\n" +
-	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\x9d\x03\n" +
+	"\x03fee\x18\x03 \x01(\x04R\x03fee\"\xe6\x03\n" +
 	"\aGenesis\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -1093,7 +1110,10 @@ const file_harbor_v1_chain_proto_rawDesc = "" +
 	" \x01(\v2\x10.harbor.v1.TermsR\x05terms\x12\x1f\n" +
 	"\vfirst_state\x18\v \x01(\tR\n" +
 	"firstState\x12\x14\n" +
-	"\x05rules\x18\f \x01(\rR\x05rulesB\x15Z\x13harbor/api/harborv1b\x06proto3"
+	"\x05rules\x18\f \x01(\rR\x05rules\x12&\n" +
+	"\x0fstate_limit_mib\x18\r \x01(\rR\rstateLimitMib\x12\x1f\n" +
+	"\vstate_price\x18\x0e \x01(\x04R\n" +
+	"statePriceB\x15Z\x13harbor/api/harborv1b\x06proto3"
 
 var (
 	file_harbor_v1_chain_proto_rawDescOnce sync.Once

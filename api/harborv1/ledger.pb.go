@@ -86,7 +86,12 @@ type GetStatusResponse struct {
 	FirstHeight uint64      `protobuf:"varint,15,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	Node        *NodeStatus `protobuf:"bytes,16,opt,name=node,proto3" json:"node,omitempty"`
 	// The version of Harbor's own rules that is in force.
-	Rules         uint32 `protobuf:"varint,17,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,17,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The size of the state and its limit, in bytes. Both are 0 under the first rules, which set none.
+	StateBytes      uint64 `protobuf:"varint,18,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateLimitBytes uint64 `protobuf:"varint,19,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
+	// What a transaction pays, besides the fee, for each whole KiB that it adds to the state.
+	StatePrice    uint64 `protobuf:"varint,20,opt,name=state_price,json=statePrice,proto3" json:"state_price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +241,27 @@ func (x *GetStatusResponse) GetNode() *NodeStatus {
 func (x *GetStatusResponse) GetRules() uint32 {
 	if x != nil {
 		return x.Rules
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetStateLimitBytes() uint64 {
+	if x != nil {
+		return x.StateLimitBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetStatePrice() uint64 {
+	if x != nil {
+		return x.StatePrice
 	}
 	return 0
 }
@@ -3355,7 +3381,7 @@ var File_harbor_v1_ledger_proto protoreflect.FileDescriptor
 const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x16harbor/v1/ledger.proto\x12\tharbor.v1\x1a\x15harbor/v1/chain.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa6\x04\n" +
+	"\x10GetStatusRequest\"\x94\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1b\n" +
 	"\tledger_id\x18\x02 \x01(\rR\bledgerId\x12\x12\n" +
@@ -3376,7 +3402,12 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"retireAtMs\x12!\n" +
 	"\ffirst_height\x18\x0f \x01(\x04R\vfirstHeight\x12)\n" +
 	"\x04node\x18\x10 \x01(\v2\x15.harbor.v1.NodeStatusR\x04node\x12\x14\n" +
-	"\x05rules\x18\x11 \x01(\rR\x05rules\"\x8b\x03\n" +
+	"\x05rules\x18\x11 \x01(\rR\x05rules\x12\x1f\n" +
+	"\vstate_bytes\x18\x12 \x01(\x04R\n" +
+	"stateBytes\x12*\n" +
+	"\x11state_limit_bytes\x18\x13 \x01(\x04R\x0fstateLimitBytes\x12\x1f\n" +
+	"\vstate_price\x18\x14 \x01(\x04R\n" +
+	"statePrice\"\x8b\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +

@@ -20,6 +20,8 @@ func TestLaunchingAndChangingConsumers(t *testing.T) {
 		"a launch sets a loan's terms":                       launchLending,
 		"a voted version takes over and old blocks replay":   upgradeByVote,
 		"a launch that was cut short carries on":             resumeLaunch,
+		"a full ledger refuses growth until its limit rises": fillLedger,
+		"an approval is of the launch that was inspected":    approveInspected,
 		"votes for one setting add up in any spelling":       changeSetting,
 	})
 }
@@ -88,6 +90,46 @@ func resumeLaunch(sh shell) {
 	sh.run("consumer approve later --from v0")
 	sh.await("it runs", func() bool { return sh.status("later")["state"] == "running" })
 	require.EqualValues(sh, 9, sh.balance("bob", "later"))
+}
+
+func fillLedger(sh shell) {
+	var table strings.Builder
+	var account chain.Address
+	for range 12_000 {
+		rand.Read(account[:])
+		fmt.Fprintf(&table, "%v,1\n", account)
+	}
+	sh.run("consumer launch tight --app items --from alice --fund alice=100 --state-limit 1 --state-price 3 --fund-file", sh.file(table.String()))
+	mint := "item mint --ledger tight --from alice --item 1"
+	for i := range 12 {
+		mint += fmt.Sprintf(" --attribute a%d=%s", i, strings.Repeat("x", 128))
+	}
+	sh.refuse("its validators can raise that", mint)
+	require.Contains(sh, sh.run("status"), "tight: its state is at")
+	sh.run("pay --ledger tight --from alice --amount 10 --to " + account.String())
+
+	sh.run("consumer upgrade tight --state-limit 2 --from v3")
+	require.Contains(sh, sh.run("settings show"), "consumer upgrade tight --state-limit 2")
+	sh.vote("consumer upgrade tight --state-limit 2")
+	sh.await("the limit rises", func() bool { return sh.json("consumer show tight")["state_limit_bytes"] == float64(2<<20) })
+	sh.refuse("raise --max-fee", mint+" --max-fee 2")
+	sh.run(mint)
+	require.EqualValues(sh, 87, sh.balance("alice", "tight"))
+}
+
+// approveInspected asks for more than the default limit, which no supervisor approves by itself.
+func approveInspected(sh shell) {
+	const launch = "consumer launch wanted --app payments --state-limit 5000 --wait 0 "
+	sh.run(launch + "--from alice --fund alice=1000")
+	inspected := sh.json("consumer show wanted")["id"]
+	sh.run(launch + "--from carol --fund carol=1000 --deposit 1")
+	sh.refuse("may have replaced another launch", "consumer approve wanted --from v0")
+	sh.refuse("inspect it afresh", fmt.Sprint("consumer approve wanted --from v0 --id ", inspected))
+	stranger := sh.json("consumer show wanted")
+	require.Empty(sh, stranger["approvals"])
+
+	sh.vote(fmt.Sprint("consumer approve wanted --id ", stranger["id"]))
+	sh.await("it runs", func() bool { return sh.status("wanted")["state"] == "running" })
 }
 
 func changeSetting(sh shell) {

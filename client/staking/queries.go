@@ -19,6 +19,8 @@ var (
 	LedgerQuery  = provider.LedgerQuery
 	LedgersQuery = provider.LedgersQuery
 	GenesisQuery = provider.GenesisQuery
+	// LedgerDetailQuery is LedgerQuery with the limit and the price of the ledger's state.
+	LedgerDetailQuery = provider.LedgerDetailQuery
 	// VotesQuery gives the motions under way.
 	VotesQuery = provider.VotesQuery
 )
@@ -59,6 +61,8 @@ type (
 	ValidatorList = provider.ValidatorList
 	// A PenaltyList is a page of Penalties.
 	PenaltyList = provider.PenaltyList
+	// A LedgerDetail is a Ledger with its StateTerms.
+	LedgerDetail = provider.LedgerDetail
 	// A Ledger is the provider's record of one: its State, Terms, approvals and acknowledgement.
 	Ledger = provider.Ledger
 	// A LedgerList is a page of Ledgers.

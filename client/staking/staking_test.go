@@ -71,7 +71,7 @@ func TestEveryQueryAndEveryTypeInOneHasAPublicName(t *testing.T) {
 		}
 	}
 	for _, query := range staking.Application.Queries {
-		require.True(t, declared[query.Name()+"query"], "the query %s has no public name", query.Name())
+		require.True(t, declared[strings.ReplaceAll(query.Name(), "-", "")+"query"], "the query %s has no public name", query.Name())
 		answer := reflect.ValueOf(query).MethodByName("Answer").Type()
 		visit(answer.In(1))
 		visit(answer.Out(0))

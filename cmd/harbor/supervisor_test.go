@@ -126,6 +126,7 @@ func TestALaunchWaitsUntilItsProgramIsInstalled(t *testing.T) {
 		launches := s.status("v0").Launches
 		return len(launches) == 1 && strings.Contains(launches[0].Step, program)
 	})
+	s.refused("harbor consumer approve arena --from v0", "v0 could not run arena")
 	require.NoError(t, os.Symlink(filepath.Join(bin, "harbor"), program))
 	eventually(t, "the ledger runs", func() bool {
 		status := s.status("v0")

@@ -136,7 +136,24 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 			history = append(history, contents(t, executed)...)
 		}
 		require.Subset(t, history, kept[config.Genesis.Name].history)
+
+		last, err := blocks.Record(blocks.Last())
+		require.NoError(t, err)
+		requireMovesToNewestRules(t, machine, &last.Certificate)
 	})
+}
+
+// requireMovesToNewestRules adds the block with which an upgraded network would go on.
+func requireMovesToNewestRules(t *testing.T, machine *ledger.Machine, commit *chain.Certificate) {
+	head := machine.Head()
+	built, err := machine.Build(ledger.Offer{Time: head.Time + 1, Leader: head.NextSigners.Members()[0].Name, Attendance: commit, Rules: chain.NewestRules})
+	require.NoError(t, err)
+	built.Discard()
+	executed, err := machine.Execute(built.Block, ledger.Trust{})
+	require.NoError(t, err)
+	machine.Commit(executed)
+	require.Equal(t, chain.NewestRules, machine.Head().Rules)
+	require.Less(t, machine.Head().Room.Size, machine.Head().Room.Limit())
 }
 
 // contents names the kinds of a block's deliveries and events.

@@ -46,15 +46,15 @@ func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
 			err := fmt.Errorf("%w: version %d of %s has no operation %q", ErrOperation, terms.Version, terms.Application, operation.Kind)
 			return decodedTx{Tx: tx, err: err}
 		}
-		if needed := handler.FirstRules(); needed > m.head.Rules {
-			err := fmt.Errorf("%w: %s needs version %d of Harbor's rules, to which the ledger moves once a quorum of its validators has upgraded",
-				ErrOperation, operation.Kind, needed)
-			return decodedTx{Tx: tx, err: err}
-		}
 		call := m.rules.Watch.begin(partCheck, &tx.Operations[i].Kind)
 		step, err := handler.Decode(operation.Body)
 		if call.end(err); err != nil {
 			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)}
+		}
+		if needed := step.FirstRules(); needed > m.head.Rules {
+			err := fmt.Errorf("%w: %s needs version %d of Harbor's rules, to which the ledger moves once a quorum of its validators has upgraded",
+				ErrOperation, operation.Kind, needed)
+			return decodedTx{Tx: tx, err: err}
 		}
 		steps = append(steps, step)
 	}

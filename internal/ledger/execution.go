@@ -59,6 +59,8 @@ type execution struct {
 	app    *app.Context
 	leader chain.Validator
 	body   chain.Body
+	// room is as it was before the block, whose growth the run counts.
+	room Room
 
 	hasPacket                           bool
 	deliveryBytes, txBytes, resultBytes int
@@ -73,7 +75,7 @@ type execution struct {
 }
 
 func (m *Machine) newExecution(time chain.Time) *execution {
-	x := &execution{Machine: m, draft: m.tree.Draft()}
+	x := &execution{Machine: m, draft: m.tree.Draft(), room: m.head.Room}
 	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
 	x.run = app.NewRun(x.draft)
 	x.app = x.run.Context(app.Namespace, moment)
@@ -190,13 +192,14 @@ func (x *execution) apply(tx decodedTx) error {
 func (x *execution) applySteps(tx decodedTx) error {
 	call := x.rules.Watch.begin(partApply, nil)
 	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
+		before := x.run.Growth()
 		for i, step := range tx.steps {
 			call.moveTo(&tx.Operations[i].Kind)
 			if err := step.Apply(c); err != nil {
 				return err
 			}
 		}
-		return nil
+		return x.chargeGrowth(tx, x.run.Growth()-before)
 	})
 	call.end(failure)
 	return failure
@@ -205,12 +208,11 @@ func (x *execution) applySteps(tx decodedTx) error {
 // runEveryBlock returns the failure code for the block's own result. A failure is undone, and must
 // not stop the ledger.
 func (x *execution) runEveryBlock() string {
-	everyBlock := x.rules.Application.EveryBlock
-	if everyBlock == nil || !x.withinLease() {
+	if x.rules.Application.EveryBlock == nil || !x.withinLease() {
 		return ""
 	}
 	call := x.rules.Watch.begin(partEveryBlock, nil)
-	failure := x.runApplication(chain.Address{}, app.QueryWork, everyBlock)
+	failure := x.runApplication(chain.Address{}, app.QueryWork, x.everyBlockWithinRoom)
 	if call.end(failure); x.role.Rules < 2 {
 		return ""
 	}
@@ -244,6 +246,9 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
 	head.Outcome = x.rules.Role.End(x.role)
+	if head.Rules > chain.FirstRules {
+		head.Room = x.room.after(x.run.Growth(), head.StateTerms)
+	}
 	x.addResult(chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {
 		for index, member := range parent.Signers.Members() {

@@ -25,6 +25,7 @@ type Head struct {
 	Signers *chain.Set
 	// Rules is the version of Harbor's own rules that the block ran under.
 	Rules uint32
+	Room  Room
 	Outcome
 	// Absent names the validators that the block's attendance record leaves out, in order.
 	Absent []string

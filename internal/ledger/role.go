@@ -63,6 +63,8 @@ type Outcome struct {
 	// pointer as before when the set has not changed.
 	NextSigners        *chain.Set
 	NextProviderHeight uint64
+	// StateTerms are zero under the first rules.
+	StateTerms chain.StateTerms
 	Standing
 }
 

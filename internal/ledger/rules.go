@@ -46,6 +46,10 @@ func (x *execution) moveRules() error {
 	if err := checkRules(version, x.role.Height); err != nil {
 		return err
 	}
+	if x.role.Rules == chain.FirstRules {
+		// Nothing in the block has been written yet.
+		x.room = measure(x.draft, x.role.Ledger)
+	}
 	x.role.Rules, x.app.Rules = version, version
 	app.SetRules(x.draft, version)
 	x.body.Deliveries = append(x.body.Deliveries, chain.Delivery{})

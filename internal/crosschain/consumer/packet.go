@@ -3,6 +3,7 @@ package consumer
 import (
 	"fmt"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/ledger"
 	"harbor/light"
@@ -30,7 +31,7 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 		return err
 	}
 	for i := range updates {
-		p.takeNews(b.Ledger, &updates[i])
+		p.takeNews(b.Context, &updates[i])
 	}
 	p.Newest, p.Updates, p.Horizon = providerBlock{header.Height, header.Time}, header.Log, header.MaturedThrough
 	p.trust(b.Context, set)
@@ -48,12 +49,12 @@ func (p *progress) isFresh(header *chain.Header, now chain.Time) bool {
 }
 
 // takeNews applies the part of an update that is not about the set.
-func (p *progress) takeNews(self chain.LedgerID, update *chain.Update) {
+func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 	if update.Settings != nil {
 		p.Settings = *update.Settings
 	}
 	for _, notice := range update.Notices {
-		if notice.Ledger != self {
+		if notice.Ledger != c.Ledger {
 			continue
 		}
 		switch notice.Kind {
@@ -64,6 +65,10 @@ func (p *progress) takeNews(self chain.LedgerID, update *chain.Update) {
 		case chain.NoticeTerms:
 			if notice.Terms != nil {
 				p.Terms = *notice.Terms
+			}
+		case chain.NoticeStateTerms:
+			if terms, carried := notice.StateTerms(); carried && c.Rules >= 2 {
+				stateTermsCell.Set(c, terms)
 			}
 		}
 	}

@@ -6,7 +6,7 @@
 // and with it the lease. Each header acknowledges the P that has matured (maturity.go), and commits
 // to an outbox of evidence and downtime reports (outbox.go, evidence.go).
 //
-// A block in which nothing changes reads four small values, and decodes no validator set.
+// A block in which nothing changes reads five small values, and decodes no validator set.
 package consumer
 
 import (
@@ -52,7 +52,11 @@ type providerBlock struct {
 	Time   chain.Time
 }
 
-var progressCell = app.NewCell[progress]("progress")
+var (
+	progressCell = app.NewCell[progress]("progress")
+	// stateTermsCell is written only from version 2 of the rules.
+	stateTermsCell = app.NewCell[chain.StateTerms]("state-terms")
+)
 
 type role struct{}
 
@@ -80,7 +84,10 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 	p.trust(c, set)
 	p.moveP(c, launch, set)
 	progressCell.Set(c, p)
-	return p.outcome(set), nil
+	if c.Rules >= 2 {
+		stateTermsCell.Set(c, genesis.StateTerms)
+	}
+	return p.outcome(c, set), nil
 }
 
 func (role) Begin(*ledger.Block) {}
@@ -117,16 +124,16 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 	if next.Hash() != p.Signers {
 		next = mustHaveSet(setAt(b, p.P.Height))
 	}
-	return p.outcome(next)
+	return p.outcome(b, next)
 }
 
-func (p *progress) outcome(nextSigners *chain.Set) ledger.Outcome {
+func (p *progress) outcome(s app.State, nextSigners *chain.Set) ledger.Outcome {
 	// Provider time counts and never arrival time, so old packets fed slowly keep nothing alive.
 	leaseEnd := p.P.Time.Add(p.Settings.TrustPeriod)
 	if p.Retiring {
 		leaseEnd = min(leaseEnd, p.RetireAt)
 	}
-	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, Standing: ledger.Standing{
+	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), Standing: ledger.Standing{
 		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: leaseEnd,
 		Retiring: p.Retiring, RetireAt: p.RetireAt, Settings: p.Settings, Terms: p.Terms,
 	}}

@@ -21,6 +21,8 @@ type Founding struct {
 	Settings chain.Settings `json:"settings"`
 	// Fee is the provider's own fee for a transaction.
 	Fee uint64 `json:"fee"`
+	// StateTerms bound and price the provider's own state.
+	StateTerms chain.StateTerms `json:"state_terms,omitzero"`
 	// Validators past Settings.MaxValidators, by stake, start on standby.
 	Validators  []Founder            `json:"validators"`
 	Delegations []FoundingDelegation `json:"delegations,omitempty"`
@@ -55,7 +57,7 @@ type FoundingDelegation struct {
 // the store's root, and then Network to its NetworkID. After an error the store is of no use.
 func Found(store app.Store, founding Founding) (*chain.Genesis, error) {
 	settings := &founding.Settings
-	if err := settings.Check(); err != nil {
+	if err := cmp.Or(settings.Check(), founding.StateTerms.Check()); err != nil {
 		return nil, err
 	}
 	switch {
@@ -74,6 +76,7 @@ func Found(store app.Store, founding Founding) (*chain.Genesis, error) {
 	terms := chain.Terms{Application: stakingName, Version: Application.Version, Fee: founding.Fee}
 	settingsCell.Set(c, *settings)
 	ledgers.Found(c, terms)
+	ownRecord(c).SetStateTerms(c, founding.StateTerms)
 	if err := foundStake(run, c, &founding); err != nil {
 		return nil, err
 	}

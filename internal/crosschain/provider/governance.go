@@ -22,11 +22,21 @@ type NewLedger struct {
 	// Deposit is held while the launch waits, and always returned. It matters only when the name
 	// or every place is taken by other waiting launches: one with under half of it gives way.
 	Deposit uint64 `json:"deposit,omitempty"`
+	// StateTerms bound and price the ledger's state.
+	StateTerms chain.StateTerms `json:"state_terms,omitzero" codec:"added"`
+}
+
+// FirstRules is the version of Harbor's rules that the launch needs.
+func (n NewLedger) FirstRules() uint32 {
+	if n.StateTerms == (chain.StateTerms{}) {
+		return chain.FirstRules
+	}
+	return 2
 }
 
 // Check refuses a launch that could never succeed.
 func (n NewLedger) Check() error {
-	if err := cmp.Or(chain.CheckName(n.Name), chain.CheckName(n.Terms.Application)); err != nil {
+	if err := cmp.Or(chain.CheckName(n.Name), chain.CheckName(n.Terms.Application), n.StateTerms.Check()); err != nil {
 		return err
 	}
 	switch {
@@ -46,7 +56,11 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 	r := &ledgers.Record{Name: n.Name, Terms: n.Terms, Bid: ledgers.Bid{
 		Launcher: launcher, Deposit: n.Deposit, FirstState: n.FirstState, FirstStateBytes: n.FirstStateBytes,
 	}}
-	return r, ledgers.Propose(c, r, settingsOf(c))
+	if err := ledgers.Propose(c, r, settingsOf(c)); err != nil {
+		return nil, err
+	}
+	r.SetStateTerms(c, n.StateTerms)
+	return r, nil
 }
 
 // An Approval says that a validator holds a launching ledger's application and first state.
@@ -79,6 +93,14 @@ type Ballot struct {
 // Check refuses a vote that could never count.
 func (b Ballot) Check() error { return cmp.Or(chain.CheckName(b.Validator), b.Motion.Check()) }
 
+// FirstRules is the version of Harbor's rules that the vote needs.
+func (b Ballot) FirstRules() uint32 {
+	if b.Motion.ChangesState() {
+		return 2
+	}
+	return chain.FirstRules
+}
+
 // Launch enters a ledger as launching. It lapses unless a quorum approves it.
 var Launch = app.NewOperation("launch", func(c *app.Context, n NewLedger) error {
 	_, err := n.propose(c, c.Sender)
@@ -96,7 +118,7 @@ var Approve = app.NewOperation("approve", func(c *app.Context, a Approval) error
 		r.Approve(c, v.Name)
 	}
 	return err
-})
+}).Vital()
 
 // Vote backs a motion. A vote for what is already so succeeds and does nothing, since the last
 // validators to vote usually come after the quorum.
@@ -114,7 +136,7 @@ var Vote = app.NewOperation("vote", func(c *app.Context, b Ballot) error {
 		votes.Cast(c, v.Name, b.Motion)
 	}
 	return err
-})
+}).Vital()
 
 func voter(c *app.Context, name string) (*validators.Record, error) {
 	v, err := operated(c, name)
@@ -137,7 +159,7 @@ func prepare(c *app.Context, m Motion) (carryOut func(*news), err error) {
 	case m.Retire != nil:
 		return prepareRetirement(c, *m.Retire)
 	case m.Terms != nil:
-		return prepareTerms(c, m.Terms)
+		return prepareTerms(c, m)
 	default:
 		return prepareSettings(c, m)
 	}
@@ -158,24 +180,37 @@ func prepareRetirement(c *app.Context, id chain.LedgerID) (func(*news), error) {
 	}, nil
 }
 
-func prepareTerms(c *app.Context, change *TermsChange) (func(*news), error) {
-	r, err := ledgers.Get(c, change.Ledger)
+func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
+	r, err := ledgers.Get(c, m.Terms.Ledger)
 	if err != nil {
 		return nil, err
 	}
 	if !r.IsSecured() {
 		return nil, app.ErrNotAllowed.Because("%s is %s, so its terms cannot change", r.Name, r.State)
 	}
-	terms, err := change.Amend(r.Terms)
-	if err != nil {
+	var oldState chain.StateTerms
+	// A read costs work, which must stay the same for a vote under the first rules.
+	if m.ChangesState() {
+		oldState = r.StateTerms(c)
+	}
+	terms, termsErr := m.Terms.Amend(r.Terms)
+	state, stateErr := m.AmendState(oldState)
+	if err := cmp.Or(termsErr, stateErr); err != nil {
 		return nil, app.ErrInvalid.Because("%v", err)
 	}
-	if terms == r.Terms {
+	if terms == r.Terms && state == oldState {
 		return nil, nil
 	}
 	return func(n *news) {
-		if notice := r.ChangeTerms(c, terms); r.ID != chain.ProviderID {
-			n.notices = append(n.notices, notice)
+		var notices []chain.Notice
+		if terms != r.Terms {
+			notices = append(notices, r.ChangeTerms(c, terms))
+		}
+		if state != oldState {
+			notices = append(notices, r.ChangeStateTerms(c, state))
+		}
+		if r.ID != chain.ProviderID {
+			n.notices = append(n.notices, notices...)
 		}
 	}, nil
 }

@@ -141,7 +141,7 @@ var Update = app.NewOperation("update", func(c *app.Context, a Addresses) error 
 	v.Change(c, func() { v.Address, v.API = a.Address, a.API })
 	c.Emit(chain.Event{Kind: EventUpdate, From: c.Sender, Subject: v.Name})
 	return nil
-})
+}).Vital()
 
 // RotateKey changes a validator's signing key. Each ledger needs the old one until its P reaches
 // this block, and what the old one signed stays the validator's offence.
@@ -155,7 +155,7 @@ var RotateKey = app.NewOperation("rotate-key", func(c *app.Context, r KeyRotatio
 	}
 	c.Emit(chain.Event{Kind: EventRotateKey, From: c.Sender, Subject: v.Name})
 	return r.verifyFor(c, v)
-})
+}).Vital()
 
 // Leave takes a validator out of the running for good. Its stake stays until its holders move it.
 var Leave = app.NewOperation("leave", func(c *app.Context, n ValidatorName) error {
@@ -171,7 +171,7 @@ var Leave = app.NewOperation("leave", func(c *app.Context, n ValidatorName) erro
 		c.Emit(chain.Event{Kind: EventLeave, From: c.Sender, Subject: v.Name})
 		return nil
 	})
-})
+}).Vital()
 
 // Unjail returns a validator that was jailed for downtime, once its slash is collected.
 var Unjail = app.NewOperation("unjail", func(c *app.Context, n ValidatorName) error {
@@ -183,7 +183,7 @@ var Unjail = app.NewOperation("unjail", func(c *app.Context, n ValidatorName) er
 		return err
 	}
 	return penalty.Unjail(c, v)
-})
+}).Vital()
 
 // operated returns a validator if the sender is its operator.
 func operated(c *app.Context, name string) (*validators.Record, error) {

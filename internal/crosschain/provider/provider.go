@@ -43,7 +43,7 @@ var Application = &app.Application{
 		Launch, Approve, Vote,
 	},
 	Queries: []app.AnyQuery{
-		OverviewQuery, LedgersQuery, LedgerQuery, GenesisQuery, VotesQuery,
+		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 	},
 }

@@ -148,6 +148,30 @@ var LedgerQuery = app.NewQuery("ledger", func(v *app.View, request LedgerRequest
 	return describeLedger(v, r, ledgers.DeadlinesUnder(v, settingsOf(v))), nil
 })
 
+// A LedgerDetail is a ledger with all else that a validator weighs before it approves or changes it.
+type LedgerDetail struct {
+	Ledger
+	StateTerms chain.StateTerms `json:"state_terms"`
+	// ProviderRules is the version of Harbor's rules that the provider is on, and a launch starts on.
+	ProviderRules uint32 `json:"provider_rules"`
+	// Contested means that the ledger is launching, and that another launch may have waited under its
+	// name before. Only its id then says which of them is meant.
+	Contested bool `json:"contested,omitempty"`
+}
+
+// LedgerDetailQuery is LedgerQuery with more. That one stays as it is, since every client finds its
+// ledgers by it, and a node of another release must be able to prove it.
+var LedgerDetailQuery = app.NewQuery("ledger-detail", func(v *app.View, request LedgerRequest) (LedgerDetail, error) {
+	r, err := request.find(v)
+	if err != nil {
+		return LedgerDetail{}, err
+	}
+	return LedgerDetail{
+		Ledger:     describeLedger(v, r, ledgers.DeadlinesUnder(v, settingsOf(v))),
+		StateTerms: r.StateTerms(v), ProviderRules: v.Rules, Contested: r.State == StateLaunching && r.IsContested(v),
+	}, nil
+})
+
 // GenesisQuery gives the genesis of a consumer that has launched, for ever. Its network is the view's.
 var GenesisQuery = app.NewQuery("genesis", func(v *app.View, request LedgerRequest) (*chain.Genesis, error) {
 	r, err := request.find(v)

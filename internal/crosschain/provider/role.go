@@ -90,10 +90,11 @@ func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
 }
 
 func outcome(c *app.Context, next *chain.Set) ledger.Outcome {
-	return ledger.Outcome{NextSigners: next, NextProviderHeight: c.Height, Standing: ledger.Standing{
+	own := ownRecord(c)
+	return ledger.Outcome{NextSigners: next, NextProviderHeight: c.Height, StateTerms: own.StateTerms(c), Standing: ledger.Standing{
 		MaturedThrough: history.Horizon(c), Log: history.LogEnd(c),
 		LeaseEnd: chain.EndOfTime, RetireAt: chain.EndOfTime,
-		Settings: settingsCell.Get(c), Terms: ownRecord(c).Terms,
+		Settings: settingsCell.Get(c), Terms: own.Terms,
 	}}
 }
 

@@ -58,7 +58,7 @@ var Undelegate = app.NewOperation("undelegate", func(c *app.Context, change Stak
 		return err
 	}
 	return keepingOne(c, from, func() error { return stake.Undelegate(c, from, change.Amount) })
-}).Touching(hintChange)
+}).Vital().Touching(hintChange)
 
 // Redelegate moves stake at once. It stays liable for the validator that it left until the
 // horizon reaches this block, and cannot be redelegated again before that.

@@ -14,6 +14,9 @@ import (
 	"harbor/internal/storage/state"
 )
 
+// LongestState bounds the file of a first state whose ledger runs. The provider's has no other limit.
+const LongestState = 4 << 30
+
 // SaveState writes a first state to a home, and returns its root and the size of its file.
 func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err error) {
 	version := tree.Pin()
@@ -38,12 +41,13 @@ func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err
 }
 
 // FetchState gets a first state into a home from any of the provider's nodes, unless it is there.
-func FetchState(ctx context.Context, h home.Home, from *client.Ledger, root chain.Hash) error {
+// The file may have at most limit bytes.
+func FetchState(ctx context.Context, h home.Home, from *client.Ledger, root chain.Hash, limit int64) error {
 	if h.HasState(root) {
 		return nil
 	}
 	if err := os.MkdirAll(h.States(), 0o700); err != nil {
 		return err
 	}
-	return from.GetFirstState(ctx, root, h.StatePath(root))
+	return from.GetFirstStateWithin(ctx, root, h.StatePath(root), limit)
 }

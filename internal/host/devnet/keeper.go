@@ -119,7 +119,7 @@ func (k *keeper) plan(options Options, ports *Reservation) (*Plan, error) {
 	if err := options.checkCapacity(); err != nil {
 		return nil, err
 	}
-	plan = &Plan{Options: options, Time: chain.TimeOf(time.Now())}
+	plan = &Plan{Options: options, Time: chain.TimeOf(time.Now()), Rules: chain.NewestRules}
 	rand.Read(plan.Seed[:])
 	if plan.Hosts, err = ports.Choose(k.home, plan.Operators()); err != nil {
 		return nil, err

@@ -27,6 +27,10 @@ var Users = []string{"alice", "bob", "carol"}
 // Preparing the same plan again keeps the data.
 func (p *Plan) Prepare(h home.Home, validators ...int) error {
 	old, err := Load(h)
+	if err == nil {
+		// A newer program must find the genesis that the network began with.
+		p.Rules = old.Rules
+	}
 	if errors.Is(err, ErrNoDevnet) {
 		err = checkVacant(h)
 	} else if err == nil && !reflect.DeepEqual(old, p) {
@@ -116,7 +120,7 @@ func (p *Plan) found(h home.Home, keys map[string]chain.PrivateKey) ([]*chain.Ge
 	for _, account := range accounts {
 		grants = append(grants, firststate.Grant{Account: account, Amount: Balance})
 	}
-	founding := provider.Founding{Time: p.Time, Settings: p.settings()}
+	founding := provider.Founding{Time: p.Time, Settings: p.settings(), Rules: max(p.Rules, chain.FirstRules)}
 	tree, err := firststate.Build(grants[:len(Users)+p.Accounts])
 	if err != nil {
 		return nil, err

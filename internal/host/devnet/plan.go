@@ -31,6 +31,8 @@ type Plan struct {
 	Hosts []Host `json:"hosts"`
 	// Spread means that each validator runs on its own host, and not under `devnet up`.
 	Spread bool `json:"spread"`
+	// Rules is the version of Harbor's rules at the genesis. A plan without it is from before the second.
+	Rules uint32 `json:"rules,omitempty"`
 }
 
 // A Host is where one validator listens.
@@ -58,7 +60,7 @@ func ForHosts(options Options, seed uint64, genesis chain.Time, hosts []string, 
 	if len(hosts) != options.Operators() {
 		return nil, fmt.Errorf("%d validators need as many hosts, not %d", options.Operators(), len(hosts))
 	}
-	plan := &Plan{Options: options, Seed: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), Time: genesis, Spread: true}
+	plan := &Plan{Options: options, Seed: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), Time: genesis, Spread: true, Rules: chain.NewestRules}
 	used := map[string]int{}
 	for _, name := range hosts {
 		base := int(basePort) + used[name]*portsPerHost

@@ -47,7 +47,9 @@ type Node struct {
 // A Launch is a proposed ledger, and what this validator has done about it.
 type Launch struct {
 	Ledger string `json:"ledger"`
-	Step   string `json:"step"`
+	// ID tells the launch from any other of its name.
+	ID   chain.LedgerID `json:"id"`
+	Step string         `json:"step"`
 }
 
 // A Status is all that a supervisor knows.
@@ -81,6 +83,7 @@ type controlRequest struct {
 	Ledgers  []string          `json:"ledgers,omitempty"`
 	Keys     []chain.PublicKey `json:"keys,omitempty"`
 	Rotating bool              `json:"rotating,omitempty"`
+	Need     Need              `json:"need,omitzero"`
 	Question *question         `json:"question,omitempty"`
 }
 

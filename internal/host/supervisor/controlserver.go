@@ -88,6 +88,9 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	if verb == "nodes" || verb == "status" {
 		return nil
 	}
+	if verb == "check-installed" {
+		return s.checkInstalled(ctx, request.Need)
+	}
 	chosen, err := s.choose(request.Ledgers)
 	if err != nil {
 		return err

@@ -76,6 +76,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		return nil, err
 	}
 	defer c.Close()
+	listedAt := time.Now()
 	ledgers, err := staking.Ledgers(ctx, c.Provider())
 	if err != nil {
 		return nil, err
@@ -104,7 +105,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	s.updateRelay()
 	s.mu.Unlock()
 
-	untidy := s.dropStrayStates(ledgers)
+	untidy := s.tidyStates(ledgers, listedAt)
 	if time.Since(s.tidied) >= lookInterval {
 		s.tidied = time.Now()
 		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))

@@ -2,11 +2,9 @@ package supervisor
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -24,7 +22,6 @@ const (
 	// A launcher hands its first state over just after the launch is saved, so the first tries are close.
 	firstLaunchRetry   = 200 * time.Millisecond
 	longestLaunchRetry = time.Minute
-	programTimeout     = 10 * time.Second
 	// maxChecks bounds the first states in transit or being checked, since anyone may propose a launch.
 	maxChecks = 2
 )
@@ -66,7 +63,7 @@ func (l *launcher) note(step string) {
 	defer l.mu.Unlock()
 	if step == "" {
 		delete(l.launches, l.id)
-	} else if launch := (Launch{l.name, step}); l.launches[l.id] != launch {
+	} else if launch := (Launch{Ledger: l.name, ID: l.id, Step: step}); l.launches[l.id] != launch {
 		l.launches[l.id] = launch
 		l.Log.Info("launch", "ledger", l.name, "step", step)
 	}
@@ -78,7 +75,7 @@ func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
 		return false, err
 	}
 	defer c.Close()
-	answer, err := client.Query(ctx, c.Provider(), provider.LedgerQuery, provider.LedgerRequest{ID: l.id})
+	answer, err := client.Query(ctx, c.Provider(), provider.LedgerDetailQuery, provider.LedgerRequest{ID: l.id})
 	listed := &answer.Value
 	switch {
 	case errors.Is(err, app.ErrNotFound), listed.State == provider.StateRetired, l.ledger(l.id) != nil:
@@ -89,19 +86,30 @@ func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
 	if l.name = listed.Name; listed.State == provider.StateLaunching {
 		return false, l.consider(ctx, c, listed)
 	}
-	err = l.start(ctx, c, listed)
+	err = l.start(ctx, c, &listed.Ledger)
 	return err == nil, err
 }
 
 // consider gets ready for a ledger that awaits approval, and approves it if that is configured.
-func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
-	if err := l.checkInstalled(ctx, listed.Terms); err != nil {
+func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provider.LedgerDetail) error {
+	if err := l.checkInstalled(ctx, NeedOf(listed)); err != nil {
 		return err
 	}
-	if err := l.checkState(ctx, c, listed); err != nil {
-		return err
+	if listed.FirstStateBytes > firststate.MaxBytes {
+		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
 	}
 	config := l.config.Load()
+	// Nobody has agreed to hold more than the default.
+	automatic := config.AutoApprove && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB
+	byHand := fmt.Sprintf("see `harbor consumer show %s`, and approve it with `harbor consumer approve %[1]s --id %d`", listed.Name, l.id)
+	place := l.room.Load().Places[listed.FirstState]
+	if place.Bytes < int64(listed.FirstStateBytes) || place.Large && !place.Approved && !automatic && !l.Home.HasState(listed.FirstState) {
+		l.note("its first state is not fetched before approval, for lack of room; " + byHand)
+		return nil
+	}
+	if err := l.checkState(ctx, c, &listed.Ledger); err != nil {
+		return err
+	}
 	switch self, err := l.self(ctx, c); {
 	case err != nil:
 		return err
@@ -109,45 +117,18 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 		l.note("approved, and waiting for a quorum")
 	case !self.InSet:
 		l.note("ready, and waiting for the validators in the set")
-	case !config.AutoApprove:
-		l.note(fmt.Sprintf("ready; approve it with `harbor consumer approve %s`", listed.Name))
+	case !automatic:
+		l.note("ready; " + byHand)
 	default:
 		return l.approve(ctx, c, config)
 	}
 	return nil
 }
 
-func (l *launcher) checkInstalled(ctx context.Context, terms chain.Terms) error {
-	program, err := l.programFor(terms.Application)
-	if err != nil {
-		return err
-	}
-	installed := struct{ Applications map[string]uint32 }{}
-	if program == l.Program {
-		installed.Applications = l.Applications
-	} else {
-		ctx, cancel := context.WithTimeout(ctx, programTimeout)
-		defer cancel()
-		text, err := exec.CommandContext(ctx, program, "version", "--json", "--home", string(l.Home)).Output()
-		if err == nil {
-			err = json.Unmarshal(text, &installed)
-		}
-		if err != nil {
-			return fmt.Errorf("%s does not run as a harbor program: %w", program, err)
-		}
-	}
-	if installed.Applications[terms.Application] < terms.Version {
-		return fmt.Errorf("%s lacks version %d of %s; install a newer one", program, terms.Version, terms.Application)
-	}
-	return nil
-}
-
 func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
-	if l.checked {
+	// A file that lost its place for a while is fetched again.
+	if l.checked && (l.verdict != nil || l.Home.HasState(listed.FirstState)) {
 		return l.verdict
-	}
-	if listed.FirstStateBytes > firststate.MaxBytes {
-		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
 	}
 	if err := l.checks.Acquire(ctx, 1); err != nil {
 		return err
@@ -173,12 +154,17 @@ func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *pro
 	if l.Home.HasState(listed.FirstState) {
 		return nil
 	}
+	limit := int64(min(listed.FirstStateBytes, firststate.MaxBytes))
+	if listed.State != provider.StateLaunching {
+		// A quorum has approved it, whatever size its launch gave.
+		limit = network.LongestState
+	}
 	for _, holders := range slices.CompactFunc([][]string{listed.Approvals, nil}, slices.Equal) {
 		var urls []string
 		if urls, err = network.PublishedURLs(ctx, c.Provider(), holders...); err != nil {
 			return err
 		}
-		if err = network.FetchState(ctx, l.Home, c.Provider().At(urls...), listed.FirstState); err == nil {
+		if err = network.FetchState(ctx, l.Home, c.Provider().At(urls...), listed.FirstState, limit); err == nil {
 			return nil
 		}
 	}

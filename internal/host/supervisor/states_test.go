@@ -12,10 +12,11 @@ import (
 	"harbor/internal/host/home"
 )
 
-func TestOnlyFirstStatesThatSomeLedgerNamesOutlastAFewMinutes(t *testing.T) {
+func TestOnlyFirstStatesThatSomeLedgerNamesAreKept(t *testing.T) {
 	h := home.Home(t.TempDir())
 	s := &supervisor{Options: Options{Home: h}, ledgers: []*ledger{{}, {}}}
 	s.ledgers[0].genesis, s.ledgers[1].genesis = &chain.Genesis{FirstState: chain.Hash{1}}, &chain.Genesis{FirstState: chain.Hash{2}}
+	s.config.Store(&Config{Name: "v0"})
 	files := []struct {
 		what, path string
 		age        time.Duration
@@ -24,8 +25,8 @@ func TestOnlyFirstStatesThatSomeLedgerNamesOutlastAFewMinutes(t *testing.T) {
 		{"the provider's", h.StatePath(chain.Hash{1}), 24 * time.Hour, true},
 		{"that of a ledger that runs here and is not listed", h.StatePath(chain.Hash{2}), 24 * time.Hour, true},
 		{"that of a waiting launch", h.StatePath(chain.Hash{3}), 24 * time.Hour, true},
-		{"one that has just arrived", h.StatePath(chain.Hash{4}), 0, true},
-		{"that of a launch that was outbid", h.StatePath(chain.Hash{5}), 5 * time.Minute, false},
+		{"one that has arrived since the list was made", h.StatePath(chain.Hash{4}), 0, true},
+		{"that of a launch that was outbid", h.StatePath(chain.Hash{5}), 5 * time.Second, false},
 		{"half of one, left by a crash", h.Path("states", "."+chain.Hash{3}.String()+"4711"), 5 * time.Minute, false},
 		{"the operator's own file", h.Path("states", "notes"), 24 * time.Hour, true},
 	}
@@ -33,7 +34,7 @@ func TestOnlyFirstStatesThatSomeLedgerNamesOutlastAFewMinutes(t *testing.T) {
 		require.NoError(t, home.WriteFile(file.path, nil))
 		require.NoError(t, os.Chtimes(file.path, time.Time{}, time.Now().Add(-file.age)))
 	}
-	require.NoError(t, s.dropStrayStates([]provider.Ledger{{FirstState: chain.Hash{3}}}))
+	require.NoError(t, s.tidyStates([]provider.Ledger{{State: provider.StateLaunching, FirstState: chain.Hash{3}}}, time.Now().Add(-time.Second)))
 	for _, file := range files {
 		_, err := os.Stat(file.path)
 		require.Equal(t, file.stays, err == nil, file.what)

@@ -23,6 +23,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/home"
+	"harbor/internal/node/waitingroom"
 	"harbor/internal/sleep"
 )
 
@@ -49,6 +50,8 @@ type supervisor struct {
 	rolling sync.Mutex
 	http    *http.Client
 	checks  *semaphore.Weighted
+	// room is the places of the first states, as follow last gave them out.
+	room atomic.Pointer[waitingroom.Room]
 	// tidied is when follow last brought the home's profile up to date.
 	tidied time.Time
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,9 +16,10 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/codec"
-	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger"
+	"harbor/internal/node/waitingroom"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
@@ -65,7 +67,7 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 	if err != nil {
 		return nil, err
 	}
-	return new(harborv1.PutFirstStateResponse), s.loader.do(ctx, func() error {
+	err = s.loader.do(ctx, func() error {
 		found, err := firststate.Verify(file, size)
 		if err == nil && found != root {
 			err = errors.New("the file holds a state of another root")
@@ -75,6 +77,11 @@ func (s *service) PutFirstState(ctx context.Context, stream *connect.ClientStrea
 		}
 		return s.diskError(file.Keep())
 	})
+	if err == nil {
+		// Its launch may have been outbid while it came.
+		_, _, err = s.tidyFirstStates(ctx)
+	}
+	return new(harborv1.PutFirstStateResponse), err
 }
 
 func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[harborv1.PutFirstStateRequest], file io.Writer, limit int64) (size int64, _ error) {
@@ -93,25 +100,44 @@ func (s *service) receiveFile(ctx context.Context, stream *connect.ClientStream[
 
 // launchedSize returns the size that a launch gives for a root. Without a launch nobody may fill the
 // disk. The launcher's receipt can be a block ahead of this node, so it looks at the next one too.
-func (s *service) launchedSize(ctx context.Context, root chain.Hash) (size int64, err error) {
-	var height uint64
-	search := func(head *ledger.Head, version *state.Version) error {
-		height = head.Height
-		for _, record := range ledgers.From(s.roleView(head, version), chain.ProviderID+1) {
-			if record.Bid.FirstState == root && record.State != ledgers.Retired {
-				size = max(size, int64(min(record.Bid.FirstStateBytes, firststate.MaxBytes)))
+func (s *service) launchedSize(ctx context.Context, root chain.Hash) (int64, error) {
+	head, _ := s.node.Head()
+	room, listed, err := s.tidyFirstStates(ctx)
+	if err == nil && room.Places[root].Bytes == 0 {
+		s.awaitHeightFor(ctx, head.Height+1, behindWait)
+		room, listed, err = s.tidyFirstStates(ctx)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case room.Places[root].Bytes > 0:
+		return room.Places[root].Bytes, nil
+	case slices.ContainsFunc(listed, func(l provider.Ledger) bool { return l.FirstState == root && l.State == provider.StateLaunching }):
+		return 0, refuse(connect.CodeResourceExhausted,
+			"this node has no room for a first state of that size before it is approved; wait for other launches to end, or offer a larger deposit")
+	}
+	return 0, refuse(connect.CodeFailedPrecondition, "no launch names the first state %v; send the launch first", root)
+}
+
+// tidyFirstStates deletes the first states that have lost their place, and returns the places.
+func (s *service) tidyFirstStates(ctx context.Context) (room *waitingroom.Room, listed []provider.Ledger, _ error) {
+	listedAt := time.Now()
+	err := s.withState(ctx, 0, s.workers, func(head *ledger.Head, version *state.Version) error {
+		for request := new(provider.LedgersRequest); request != nil; {
+			page, err := provider.LedgersQuery.Answer(s.roleView(head, version), *request)
+			if err != nil {
+				return err
 			}
+			listed, request = append(listed, page.Ledgers...), page.Next
 		}
 		return nil
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	if err = s.withState(ctx, 0, s.workers, search); err == nil && size == 0 {
-		s.awaitHeightFor(ctx, height+1, behindWait)
-		err = s.withState(ctx, 0, s.workers, search)
-	}
-	if err == nil && size == 0 {
-		err = refuse(connect.CodeFailedPrecondition, "no launch names the first state %v; send the launch first", root)
-	}
-	return size, err
+	room = waitingroom.Open(s.options.FirstStates, listed, s.node.Status().Validator)
+	room.Keep(s.node.Genesis().FirstState)
+	return room, listed, s.diskError(room.Sweep(listedAt))
 }
 
 func (s *service) GetFirstState(_ context.Context, request *harborv1.GetFirstStateRequest, stream *connect.ServerStream[harborv1.GetFirstStateResponse]) error {

@@ -20,6 +20,7 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 		Terms: api.Terms(head.Terms), Settings: api.Settings(&head.Settings),
 		ProviderHeight: head.NextProviderHeight, MaturedThrough: head.MaturedThrough, Updates: updates,
 		FirstHeight: s.node.Blocks().First(), Rules: head.Rules,
+		StateBytes: head.Room.Size, StateLimitBytes: head.Room.Limit(), StatePrice: head.StateTerms.Price,
 		Node: &harborv1.NodeStatus{
 			Round: status.Round, NetworkHeight: status.NetworkHeight, CaughtUp: status.CaughtUp,
 			Validator: status.Validator, Signing: status.Signing, Missed: status.Missed, Peers: uint32(status.Peers),

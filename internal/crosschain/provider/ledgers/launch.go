@@ -102,6 +102,10 @@ func makeRoom(c *app.Context, r *Record) error {
 func (r *Record) lapse(c *app.Context) error {
 	records.Delete(c, r.ID)
 	byName.Delete(c, named{r.Name, ^r.ID})
+	if c.Rules >= 2 {
+		stateTerms.Delete(c, r.ID)
+		lapsedNames.Set(c, r.Name, struct{}{})
+	}
 	c.Emit(chain.Event{Kind: EventLapsed, Subject: r.Name})
 	return r.endWait(c)
 }
@@ -153,6 +157,7 @@ func (r *Record) RecordGenesis(c *app.Context, set *chain.Set, updates chain.Log
 	genesis := chain.Genesis{
 		Domain: chain.Domain{Ledger: r.ID}, Name: r.Name, Slot: r.Slot, Time: c.Time, ProviderHeight: c.Height,
 		Updates: updates, Validators: set.Members(), Settings: *settings, Terms: r.Terms, FirstState: r.Bid.FirstState,
+		StateTerms: r.StateTerms(c),
 	}
 	genesis.StartOn(c.Rules)
 	geneses.Set(c, r.ID, genesis)

@@ -11,7 +11,8 @@ import (
 	"harbor/codec"
 )
 
-// A Motion is one change that needs a quorum. Exactly one of Retire, Settings and Terms is set.
+// A Motion is one change that needs a quorum. Exactly one of Retire, Settings and Terms is set,
+// except that Settings beside Terms change that ledger's state terms: see StateLimit.
 // Votes add up only if their motions are the same in every field.
 type Motion struct {
 	// Retire is the id of a consumer to give notice to.
@@ -41,7 +42,7 @@ type TermsChange struct {
 // Check refuses a motion that no state could accept.
 func (m Motion) Check() error {
 	kinds := 0
-	for _, set := range []bool{m.Retire != nil, len(m.Settings) > 0, m.Terms != nil} {
+	for _, set := range []bool{m.Retire != nil, len(m.Settings) > 0 && m.Terms == nil, m.Terms != nil} {
 		if set {
 			kinds++
 		}
@@ -53,10 +54,13 @@ func (m Motion) Check() error {
 		return fmt.Errorf("the motion's height is over the limit of %d", chain.MaxAmount)
 	case m.Retire != nil && *m.Retire == chain.ProviderID:
 		return errors.New("the provider cannot be retired")
-	case m.Terms != nil && m.Terms.Version == 0 && m.Terms.Fee == nil:
-		return errors.New("the change of terms has neither a version nor a fee")
+	case m.Terms != nil && m.Terms.Version == 0 && m.Terms.Fee == nil && !m.ChangesState():
+		return errors.New("the change of terms has neither a version nor a fee, nor a limit or price of state")
 	case m.Terms != nil && m.Terms.Fee != nil && *m.Terms.Fee > chain.MaxAmount:
 		return fmt.Errorf("the fee is over the limit of %d", chain.MaxAmount)
+	case m.ChangesState():
+		_, err := m.AmendState(chain.StateTerms{})
+		return err
 	}
 	return m.setAll(new(chain.Settings))
 }

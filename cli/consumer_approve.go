@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/host/console"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/storage/disk"
+)
+
+const forceUsage = "go on though the application is missing here, as when the validator runs on another host"
+
+func (p *program) approveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "approve NAME",
+		Short: "Approve a launch, as a validator that has installed its application",
+		Long: `Approve a launch, as a validator. This fetches and checks the ledger's first state. Install
+its application first: once over two thirds of the power approve, every validator must run it.
+
+Another launch can outbid a waiting one and take its name, but never its id. If that name has
+ever passed from one launch to another, the approval needs the --id of the one that you inspected.`,
+		Example: "  harbor consumer approve mint --from v0\n  harbor consumer approve mint --id 7 --from v0",
+		Args:    console.Arguments("NAME"),
+	}
+	o := p.operating(command)
+	id := numberFlag(command, "id", "the id of the launch that you inspected, from harbor consumer show or validator status")
+	force := command.Flags().Bool("force", false, forceUsage)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		ctx := command.Context()
+		launch, err := p.ledgerDetail(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if err := checkInspected(&launch, *id); err != nil {
+			return err
+		}
+		v, err := o.identify(ctx)
+		if err != nil {
+			return err
+		}
+		if launch.State == provider.StateLaunching {
+			if err := p.checkLaunch(ctx, v.Name, &launch, *force); err != nil {
+				return err
+			}
+		}
+		summary := fmt.Sprintf("%s approved %s (id %d), which runs version %d of %s", v.Name, launch.Name, launch.ID, launch.Terms.Version, launch.Terms.Application)
+		return o.send(ctx, chain.ProviderName, summary, provider.Approve.With(provider.Approval{Validator: v.Name, Ledger: launch.ID}))
+	}
+	return command
+}
+
+// checkInspected refuses a launch that may not be the one that the operator saw under its name.
+func checkInspected(launch *provider.LedgerDetail, id uint64) error {
+	switch {
+	case id != 0 && id != uint64(launch.ID):
+		return fmt.Errorf("%s is now launch %d, by %v, and no longer %d; inspect it afresh with `harbor consumer show %[1]s`", launch.Name, launch.ID, launch.Launcher, id)
+	case id == 0 && launch.Contested:
+		return fmt.Errorf("this %s may have replaced another launch of that name; inspect it with `harbor consumer show %[1]s`, and pass the id that you see there as --id", launch.Name)
+	}
+	return nil
+}
+
+func (p *program) checkLaunch(ctx context.Context, validator string, launch *provider.LedgerDetail, force bool) error {
+	if !force {
+		if err := p.checkInstalled(ctx, validator, supervisor.NeedOf(launch)); err != nil {
+			return fmt.Errorf("%s could not run %s: %w", validator, launch.Name, err)
+		}
+	}
+	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return err
+	}
+	err = withScratchFile(func(path string) error {
+		if err := ledger.GetFirstStateWithin(ctx, launch.FirstState, path, int64(min(launch.FirstStateBytes, firststate.MaxBytes))); err != nil {
+			return err
+		}
+		_, err := disk.Read(path, firststate.Load)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", launch.Name, err)
+	}
+	return nil
+}
+
+// checkInstalled asks the validator's host, if this is it. Elsewhere, all that shows what the operator
+// has installed is this program.
+func (p *program) checkInstalled(ctx context.Context, validator string, need supervisor.Need) error {
+	own := supervisor.Build{Applications: p.build().Applications, Rules: chain.NewestRules}
+	if need.Application == provider.Application.Name {
+		own.Applications[need.Application] = provider.Application.Version
+	} else {
+		for _, h := range []home.Home{p.Home, devnet.ValidatorHome(p.Home, validator)} {
+			if config, err := supervisor.LoadConfig(h); err == nil && config.Name == validator {
+				return supervisor.CheckInstalled(ctx, h, config, own, need)
+			}
+		}
+	}
+	if err := own.Check("this program", need); err != nil {
+		return fmt.Errorf("%w; use the program that has it, or pass --force if the validator's host does", err)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/provider/votes"
+	"harbor/internal/host/console"
+	"harbor/internal/host/supervisor"
+)
+
+func (p *program) upgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "upgrade NAME",
+		Short: "Vote, as a validator, for a new version of a ledger's application, new prices or a new size limit",
+		Long:  "Install the version first: a node that lacks it stops when it comes into force.",
+		Example: `  harbor consumer upgrade quill --fee 2 --from v0
+  harbor consumer upgrade tessel --state-limit 2048 --from v0
+  harbor consumer upgrade bazaar --version 2 --at-height 5000 --from v0`,
+		Args: console.Arguments("NAME"),
+	}
+	version, fee := numberFlag(command, "version", "the application's new version"), numberFlag(command, "fee", "the new fee of each transaction")
+	state := newStateFlags(command, "")
+	force := command.Flags().Bool("force", false, forceUsage)
+	command.MarkFlagsOneRequired("version", "fee", "state-limit", "state-price")
+
+	var record provider.Ledger
+	propose := func(ctx context.Context, args []string) (motion provider.Motion, err error) {
+		if record, err = p.ledgerRecord(ctx, args[0]); err != nil {
+			return motion, err
+		}
+		motion.Terms = &provider.TermsChange{Ledger: record.ID, Version: uint32(min(*version, math.MaxUint32))}
+		if command.Flags().Changed("fee") {
+			motion.Terms.Fee = fee
+		}
+		if _, err := motion.Terms.Amend(record.Terms); err != nil {
+			return motion, fmt.Errorf("%w; see `harbor consumer show %s`", err, record.Name)
+		}
+		if motion.Settings = state.changes(); motion.ChangesState() && p.isOnFirstRules(ctx, record.Name) {
+			return motion, fmt.Errorf("%s is on the first version of Harbor's rules, and would pass over the change; vote once its validators have upgraded", record.Name)
+		}
+		return motion, nil
+	}
+	return p.voteCommand(command, propose, func(ctx context.Context, validator string) error {
+		if *version <= uint64(record.Terms.Version) || *force {
+			return nil
+		}
+		need := supervisor.Need{Application: record.Terms.Application, Version: uint32(min(*version, math.MaxUint32))}
+		if err := p.checkInstalled(ctx, validator, need); err != nil {
+			return fmt.Errorf("the node of %s would stop: %w", validator, err)
+		}
+		return nil
+	})
+}
+
+// isOnFirstRules reports whether a ledger's nodes say that it has no state terms yet. Silence is no.
+func (p *program) isOnFirstRules(ctx context.Context, name string) bool {
+	brief, cancel := context.WithTimeout(ctx, offlineAfter)
+	defer cancel()
+	ledger, err := p.ledger(brief, name)
+	if err != nil {
+		return false
+	}
+	status, err := ledger.Status(brief)
+	return err == nil && status.Rules == chain.FirstRules
+}
+
+// stateFlags are the flags that bound and price a ledger's state.
+type stateFlags struct {
+	command      *cobra.Command
+	limit, price *uint64
+}
+
+func newStateFlags(command *cobra.Command, priceDefault string) stateFlags {
+	return stateFlags{
+		command: command,
+		limit:   numberFlag(command, "state-limit", "the size in MiB past which the ledger's state takes nothing new; 0 is the default limit"),
+		price:   numberFlag(command, "state-price", "what a transaction pays for each whole KiB that it adds to the state"+priceDefault),
+	}
+}
+
+// terms returns the flags' values, with a price to fall back on.
+func (s stateFlags) terms(price uint64) (chain.StateTerms, error) {
+	if s.command.Flags().Changed("state-price") {
+		price = *s.price
+	} else {
+		price = min(price, chain.MaxStatePrice)
+	}
+	if *s.limit > math.MaxUint32 {
+		return chain.StateTerms{}, fmt.Errorf("--state-limit is in MiB, and at most %d", uint64(math.MaxUint32))
+	}
+	terms := chain.StateTerms{LimitMiB: uint32(*s.limit), Price: price}
+	return terms, terms.Check()
+}
+
+// changes returns the flags that were given, as a motion holds them.
+func (s stateFlags) changes() (changes []provider.SettingChange) {
+	if s.command.Flags().Changed("state-limit") {
+		changes = append(changes, provider.SettingChange{Name: votes.StateLimit, Value: strconv.FormatUint(*s.limit, 10)})
+	}
+	if s.command.Flags().Changed("state-price") {
+		changes = append(changes, provider.SettingChange{Name: votes.StatePrice, Value: strconv.FormatUint(*s.price, 10)})
+	}
+	return changes
+}
+
+// stateFlagOf gives the flag that votes for each of those changes.
+var stateFlagOf = map[string]string{votes.StateLimit: "--state-limit", votes.StatePrice: "--state-price"}

@@ -1,0 +1,26 @@
+package supervisor
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+func TestAHostIsJudgedByTheProgramThatItWouldRun(t *testing.T) {
+	h := home.Home(t.TempDir())
+	require.NoError(t, os.WriteFile(h.Path("auction"), []byte("#!/bin/sh\necho '{\"applications\": {\"auction\": 1}}'\n"), 0o700))
+	config := &Config{Programs: map[string]string{"auction": h.Path("auction"), "gone": h.Path("gone")}}
+	own := Build{Applications: map[string]uint32{"payments": 1, "auction": 2}, Rules: chain.NewestRules}
+	check := func(need Need) error { return CheckInstalled(t.Context(), h, config, own, need) }
+
+	require.NoError(t, check(Need{"payments", 1, chain.NewestRules}))
+	require.NoError(t, check(Need{"auction", 1, 1}))
+	require.ErrorContains(t, check(Need{"auction", 2, 1}), "has only version 1 of auction")
+	require.ErrorContains(t, check(Need{"auction", 1, 2}), "lacks version 2 of its rules")
+	require.ErrorContains(t, check(Need{"other", 1, 1}), "is not installed")
+	require.ErrorContains(t, check(Need{"gone", 1, 1}), "does not run")
+}

@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A Room is how large a ledger's state is and may become, in bytes as app.EntrySize counts them. It is
+// zero under the first rules, which set no limit.
+//
+// The ledger's own records are not counted. They are a head and the ids of two minutes.
+type Room struct {
+	Size  uint64
+	Terms chain.StateTerms
+	// DefaultLimit is the Limit while the terms set none.
+	DefaultLimit uint64
+}
+
+// Limit returns the size past which the state takes no new entry.
+func (r Room) Limit() uint64 { return cmp.Or(uint64(r.Terms.LimitMiB)<<20, r.DefaultLimit) }
+
+var roomCell = app.NewCell[Room]("room")
+
+// providerLimitMiB is the provider's default. Its own history of an unbonding period shares the room.
+const providerLimitMiB = 8 * chain.DefaultStateLimitMiB
+
+// measure sizes a whole state, once in a ledger's life: at its start, or when it leaves the first rules.
+func measure(state app.Reader, id chain.LedgerID) (room Room) {
+	for from := []byte{}; ; {
+		key, value, found := state.Seek(nil, from)
+		if !found {
+			break
+		}
+		if !bytes.HasPrefix(key, []byte(namespace)) {
+			room.Size += uint64(app.EntrySize(len(key), len(value)))
+		}
+		from = append(append(from[:0], key...), 0)
+	}
+	least := uint64(chain.DefaultStateLimitMiB)
+	if id == chain.ProviderID {
+		least = providerLimitMiB
+	}
+	room.DefaultLimit = max(least<<20, 2*room.Size)
+	return room
+}
+
+// after returns the room once a block has changed the size and left some terms in force.
+func (r Room) after(growth int64, terms chain.StateTerms) Room {
+	r.Size, r.Terms = uint64(int64(r.Size)+growth), terms
+	return r
+}
+
+// fit returns app.ErrStateFull if the newest growth has left no room.
+//
+// A sixteenth beyond the limit is kept for what lets a full ledger run on: changes that add less than
+// an entry, such as a price put on an item, and the application's EveryBlock.
+func (x *execution) fit(growth int64, useReserve bool) error {
+	limit := x.room.Limit()
+	if useReserve {
+		limit += limit / 16
+	}
+	if limit > 0 && growth > 0 && int64(x.room.Size)+x.run.Growth() > int64(limit) {
+		return app.ErrStateFull
+	}
+	return nil
+}
+
+// chargeGrowth holds what a transaction has added to the limit and the price.
+func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
+	if growth <= 0 || !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
+		return nil
+	}
+	if err := x.fit(growth, growth < app.EntryOverhead); err != nil {
+		return err
+	}
+	cost := uint64(growth) / chain.PricedBytes * x.room.Terms.Price
+	if cost > tx.MaxFee-x.head.Terms.Fee {
+		return app.ErrStateCost
+	}
+	return x.role.Burn(tx.Sender, cost)
+}
+
+// everyBlockWithinRoom runs the application's EveryBlock, which nobody pays for.
+func (x *execution) everyBlockWithinRoom(c *app.Context) error {
+	before := x.run.Growth()
+	if err := x.rules.Application.EveryBlock(c); err != nil {
+		return err
+	}
+	return x.fit(x.run.Growth()-before, true)
+}

@@ -1,0 +1,125 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/internal/crosschain/consumer"
+	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/storage/state"
+)
+
+// A blob is a value of so many bytes under a key. Of none, it is deleted.
+type blob struct{ Key, Bytes uint32 }
+
+var blobs = app.NewMap[uint32, []byte]("blob")
+
+func putBlob(c *app.Context, b blob) error {
+	if b.Bytes == 0 {
+		blobs.Delete(c, b.Key)
+	} else {
+		blobs.Set(c, b.Key, make([]byte, b.Bytes))
+	}
+	return nil
+}
+
+var put, putVital = app.NewOperation("put", putBlob), app.NewOperation("vital", putBlob).Vital()
+
+func newBoundedPair(t *testing.T, terms chain.StateTerms, everyBlock func(*app.Context) error) *pair {
+	p := newPair(t)
+	p.genesis.Rules, p.genesis.StateTerms = 2, terms
+	application := &app.Application{Version: 1, Operations: []app.AnyOperation{payments.Pay, put, putVital}, EveryBlock: everyBlock}
+	for _, machine := range []**ledger.Machine{&p.leader, &p.voter} {
+		tree := state.New()
+		draft := tree.Draft()
+		require.NoError(t, app.Fund(draft, alice.Address(), 1_000_000))
+		require.NoError(t, app.Fund(draft, bob.Address(), 1))
+		p.genesis.FirstState = draft.Root()
+		draft.Commit()
+		var err error
+		*machine, err = ledger.Start(ledger.Rules{Role: consumer.NewRole(), Application: application}, p.genesis, tree)
+		require.NoError(t, err)
+	}
+	return p
+}
+
+// failureOf saves one transaction of alice, whose MaxFee is 5.
+func (p *pair) failureOf(operations ...chain.Operation) string {
+	tx := p.pay(alice, bob.Address(), 1, func(b *chain.TxBody) { b.Operations = operations })
+	failure, saved := p.block(tx)[tx.ID]
+	require.True(p.t, saved)
+	requireSizeIsExact(p.t, p.voter)
+	return failure
+}
+
+func requireSizeIsExact(t require.TestingT, machine *ledger.Machine) {
+	version := machine.Pin()
+	defer version.Release()
+	var size int64
+	for key, value, found := version.Seek(nil, nil); found; key, value, found = version.Seek(nil, append(bytes.Clone(key), 0)) {
+		if !bytes.HasPrefix(key, []byte("l/")) {
+			size += app.EntrySize(len(key), len(value))
+		}
+	}
+	require.EqualValues(t, size, machine.Head().Room.Size)
+}
+
+func TestAFullLedgerRefusesGrowthAndRunsOn(t *testing.T) {
+	p := newBoundedPair(t, chain.StateTerms{LimitMiB: 1}, nil)
+	for key := range uint32(2) {
+		require.Empty(t, p.failureOf(put.With(blob{key, 500_000})))
+	}
+	require.Equal(t, "state_full", p.failureOf(put.With(blob{2, 50_000})))
+	require.Empty(t, p.failureOf(putVital.With(blob{2, 50_000})))
+	require.Equal(t, "state_full", p.failureOf(putVital.With(blob{3, 1}), put.With(blob{4, 1})))
+
+	require.Equal(t, "state_full", p.failureOf(payments.Pay.With(payments.Payment{To: chain.Address{7}, Amount: 1})))
+	require.Empty(t, p.failureOf(payments.Pay.With(payments.Payment{To: bob.Address(), Amount: 100_000})))
+	require.Empty(t, p.failureOf(put.With(blob{0, 500_010})), "a small change")
+	require.Empty(t, p.failureOf(put.With(blob{0, 0}), put.With(blob{5, 500_000})), "an exchange")
+
+	require.Empty(t, p.failureOf(putVital.With(blob{3, 70_000})))
+	require.Equal(t, "state_full", p.failureOf(put.With(blob{1, 500_010})), "a small change past the reserve")
+	require.Empty(t, p.failureOf(put.With(blob{1, 0})))
+	require.Empty(t, p.failureOf(put.With(blob{6, 1000})))
+}
+
+func TestEveryBlockCannotGrowTheStatePastTheReserve(t *testing.T) {
+	p := newBoundedPair(t, chain.StateTerms{LimitMiB: 1}, func(c *app.Context) error { return putBlob(c, blob{uint32(c.Height), 100_000}) })
+	for range 20 {
+		p.block()
+	}
+	requireSizeIsExact(t, p.voter)
+	require.InDelta(t, 1_100_000, p.voter.Head().Room.Size, 10_000)
+}
+
+func TestEachWholeKiBOfGrowthIsPaidForWithinTheMaxFee(t *testing.T) {
+	p := newBoundedPair(t, chain.StateTerms{Price: 2}, nil)
+	require.Empty(t, p.failureOf(put.With(blob{1, 900})))
+	require.EqualValues(t, 1_000_000-1, p.balance(alice.Address()))
+	require.Empty(t, p.failureOf(put.With(blob{2, 2048})))
+	require.EqualValues(t, 1_000_000-2-4, p.balance(alice.Address()))
+	require.Equal(t, "state_costs_over_max_fee", p.failureOf(put.With(blob{3, 3072})))
+	require.EqualValues(t, 1_000_000-3-4, p.balance(alice.Address()))
+}
+
+func TestALedgerFromTheFirstRulesGetsItsSizeAndALimitAsItMoves(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill"}, Rules: chain.FirstRules})
+	n.Run(5 * chain.Second)
+	quill := n.Consumer("quill")
+	require.Zero(t, quill.Head().Room)
+	n.Provider.MoveTo, quill.MoveTo = 2, 2
+	n.Launch("late")
+	n.Run(3 * chain.Minute)
+	for _, l := range append(n.Consumers, n.Provider) {
+		l.Restart()
+		requireSizeIsExact(t, l.Machine())
+	}
+	require.EqualValues(t, 1<<30, quill.Head().Room.Limit())
+}

@@ -1,0 +1,21 @@
+package disk
+
+import (
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// FreeBytes returns the room that is left for a folder, which need not exist yet, or 0 if the system
+// does not say.
+func FreeBytes(folder string) int64 {
+	var stat unix.Statfs_t
+	for unix.Statfs(folder, &stat) != nil {
+		parent := filepath.Dir(folder)
+		if parent == folder {
+			return 0
+		}
+		folder = parent
+	}
+	return int64(stat.Bavail * uint64(stat.Bsize))
+}
