@@ -45,6 +45,8 @@ type Config struct {
 	PeerListen, APIListen string
 	Seeds                 []string
 	Checkpoint            *light.Checkpoint
+	// TrustFor is how long the checkpoint, or a block on the disk, is good for. Zero is for ever.
+	TrustFor chain.Duration
 	// Liable, on a consumer, asks the provider about a set that the checkpoint does not cover.
 	Liable light.Liable
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
@@ -146,6 +148,9 @@ func (n *Node) startEngine() (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if err := n.config.checkTrust(opened.Blocks(), chain.TimeOf(time.Now())); err != nil {
+		return errors.Join(err, opened.Close())
 	}
 	n.mesh, err = peer.Start(peer.Config{
 		Domain: n.config.Genesis.Domain, Keys: n.config.Keys, Listen: n.config.PeerListen,

@@ -28,7 +28,7 @@ func (s *supervisor) follow(ctx context.Context) {
 	defer launchers.Wait()
 	// Each ledger that does not run here yet has a goroutine, so a large first state delays no other.
 	underWay := map[chain.LedgerID]sleep.Bell{}
-	for pause := lookInterval; ; {
+	for pause := s.lookEvery(); ; {
 		select {
 		case <-s.changed:
 		case <-time.After(pause):
@@ -42,7 +42,7 @@ func (s *supervisor) follow(ctx context.Context) {
 			pause = lookRetry
 			continue
 		}
-		pause = lookInterval
+		pause = s.lookEvery()
 		for _, id := range missing {
 			if underWay[id] == nil {
 				l := &launcher{supervisor: s, id: id, wake: sleep.NewBell()}
@@ -56,6 +56,11 @@ func (s *supervisor) follow(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// lookEvery is short enough that a node which loses its disk finds a checkpoint that is still liable.
+func (s *supervisor) lookEvery() time.Duration {
+	return max(min(lookInterval, s.all()[0].genesis.Settings.UnbondingPeriod.Std()/8), time.Second)
 }
 
 // connect returns a client of the validator's own provider node. That node has verified all that
@@ -106,7 +111,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	s.mu.Unlock()
 
 	untidy := s.tidyStates(ledgers, listedAt)
-	if time.Since(s.tidied) >= lookInterval {
+	if time.Since(s.tidied) >= s.lookEvery() {
 		s.tidied = time.Now()
 		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))
 	}

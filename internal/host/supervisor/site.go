@@ -28,7 +28,7 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	if err != nil {
 		return config, err
 	}
-	config.Checkpoint = &profile.Checkpoint
+	config.Checkpoint, config.TrustFor = &profile.Checkpoint, profile.TrustFor
 	// A node knows the addresses in its genesis, but every one of them may have changed since.
 	for _, member := range profile.Checkpoint.Set.Members() {
 		known := slices.ContainsFunc(genesis.Validators, func(first chain.Validator) bool { return first.Address == member.Address && first.Key == member.Key })

@@ -1,0 +1,75 @@
+// A devnet whose founders are replaced and paid, and then sign what they like.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { commitDigest, type Header, hashHeader } from "../src/chain/header.js";
+import { encodeResult, ResultTree } from "../src/chain/result.js";
+import { ValidatorSet } from "../src/chain/set.js";
+import { Client, Key, type Profile, pay, type Receipt } from "../src/index.js";
+import { makeReceipt } from "../src/receipt.js";
+import { Devnet, eventually } from "./devnet.js";
+
+const devnet = new Devnet();
+const founders = ["v0", "v1", "v2", "v3"];
+let genuine: Receipt;
+
+/** A profile whose checkpoint is of this moment. */
+async function freshProfile(): Promise<Profile> {
+  await devnet.run("harbor validator list");
+  return JSON.parse(devnet.read("profile.json"));
+}
+
+before(async () => {
+  const periods = "--set block_interval=10ms --set unbonding_period=6s --set trust_period=6s --set maturity_period=1s";
+  await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 1 --standby 4 ${periods}`);
+  const alice = new Key(devnet.read("keys", "alice.key"));
+  const quill = await new Client(await freshProfile()).ledger("quill");
+  genuine = await quill.send(await quill.sign(alice, { operations: [pay(Key.generate().address, 1)] }));
+  for (const name of founders) {
+    await devnet.run(`harbor stake undelegate --from ${name} --validator ${name} --amount 1000000`);
+  }
+  await eventually("the founders are paid", async () => {
+    return (await devnet.run<{ withdrawals: unknown[] }>("harbor stake show v3")).withdrawals.length === 0;
+  });
+  await eventually("quill has a milestone", async () => (await quill.header()).header.height > 1100);
+});
+after(() => devnet.remove());
+
+/** Has the founders certify a payment that never happened. */
+function forge(fields: Partial<Header>): Receipt {
+  const result = { id: genuine.id, events: genuine.events.map((event) => ({ ...event, amount: 1_000_000 })) };
+  const tree = new ResultTree([result, { id: "00".repeat(32), events: [] }].map(encodeResult));
+  const header = { ...genuine.header, tx_count: 1, results: tree.root, ...fields };
+  const certificate = { ...genuine.certificate, height: header.height, block: hashHeader(header), signers: "0f" };
+  certificate.signatures = founders.map((name) =>
+    bytesToHex(new Key(devnet.read("devnet", name, "signing", "1.key")).sign(commitDigest(header, certificate))),
+  );
+  const signed = { header, certificate, signers: new ValidatorSet(genuine.signers) };
+  return makeReceipt("quill", signed, { ...result, index: 0, proof: tree.prove(0) });
+}
+
+test("founders who have been paid cannot forge a receipt, at its own height or at the present", async () => {
+  const client = new Client(await freshProfile());
+  await assert.rejects(client.verifyReceipt(forge({})), /is forged/);
+  for (const height of [1000, 1_000_000_000]) {
+    await assert.rejects(client.verifyReceipt(forge({ height, time: new Date().toISOString() })), /been replaced/);
+  }
+});
+
+test("their true receipt verifies from the milestone above it", async () => {
+  const calls: string[] = [];
+  const counting: typeof fetch = (url, init) => {
+    calls.push(String(url));
+    return fetch(url, init);
+  };
+  assert.deepEqual(await new Client(await freshProfile(), { fetch: counting }).verifyReceipt(genuine), genuine);
+  const pages = calls.filter((url) => url.endsWith("GetAncestors")).length;
+  assert.equal(pages, Math.ceil((1024 - genuine.height) / 512));
+});
+
+test("a profile recovers from a false height", async () => {
+  const client = new Client({ ...(await freshProfile()), ledgers: { quill: { id: 1, slot: 1, height: 1e9 } } });
+  const { header } = await (await client.ledger("quill")).header();
+  assert.deepEqual(client.profile.ledgers?.quill, { id: 1, slot: 1, height: header.height, time: header.time });
+});
