@@ -81,8 +81,10 @@ export function hashGenesis(g: api.Genesis): string {
   out.uint(s.blockIntervalMs).uint(s.maxValidators).uint(s.unbondingPeriodMs).uint(s.maturityPeriodMs);
   out.uint(s.trustPeriodMs).uint(s.retireAfterMs).uint(s.clockAllowanceMs).uint(s.launchGraceMs);
   out.uint(s.doubleSignSlashPpm).uint(s.downtimeWindow).uint(s.downtimeSlashPpm).string(s.downtimeOutcome);
-  return hashOf(
-    "genesis",
-    out.string(terms.application).uint(terms.version).uint(terms.fee).hash(g.firstState).finish(),
-  );
+  out.string(terms.application).uint(terms.version).uint(terms.fee).hash(g.firstState);
+  // Fields that were added later are left out when they and all after them are zero.
+  const hasStateTerms = g.stateLimitMib > 0 || g.statePrice > 0n;
+  if (g.rules > 0 || hasStateTerms) out.uint(g.rules);
+  if (hasStateTerms) out.uint(g.stateLimitMib).uint(g.statePrice);
+  return hashOf("genesis", out.finish());
 }
