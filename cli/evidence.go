@@ -32,8 +32,9 @@ func (p *program) evidenceCommand() *cobra.Command {
 		Use:   "submit FILE",
 		Short: "Hand evidence of double-signing to the provider",
 		Long: `Check evidence of double-signing on any ledger, hand it to the provider, and wait for the ban.
-It needs no key and pays no fee. FILE is JSON, or - for standard input. Evidence of an
-offence that is already punished changes nothing, and is no error.`,
+It needs no key and pays no fee. FILE is JSON, or - for standard input. Evidence against a
+validator that is already punished raises its slash if the stake was over a tenth larger.
+Otherwise it changes nothing, and is no error.`,
 		Example: "  harbor evidence submit evidence.json",
 		Args:    console.Arguments("FILE"),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -52,6 +53,8 @@ offence that is already punished changes nothing, and is no error.`,
 			outcome := "The evidence is accepted, and " + v.Validator + " is banned"
 			if v.Status == "duplicate" {
 				outcome = "The evidence changes nothing, since " + v.Validator + " is already punished"
+			} else if len(v.Penalty.RaisedFrom) > 0 {
+				outcome = "The evidence is accepted, and the slash of " + v.Validator + " is raised"
 			}
 			return p.Printf(v, "%s.\nPenalty: %s", outcome, describePenalty(v.Penalty))
 		},
@@ -77,7 +80,8 @@ func (p *program) submitEvidence(ctx context.Context, evidence *chain.Evidence) 
 		}
 		v.Penalty = offender.Penalties[i]
 		isAsHeavy := v.Penalty.Stake > charge.Offender.Power || v.Penalty.Stake == charge.Offender.Power && v.Penalty.ProviderHeight <= charge.ProviderHeight
-		return isAsHeavy || ledger.Seen() > v.Penalty.SlashHeight, nil
+		isGraver := v.Penalty.GraverStake > 0 && charge.Offender.Power >= v.Penalty.GraverStake
+		return isAsHeavy || ledger.Seen() > v.Penalty.SlashHeight && !isGraver, nil
 	}
 	if punished, err := isPunished(ctx); punished || err != nil {
 		return v, err

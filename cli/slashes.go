@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -59,21 +60,37 @@ func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, 
 	if err != nil {
 		return nil, err
 	}
-	// Penalties are collected one after another, oldest first, so each starts where the last ended.
-	losses, cursor := []loss{}, client.Cursor{}
-	for _, penalty := range slices.Backward(penalties) {
-		if cursor.Height < penalty.SlashHeight {
-			cursor = client.Cursor{Height: penalty.SlashHeight}
+	losses, cursor := make([]loss, len(penalties)), client.Cursor{}
+	slices.Reverse(penalties)
+	for _, c := range collectionsOf(penalties) {
+		if cursor.Height < c.from {
+			cursor = client.Cursor{Height: c.from}
 		}
-		amount, err := chargedTo(ctx, ledger, account, penalty.Burned, &cursor)
+		amount, err := chargedTo(ctx, ledger, account, c.burned, &cursor)
 		if err != nil {
 			return nil, err
 		}
-		if amount > 0 {
-			losses = append(losses, loss{amount, penalty})
+		losses[c.penalty] = loss{losses[c.penalty].Amount + amount, penalties[c.penalty]}
+	}
+	return slices.DeleteFunc(losses, func(l loss) bool { return l.Amount == 0 }), nil
+}
+
+// A collection is what a slash or a raise burned, from some block on, for the penalty at an index.
+type collection struct {
+	penalty      int
+	from, burned uint64
+}
+
+// collectionsOf returns them in the order in which they ran: each starts where the last one ended.
+func collectionsOf(oldestFirst []provider.Penalty) (all []collection) {
+	for i, penalty := range oldestFirst {
+		var before uint64
+		for _, stage := range penalty.Stages() {
+			all, before = append(all, collection{i, stage.SlashHeight, stage.Burned - before}), stage.Burned
 		}
 	}
-	return losses, nil
+	slices.SortStableFunc(all, func(a, b collection) int { return cmp.Compare(a.from, b.from) })
+	return all
 }
 
 // chargedTo moves a cursor over charges that add up to burned, and returns one account's part of them.
@@ -105,6 +122,9 @@ func describePenalty(penalty provider.Penalty) string {
 	text := fmt.Sprintf("%s on %s at height %d, for %v of the stake of %s after provider block %d = %s",
 		penalty.Offence, penalty.Ledger, penalty.Height, penalty.Fraction,
 		console.Amount(penalty.Stake), penalty.ProviderHeight, console.Amount(penalty.Amount))
+	if last := len(penalty.RaisedFrom) - 1; last >= 0 {
+		text += ", raised from " + console.Amount(penalty.RaisedFrom[last].Amount)
+	}
 	if !penalty.Settled {
 		text += fmt.Sprintf(" (collected from provider block %d)", penalty.SlashHeight)
 	}

@@ -54,6 +54,38 @@ func TestADelegatorSeesWhyAWithdrawalWaitsAndWhatASlashTook(t *testing.T) {
 	require.Equal(t, "v2", sh.json("validator list").list("validators")[0]["name"])
 }
 
+func TestEvidenceOnAGraverStakeRaisesThePenaltyThatIsShown(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1")
+	submit := func(evidence *chain.Evidence) string {
+		text, err := json.Marshal(evidence)
+		require.NoError(t, err)
+		return "evidence submit " + sh.file(string(text))
+	}
+	awaitSettled := func(validator string) {
+		sh.await("the slash is collected", func() bool { return sh.json("validator show " + validator).list("penalties")[0]["settled"] == true })
+	}
+	sh.run("stake delegate --from alice --validator v1 --amount 2000")
+	sh.run("stake delegate --from alice --validator v2 --amount 600")
+	sh.await("quill follows", func() bool { return sh.status("quill").named("validators", "v2")["power"] == 1_000_600.0 })
+	lesser, other := doubleSign(sh, 1), doubleSign(sh, 2)
+	sh.run("stake delegate --from alice --validator v1 --amount 200000")
+	sh.await("quill follows", func() bool { return sh.status("quill").named("validators", "v1")["power"] == 1_202_000.0 })
+	graver := doubleSign(sh, 1)
+
+	sh.run(submit(lesser))
+	sh.run(submit(other))
+	awaitSettled("v2")
+	require.Contains(t, sh.run(submit(graver)), "the slash of v1 is raised")
+	require.Equal(t, "duplicate", sh.json(submit(graver))["status"])
+	awaitSettled("v1")
+	penalties := sh.json("validator show v1").list("penalties")
+	require.Len(t, penalties, 1)
+	require.Subset(t, penalties[0], object{"stake": 1_202_000.0, "amount": 60_100.0, "burned": 60_100.0})
+	slashes := sh.json("stake slashes alice").list("slashes")
+	require.Equal(t, []any{10_100.0, 30.0}, []any{slashes[0]["amount"], slashes[1]["amount"]})
+}
+
 // doubleSign makes evidence against a validator at quill's next height, and shows it to nobody.
 func doubleSign(sh shell, validator int) *chain.Evidence {
 	plan, err := devnet.Load(sh.home)

@@ -87,6 +87,8 @@ type (
 	Validator = provider.Validator
 	// A Penalty is one validator's Offence, and the Amount that it costs.
 	Penalty = provider.Penalty
+	// A PenaltyStage is a penalty as it stood before a graver offence raised it.
+	PenaltyStage = provider.PenaltyStage
 	// A Deadline is the time and the provider height at which a ledger's state changes.
 	Deadline = provider.Deadline
 	// A Tally is a Motion with its Voters and their Power.

@@ -45,9 +45,9 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 		return
 	}
 	for _, what := range []string{
-		"payouts", "failed redelegate", "launches", provider.StateRetired, "hand-overs", "old packets",
-		provider.OffenceDoubleSign, provider.OffenceDowntime, "evidence by outbox", "heavier evidence", "late evidence",
-		"charges on unbonding stake", "charges on bonded stake that was redelegated", "charges on unbonding stake that was redelegated",
+		"payout", "failed redelegate", "launches", provider.StateRetired, "hand-overs", "old packets",
+		"penalty for double_sign", "penalty for downtime", "evidence by outbox", "heavier evidence", "graver offence", "late evidence",
+		"charge on unbonding stake", "charge on bonded stake that was redelegated", "charge on unbonding stake that was redelegated",
 	} {
 		require.Positive(t, seen[what], "no history had any %s", what)
 	}
@@ -60,7 +60,7 @@ func TestAHundredReplaysGiveOneRootWithAndWithoutSnapshots(t *testing.T) {
 		w.offend()
 	}
 	w.run(25)
-	require.NotEmpty(t, w.model.penalties)
+	require.NotEmpty(t, w.model.stake.Penalties())
 	random := rand.New(rand.NewPCG(1, 1))
 	for replay := range 100 {
 		for _, l := range []*ledgertest.Ledger{w.Provider, w.Consumers[replay%len(w.Consumers)]} {
@@ -99,5 +99,5 @@ func TestAJumpOfAYearMaturesRetiresAndReleasesNothingAtOnce(t *testing.T) {
 		require.Zero(t, l.Head().MaturedThrough)
 		require.False(t, l.Head().Retiring)
 	}
-	n.RunUntil(15*chain.Second, func() bool { return n.Provider.Balance("v1") == ledgertest.Funds+100 })
+	n.RunUntil(50*chain.Second+1, func() bool { return n.Provider.Balance("v1") == ledgertest.Funds+100 })
 }

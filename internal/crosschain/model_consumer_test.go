@@ -42,7 +42,7 @@ func (m *model) takePacket(packet *chain.Packet) {
 			m.takeDowntime(c, report.Downtime)
 			continue
 		}
-		require.GreaterOrEqual(m.t, m.offences[report.DoubleSign.First.Signature].anchoredAt, m.horizon, "an acknowledgement overtook evidence")
+		require.GreaterOrEqual(m.t, m.offences[report.DoubleSign.First.Signature].anchoredAt, m.stake.Horizon(), "an acknowledgement overtook evidence")
 		m.takeEvidence(report.DoubleSign)
 		m.seen["evidence by outbox"]++
 	}
@@ -124,9 +124,9 @@ func (m *model) consumerBlock(c *consumer, block *ledgertest.Block) {
 		m.seen["hand-overs"]++
 	}
 	if len(block.Body.Txs) > 0 {
-		require.GreaterOrEqual(m.t, c.p, m.horizon, "a transaction saved by stake that may have been paid")
+		require.GreaterOrEqual(m.t, c.p, m.stake.Horizon(), "a transaction saved by stake that may have been paid")
 	}
-	for _, delivery := range block.Body.Deliveries {
+	for _, delivery := range block.Body.Relayed() {
 		if delivery.Packet != nil {
 			m.applyPacket(c, delivery.Packet, header.Time)
 		}

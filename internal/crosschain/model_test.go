@@ -1,12 +1,14 @@
 package crosschain
 
 import (
-	"maps"
+	"math"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -16,15 +18,13 @@ type model struct {
 	network  *ledgertest.Network
 	settings chain.Settings
 	// past[h] is the provider after its block h. Nothing is ever dropped.
-	past    []providerBlock
-	horizon uint64
+	past []providerBlock
 
-	books
-	standings map[string]*standing
-	penalties []*penalty
+	stake     *stakemodel.Model
+	holders   []string
+	supply    uint64
 	consumers map[chain.LedgerID]*consumer
-	// intents says what each transaction was for, and offences what each piece of evidence proves.
-	intents  map[chain.TxID]intent
+	// offences says what each piece of evidence proves.
 	offences map[chain.Signature]offence
 	// offered is the evidence that the provider's next block has been handed directly.
 	offered []*chain.Evidence
@@ -32,26 +32,36 @@ type model struct {
 }
 
 type providerBlock struct {
-	time   chain.Time
-	bonded map[position]uint64
-	set    chain.Hash
-	log    chain.LogEnd
+	time chain.Time
+	set  chain.Hash
+	log  chain.LogEnd
+}
+
+// An offence is a double-sign as the test committed it.
+type offence struct {
+	validator string
+	// providerHeight is the P of its signers, and anchoredAt that of its anchor's.
+	providerHeight, anchoredAt uint64
 }
 
 // A tally counts what happened, so that an idle run cannot pass for a good one.
 type tally map[string]int
 
+func position(holder, validator string) stakemodel.Position {
+	return stakemodel.Position{Holder: ledgertest.Address(holder), Validator: validator}
+}
+
 func newModel(t require.TestingT, network *ledgertest.Network, stakes []uint64, holders []string) *model {
 	m := &model{
-		t: t, network: network, settings: network.Provider.Genesis.Settings, books: newBooks(holders),
-		standings: map[string]*standing{}, consumers: map[chain.LedgerID]*consumer{},
-		intents: map[chain.TxID]intent{}, offences: map[chain.Signature]offence{}, seen: tally{},
+		t: t, network: network, settings: network.Provider.Genesis.Settings, holders: holders, supply: uint64(len(holders)) * ledgertest.Funds,
+		consumers: map[chain.LedgerID]*consumer{}, offences: map[chain.Signature]offence{}, seen: tally{},
 	}
+	bonded := map[stakemodel.Position]uint64{}
 	for i, stake := range stakes {
-		name := ledgertest.Validator(i)
-		m.standings[name], m.bonded[position{name, name}] = new(standing), stake
+		bonded[position(ledgertest.Validator(i), ledgertest.Validator(i))] = stake
 		m.supply += stake
 	}
+	m.stake = stakemodel.New(network.Provider.Genesis, bonded, func(what string) { m.seen[what]++ })
 	m.remember()
 	for _, l := range network.Consumers {
 		m.launched(l)
@@ -64,7 +74,7 @@ func (m *model) height() uint64 { return uint64(len(m.past)) }
 
 func (m *model) remember() {
 	head := m.network.Provider.Head()
-	m.past = append(m.past, providerBlock{head.Time, maps.Clone(m.bonded), head.NextSigners.Hash(), head.Log})
+	m.past = append(m.past, providerBlock{head.Time, head.NextSigners.Hash(), head.Log})
 }
 
 // observe checks the blocks of the network's last step, of which each ledger made at most one.
@@ -81,7 +91,10 @@ func (m *model) observe() {
 
 func (m *model) providerBlock(block *ledgertest.Block) {
 	m.seen["provider blocks"]++
-	for _, delivery := range block.Body.Deliveries {
+	head := m.network.Provider.Head()
+	check := func(err error) { require.NoError(m.t, err, "provider block %d", head.Height) }
+	m.stake.Begin(head.Time, head.Rules)
+	for _, delivery := range block.Body.Relayed() {
 		if delivery.Packet != nil {
 			m.takePacket(delivery.Packet)
 		} else {
@@ -92,57 +105,76 @@ func (m *model) providerBlock(block *ledgertest.Block) {
 		require.False(m.t, m.takeEvidence(evidence), "block %d turned away evidence that counts", m.height())
 	}
 	m.offered = nil
-	for _, result := range block.Results {
-		if intent, known := m.intents[result.Tx]; known {
-			m.transact(intent, result.Failure)
-		}
+	for i, raw := range block.Body.Txs {
+		tx, err := chain.ParseTx(head.Domain.Network, raw)
+		check(err)
+		check(m.stake.Transact(tx, block.Results[i].Failure))
 	}
+	check(m.stake.Settle(block.Events()))
 	m.followLifecycles(block)
-	m.advanceHorizon(&block.Header)
-	m.reconcile(m.dueSlashes())
-	m.checkPenalties()
-	m.checkSet(m.network.Provider.Head().NextSigners)
+	check(m.stake.Release(head.MaturedThrough, m.acknowledged(), block.Events()))
+	check(m.stake.Elect(head.NextSigners))
+	m.checkStakeShown()
+	m.checkPenaltiesShown()
 	m.remember()
 }
 
-func (m *model) advanceHorizon(header *chain.Header) {
-	mayReach := func(height uint64) bool {
-		if height == m.height() || header.Time < m.past[height].time+chain.Time(m.settings.UnbondingPeriod) {
-			return false
+func (m *model) acknowledged() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for _, c := range m.consumers {
+		if c.state != provider.StateRetired {
+			lowest = min(lowest, c.acknowledged)
 		}
-		for _, c := range m.consumers {
-			if c.state != provider.StateRetired && c.acknowledged < height {
-				return false
-			}
-		}
-		for _, p := range m.penalties {
-			if p.slashHeight > m.height() && p.providerHeight < height {
-				return false
-			}
-		}
-		return true
 	}
-	for mayReach(m.horizon + 1) {
-		m.horizon++
-	}
-	require.Equal(m.t, m.horizon, header.MaturedThrough, "the horizon after block %d", m.height())
+	return lowest
 }
 
-// checkSet allows either outcome of a tie.
-func (m *model) checkSet(set *chain.Set) {
-	weakest := set.Power()
-	for _, member := range set.Members() {
-		require.True(m.t, m.standings[member.Name].eligible(), "%s has a seat after block %d", member.Name, m.height())
-		require.Equal(m.t, stakeOf(m.bonded, member.Name), member.Power, "the power of %s after block %d", member.Name, m.height())
-		weakest = min(weakest, member.Power)
+// takeEvidence reports whether evidence changed anything.
+func (m *model) takeEvidence(evidence *chain.Evidence) bool {
+	o := m.offences[evidence.First.Signature]
+	if c := m.consumers[evidence.Ledger]; c != nil && c.state == provider.StateRetired || o.anchoredAt < m.stake.Horizon() {
+		m.seen["late evidence"]++
+		return false
 	}
-	require.LessOrEqual(m.t, uint64(set.Len()), m.settings.MaxValidators)
-	if uint64(set.Len()) < m.settings.MaxValidators {
-		weakest = 0
+	return m.stake.Convict(o.validator, provider.OffenceDoubleSign, o.providerHeight)
+}
+
+func (m *model) takeDowntime(c *consumer, report *chain.Downtime) {
+	if report.FirstProviderHeight >= m.stake.UnjailedAt(report.Validator) && report.FirstTime >= m.past[c.launch].time.Add(m.settings.LaunchGrace) {
+		m.stake.Convict(report.Validator, provider.OffenceDowntime, report.ProviderHeight)
 	}
-	for name, s := range m.standings {
-		if _, seated := set.ByName(name); !seated && s.eligible() {
-			require.LessOrEqual(m.t, stakeOf(m.bonded, name), weakest, "%s has no seat after block %d", name, m.height())
+}
+
+// checkStakeShown holds the provider's state to what its events have told the model.
+func (m *model) checkStakeShown() {
+	source, shown := m.network.Provider, map[stakemodel.Place]uint64{}
+	for _, holder := range m.holders {
+		account := ledgertest.Address(holder)
+		require.Equal(m.t, m.stake.Balance(account, ledgertest.Funds), source.Balance(holder), "the balance of %s after block %d", holder, m.height())
+		for request := (&provider.StakeRequest{Account: account}); request != nil; {
+			page := ledgertest.Ask(source, provider.StakeQuery, *request)
+			for _, d := range page.Delegations {
+				shown[stakemodel.Place{Position: position(holder, d.Validator)}] += d.Amount
+			}
+			for _, w := range page.Withdrawals {
+				shown[stakemodel.Place{Position: position(holder, w.Validator), Left: w.Height}] += w.Amount
+			}
+			request = page.Next
 		}
+	}
+	require.Equal(m.t, m.stake.Places(), shown, "after block %d", m.height())
+	require.Equal(m.t, m.stake.Held(), ledgertest.Ask(source, app.Balance, app.BalanceRequest{Account: provider.StakePool}))
+	require.Equal(m.t, m.supply-m.stake.Burned(), ledgertest.Ask(source, app.Supply, struct{}{}))
+}
+
+func (m *model) checkPenaltiesShown() {
+	records := ledgertest.Ask(m.network.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties
+	require.Len(m.t, records, len(m.stake.Penalties()), "penalties after block %d", m.height())
+	for i, p := range m.stake.Penalties() {
+		r := records[len(records)-1-i]
+		require.Equal(m.t, p.Verdict, stakemodel.Verdict{
+			Validator: r.Validator, Offence: r.Offence, ProviderHeight: r.ProviderHeight, Stake: r.Stake, SlashHeight: r.SlashHeight, Fraction: r.Fraction,
+		})
+		require.Equal(m.t, p.Of(p.Stake), r.Amount)
 	}
 }

@@ -43,6 +43,7 @@ func newWorld(t require.TestingT, seed uint64) *world {
 	s.DowntimeOutcome = pick(w, chain.OutcomeBan, chain.OutcomeJail)
 
 	config := ledgertest.Config{Settings: s, Accounts: []string{"alice", "bob", "carol"}, Consumers: []string{"quill", "tessel", "brightwater"}}
+	config.Rules = pick(w, chain.FirstRules, chain.NewestRules)
 	for i := range 10 {
 		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
 	}
@@ -85,6 +86,9 @@ func (w *world) run(steps int) {
 		if w.oneIn(45) {
 			w.offend()
 		}
+		if punished := w.model.stake.Penalties(); len(punished) > 0 && w.oneIn(3) {
+			w.accuse(punished[len(punished)-1].Validator)
+		}
 		w.relay()
 		w.Step()
 		w.model.observe()
@@ -117,35 +121,31 @@ func (w *world) disrupt() {
 }
 
 func (w *world) stake() {
-	i := intent{position: position{pick(w, "alice", "bob", "carol"), pick(w, w.validators...)}}
-	if w.oneIn(8) && i.validator != "v0" {
-		i.holder = i.validator
+	holder, validator, to := pick(w, "alice", "bob", "carol"), pick(w, w.validators...), pick(w, w.validators...)
+	if w.oneIn(8) && validator != "v0" {
+		holder = validator
 	}
-	held := w.model.bonded[i.position]
-	i.amount = max(1, pick(w, 1, held/3, held/2, held, held+1))
-	var operation chain.Operation
-	switch i.to = pick(w, w.validators...); {
+	held := w.model.stake.Bonded(position(holder, validator))
+	amount := max(1, pick(w, 1, held/3, held/2, held, held+1))
+	switch {
 	case held == 0 || w.oneIn(3):
 		// Now and then one delegation dwarfs the set, so that relays must take smaller steps.
-		i.amount = 1 + w.random.Uint64N(pick[uint64](w, 3, 50, 900, 900, 900, 900, 900, 900, 900, 40_000))
-		operation = provider.Delegate.With(provider.StakeChange{Validator: i.validator, Amount: i.amount})
-	case w.oneIn(2) && i.to != i.validator:
-		operation = provider.Redelegate.With(provider.Redelegation{Validator: i.validator, To: i.to, Amount: i.amount})
+		amount = 1 + w.random.Uint64N(pick[uint64](w, 3, 50, 900, 900, 900, 900, 900, 900, 900, 40_000))
+		w.Provider.Send(holder, ledgertest.Delegate(validator, amount))
+	case w.oneIn(2) && to != validator:
+		w.Provider.Send(holder, ledgertest.Redelegate(validator, to, amount))
 	default:
-		operation = provider.Undelegate.With(provider.StakeChange{Validator: i.validator, Amount: i.amount})
+		w.Provider.Send(holder, ledgertest.Undelegate(validator, amount))
 	}
-	w.send(i, operation)
-}
-
-func (w *world) send(i intent, operation chain.Operation) {
-	i.kind = operation.Kind
-	w.model.intents[w.Provider.Send(i.holder, operation).Tx.ID] = i
 }
 
 func (w *world) govern() {
 	name := pick(w, w.validators...)
-	if w.model.standings[name].jailed || w.oneIn(50) {
-		w.send(intent{position: position{name, name}}, provider.Unjail.With(provider.ValidatorName{Validator: name}))
+	if w.model.stake.IsJailed(name) || w.oneIn(50) {
+		w.Provider.Send(name, provider.Unjail.With(provider.ValidatorName{Validator: name}))
+	}
+	if w.oneIn(25) {
+		pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...).MoveTo = chain.NewestRules
 	}
 	if w.oneIn(20) {
 		key := ledgertest.SigningKey(fmt.Sprint(name, w.Now))
@@ -175,11 +175,15 @@ func (w *world) govern() {
 	}
 }
 
-// offend has one validator double-sign at several heights of several ledgers. Copies of the evidence
-// go to those ledgers and straight to the provider, each with a delay of its own.
 func (w *world) offend() {
 	name := pick(w, w.validators[1:]...)
 	w.flee(name)
+	w.accuse(name)
+}
+
+// accuse has a validator double-sign at several heights of several ledgers. Copies of the evidence
+// go to those ledgers and straight to the provider, each with a delay of its own.
+func (w *world) accuse(name string) {
 	for range 1 + w.random.IntN(5) {
 		l := pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...)
 		head := l.Head()
@@ -201,7 +205,7 @@ func (w *world) offend() {
 		}
 		w.model.offences[delivery.Evidence.First.Signature] = o
 		for range 1 + w.random.IntN(3) {
-			w.inFlight = append(w.inFlight, flight{delivery, pick(w, l, w.Provider), w.Now.Add(w.seconds(0, 8))})
+			w.inFlight = append(w.inFlight, flight{delivery, pick(w, l, w.Provider), w.Now.Add(w.seconds(0, pick(w, 8, 8, 20)))})
 		}
 	}
 }
@@ -209,12 +213,10 @@ func (w *world) offend() {
 // flee has some of a validator's delegators move their stake elsewhere, and withdraw part of it there.
 func (w *world) flee(validator string) {
 	for _, holder := range []string{"alice", "bob", "carol"} {
-		from, to := position{holder, validator}, pick(w, w.validators...)
-		if amount := w.model.bonded[from] / 2; amount > 1 && to != validator && w.oneIn(2) {
-			w.send(intent{position: from, to: to, amount: amount}, provider.Redelegate.With(provider.Redelegation{Validator: validator, To: to, Amount: amount}))
-			there := position{holder, to}
-			amount = w.model.bonded[there] + amount/2
-			w.send(intent{position: there, amount: amount}, provider.Undelegate.With(provider.StakeChange{Validator: to, Amount: amount}))
+		to := pick(w, w.validators...)
+		if amount := w.model.stake.Bonded(position(holder, validator)) / 2; amount > 1 && to != validator && w.oneIn(2) {
+			w.Provider.Send(holder, ledgertest.Redelegate(validator, to, amount))
+			w.Provider.Send(holder, ledgertest.Undelegate(to, w.model.stake.Bonded(position(holder, to))+amount/2))
 		}
 	}
 }
@@ -258,7 +260,9 @@ func (w *world) heal() {
 		w.Step()
 		w.model.observe()
 	}
-	require.Empty(w.model.t, w.model.unbonding)
+	for at := range w.model.stake.Places() {
+		require.Zero(w.model.t, at.Left, "%+v is not paid", at)
+	}
 	for _, l := range w.secured() {
 		require.True(w.model.t, l.Head().Retiring || !l.Halted(), "%s has not resumed", l.Genesis.Name)
 	}

@@ -33,6 +33,29 @@ type watch struct {
 // watches is in order of name, like a set, and has at most one entry for each member.
 var watches = app.NewCell[[]watch]("attendance")
 
+// A longerWindow is one that was open, since block FirstHeight, when a vote shortened the setting.
+type longerWindow struct{ FirstHeight, Blocks uint64 }
+
+// longerWindows has the last such window of each validator.
+var longerWindows = app.NewMap[string, longerWindow]("longer-window")
+
+// ChangeWindow lets the open windows keep their length across a change of the setting.
+func ChangeWindow(c *app.Context, before, after uint64) {
+	if c.Rules < 2 || after >= before {
+		return
+	}
+	for _, w := range watches.Get(c) {
+		longerWindows.Set(c, w.Validator, longerWindow{w.FirstHeight, w.length(c, before)})
+	}
+}
+
+func (w *watch) length(s app.State, window uint64) uint64 {
+	if longer, found := longerWindows.Get(s, w.Validator); found && longer.FirstHeight == w.FirstHeight {
+		return max(window, longer.Blocks)
+	}
+	return window
+}
+
 // Observe counts one block's record, and returns the windows that ended with it. It must see every
 // block, in order; a nil record, as in the first block, is ignored. No window begins before start.
 func Observe(c *app.Context, record *ledger.Attendance, window uint64, start chain.Time) (reports []chain.Downtime) {
@@ -42,7 +65,7 @@ func Observe(c *app.Context, record *ledger.Attendance, window uint64, start cha
 	before := watches.Get(c)
 	var after []watch
 	if record.Time >= start {
-		after, reports = advance(before, record, window)
+		after, reports = advance(c, before, record, window)
 	}
 	if !slices.Equal(before, after) {
 		watches.Set(c, after)
@@ -66,7 +89,7 @@ func WindowOf(v *app.View, validator string) Window {
 	return Window{}
 }
 
-func advance(open []watch, record *ledger.Attendance, window uint64) (kept []watch, reports []chain.Downtime) {
+func advance(s app.State, open []watch, record *ledger.Attendance, window uint64) (kept []watch, reports []chain.Downtime) {
 	members := record.Signers.Members()
 	for i := range members {
 		name, present := members[i].Name, record.Certificate.Has(i)
@@ -85,7 +108,7 @@ func advance(open []watch, record *ledger.Attendance, window uint64) (kept []wat
 		switch attended := w.count(record.Height, present); {
 		case attended*dutyDivisor >= window:
 			// It has done its duty, whatever the rest of the window holds.
-		case record.Height-w.FirstHeight+1 >= window:
+		case record.Height-w.FirstHeight+1 >= w.length(s, window):
 			reports = append(reports, chain.Downtime{
 				Validator: name, FirstProviderHeight: w.FirstProviderHeight, FirstTime: w.FirstTime,
 				Height: record.Height, ProviderHeight: record.ProviderHeight,

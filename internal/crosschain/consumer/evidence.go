@@ -14,8 +14,9 @@ import (
 const (
 	// evidencePerBlock keeps one block's outbox within one packet, which must end at a header.
 	evidencePerBlock = 16
-	// evidencePerOffender bounds what one key can put in the outbox while its stake is liable. The
-	// first piece already bans it, and any other can still go straight to the provider.
+	// evidencePerOffender bounds what one key can put in the outbox while its stake is liable. Past
+	// it, only evidence on a stake over a hundredth larger than any before is recorded, or an offender
+	// could use up the room with trifles. Any other can still go straight to the provider.
 	evidencePerOffender = 32
 )
 
@@ -25,6 +26,9 @@ var errBlockFull = errors.New("the block holds as much evidence as it may")
 // charged lists, for each offender, the Ps that the outbox has evidence on. One piece for each is
 // enough, because the penalty depends on nothing else.
 var charged = app.NewMap[string, []uint64]("charged")
+
+// gravest is the largest stake that the outbox has had evidence on, for each offender, to a hundredth.
+var gravest = app.NewMap[string, uint64]("gravest")
 
 // recordEvidence puts evidence in the outbox. It checks all that the provider will: an offender who
 // could get a flawed copy recorded first would thereby keep the sound one out.
@@ -44,7 +48,10 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 	offender := charge.Offender.Name
 	heights, _ := charged.Get(b, offender)
 	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < p.MaturedThrough })
-	if len(heights) >= evidencePerOffender || slices.Contains(heights, charge.ProviderHeight) {
+	stake := charge.Offender.Power
+	largest, _ := gravest.Get(b, offender)
+	graver := b.Rules >= 2 && stake > largest+largest/100
+	if len(heights) >= evidencePerOffender && !graver || slices.Contains(heights, charge.ProviderHeight) {
 		return fmt.Errorf("evidence against %s is %w", offender, ledger.ErrRedundant)
 	}
 	if p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock {
@@ -54,6 +61,9 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 		return err
 	}
 	charged.Set(b.Context, offender, append(heights, charge.ProviderHeight))
+	if graver {
+		gravest.Set(b.Context, offender, stake)
+	}
 	p.report(b.Context, chain.Report{DoubleSign: evidence})
 	return nil
 }

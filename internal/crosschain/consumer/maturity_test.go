@@ -1,12 +1,15 @@
 package consumer_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger"
+	"harbor/internal/ledger/ledgertest"
 )
 
 func TestPMaturesOnePeriodAfterItsSetFirstSigns(t *testing.T) {
@@ -53,4 +56,23 @@ func TestMaturityKeepsBoundedStateAndIsNeverEarly(t *testing.T) {
 	require.Equal(t, quill.Head().MaturedThrough, firstSigned.ProviderHeight)
 	require.GreaterOrEqual(t, n.Now.Since(firstSigned.Time), period)
 	require.LessOrEqual(t, n.Now.Since(firstSigned.Time), period+period/1024)
+}
+
+func TestAVoteThatShortensThePeriodShortensNoWaitUnderWay(t *testing.T) {
+	for name, oneLatePacket := range map[string]bool{"the wait has begun": false, "the exit comes with the vote": true} {
+		n, quill := start(t, 4)
+		quill.Cut = oneLatePacket
+		exit := n.Do("v1", undelegate("v1", 100))
+		n.Step()
+		n.Pass(provider.Motion{Settings: []provider.SettingChange{{Name: "maturity_period", Value: "3s"}}})
+		quill.Cut = false
+		n.RunUntil(2*chain.Minute, func() bool { return quill.Head().MaturedThrough >= exit })
+		first := slices.IndexFunc(quill.Blocks, func(b *ledgertest.Block) bool { return b.Header.ProviderHeight >= exit })
+		require.Equal(t, 60*chain.Second, n.Now.Since(quill.Blocks[first].Header.Time), name)
+
+		n.Run(5 * chain.Second)
+		exit = n.Do("v1", undelegate("v1", 100))
+		n.Run(4 * chain.Second)
+		require.Equal(t, exit, quill.Head().MaturedThrough, "later exits have the new period")
+	}
 }

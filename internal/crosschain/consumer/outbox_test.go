@@ -64,6 +64,24 @@ func TestOneKeyCannotFillTheOutbox(t *testing.T) {
 	require.NoError(t, quill.Try(quill.DoubleSign("v2", 1)))
 }
 
+func TestTriflesCannotKeepAGraverOffenceOutOfTheOutbox(t *testing.T) {
+	n, quill := start(t, 4)
+	n.Run(40 * chain.Second)
+	n.Do("alice", delegate("v1", 400))
+	n.Step()
+	graver := quill.DoubleSign("v1", quill.Head().Height)
+	quill.Cut = true
+	for height := range uint64(32) {
+		if quill.Offer(quill.DoubleSign("v1", height+1)); height%16 == 15 {
+			n.Step()
+		}
+	}
+	require.ErrorIs(t, quill.Try(quill.DoubleSign("v1", 35)), ledger.ErrRedundant)
+	quill.Offer(graver)
+	n.Step()
+	require.Equal(t, chain.Report{DoubleSign: graver.Evidence}, reports(t, quill)[32])
+}
+
 func TestOneBlocksReportsFitAPacketWithTheLargestSet(t *testing.T) {
 	n, quill := start(t, chain.MaxValidators, "max_validators", "256")
 	for i := range chain.MaxBlockDeliveries {

@@ -5,6 +5,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
 	"harbor/internal/ledger"
 	"harbor/light"
 )
@@ -51,6 +52,8 @@ func (p *progress) isFresh(header *chain.Header, now chain.Time) bool {
 // takeNews applies the part of an update that is not about the set.
 func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 	if update.Settings != nil {
+		p.keepPeriod(c, update.Height, update.Settings)
+		attendance.ChangeWindow(c, p.Settings.DowntimeWindow, update.Settings.DowntimeWindow)
 		p.Settings = *update.Settings
 	}
 	for _, notice := range update.Notices {

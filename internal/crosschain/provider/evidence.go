@@ -87,7 +87,7 @@ func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error 
 		return err
 	case report.FirstProviderHeight > report.ProviderHeight:
 		return fmt.Errorf("the downtime window of %s ends before it begins", offender.Name)
-	case report.FirstProviderHeight < offender.UnjailedAt || report.FirstTime < graceEnd(scene, q.settings):
+	case report.FirstProviderHeight < offender.UnjailedAt || report.FirstTime < scene.GraceEnd(q.c, q.settings):
 		return fmt.Errorf("%w: the window began before an unjailing or within launch_grace", ledger.ErrRedundant)
 	}
 	set, err := q.dutySet(scene, report.ProviderHeight)
@@ -107,8 +107,4 @@ func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error 
 	}
 	penalty.Impose(q.c, offender, proof, q.settings)
 	return nil
-}
-
-func graceEnd(r *ledgers.Record, settings *chain.Settings) chain.Time {
-	return r.Launched.Time.Add(settings.LaunchGrace)
 }

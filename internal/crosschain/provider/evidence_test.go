@@ -150,11 +150,11 @@ func TestAShuffledFloodFromFiveConsumersAcrossARestartEndsAsOneCopyOfEachDoes(t 
 	}
 }
 
-func TestHeavierEvidenceCountsUpToTheBlockOfTheSlashAndNotAfter(t *testing.T) {
+func TestSlightlyHeavierEvidenceCountsUpToTheBlockOfTheSlashAndNotAfter(t *testing.T) {
 	w := newWorld(t)
 	var evidence []*chain.Delivery
 	for range 3 {
-		w.Do("alice", delegate("v1", 1000))
+		w.Do("alice", delegate("v1", 100))
 		w.follow()
 		evidence = append(evidence, w.doubleSign("v1", "quill"))
 	}
@@ -163,7 +163,7 @@ func TestHeavierEvidenceCountsUpToTheBlockOfTheSlashAndNotAfter(t *testing.T) {
 	w.Provider.Offer(evidence[1])
 	w.Step()
 	require.ErrorIs(t, w.Provider.Try(evidence[2]), ledger.ErrRedundant)
-	require.EqualValues(t, 150, w.onlyPenalty("v1").Burned)
+	require.EqualValues(t, 60, w.onlyPenalty("v1").Burned)
 }
 
 func TestEvidenceCountsOnTheProviderItselfAndAtAConsumersFirstHeight(t *testing.T) {

@@ -23,7 +23,7 @@ type Wait struct {
 	Reason string `json:"reason"`
 	// WaitingFor names the consumers that have not matured through that block.
 	WaitingFor []string `json:"waiting_for"`
-	// Earliest is the end of the unbonding period.
+	// Earliest is the end of the unbonding period, if the provider makes a block every block_interval.
 	Earliest chain.Time `json:"earliest"`
 	// Latest is when it is paid even if those consumers never answer, provided that the provider
 	// keeps its pace and no new penalty or vote intervenes. It is null if only a vote can end the wait.
@@ -53,6 +53,7 @@ type forecast struct {
 	*gate
 	settings  *chain.Settings
 	deadlines ledgers.Deadlines
+	unbonding history.Unbonding
 	horizon   uint64
 	// queueBlocks and penaltyBlocks are how long the open payouts and slashes could take.
 	queueBlocks, penaltyBlocks uint64
@@ -62,7 +63,7 @@ func newForecast(v *app.View) *forecast {
 	settings := settingsOf(v)
 	return &forecast{
 		gate: newGate(v), settings: settings, deadlines: ledgers.DeadlinesUnder(v, settings), horizon: history.Horizon(v),
-		queueBlocks: stake.BlocksToPayAll(v), penaltyBlocks: penalty.BlocksToSettle(v),
+		unbonding: history.UnbondingUnder(v, settings), queueBlocks: stake.BlocksToPayAll(v), penaltyBlocks: penalty.BlocksToSettle(v),
 	}
 }
 
@@ -72,8 +73,11 @@ func (f *forecast) wait(height uint64) Wait {
 	free := now
 	if height > f.horizon {
 		block := history.At(f.v, height)
-		w.Earliest = block.UnbondingEnd(f.settings.UnbondingPeriod)
-		free.Time = max(free.Time, w.Earliest)
+		end, blocks := f.unbonding.End(height)
+		if w.Earliest = end; blocks > 0 {
+			w.Earliest = max(end, now.Time.Add(chain.Duration(blocks)*f.settings.BlockInterval))
+		}
+		free = free.Later(ledgers.Point{Time: end, Height: now.Height + blocks})
 		for _, r := range f.consumers {
 			if r.Inbox.MaturedThrough >= height {
 				continue

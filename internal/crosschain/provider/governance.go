@@ -7,6 +7,8 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
+	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/provider/validators"
 	"harbor/internal/crosschain/provider/votes"
@@ -226,6 +228,8 @@ func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
 	}
 	return func(n *news) {
 		ledgers.ChangePeriods(c, before, &after)
+		history.EndEra(c, before)
+		attendance.ChangeWindow(c, before.DowntimeWindow, after.DowntimeWindow)
 		settingsCell.Set(c, after)
 		c.Emit(chain.Event{Kind: EventSettings})
 		n.settings = &after

@@ -11,10 +11,10 @@
 //  6. The set is elected, and one update tells all consumers of everything that changed.
 //  7. The horizon rises, and withdrawals at or below it are paid.
 //
-// The horizon is the greatest height that is an unbonding period old, that every consumer has
-// matured through, and that is not above the height of a penalty being settled. Stake that left at
-// or below it is paid, evidence is in time at or above it, and history below it is dropped. Since
-// one number decides all three, no stake is ever both paid and liable.
+// The horizon is the greatest height that is an unbonding period old in time and in blocks, that every
+// consumer has matured through, and that is not above the height of a penalty being settled. Stake that
+// left at or below it is paid, evidence is in time at or above it, and history below it is dropped.
+// Since one number decides all three, no stake is ever both paid and liable.
 //
 // Each sub-package owns one part of the state: validators, stake, penalty, ledgers, votes and
 // history. This package checks who may do what, and joins them.
@@ -80,6 +80,9 @@ const (
 	EventBan       = penalty.EventBan
 	EventJail      = penalty.EventJail
 	EventSlash     = penalty.EventSlash
+	// EventGraver marks evidence that raises a slash, and EventRaise gives the rise SlashDelay blocks later.
+	EventGraver = penalty.EventGraver
+	EventRaise  = penalty.EventRaise
 )
 
 // The kinds of event about a ledger, whose name is their Subject, and about the network.

@@ -3,6 +3,7 @@ package provider
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -99,7 +100,8 @@ type Penalty struct {
 	// Amount is Fraction of Stake, rounded down. Until SlashHeight heavier evidence can raise both.
 	Fraction chain.Fraction `json:"fraction"`
 	Amount   uint64         `json:"amount"`
-	// BanHeight and SlashHeight are the provider blocks that took the first proof and fix the slash.
+	// BanHeight and SlashHeight are the provider blocks that took the first proof and fix the slash,
+	// or its latest raise.
 	BanHeight   uint64 `json:"ban_height"`
 	SlashHeight uint64 `json:"slash_height"`
 	// Burned is what has been collected. Once Settled, it is Amount unless some holder had too little left.
@@ -107,17 +109,43 @@ type Penalty struct {
 	Settled bool   `json:"settled"`
 	// Votes are the two that conflict. Downtime has none.
 	Votes []chain.Vote `json:"votes"`
+	// GraverStake is the least stake on which evidence after SlashHeight raises the penalty. It is left
+	// out once none can.
+	GraverStake uint64 `json:"graver_stake,omitempty"`
+	// RaisedFrom is the penalty as it stood before each raise, oldest first.
+	RaisedFrom []PenaltyStage `json:"raised_from,omitempty"`
+}
+
+// A PenaltyStage is a penalty as it stood when a graver offence was proven.
+type PenaltyStage struct {
+	LedgerID       chain.LedgerID `json:"ledger_id"`
+	Height         uint64         `json:"height"`
+	ProviderHeight uint64         `json:"provider_height"`
+	Stake          uint64         `json:"stake"`
+	Amount         uint64         `json:"amount"`
+	SlashHeight    uint64         `json:"slash_height"`
+	Burned         uint64         `json:"burned"`
+}
+
+// Stages returns RaisedFrom, and then the penalty as it stands.
+func (p *Penalty) Stages() []PenaltyStage {
+	return append(slices.Clone(p.RaisedFrom), PenaltyStage{p.LedgerID, p.Height, p.ProviderHeight, p.Stake, p.Amount, p.SlashHeight, p.Burned})
 }
 
 func describePenalty(v *app.View, r *penalty.Record) Penalty {
 	// A ledger that has run is never deleted.
 	scene, _ := ledgers.Get(v, r.Ledger)
-	return Penalty{
+	p := Penalty{
 		Number: r.Number, Validator: r.Validator, Offence: r.Offence, Ledger: scene.Name, LedgerID: r.Ledger,
 		Height: r.Height, ProviderHeight: r.ProviderHeight, Stake: r.Stake, Fraction: r.Collection.Fraction, Amount: r.Amount(),
-		BanHeight: r.SlashHeight - SlashDelay, SlashHeight: r.SlashHeight, Burned: r.Collection.Burned, Settled: r.Settled,
-		Votes: append([]chain.Vote{}, r.Votes...),
+		SlashHeight: r.SlashHeight, Burned: r.Collection.Burned, Settled: r.Settled,
+		Votes: append([]chain.Vote{}, r.Votes...), GraverStake: r.GraverStake(v, validators.Get(v, r.Validator)),
 	}
+	for _, s := range r.Earlier(v) {
+		p.RaisedFrom = append(p.RaisedFrom, PenaltyStage{s.Ledger, s.Height, s.ProviderHeight, s.Stake, p.Fraction.Of(s.Stake), s.SlashHeight, s.Burned})
+	}
+	p.BanHeight = p.Stages()[0].SlashHeight - SlashDelay
+	return p
 }
 
 const penaltiesPerPage = 200
@@ -159,13 +187,14 @@ type PenaltyList struct {
 
 // PenaltiesQuery lists the network's penalties.
 var PenaltiesQuery = app.NewQuery("penalties", func(v *app.View, request PenaltiesRequest) (PenaltyList, error) {
-	list := PenaltyList{Penalties: []Penalty{}}
+	list, stages := PenaltyList{Penalties: []Penalty{}}, 0
 	for r := range penalty.Newest(v, cmp.Or(request.From, math.MaxUint64)) {
-		if len(list.Penalties) == penaltiesPerPage {
+		if stages >= penaltiesPerPage {
 			list.Next = &PenaltiesRequest{From: r.Number}
 			break
 		}
-		list.Penalties = append(list.Penalties, describePenalty(v, &r))
+		p := describePenalty(v, &r)
+		list.Penalties, stages = append(list.Penalties, p), stages+1+len(p.RaisedFrom)
 	}
 	return list, nil
 })

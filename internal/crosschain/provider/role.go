@@ -34,7 +34,7 @@ func (*role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, erro
 
 func (r *role) Begin(b *ledger.Block) {
 	own, settings := ownRecord(b), settingsOf(b)
-	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, graceEnd(own, settings)) {
+	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, own.GraceEnd(b, settings)) {
 		// A report that is turned away, such as one about a banned last validator, changes nothing.
 		_ = r.newInquiry(b).downtime(own, &report)
 	}
@@ -85,7 +85,7 @@ func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
 		r.RecordGenesis(c, next, history.LogEnd(c), settings)
 	}
 
-	horizon := history.Advance(c, newGate(&c.View).limit(), settings.UnbondingPeriod)
+	horizon := history.Advance(c, newGate(&c.View).limit(), settings)
 	return next, stake.PayOut(c, horizon)
 }
 

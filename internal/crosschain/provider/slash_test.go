@@ -75,7 +75,7 @@ func TestTheSlashIsOnTheStakeThatTheConsumerHadAppliedAtTheOffence(t *testing.T)
 	require.Equal(t, provider.Penalty{
 		Number: 1, Validator: "v1", Offence: provider.OffenceDoubleSign, Ledger: "tessel", LedgerID: 2, Height: 3, ProviderHeight: 2,
 		Stake: 600, Fraction: 5 * chain.Percent, Amount: 30, BanHeight: 5, SlashHeight: 10, Burned: 30, Settled: true,
-		Votes: []chain.Vote{evidence.Evidence.First, evidence.Evidence.Second},
+		Votes: []chain.Vote{evidence.Evidence.First, evidence.Evidence.Second}, GraverStake: 661,
 	}, got)
 	require.EqualValues(t, 400, w.stake("v1").Withdrawals[0].Amount)
 	require.EqualValues(t, 900, w.bonded("bob", "v1"))

@@ -28,6 +28,8 @@ func consumers(names ...string) option { return func(c *ledgertest.Config) { c.C
 
 func stakes(each ...uint64) option { return func(c *ledgertest.Config) { c.Stakes = each } }
 
+func oldRules(c *ledgertest.Config) { c.Rules = chain.FirstRules }
+
 func setting(name, value string) option {
 	return func(c *ledgertest.Config) {
 		if err := c.Settings.Set(name, value); err != nil {

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -224,11 +223,7 @@ func TestEachCheckerCatchesADoctoredRecord(t *testing.T) {
 			r.take(t)
 			r.certified = f.invariant != Quorum
 			f.doctor(t, r, r.ledgers[chain.ProviderName], r.ledgers["quill"])
-			_, err := r.audit()
-			violation, found := errors.AsType[*Violation](err)
-			require.True(t, found, "the audit said: %v", err)
-			require.Equal(t, f.invariant, violation.Invariant, violation.Detail)
-			require.Contains(t, violation.Detail, f.says)
+			r.requireViolation(t, f.invariant, f.says)
 		})
 		caught[f.invariant]++
 	}
@@ -246,7 +241,10 @@ func TestRandomHistoriesRaiseNoFalseAlarm(t *testing.T) {
 		settings.DoubleSignSlash = rapid.SampledFrom([]chain.Fraction{5 * chain.Percent, 70 * chain.Percent, chain.Whole}).Draw(t, "slash")
 		settings.DowntimeSlash = rapid.SampledFrom([]chain.Fraction{100, 40 * chain.Percent}).Draw(t, "downtime slash")
 		settings.DowntimeOutcome = rapid.SampledFrom([]string{chain.OutcomeBan, chain.OutcomeJail}).Draw(t, "outcome")
-		r := found(t, ledgertest.Config{Settings: settings, Stakes: ledgertest.Equal(6, 10_000), Consumers: []string{"quill", "tessel"}})
+		r := found(t, ledgertest.Config{
+			Settings: settings, Stakes: ledgertest.Equal(6, rapid.SampledFrom([]uint64{300, 10_000}).Draw(t, "stake")),
+			Consumers: []string{"quill", "tessel"}, Rules: rapid.Uint32Range(chain.FirstRules, chain.NewestRules).Draw(t, "rules"),
+		})
 		for range 30 {
 			disturb(t, r.net)
 			r.net.Step()
@@ -276,6 +274,19 @@ func disturb(t *rapid.T, n *ledgertest.Network) {
 		l.Absent = []string{name}
 	case 3, 4:
 		n.Provider.Send(name, provider.Unjail.With(provider.ValidatorName{Validator: name}))
+	case 7:
+		l.MoveTo = chain.NewestRules
+	case 8, 9:
+		// Evidence against one that is punished already, from any time at which it had a seat.
+		penalties := ledgertest.Ask(n.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties
+		for _, b := range l.Blocks {
+			if len(penalties) == 0 {
+				break
+			}
+			if _, seated := b.Signers.ByName(penalties[0].Validator); seated {
+				n.Provider.Offer(l.DoubleSign(penalties[0].Validator, b.Header.Height))
+			}
+		}
 	case 5, 6:
 		if len(l.Blocks) > 0 {
 			b := l.Blocks[len(l.Blocks)-1-rapid.IntRange(0, min(len(l.Blocks)-1, 6)).Draw(t, "age")]

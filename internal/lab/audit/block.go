@@ -18,6 +18,8 @@ type block struct {
 	attendance  *chain.Certificate
 	deliveries  []chain.Delivery
 	txs         []*chain.Tx
+	// moves counts its marks of a move to newer rules, and rules is the version that it ran under.
+	moves, rules uint32
 	// results has one for each transaction, and last the block's own.
 	results []chain.Result
 }
@@ -53,6 +55,7 @@ func decodeBlock(message *harborv1.EncodedBlock) (*block, error) {
 		return nil, errors.New("the results are not the ones that the header names")
 	}
 	b.attendance, b.deliveries = body.Attendance, body.Relayed()
+	b.moves = uint32(len(body.Deliveries) - len(b.deliveries))
 	b.txs, b.results = make([]*chain.Tx, len(body.Txs)), make([]chain.Result, len(message.Results))
 	for i, encoded := range message.Results {
 		if err := codec.DecodeInto(encoded, &b.results[i]); err != nil {

@@ -51,7 +51,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	if elected, err := elect(stake, listed, settings.MaxValidators); err != nil || elected.Hash() != listed.Hash() {
 		return nil, nil, &Violation{Stake, r.genesis.Name, 0, "the genesis's set is not the top of the first state's stake"}
 	}
-	t := &timeline{[]moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings}}, map[chain.LedgerID]*consumer{}}
+	t := &timeline{moments: []moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings}}, consumers: map[chain.LedgerID]*consumer{}}
 	for _, l := range launches {
 		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}}
 	}
@@ -60,13 +60,13 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	brought := &inbox{counter{invariant: Quorum}, t, stake, map[charge][]*proof{}, map[chain.LedgerID]bool{}}
 	slashes := &penalties{
 		counter: counter{invariant: OnePenalty}, inbox: brought, claims: claims,
-		answered: map[charge]uint64{}, chargedAt: map[chain.Address]uint64{},
+		answered: map[charge]*penalty{}, charged: map[chain.Address]lastCharges{},
 	}
 	checkers, money := commonCheckers(r, t)
 	return append(checkers,
 		present, brought, &innocence{counter{invariant: Innocence}, brought, present, claims},
 		&staking{counter{invariant: Stake}, stake, votes}, slashes, &election{counter{invariant: Stake}, stake, votes, t},
-		&release{counter{invariant: Release}, stake, t, votes, slashes},
+		&release{counter{invariant: Release}, stake, t, votes, slashes, []chain.Duration{0}},
 		&pool{counter{invariant: Supply}, stake, money, provider.StakePool, r.late},
 	), t, nil
 }
@@ -91,6 +91,7 @@ func consumerCheckers(r *record, t *timeline) ([]checker, error) {
 // inspect runs a ledger's blocks past its checkers, and returns the first violation.
 func inspect(r *record, checkers []checker) ([]Count, error) {
 	var height uint64
+	rules := max(r.genesis.Rules, chain.FirstRules)
 	violation := func(c checker, err error) error {
 		return &Violation{c.counted().Invariant, r.genesis.Name, height, err.Error()}
 	}
@@ -100,7 +101,8 @@ func inspect(r *record, checkers []checker) ([]Count, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("the audit could not read block %d of %s: %w", height+1, r.genesis.Name, err)
 		}
-		height++
+		height, rules = height+1, rules+b.moves
+		b.rules = rules
 		for _, c := range checkers {
 			if err := c.check(b); err != nil {
 				return nil, violation(c, err)

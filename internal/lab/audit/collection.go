@@ -18,8 +18,26 @@ const slowestCollection = 50
 
 // floorOf returns floor(fraction × amount).
 func floorOf(fraction chain.Fraction, amount uint64) uint64 {
-	product := new(big.Int).Mul(new(big.Int).SetUint64(amount), big.NewInt(int64(fraction)))
-	return product.Quo(product, big.NewInt(1_000_000)).Uint64()
+	return scaled(amount, uint64(fraction), 1_000_000)
+}
+
+// scaled returns floor(amount × numerator ÷ denominator).
+func scaled(amount, numerator, denominator uint64) uint64 {
+	product := new(big.Int).Mul(new(big.Int).SetUint64(amount), new(big.Int).SetUint64(numerator))
+	return product.Quo(product, new(big.Int).SetUint64(denominator)).Uint64()
+}
+
+// lastCharges says when a holder last paid, toward which penalty, and when last toward any other.
+type lastCharges struct {
+	toward       *penalty
+	last, before uint64
+}
+
+func (l lastCharges) apartFrom(o *penalty) (height uint64) {
+	if l.toward == o {
+		return l.before
+	}
+	return l.last
 }
 
 // A collection is what each holder owes for one slash.
@@ -46,21 +64,48 @@ type move struct {
 }
 
 // newCollection gives each holder, in order of address, the rise in the slash of the running total.
-func newCollection(offender *validator, providerHeight uint64, fraction chain.Fraction, chargedAt map[chain.Address]uint64) *collection {
+// What it has paid toward the penalty already counts, and what is left of the slash is spread in
+// proportion over what the holders then lack.
+func (p *penalties) newCollection(o *penalty, providerHeight uint64) *collection {
+	offender := p.inbox.book.validators[o.validator]
 	held := offender.after(providerHeight)
 	c := &collection{
 		offender: offender.Name, providerHeight: providerHeight, owed: map[chain.Address]share{}, moves: map[move]bool{},
 		blocksAllowed: uint64(len(held) / slowestCollection),
 	}
-	var running, slashed uint64
-	for _, holder := range slices.SortedFunc(maps.Keys(held), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }) {
+	holders := slices.SortedFunc(maps.Keys(held), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+	lacks := make([]uint64, len(holders))
+	var running, slashed, lacking uint64
+	for i, holder := range holders {
 		running += held[holder]
-		if rise := floorOf(fraction, running) - slashed; rise > 0 {
-			slashed += rise
-			c.owed[holder], c.firm = share{amount: rise}, c.firm+1
-			if chargedAt[holder] > providerHeight {
-				c.excuse(holder)
-			}
+		whole := floorOf(o.fraction, running) - slashed
+		lacks[i] = whole - min(whole, o.paid[holder])
+		slashed, lacking = slashed+whole, lacking+lacks[i]
+	}
+	left := slashed
+	for _, amount := range o.paid {
+		left -= amount
+	}
+	var passed, spread uint64
+	for i, holder := range holders {
+		if lacks[i] == 0 {
+			continue
+		}
+		passed += lacks[i]
+		rise := scaled(left, passed, lacking) - spread
+		spread += rise
+		// Under version 1 the provider kept no payments. It may credit one that had too little left in full.
+		unsure := o.oldRules && o.raises > 0 && o.othersTook
+		if unsure {
+			rise = lacks[i]
+		}
+		if rise == 0 {
+			continue
+		}
+		c.owed[holder], c.firm = share{amount: rise}, c.firm+1
+		if unsure || p.charged[holder].apartFrom(o) > providerHeight {
+			c.excuse(holder)
+			o.othersTook = o.othersTook || o.raises == 0
 		}
 	}
 	for _, change := range offender.journal {
@@ -105,17 +150,19 @@ func (p *penalties) collect(b *block, event chain.Event) error {
 	if i < 0 {
 		return fmt.Errorf("%v is charged %d for %s, and owes nothing", holder, event.Amount, event.Subject)
 	}
-	c := p.open[i].collection
+	toward, c := p.open[i], p.open[i].collection
 	if s := c.owed[holder]; event.Amount > s.amount || event.Amount < s.amount && !s.mayFallShort {
 		return fmt.Errorf("%v is charged %d for %s, and its share is %d", holder, event.Amount, event.Subject, s.amount)
 	}
 	for _, o := range p.open {
 		if o.collection != nil {
 			o.excuse(holder)
+			o.othersTook = o.othersTook || o != toward && o.raises == 0
 		}
 	}
 	delete(c.owed, holder)
-	p.chargedAt[holder], p.paying = b.Height, payment{c, holder, event.Amount}
+	toward.paid[holder] += event.Amount
+	p.charged[holder], p.paying = lastCharges{toward, b.Height, p.charged[holder].apartFrom(toward)}, payment{c, holder, event.Amount}
 	p.checked++
 	return nil
 }

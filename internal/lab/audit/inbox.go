@@ -74,7 +74,8 @@ func (in *inbox) weigh(b *block, ledger chain.LedgerID, report *chain.Report) {
 		in.offer(b, in.timeline.doubleSign(b.Network, report.DoubleSign), report.DoubleSign.Anchor, binding)
 	case report.DoubleSign == nil && downtime != nil:
 		from.downtimes = append(from.downtimes, *downtime)
-		graceEnd := in.timeline.moments[from.launched].time.Add(in.timeline.newest().settings.LaunchGrace)
+		grace := in.timeline.longest(from.launched+1, b.Height-1, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
+		graceEnd := in.timeline.moments[from.launched].time.Add(grace)
 		if v := in.book.validators[downtime.Validator]; v != nil && downtime.FirstProviderHeight >= v.unjailedAt && downtime.FirstTime >= graceEnd {
 			in.offer(b, in.timeline.downtime(ledger, downtime), nil, binding)
 		}

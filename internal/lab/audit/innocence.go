@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
@@ -24,7 +25,10 @@ func (n *innocence) check(b *block) error {
 			continue
 		}
 		// The provider judges its own attendance without a report, in the block after the window.
-		if claim.BanHeight <= b.Height && b.Height <= claim.SlashHeight && b.Height > 1 {
+		isOpen := func(s provider.PenaltyStage) bool {
+			return s.SlashHeight-slashDelay <= b.Height && b.Height <= s.SlashHeight
+		}
+		if b.Height > 1 && slices.ContainsFunc(claim.Stages(), isOpen) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
 			if n.attendance.confirm(&report) == nil {
 				n.inbox.offer(b, timeline.downtime(chain.ProviderID, &report), nil, false)

@@ -52,6 +52,8 @@ type maturity struct {
 	counter
 	provider     *timeline
 	acknowledged uint64
+	// oldRulesRead is the newest provider block whose packet it applied under version 1 of the rules.
+	oldRulesRead uint64
 	// firsts lists the first block that each P signed, from the oldest that is not acknowledged.
 	firsts []first
 }
@@ -66,6 +68,9 @@ func newMaturity(genesis *chain.Genesis, provider *timeline) *maturity {
 }
 
 func (m *maturity) check(b *block) error {
+	if packets := b.packets(); b.rules < 2 && len(packets) > 0 {
+		m.oldRulesRead = packets[len(packets)-1].Header.Height
+	}
 	if len(m.firsts) == 0 || m.firsts[len(m.firsts)-1].providerHeight < b.ProviderHeight {
 		m.firsts = append(m.firsts, first{b.ProviderHeight, b.Height, b.Time})
 	}
@@ -82,7 +87,9 @@ func (m *maturity) check(b *block) error {
 	}
 	// The settings are those of the newest packet that the consumer has applied, which is no older than its next P.
 	since, settings := m.firsts[0], m.provider.moments[b.NextProviderHeight].settings
-	if b.Time.Since(since.time) < settings.MaturityPeriod || b.Height-since.height < min(blocksIn(settings.MaturityPeriod, settings), maturityBlocks) {
+	// A vote that shortens the period does not apply to the stake that had left before it.
+	period := m.provider.longest(max(b.MaturedThrough, m.oldRulesRead+1), b.NextProviderHeight, func(s *chain.Settings) chain.Duration { return s.MaturityPeriod })
+	if b.Time.Since(since.time) < period || b.Height-since.height < min(blocksIn(period, settings), maturityBlocks) {
 		return fmt.Errorf("it acknowledges provider block %d only %v and %d blocks after that stake first signed",
 			b.MaturedThrough, b.Time.Since(since.time), b.Height-since.height)
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,34 +14,51 @@ import (
 const slashDelay = 5
 
 // penalties checks that each proven offence gets one ban at once and one slash five blocks later,
-// on the heaviest proof by then, and that nothing else is ever slashed.
+// on the heaviest proof by then; that a later proof on a stake over a tenth larger raises that slash in
+// the same way; and that nothing else is ever slashed.
 type penalties struct {
 	counter
 	inbox  *inbox
 	claims []provider.Penalty
-	// answered holds the height of the ban for each offence that has had one.
-	answered map[charge]uint64
-	// open are the penalties that are not yet wholly collected, oldest first.
-	open []*penalty
-	// chargedAt is the last height at which each holder paid for any slash.
-	chargedAt map[chain.Address]uint64
+	// answered holds the penalty of each offence that has had one.
+	answered map[charge]*penalty
+	// open are the penalties that are not yet wholly collected, in the order in which they were last opened.
+	open    []*penalty
+	begun   int
+	charged map[chain.Address]lastCharges
 	// paying is the holder's share whose places the next events name.
 	paying payment
 }
 
 type penalty struct {
 	charge
-	banned   uint64
-	fraction chain.Fraction
-	// collection is nil until the slash is fixed.
+	// opened is the height of the ban, or of the graver proof behind the last of its raises.
+	banned, opened uint64
+	number, raises int
+	fraction       chain.Fraction
+	// stake is what the slash was last fixed on, and paid what each holder has paid toward it.
+	stake uint64
+	paid  map[chain.Address]uint64
+	// oldRules means that it was first fixed under version 1, when the provider kept no payments.
+	// othersTook means that another slash may have left some holder too little for its first share.
+	oldRules, othersTook bool
+	// collection is nil until the slash or its raise is fixed.
 	*collection
+}
+
+// isRaisedBy reports whether a proof in a block is a graver offence than the slash was fixed on.
+func (o *penalty) isRaisedBy(f *proof, b *block, horizon uint64) bool {
+	if b.rules < 2 || o.collection == nil || o.oldRules && o.raises == 0 && len(o.paid) > 0 && o.providerHeight < horizon {
+		return false
+	}
+	return f.stake > o.stake && f.stake-o.stake > o.stake/10
 }
 
 func (p *penalties) check(b *block) error {
 	book := p.inbox.book
-	for c, height := range p.answered {
+	for c, o := range p.answered {
 		// A new outage after an unjailing is a new offence.
-		if c.offence == provider.OffenceDowntime && book.validators[c.validator].unjailedAt > height {
+		if c.offence == provider.OffenceDowntime && book.validators[c.validator].unjailedAt > o.banned {
 			delete(p.answered, c)
 			delete(p.inbox.proofs, c)
 		}
@@ -50,7 +68,9 @@ func (p *penalties) check(b *block) error {
 		switch event.Kind {
 		case provider.OffenceDoubleSign, provider.OffenceDowntime:
 			err = p.begin(b, charge{event.Subject, event.Kind})
-		case provider.EventSlash:
+		case provider.EventGraver:
+			err = p.reopen(b, event.Subject)
+		case provider.EventSlash, provider.EventRaise:
 			err = p.fix(b, event)
 		case provider.EventCharge:
 			err = p.collect(b, event)
@@ -61,6 +81,10 @@ func (p *penalties) check(b *block) error {
 			return err
 		}
 	}
+	// Slashes that are fixed in one block are collected in the order of their first proofs.
+	slices.SortFunc(p.open, func(a, b *penalty) int {
+		return cmp.Or(cmp.Compare(a.opened, b.opened), cmp.Compare(a.number, b.number))
+	})
 	if err := p.paying.checkWhole(); err != nil {
 		return err
 	}
@@ -69,7 +93,7 @@ func (p *penalties) check(b *block) error {
 
 func (p *penalties) begin(b *block, c charge) error {
 	if earlier, answered := p.answered[c]; answered {
-		return fmt.Errorf("%s gets a second penalty for %s, after that of height %d", c.validator, c.offence, earlier)
+		return fmt.Errorf("%s gets a second penalty for %s, after that of height %d", c.validator, c.offence, earlier.banned)
 	}
 	if v := p.inbox.book.validators[c.validator]; !v.banned && (c.offence == provider.OffenceDoubleSign || !v.jailed) {
 		return fmt.Errorf("%s is found guilty of %s and not banned", c.validator, c.offence)
@@ -80,8 +104,39 @@ func (p *penalties) begin(b *block, c charge) error {
 	if c.offence == provider.OffenceDowntime {
 		fraction = settings.DowntimeSlash
 	}
-	p.answered[c] = b.Height
-	p.open = append(p.open, &penalty{charge: c, banned: b.Height, fraction: fraction})
+	p.begun++
+	p.answered[c] = &penalty{charge: c, number: p.begun, banned: b.Height, opened: b.Height, fraction: fraction, paid: map[chain.Address]uint64{}}
+	p.open = append(p.open, p.answered[c])
+	return nil
+}
+
+// stagesOf returns what the provider's own record says of a penalty, first and after each raise.
+func (p *penalties) stagesOf(o *penalty) []provider.PenaltyStage {
+	for _, claim := range p.claims {
+		if claim.Validator == o.validator && claim.Offence == o.offence && claim.BanHeight == o.banned {
+			return claim.Stages()
+		}
+	}
+	return nil
+}
+
+// reopen checks that a graver offence is proven. What was still owed for the lesser one is owed no more.
+func (p *penalties) reopen(b *block, validator string) error {
+	var o *penalty
+	for _, offence := range []string{provider.OffenceDoubleSign, provider.OffenceDowntime} {
+		one := p.answered[charge{validator, offence}]
+		if one == nil || !slices.ContainsFunc(p.inbox.proofs[one.charge], func(f *proof) bool { return one.isRaisedBy(f, b, p.inbox.book.horizon) }) {
+			continue
+		}
+		if stages := p.stagesOf(one); one.raises+1 < len(stages) && stages[one.raises+1].SlashHeight == b.Height+slashDelay {
+			o = one
+		}
+	}
+	if o == nil {
+		return fmt.Errorf("the penalty of %s is raised, with no proof on a stake over a tenth larger", validator)
+	}
+	o.opened, o.raises, o.collection = b.Height, o.raises+1, nil
+	p.open = append(slices.DeleteFunc(p.open, func(other *penalty) bool { return other == o }), o)
 	return nil
 }
 
@@ -89,19 +144,18 @@ func (p *penalties) begin(b *block, c charge) error {
 // its own record says which it chose.
 func (p *penalties) fix(b *block, event chain.Event) error {
 	i := slices.IndexFunc(p.open, func(o *penalty) bool {
-		return o.validator == event.Subject && o.collection == nil && o.banned+slashDelay == b.Height
+		return o.validator == event.Subject && o.collection == nil && o.opened+slashDelay == b.Height &&
+			(o.raises > 0) == (event.Kind == provider.EventRaise)
 	})
 	if i < 0 {
 		return fmt.Errorf("%s is slashed, with no ban %d blocks before that still lacked its slash", event.Subject, slashDelay)
 	}
 	due := p.open[i]
-	j := slices.IndexFunc(p.claims, func(c provider.Penalty) bool {
-		return c.Validator == due.validator && c.Offence == due.offence && c.BanHeight == due.banned
-	})
-	if j < 0 {
+	stages := p.stagesOf(due)
+	if len(stages) <= due.raises {
 		return fmt.Errorf("the provider keeps no record of the penalty of %s", due.validator)
 	}
-	claim, proofs := &p.claims[j], p.inbox.proofs[due.charge]
+	claim, proofs := &stages[due.raises], p.inbox.proofs[due.charge]
 	k := slices.IndexFunc(proofs, func(f *proof) bool {
 		return f.ledger == claim.LedgerID && f.height == claim.Height && f.providerHeight == claim.ProviderHeight && f.stake == claim.Stake
 	})
@@ -109,15 +163,17 @@ func (p *penalties) fix(b *block, event chain.Event) error {
 		return fmt.Errorf("%s is charged on a stake of %d after provider block %d, which no evidence proves", due.validator, claim.Stake, claim.ProviderHeight)
 	}
 	for _, other := range proofs {
-		if other.binding && other.offered >= due.banned && other.outweighs(proofs[k]) {
+		if other.binding && other.offered >= due.opened && other.outweighs(proofs[k]) {
 			return fmt.Errorf("%s is charged on a stake of %d after provider block %d, though %d after %d was proven in time",
 				due.validator, claim.Stake, claim.ProviderHeight, other.stake, other.providerHeight)
 		}
 	}
-	if exact := floorOf(due.fraction, claim.Stake); event.Amount != exact || claim.Amount != exact {
-		return fmt.Errorf("%s is slashed %d, recorded as %d, where %v of %d is %d", due.validator, event.Amount, claim.Amount, due.fraction, claim.Stake, exact)
+	slashed := floorOf(due.fraction, due.stake) + event.Amount
+	if exact := floorOf(due.fraction, claim.Stake); slashed != exact || claim.Amount != exact {
+		return fmt.Errorf("%s is slashed %d, recorded as %d, where %v of %d is %d", due.validator, slashed, claim.Amount, due.fraction, claim.Stake, exact)
 	}
-	due.collection = newCollection(p.inbox.book.validators[due.validator], claim.ProviderHeight, due.fraction, p.chargedAt)
+	due.stake, due.oldRules = claim.Stake, due.oldRules || b.rules < 2
+	due.collection = p.newCollection(due, claim.ProviderHeight)
 	due.deadline = b.Height + slashDelay
 	for _, o := range p.open {
 		if o.collection != nil {
@@ -130,8 +186,8 @@ func (p *penalties) fix(b *block, event chain.Event) error {
 func (p *penalties) checkDeadlines(b *block) error {
 	for _, o := range p.open {
 		switch {
-		case o.collection == nil && b.Height >= o.banned+slashDelay:
-			return fmt.Errorf("%s was banned at height %d and is not slashed", o.validator, o.banned)
+		case o.collection == nil && b.Height >= o.opened+slashDelay:
+			return fmt.Errorf("%s was found guilty at height %d and is not slashed", o.validator, o.opened)
 		case o.collection != nil && o.firm > 0 && b.Height >= o.deadline:
 			return fmt.Errorf("%d holders have still not paid their share of the slash of %s", o.firm, o.validator)
 		}
@@ -140,10 +196,12 @@ func (p *penalties) checkDeadlines(b *block) error {
 		return o.collection != nil && o.firm == 0 && b.MaturedThrough > o.providerHeight
 	})
 	for c, proofs := range p.inbox.proofs {
-		if height, answered := p.answered[c]; answered && b.Height >= height+slashDelay {
-			delete(p.inbox.proofs, c)
+		if o := p.answered[c]; o != nil && o.collection != nil {
+			if err := p.checkNoGraver(b, o); err != nil {
+				return err
+			}
 			continue
-		} else if answered || c.offence == provider.OffenceDowntime && p.inbox.book.validators[c.validator].banned {
+		} else if o != nil || c.offence == provider.OffenceDowntime && p.inbox.book.validators[c.validator].banned {
 			continue
 		}
 		for _, f := range proofs {
@@ -151,6 +209,22 @@ func (p *penalties) checkDeadlines(b *block) error {
 				return fmt.Errorf("block %d proved %s of %s, and it goes unpunished", f.offered, c.offence, c.validator)
 			}
 		}
+	}
+	return nil
+}
+
+// checkNoGraver demands that no proof which had to raise a fixed slash is left, and keeps only those
+// that still may.
+func (p *penalties) checkNoGraver(b *block, o *penalty) error {
+	horizon := p.inbox.book.horizon
+	graver := slices.DeleteFunc(p.inbox.proofs[o.charge], func(f *proof) bool {
+		return f.providerHeight < horizon || f.stake <= o.stake || f.binding && !o.isRaisedBy(f, b, horizon)
+	})
+	if i := slices.IndexFunc(graver, func(f *proof) bool { return f.binding }); i >= 0 {
+		return fmt.Errorf("block %d proved %s of %s on a stake of %d, and its slash stays on %d", graver[i].offered, o.offence, o.validator, graver[i].stake, o.stake)
+	}
+	if p.inbox.proofs[o.charge] = graver; len(graver) == 0 {
+		delete(p.inbox.proofs, o.charge)
 	}
 	return nil
 }

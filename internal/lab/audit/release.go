@@ -7,18 +7,24 @@ import (
 	"harbor/internal/crosschain/provider"
 )
 
-// release checks that the horizon passes only heights that are an unbonding period old, that every
-// consumer has acknowledged and that no open penalty needs; that only stake which left at or below it
-// is paid; and that no consumer stops counting before its time.
+// release checks that the horizon passes only heights that are an unbonding period old in time and in
+// blocks, that every consumer has acknowledged and that no open penalty needs; that only stake which
+// left at or below it is paid; and that no consumer stops counting before its time.
 type release struct {
 	counter
 	book      *book
 	timeline  *timeline
 	assembly  *assembly
 	penalties *penalties
+	// ran is the sum of block_interval over the blocks up to each height.
+	ran []chain.Duration
 }
 
 func (r *release) check(b *block) error {
+	r.ran = append(r.ran, r.ran[b.Height-1]+r.timeline.moments[b.Height-1].settings.BlockInterval)
+	if b.rules >= 2 && *r.timeline.newest().settings != *r.timeline.moments[b.Height-1].settings {
+		r.timeline.changes = append(r.timeline.changes, b.Height)
+	}
 	if err := r.checkRetirements(b); err != nil {
 		return err
 	}
@@ -50,6 +56,12 @@ func (r *release) checkHorizon(b *block) error {
 		return fmt.Errorf("that block is only %v old", b.Time.Since(at.time))
 	case horizon > r.penalties.lowestOpen():
 		return fmt.Errorf("a penalty on the stake of block %d is not settled", r.penalties.lowestOpen())
+	}
+	for height := r.book.horizon + 1; b.rules >= 2 && height <= horizon; height++ {
+		period := r.timeline.longest(height, b.Height, func(s *chain.Settings) chain.Duration { return s.UnbondingPeriod })
+		if age := min(b.Time.Since(r.timeline.moments[height].time), r.ran[b.Height]-r.ran[height]); age < period {
+			return fmt.Errorf("block %d has had only %v of its %v, in time and in blocks", height, age, period)
+		}
 	}
 	for _, c := range r.timeline.consumers {
 		if c.isSecured(b.Height) && c.acknowledged < horizon {

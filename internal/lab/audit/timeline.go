@@ -21,6 +21,8 @@ type timeline struct {
 	// moments has one for each height from 0, the genesis.
 	moments   []moment
 	consumers map[chain.LedgerID]*consumer
+	// changes are the heights at which the settings changed under version 2 of the rules or later.
+	changes []uint64
 }
 
 // A consumer is a ledger as the provider's blocks show it.
@@ -56,6 +58,16 @@ func (t *timeline) certified(c *chain.CertifiedHeader) (*chain.Set, error) {
 		return nil, fmt.Errorf("the header's signers are not the stake after provider block %d", c.Header.ProviderHeight)
 	}
 	return m.set, checkCommit(c.Header.Domain, m.set, &c.Certificate, c.Header.Height, c.Header.Hash())
+}
+
+// longest returns the longest that a period has been, from before one provider block to after another.
+func (t *timeline) longest(first, last uint64, of func(*chain.Settings) chain.Duration) (period chain.Duration) {
+	for _, change := range t.changes {
+		if first <= change && change <= last {
+			period = max(period, of(t.moments[change-1].settings))
+		}
+	}
+	return max(period, of(t.moments[last].settings))
 }
 
 // blocksIn returns a period's worth of blocks.

@@ -33,6 +33,7 @@ const (
 	snapshotDangler = "snapshot dangler"
 	garbler         = "garbage sender"
 	mute            = "mute"
+	confessor       = "confessor"
 	lateLeader      = "late leader"
 	repeater        = "repeater"
 )
@@ -49,6 +50,7 @@ var allAdversaries = []adversary{
 	{snapshotDangler, false, dangleSnapshot},
 	{garbler, false, garble},
 	{mute, false, keepSilent},
+	{confessor, false, confess},
 	{lateLeader, false, leadLate},
 	{repeater, false, repeatSaved},
 }

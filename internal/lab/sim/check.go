@@ -37,11 +37,23 @@ func newCheckers(w *world) []checker {
 		{promiseOneBlock, checkCertified},
 		{promiseOnce, checkOnce},
 		{promiseTime, w.checkTime},
+		// These take the model of stake through a provider block, so their order matters.
+		{promisePenalty, onProvider((&evidenceCheck{world: w, read: make([]uint64, len(w.ledgers))}).check)},
+		{promiseSupply, onProvider(w.checkTransactions)},
+		{promisePenalty, onProvider(func(b *block) error { return w.stake.Settle(b.events) })},
+		{promiseRelease, (&releaseCheck{world: w, acknowledged: make([]uint64, len(w.ledgers))}).check},
 		{promiseUpdates, (&updateCheck{world: w, read: make([]uint64, len(w.ledgers))}).check},
 		{promiseLease, w.checkLease},
-		{promiseRelease, (&releaseCheck{world: w, acknowledged: make([]uint64, len(w.ledgers))}).check},
-		{promisePenalty, (&penaltyCheck{world: w, read: make([]uint64, len(w.ledgers))}).check},
 		{promiseSupply, w.checkSupply},
+	}
+}
+
+func onProvider(check func(*block) error) func(*block) error {
+	return func(b *block) error {
+		if !b.ledger.isProvider() {
+			return nil
+		}
+		return check(b)
 	}
 }
 
@@ -87,12 +99,12 @@ func (b *block) sum(kind string) (amount uint64) {
 }
 
 func (w *world) checkSupply(b *block) error {
-	if slashed := b.sum(provider.EventSlash); b.balances != b.supply || b.supply+slashed != b.parent().supply {
+	if slashed := b.sum(provider.EventCharge); b.balances != b.supply || b.supply+slashed != b.parent().supply {
 		return fmt.Errorf("the supply went from %d to %d with %d slashed, and the balances add up to %d",
 			b.parent().supply, b.supply, slashed, b.balances)
 	}
-	if b.ledger.isProvider() && b.staked != w.stake.held() {
-		return fmt.Errorf("the pool holds %d, but %d is bonded or unbonding", b.staked, w.stake.held())
+	if b.ledger.isProvider() && b.staked != w.stake.Held() {
+		return fmt.Errorf("the pool holds %d, but %d is bonded or unbonding", b.staked, w.stake.Held())
 	}
 	return nil
 }

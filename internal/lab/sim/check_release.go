@@ -20,36 +20,11 @@ func (r *releaseCheck) check(b *block) error {
 		taken := &r.acknowledged[packet.Header.Ledger]
 		*taken = max(*taken, packet.Header.MaturedThrough)
 	}
-	for _, paid := range r.stake.paid {
-		r.reach("payout")
-		if paid.of == nil || paid.of.amount != paid.Amount {
-			return fmt.Errorf("it paid %d from %s, and the holder's oldest withdrawal was %+v", paid.Amount, paid.Subject, paid.of)
-		}
-		if err := r.checkFree(b, paid.of.height); err != nil {
-			return fmt.Errorf("it paid stake that left in block %d: %w", paid.of.height, err)
-		}
-	}
-	if horizon := b.Header.MaturedThrough; horizon > 0 {
-		if err := r.checkFree(b, horizon); err != nil {
-			return fmt.Errorf("its horizon is %d: %w", horizon, err)
-		}
-		if len(r.stake.exits) > 0 && r.stake.exits[0].height <= horizon {
-			return fmt.Errorf("its horizon is %d, and it left unpaid %+v", horizon, r.stake.exits[0])
-		}
-	}
-	return nil
-}
-
-func (r *releaseCheck) checkFree(b *block, height uint64) error {
-	if age := b.Header.Time.Since(b.ledger.blocks[height].Header.Time); age < r.plan.settings.UnbondingPeriod {
-		return fmt.Errorf("that is only %v old", age)
-	}
+	lowest := b.Header.Height
 	for _, c := range r.ledgers[1:] {
-		if through := r.acknowledged[c.genesis.Ledger]; through < height {
-			return fmt.Errorf("%v has acknowledged only %d", c, through)
-		}
+		lowest = min(lowest, r.acknowledged[c.genesis.Ledger])
 	}
-	return nil
+	return r.stake.Release(b.Header.MaturedThrough, lowest, b.events)
 }
 
 func (r *releaseCheck) checkMaturity(b *block) error {

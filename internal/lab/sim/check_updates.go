@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,13 +65,8 @@ func (c *chronicle) checkPacket(packet *chain.Packet, read uint64) error {
 }
 
 func (u *updateCheck) checkElection(b *block) error {
-	ranked := slices.DeleteFunc(slices.Clone(u.validators), func(v *validator) bool { return u.stake.unseated[v.name] })
-	slices.SortStableFunc(ranked, func(a, b *validator) int { return cmp.Compare(u.stake.total(b.name), u.stake.total(a.name)) })
-	ranked = ranked[:min(len(ranked), int(u.plan.settings.MaxValidators))]
-	for _, v := range ranked {
-		if index, seated := b.next.ByName(v.name); !seated || b.next.Members()[index].Power != u.stake.total(v.name) || b.next.Len() != len(ranked) {
-			return fmt.Errorf("it elected %v, but %v has a seat by its stake of %d", roster{b.next}, v, u.stake.total(v.name))
-		}
+	if err := u.stake.Elect(b.next); err != nil {
+		return fmt.Errorf("its set is %v: %w", roster{b.next}, err)
 	}
 	if b.next.Hash() != b.signers.Hash() && b.Header.Log.Length != b.parent().Header.Log.Length+1 {
 		return errors.New("it changed the set without exactly one update")

@@ -40,6 +40,9 @@ type block struct {
 	body          *chain.Body
 	signers, next *chain.Set
 	txs           []*chain.Tx
+	rules         uint32
+	// failures has each transaction's code, and last the block's own, which is empty.
+	failures []string
 	// events are the transactions' and then the block's own.
 	events []chain.Event
 	// supply is what the state says there is, and balances what its accounts add up to.
@@ -112,13 +115,14 @@ func (p *process) readHead() *block {
 	record := must(p.engine.Blocks().Record(head.Height))
 	b := &block{
 		CertifiedHeader: record.CertifiedHeader, ledger: c, body: must(chain.DecodeBody(record.Body)),
-		signers: c.newest().next, next: head.NextSigners,
+		signers: c.newest().next, next: head.NextSigners, rules: head.Rules,
 	}
 	for _, raw := range b.body.Txs {
 		b.txs = append(b.txs, must(chain.ParseTx(c.genesis.Network, raw)))
 	}
 	for _, raw := range record.Results {
-		b.events = append(b.events, must(codec.Decode[chain.Result](raw)).Events...)
+		result := must(codec.Decode[chain.Result](raw))
+		b.events, b.failures = append(b.events, result.Events...), append(b.failures, result.Failure)
 	}
 	version, role := p.engine.Pin(), p.rules().Role
 	defer version.Release()
@@ -142,9 +146,6 @@ func (w *world) record(b *block) {
 	}
 	if b.next.Hash() != b.signers.Hash() {
 		w.reach("change of the set")
-	}
-	if b.ledger.isProvider() {
-		w.stake.enter(b)
 	}
 	for _, c := range w.checkers {
 		if err := c.check(b); err != nil {

@@ -313,7 +313,7 @@ func TestPruningKeepsWhatEvidenceAndRelaysNeed(t *testing.T) {
 	evidence.First = consumer.signAs(culprit, offence.Certificate.Statement)
 	evidence.Second = consumer.signAs(culprit, chain.Statement{Kind: chain.KindCommit, Position: offence.Certificate.Position})
 	require.NoError(t, port{source.nodes[0].process}.Deliver(t.Context(), &chain.Delivery{Evidence: evidence}))
-	s.await("the culprit is banned", func() bool { return s.stake.unseated[culprit.name] })
+	s.await("the culprit is banned", func() bool { return s.stake.IsPunished(culprit.name) })
 
 	used := source.nodes[0].disk.Clone()
 	consumer.relayCuts--

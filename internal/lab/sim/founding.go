@@ -9,6 +9,7 @@ import (
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/storage/disk/memdisk"
 	"harbor/internal/storage/state"
@@ -118,7 +119,14 @@ func (w *world) foundProvider() (*state.Tree, *chain.Genesis) {
 	genesis.FirstState = draft.Root()
 	genesis.Network = genesis.NetworkID()
 	draft.Commit()
-	w.stake = newStakeBook(&founding)
+	bonded := map[stakemodel.Position]uint64{}
+	for _, founder := range founding.Validators {
+		bonded[stakemodel.Position{Holder: founder.Operator, Validator: founder.Name}] = founder.Stake
+	}
+	for _, d := range founding.Delegations {
+		bonded[stakemodel.Position{Holder: d.Delegator, Validator: d.Validator}] += d.Amount
+	}
+	w.stake = stakemodel.New(genesis, bonded, w.reach)
 	return tree, genesis
 }
 

@@ -106,7 +106,7 @@ func TestASlowButLiveValidatorKeepsItsAttendanceEvenWithACensorAbout(t *testing.
 		n.distance = 150 * time.Millisecond
 	}
 	s.grow(s.ledgers[1], 45)
-	require.False(t, s.stake.unseated[slow.name])
+	require.False(t, s.stake.IsPunished(slow.name))
 	for _, n := range slow.nodes {
 		require.Greater(t, s.attended(n, 30), 15, n.name)
 	}
@@ -134,7 +134,7 @@ func TestAValidatorThatIsDownGetsOnePenalty(t *testing.T) {
 	for _, n := range absent.nodes {
 		n.kill()
 	}
-	s.await("it is banned", func() bool { return s.stake.unseated[absent.name] })
+	s.await("it is banned", func() bool { return s.stake.IsPunished(absent.name) })
 	for _, n := range absent.nodes {
 		n.start()
 	}

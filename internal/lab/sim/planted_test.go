@@ -49,6 +49,7 @@ var bugs = []bug{
 	// No early release.
 	{"release one block early", "internal/crosschain/provider/role.go", "stake.PayOut(c, horizon)", "stake.PayOut(c, horizon+1)"},
 	{"first consumer not awaited", "internal/crosschain/provider/gate.go", "for _, r := range g.consumers {", "for _, r := range g.consumers[1:] {"},
+	{"unbonding by time alone", "internal/crosschain/provider/history/blocks.go", "end > c.Time || blocks > 0", "end > c.Time && blocks >= 0"},
 	{"maturity by time alone", "internal/crosschain/consumer/maturity.go", " || b.Height-m.Height < blocks", " || blocks == 0"},
 	{"block from the future", "internal/consensus/rules.go", "header.Time.Since(arrived) <= r.ClockAllowance &&", ""},
 
@@ -57,6 +58,8 @@ var bugs = []bug{
 		"\tif n := answered(v, proof.Offence); *n != 0 && get(c, *n).Settled {\n\t\t*n = 0\n\t}\n\tnumber := *answered(v, proof.Offence)\n"},
 	{"slash on today's stake", "internal/crosschain/provider/evidence.go", "Stake: charge.Offender.Power", "Stake: offender.Stake"},
 	{"first evidence wins", "internal/crosschain/provider/penalty/penalty.go", "r.Proof, r.Collection.Height = *proof, proof.ProviderHeight", ""},
+	{"graver evidence is a duplicate", "internal/crosschain/provider/penalty/penalty.go", "counts = graver > 0 && proof.Stake >= graver", "counts = graver == 1"},
+	{"a raise forgets who has paid", "internal/crosschain/provider/stake/tab.go", "\tif taken > 0 {", "\tif false {"},
 	{"unbonding stake escapes", "internal/crosschain/provider/stake/charge.go", "(l.Left == 0 || l.Left > r.height)", "l.Left == 0"},
 	{"second vote not verified", "light/evidence.go", "{&c.evidence.First, &c.evidence.Second}", "{&c.evidence.First}"},
 }

@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/stakemodel"
 )
 
 // recoveryLimit is how long the network may take for each step of its recovery. Rounds that have grown
@@ -102,12 +103,12 @@ func (w *world) unsettled(horizon uint64) error {
 	}
 	for _, c := range w.ledgers[1:] {
 		for _, entry := range c.entries {
-			if name := c.accused(entry); !w.stake.unseated[name] {
+			if name := c.accused(entry); !w.stake.IsPunished(name) {
 				return fmt.Errorf("%v has reported %s, who is not banned", c, name)
 			}
 		}
 	}
-	for _, b := range w.provider().blocks[max(len(w.provider().blocks)-slashDelay, 0):] {
+	for _, b := range w.provider().blocks[max(len(w.provider().blocks)-stakemodel.SlashDelay, 0):] {
 		if slices.ContainsFunc(b.events, func(event chain.Event) bool { return event.Kind == provider.EventBan }) {
 			return fmt.Errorf("the slash that follows block %d has not come", b.Header.Height)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -247,6 +248,19 @@ func TestTwinsOnBothSidesOfAPartitionMakeNoForkAndOneSlash(t *testing.T) {
 		slashes += int(b.sum(provider.EventSlash))
 	}
 	require.Equal(t, ownStake/20, slashes)
+}
+
+func TestAnOffenderThatReportsItselfOnAnOldStakePaysForItsLargest(t *testing.T) {
+	t.Parallel()
+	p := withCheat(calmPlan(4, 1), confessor)
+	p.validators[3].ceiling = ownStake + 400
+	s := newScript(t, p)
+	c := s.provider()
+	require.True(t, c.nodes[0].take(s.sign(c, users[0], "", chain.Minute, ledgertest.Delegate(s.validators[3].name, 400))))
+	s.await("the graver offence is proven", func() bool { return s.counts.Reached["graver offence"] > 0 })
+	s.grow(c, provider.SlashDelay)
+	require.EqualValues(t, (ownStake+400)/20, s.stake.Burned())
+	s.recovers()
 }
 
 func TestANodeThatMeetsItsTwinStopsSigningAndSaysSo(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -120,13 +121,13 @@ func (w *world) changeStake() {
 	t := &w.traffic
 	user, from, to := pick(w.rng, users...), pick(w.rng, w.validators...), pick(w.rng, w.validators...)
 	t.raises = slices.DeleteFunc(t.raises, func(o *order) bool { return !o.isOpen() })
-	room := to.ceiling - w.stake.total(to.name)
+	room := to.ceiling - w.stake.Stake(to.name)
 	for _, o := range t.raises {
 		if o.validator == to {
 			room -= o.amount
 		}
 	}
-	held := w.stake.bonded[from.name][ledgertest.Address(user)]
+	held := w.stake.Bonded(stakemodel.Position{Holder: ledgertest.Address(user), Validator: from.name})
 	var operation chain.Operation
 	raise := room / pick[uint64](w.rng, 1, 1, 2)
 	switch {

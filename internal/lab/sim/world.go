@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/lab/stakemodel"
 )
 
 // epoch is the true time of the founding.
@@ -36,7 +37,7 @@ type world struct {
 	calmAt time.Duration
 	// latestClock is the furthest that an honest node's clock has ever read.
 	latestClock chain.Time
-	stake       *stakeBook
+	stake       *stakemodel.Model
 	checkers    []checker
 	// onShown, if set, is told when a node shows a block to its clients.
 	onShown func(p *process, height uint64)

@@ -1,5 +1,5 @@
 // Package history is the provider's memory of its past, from the horizon on: the time of each
-// block, the update log, and through the log the set after each block.
+// block, the settings, the update log, and through the log the set after each block.
 package history
 
 import (
@@ -50,21 +50,18 @@ func At(s app.State, height uint64) Block {
 	return Block{}
 }
 
-// UnbondingEnd is when stake that left in the block has waited out both the period of its own day
-// and the one now in force.
-func (b Block) UnbondingEnd(unbonding chain.Duration) chain.Time {
-	return max(b.Unbonded, b.Time.Add(unbonding))
-}
-
 // Horizon returns the provider height that divides the past in two. Stake that left at or below it
 // may be paid, and only the sets at or above it can be charged.
 func Horizon(s app.State) uint64 { return horizon.Get(s) }
 
 // Advance raises the horizon to the greatest height, up to limit, whose unbonding period has
 // ended, and drops some of the history below it.
-func Advance(c *app.Context, limit uint64, unbonding chain.Duration) uint64 {
-	height := Horizon(c)
-	tooYoung := func(step int) bool { return At(c, height+1+uint64(step)).UnbondingEnd(unbonding) > c.Time }
+func Advance(c *app.Context, limit uint64, settings *chain.Settings) uint64 {
+	height, unbonding := Horizon(c), UnbondingUnder(&c.View, settings)
+	tooYoung := func(step int) bool {
+		end, blocks := unbonding.End(height + 1 + uint64(step))
+		return end > c.Time || blocks > 0
+	}
 	if limit > height && !tooYoung(0) {
 		height += uint64(sort.Search(int(limit-height), tooYoung))
 		horizon.Set(c, height)
@@ -73,6 +70,7 @@ func Advance(c *app.Context, limit uint64, unbonding chain.Duration) uint64 {
 	dropBelow(c, pages, height/pageBlocks)
 	dropBelow(c, updates, firstNeeded)
 	dropBelow(c, checkpoints, firstNeeded)
+	dropBelow(c, eras, height+1)
 	return height
 }
 

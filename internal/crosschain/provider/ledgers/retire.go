@@ -44,11 +44,12 @@ var earlier = app.NewCell[promises]("earlier-periods")
 type Deadlines struct {
 	settings *chain.Settings
 	earlier  promises
+	eras     []history.Era
 }
 
 // DeadlinesUnder returns the deadlines for the settings in force.
 func DeadlinesUnder(s app.State, settings *chain.Settings) Deadlines {
-	return Deadlines{settings, earlier.Get(s)}
+	return Deadlines{settings, earlier.Get(s), history.Eras(s)}
 }
 
 func (d Deadlines) matured(block Point) Point {
@@ -58,7 +59,14 @@ func (d Deadlines) matured(block Point) Point {
 // Overdue returns the last point by which a consumer must have matured through a block. Its time
 // is EndOfTime if retire_after is never.
 func (d Deadlines) Overdue(block Point) Point {
-	return d.matured(block).Add(d.settings.RetireAfter, d.settings.BlockInterval)
+	wait := d.settings.RetireAfter
+	for _, era := range d.eras {
+		// Never is no deadline to be kept, or no vote could bring one in for a consumer that is dead.
+		if era.Last >= block.Height && era.Settings.RetireAfter != chain.Never {
+			wait = max(wait, era.Settings.RetireAfter)
+		}
+	}
+	return d.matured(block).Add(wait, d.settings.BlockInterval)
 }
 
 // Retirement returns when a consumer that is given notice at that point stops holding the horizon:
@@ -87,6 +95,7 @@ func ChangePeriods(c *app.Context, before, after *chain.Settings) {
 	}
 	owed.Held = old.Retirement(now)
 	earlier.Set(c, owed)
+	keepGrace(c, before, after)
 	for _, r := range Consumers(c) {
 		// A retiring consumer that is still running may take the longer periods up.
 		longer := after.TrustPeriod > before.TrustPeriod || after.MaturityPeriod > before.MaturityPeriod ||

@@ -1,4 +1,5 @@
-// Package penalty turns any number of proofs of an offence into one ban and one slash.
+// Package penalty turns any number of proofs of an offence into one ban and one slash, which a
+// later proof on a much larger stake raises.
 package penalty
 
 import (
@@ -26,6 +27,9 @@ const (
 	EventUnjail = "unjail"
 	// EventSlash gives the amount, in the block that fixes it.
 	EventSlash = "slash"
+	// EventGraver marks a proof that raises a slash, and EventRaise gives the rise SlashDelay blocks later.
+	EventGraver = "graver_offence"
+	EventRaise  = "slash_raised"
 )
 
 // SlashDelay is how many blocks after the ban the slash is fixed. All evidence up to then has its
@@ -56,7 +60,8 @@ type Record struct {
 	Number    uint64
 	Validator string
 	Proof
-	// SlashHeight is the block that fixes the slash. Until then a heavier Proof replaces this one.
+	// SlashHeight is the block that fixes the slash, or its latest raise. Until then a heavier Proof
+	// replaces this one.
 	SlashHeight uint64
 	Collection  stake.Collection
 	Settled     bool
@@ -122,8 +127,12 @@ func Weigh(c *app.Context, v *validators.Record, proof *Proof) error {
 		return nil
 	}
 	r := get(c, number)
-	heavier := proof.Stake > r.Stake || proof.Stake == r.Stake && proof.ProviderHeight < r.ProviderHeight
-	if c.Height > r.SlashHeight || !heavier {
+	counts := proof.Stake > r.Stake || proof.Stake == r.Stake && proof.ProviderHeight < r.ProviderHeight
+	if counts && c.Height > r.SlashHeight {
+		graver := r.GraverStake(&c.View, v)
+		counts = graver > 0 && proof.Stake >= graver
+	}
+	if !counts {
 		return fmt.Errorf("%w: %s has its penalty for that offence", ledger.ErrRedundant, v.Name)
 	}
 	return nil
@@ -134,8 +143,7 @@ func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.
 	number := answered(v, proof.Offence)
 	if *number != 0 {
 		r := get(c, *number)
-		r.Proof, r.Collection.Height = *proof, proof.ProviderHeight
-		r.save(c)
+		r.replace(c, proof)
 		return
 	}
 	r := Record{

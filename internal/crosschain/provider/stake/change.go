@@ -68,7 +68,15 @@ func Undelegate(c *app.Context, v *validators.Record, amount uint64) error {
 	enqueue(c, e.key)
 	v.Change(c, func() { v.Stake -= amount })
 	emit(c, EventUndelegate, v, amount)
-	return e.saveWithinCap(c)
+	if c.Rules < 2 {
+		return e.saveWithinCap(c)
+	}
+	// Only withdrawals count against a withdrawal, and the last place is kept for all that is left.
+	e.saveAtCost(c)
+	if p := e.position(0); p.Bonded > 0 && len(p.Exits) >= MaxEntries {
+		return ErrTooManyEntries.Because("the account has %d withdrawals from that validator under way; undelegate all that is left, or wait until some are paid", MaxEntries-1)
+	}
+	return nil
 }
 
 // Redelegate moves the sender's oldest stake with one validator to another. Stake that is still
@@ -89,7 +97,9 @@ func Redelegate(c *app.Context, from, to *validators.Record, amount uint64) erro
 	to.Change(c, func() { to.Stake += amount })
 	emit(c, EventRedelegateFrom, from, amount)
 	emit(c, EventRedelegateTo, to, amount)
-	if err := source.saveWithinCap(c); err != nil {
+	if c.Rules >= 2 && source.bonded() == 0 {
+		source.saveAtCost(c)
+	} else if err := source.saveWithinCap(c); err != nil {
 		return err
 	}
 	return target.saveWithinCap(c)
@@ -116,11 +126,15 @@ func (e *edit) take(amount uint64, evenMoving bool) (taken []lot, err error) {
 	return taken, nil
 }
 
-// saveWithinCap relies on the failure of the transaction to undo a save that passed the cap.
-func (e *edit) saveWithinCap(c *app.Context) error {
+func (e *edit) saveAtCost(c *app.Context) {
 	// Its bytes alone understate what a large holding costs to decode and sort.
 	c.Spend(uint64(e.weight()))
 	e.save(c)
+}
+
+// saveWithinCap relies on the failure of the transaction to undo a save that passed the cap.
+func (e *edit) saveWithinCap(c *app.Context) error {
+	e.saveAtCost(c)
 	if max(len(e.Lots), len(e.Past), len(e.Moves)) > MaxEntries {
 		return ErrTooManyEntries.Because("the account has %d open entries with that validator; wait until the horizon passes some", MaxEntries)
 	}

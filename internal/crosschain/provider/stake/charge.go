@@ -25,25 +25,40 @@ type Collection struct {
 	Burned uint64
 }
 
-// Collect charges holders of offender until they are all done or budget is used up. It takes from
-// budget about one for each holding.
-func (col *Collection) Collect(c *app.Context, offender *validators.Record, budget *int) (done bool, err error) {
+// walk shows visit the next holders of offender with their shares, until they are all done or budget
+// is used up. It takes from budget about one for each holding.
+func (col *Collection) walk(c *app.Context, offender validators.Number, budget *int, visit func(holdingKey, holding, uint64)) (done bool) {
+	for key, h := range holdings.Within(c, holdingKey{offender, col.Next}, 1) {
+		if *budget <= 0 {
+			col.Next = key.Holder
+			return false
+		}
+		*budget -= h.weight()
+		before := col.Fraction.Of(col.Passed)
+		col.Passed += h.bondedAfter(col.Height)
+		visit(key, h, col.Fraction.Of(col.Passed)-before)
+	}
+	return true
+}
+
+// Collect charges some more holders of offender, as budget allows, and enters what they pay in tab.
+// A slash that was fixed under version 1 of the rules has no tab.
+func (col *Collection) Collect(c *app.Context, offender *validators.Record, tab *Tab, budget *int) (done bool, err error) {
+	if tab != nil && !tab.prepare(c, offender.Number, col.Burned, budget) {
+		return false, nil
+	}
 	round := charging{
 		c: c, offender: offender, horizon: history.Horizon(c), height: col.Height, budget: budget,
 		unbonded: make(map[validators.Number]uint64),
 	}
 	var burned uint64
-	done = true
-	for key, h := range holdings.Within(c, holdingKey{offender.Number, col.Next}, 1) {
-		if *budget <= 0 {
-			col.Next, done = key.Holder, false
-			break
+	done = col.walk(c, offender.Number, budget, func(key holdingKey, h holding, share uint64) {
+		if tab == nil {
+			burned += round.charge(key, h, share)
+		} else {
+			burned += tab.collect(c, key.Holder, share, func(due uint64) uint64 { return round.charge(key, h, due) })
 		}
-		*budget -= h.weight()
-		before := col.Fraction.Of(col.Passed)
-		col.Passed += h.bondedAfter(col.Height)
-		burned += round.charge(key, h, col.Fraction.Of(col.Passed)-before)
-	}
+	})
 	for _, number := range slices.Sorted(maps.Keys(round.unbonded)) {
 		v := validators.Get(c, number.Name(c))
 		v.Change(c, func() { v.Stake -= round.unbonded[number] })
@@ -85,8 +100,7 @@ func (r *charging) charge(key holdingKey, h holding, share uint64) (paid uint64)
 	// Like the holders, each lot pays the rise in a running total, so the parts add up exactly.
 	for _, l := range liable {
 		passed += l.Amount
-		high, low := bits.Mul64(share, passed)
-		owed, _ := bits.Div64(high, low, total)
+		owed := proportion(share, passed, total)
 		r.take(key.Holder, l, owed-paid)
 		paid = owed
 	}
@@ -94,6 +108,13 @@ func (r *charging) charge(key holdingKey, h holding, share uint64) (paid uint64)
 		e.save(r.c)
 	}
 	return paid
+}
+
+// proportion returns amount × part ÷ whole, rounded down. Part must be at most whole, which is not 0.
+func proportion(amount, part, whole uint64) uint64 {
+	high, low := bits.Mul64(amount, part)
+	quotient, _ := bits.Div64(high, low, whole)
+	return quotient
 }
 
 // trace finds the holder's liable lots, here and wherever it has redelegated to since.

@@ -18,7 +18,8 @@ import (
 var Pool = chain.ReservedAddress("stake")
 
 // MaxEntries caps the lots of a holding, and likewise the blocks since the horizon in which it
-// changed. All that an account does with a validator in one block counts once or twice.
+// changed. All that an account does with a validator in one block counts once or twice. So that a
+// holder can always leave, its withdrawals have as many again.
 const MaxEntries = 512
 
 type holdingKey struct {

@@ -96,8 +96,14 @@ func (e *Evidence) release(f *finding) {
 		for _, packet := range b.packets() {
 			acknowledged[packet.Header.Ledger] = max(acknowledged[packet.Header.Ledger], packet.Header.MaturedThrough)
 		}
-		for unbonded < b.Height && provider.timeAt(unbonded+1).Add(provider.genesis.Settings.UnbondingPeriod) <= b.Time {
-			unbonded++
+		for settings := provider.genesis.Settings; unbonded < b.Height; unbonded++ {
+			age := b.Time.Since(provider.timeAt(unbonded + 1))
+			if b.rules >= 2 {
+				age = min(age, chain.Duration(b.Height-unbonded-1)*settings.BlockInterval)
+			}
+			if age < settings.UnbondingPeriod {
+				break
+			}
 		}
 		free := unbonded
 		for _, l := range e.consumers() {

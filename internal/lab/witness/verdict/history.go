@@ -28,7 +28,9 @@ func (p place) before(other place) bool {
 
 type block struct {
 	chain.Header
-	bodyHash   chain.Hash
+	bodyHash chain.Hash
+	// rules is the version of Harbor's rules that it ran under.
+	rules      uint32
 	deliveries []chain.Delivery
 	txs        []*chain.Tx
 	// results has one for each transaction, and last the block's own.
@@ -75,6 +77,10 @@ func (l *ledger) append(header chain.Header, body *chain.Body, wire *record.Bloc
 		return fmt.Errorf("block %d has %d transactions and %d results", header.Height, len(body.Txs), len(wire.Results))
 	}
 	b := &block{Header: header, bodyHash: labelled("body", wire.Body), deliveries: body.Deliveries}
+	if b.rules = max(l.genesis.Rules, 1); len(l.blocks) > 0 {
+		b.rules = l.blocks[len(l.blocks)-1].rules
+	}
+	b.rules += uint32(len(body.Deliveries) - len(body.Relayed()))
 	for index, raw := range body.Txs {
 		tx, err := chain.ParseTx(l.genesis.Network, raw)
 		if err != nil {

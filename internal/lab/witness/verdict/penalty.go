@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"bytes"
-	"cmp"
 	"math/big"
 	"slices"
 
@@ -71,8 +70,9 @@ func (e *Evidence) heightsOf(kind, validator string) (heights []uint64) {
 	return heights
 }
 
-// penalties requires one ban and one exact slash for each validator that was made to double-sign, and
-// nothing for any other. A run is far shorter than a downtime window, so no downtime may be punished.
+// penalties requires one ban and one exact slash for each validator that was made to double-sign, raised
+// by any graver offence, and nothing for any other. A run is far shorter than a downtime window, so no
+// downtime may be punished.
 func (e *Evidence) penalties(f *finding) {
 	book, proven := e.stakeBook(), e.offences(f)
 	e.judgeSubjects(book, f)
@@ -81,7 +81,7 @@ func (e *Evidence) penalties(f *finding) {
 		if !slices.ContainsFunc(e.notesOf(record.NoteGuilty), func(n note) bool { return n.Validator == name }) {
 			f.saw("honest validators")
 			f.require(len(offences) == 0, "%s double-signed by itself", name)
-			f.require(len(bans)+len(slashes)+len(e.heightsOf("charge", name)) == 0, "%s was punished for nothing", name)
+			f.require(len(bans)+len(slashes)+len(e.heightsOf("slash_raised", name))+len(e.heightsOf("charge", name)) == 0, "%s was punished for nothing", name)
 			continue
 		}
 		if !f.require(len(offences) > 0, "no evidence against %s reached the provider", name) {
@@ -93,12 +93,35 @@ func (e *Evidence) penalties(f *finding) {
 			continue
 		}
 		f.saw("slashes")
-		offences = slices.DeleteFunc(offences, func(o offence) bool { return o.carried > ban+slashDelay })
-		worst := slices.MaxFunc(offences, func(a, b offence) int {
-			return cmp.Or(cmp.Compare(book.stake(name, a.p), book.stake(name, b.p)), cmp.Compare(b.p, a.p))
-		})
-		e.judgeSlash(book, name, worst.p, f)
+		stages := e.stagesOf(book, name, offences)
+		var graver, raises []uint64
+		for _, s := range stages[1:] {
+			f.saw("raises")
+			graver, raises = append(graver, s.carried), append(raises, s.carried+slashDelay)
+		}
+		proofs, fixes := e.heightsOf("graver_offence", name), e.heightsOf("slash_raised", name)
+		f.require(slices.Equal(proofs, graver) && slices.Equal(fixes, raises), "the slash of %s was raised in blocks %v, not in %v", name, fixes, raises)
+		e.judgeSlash(book, name, stages, f)
 	}
+}
+
+// stagesOf returns the offence that the slash is on, and each graver one that raises it. Each has the
+// block of its first proof, and the worst P that was proven within slashDelay of that.
+func (e *Evidence) stagesOf(book *stakeBook, name string, offences []offence) []offence {
+	stages := []offence{offences[0]}
+	for _, o := range offences {
+		last := &stages[len(stages)-1]
+		stake, charged := book.stake(name, o.p), book.stake(name, last.p)
+		switch {
+		case o.carried <= last.carried+slashDelay:
+			if stake > charged || stake == charged && o.p < last.p {
+				last.p = o.p
+			}
+		case e.provider().at(o.carried).rules >= 2 && stake-charged > charged/10:
+			stages = append(stages, o)
+		}
+	}
+	return stages
 }
 
 // judgeSubjects requires that each event of a penalty names what it should. The other checks look events
@@ -107,7 +130,7 @@ func (e *Evidence) judgeSubjects(book *stakeBook, f *finding) {
 	for _, b := range e.provider().blocks {
 		for _, event := range b.ownEvents() {
 			switch event.Kind {
-			case "ban", "slash", "charge", "charged_bond":
+			case "ban", "slash", "graver_offence", "slash_raised", "charge", "charged_bond":
 				f.require(slices.Contains(book.founders, event.Subject), "the %s of %q in provider block %d names no validator", event.Kind, event.Subject, b.Height)
 			case "charged_exit":
 				f.saw("charged withdrawals")
@@ -124,41 +147,61 @@ func (e *Evidence) slashOn(stake int64) int64 {
 	return product.Div(product, big.NewInt(1_000_000)).Int64()
 }
 
-func (e *Evidence) judgeSlash(book *stakeBook, offender string, p uint64, f *finding) {
-	var fixed, charged, taken, unburned int64
-	charges := map[chain.Address]int64{}
-	for _, b := range e.provider().blocks {
+// takings are what the provider's blocks have done about one offender.
+type takings struct {
+	fixed, charged, taken, unburned int64
+	charges                         map[chain.Address]int64
+}
+
+func (e *Evidence) takingsThrough(height uint64, offender string) takings {
+	t := takings{charges: map[chain.Address]int64{}}
+	for _, b := range e.provider().blocks[:height] {
 		charging := ""
 		for _, event := range b.ownEvents() {
 			amount := int64(event.Amount)
 			switch event.Kind {
-			case "slash":
+			case "slash", "slash_raised":
 				if event.Subject == offender {
-					fixed += amount
+					t.fixed += amount
 				}
 			case "charge":
 				if charging = event.Subject; charging == offender {
-					charges[event.From] += amount
-					charged += amount
+					t.charges[event.From] += amount
+					t.charged += amount
 				}
-				unburned += amount
+				t.unburned += amount
 			case "charged_bond", "charged_exit":
 				if charging == offender {
-					taken += amount
+					t.taken += amount
 				}
 			case chain.EventBurn:
-				unburned -= amount
+				t.unburned -= amount
 			}
 		}
 	}
-	want := e.slashOn(book.stake(offender, p))
-	f.require(fixed == want && charged == want && taken == want && unburned == 0,
-		"the slash of %s at P %d should be %d: %d was fixed, %d charged, %d taken, and %d not burned", offender, p, want, fixed, charged, taken, unburned)
-	e.judgeShares(book, offender, p, charges, f)
+	return t
 }
 
-// judgeShares is exact if the book knows every holder. Otherwise a share may be rounded either way.
-func (e *Evidence) judgeShares(book *stakeBook, offender string, p uint64, charges map[chain.Address]int64, f *finding) {
+// judgeSlash requires the whole of each stage before the next, as in any run as small as the witness's.
+func (e *Evidence) judgeSlash(book *stakeBook, offender string, stages []offence, f *finding) {
+	var before takings
+	for i, stage := range stages {
+		end := e.provider().height()
+		if i+1 < len(stages) {
+			end = stages[i+1].carried
+		}
+		t, want := e.takingsThrough(end, offender), e.slashOn(book.stake(offender, stage.p))
+		f.require(t.fixed == want && t.charged == want && t.taken == want && t.unburned == 0,
+			"the slash of %s at P %d should be %d: %d was fixed, %d charged, %d taken, and %d not burned",
+			offender, stage.p, want, t.fixed, t.charged, t.taken, t.unburned)
+		e.judgeShares(book, offender, stage.p, before.charges, t.charges, f)
+		before = t
+	}
+}
+
+// judgeShares is exact if the book knows every holder. Otherwise a share may be rounded either way. A
+// raise may take a holder only as far as its share, and how it is spread within that is not judged.
+func (e *Evidence) judgeShares(book *stakeBook, offender string, p uint64, earlier, charges map[chain.Address]int64, f *finding) {
 	holders := slices.Clone(e.setup.Accounts)
 	if e.setup.OwnNetwork {
 		holders = append(holders, book.operators[offender])
@@ -178,9 +221,12 @@ func (e *Evidence) judgeShares(book *stakeBook, offender string, p uint64, charg
 		if total += held; !e.setup.OwnNetwork && held > 0 {
 			least, most = e.slashOn(held), e.slashOn(held)+1
 		}
+		if len(earlier) > 0 {
+			least, most = earlier[holder], max(most, earlier[holder])
+		}
 		if held > 0 {
 			f.saw("holders' shares")
 		}
-		f.require(least <= charges[holder] && charges[holder] <= most, "%v held %d with %s and paid %d, not %d", holder, held, offender, charges[holder], least)
+		f.require(least <= charges[holder] && charges[holder] <= most, "%v held %d with %s and paid %d, not %d to %d", holder, held, offender, charges[holder], least, most)
 	}
 }

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/p2p/wire"
+)
+
+// confess tries to pick its own penalty. Once its stake has grown, it double-signs on the provider, and
+// reports itself for an earlier height at which it had less. The graver evidence comes after the slash.
+func confess(w *world, v *validator) cheat {
+	c := w.provider()
+	var lesser, graver *chain.Delivery
+	var slashed bool
+	w.every(200*time.Millisecond, func() {
+		newest := c.newest()
+		if !w.stake.IsPunished(v.name) {
+			lesser, graver = nil, nil
+			// The horizon may move on while the evidence travels.
+			for height := c.height(); height > newest.Header.MaturedThrough+2; height-- {
+				if then := c.blocks[height].powerOf(v); then > 0 && newest.powerOf(v) > then+then/10 {
+					lesser, graver = c.doubleSign(v, height), c.doubleSign(v, c.height())
+				}
+			}
+		}
+		slashed = slashed || newest.sum(provider.EventSlash) > 0
+		evidence := lesser
+		if slashed && w.stake.IsPunished(v.name) {
+			evidence = graver
+		}
+		for _, n := range c.nodes {
+			if evidence != nil && n.isAwake() {
+				_ = port{n.process}.Deliver(context.Background(), evidence)
+			}
+		}
+	})
+	return func(*end, *wire.Message) bool { return false }
+}
+
+// powerOf returns a validator's power among the block's signers.
+func (b *block) powerOf(v *validator) uint64 {
+	if index, seated := b.signers.ByName(v.name); seated {
+		return b.signers.Members()[index].Power
+	}
+	return 0
+}
+
+// doubleSign returns evidence against a validator that signed a final block.
+func (c *chronicle) doubleSign(v *validator, height uint64) *chain.Delivery {
+	vote := func(block byte) chain.Vote {
+		return c.signAs(v, chain.Statement{Kind: chain.KindPrepare, Position: chain.Position{Height: height}, Block: chain.Hash{block}})
+	}
+	return &chain.Delivery{Evidence: &chain.Evidence{Ledger: c.genesis.Ledger, First: vote(1), Second: vote(2), Anchor: &c.blocks[height].CertifiedHeader}}
+}

@@ -1,0 +1,163 @@
+// Package stakemodel says what the provider must do with stake, in plain maps and its own arithmetic.
+// The simulator and the tests of internal/crosschain hold every provider block to it.
+//
+// It keeps all history and shares no rule with the provider. It is meant for small networks whose
+// settings and register of validators stay as founded, where one block collects any slash and pays all
+// that is due.
+//
+// Its caller takes it through each block in the provider's own order: Begin, Convict for each proof,
+// Transact for each transaction, Settle, Release, and Elect.
+package stakemodel
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+)
+
+// A Model is the provider's stake, validators and penalties.
+type Model struct {
+	settings chain.Settings
+	saw      func(what string)
+	// past[h] is the provider after its block h.
+	past    []moment
+	now     chain.Time
+	rules   uint32
+	horizon uint64
+
+	book
+	standings map[string]*standing
+	penalties []*Penalty
+	// verdicts are the events that this block's proofs call for.
+	verdicts []chain.Event
+}
+
+type moment struct {
+	time   chain.Time
+	bonded map[Position]uint64
+}
+
+type standing struct {
+	banned, jailed bool
+	unjailedAt     uint64
+	// answered holds the one penalty of each offence.
+	answered map[string]*Penalty
+}
+
+// New starts from the founders' stake. It tells saw of each notable thing that happens, so that an
+// idle run cannot pass for a good one.
+func New(genesis *chain.Genesis, bonded map[Position]uint64, saw func(what string)) *Model {
+	m := &Model{
+		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded)}},
+		book: newBook(bonded), standings: map[string]*standing{},
+	}
+	for p := range bonded {
+		m.standings[p.Validator] = &standing{answered: map[string]*Penalty{}}
+	}
+	return m
+}
+
+// Begin starts the next block, which runs under a version of Harbor's rules.
+func (m *Model) Begin(time chain.Time, rules uint32) { m.now, m.rules, m.verdicts = time, rules, nil }
+
+// height is that of the block being checked.
+func (m *Model) height() uint64 { return uint64(len(m.past)) }
+
+// Horizon returns the provider height through which stake has been released.
+func (m *Model) Horizon() uint64 { return m.horizon }
+
+// IsPunished reports whether a validator is banned or in jail.
+func (m *Model) IsPunished(validator string) bool {
+	return m.standings[validator].banned || m.IsJailed(validator)
+}
+
+// IsJailed reports whether a validator is in jail.
+func (m *Model) IsJailed(validator string) bool { return m.standings[validator].jailed }
+
+// UnjailedAt returns the last block that let a validator out of jail, or 0.
+func (m *Model) UnjailedAt(validator string) uint64 { return m.standings[validator].unjailedAt }
+
+// Release demands the highest horizon that the rules allow, and the payment of all that left by then.
+// Acknowledged is the lowest height that any consumer which still counts has matured through.
+func (m *Model) Release(horizon, acknowledged uint64, events []chain.Event) error {
+	for m.horizon < acknowledged && m.mayRelease(m.horizon+1) {
+		m.horizon++
+	}
+	if horizon != m.horizon {
+		return fmt.Errorf("its horizon is %d, where the periods, the consumers and the penalties call for %d", horizon, m.horizon)
+	}
+	var due []chain.Event
+	for at, amount := range m.unbonding {
+		if at.Left <= m.horizon {
+			m.saw("payout")
+			due = append(due, chain.Event{Kind: provider.EventPayout, To: at.Holder, Amount: amount, Subject: at.Validator})
+			m.accounts[at.Holder].paid += amount
+			delete(m.unbonding, at)
+		}
+	}
+	return sameEvents(due, events, provider.EventPayout)
+}
+
+func (m *Model) mayRelease(height uint64) bool {
+	if height == m.height() {
+		return false
+	}
+	age := m.now.Since(m.past[height].time)
+	if m.rules >= 2 {
+		age = min(age, chain.Duration(m.height()-height)*m.settings.BlockInterval)
+	}
+	return age >= m.settings.UnbondingPeriod && !slices.ContainsFunc(m.penalties, func(p *Penalty) bool {
+		return p.SlashHeight > m.height() && p.lowestNeeded() < height
+	})
+}
+
+// Elect demands a set of the eligible validators with the most stake, and ends the block.
+func (m *Model) Elect(set *chain.Set) error {
+	m.past = append(m.past, moment{m.now, maps.Clone(m.bonded)})
+	ranked := m.eligible()
+	slices.SortFunc(ranked, func(a, b string) int { return cmp.Or(cmp.Compare(m.Stake(b), m.Stake(a)), cmp.Compare(a, b)) })
+	ranked = ranked[:min(uint64(len(ranked)), m.settings.MaxValidators)]
+	if set.Len() != len(ranked) {
+		return fmt.Errorf("it elected %d validators, where %v have a seat", set.Len(), ranked)
+	}
+	for _, name := range ranked {
+		if index, seated := set.ByName(name); !seated || set.Members()[index].Power != m.Stake(name) {
+			return fmt.Errorf("it did not give %s the seat that its stake of %d earns", name, m.Stake(name))
+		}
+	}
+	return nil
+}
+
+func (m *Model) eligible() (names []string) {
+	for name, s := range m.standings {
+		if !s.banned && !s.jailed && m.Stake(name) > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// sameEvents demands that a block's events of some kinds are those that are due, in any order.
+func sameEvents(due, events []chain.Event, kinds ...string) error {
+	for _, event := range events {
+		if !slices.Contains(kinds, event.Kind) {
+			continue
+		}
+		i := slices.Index(due, event)
+		if i < 0 {
+			return fmt.Errorf("it has the event %+v, which is not due", event)
+		}
+		due = slices.Delete(due, i, i+1)
+	}
+	if len(due) > 0 {
+		// The least is named, so that the message does not depend on the order of a map.
+		return fmt.Errorf("it lacks %d events, such as %+v", len(due), slices.MinFunc(due, func(a, b chain.Event) int {
+			return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b))
+		}))
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package stakemodel
+
+import (
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+)
+
+// SlashDelay is the number of blocks from a ban to its slash, and from a graver proof to its raise.
+const SlashDelay = 5
+
+// A Penalty is the one answer to one offence.
+type Penalty struct {
+	Verdict
+	// fixed is the amount of the slash so far, or nil until it is first fixed.
+	fixed *uint64
+	// credit is what counts as paid by each holder, and burned what they did pay.
+	credit map[chain.Address]uint64
+	burned uint64
+	// unrecorded is the P of a slash that burned something under version 1 of the rules. The provider
+	// needs that stake to work out who paid, until it collects a raise.
+	unrecorded *uint64
+}
+
+// A Verdict is what the provider's record of a penalty must say.
+type Verdict struct {
+	Validator, Offence                 string
+	ProviderHeight, Stake, SlashHeight uint64
+	Fraction                           chain.Fraction
+}
+
+// Of returns the verdict's fraction of a stake.
+func (v Verdict) Of(stake uint64) uint64 { return stake * uint64(v.Fraction) / uint64(chain.Whole) }
+
+func (p *Penalty) lowestNeeded() uint64 {
+	if p.unrecorded != nil {
+		return min(p.ProviderHeight, *p.unrecorded)
+	}
+	return p.ProviderHeight
+}
+
+// Penalties returns all that there have been, oldest first.
+func (m *Model) Penalties() []*Penalty { return m.penalties }
+
+// Convict takes a true proof of an offence by the stake after a provider block. It reports whether
+// that changes anything.
+func (m *Model) Convict(validator, offence string, providerHeight uint64) (changed bool) {
+	s, stake := m.standings[validator], stakeOf(m.past[providerHeight].bonded, validator)
+	switch p := s.answered[offence]; {
+	case providerHeight < m.horizon:
+		return false
+	case p != nil:
+		return m.weigh(p, providerHeight, stake)
+	case offence == provider.OffenceDowntime && s.banned:
+		return false
+	}
+	fraction, jails := m.settings.DoubleSignSlash, false
+	if offence == provider.OffenceDowntime {
+		fraction, jails = m.settings.DowntimeSlash, m.settings.DowntimeOutcome == chain.OutcomeJail
+	}
+	s.answered[offence] = &Penalty{
+		Verdict: Verdict{validator, offence, providerHeight, stake, m.height() + SlashDelay, fraction},
+		credit:  map[chain.Address]uint64{},
+	}
+	m.penalties = append(m.penalties, s.answered[offence])
+	m.saw("penalty for " + offence)
+	m.pronounce(offence, validator)
+	if jails {
+		s.jailed = true
+		m.pronounce(provider.EventJail, validator)
+	} else if !s.banned {
+		s.banned = true
+		m.pronounce(provider.EventBan, validator)
+	}
+	return true
+}
+
+func (m *Model) pronounce(kind, validator string) {
+	m.verdicts = append(m.verdicts, chain.Event{Kind: kind, Subject: validator})
+}
+
+func (m *Model) weigh(p *Penalty, providerHeight, stake uint64) (counts bool) {
+	switch {
+	case m.height() <= p.SlashHeight:
+		if stake < p.Stake || stake == p.Stake && providerHeight >= p.ProviderHeight {
+			return false
+		}
+		m.saw("heavier evidence")
+	case m.rules < 2 || 10*stake <= 11*p.Stake || p.lowestNeeded() < m.horizon && p.unrecorded != nil:
+		return false
+	default:
+		m.saw("graver offence")
+		m.pronounce(provider.EventGraver, p.Validator)
+		p.SlashHeight = m.height() + SlashDelay
+	}
+	p.Stake, p.ProviderHeight = stake, providerHeight
+	return true
+}
