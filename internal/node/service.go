@@ -40,6 +40,7 @@ func (s service) Status() (status server.Status) {
 		// The engine may never answer again.
 		head := s.newest.Load()
 		status.Height, status.Time, status.Stalled, status.Problem = head.Height, head.Time, true, err.Error()
+		status.Peers = s.mesh.Stats().Links
 	} else {
 		s.with(func(e *engine.Engine) { status.Status = e.Status() })
 	}
