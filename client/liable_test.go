@@ -178,6 +178,10 @@ func TestAHaltedConsumersOldSetIsStillBelieved(t *testing.T) {
 	w.bad.Kill()
 	w.good.Kill()
 	require.NoError(t, c.VerifyReceipt(t.Context(), receipt))
+
+	w.provider.Freeze()
+	time.AfterFunc(2*time.Second, w.provider.Thaw)
+	require.NoError(t, c.VerifyReceipt(t.Context(), receipt), "a slow provider is waited for")
 }
 
 func TestAProfileRecoversFromAFalseHeight(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"harbor/light"
 )
 
+var errForged = fmt.Errorf("it is forged: %w, and the ledger has another block at that height", light.ErrOldSet)
+
 // A place is a height of one ledger.
 type place struct {
 	ledger chain.LedgerID
@@ -26,7 +28,7 @@ func (l *Ledger) verifyLink(ctx context.Context, header *Header, doubt error) er
 	case err != nil:
 		return fmt.Errorf("%w; and nothing links it to a newer header: %w", doubt, err)
 	case hash != header.Header.Hash():
-		return fmt.Errorf("it is forged: %w, and the ledger has another block at that height", light.ErrOldSet)
+		return errForged
 	}
 	return nil
 }

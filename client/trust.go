@@ -146,11 +146,14 @@ func (l *Ledger) verifyFar(ctx context.Context, header *Header) error {
 	if !errors.Is(err, light.ErrOldSet) {
 		return err
 	}
-	// The link needs no provider, so one that is down is not waited for.
+	// The link needs no provider, so one that is slow or down is waited for only if the link fails.
 	brief, cancel := context.WithTimeout(ctx, refreshWithin)
 	defer cancel()
 	if err = l.verifyOldSet(brief, header); err != nil {
-		err = l.verifyLink(ctx, header, err)
+		hurried := brief.Err() != nil
+		if err = l.verifyLink(ctx, header, err); err != nil && hurried && !errors.Is(err, errForged) {
+			err = l.verifyOldSet(ctx, header)
+		}
 	}
 	if err == nil {
 		l.keep(header, light.Checkpoint{})

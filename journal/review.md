@@ -83,6 +83,6 @@ take a shared resource for nothing.
   gets 262,144 events in one block, which by arithmetic is near the 24 MiB of a peer message, past which
   nodes could run that block but not fetch it with its results.
 - A checkpoint from a consumer's header is dated by that header, and not by its P. Ignoring such headers
-  would expire the checkpoint of a client that only reads one quiet consumer. `docs/promises.md` says so.
+  would expire the checkpoint of a client that only reads one quiet consumer. [Fixed since](liable-sets.md).
 - Many slow readers can each hold a page of blocks in a node's memory for up to 50 s. Only the number of
   calls bounds that.

@@ -16,6 +16,9 @@ import (
 // those that an old program pruned, so lacking them is no failure.
 const lacksFor = 30 * time.Second
 
+// unprunedPage keeps an answer as cheap as a block, where each header takes a read of its own.
+const unprunedPage = 64
+
 // A lack is the highest ancestor that a source said it does not have.
 type lack struct {
 	height uint64
@@ -23,7 +26,11 @@ type lack struct {
 }
 
 func serveAncestors(blocks *blockstore.Store, top uint64) []byte {
-	headers, err := blocks.Ancestors(top, light.MaxAncestors)
+	count := light.MaxAncestors
+	if top >= blocks.First() {
+		count = unprunedPage
+	}
+	headers, err := blocks.Ancestors(top, count)
 	if err != nil {
 		return nil
 	}
