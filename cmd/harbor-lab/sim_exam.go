@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,8 +23,9 @@ func (l lab) simExamCommand() *cobra.Command {
 		Example: `  harbor-lab sim exam
   harbor-lab sim exam --ledgers 13 --cores 3 --phases region-cut,region-return
   harbor-lab sim exam --adversary late-leader`,
-		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// With 13 ledgers the nodes hold gigabytes, and the collector has other cores to itself.
+			debug.SetGCPercent(40)
 			var trace io.Writer
 			if traced {
 				trace = l.Err

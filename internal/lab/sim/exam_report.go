@@ -46,7 +46,7 @@ type RegionReport struct {
 	P99Ms       uint64 `json:"p99_ms"`
 	WorstP99Ms  uint64 `json:"worst_p99_ms"`
 	WorstLedger string `json:"worst_ledger"`
-	// LongestGapMs is the longest without a new block, of the gaps that began in the phase.
+	// LongestGapMs is the longest without a new block, of the gaps that reach into the phase.
 	LongestGapMs int64 `json:"longest_gap_ms"`
 	// FinalMs is the median time from a block's stamp until a node showed it.
 	FinalMs uint64 `json:"stamp_to_final_ms"`

@@ -58,8 +58,8 @@ func TestTasksShareTheCoresAndNoneGetsMoreThanOne(t *testing.T) {
 	w.every(time.Hour, func() {})
 	cores := &shared{world: w, units: 2}
 	var ends []time.Duration
-	for _, seconds := range []time.Duration{5, 1, 1, 2} {
-		cores.serve(seconds*time.Second, func() { ends = append(ends, w.now/time.Second) })
+	for _, seconds := range []int{5, 1, 1, 2} {
+		cores.serve(time.Duration(seconds)*time.Second, func() { ends = append(ends, w.now/time.Second) })
 	}
 	w.runFor(time.Minute)
 	require.Equal(t, []time.Duration{2, 2, 3, 6}, ends)

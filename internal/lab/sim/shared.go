@@ -37,10 +37,10 @@ func (s *shared) serve(amount time.Duration, done func()) {
 }
 
 // claims is the number of shares into which the units are cut.
-func (s *shared) claims() time.Duration { return time.Duration(max(len(s.tasks), s.units)) }
+func (s *shared) claims() int { return max(len(s.tasks), s.units) }
 
 func (s *shared) catchUp() {
-	each := (s.world.now - s.servedAt) * time.Duration(s.units) / s.claims()
+	each := (s.world.now - s.servedAt) * time.Duration(s.units) / time.Duration(s.claims())
 	s.served, s.servedAt = s.served+each, s.world.now
 	s.used += each * time.Duration(len(s.tasks))
 }
@@ -51,7 +51,7 @@ func (s *shared) setAlarm() {
 		return
 	}
 	alarm := s.alarms
-	s.world.after((s.tasks[0].endsAt-s.served)*s.claims()/time.Duration(s.units), func() {
+	s.world.after((s.tasks[0].endsAt-s.served)*time.Duration(s.claims())/time.Duration(s.units), func() {
 		if s.alarms == alarm {
 			s.catchUp()
 			done := s.tasks[0].done

@@ -6,6 +6,9 @@
 // (adversary*.go). Then the faults end, though the cheating does not, and the network must recover
 // (recovery.go). Throughout, each promise has a checker (check_*.go) that sees every vote as it
 // leaves a node and every block as it becomes final.
+//
+// An exam (exam*.go) is the other kind of run: a steady load and a fixed series of faults, in which
+// computing and sending take time (costs.go, machine.go), so that it measures how long users wait.
 package sim
 
 import (
