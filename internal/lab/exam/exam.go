@@ -129,6 +129,15 @@ func (e *Exam) Settle() error {
 	return e.checkSchedule()
 }
 
+// Place returns the letter of each validator's region.
+func Place(validators int, placement string) []byte {
+	regions := []byte(strings.Repeat(pattern, validators/len(pattern)+1)[:validators])
+	if placement == Far {
+		regions[0], regions[2] = regions[2], regions[0]
+	}
+	return regions
+}
+
 // place gives each validator the next unused host of its region.
 func (e *Exam) place() error {
 	if e.Placement != Near && e.Placement != Far {
@@ -148,10 +157,7 @@ func (e *Exam) place() error {
 	if e.Network.Validators < 4 {
 		return errors.New("the exam needs hosts for 4 validators or more")
 	}
-	regions := []byte(strings.Repeat(pattern, e.Network.Validators/len(pattern)+1)[:e.Network.Validators])
-	if e.Placement == Far {
-		regions[0], regions[2] = regions[2], regions[0]
-	}
+	regions := Place(e.Network.Validators, e.Placement)
 	for _, letter := range regions {
 		region, count := string(letter), func(r string) int { return strings.Count(string(regions), r) }
 		if len(free[region]) == 0 {

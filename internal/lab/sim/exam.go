@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/lab/exam"
 )
 
 // An Exam is a run with costs: a loaded network in three regions, through a fixed series of faults.
@@ -37,7 +38,7 @@ type Exam struct {
 func DefaultExam() Exam {
 	return Exam{
 		Validators: 15, Ledgers: 1, Cores: 4, UplinkMbit: 500, Rate: 2000, Scale: 40,
-		BlockInterval: time.Second, LinkTimeout: linkPatience, Placement: "near",
+		BlockInterval: time.Second, LinkTimeout: linkPatience, Placement: exam.Near,
 	}
 }
 
@@ -91,7 +92,7 @@ func (x *Exam) check() error {
 		flag               string
 		value, least, most int
 	}{
-		{"validators", x.Validators, len(placement), fullSize}, {"ledgers", x.Ledgers, 1, chain.MaxLedgers - 1},
+		{"validators", x.Validators, fewestValidators, fullSize}, {"ledgers", x.Ledgers, 1, chain.MaxLedgers - 1},
 		{"cores", x.Cores, 1, 256}, {"uplink", x.UplinkMbit, 1, 100_000}, {"rate", x.Rate, 1, 100_000},
 		{"scale", x.Scale, 1, chain.MaxTxBytes/paymentBytes - 1},
 	} {
@@ -105,7 +106,7 @@ func (x *Exam) check() error {
 		}
 	}
 	switch {
-	case x.Placement != "near" && x.Placement != "far":
+	case x.Placement != exam.Near && x.Placement != exam.Far:
 		return fmt.Errorf("--placement is near or far, not %.40q", x.Placement)
 	case x.Adversary != "" && !slices.Contains(AdversaryNames(), x.Adversary):
 		return fmt.Errorf("there is no adversary %.40q; they are %s", x.Adversary, strings.Join(AdversaryNames(), ", "))
@@ -124,7 +125,7 @@ func (x *Exam) settings() chain.Settings {
 
 func (x *Exam) plan() plan {
 	p := plan{
-		seed: x.Seed, settings: x.settings(), validators: place(x.Validators, x.Placement == "far"), consumers: max(x.Ledgers-1, 1),
+		seed: x.Seed, settings: x.settings(), validators: place(x.Validators, x.Placement), consumers: max(x.Ledgers-1, 1),
 		latency: 2 * time.Millisecond, skew: 5 * time.Millisecond,
 		costs: &costs{scale: x.Scale, validators: x.Validators, cores: x.Cores, uplinkMbit: x.UplinkMbit},
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor/internal/host/devnet"
+	"harbor/internal/lab/exam"
 )
 
 // A region is where a validator and its users are. Outside an exam all are in the first.
@@ -16,7 +17,7 @@ const (
 	regions
 )
 
-func (r region) String() string { return string(rune('A' + r)) }
+func (r region) String() string { return exam.Regions[r] }
 
 func (n *node) region() region {
 	if n.validator == nil {
@@ -31,37 +32,34 @@ var roundTrips = [regions][regions]time.Duration{
 	{200 * time.Millisecond, 150 * time.Millisecond, 0},
 }
 
-// placement repeats along the validators, and gives the regions 45%, 32% and 23% of the power.
-const placement = "ABCABACBACABABC"
-
-func regionOf(index int) region { return region(placement[index%len(placement)] - 'A') }
-
-// largest is how many validators have the same power as in the full network.
-const largest = 8
+const (
+	// largest is how many validators have the same power as in the full network.
+	largest = 8
+	// fewestValidators leaves each region some others, to take over the rest of its power.
+	fewestValidators = 15
+)
 
 // isInMinority chooses v01 to v07, who hold 30%.
 func isInMinority(index int) bool { return index >= 1 && index < largest }
 
 // place shrinks the full network with uneven stake. The largest stay as they are, and the others of each
-// region are merged, so every fault of the exam hits the same share of the power. far swaps v00 and v02.
-func place(count int, far bool) []validatorPlan {
+// region are merged, so every fault of the exam hits the same share of the power.
+func place(count int, placement string) []validatorPlan {
 	full, validators := devnet.Options{Validators: fullSize, Uneven: true}, make([]validatorPlan, count)
+	letters := exam.Place(fullSize, placement)
 	for i := range fullSize {
 		heir := i
 		if i >= count {
 			heir = -1
 			for j := largest; j < count; j++ {
-				if regionOf(j) == regionOf(i) && (heir < 0 || validators[j].ceiling < validators[heir].ceiling) {
+				if letters[j] == letters[i] && (heir < 0 || validators[j].ceiling < validators[heir].ceiling) {
 					heir = j
 				}
 			}
 		}
 		v := &validators[heir]
 		v.ceiling += full.Stake(i) * ownStake / devnet.EvenStake
-		v.region, v.delegated = regionOf(i), v.ceiling-ownStake
-	}
-	if far {
-		validators[0].region, validators[2].region = validators[2].region, validators[0].region
+		v.region, v.delegated = region(letters[i]-'A'), v.ceiling-ownStake
 	}
 	return validators
 }

@@ -40,7 +40,7 @@ func TestASmallNetworkKeepsTheFullOnesShares(t *testing.T) {
 	for _, count := range []int{15, 23, 30, fullSize} {
 		var total, minority float64
 		var byRegion [regions]float64
-		validators := place(count, false)
+		validators := place(count, DefaultExam().Placement)
 		for i, v := range validators {
 			total += float64(v.ceiling)
 			if byRegion[v.region] += float64(v.ceiling); isInMinority(i) {
