@@ -17,6 +17,9 @@ func (l lab) scenarioCommand() *cobra.Command {
 	long := "Each scenario starts a devnet of its own in a new folder under the home, and keeps its data there.\n"
 	for _, s := range scenario.All {
 		long += fmt.Sprintf("\n  %-16s%s", s.Name, s.Summary)
+		if steps := s.Steps(); len(steps) > 0 {
+			long += fmt.Sprintf("\n  %16ssteps: %s", "", strings.Join(steps, ", "))
+		}
 	}
 	command := &cobra.Command{
 		Use:   "scenario NAME",
@@ -41,9 +44,10 @@ func (l lab) scenarioCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.Validators, "validators", 0, "how many validators (default the scenario's own)")
 	flags.IntVar(&options.Consumers, "consumers", 0, "how many consumers (default the scenario's own)")
-	flags.Float64Var(&options.Rate, "rate", 0, "honest transactions a second on each ledger (default 200)")
+	flags.Float64Var(&options.Rate, "rate", 0, "honest transactions a second on each ledger (default 200, or 2000 in hostile)")
 	flags.DurationVar(&options.Duration, "duration", 0, "how long the trouble lasts (default the scenario's own)")
 	flags.IntVar(&options.Size, "size", 0, "how many stake changes, withdrawals or copies of evidence (default the scenario's own)")
+	flags.StringSliceVar(&options.Only, "only", nil, "play only this `step` of a scenario that has steps; may be repeated")
 	flags.BoolVar(&options.IgnorePace, "ignore-pace", false, "report missed bounds on speed without failing, as on a busy machine")
 	flags.BoolVar(&options.Discard, "discard", false, "delete the devnet's data if the scenario passes")
 	flags.StringVar(&options.Program, "program", "", "the `path` of harbor (default beside this program)")

@@ -65,13 +65,7 @@ func (d *Devnet) DoubleSign(ctx context.Context, validator string, ledger netvie
 	}
 	offence.Evidence = &chain.Evidence{Ledger: ledger.Record.ID, First: vote(), Second: vote(), Anchor: &anchor.CertifiedHeader}
 
-	var peers []peer.Target
-	for _, other := range set.Members() {
-		// The validator's own node would take the link for a twin and stop signing, which is another fault.
-		if address, ok := chain.SlotAddress(other.Address, ledger.Record.Slot); ok && other.Name != validator {
-			peers = append(peers, peer.Target{Key: other.Key, Address: address})
-		}
-	}
+	peers := peersOf(set, ledger, validator)
 	if offence.Peers, err = spread(ctx, ledger.Domain(), keys[at], peers, offence.Evidence); err == nil && offence.Peers == 0 {
 		return nil, fmt.Errorf("no peer of %s on %s took a link; heal the network, or restart its nodes", validator, ledger.Name())
 	}
@@ -101,34 +95,14 @@ func lastDuty(ctx context.Context, ledger *client.Ledger, validator string) (*cl
 	return nil, nil, fmt.Errorf("%s is not in the set of %s, so nothing that it signs is an offence; choose another validator", validator, ledger.Name())
 }
 
-// A listener passes on new links, and ignores all that peers say.
-type listener chan peer.ID
-
-func (l listener) Linked(id peer.ID, _ []chain.PublicKey) {
-	select {
-	case l <- id:
-	default:
-	}
-}
-
-func (listener) Unlinked(peer.ID) {}
-
-func (listener) Receive(peer.ID, []byte) error { return nil }
-
 // spread sends both votes to each peer that takes a link, and returns how many did.
 func spread(ctx context.Context, domain chain.Domain, key chain.PrivateKey, peers []peer.Target, evidence *chain.Evidence) (int, error) {
 	links := make(listener, len(peers))
-	mesh, err := peer.Start(peer.Config{Domain: domain, Keys: []chain.PrivateKey{key}, MaxMessage: wire.MaxMessageBytes, Handler: links})
+	mesh, err := linkTo(peers, domain, []chain.PrivateKey{key}, links)
 	if err != nil {
 		return 0, err
 	}
 	defer mesh.Close()
-	known := make([]chain.PublicKey, len(peers))
-	for i, target := range peers {
-		known[i] = target.Key
-	}
-	mesh.Know(known)
-	mesh.Want(peers)
 
 	reached, quiet := map[peer.ID]bool{}, time.NewTimer(linkWithin)
 	defer quiet.Stop()

@@ -26,6 +26,8 @@ type Options struct {
 	// Program is the path of harbor. The devnet's home is a new folder in Folder.
 	Program, Folder string
 	Sizes
+	// Only names the steps to play, of a scenario that has some. None means all.
+	Only []string
 	// IgnorePace reports a missed bound on speed without failing.
 	IgnorePace bool
 	// Discard deletes the devnet's home after a pass.
@@ -53,10 +55,11 @@ type Scenario struct {
 	// prepare adjusts the devnet's options, and play tells the story.
 	prepare func(*devnet.Options, Sizes)
 	play    func(*stage) error
+	steps   []step
 }
 
 // All lists the scenarios.
-var All = []*Scenario{updateStorm, slowConsumer, evidenceFlood, downtime, chaos, powerCut, overload}
+var All = []*Scenario{updateStorm, slowConsumer, evidenceFlood, downtime, chaos, powerCut, overload, hostile}
 
 // The verdicts of a Finding. Only a bound on speed can be missed without failing.
 const (
@@ -100,7 +103,7 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 	start := devnet.Start{Options: devnet.DefaultOptions(), Program: options.Program}
 	start.Validators, start.Consumers = options.Validators, options.Consumers
 	s.prepare(&start.Options, options.Sizes)
-	if err := cmp.Or(start.Check(), os.MkdirAll(options.Folder, 0o700)); err != nil {
+	if err := cmp.Or(s.checkSteps(options.Only), start.Check(), os.MkdirAll(options.Folder, 0o700)); err != nil {
 		return nil, err
 	}
 	folder, err := os.MkdirTemp(options.Folder, fmt.Sprintf("%s-%d-", name, options.Seed))
@@ -114,7 +117,7 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 		return nil, err
 	}
 	result := &Result{Scenario: name, Seed: options.Seed, Sizes: options.Sizes, Findings: []Finding{}, Home: folder, History: h.Path("history")}
-	st := &stage{Options: options, ctx: ctx, home: h, result: result, rng: rand.New(rand.NewPCG(options.Seed, 0)), began: time.Now()}
+	st := &stage{Options: options, steps: s.steps, ctx: ctx, home: h, result: result, rng: rand.New(rand.NewPCG(options.Seed, 0)), began: time.Now()}
 	err = st.perform(s)
 	running.Stop()
 	return result, conclude(result, err, options.Discard)
@@ -132,7 +135,7 @@ func find(name string, sizes *Sizes) (*Scenario, error) {
 	}
 	s := All[i]
 	*sizes = Sizes{
-		cmp.Or(sizes.Validators, s.sizes.Validators), cmp.Or(sizes.Consumers, s.sizes.Consumers), cmp.Or(sizes.Rate, defaultRate),
+		cmp.Or(sizes.Validators, s.sizes.Validators), cmp.Or(sizes.Consumers, s.sizes.Consumers), cmp.Or(sizes.Rate, s.sizes.Rate, defaultRate),
 		cmp.Or(sizes.Duration, s.sizes.Duration), cmp.Or(sizes.Size, s.sizes.Size),
 	}
 	switch {

@@ -33,6 +33,9 @@ type stage struct {
 	rng    *rand.Rand
 	began  time.Time
 	result *Result
+	// step names the one of steps that is being played, if any.
+	steps []step
+	step  string
 
 	// operators holds the key that controls each validator.
 	operators []chain.PrivateKey
@@ -152,6 +155,9 @@ func (s *stage) expectPace(holds bool, format string, arguments ...any) {
 }
 
 func (s *stage) find(verdict, text string) {
+	if s.step != "" {
+		text = s.step + ": " + text
+	}
 	s.result.Findings = append(s.result.Findings, Finding{verdict, text})
 	s.say("%s: %s", verdict, text)
 }

@@ -1,0 +1,200 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor/apps/payments"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/lab/fault"
+	"harbor/internal/lab/netview"
+)
+
+var hostile = &Scenario{
+	Name:    "hostile",
+	Summary: "callers, peers and senders try outages that cost them almost nothing, one step after another",
+	// The last validator comes to have a stake of 1, and the others must outlast one failure.
+	sizes:           Sizes{Validators: 5, Consumers: 1, Rate: 2000, Duration: 20 * time.Second},
+	leastValidators: 5,
+	prepare: func(o *devnet.Options, sizes Sizes) {
+		// A validator that is kept from its work for one step must show as punished, and an outage of 12 s must not.
+		o.Settings.DowntimeWindow = max(uint64(sizes.Duration.Seconds()), 20)
+	},
+	steps: []step{
+		{"api-floods", floodAPI},
+		{"idle-connections", holdIdleConnections},
+		{"follower-forwards", repeatAsFollower},
+		{"validator-forwards", repeatAsValidator},
+		{"parked-after", parkBehindAfter},
+		{"chain-outage", chainAcrossOutage},
+		{"no-peers", cutOffNode},
+	},
+	play: playHostile,
+}
+
+// A step is a part of a scenario that can be played alone.
+type step struct {
+	name string
+	play func(*stage) error
+}
+
+// Steps names the parts that Options.Only can choose from.
+func (s *Scenario) Steps() (names []string) {
+	for _, step := range s.steps {
+		names = append(names, step.name)
+	}
+	return names
+}
+
+func (s *Scenario) checkSteps(only []string) error {
+	for _, name := range only {
+		switch known := s.Steps(); {
+		case len(known) == 0:
+			return fmt.Errorf("%s has no steps to choose from; leave out --only", s.Name)
+		case !slices.Contains(known, name):
+			return fmt.Errorf("%s has no step %.40q; choose from %s", s.Name, name, strings.Join(known, ", "))
+		}
+	}
+	return nil
+}
+
+// playHostile goes on after a step that fails, so that one run shows them all.
+func playHostile(s *stage) error {
+	s.traffic.Targets = nil
+	if err := s.traffic.Aim(s.ctx, s.net, namesOf(s.victim()), s.Rate); err != nil {
+		return err
+	}
+	defer func() { s.step = "" }()
+	for _, step := range s.steps {
+		if len(s.Only) > 0 && !slices.Contains(s.Only, step.name) {
+			continue
+		}
+		s.step = step.name
+		s.say("step %s", step.name)
+		if _, err := s.awaitWork(fault.Selection{}); err != nil {
+			return err
+		}
+		if err := s.playUnderLoad(step); err != nil {
+			s.expect(false, "%v", err)
+		}
+	}
+	s.step = ""
+	penalties, err := s.net.Penalties(s.ctx)
+	s.expect(len(penalties) == 0, "%d validators were punished (due: none)", len(penalties))
+	return err
+}
+
+func (s *stage) playUnderLoad(step step) error {
+	if err := s.startLoad(); err != nil {
+		return err
+	}
+	err := step.play(s)
+	if s.run != nil {
+		s.stopLoad()
+	}
+	whole := s.result.Load.Ledger(s.victim().Name())
+	s.expect(whole.Saved == whole.Sent, "%d of %d honest transactions were saved, with a p99 of %d ms", whole.Saved, whole.Sent, whole.P99Ms)
+	return err
+}
+
+// victim is the ledger that is attacked.
+func (s *stage) victim() netview.Ledger { return s.consumers[0] }
+
+// victimNode returns a validator's node of that ledger.
+func (s *stage) victimNode(validator string) (supervisor.Node, error) {
+	nodes, err := s.faults.Nodes(s.ctx, of(validator, s.victim()))
+	if err != nil {
+		return supervisor.Node{}, err
+	}
+	return nodes[0], nil
+}
+
+// expectUnharmed compares the honest load under some trouble with the calm before. It ends the load.
+func (s *stage) expectUnharmed(trouble func() error) error {
+	calm := time.Now()
+	if err := s.sleep(s.Duration); err != nil {
+		return err
+	}
+	from := time.Now()
+	s.result.Faults++
+	err := trouble()
+	to := time.Now()
+	s.stopLoad()
+	// The load's first seconds pay for its connections.
+	s.expectLittleRise("attacked ledger", []netview.Ledger{s.victim()}, s.over(calm.Add(2*time.Second), from), from, to)
+	return err
+}
+
+// payments signs payments of 1 by one of the devnet's users. after gives what each must follow, from those so far.
+func (s *stage) payments(user string, count int, lifetime time.Duration, after func(earlier []*chain.Tx) *chain.TxID) ([]*chain.Tx, error) {
+	key, err := s.home.Key(user)
+	txs := make([]*chain.Tx, 0, count)
+	pay := []chain.Operation{payments.Pay.With(payments.Payment{To: s.operators[0].Address(), Amount: 1})}
+	for err == nil && len(txs) < count {
+		var tx *chain.Tx
+		draft := client.Draft{Operations: pay, After: after(txs), MaxFee: s.victim().Record.Terms.Fee, Lifetime: min(lifetime, longestLifetime)}
+		tx, err = client.Sign(s.victim().Domain(), key, draft)
+		txs = append(txs, tx)
+	}
+	return txs, err
+}
+
+// longestLifetime leaves the nodes' clocks a margin.
+const longestLifetime = 110 * time.Second
+
+func afterNothing([]*chain.Tx) *chain.TxID { return nil }
+
+func afterTheLast(earlier []*chain.Tx) *chain.TxID {
+	if len(earlier) == 0 {
+		return nil
+	}
+	return &earlier[len(earlier)-1].ID
+}
+
+// A sending is transactions on their way through one sender, as a user's are.
+type sending struct {
+	*client.Sender
+	outcomes chan error
+}
+
+func (s *stage) send(txs []*chain.Tx, options client.SenderOptions) sending {
+	out := sending{s.victim().NewSender(options), make(chan error, len(txs))}
+	for _, tx := range txs {
+		if err := out.Send(tx, client.AnyNode, func(_ *client.Receipt, err error) { out.outcomes <- err }); err != nil {
+			out.outcomes <- err
+		}
+	}
+	return out
+}
+
+// awaitSaved returns how many were saved within a time, and what became of the first other one.
+func (s *stage) awaitSaved(out sending, within time.Duration) (saved int, first error) {
+	defer out.Close()
+	deadline := time.After(within)
+	for range cap(out.outcomes) {
+		select {
+		case err := <-out.outcomes:
+			if first = cmp.Or(first, err); err == nil {
+				saved++
+			}
+		case <-deadline:
+			return saved, cmp.Or(first, fmt.Errorf("there is no outcome after %v", within))
+		case <-s.ctx.Done():
+			return saved, s.ctx.Err()
+		}
+	}
+	return saved, first
+}
+
+func rawOf(txs []*chain.Tx) (raw [][]byte) {
+	for _, tx := range txs {
+		raw = append(raw, tx.Raw)
+	}
+	return raw
+}
