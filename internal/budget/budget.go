@@ -13,10 +13,14 @@ import (
 	"time"
 )
 
-// stalledAfter is how long a caller may keep the process waiting before it is the first to be cut off.
-const stalledAfter = time.Second
+const (
+	// stalledAfter is how long a caller may keep the process waiting before it is the first to be cut off.
+	stalledAfter = time.Second
+	// leaveWithin is how long a taker waits for those who were cut off to give back what they hold.
+	leaveWithin = 5 * time.Second
+)
 
-// A Budget is an amount that callers take from and give back to. Nobody ever waits for it.
+// A Budget is an amount that callers take from and give back to.
 type Budget struct {
 	limit int
 
@@ -24,22 +28,45 @@ type Budget struct {
 	used    int
 	callers map[*Caller]int
 	hosts   map[netip.Addr]int
+	// losers holds what callers who were cut off have yet to give back, and owed its sum. It is not part of used.
+	losers map[*Caller]int
+	owed   int
+	// settled is closed once used and owed fit the limit again. It is nil while they do.
+	settled chan struct{}
 }
 
 // New returns a budget of limit units.
 func New(limit int) *Budget {
-	return &Budget{limit: limit, callers: map[*Caller]int{}, hosts: map[netip.Addr]int{}}
+	return &Budget{limit: limit, callers: map[*Caller]int{}, hosts: map[netip.Addr]int{}, losers: map[*Caller]int{}}
 }
 
-// Take reports whether a caller got an amount. It may cut off others to make room.
+// Take reports whether a caller got an amount. It may cut off others to make room, and then waits for
+// them to leave, so it must not be called under a lock that they need.
 func (b *Budget) Take(c *Caller, amount int) bool {
-	for amount <= b.limit && !c.wasCut.Load() {
-		taken, loser := b.takeOrChoose(c, amount)
-		if loser == nil {
+	for amount <= b.limit && !c.isCut() {
+		taken, settled, loser := b.takeOrChoose(c, amount)
+		switch {
+		case loser != nil:
+			loser.Cut()
+		case settled != nil:
+			return b.await(c, amount, settled)
+		default:
 			return taken
 		}
-		loser.Cut()
 	}
+	return false
+}
+
+// await holds a taker back until its amount is really there. Without that, callers who cut one
+// another off faster than they leave would hold many times the limit.
+func (b *Budget) await(c *Caller, amount int, settled <-chan struct{}) bool {
+	select {
+	case <-settled:
+		return true
+	case <-c.gone:
+	case <-time.After(leaveWithin):
+	}
+	b.Give(c, amount)
 	return false
 }
 
@@ -47,35 +74,47 @@ func (b *Budget) Take(c *Caller, amount int) bool {
 func (b *Budget) Give(c *Caller, amount int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	// What a loser held has been written off already.
-	b.add(c, -min(amount, b.callers[c]))
+	late := min(amount, b.losers[c])
+	b.owe(c, -late)
+	b.add(c, -min(amount-late, b.callers[c]))
+	if b.settled != nil && b.used+b.owed <= b.limit {
+		close(b.settled)
+		b.settled = nil
+	}
 }
 
 // Free returns the amount that nobody holds.
 func (b *Budget) Free() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.limit - b.used
+	return max(b.limit-b.used-b.owed, 0)
 }
 
-func (b *Budget) takeOrChoose(c *Caller, amount int) (taken bool, loser *Caller) {
+func (b *Budget) takeOrChoose(c *Caller, amount int) (taken bool, settled <-chan struct{}, loser *Caller) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used+amount <= b.limit {
-		b.add(c, amount)
-		return true, nil
+		if b.add(c, amount); b.used+b.owed > b.limit && b.settled == nil {
+			b.settled = make(chan struct{})
+		}
+		return true, b.settled, nil
 	}
 	if loser = b.chooseLoser(c, amount); loser != nil {
-		loser.wasCut.Store(true)
+		b.owe(loser, b.callers[loser])
 		b.add(loser, -b.callers[loser])
 	}
-	return false, loser
+	return false, nil, loser
 }
 
 func (b *Budget) add(c *Caller, amount int) {
 	b.used += amount
 	addTo(b.callers, c, amount)
 	addTo(b.hosts, c.host, amount)
+}
+
+func (b *Budget) owe(c *Caller, amount int) {
+	b.owed += amount
+	addTo(b.losers, c, amount)
 }
 
 func addTo[Key comparable](counts map[Key]int, key Key, amount int) {
@@ -94,7 +133,7 @@ type claim struct {
 }
 
 func (b *Budget) claimOn(c *Caller, now time.Time) claim {
-	found := claim{hostHolds: b.hosts[c.host], holds: b.callers[c], waited: c.waited(now)}
+	found := claim{hostHolds: b.hosts[c.host], holds: b.callers[c], waited: c.Waited(now)}
 	if found.waited >= stalledAfter {
 		found.stalled = 1
 	}
@@ -113,12 +152,12 @@ func (c claim) exceeds(other claim) bool {
 func (b *Budget) chooseLoser(taker *Caller, amount int) (loser *Caller) {
 	now := time.Now()
 	own, greatest := b.claimOn(taker, now), claim{}
-	// Otherwise a crowd that connects afresh each second would shut out every newcomer.
-	modest := own.holds <= b.limit/64
 	for c := range b.callers {
 		other := b.claimOn(c, now)
 		holdsMore := other.hostHolds > own.hostHolds+amount || c.host == taker.host && other.holds > own.holds+amount
-		wastes := other.hostHolds >= own.hostHolds && (other.stalled == 1 || modest && c.Idle())
+		// An idle caller yields to one of about its size at once, or a crowd that connects afresh each
+		// second would shut out every newcomer.
+		wastes := other.hostHolds >= own.hostHolds && (other.stalled == 1 || own.holds <= 4*other.holds && c.Idle())
 		if c != taker && (holdsMore || wastes) && (loser == nil || other.exceeds(greatest)) {
 			loser, greatest = c, other
 		}

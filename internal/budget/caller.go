@@ -9,9 +9,10 @@ import (
 
 // A Caller is one connection from outside. It holds parts of budgets, and can be cut off to free them.
 type Caller struct {
-	host   netip.Addr
-	cut    func()
-	wasCut atomic.Bool
+	host netip.Addr
+	cut  func()
+	// gone is closed by cut.
+	gone chan struct{}
 	// waitingSince is when the process began to wait for the caller, or nil if it does not.
 	waitingSince atomic.Pointer[time.Time]
 
@@ -21,7 +22,11 @@ type Caller struct {
 
 // NewCaller describes the connection from an address. cut must end all that it has under way.
 func NewCaller(address string, cut func()) *Caller {
-	c := &Caller{host: hostOf(address), cut: cut}
+	c := &Caller{host: hostOf(address), gone: make(chan struct{})}
+	c.cut = sync.OnceFunc(func() {
+		close(c.gone)
+		cut()
+	})
 	c.count(0, 0)
 	return c
 }
@@ -56,9 +61,15 @@ func (c *Caller) Idle() bool {
 }
 
 // Cut ends the connection. The caller gets nothing more from any budget.
-func (c *Caller) Cut() {
-	c.wasCut.Store(true)
-	c.cut()
+func (c *Caller) Cut() { c.cut() }
+
+func (c *Caller) isCut() bool {
+	select {
+	case <-c.gone:
+		return true
+	default:
+		return false
+	}
 }
 
 func (c *Caller) count(calls, waits int) {
@@ -74,8 +85,8 @@ func (c *Caller) count(calls, waits int) {
 	}
 }
 
-// waited returns for how long the caller has been idle, or has completed no message that is under way.
-func (c *Caller) waited(now time.Time) time.Duration {
+// Waited returns for how long the caller has been idle, or has completed no message that is under way.
+func (c *Caller) Waited(now time.Time) time.Duration {
 	if since := c.waitingSince.Load(); since != nil {
 		return now.Sub(*since)
 	}

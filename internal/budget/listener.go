@@ -59,8 +59,9 @@ func (c *Conn) Refuse() {
 	_ = c.Close()
 }
 
-// Close frees the connection's place.
+// Close frees the connection's place, and ends its waits for any budget.
 func (c *Conn) Close() error {
-	defer c.places.Give(c.Caller, 1)
-	return c.Conn.Close()
+	c.Cut()
+	c.places.Give(c.Caller, 1)
+	return nil
 }

@@ -23,6 +23,8 @@ const (
 	headerBytes     = 160
 	// requestCopies is how often a request's bytes are held: as read, twice in Connect's buffer, and decoded.
 	requestCopies = 4
+	// windowCopies allows for the pool in which HTTP/2 keeps buffers that it has used.
+	windowCopies = 2
 	// An answer is held as a message and encoded. JSON is longer, and grows by doubling.
 	answerCopies, jsonAnswerCopies = 2, 5
 	// admissionBytes is a parsed transaction with its answer, and watchedBytes an id that is awaited.
@@ -48,6 +50,7 @@ type call struct {
 	held    atomic.Int64
 	json    bool
 	control *http.ResponseController
+	gone    <-chan struct{}
 	// requests is nil unless the call is a stream of them.
 	requests *requestStream
 }
@@ -78,12 +81,23 @@ func (c *call) readWithin(limit time.Duration) { _ = c.control.SetReadDeadline(t
 
 func (c *call) stopReading() { c.readWithin(-time.Second) }
 
+// writeWithin sets no deadline once the client has gone, since HTTP/2 would keep the stream for that long.
 func (c *call) writeWithin(limit time.Duration) {
-	_ = c.control.SetWriteDeadline(time.Now().Add(limit))
+	select {
+	case <-c.gone:
+	default:
+		_ = c.control.SetWriteDeadline(time.Now().Add(limit))
+	}
 }
 
 // rest lets a stream stay quiet for as long as it has nothing to send.
 func (c *call) rest() { _ = c.control.SetWriteDeadline(time.Time{}) }
+
+// dropDeadlines stops the timers that were set just as the client went.
+func (c *call) dropDeadlines() {
+	c.rest()
+	_ = c.control.SetReadDeadline(time.Time{})
+}
 
 // workers run calls' jobs, in turns that are fair among callers.
 type workers struct{ *budget.Queue }

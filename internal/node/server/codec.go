@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -18,8 +19,30 @@ const maxRequestValues = api.MaxBatch + 16
 
 var errTooManyValues = fmt.Errorf("the request has more transactions, ids or fields than the limit of %d", api.MaxBatch)
 
-// protoCodec does not append to a buffer from Connect's pool, as Connect's own does: a small answer
-// that is never read would then keep a large buffer.
+// codecsFor returns the options that install the codecs for a procedure.
+func codecsFor(spec connect.Spec) (options []connect.HandlerOption) {
+	for _, codec := range []connect.Codec{protoCodec{}, jsonCodec("json"), jsonCodec("json; charset=utf-8")} {
+		if spec.StreamType == connect.StreamTypeUnary {
+			codec = forPlainCalls{codec}
+		}
+		options = append(options, connect.WithCodec(codec))
+	}
+	return options
+}
+
+// Connect puts each answer's buffer in a pool, and takes one out only for a codec that can append. So
+// a plain call's codec claims that it can, and drops what it is given, or the pool would fill with pages.
+// A stream's must not: Connect would copy a small message into a large buffer, and wait with that.
+type forPlainCalls struct{ connect.Codec }
+
+func (c forPlainCalls) MarshalAppend(start []byte, value any) ([]byte, error) {
+	encoded, err := c.Marshal(value)
+	if len(start) > 0 {
+		encoded = append(start, encoded...)
+	}
+	return encoded, err
+}
+
 type protoCodec struct{}
 
 func (protoCodec) Name() string { return "proto" }

@@ -3,19 +3,22 @@ package server
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor/internal/budget"
 )
 
 const (
+	idleAfter = 2 * time.Minute
 	// replyCopies is the memory for each byte of an HTTP/2 frame that is answered by itself, such as a ping.
 	replyCopies = 8
-	// maxBacklogBytes is about the most that net/http holds of a connection's headers and such answers.
-	maxBacklogBytes = 1 << 20
+	// maxTabBytes is about the most that net/http holds of a connection's headers, replies or input.
+	maxTabBytes = windowCopies * windowBytes
 )
 
 // A meteredListener makes each connection pay for its memory.
@@ -31,23 +34,28 @@ func (l meteredListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		c := &connection{Conn: accepted.(*budget.Conn), memory: l.memory}
-		if l.memory.Take(c.Caller, connectionBytes) {
+		if c.charge(&c.own, connectionBytes) {
+			c.closeIfIdle()
 			return c, nil
 		}
 		c.Refuse()
 	}
 }
 
-// A connection also pays for its backlog, which is the input that no call pays for: headers before
-// they are complete, and frames whose answers pile up while the client takes none.
+// A connection also pays for the input that net/http holds, and that no call has seen.
 type connection struct {
 	*budget.Conn
 	memory  *budget.Budget
 	writing atomic.Bool
+	// streams counts the open streams of requests, and behind those that may have more to read.
+	streams, behind atomic.Int32
 
-	mu      sync.Mutex
-	backlog int
-	closed  bool
+	mu sync.Mutex
+	// These tabs are for the connection itself; for headers before they are complete, and frames whose
+	// replies pile up while the client takes none; and for what streams have not read yet.
+	own, backlog, unread int
+	closed               bool
+	idleCheck            *time.Timer
 }
 
 type connectionKey struct{}
@@ -56,27 +64,55 @@ func withConnection(ctx context.Context, c net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 
-// callerOf returns who makes a request. Under another server than Listen's, each is its own caller.
+// connectionOf returns nil under another server than Listen's.
+func connectionOf(ctx context.Context) *connection {
+	c, _ := ctx.Value(connectionKey{}).(*connection)
+	return c
+}
+
+// callerOf returns who makes a request, whose headers are complete. Without a connection, each is its own caller.
 func callerOf(r *http.Request, cancel func()) *budget.Caller {
-	c, ok := r.Context().Value(connectionKey{}).(*connection)
-	if !ok {
+	c := connectionOf(r.Context())
+	if c == nil {
 		return budget.NewCaller(r.RemoteAddr, cancel)
 	}
 	if !c.writing.Load() {
-		c.clearBacklog()
+		c.clear(&c.backlog)
 	}
 	return c.Caller
 }
 
+// closeIfIdle stands in for net/http's IdleTimeout. HTTP/2 starts that timer again while it closes a
+// connection that has calls, and so keeps all of its buffers for the whole period.
+func (c *connection) closeIfIdle() {
+	left := idleAfter
+	if c.Idle() {
+		left -= c.Waited(time.Now())
+	}
+	if left <= 0 {
+		c.Cut()
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.idleCheck = time.AfterFunc(left, c.closeIfIdle)
+	}
+}
+
 func (c *connection) Read(data []byte) (int, error) {
 	count, err := c.Conn.Read(data)
-	var cost int
-	if c.writing.Load() {
+	tab, cost := &c.backlog, 0
+	switch {
+	case c.writing.Load():
 		cost = replyCopies * count
-	} else if c.Idle() {
-		cost = 2*count + headerBytes*bytes.Count(data[:count], []byte{'\n'})
+	case c.Idle():
+		cost = windowCopies*count + headerBytes*bytes.Count(data[:count], []byte{'\n'})
+	case c.streams.Load() > 0:
+		tab, cost = &c.unread, windowCopies*count
 	}
-	if cost > 0 && !c.addBacklog(cost) {
+	// Also at no cost, this waits whenever calls wait for memory, since they read nothing meanwhile.
+	if !c.charge(tab, cost) {
 		c.Cut()
 		return 0, net.ErrClosed
 	}
@@ -85,36 +121,83 @@ func (c *connection) Read(data []byte) (int, error) {
 
 func (c *connection) Write(data []byte) (int, error) {
 	c.writing.Store(true)
-	defer c.clearBacklog()
+	defer c.clear(&c.backlog)
 	defer c.writing.Store(false)
 	return c.Conn.Write(data)
 }
 
-func (c *connection) addBacklog(cost int) bool {
+// charge is for one goroutine at a time.
+func (c *connection) charge(tab *int, cost int) bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if cost = min(cost, maxBacklogBytes-c.backlog); c.closed || !c.memory.Take(c.Caller, cost) {
+	cost = min(cost, maxTabBytes-*tab)
+	c.mu.Unlock()
+	if !c.memory.Take(c.Caller, cost) {
 		return false
 	}
-	c.backlog += cost
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		c.memory.Give(c.Caller, cost)
+		return false
+	}
+	*tab += cost
 	return true
 }
 
-func (c *connection) clearBacklog() {
+func (c *connection) clear(tab *int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.backlog > 0 {
-		c.memory.Give(c.Caller, c.backlog)
-		c.backlog = 0
+	if *tab > 0 {
+		c.memory.Give(c.Caller, *tab)
+		*tab = 0
 	}
 }
 
 func (c *connection) Close() error {
 	c.mu.Lock()
-	if !c.closed {
-		c.memory.Give(c.Caller, connectionBytes+c.backlog)
-		c.closed, c.backlog = true, 0
-	}
+	c.closed = true
+	c.idleCheck.Stop()
 	c.mu.Unlock()
+	for _, tab := range []*int{&c.own, &c.backlog, &c.unread} {
+		c.clear(tab)
+	}
 	return c.Conn.Close()
+}
+
+// A trackedBody tells its connection when a stream has read all that has arrived.
+type trackedBody struct {
+	io.Reader
+	connection *connection
+	behind     bool
+}
+
+// track counts a body among the connection's streams, until done.
+func (c *connection) track(body io.Reader) (_ io.Reader, done func()) {
+	if c == nil {
+		return body, func() {}
+	}
+	tracked := &trackedBody{Reader: body, connection: c}
+	c.streams.Add(1)
+	return tracked, func() {
+		c.streams.Add(-1)
+		tracked.note(false)
+	}
+}
+
+func (b *trackedBody) Read(data []byte) (int, error) {
+	count, err := b.Reader.Read(data)
+	b.note(count == len(data))
+	return count, err
+}
+
+func (b *trackedBody) note(behind bool) {
+	c := b.connection
+	if behind && !b.behind {
+		c.behind.Add(1)
+	} else if !behind && b.behind {
+		c.behind.Add(-1)
+	}
+	if b.behind = behind; c.behind.Load() == 0 {
+		c.clear(&c.unread)
+	}
 }

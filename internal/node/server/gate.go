@@ -83,7 +83,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	c := &call{
-		caller: callerOf(r, cancel), memory: g.memory, control: http.NewResponseController(w),
+		caller: callerOf(r, cancel), memory: g.memory, control: http.NewResponseController(w), gone: ctx.Done(),
 		json: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"),
 	}
 	defer c.caller.Serve()()
@@ -111,6 +111,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// HTTP/2 would send the rest after the call has ended, when nothing pays for the wait.
 	if r.ProtoMajor == 2 {
 		out.Flush()
+		c.dropDeadlines()
 	}
 }
 

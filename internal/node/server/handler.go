@@ -34,7 +34,7 @@ func newRoutes(node Node, options Options) http.Handler {
 	mux := http.NewServeMux()
 	// Hashes and signatures do not compress, so gzip would only cost time.
 	common := connect.WithHandlerOptions(connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(meter{}),
-		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+		connect.WithConditionalHandlerOptions(codecsFor))
 	mux.Handle(harborv1.NewLedgerServiceHandler(service, common, connect.WithReadMaxBytes(api.MaxRequestBytes)))
 	reflector := grpcreflect.NewStaticReflector(harborv1.LedgerServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, common))

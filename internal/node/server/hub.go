@@ -70,12 +70,16 @@ func newWatcher(ctx context.Context) *watcher {
 // makeRoom reports whether w may watch so many more ids, and pays for them.
 func (h *hub) makeRoom(w *watcher, count int) bool {
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	needed := len(w.ids) + len(w.news) + count
-	if needed > maxWatchedByCall || needed > w.room && w.call.hold((needed-w.room)*watchedBytes) != nil {
+	lacking := max(needed-w.room, 0)
+	w.coming = count
+	h.mu.Unlock()
+	if needed > maxWatchedByCall || lacking > 0 && w.call.hold(lacking*watchedBytes) != nil {
 		return false
 	}
-	w.room, w.coming = max(w.room, needed), count
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w.room += lacking
 	return true
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"harbor/api"
 	v1 "harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/engine"
 	"harbor/internal/node/server/servertest"
 )
 
@@ -119,4 +121,67 @@ func TestReaderThatStopsIsCutOffWhileAQuietStreamLivesOn(t *testing.T) {
 	s.network.Step()
 	require.Equal(t, height+1, next(t, quiet).Block.Header.Height)
 	require.Equal(t, height+1, next(t, quietOverHTTP1).Block.Header.Height)
+}
+
+func TestNodeThatIsCatchingUpSaysSoInPlaceOfAnyOldAnswer(t *testing.T) {
+	s, ctx := serve(t, "quill"), t.Context()
+	s.node.Behave(servertest.Conduct{CatchingUp: true})
+	for _, err := range []error{
+		errorOf(s.Query(ctx, &v1.QueryRequest{Name: "supply", RequestJson: "{}"})),
+		errorOf(s.GetTransaction(ctx, &v1.GetTransactionRequest{Id: s.payment(bob, 1, 0).ID.String()})),
+		errorOf(s.GetHeader(ctx, &v1.GetHeaderRequest{Height: 99})),
+		errorOf(s.GetHeader(ctx, &v1.GetHeaderRequest{SinceMs: 1 << 50})),
+		errorOf(s.GetBlock(ctx, &v1.GetBlockRequest{Height: 99})),
+		errorOf(s.GetValidators(ctx, &v1.GetValidatorsRequest{Height: 99})),
+		errorOf(s.GetLog(ctx, &v1.GetLogRequest{})),
+		errorOf(s.GetInbox(ctx, &v1.GetInboxRequest{})),
+		ending(s.StreamEvents(ctx, &v1.StreamEventsRequest{})),
+		ending(s.Export(ctx, &v1.ExportRequest{})),
+	} {
+		requireRefusal(t, err, connect.CodeUnavailable, engine.ErrCatchingUp.Error())
+	}
+	status, err := s.GetStatus(ctx, &v1.GetStatusRequest{})
+	require.NoError(t, err)
+	require.False(t, status.Node.CaughtUp)
+	require.NoError(t, errorOf(s.GetHeader(ctx, &v1.GetHeaderRequest{Height: 1})), "a final block stays true")
+}
+
+func TestRequestIsCountedBeforeItIsDecoded(t *testing.T) {
+	s := serve(t, "quill")
+	for _, c := range []struct{ procedure, contentType, body, cause string }{
+		{v1.LedgerServiceSubmitProcedure, "application/proto", strings.Repeat("\x0a\x00", 1<<20), "than the limit of 1024"},
+		{v1.LedgerServiceSubmitProcedure, "application/json", `{"transactions":[` + strings.Repeat(`"",`, 2000) + `""]}`, "than the limit of 1024"},
+		{v1.LedgerServiceGetStatusProcedure, "application/proto", strings.Repeat("\x7b", 5000) + strings.Repeat("\x7c", 5000), "holds a group"},
+		{v1.LedgerServiceQueryProcedure, "application/json", `{"name":"\"` + strings.Repeat(",", 2000) + `"}`, "has no query"},
+	} {
+		_, _, text := s.plainHTTP(http.MethodPost, c.procedure, c.body, "Content-Type", c.contentType)
+		require.Contains(t, text, c.cause)
+	}
+}
+
+// The budget is far less than all the calls together, so this fails if any of them keeps a part.
+func TestLongHonestUseNeverRunsOutOfBudget(t *testing.T) {
+	s := serve(t, "quill")
+	txs := make([]*chain.Tx, api.MaxBatch)
+	request := new(v1.WatchRequest)
+	for i := range txs {
+		txs[i] = s.payment(bob, 1, 0)
+		request.Ids = append(request.Ids, txs[i].ID.String())
+	}
+	s.save(txs...)
+	stream, err := s.Pipeline(t.Context())
+	require.NoError(t, err)
+	large := &v1.WatchRequest{Transactions: [][]byte{make([]byte, 1<<20)}}
+	for range 100 {
+		require.NoError(t, stream.Send(large))
+		require.NoError(t, stream.Send(request))
+		for receipts := 0; receipts < len(txs); {
+			progress, err := stream.Receive()
+			require.NoError(t, err)
+			for _, group := range progress.Receipts {
+				receipts += len(group.Results)
+			}
+		}
+		require.NoError(t, errorOf(s.Submit(t.Context(), &v1.SubmitRequest{Transactions: large.Transactions})))
+	}
 }

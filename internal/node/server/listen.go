@@ -17,7 +17,6 @@ const (
 	maxConnections = 2048
 	// maxConnectionCalls is how many calls share one HTTP/2 connection before a client opens another.
 	maxConnectionCalls = 256
-	idleAfter          = 2 * time.Minute
 )
 
 // A Server is a node's API port.
@@ -48,7 +47,7 @@ func Listen(address string, node Node, options Options) (*Server, error) {
 			defer s.calls.RUnlock()
 			handler.ServeHTTP(w, r)
 		}),
-		Protocols: &protocols, ReadHeaderTimeout: slowAfter, IdleTimeout: idleAfter, MaxHeaderBytes: 16 << 10,
+		Protocols: &protocols, ReadHeaderTimeout: slowAfter, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn), ConnContext: withConnection,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxConnectionCalls, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: windowBytes,

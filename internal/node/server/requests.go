@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -89,9 +90,13 @@ func (c *call) streamRequests(ctx context.Context, body io.Reader, limit int) (_
 	go func() {
 		defer close(s.queue)
 		defer close(ended)
+		tracked, done := connectionOf(ctx).track(body)
+		defer done()
+		// A buffer asks for more than one message, and so learns when there is no more.
+		buffered := bufio.NewReader(tracked)
 		for s.err == nil {
 			var message []byte
-			if message, s.err = s.readMessage(body, limit); message == nil {
+			if message, s.err = s.readMessage(buffered, limit); message == nil {
 				return
 			}
 			s.err = s.enqueue(ctx, message)
@@ -141,10 +146,10 @@ func roomFor(message []byte) int64 {
 func (s *requestStream) enqueue(ctx context.Context, message []byte) error {
 	if !s.room.TryAcquire(roomFor(message)) {
 		// While this waits for the handler, the client can fill HTTP/2's buffer.
-		if err := s.call.hold(windowBytes); err != nil {
+		if err := s.call.hold(windowCopies * windowBytes); err != nil {
 			return err
 		}
-		defer s.call.release(windowBytes)
+		defer s.call.release(windowCopies * windowBytes)
 		if err := s.room.Acquire(ctx, roomFor(message)); err != nil {
 			return err
 		}

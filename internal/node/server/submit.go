@@ -54,7 +54,8 @@ func (s *service) Submit(ctx context.Context, request *harborv1.SubmitRequest) (
 	if _, err := w.call.holdAnswer(progress); err != nil {
 		return nil, err
 	}
-	return progress, s.report(ctx, progress, s.collect(ctx, w, wait))
+	_, err = s.report(ctx, progress, s.collect(ctx, w, wait))
+	return progress, err
 }
 
 // collect returns a watcher's outcomes once it has all, or those that it has after a wait.
@@ -143,10 +144,11 @@ func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-
 		news, done := s.watchers.take(w, min(max(w.call.memory.Free()/(16*receiptBytes), minMessageOutcomes), maxMessageOutcomes))
 		if len(news) > 0 || out.owesWord(s.watchers.isCurrent(), !done) {
 			progress := new(harborv1.Progress)
-			if err := s.report(ctx, progress, news); err != nil {
-				return err
+			paid, err := s.report(ctx, progress, news)
+			if err == nil {
+				err = out.send(progress)
 			}
-			if err := out.send(progress); err != nil {
+			if w.call.release(paid); err != nil {
 				return err
 			}
 		}
@@ -197,7 +199,8 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 			return nil, err
 		}
 	}
-	return progress, s.report(ctx, progress, nil)
+	_, err := s.report(ctx, progress, nil)
+	return progress, err
 }
 
 func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []chain.TxID) {
@@ -216,13 +219,12 @@ func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []c
 	return progress, accepted
 }
 
-// report adds outcomes to a message, with each block's header and certificate once.
-func (s *service) report(ctx context.Context, progress *harborv1.Progress, news []outcome) error {
+// report adds outcomes to a message, with each block's header and certificate once. It returns
+// the memory that it has paid for them.
+func (s *service) report(ctx context.Context, progress *harborv1.Progress, news []outcome) (paid int, _ error) {
 	head, _ := s.node.Head()
 	progress.Height, progress.TimeMs, progress.CatchingUp = head.Height, uint64(head.Time), !s.watchers.isCurrent()
 	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Compare(a.height, b.height) })
-	c, paid := callOf(ctx), 0
-	defer func() { c.release(paid) }()
 	var block *provenBlock
 	var group *harborv1.Receipts
 	for i, o := range news {
@@ -239,23 +241,23 @@ func (s *service) report(ctx context.Context, progress *harborv1.Progress, news 
 		case i == 0 || o.height != news[i-1].height:
 			var err error
 			if block, err = s.blockToProve(ctx, o.height, head.Height); err != nil {
-				return err
+				return paid, err
 			}
 			group = &harborv1.Receipts{Block: block.header}
 			progress.Receipts = append(progress.Receipts, group)
 		}
 		cost := receiptBytes + 2*len(block.results[o.index])
-		if err := c.hold(cost); err != nil {
-			return err
+		if err := callOf(ctx).hold(cost); err != nil {
+			return paid, err
 		}
 		paid += cost
 		result, err := block.prove(o.index)
 		if err != nil {
-			return err
+			return paid, err
 		}
 		group.Results = append(group.Results, result)
 	}
-	return nil
+	return paid, nil
 }
 
 // blockToProve makes an old block wait its turn, since its tree has to be built afresh.

@@ -1,0 +1,143 @@
+package budget
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// busy returns a caller with a call running, which gives back all that it holds when it is cut off.
+func busy(b *Budget, address string) (c *Caller) {
+	c = NewCaller(address, func() { b.Give(c, b.limit) })
+	c.Serve()
+	return c
+}
+
+func holding(t *testing.T, b *Budget, address string, amount int) *Caller {
+	t.Helper()
+	c := busy(b, address)
+	require.True(t, b.Take(c, amount))
+	return c
+}
+
+func TestOneCallerMayUseAllUntilAnotherNeedsSome(t *testing.T) {
+	b := New(100)
+	greedy := holding(t, b, "192.0.2.1:1", 100)
+	require.False(t, b.Take(greedy, 1))
+	require.False(t, greedy.isCut())
+	holding(t, b, "192.0.2.2:1", 10)
+	require.True(t, greedy.isCut())
+	require.Equal(t, 90, b.Free())
+	require.False(t, b.Take(greedy, 1))
+}
+
+func TestMoreConnectionsAndAddressesOfOneNetworkWinAHostNothing(t *testing.T) {
+	b := New(100)
+	honest := holding(t, b, "192.0.2.1:1", 30)
+	for i := range 70 {
+		holding(t, b, fmt.Sprintf("[2001:db8::%x]:1", i), 1)
+	}
+	require.False(t, b.Take(busy(b, "[2001:db8::ffff]:1"), 1))
+	require.True(t, b.Take(honest, 10))
+	require.False(t, b.Take(honest, 30), "it would hold the most")
+	require.False(t, honest.isCut())
+}
+
+func TestNoCrowdShutsOutTheProcesssOwnMachine(t *testing.T) {
+	b := New(100)
+	relay := holding(t, b, "127.0.0.1:1", 10)
+	for host := range 200 {
+		b.Take(busy(b, fmt.Sprintf("192.0.2.%d:1", host)), 1)
+	}
+	require.True(t, b.Take(relay, 10))
+}
+
+func TestCallerThatKeepsTheProcessWaitingGivesWayFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(100)
+		large, stuck, moving := holding(t, b, "192.0.2.1:1", 70), holding(t, b, "192.0.2.1:2", 10), holding(t, b, "192.0.2.1:3", 20)
+		stuck.Await()
+		done := moving.Await()
+		time.Sleep(stalledAfter)
+		done()
+		holding(t, b, "192.0.2.1:4", 5)
+		require.Equal(t, []bool{false, true, false}, []bool{large.isCut(), stuck.isCut(), moving.isCut()})
+	})
+}
+
+func TestTakerWaitsUntilTheLoserHasReallyLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, slow := New(100), NewCaller("192.0.2.1:1", func() {})
+		require.True(t, b.Take(slow, 100))
+		require.False(t, b.Take(busy(b, "192.0.2.2:1"), 10))
+
+		time.AfterFunc(time.Second, func() { b.Give(slow, 100) })
+		began := time.Now()
+		holding(t, b, "192.0.2.3:1", 10)
+		require.Equal(t, time.Second, time.Since(began))
+		require.Equal(t, 90, b.Free())
+	})
+}
+
+func TestCrowdOfJobsDelaysAnotherCallerByOnlyAFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, crowd := NewQueue(1), NewCaller("192.0.2.1:1", nil)
+		var order []string
+		queue := func(c *Caller, name string) {
+			go func() {
+				_ = q.Do(context.Background(), c, func() error { order = append(order, name); time.Sleep(time.Second); return nil })
+			}()
+			synctest.Wait()
+		}
+		for range 50 {
+			queue(crowd, "crowd")
+		}
+		queue(NewCaller("192.0.2.1:2", nil), "neighbour")
+		for port := range 50 {
+			queue(NewCaller(fmt.Sprintf("192.0.2.1:%d", 10+port), nil), "crowd")
+		}
+		queue(NewCaller("192.0.2.2:1", nil), "stranger")
+		time.Sleep(time.Hour)
+		require.NoError(t, q.Do(t.Context(), crowd, func() error { return nil }))
+		require.Equal(t, []int{1, 2}, []int{slices.Index(order, "stranger"), slices.Index(order, "neighbour")})
+		require.Empty(t, q.lanes)
+	})
+}
+
+func TestConnectionPastTheLimitTakesAnIdleOnesPlaceOrIsToldSo(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener, accepted := Limit(inner, 1), make(chan *Conn)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	go func() {
+		for c, err := listener.Accept(); err == nil; c, err = listener.Accept() {
+			go func() { _, _ = io.Copy(io.Discard, c); _ = c.Close() }()
+			accepted <- c.(*Conn)
+		}
+	}()
+	dial := func() net.Conn {
+		connection, err := net.Dial("tcp", inner.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, connection.Close()) })
+		return connection
+	}
+	lastWords := func(connection net.Conn) string {
+		text, err := io.ReadAll(connection)
+		require.NoError(t, err)
+		return string(text)
+	}
+	first := dial()
+	done := (<-accepted).Serve()
+	require.Contains(t, lastWords(dial()), "503")
+	done()
+	dial()
+	<-accepted
+	require.Empty(t, lastWords(first))
+}

@@ -1,0 +1,116 @@
+package server_test
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api"
+	v1 "harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/lab/abuse"
+)
+
+// A flood runs in a copy of this program, so that its memory and files are not taken for the server's.
+const floodVariable, addressVariable = "HARBOR_TEST_FLOOD", "HARBOR_TEST_FLOOD_ADDRESS"
+
+func TestMain(m *testing.M) {
+	floods := append([]abuse.Flood{abuse.IdleConnections}, abuse.Floods...)
+	chosen := slices.IndexFunc(floods, func(f abuse.Flood) bool { return f.Name == os.Getenv(floodVariable) })
+	if chosen < 0 {
+		m.Run()
+		return
+	}
+	go floods[chosen].Run(context.Background(), os.Getenv(addressVariable))
+	// The input ends with the test, however that ends.
+	_, _ = io.Copy(io.Discard, os.Stdin)
+}
+
+func (s *served) flood(t *testing.T, flood abuse.Flood) {
+	if testing.Short() {
+		t.Skip("it floods a server for some seconds")
+	}
+	program, err := os.Executable()
+	require.NoError(t, err)
+	command := exec.Command(program)
+	command.Env = append(os.Environ(), floodVariable+"="+flood.Name, addressVariable+"="+strings.TrimPrefix(s.url, "http://"))
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		require.NoError(t, input.Close())
+		require.NoError(t, command.Wait())
+	})
+}
+
+// liveBytes is the memory that a collection leaves.
+func liveBytes() int {
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+}
+
+// requireServed has a new caller on the flood's own host send a payment and read a block, with no second try.
+func (s *served) requireServed(t *testing.T) {
+	connection := api.NewHTTPClient()
+	defer connection.CloseIdleConnections()
+	honest := api.Dial(connection, s.url)
+	progress, err := honest.Submit(t.Context(), &v1.SubmitRequest{Transactions: [][]byte{s.payment(bob, 1, 0).Raw}, WaitMs: 1})
+	require.NoError(t, err)
+	require.Len(t, progress.Accepted, 1)
+	require.NoError(t, errorOf(honest.GetBlock(t.Context(), &v1.GetBlockRequest{Count: 1})))
+}
+
+func TestNoFloodTakesMuchMoreThanTheBudgetOrShutsOutAnHonestCaller(t *testing.T) {
+	// The collector adds half again, which leaves a node 60 MiB of its own under 300.
+	const bound = 160 << 20
+	full := serve(t, "quill")
+	for range 4 {
+		txs := make([]*chain.Tx, 2500)
+		for i := range txs {
+			txs[i] = full.payment(bob, 1, 0)
+		}
+		full.save(txs...)
+	}
+	for _, flood := range abuse.Floods {
+		t.Run(flood.Name, func(t *testing.T) {
+			s := serveNode(t, full.network, full.node)
+			liveBytes()
+			before, peak := liveBytes(), 0
+			s.flood(t, flood)
+			for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				peak = max(peak, liveBytes()-before)
+				require.Less(t, peak>>20, bound>>20, "MiB that the flood made the server hold")
+			}
+			s.requireServed(t)
+			t.Logf("at most %d MiB", peak>>20)
+		})
+	}
+}
+
+func TestIdleConnectionsLeaveTheNodeItsFilesAndShutOutNoCaller(t *testing.T) {
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: usual.Max}))
+	t.Cleanup(func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) })
+	s := serve(t, "quill")
+	s.flood(t, abuse.IdleConnections)
+	time.Sleep(2 * time.Second)
+	for range 512 {
+		file, err := os.Open(os.DevNull)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, file.Close()) })
+	}
+	s.requireServed(t)
+}
