@@ -67,6 +67,7 @@ var refusalAdvice = map[string]string{
 	"fee_too_low":       "fund the sender, or raise --max-fee",
 	"invalid_operation": "check the arguments, and the ledger's application in `harbor consumer list`",
 	"pool_full":         "try again shortly",
+	"after_failed":      "look up the transaction that --after names, with `harbor tx show`",
 	"halted":            "see `harbor status`",
 	"expired":           "sign it again",
 }

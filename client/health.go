@@ -97,15 +97,15 @@ func (s *Sender) judgeLanes(now time.Time) {
 			s.bench(lane, errSilent, from, now)
 		case by.Sub(now) < leastSlack/2 && len(lane.flights) > 0:
 			// A replacement is found ahead, so that the move costs no further round trip.
-			if !slices.ContainsFunc(s.lanes, isProvenAlive(from, now)) {
+			if !s.hasProvenAlive(from, now) {
 				s.searchSpares(from, now)
 			}
 		}
 	}
 }
 
-func isProvenAlive(alarm, now time.Time) func(*lane) bool {
-	return func(l *lane) bool { return l.isProvenAlive(alarm, now) }
+func (s *Sender) hasProvenAlive(alarm, now time.Time) bool {
+	return slices.ContainsFunc(s.lanes, func(l *lane) bool { return l.isProvenAlive(alarm, now) })
 }
 
 // hear takes in what a message says of its node.
@@ -121,10 +121,28 @@ func (s *Sender) hear(lane *lane, progress *harborv1.Progress, now time.Time) {
 	}
 	if fault != nil && lane.fault == nil {
 		s.bench(lane, fault, now, now)
-	} else if fault == nil && lane.fault != nil && !slices.ContainsFunc(s.lanes, isProvenAlive(time.Time{}, now)) {
+	}
+	returned := fault == nil && lane.fault != nil
+	if lane.fault = fault; returned {
+		s.welcome(now)
+	}
+}
+
+// welcome starts the grace when the first node returns, and ends it once most have.
+func (s *Sender) welcome(now time.Time) {
+	var alive, failed int
+	for _, lane := range s.lanes {
+		if lane.fault != nil {
+			failed++
+		} else if lane.isProvenAlive(time.Time{}, now) {
+			alive++
+		}
+	}
+	if alive > failed {
+		s.graceUntil = now
+	} else if alive <= 1 {
 		s.graceUntil = now.Add(returnGrace)
 	}
-	lane.fault = fault
 }
 
 // bench stops using a node until it speaks well again. Its flights wait for one that has spoken since alarm.

@@ -33,7 +33,7 @@ type routing struct {
 	turn int
 	// searchAt is when more spare nodes may be probed.
 	searchAt time.Time
-	// graceUntil is returnGrace after no node was last known to work.
+	// graceUntil ends the wait that returnGrace describes.
 	graceUntil time.Time
 }
 
