@@ -21,6 +21,17 @@ export class ExpiredError extends Error {
   }
 }
 
+/** A proven and final no: the transaction's predecessor did not succeed, so its operations can never take effect. */
+export class AfterFailedError extends Error {
+  override readonly name = "AfterFailedError";
+
+  constructor(readonly id: string) {
+    super(
+      `transaction ${id} can never take effect, because its predecessor failed or expired; it is safe to sign a new one`,
+    );
+  }
+}
+
 /** Nodes would not take the transaction: two said so, if two work. That is not proven. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";

@@ -45,7 +45,7 @@ export async function* readEvents(nodes: Nodes, history: History, options: Event
       return page;
     }, signal);
     if (blocks.length === 0 && !follow) return;
-    if (blocks.length === 0) await nodes.pauseAfter(nodes.count);
+    if (blocks.length === 0) await nodes.rest();
     for (const block of blocks) {
       const events = eventsOf(block).slice(passed);
       [height, passed] = [height + 1, 0];

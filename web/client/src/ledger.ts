@@ -18,6 +18,8 @@ export interface Cancellable {
 export class Ledger {
   readonly #nodes: Nodes;
   readonly #history: History;
+  /** The sends under way, by id. */
+  readonly #sending = new Map<string, Dispatch>();
 
   constructor(
     readonly name: string,
@@ -41,14 +43,20 @@ export class Ledger {
 
   /**
    * Sends a transaction and returns its verified receipt, whose status may be `failed`. Sending it again is harmless,
-   * even after its expiry. It throws ExpiredError, RefusedError or UndecidedError.
+   * even after its expiry. It throws ExpiredError, AfterFailedError, RefusedError or UndecidedError.
    */
   async send(tx: Transaction, { signal }: Cancellable = {}): Promise<Receipt> {
     // Otherwise its absence here would pass for proof that it was never saved.
     if (tx.network !== this.domain.network || tx.ledger_id !== this.domain.ledger_id) {
       throw new RangeError(`the transaction was signed for another ledger than ${this.name}`);
     }
-    return new Dispatch(this.name, this.#nodes, this.#history, tx).run(signal);
+    const dispatch = new Dispatch(this.name, this.#nodes, this.#history, tx);
+    this.#sending.set(tx.id, dispatch);
+    try {
+      return await dispatch.run(this.#sending.get(tx.after ?? ""), signal);
+    } finally {
+      this.#sending.delete(tx.id);
+    }
   }
 
   /** Yields proven events in order, a page for each block. */

@@ -8,6 +8,14 @@ export const waitMs = 2000;
 const callTimeoutMs = waitMs + 2000;
 const pauseMs = 250;
 
+/** The most nodes that are tried between two rests. */
+const triesPerRest = 4;
+
+/** Doubles a wait for each earlier round, twice at most, and adds up to half so that clients fall out of step. */
+export function backOff(firstMs: number, rounds: number): number {
+  return firstMs * 2 ** Math.min(rounds, 2) * (1 + Math.random() / 2);
+}
+
 /** How a client reaches nodes. */
 export interface NodeOptions {
   /** How long a read goes on trying nodes. By default 10 s. */
@@ -32,7 +40,11 @@ export class Nodes {
 
   constructor(name: string, urls: readonly string[], { patienceMs = 10_000, fetch }: NodeOptions) {
     this.#name = name;
-    this.#services = urls.map((url) => connect(url, fetch));
+    // The first is the user's choice. The rest are shuffled, so that its clients do not all move to the same one.
+    this.#services = urls
+      .map((url, index) => ({ url, place: index && Math.random() }))
+      .sort((a, b) => a.place - b.place)
+      .map(({ url }) => connect(url, fetch));
     this.patienceMs = patienceMs;
   }
 
@@ -87,8 +99,14 @@ export class Nodes {
     }
   }
 
-  /** Rests once every node has had a try, so that nodes which fail at once are not flooded. */
+  /** Rests after every few tries, and longer each time, so that nodes which fail at once are not flooded. */
   async pauseAfter(tries: number): Promise<void> {
-    if (tries % this.count === 0) await new Promise((resume) => setTimeout(resume, pauseMs));
+    const rests = tries / Math.min(this.count, triesPerRest);
+    if (Number.isInteger(rests)) await this.rest(Math.floor((tries - 1) / this.count));
+  }
+
+  /** Rests before the next call, after so many rounds of every node. */
+  rest(rounds = 0): Promise<void> {
+    return new Promise((resume) => setTimeout(resume, backOff(pauseMs, Math.min(rounds, 1))));
   }
 }

@@ -1,22 +1,35 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
-import type { Progress, Refusal } from "./api.js";
+import type { CertifiedHeader, ProvenResult, Refusal } from "./api.js";
 import { decodeResult } from "./chain/result.js";
 import { parseTime } from "./chain/time.js";
-import { maxLifetimeMs, type Transaction } from "./chain/transaction.js";
-import { CheckpointTooOldError, ExpiredError, RefusedError, UndecidedError } from "./errors.js";
+import { expiryOf, maxLifetimeMs, type Transaction } from "./chain/transaction.js";
+import { AfterFailedError, CheckpointTooOldError, ExpiredError, RefusedError, UndecidedError } from "./errors.js";
 import type { History } from "./history.js";
 import { provenResultOf } from "./messages.js";
-import { type Attempt, type Nodes, waitMs } from "./nodes.js";
+import { type Attempt, backOff, type Nodes } from "./nodes.js";
 import { makeReceipt, type Receipt } from "./receipt.js";
+import { watch } from "./watch.js";
+
+/** A node that seems well is left once it has held a transaction this long, and so many blocks have passed it by. */
+const neglectedMs = 2000;
+const neglectedBlocks = 3n;
 
 /** Refusals that speak of one node or one moment, and not of the transaction. */
 const passingRefusals = new Set(["pool_full", "catching_up", "expired"]);
 
-/** One transaction on its way. It sends the same bytes to one node after another until their fate is proven. */
+/** One transaction on its way. It stays with a node that is alive and current, and otherwise goes to the next. */
 export class Dispatch {
   /** Whether a node took the transaction, or may have. From then on no refusal ends the dispatch. */
   #mayBeHeld = false;
   readonly #refusals = new Map<unknown, Refusal>();
+  /** How often nodes have fallen silent, and have kept the transaction too long. Each makes the next wait longer. */
+  #silences = 0;
+  #neglects = 0;
+  /** Whether a node holds it now, or it has ended. Its followers wait for that, so a chain arrives head first. */
+  #isAhead = false;
+  readonly #followers = new Set<() => void>();
+  /** Aborts when it is proven never to succeed. */
+  readonly #failure = new AbortController();
 
   constructor(
     readonly ledger: string,
@@ -26,25 +39,41 @@ export class Dispatch {
   ) {}
 
   /** Returns the receipt, or throws as Ledger.send describes. */
-  async run(signal?: AbortSignal): Promise<Receipt> {
+  async run(predecessor: Dispatch | undefined, signal?: AbortSignal): Promise<Receipt> {
+    try {
+      const receipt = await this.#persist(predecessor, signal);
+      if (receipt.status === "failed") this.#failure.abort();
+      return receipt;
+    } catch (error) {
+      if (isFinal(error)) this.#failure.abort();
+      throw error;
+    } finally {
+      this.#letFollowersGo();
+    }
+  }
+
+  async #persist(predecessor: Dispatch | undefined, cancelled?: AbortSignal): Promise<Receipt> {
     const deadline =
       Math.max(Math.min(this.tx.expiryMs, Date.now() + maxLifetimeMs), Date.now()) + this.nodes.patienceMs;
+    const doomed = predecessor ? predecessor.#failure.signal : undefined;
+    const signal = AbortSignal.any([cancelled, doomed].filter((one) => one !== undefined));
     let cause: unknown;
-    for (
-      let tries = 1;
-      Date.now() < deadline && !signal?.aborted && !(cause instanceof CheckpointTooOldError);
-      tries++
-    ) {
+    for (let tries = 1; Date.now() < deadline && !(cause instanceof CheckpointTooOldError); tries++) {
+      if (predecessor) await predecessor.#awaitAhead(signal);
+      if (signal.aborted) break;
       const attempt = this.nodes.attempt(signal);
       try {
         const receipt = await this.#offer(attempt);
         if (receipt) return receipt;
       } catch (error) {
-        if (error instanceof ExpiredError) throw error;
+        if (isFinal(error)) throw error;
+        if (signal.aborted) break;
         cause = error;
+        this.#silences++;
         // Silence that follows a refusal does not count, or one dead node would drag every refusal out to the expiry.
         this.#mayBeHeld ||= this.#refusals.size === 0;
       }
+      this.#isAhead = false;
       const [refusal] = this.#refusals.values();
       if (refusal && !this.#mayBeHeld && (this.#refusals.size > 1 || tries >= this.nodes.count)) {
         throw new RefusedError(refusal.code, refusal.detail);
@@ -52,28 +81,73 @@ export class Dispatch {
       this.nodes.moveOn(attempt);
       await this.nodes.pauseAfter(tries);
     }
-    throw new UndecidedError(this.tx.id, signal?.reason ?? cause);
+    if (doomed?.aborted) throw new AfterFailedError(this.tx.id);
+    throw new UndecidedError(this.tx.id, cancelled?.reason ?? cause);
   }
 
+  async #awaitAhead(signal: AbortSignal): Promise<void> {
+    if (this.#isAhead || signal.aborted) return;
+    await new Promise<void>((resume) => {
+      this.#followers.add(resume);
+      signal.addEventListener("abort", () => resume(), { once: true });
+    });
+  }
+
+  #letFollowersGo(): void {
+    this.#isAhead = true;
+    for (const resume of this.#followers) resume();
+    this.#followers.clear();
+  }
+
+  /** Stays with one node for as long as that is worth it. */
   async #offer(attempt: Attempt): Promise<Receipt | undefined> {
-    const progress = await attempt.service.submit({ transactions: [this.tx.bytes], waitMs }, attempt.options);
-    const [refusal] = progress.refusals;
-    if (!refusal) this.#mayBeHeld = true;
-    else if (!passingRefusals.has(refusal.code)) this.#refusals.set(attempt.service, refusal);
-    if (progress.receipts.length > 0) return this.#believe(attempt, progress);
-    return progress.timeMs > this.tx.expiryMs ? this.#settle(attempt) : undefined;
+    const [started, patienceMs] = [Date.now(), backOff(neglectedMs, this.#neglects)];
+    let firstHeight: bigint | undefined;
+    for await (const progress of watch(attempt, this.tx.bytes, Math.floor(this.#silences / this.nodes.count))) {
+      const [[refusal], [group]] = [progress.refusals, progress.receipts];
+      if (!refusal) this.#mayBeHeld = true;
+      else if (!passingRefusals.has(refusal.code)) this.#refusals.set(attempt.service, refusal);
+      if (group) return this.#believe(attempt, this.tx.id, group.block, group.results[0]);
+      if (progress.timeMs > this.tx.expiryMs) return this.#settle(attempt, this.tx.id);
+      if (refusal?.code === "after_failed") await this.#checkPredecessor(attempt);
+      if (refusal || progress.catchingUp || progress.dropped.length > 0) break;
+      this.#letFollowersGo();
+      firstHeight ??= progress.height;
+      // If no blocks pass, the ledger may have stalled, and then a copy would not help.
+      const isPassedBy = progress.height >= firstHeight + neglectedBlocks;
+      if (Date.now() - started > (isPassedBy ? patienceMs : 3 * patienceMs)) {
+        this.#neglects++;
+        break;
+      }
+    }
+    return undefined;
   }
 
-  async #believe(attempt: Attempt, { receipts: [group] }: Progress): Promise<Receipt> {
-    const result = group?.results.map(provenResultOf).find(({ id }) => id === this.tx.id);
-    if (!group || !result) throw new Error("it sent the receipt of another transaction");
-    return makeReceipt(this.ledger, await this.history.believe(attempt, group.block), result);
+  async #believe(attempt: Attempt, id: string, block?: CertifiedHeader, proven?: ProvenResult): Promise<Receipt> {
+    const result = proven && provenResultOf(proven);
+    if (result?.id !== id) throw new Error("it sent the receipt of another transaction");
+    return makeReceipt(this.ledger, await this.history.believe(attempt, block), result);
+  }
+
+  /** Throws AfterFailedError if the node can prove its word that the predecessor failed or expired. */
+  async #checkPredecessor(attempt: Attempt): Promise<void> {
+    const { id, after } = this.tx;
+    if (!after) return;
+    const { status, block, result } = await attempt.service.getTransaction({ id: after }, attempt.options);
+    if (!block && status !== "expired") return;
+    try {
+      const receipt = await (block ? this.#believe(attempt, after, block, result) : this.#settle(attempt, after));
+      if (receipt.status === "succeeded") return;
+    } catch (error) {
+      if (!(error instanceof ExpiredError)) throw error;
+    }
+    throw new AfterFailedError(id);
   }
 
   // No node's word counts here, or one lie could make a user pay twice. This reads the results of every block that
   // could hold the transaction, up to a final one that is later than its expiry.
-  async #settle(attempt: Attempt): Promise<Receipt> {
-    const { id, expiryMs } = this.tx;
+  async #settle(attempt: Attempt, id: string): Promise<Receipt> {
+    const expiryMs = expiryOf(id);
     let height = await this.history.firstSince(attempt, expiryMs - maxLifetimeMs);
     for (;;) {
       const blocks = await this.history.blocks(attempt, height, { wait: false });
@@ -89,4 +163,8 @@ export class Dispatch {
       height += blocks.length;
     }
   }
+}
+
+function isFinal(error: unknown): boolean {
+  return error instanceof ExpiredError || error instanceof AfterFailedError;
 }

@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { GetBlocksResponseSchema, GetGenesisResponseSchema, ProgressSchema, RefusalSchema } from "../src/api.js";
 import {
+  AfterFailedError,
   Client,
   ExpiredError,
   items,
@@ -50,11 +51,33 @@ function lying<Schema extends DescMessage>(
   const tampered: typeof fetch = async (url, init) => {
     const response = await fetch(url, init);
     if (!String(url).endsWith(`/${call}`) || !response.ok) return response;
-    const answer = fromBinary(schema, new Uint8Array(await response.arrayBuffer()));
-    change(answer);
-    return new Response(toBinary(schema, answer), { headers: { "Content-Type": "application/proto" } });
+    const rewrite = (bytes: Uint8Array) => {
+      const answer = fromBinary(schema, bytes);
+      change(answer);
+      return toBinary(schema, answer);
+    };
+    const headers = { "Content-Type": response.headers.get("Content-Type") ?? "" };
+    if (call === "Watch") return new Response(response.body?.pipeThrough(rewriting(rewrite)), { headers });
+    return new Response(rewrite(new Uint8Array(await response.arrayBuffer())), { headers });
   };
   return { fetch: tampered, patienceMs: 3000 };
+}
+
+/** Rewrites each message of a stream. One has a byte of flags and four of length before it. */
+function rewriting(rewrite: (message: Uint8Array) => Uint8Array): TransformStream<Uint8Array, Uint8Array> {
+  let held = Buffer.alloc(0);
+  return new TransformStream({
+    transform(chunk, out) {
+      held = Buffer.concat([held, chunk]);
+      while (held.length >= 5 && held.length >= 5 + held.readUInt32BE(1)) {
+        const [envelope, message] = [Buffer.from(held.subarray(0, 5)), held.subarray(5, 5 + held.readUInt32BE(1))];
+        const rewritten = envelope[0] === 0 ? rewrite(message) : message;
+        envelope.writeUInt32BE(rewritten.length, 1);
+        out.enqueue(Buffer.concat([envelope, rewritten]));
+        held = held.subarray(5 + message.length);
+      }
+    },
+  });
 }
 
 async function eventsOf(ledger: Ledger, account: string, after?: string): Promise<PlacedEvent[]> {
@@ -138,7 +161,8 @@ test("a lost answer, a false refusal and a false receipt only move a transaction
   const [quill, bob] = [
     await open(
       "quill",
-      lying("Submit", ProgressSchema, (answer) => lies.shift()?.(answer)),
+      // The last lie waits for a message with a receipt.
+      lying("Watch", ProgressSchema, (answer) => (lies.length > 1 || answer.receipts[0]) && lies.shift()?.(answer)),
     ),
     Key.generate(),
   ];
@@ -149,7 +173,7 @@ test("a lost answer, a false refusal and a false receipt only move a transaction
 
 test("a saved transaction is found although every node says that it expired", async () => {
   const quill = await open("quill", {
-    ...lying("Submit", ProgressSchema, (answer) => Object.assign(answer, { receipts: [], expired: answer.accepted })),
+    ...lying("Watch", ProgressSchema, (answer) => Object.assign(answer, { receipts: [], expired: answer.accepted })),
     patienceMs: 30_000,
   });
   const tx = await quill.sign(alice, { operations: [pay(alice.address, 1)], expiryMs: Date.now() + 6000 });
@@ -206,6 +230,55 @@ test("a dead entry node costs nothing but a retry", async () => {
   await devnet.run("harbor-lab fault kill --validator v0 --ledger quill");
   assert.equal((await send(quill, pay(alice.address, 1))).status, "succeeded");
   await devnet.run("harbor-lab fault restart --validator v0 --ledger quill");
+});
+
+test("a node that falls silent, or says that it is cut off, is left before its receipt is due", async () => {
+  // The first node's stream is spoiled, and it could never bring a receipt. Nothing else ends the wait for it.
+  const silent = async (response: Response) => {
+    const first = await response.body?.getReader().read();
+    return new ReadableStream({ start: (out) => out.enqueue(first?.value) });
+  };
+  const cutOff = async (response: Response) =>
+    response.body?.pipeThrough(rewriting(() => toBinary(ProgressSchema, create(ProgressSchema, { catchingUp: true }))));
+  for (const spoil of [silent, cutOff]) {
+    const asked = new Set<string>();
+    const spoiling: typeof fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (!String(url).endsWith("/Watch") || asked.add(String(url)).size > 1) return response;
+      const body = (await spoil(response))?.pipeThrough(new TransformStream(), { signal: init?.signal ?? undefined });
+      return new Response(body, { headers: response.headers });
+    };
+    assert.equal((await send(await open("quill", { fetch: spoiling }), pay(alice.address, 1))).status, "succeeded");
+    assert.ok(asked.size > 1);
+  }
+});
+
+test("a frozen entry node costs nothing but a retry", async () => {
+  const quill = await open("quill");
+  const tx = await quill.sign(alice, { operations: [pay(alice.address, 1)] });
+  await devnet.run("harbor-lab fault pause --validator v0 --ledger quill");
+  assert.equal((await quill.send(tx)).status, "succeeded");
+  await devnet.run("harbor-lab fault resume --validator v0 --ledger quill");
+});
+
+test("a chain behind a failure ends with proof, and a false word of one is not believed", async () => {
+  const honest = await open("quill");
+  const operations = [pay(alice.address, 1)];
+  const failed = await send(honest, pay(Key.generate().address, 2 ** 50));
+  const expired = await honest.sign(alice, { operations, expiryMs: Date.now() - 3000 });
+  const succeeded = await send(honest, ...operations);
+  const refusals = [create(RefusalSchema, { code: "after_failed" })];
+  const quill = await open(
+    "quill",
+    lying("Watch", ProgressSchema, (answer) => Object.assign(answer, { refusals })),
+  );
+  for (const { id } of [failed, expired]) {
+    const first = await quill.sign(alice, { operations, after: id });
+    const second = await quill.sign(alice, { operations, after: first.id });
+    await Promise.all([first, second].map((tx) => assert.rejects(quill.send(tx), AfterFailedError)));
+  }
+  const tx = await quill.sign(alice, { operations, after: succeeded.id });
+  await assert.rejects(quill.send(tx), { name: "RefusedError", code: "after_failed" });
 });
 
 test("receipts verify from a checkpoint that most of the stake has since left", async () => {

@@ -40,6 +40,13 @@ export interface Transaction extends Domain {
   id: string;
   bytes: Uint8Array;
   expiryMs: number;
+  /** The id of its predecessor, if it has one. */
+  after?: string;
+}
+
+/** Returns the expiry with which an id starts. */
+export function expiryOf(id: string): number {
+  return Number.parseInt(id.slice(0, 12), 16);
 }
 
 /** Signs a draft without any node. */
@@ -61,7 +68,7 @@ export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
   return parseTransaction(domain.network, concatBytes(body, key.sign(digestOfBody(domain.network, body))));
 }
 
-/** Finds the id, ledger and expiry of signed bytes. Nodes check the rest. */
+/** Finds the id, ledger, expiry and predecessor of signed bytes. Nodes check the rest. */
 export function parseTransaction(network: string, bytes: Uint8Array): Transaction {
   if (bytes.length > maxBytes) throw new RangeError(`a transaction has at most ${maxBytes} bytes, not ${bytes.length}`);
   const body = bytes.subarray(0, -signatureLength);
@@ -74,7 +81,8 @@ export function parseTransaction(network: string, bytes: Uint8Array): Transactio
   const expiryMs = reader.uint();
   if (expiryMs >= 2 ** 48) throw new RangeError("the transaction's expiry is not a time");
   const id = expiryMs.toString(16).padStart(12, "0") + bytesToHex(digestOfBody(network, body).subarray(0, 26));
-  return { network, ledger_id, id, bytes, expiryMs };
+  const [, , hasAfter] = [reader.uint(), reader.uint(), reader.byte()];
+  return { network, ledger_id, id, bytes, expiryMs, ...(hasAfter === 1 && { after: reader.hash() }) };
 }
 
 function digestOfBody(network: string, body: Uint8Array): Uint8Array {
