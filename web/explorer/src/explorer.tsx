@@ -16,7 +16,7 @@ import { ValidatorPage } from "./pages/validator.js";
 import { ValidatorsPage } from "./pages/validators.js";
 import { WithdrawalsPage } from "./pages/withdrawals.js";
 import { Heading, Loaded, Notice } from "./parts/layout.js";
-import { link, useRoute } from "./route.js";
+import { link, type Route, useRoute, visit } from "./route.js";
 
 const sections = { "": "Network", validators: "Validators", withdrawals: "Withdrawals", penalties: "Penalties" };
 
@@ -27,7 +27,7 @@ function Explorer() {
     event.preventDefault();
     const form = event.currentTarget as HTMLFormElement;
     const text = String(new FormData(form).get("text")).trim();
-    if (text) location.hash = link("search", text);
+    if (text) visit(link("search", text));
     form.reset();
   };
   return (
@@ -39,7 +39,11 @@ function Explorer() {
         </a>
         <nav>
           {Object.entries(sections).map(([section, label]) => (
-            <a key={section} href={link(section)} aria-current={section === (route[0] ?? "") ? "page" : undefined}>
+            <a
+              key={section}
+              href={link(section)}
+              aria-current={section === (route.parts[0] ?? "") ? "page" : undefined}
+            >
               {label}
             </a>
           ))}
@@ -63,7 +67,7 @@ function Explorer() {
   );
 }
 
-function Live({ home, route }: { home: GetStatusResponse; route: string[] }) {
+function Live({ home, route }: { home: GetStatusResponse; route: Route }) {
   const network = useLiveNetwork(home);
   const silent = network.live.filter(({ problem }) => problem);
   const [first] = silent;
@@ -83,7 +87,7 @@ function Live({ home, route }: { home: GetStatusResponse; route: string[] }) {
           keeps trying.
         </Notice>
       )}
-      <Page key={link(...route)} route={route} />
+      <Page key={route.visits} route={route.parts} />
       <footer class="muted">
         Network <code title={home.network}>{abridged(home.network)}</code>, on the word of the nodes at{" "}
         {location.hostname}. For proof, use <code>harbor</code> or a client library.

@@ -7,6 +7,12 @@ export function link(...parts: (string | number | bigint)[]): string {
   return `#/${parts.map((part) => encodeURIComponent(String(part))).join("/")}`;
 }
 
+/** Goes to a place. If it is the current one, its page starts afresh. */
+export function visit(href: string): void {
+  if (location.hash === href) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = href;
+}
+
 function currentRoute(): string[] {
   try {
     return location.hash.slice(2).split("/").filter(Boolean).map(decodeURIComponent);
@@ -16,12 +22,18 @@ function currentRoute(): string[] {
   }
 }
 
-/** Returns the parts of the current place. */
-export function useRoute(): string[] {
-  const [route, setRoute] = useState(currentRoute);
+/** The parts of the current place, and a number that is new with each visit. */
+export interface Route {
+  parts: string[];
+  visits: number;
+}
+
+/** Returns the current place. */
+export function useRoute(): Route {
+  const [route, setRoute] = useState({ parts: currentRoute(), visits: 0 });
   useEffect(() => {
     const follow = () => {
-      setRoute(currentRoute());
+      setRoute(({ visits }) => ({ parts: currentRoute(), visits: visits + 1 }));
       scrollTo(0, 0);
     };
     addEventListener("hashchange", follow);

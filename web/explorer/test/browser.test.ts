@@ -2,11 +2,11 @@
 // The tests tell one story, in order. Each leaves its pictures in screenshots/.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
 import { build } from "esbuild";
-import { type Browser, chromium, type Page } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
+import { launchChromium, search } from "./chromium.js";
 import { enlarge } from "./enlarge.js";
 
 const devnet = new Devnet();
@@ -22,10 +22,7 @@ before(async () => {
     "harbor devnet up --detach --accounts 200 --set trust_period=10s --set maturity_period=10s --set unbonding_period=20s",
   );
   alice = (await devnet.run<{ address: string }>("harbor keys show alice")).address;
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
-  });
+  browser = await launchChromium();
   page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
   page.setDefaultTimeout(60_000);
   page.on("request", (request) => requested.push(new URL(request.url())));
@@ -44,11 +41,6 @@ const card = (name: string | RegExp) => page.getByRole("region", { name, exact: 
 const row = (within: string | RegExp, hasText: string | RegExp) =>
   card(within).getByRole("row").filter({ hasText }).first();
 const go = (name: string) => page.getByRole("navigation").getByRole("link", { name }).click();
-
-async function search(text: string): Promise<void> {
-  await page.getByRole("searchbox", { name: "Search" }).fill(text);
-  await page.keyboard.press("Enter");
-}
 
 /** Saves the page wide and light, and narrow and dark, and checks that it fits a phone. */
 async function photograph(name: string): Promise<void> {
@@ -86,7 +78,7 @@ test("a payment is found by its id, shows its memo as text, and leads to its blo
     "harbor pay --ledger tessel --from alice --to bob --amount 12345 --memo",
     memo,
   );
-  await search(id);
+  await search(page, id);
   await card("Summary").getByText(memo, { exact: true }).waitFor();
   assert.equal(await page.locator("main img, main b").count(), 0);
   await row("Events", "12,345").waitFor();
@@ -128,14 +120,14 @@ test("search opens names and heights, and says when nothing matches", async () =
     [alice, "Account"],
     ["bright", "brightwater"],
   ] as const) {
-    await search(text);
+    await search(page, text);
     await page.getByRole("heading", { name, exact: true }).waitFor();
   }
   await card("Newest blocks").waitFor();
   await photograph("ledger");
-  await search("<b>nobody</b>");
+  await search(page, "<b>nobody</b>");
   await page.getByText("Nothing matches").waitFor();
-  await search("quill 99999999");
+  await search(page, "quill 99999999");
   await page.getByText("Not available").waitFor();
 });
 

@@ -6,45 +6,60 @@ const enoughEvents = 50;
 // Nodes keep no index by account, so a search reads blocks. It widens step by step, and a busy account ends it early.
 const stepBlocks = [4, 28, 96, 384];
 
-/** An account's newest events in a range of blocks, newest first. */
+/** An event's place: its block, and its number there from 1. */
+export interface Place {
+  height: number;
+  index: number;
+}
+
+/** One page of an account's events, newest first, and the blocks that it covers. */
 export interface Activity {
   events: PlacedEvent[];
   from: number;
   to: number;
-  /** Whether the range holds more than `events`. */
-  cut: boolean;
-  /** Whether the node has blocks before the range. */
-  earlier: boolean;
+  /** What the next page comes before, unless there is none. A page may end inside a block. */
+  older?: Place;
 }
 
-/** Looks back through at most 512 blocks, from the one at `last` or else the newest. */
+/** Looks back through at most 512 blocks, from just before a place or else from the newest. */
 export async function readActivity(
   service: Service,
   account: string,
-  last: number | undefined,
+  before: Place | undefined,
   call: Call,
 ): Promise<Activity> {
   const status = await service.getStatus({}, call);
-  const [lowest, to] = [Math.max(Number(status.firstHeight), 1), last ?? Number(status.height)];
+  const lowest = Math.max(Number(status.firstHeight), 1);
+  let end = before ?? { height: Number(status.height) + 1, index: 0 };
+  const to = end.index > 1 ? end.height : end.height - 1;
   let from = to + 1;
   let events: PlacedEvent[] = [];
   for (const blocks of stepBlocks) {
-    if (from <= lowest || events.length >= enoughEvents) break;
-    const end = from;
+    if (from <= lowest || events.length > enoughEvents) break;
     from = Math.max(from - blocks, lowest);
     events = [...(await eventsBetween(service, account, from, end, call)), ...events];
+    end = { height: from, index: 0 };
   }
-  const kept = events.slice(-enoughEvents).reverse();
-  const cut = kept.length < events.length;
-  if (cut) from = Number(kept.at(-1)?.cursor?.height);
-  return { events: kept, from, to, cut, earlier: from > lowest };
+  const kept = events.slice(-enoughEvents);
+  if (kept.length < events.length) end = placeOf(kept[0]);
+  const older = end.index > 0 || end.height > lowest ? end : undefined;
+  return { events: kept.reverse(), from: end.height, to, older };
 }
 
+function placeOf(placed?: Pick<PlacedEvent, "cursor">): Place {
+  return { height: Number(placed?.cursor?.height), index: Number(placed?.cursor?.index) };
+}
+
+function precedes(a: Place, b: Place): boolean {
+  return (a.height - b.height || a.index - b.index) < 0;
+}
+
+/** Returns the last events from a block up to a place: one more than a page, to show whether there are more. */
 async function eventsBetween(
   service: Service,
   account: string,
   from: number,
-  end: number,
+  end: Place,
   call: Call,
 ): Promise<PlacedEvent[]> {
   // The stream would go on to the newest block.
@@ -52,8 +67,8 @@ async function eventsBetween(
   const options = { timeoutMs: 20_000, signal: AbortSignal.any([call.signal, stopper.signal]) };
   let events: PlacedEvent[] = [];
   for await (const page of service.streamEvents({ account, after: { height: BigInt(from) } }, options)) {
-    events = [...events, ...page.events.filter(({ cursor }) => Number(cursor?.height) < end)].slice(-enoughEvents - 1);
-    if (Number(page.cursor?.height) >= end) break;
+    events = [...events, ...page.events.filter((event) => precedes(placeOf(event), end))].slice(-enoughEvents - 1);
+    if (!precedes(placeOf(page), end)) break;
   }
   stopper.abort();
   return events;

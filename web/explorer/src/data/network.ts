@@ -51,6 +51,7 @@ export function useNetwork(): Network {
 
 const services = new Map<string | undefined, Service>();
 const noPort = () => Promise.reject(new Error("this page's address has no port to count the other ledgers' from"));
+const displaced = connect("", () => Promise.reject(new Error("a newer ledger has taken this retired one's ports")));
 
 function nodeOf(home: GetStatusResponse, { id, name, slot }: Pick<LedgerRecord, "id" | "name" | "slot">): Node {
   const url = shiftPort(location.origin, slot - home.slot);
@@ -59,7 +60,8 @@ function nodeOf(home: GetStatusResponse, { id, name, slot }: Pick<LedgerRecord, 
   return { key: String(id), id, name, url, service };
 }
 
-async function readStatus(home: GetStatusResponse, node: Node, call: Call): Promise<GetStatusResponse> {
+/** Returns a node's status, if it is that of the right ledger. */
+export async function readStatus(home: GetStatusResponse, node: Node, call: Call): Promise<GetStatusResponse> {
   const status = await node.service.getStatus({}, call);
   if (status.network !== home.network || status.ledgerId !== node.id) throw new Error("its port serves another ledger");
   return status;
@@ -94,7 +96,13 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
     : home.ledgerId === 0
       ? []
       : [{ id: home.ledgerId, name: home.name, slot: home.slot }];
-  const nodes = consumers.map((consumer) => nodeOf(home, consumer));
+  // A retired ledger's node runs on until a newer ledger takes its ports. What answers there then is not this ledger.
+  const isDisplaced = ({ id, slot }: Pick<LedgerRecord, "id" | "slot">) =>
+    records.some((other) => other.slot === slot && other.id > id && other.state !== "launching");
+  const nodes = consumers.map((consumer) => ({
+    ...nodeOf(home, consumer),
+    ...(isDisplaced(consumer) && { url: undefined, service: displaced }),
+  }));
   const recordOf = (node: Node) => records.find(({ id }) => id === node.id);
   const isLive = (node: Node) => !["launching", "retired"].includes(recordOf(node)?.state ?? "");
   const statusOf = useReadings<Node, GetStatusResponse>(

@@ -1,6 +1,6 @@
 import type { PlacedEvent } from "@harbor/client/api";
 import { useState } from "preact/hooks";
-import { readActivity } from "../data/activity.js";
+import { type Place, readActivity } from "../data/activity.js";
 import { type Ledger, type Node, useNetwork } from "../data/network.js";
 import { slowPeriodMs, useReading, useReadings } from "../data/poll.js";
 import { query, queryAll } from "../data/queries.js";
@@ -148,16 +148,11 @@ function Items({ ledger, account }: Holding) {
 }
 
 function Activity({ ledger, account }: Holding) {
-  const [last, buttons] = usePages(0);
-  const reading = useReading(String(last), (call) => readActivity(ledger.service, account, last || undefined, call));
+  const [before, buttons] = usePages<Place | undefined>(undefined);
+  const reading = useReading(JSON.stringify([before]), (call) => readActivity(ledger.service, account, before, call));
   const found = reading.value;
-  // A block that was cut is read again, unless it alone fills the page.
-  const older = found?.earlier ? Math.min(found.cut ? found.from : found.from - 1, found.to - 1) : undefined;
   return (
-    <Card
-      title={`Activity on ${ledger.name}`}
-      note={found && `${found.cut ? "the newest in " : ""}blocks ${exact(found.from)} to ${exact(found.to)}`}
-    >
+    <Card title={`Activity on ${ledger.name}`} note={found && `in blocks ${exact(found.from)} to ${exact(found.to)}`}>
       <Loaded reading={reading}>
         {({ events }) => (
           <Table
@@ -167,12 +162,12 @@ function Activity({ ledger, account }: Holding) {
               ["Block", ({ cursor }) => <BlockLink ledger={ledger.handle} height={cursor?.height ?? 0} />],
               ["Time", ({ timeMs }) => <Moment at={timeMs} />, "minor"],
               ["Transaction", ({ id }) => id && <TransactionLink ledger={ledger} id={id} />, "minor"],
-              ...eventColumns(({ event }: PlacedEvent) => event),
+              ...eventColumns(ledger, ({ event }: PlacedEvent) => event),
             ]}
           />
         )}
       </Loaded>
-      {buttons(older, ["Newer", "Older"])}
+      {buttons(found?.older, ["Newer", "Older"])}
     </Card>
   );
 }

@@ -55,7 +55,7 @@ export function BlockPage({ ledger, height }: { ledger: Ledger; height: number }
                   title="The block's own events"
                   note={block.events.length > 200 && `the first 200 of ${exact(block.events.length)}`}
                 >
-                  <Events events={block.events.slice(0, 200)} />
+                  <Events ledger={ledger} events={block.events.slice(0, 200)} />
                 </Card>
               )}
               <Card

@@ -1,7 +1,7 @@
-import type { GetTransactionResponse } from "@harbor/client/api";
+import type { GetStatusResponse, GetTransactionResponse } from "@harbor/client/api";
 import { useEffect } from "preact/hooks";
-import { type Ledger, type Node, useNetwork } from "../data/network.js";
-import { useReadings } from "../data/poll.js";
+import { type Ledger, type Node, readStatus, useNetwork } from "../data/network.js";
+import { slowPeriodMs, useReadings } from "../data/poll.js";
 import type { ValidatorRecord } from "../data/queries.js";
 import { useValidators } from "../data/validators.js";
 import { exact, listed } from "../format.js";
@@ -18,13 +18,21 @@ interface Match {
 
 /** Finds a ledger, validator, account, block or transaction. A single match opens at once. */
 export function SearchPage({ text }: { text: string }) {
-  const { ledgers, live } = useNetwork();
+  const { home, ledgers, live } = useNetwork();
   const wanted = text.trim().toLowerCase();
   const validators = useValidators();
-  const asked = /^[0-9a-f]{64}$/.test(wanted) ? live : [];
-  const lookupOn = useReadings<Node, GetTransactionResponse>(asked, ({ service }, call) =>
-    service.getTransaction({ id: wanted }, call),
+  const asked = /^[0-9a-f]{64}$/.test(wanted) ? ledgers.filter(({ state }) => state !== "launching") : [];
+  // A transaction that is not there yet may come.
+  const lookupOn = useReadings<Node, GetTransactionResponse>(
+    asked,
+    ({ service }, call) => service.getTransaction({ id: wanted }, call),
+    slowPeriodMs,
   );
+  // The frame keeps no height of a retired ledger.
+  const measured = /^\d[\d,]*$/.test(wanted) ? ledgers.filter(({ state }) => state !== "launching") : [];
+  const retired = measured.filter(({ state }) => state === "retired");
+  const statusOf = useReadings<Node, GetStatusResponse>(retired, (node, call) => readStatus(home, node, call));
+  const withHeights = ledgers.map((ledger) => ({ ...ledger, status: ledger.status ?? statusOf(ledger).value }));
 
   const holders = asked.filter((ledger) =>
     ["succeeded", "failed", "pending"].includes(lookupOn(ledger).value?.status ?? ""),
@@ -35,22 +43,25 @@ export function SearchPage({ text }: { text: string }) {
       label: `on ${ledger.name}`,
       href: link("ledger", ledger.handle, "tx", wanted),
     })),
-    ...matchesOf(wanted, ledgers, validators.value ?? []),
+    ...matchesOf(wanted, withHeights, validators.value ?? []),
   ];
   const silent = [
     ...asked.filter((ledger) => lookupOn(ledger).problem).map(({ name }) => name),
+    ...measured.filter((ledger) => ledger.problem ?? statusOf(ledger).problem).map(({ name }) => name),
     ...(validators.problem ? ["the list of validators"] : []),
   ];
   const isWaiting =
     live.some(({ state }) => state === "connecting") ||
-    [validators, ...asked.map(lookupOn)].some(({ value, problem }) => !value && !problem);
+    [validators, ...asked.map(lookupOn), ...retired.map(statusOf)].some(({ value, problem }) => !value && !problem);
   const only = matches.length === 1 && (!isWaiting || holders.length === 1) ? matches[0]?.href : undefined;
   useEffect(() => {
     if (only) location.replace(only);
   }, [only]);
 
   const nothing =
-    "Nothing matches. Try an address, a transaction's id, a height such as “quill 120”, or the name of a ledger or validator.";
+    silent.length > 0
+      ? "There is no match in what could be searched."
+      : "Nothing matches. Try an address, a transaction's id, a height such as “quill 120”, or the name of a ledger or validator.";
   return (
     <>
       <Heading above="Search" title={text} />

@@ -73,7 +73,7 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
                   />
                 </Card>
                 <Card title="Events">
-                  <Events events={result?.result?.events ?? []} />
+                  <Events ledger={ledger} events={result?.result?.events ?? []} />
                 </Card>
               </>
             )}

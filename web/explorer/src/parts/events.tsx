@@ -1,22 +1,42 @@
 import type { Event, Operation } from "@harbor/client/api";
+import type { Node } from "../data/network.js";
 import { exact, worded } from "../format.js";
 import { type Column, Table } from "./layout.js";
 import { AccountLink, UserText } from "./links.js";
 
-/** The columns that describe an event. */
-export function eventColumns<Row>(eventOf: (row: Row) => Event | undefined): Column<Row>[] {
+/** The provider's events that only give the total of others: a slash is its holders' charges, and each of those its parts. */
+const totals = new Set(["slash", "charge"]);
+
+/** The columns that describe an event. A total stays out of the amounts, so that they add up to what moved. */
+export function eventColumns<Row>(
+  ledger: Node,
+  eventOf: (row: Row) => Event | undefined,
+  moreTotals: Row[] = [],
+): Column<Row>[] {
+  const isTotal = (row: Row) => ledger.id === 0 && (totals.has(eventOf(row)?.kind ?? "") || moreTotals.includes(row));
+  const amountOf = (row: Row) => exact(eventOf(row)?.amount ?? 0);
   return [
-    ["Event", (row) => <UserText text={worded(eventOf(row)?.kind ?? "")} />],
+    [
+      "Event",
+      (row) => (
+        <>
+          <UserText text={worded(eventOf(row)?.kind ?? "")} />
+          {isTotal(row) && <span class="muted"> of {amountOf(row)} in all, taken in the “charged” rows</span>}
+        </>
+      ),
+    ],
     ["Subject", (row) => <UserText text={eventOf(row)?.subject ?? ""} />, "minor"],
-    ["Amount", (row) => (eventOf(row)?.amount ? exact(eventOf(row)?.amount ?? 0) : ""), "number"],
+    ["Amount", (row) => (eventOf(row)?.amount && !isTotal(row) ? amountOf(row) : ""), "number"],
     ["From", (row) => <AccountLink address={eventOf(row)?.from ?? ""} />],
     ["To", (row) => <AccountLink address={eventOf(row)?.to ?? ""} />],
   ];
 }
 
 /** A list of events. */
-export function Events({ events }: { events: Event[] }) {
-  return <Table rows={events} columns={eventColumns((event: Event) => event)} empty="There are none." />;
+export function Events({ ledger, events }: { ledger: Node; events: Event[] }) {
+  // What was charged is then burned from the pool of stake, which is the same loss once more.
+  const burns = events.filter(({ kind }, index) => kind === "burn" && events[index - 1]?.kind.startsWith("charged_"));
+  return <Table rows={events} columns={eventColumns(ledger, (event: Event) => event, burns)} empty="There are none." />;
 }
 
 /** An operation's arguments, with each address as a link. */
