@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/codec"
 )
@@ -143,12 +144,24 @@ func (tx *Tx) Signed() Signed {
 }
 
 // VerifyTxs checks the signatures of txs and returns the indexes of the bad ones, in order.
-func VerifyTxs(txs []*Tx) (bad []int) {
+func VerifyTxs(txs []*Tx) (bad []int) { return VerifyAll(signaturesOf(txs)) }
+
+// AllTxsHold reports whether every signature of txs is good. It does not spend time on finding a bad one.
+func AllTxsHold(txs []*Tx) bool {
+	for batch := range slices.Chunk(signaturesOf(txs), batchSize) {
+		if !allHold(batch) {
+			return false
+		}
+	}
+	return true
+}
+
+func signaturesOf(txs []*Tx) []Signed {
 	all := make([]Signed, len(txs))
 	for i, tx := range txs {
 		all[i] = tx.Signed()
 	}
-	return VerifyAll(all)
+	return all
 }
 
 // Expiry returns the time of the last block that may hold the transaction.

@@ -19,6 +19,7 @@ import (
 	"harbor/codec"
 	"harbor/internal/consensus/signer"
 	"harbor/internal/engine"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/ledger"
@@ -129,7 +130,7 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 			record, err := blocks.Record(height)
 			require.NoError(t, err)
 			require.NoError(t, record.Verify(config.Genesis.Domain, machine.Head().NextSigners), "block %d", height)
-			executed, err := machine.Execute(&chain.Block{Header: record.Header, Body: record.Body}, ledger.Trust{})
+			executed, err := machine.Execute(&chain.Block{Header: record.Header, Body: record.Body})
 			require.NoError(t, err, "block %d", height)
 			require.Equal(t, record.Results, executed.Results, "block %d", height)
 			machine.Commit(executed)
@@ -149,7 +150,7 @@ func requireMovesToNewestRules(t *testing.T, machine *ledger.Machine, commit *ch
 	built, err := machine.Build(ledger.Offer{Time: head.Time + 1, Leader: head.NextSigners.Members()[0].Name, Attendance: commit, Rules: chain.NewestRules})
 	require.NoError(t, err)
 	built.Discard()
-	executed, err := machine.Execute(built.Block, ledger.Trust{})
+	executed, err := machine.Execute(built.Block)
 	require.NoError(t, err)
 	machine.Commit(executed)
 	require.Equal(t, chain.NewestRules, machine.Head().Rules)
@@ -183,7 +184,9 @@ func TestANodeOpensAKeptFolderWhole(t *testing.T) {
 		world := &isolation{}
 		config.Log = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
 		config.Clock, config.Network, config.OnFinal, config.OnTurn = world, world, func(engine.Final) {}, func() {}
-		config.Background = func(work, done func()) { work(); done() }
+		var jobs []func()
+		config.Background = func(work, done func()) { jobs = append(jobs, work, done) }
+		config.Chore, config.OnCaughtUp = config.Background, func() {}
 		e, err := engine.Open(config)
 		require.NoError(t, err)
 		closeAfter(t, e.Close)
@@ -193,8 +196,8 @@ func TestANodeOpensAKeptFolderWhole(t *testing.T) {
 		require.NoError(t, err)
 		world.now = last.Header.Time
 		e.Start()
-		for range last.Header.Height {
-			e.Tick()
+		for ; len(jobs) > 0; jobs = jobs[1:] {
+			jobs[0]()
 		}
 		require.NoError(t, e.Err())
 		require.Equal(t, last.Header.Hash(), e.Head().Hash)
@@ -232,7 +235,7 @@ func sizes(t *testing.T, fs disk.FS) map[string]int64 {
 
 // isolation is a stopped clock and a network without peers, so all that a node has is from its disk.
 type isolation struct {
-	engine.Network
+	peerset.Network
 	now chain.Time
 }
 

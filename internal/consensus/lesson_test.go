@@ -98,6 +98,16 @@ func (l *lesson) play(words []string) {
 	case words[0] == "leader":
 		l.situation.QuietSince = l.situation.Now
 		l.situation.Leader = map[string]Presence{"present": Present, "quiet": Quiet, "gone": Gone}[last]
+	case words[0] == "beat":
+		l.rules.Beat = l.duration(last)
+	case words[0] == "trip":
+		l.situation.RoundTrip = l.duration(last)
+	case line == "part arrives":
+		l.situation.HeardAt = l.situation.Now
+	case line == "building":
+		l.situation.Building = true
+	case words[0] == "built":
+		l.situation.Built = l.header(last).Hash()
 	case line == "may sign":
 		l.situation.MaySign = true
 	case line == "packet arrives":
@@ -120,7 +130,7 @@ func (l *lesson) start(role string) {
 		t: l.t, headers: map[string]*chain.Header{}, names: map[chain.Hash]string{},
 		situation: Situation{MaySign: role != "restarted", CanBuild: true},
 		rules: New(Height{
-			Number: 7, Schedule: schedule, Self: self, Due: time.Second, Patience: BasePatience,
+			Number: 7, Schedule: schedule, Self: self, Due: time.Second, Patience: 700 * time.Millisecond, Beat: time.Second,
 			ClockAllowance: 2 * chain.Second, LeaseEnd: epoch.Add(chain.Minute),
 		}, 0),
 	}
@@ -168,8 +178,6 @@ func (l *lesson) answer() string {
 			say("repeat")
 		case s.Kind == chain.KindSkip:
 			say("skip round %d", s.Round)
-		case s.Block == chain.Hash{}:
-			say("propose a new block in round %d", s.Round)
 		default:
 			say("%v %s round %d", s.Kind, l.names[s.Block], s.Round)
 		}

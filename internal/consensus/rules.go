@@ -16,8 +16,12 @@ type Height struct {
 	// Due is when the block should be proposed. Like all instants here, it is on a clock that
 	// never steps.
 	Due time.Duration
-	// Patience is how long the first round waits for its proposal.
-	Patience       time.Duration
+	// Patience is how long the first round waits for what is overdue.
+	Patience time.Duration
+	// Beat is the longest that a leader stays silent before its proposal.
+	Beat time.Duration
+	// Gather is how long the leader of a later round lets transactions reach it.
+	Gather         time.Duration
 	ClockAllowance chain.Duration
 	LeaseEnd       chain.Time
 }
@@ -36,7 +40,7 @@ type Rules struct {
 
 // round is what is forgotten when a skip certificate opens the next one.
 type round struct {
-	// opened is when the skip certificate came, and start when the proposal is due.
+	// opened is when the round began here, and start when the proposal is due.
 	opened, start time.Duration
 	proposal      *proposal
 	signed        [chain.KindSkip + 1]bool
@@ -54,7 +58,7 @@ type proposal struct {
 
 // New starts a height in round 0.
 func New(height Height, now time.Duration) *Rules {
-	return &Rules{Height: height, current: round{start: max(now, height.Due)}}
+	return &Rules{Height: height, current: round{opened: now, start: max(now, height.Due)}}
 }
 
 // Position returns the height and the round being voted on.
@@ -99,7 +103,7 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 	case chain.KindPrepare:
 		r.lock = c
 	case chain.KindSkip: // C5
-		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now, r.Due)}
+		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now+r.Gather, r.Due)}
 	default: // C4
 		r.final = c
 	}
@@ -147,8 +151,14 @@ type Situation struct {
 	// reach hold over a third of the power.
 	OthersSkip bool
 	Leader     Presence
-	// QuietSince is when the first round ended in which a Quiet leader did not speak.
+	// RoundTrip is that to the leader, and HeardAt when its newest part of this round came.
+	RoundTrip, HeardAt time.Duration
+	// QuietSince is when a Quiet leader should first have spoken.
 	QuietSince time.Duration
+	// Building means that this validator leads, and is at work on a new block. Built is that block
+	// once it is finished.
+	Building bool
+	Built    chain.Hash
 }
 
 // Presence is what is known of a leader.
@@ -166,13 +176,14 @@ const (
 
 // An Action is the one thing to do next. After doing it, tell the rules and ask again.
 type Action struct {
-	// Sign, unless its Kind is zero, is to be flushed, signed and sent. A proposal without a Block
-	// is for a block that the leader must first build.
+	// Sign, unless its Kind is zero, is to be flushed, signed and sent.
 	Sign chain.Statement
 	// Repeat asks to send again what a peer may have missed.
 	Repeat bool
 	// Wake, when there is nothing to do, is when to ask again if no event comes first.
 	Wake time.Duration
+	// TimesOut means that at Wake the validator will give up on the round.
+	TimesOut bool
 }
 
 // Forever is the Wake of a validator that waits only for events.
@@ -200,20 +211,23 @@ func (r *Rules) Next(s Situation) Action {
 		return Action{Wake: Forever}
 	}
 	if r.current.start == Forever {
-		r.current.start = max(s.Now, r.Due)
+		r.current.opened, r.current.start = s.Now, max(s.Now, r.Due)
 	}
 	if r.Leader() == r.Self && !signed[chain.KindProposal] { // C1
 		switch {
 		case s.Now < r.current.start:
 			return Action{Wake: r.current.start}
-		case r.lock == nil:
-			return r.sign(chain.KindProposal, chain.Hash{})
-		case slices.Contains(r.runnable, r.lock.Block):
+		case r.lock != nil && slices.Contains(r.runnable, r.lock.Block):
 			return r.sign(chain.KindProposal, r.lock.Block)
+		case r.lock == nil && s.Built != chain.Hash{}:
+			return r.sign(chain.KindProposal, s.Built)
+		case r.lock == nil && s.Building:
+			// Whether it is too slow is for the others to say.
+			return Action{Wake: Forever}
 		}
 	}
 	if deadline := r.deadline(s); s.Now < deadline {
-		return Action{Wake: deadline}
+		return Action{Wake: deadline, TimesOut: true}
 	}
 	return r.skip(s) // C5
 }

@@ -20,6 +20,7 @@ type Tally struct {
 	// round is the node's own, which bounds the rounds that are kept.
 	round     uint32
 	conflicts [][2]chain.Vote
+	verify    func([]chain.Signed) (bad []int)
 }
 
 // keptRounds is how many rounds before the node's own are still counted and watched.
@@ -52,9 +53,9 @@ const (
 	conflicted
 )
 
-// NewTally starts an empty tally.
-func NewTally(domain chain.Domain, set *chain.Set) *Tally {
-	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}}
+// NewTally starts an empty tally, which checks batches of votes with verify.
+func NewTally(domain chain.Domain, set *chain.Set, verify func([]chain.Signed) (bad []int)) *Tally {
+	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify}
 }
 
 // Set returns the height's validators.
@@ -220,7 +221,7 @@ func (t *Tally) check(s chain.Statement, votes []chain.Vote) bool {
 			batch = append(batch, chain.Signed{Key: t.set.Members()[vote.Signer].Key, Digest: digest, Signature: vote.Signature})
 		}
 	}
-	bad := chain.VerifyVotes(batch)
+	bad := t.verify(batch)
 	for _, i := range bad {
 		t.clear(b, signers[i])
 	}

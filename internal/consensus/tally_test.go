@@ -25,7 +25,7 @@ func junk(vote *chain.Vote) *chain.Vote {
 
 func TestACertificateHoldsTheFewestSignaturesAndAttendanceAllTheGoodOnes(t *testing.T) {
 	set := testSet(t, 1, 40, 1, 30, 1)
-	tally := NewTally(testDomain, set)
+	tally := NewTally(testDomain, set, chain.VerifyVotes)
 	for _, vote := range []*chain.Vote{voteOf(0, commitX), junk(voteOf(2, commitX)), voteOf(1, commitX)} {
 		tally.Add(vote)
 		require.Nil(t, tally.Certify(commitX))
@@ -41,7 +41,7 @@ func TestACertificateHoldsTheFewestSignaturesAndAttendanceAllTheGoodOnes(t *test
 }
 
 func TestABadSignatureDelaysACertificateUntilAGoodOneComes(t *testing.T) {
-	tally := NewTally(testDomain, testSet(t, equalPowers(4)...))
+	tally := NewTally(testDomain, testSet(t, equalPowers(4)...), chain.VerifyVotes)
 	tally.Add(voteOf(0, commitX))
 	tally.Add(junk(voteOf(1, commitX)))
 	tally.Add(voteOf(2, commitX))
@@ -52,7 +52,7 @@ func TestABadSignatureDelaysACertificateUntilAGoodOneComes(t *testing.T) {
 
 func TestOnlyTwoGenuineVotesMakeAConflict(t *testing.T) {
 	set := testSet(t, equalPowers(4)...)
-	tally := NewTally(testDomain, set)
+	tally := NewTally(testDomain, set, chain.VerifyVotes)
 	tally.Add(junk(voteOf(0, commitY)))
 	tally.Add(voteOf(1, commitY))
 	tally.Add(voteOf(2, commitX))
@@ -66,7 +66,7 @@ func TestOnlyTwoGenuineVotesMakeAConflict(t *testing.T) {
 }
 
 func TestVotesForFarRoundsAreNotKept(t *testing.T) {
-	tally := NewTally(testDomain, testSet(t, equalPowers(4)...))
+	tally := NewTally(testDomain, testSet(t, equalPowers(4)...), chain.VerifyVotes)
 	for round := range uint32(1000) {
 		tally.Add(&chain.Vote{Statement: chain.Statement{Kind: chain.KindSkip, Position: at(5, round)}})
 	}

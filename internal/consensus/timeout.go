@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// BasePatience covers building a full block and one crossing of the world, with room to spare.
-	BasePatience  = 700 * time.Millisecond
-	maxPatience   = 3 * time.Second
 	maxWait       = 10 * time.Second
 	firstRepeat   = time.Second
 	slowestRepeat = 4 * time.Second
@@ -19,37 +16,37 @@ const (
 	slowestPace = time.Second
 )
 
-// NextPatience returns the patience for the next height, from the last one and from how long the
-// last block took from its proposal until it was final. An overloaded network thus waits longer,
-// where skipping rounds would only add to its load. It grows by half at most, since one slow block
-// more often means that validators have just failed, and the next leader may be among them.
-func NextPatience(last, took time.Duration) time.Duration {
-	return min(max(BasePatience, last*9/10, took*3/2), last*3/2, maxPatience)
-}
-
-// proposalWait is how long the current round waits for its proposal.
-func (r *Rules) proposalWait() time.Duration {
-	return min(r.Patience+r.Patience/2*time.Duration(min(r.round, 100)), maxWait)
+// wait is how long the current round waits for what is overdue. It grows by half with each round, so
+// that some round is long enough however slow the network has become.
+func (r *Rules) wait() time.Duration {
+	wait := r.Patience
+	for round := uint32(0); round < r.round && wait < maxWait; round++ {
+		wait += wait / 2
+	}
+	return min(wait, maxWait)
 }
 
 // timeout is how long the current round lasts once it has a proposal.
-func (r *Rules) timeout() time.Duration { return 3 * r.proposalWait() }
+func (r *Rules) timeout() time.Duration { return 3 * r.wait() }
 
 // deadline is when to give up on the current round.
 func (r *Rules) deadline(s Situation) time.Duration {
+	// The leader may have begun the round a crossing later, and its word takes another.
+	begun := r.current.opened + s.RoundTrip
+	proposalAt := max(r.current.start+s.RoundTrip/2, begun)
 	switch {
 	case r.current.proposal != nil && s.Leader == Gone:
 		// Collectors can still finish the round, but what the leader had not sent will never come.
-		return r.current.start + r.proposalWait()
+		return proposalAt + r.timeout()/2
 	case r.current.proposal != nil:
-		return r.current.start + r.timeout()
+		return proposalAt + r.timeout()
 	case s.Leader == Gone:
 		return 0
 	case s.Leader == Quiet:
 		// Leaders that fell silent together share one wait.
-		return s.QuietSince + r.proposalWait()/3
+		return s.QuietSince + s.RoundTrip + r.Patience/2
 	default:
-		return r.current.start + r.proposalWait()
+		return min(proposalAt, max(begun, s.HeardAt)+r.Beat) + r.wait()
 	}
 }
 

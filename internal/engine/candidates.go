@@ -6,7 +6,8 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/catchup"
-	"harbor/internal/ledger"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
 
@@ -17,22 +18,11 @@ type fetch struct {
 	tries int
 }
 
-// addCandidate records a valid block of the current height, with its outcome if it was just run.
-func (e *Engine) addCandidate(block *chain.Block, executed *ledger.Executed) {
-	h, hash := e.height, block.Header.Hash()
-	h.blocks[hash] = block
-	h.rules.OnValid(hash)
-	if executed != nil {
-		h.discard()
-		h.executed = executed
-	}
-}
-
-func (h *height) discard() {
-	if h.executed != nil {
-		h.executed.Discard()
-		h.executed = nil
-	}
+// addCandidate records a valid block of the current height.
+func (e *Engine) addCandidate(block *chain.Block) {
+	hash := block.Header.Hash()
+	e.height.blocks[hash] = block
+	e.height.rules.OnValid(hash)
 }
 
 // certified returns a certificate that vouches for a block, or nil. The lock is preferred, since
@@ -46,45 +36,59 @@ func (h *height) certified(hash chain.Hash) *chain.Certificate {
 	return nil
 }
 
-// fetchCandidate asks the signers of a block's certificate for it, one after another.
-func (e *Engine) fetchCandidate(hash chain.Hash, wake *alarm) {
+// wanted returns the block that the node needs and has only a certificate for: the final one, or the
+// lock's if that is to be proposed again.
+func (h *height) wanted() (hash chain.Hash, lacks bool) {
+	certificate, again := h.rules.Final(), h.round.proposal != nil && h.round.proposal.Lock != nil
+	if certificate == nil && (again || h.round.leader != nil) {
+		certificate = h.rules.Lock()
+	}
+	if certificate == nil {
+		return hash, false
+	}
+	return certificate.Block, h.blocks[certificate.Block] == nil
+}
+
+// fetchCandidate asks for the block that is wanted, one peer after another.
+func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 	h := e.height
+	hash, lacks := h.wanted()
+	// A block whose parts are all here only needs time.
+	if p := h.round.proposal; !lacks || h.round.streams(hash) && p != nil && h.round.stream.IsWhole(int(p.Parts)) {
+		return
+	}
 	if h.fetch.hash != hash {
-		h.fetch = fetch{hash: hash}
-		if t := h.round.transfer; t != nil && !t.run && t.proposal.Vote.Block == hash {
-			h.fetch.at = t.pullAt
+		if h.fetch = (fetch{hash: hash}); h.round.streams(hash) {
+			h.fetch.at = alarm.Now + e.pace.Patience()
 		}
 	}
-	if !wake.reached(h.fetch.at, e.now()) {
+	if !alarm.Reached(h.fetch.at) {
 		return
 	}
 	certificate := h.certified(hash)
-	// Every other try goes to anyone, in case the signers are out of reach.
-	anyone := h.fetch.tries%2 == 1
-	if l := e.nextLink(func(l *link) bool {
-		seat := l.seat(h.set)
-		return anyone || seat >= 0 && certificate.Has(seat)
-	}); l != nil {
-		e.send(l, &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.rules.Number, Hash: hash}})
+	// Only the signers are sure to hold it, but they are the largest validators, and may be far or gone.
+	p := e.peers.NextNearby()
+	if h.fetch.tries%2 == 1 || p == nil {
+		anyone := h.fetch.tries%4 == 3
+		p = e.peers.Next(func(p *peerset.Peer) bool { return anyone || p.Seat >= 0 && certificate.Has(p.Seat) })
 	}
 	h.fetch.tries++
-	h.fetch.at = e.now() + pullAfter*time.Duration(min(1+h.fetch.tries, 8))
-	wake.set(h.fetch.at)
+	h.fetch.at = alarm.Now + e.pace.Patience()/2*time.Duration(min(h.fetch.tries, 16))
+	if p != nil {
+		e.peers.Send(p, &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.rules.Number, Hash: hash}})
+		h.fetch.at += 2 * e.peers.Trip(p)
+	}
+	alarm.Set(h.fetch.at)
 }
 
-func (e *Engine) onWantCandidate(l *link, want *wire.WantCandidate) {
-	if e.config.Network.Queued(l.id) > catchup.MaxBacklog {
-		return
-	}
-	block := e.height.blocks[want.Hash]
+func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
+	block := e.height.blocks[m.WantCandidate.Hash]
 	if block == nil {
-		record, err := e.blocks.Record(want.Height)
-		if err != nil || record.Certificate.Block != want.Hash {
-			return
-		}
-		block = &chain.Block{Header: record.Header, Body: record.Body}
+		e.server.Take(p.ID, p.Seat >= 0, m)
+	} else if e.peers.Queued(p) <= catchup.MaxBacklog && e.affords(p, servingFactor*costOfBytes(len(block.Body))) {
+		asker := e.peers.To([]*peerset.Peer{p})
+		e.config.Background(func() { asker.SendBulk(&wire.Message{Candidate: block}) }, func() {})
 	}
-	e.config.Network.SendBulk(l.id, wire.Encode(&wire.Message{Candidate: block}))
 }
 
 // onCandidate takes a block that has a certificate. A quorum has run it, so it needs running here
@@ -96,6 +100,6 @@ func (e *Engine) onCandidate(block *chain.Block) error {
 	if chain.HashBody(block.Body) != block.Header.Body {
 		return errors.New("a block's body is not the one that its header names")
 	}
-	e.addCandidate(block, nil)
+	e.addCandidate(block)
 	return nil
 }

@@ -1,9 +1,19 @@
-// Package engine is one node of one ledger, without its sockets and goroutines. It feeds the rules of
-// package consensus with what arrives, and carries out what they decide: it builds, spreads and runs
-// blocks, signs and counts votes, and saves what is final.
+// Package engine is one node of one ledger, without its sockets and goroutines. It hands what arrives
+// to the package that owns it, asks the rules of package consensus what follows, and sets the order in
+// which all that happens.
 //
-// The clock, the network and the disk are interfaces, and one goroutine at a time may call an
-// Engine. So the simulator runs exactly the code that a real node does, and a seed fixes a run.
+//	peerset   who the peers are, and what each may still cost
+//	mempool   what waits for a block; forward sends it to the coming leaders
+//	lead      when a leader cuts each part of its block; spread carries the parts
+//	verify    every check of a signature
+//	execute   running blocks, and saving those that are final
+//	voting    the way of votes and certificates
+//	standing  whether the node is current; catchup makes it so, and upkeep tends its disk
+//	pace      every duration, with the timeline of one block
+//
+// One goroutine at a time may call an Engine, and no call waits for a signature of a transaction, a block's
+// run or a flush: those are jobs, which end in another call. The clock, the network, the disk and the jobs
+// are handed in, so the simulator runs exactly the code that a real node does, and a seed fixes a run.
 package engine
 
 import (
@@ -17,17 +27,25 @@ import (
 	"harbor/internal/consensus"
 	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/catchup"
-	"harbor/internal/engine/pool"
+	"harbor/internal/engine/execute"
+	"harbor/internal/engine/forward"
+	"harbor/internal/engine/job"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/standing"
 	"harbor/internal/engine/trace"
+	"harbor/internal/engine/upkeep"
+	"harbor/internal/engine/verify"
+	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
-	"harbor/internal/p2p/peer"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/state"
 	"harbor/light"
 )
 
-// A Clock tells the time and wakes the engine.
+// A Clock tells the time, on any goroutine, and wakes the engine.
 type Clock interface {
 	// Now is the wall clock, which stamps and judges blocks. It may step.
 	Now() chain.Time
@@ -35,13 +53,6 @@ type Clock interface {
 	Uptime() time.Duration
 	// WakeAt asks for a call of Tick at that uptime, in place of the one asked for before.
 	WakeAt(uptime time.Duration)
-}
-
-// A Network is the part of a peer.Mesh that the engine uses.
-type Network interface {
-	catchup.Network
-	Want(targets []peer.Target)
-	Know(keys []chain.PublicKey)
 }
 
 // Config is what an engine runs on.
@@ -66,90 +77,156 @@ type Config struct {
 
 	Disk    disk.FS
 	Clock   Clock
-	Network Network
-	// Background runs work on another goroutine, and afterwards calls done as the engine's caller.
-	Background func(work, done func())
-	Log        *slog.Logger
+	Network peerset.Network
+	// Background runs the jobs that a block waits for, and Chore those that get what time is left.
+	Background, Chore job.Runner
+	// Rest, if set, is called between the steps of a long chore, with the time that the last one took.
+	Rest func(worked time.Duration)
+	Log  *slog.Logger
 	// Work, if set, is where the engine counts the costly things that it does.
 	Work *trace.Work
-	// OnFinal is called once a block is flushed, and OnTurn when Turn or Evidence has changed.
-	OnFinal func(Final)
-	OnTurn  func()
+	// OnFinal is called once a block is flushed, OnTurn when Turn or Evidence has changed, and
+	// OnCaughtUp when CaughtUp has.
+	OnFinal            func(Final)
+	OnTurn, OnCaughtUp func()
 }
 
 // An Engine is one node.
 type Engine struct {
-	config    Config
-	log       *slog.Logger
-	machine   *ledger.Machine
-	blocks    *blockstore.Store
-	snapshots *catchup.Snapshots
-	sync      *catchup.Sync
-	signer    *signer.Signer
-	recovery  *consensus.Recovery
+	// Door is the part of the node that any goroutine may use.
+	*Door
+	config Config
+	log    *slog.Logger
 
-	// commit is the certificate of the machine's head, or nil at height 0.
+	// head is the newest final block, and commit its certificate, or nil at height 0.
+	head   *ledger.Head
 	commit *chain.Certificate
 	height *height
-	// past holds the tallies of the heights just before, newest last.
-	past     []*consensus.Tally
-	patience time.Duration
 
-	links      links
-	txs        *pool.Txs
-	forwarding forwarding
-	deliveries pool.Deliveries
-	detected   []*chain.Evidence
-	upkeep     upkeep
-	standing   standing
-	// checkingOffers means that another goroutine is checking a batch of them.
-	checkingOffers bool
+	blocks    *blockstore.Store
+	snapshots *catchup.Snapshots
+	keeper    upkeep.Keeper
+	sync      *catchup.Sync
+	server    catchup.Server
+	pipeline  *execute.Pipeline
 
-	wake time.Duration
-	err  error
+	pace     *pace.Pace
+	bench    pace.Bench
+	peers    *peerset.Set
+	claims   standing.Claims
+	touch    standing.Touch
+	recovery *consensus.Recovery
+	pen      voting.Pen
+	tallies  voting.Tallies
+	detected voting.Detected
+
+	// offers holds what this node has been sent as a coming leader.
+	offers     *mempool.Pool
+	deliveries mempool.Deliveries
+	intake     verify.Intake
+	forwarder  *forward.Forwarder
+	forecaster forward.Forecaster
+
+	health health
+	// earlyDue means that messages which came early may now be in time.
+	earlyDue bool
+	wake     time.Duration
+	err      error
 }
 
 const (
-	poolBytes = 16 << 20
-	// stepsPerCall bounds the work of one call, so that a long replay does not shut out the links.
+	clientsBytes = 16 << 20
+	// Every member has an equal share of the offers, however full they are.
+	offersBytes = 32 << 20
+	offersFloor = offersBytes / chain.MaxValidators
+	// stepsPerCall bounds the work of one call, so that it cannot shut out the links.
 	stepsPerCall = 32
 )
 
 // Open recovers a node from its disk, whatever that holds. It does not use the network yet.
-func Open(config Config) (_ *Engine, err error) {
+func Open(config Config) (*Engine, error) {
 	config.Work = cmp.Or(config.Work, new(trace.Work))
-	e := &Engine{
-		config: config, log: config.Log, links: newLinks(), txs: pool.NewTxs(poolBytes),
-		patience: consensus.BasePatience, wake: consensus.Forever,
+	e := &Engine{config: config, log: config.Log, wake: pace.Never}
+	e.config.Background, e.config.Chore = e.advancing(config.Background), e.advancing(config.Chore)
+	machine, err := e.openDisk()
+	if err != nil {
+		return nil, errors.Join(err, e.Close())
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, e.Close())
-		}
-	}()
-	if e.blocks, err = blockstore.Open(config.Disk, config.Segments); err != nil {
+	e.wire()
+	e.use(machine)
+	return e, nil
+}
+
+func (e *Engine) openDisk() (machine *ledger.Machine, err error) {
+	c := &e.config
+	if e.blocks, err = blockstore.Open(c.Disk, c.Segments); err != nil {
 		return nil, fmt.Errorf("opening the block log: %w", err)
 	}
-	if e.signer, err = signer.Open(config.Disk, config.Genesis.Domain, config.Keys); err != nil {
+	if e.pen.Signer, err = signer.Open(c.Disk, c.Genesis.Domain, c.Keys); err != nil {
 		return nil, fmt.Errorf("opening the record of votes: %w", err)
 	}
-	if e.snapshots, err = catchup.OpenSnapshots(config.Disk); err != nil {
+	if e.snapshots, err = catchup.OpenSnapshots(c.Disk); err != nil {
 		return nil, fmt.Errorf("opening the snapshots: %w", err)
 	}
-	if err := e.loadState(); err != nil {
-		return nil, err
+	e.keeper = upkeep.Keeper{
+		Genesis: c.Genesis, Blocks: e.blocks, Snapshots: e.snapshots, KeepBlocks: c.KeepBlocks,
+		SnapshotStep: c.SnapshotStep, Chore: c.Chore, Rest: c.Rest, Uptime: c.Clock.Uptime, Log: e.log, Fail: e.fail,
 	}
+	machine, e.commit, err = e.keeper.Load(c.Rules, c.FirstState)
+	return machine, err
+}
+
+// wire gives each part what it works with.
+func (e *Engine) wire() {
+	c := &e.config
+	clients := mempool.New(clientsBytes, 0)
+	e.offers = mempool.New(offersBytes, offersFloor)
+	verifier := &verify.Verifier{Domain: c.Genesis.Domain, Pools: []*mempool.Pool{clients, e.offers}, Work: c.Work}
+	e.Door = &Door{genesis: c.Genesis, clock: c.Clock, verifier: verifier, clients: clients}
+	e.pace, e.peers = pace.New(), peerset.New(c.Network, c.Salt)
+
 	e.sync = catchup.NewSync(catchup.Config{
-		Domain: config.Genesis.Domain, Checkpoint: config.Checkpoint, Liable: config.Liable, SnapshotGap: 4 * e.snapshotStep(),
-		Disk: config.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: config.Network, Log: e.log,
+		Domain: c.Genesis.Domain, Checkpoint: c.Checkpoint, Liable: c.Liable, SnapshotGap: 4 * e.keeper.Step(),
+		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Log: e.log,
 	})
+	e.server = catchup.Server{Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Chore: c.Chore, Uptime: c.Clock.Uptime}
+	e.pipeline = execute.New(execute.Config{Blocks: e.blocks, Background: c.Background, Uptime: c.Clock.Uptime, Work: c.Work})
+
+	e.pen.Background, e.pen.Fail, e.tallies.Verify = c.Background, e.fail, verifier.Votes
 	e.recovery = consensus.NewRecovery(e.ownKeys(), e.flushedPosition())
-	return e, nil
+	e.claims = standing.Claims{Peers: e.peers}
+	e.touch = standing.Touch{Peers: e.peers, Pace: e.pace, WholeSet: len(c.Keys) > 0}
+	if len(c.Keys) > 0 {
+		e.claims.Recovery = e.recovery
+	}
+
+	e.intake = verify.Intake{Verifier: verifier, Background: c.Background, OpenGate: e.openGate, OnChecked: e.onChecked}
+	e.forwarder = forward.New(forward.Config{
+		Peers: e.peers, Pace: e.pace, Pool: clients, Deliveries: &e.deliveries, Work: c.Work, Keep: e.offerOwn,
+	})
+}
+
+// advancing makes the end of a job an event like any other.
+func (e *Engine) advancing(run job.Runner) job.Runner {
+	return func(work, done func()) {
+		run(work, func() {
+			if !e.stopped() {
+				done()
+				e.advance()
+			}
+		})
+	}
+}
+
+func (e *Engine) use(machine *ledger.Machine) {
+	e.head = machine.Head()
+	e.machine.Store(machine)
+	e.pipeline.Use(machine)
 }
 
 // Start sets the engine going. It comes before any other event.
 func (e *Engine) Start() {
-	e.standing.startHeight, e.standing.startTime = e.flushedPosition().Height, e.config.Clock.Now()
+	e.health.startHeight, e.claims.StartTime = e.flushedPosition().Height, e.config.Clock.Now()
 	e.enterHeight()
 	e.advance()
 }
@@ -157,7 +234,7 @@ func (e *Engine) Start() {
 // Stop makes the engine ignore every further event.
 func (e *Engine) Stop() { e.fail(errors.New("the node has stopped")) }
 
-// Close closes the files of an engine that has stopped, and whose background work has ended.
+// Close closes the files of an engine that has stopped, and whose jobs have ended.
 func (e *Engine) Close() error {
 	var errs []error
 	if e.sync != nil {
@@ -166,8 +243,8 @@ func (e *Engine) Close() error {
 	if e.snapshots != nil {
 		errs = append(errs, e.snapshots.Close())
 	}
-	if e.signer != nil {
-		errs = append(errs, e.signer.Close())
+	if e.pen.Signer != nil {
+		errs = append(errs, e.pen.Signer.Close())
 	}
 	if e.blocks != nil {
 		errs = append(errs, e.blocks.Close())
@@ -183,14 +260,12 @@ func (e *Engine) stopped() bool { return e.err != nil }
 func (e *Engine) fail(err error) {
 	if !e.stopped() {
 		e.err = err
+		e.currentUntil.Store(0)
 	}
 }
 
 // Head returns the newest final block whose state the node holds.
-func (e *Engine) Head() *ledger.Head { return e.machine.Head() }
-
-// Pin returns the head's state.
-func (e *Engine) Pin() *state.Version { return e.machine.Pin() }
+func (e *Engine) Head() *ledger.Head { return e.head }
 
 // Blocks returns the block log, which any goroutine may read.
 func (e *Engine) Blocks() *blockstore.Store { return e.blocks }
@@ -207,48 +282,37 @@ func (e *Engine) ownKeys() []chain.PublicKey {
 
 // Tick is the call that Clock.WakeAt asks for. An extra one is harmless.
 func (e *Engine) Tick() {
-	e.wake = consensus.Forever
+	e.wake = pace.Never
 	e.advance()
 }
 
 // advance does everything that is due. Each duty looks at the state, not at the event that led
 // here, so none can be missed by an event that comes in an odd order.
 func (e *Engine) advance() {
-	var wake alarm
+	var alarm pace.Alarm
 	for steps := 0; !e.stopped(); steps++ {
-		wake = alarm(consensus.Forever)
-		if steps == stepsPerCall {
-			wake.set(e.now())
+		if alarm = pace.NewAlarm(e.now()); steps == stepsPerCall {
+			alarm.Set(alarm.Now)
 			break
 		}
-		if !e.finalize(&wake) && !e.catchUp(&wake) && !e.replayEarly() && !e.vote(&wake) {
-			e.checkOffers(&wake)
-			e.sendAhead(&wake)
-			e.buildEarly(&wake)
-			e.pull(&wake)
-			e.askOthers(&wake)
-			e.reportConflicts()
-			e.forward(&wake)
-			e.watch(&wake)
+		// Each of these reports whether it changed what the ones before it go by.
+		if !e.takeRun() && !e.finalize(&alarm) && !e.catchUp(&alarm) && !e.replayEarly() && !e.vote(&alarm) && !e.lead(&alarm) {
 			break
 		}
 	}
+	if e.stopped() {
+		return
+	}
+	e.pen.Advance()
+	e.follow(&alarm)
+	e.intake.Advance(e.neededAt(), &alarm)
+	e.reportConflicts()
+	e.pipeline.Advance(e.height.liveRun())
+	e.server.Advance(&alarm)
+	e.watch(&alarm)
 	// A wake that comes too soon costs less than moving the timer at every message.
-	if time.Duration(wake) < e.wake && !e.stopped() {
-		e.wake = time.Duration(wake)
+	if alarm.At < e.wake {
+		e.wake = alarm.At
 		e.config.Clock.WakeAt(e.wake)
 	}
-}
-
-// An alarm keeps the earliest of the uptimes at which something will be due.
-type alarm time.Duration
-
-func (a *alarm) set(at time.Duration) { *a = min(*a, alarm(at)) }
-
-// reached reports whether an uptime has come, and otherwise sets the alarm for it.
-func (a *alarm) reached(at, now time.Duration) bool {
-	if now < at {
-		a.set(at)
-	}
-	return now >= at
 }

@@ -1,25 +1,24 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/consensus"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
-	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/state"
 )
 
 // A Final describes a block that has just become the head.
 type Final struct {
 	Head  *ledger.Head
 	Round uint32
-	// Took is the time from when the round's proposal was due until the block was flushed here. It
-	// is 0 for a block that the node only caught up on.
+	// Took is the time from when the block was due until it was flushed here. It is 0 for a block that
+	// the node only caught up on.
 	Took time.Duration
 	// LongestWait is the longest that one of the block's transactions spent in this node's pool.
 	LongestWait time.Duration
@@ -27,159 +26,139 @@ type Final struct {
 	Trace trace.Block
 }
 
-// finalize saves the height's block once it has both a commit certificate and a body, and reports
-// whether it did.
-func (e *Engine) finalize(wake *alarm) bool {
+// finalize starts to save the height's block once it has both a commit certificate and a body, and
+// reports whether it did.
+func (e *Engine) finalize(alarm *pace.Alarm) bool {
 	h := e.height
+	if h.saving {
+		return false
+	}
 	commit := h.rules.Final()
-	if commit == nil {
-		if lock := h.rules.Lock(); lock != nil && h.rules.Leader() == h.rules.Self && h.blocks[lock.Block] == nil {
-			e.fetchCandidate(lock.Block, wake)
+	if commit == nil || h.blocks[commit.Block] == nil {
+		e.fetchCandidate(alarm)
+		return false
+	}
+	if late, attends := h.rules.Attend(e.takesPart() && e.maySign()); attends {
+		e.cast(late)
+	}
+	h.saving = true
+	e.pipeline.Save(h.blocks[commit.Block], commit, func(executed *ledger.Executed, err error) {
+		if err != nil {
+			e.fail(err)
+		} else {
+			e.onSaved(executed, commit)
 		}
-		return false
-	}
-	block := h.blocks[commit.Block]
-	if block == nil {
-		e.fetchCandidate(commit.Block, wake)
-		return false
-	}
-	late, attends := h.rules.Attend(e.takesPart() && e.maySign())
-	if err := e.save(block, commit); err != nil {
-		e.fail(err)
-		return true
-	}
-	final := Final{Head: e.Head(), Round: commit.Round, Trace: e.traceOf(&block.Header, commit.Round)}
-	if h.round.transfer != nil && commit.Round == h.round.Round {
-		final.Took = max(e.now()-h.rules.RoundStart(), 0)
-	}
-	final.LongestWait = e.sweepTxs()
-	e.config.OnFinal(final)
-	if attends {
-		e.sign(late)
-	}
-	e.patience = consensus.NextPatience(e.patience, final.Took)
-	e.announce()
-	e.afterBlock()
-	e.enterHeight()
+	})
 	return true
 }
 
+func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
+	h, machine := e.height, e.machine.Load()
+	e.head, e.commit = machine.Head(), commit
+	final := Final{Head: e.head, Round: commit.Round, Trace: e.traceOf(&executed.Block.Header, commit.Round)}
+	if h.round.proposal != nil && commit.Round == h.round.Round && !e.claims.Behind {
+		final.Took = max(e.now()-h.rules.Due, 1)
+	}
+	saved := e.sweepClients(&final.LongestWait)
+	e.config.OnFinal(final)
+
+	// The rest can wait until clients have their receipts.
+	txBytes := len(executed.Block.Body) - chain.TxsOffset(executed.Block.Body, executed.Body.Txs)
+	if final.Took > 0 {
+		if late := e.pace.IsLate(final.Took); !h.benched && (late || commit.Round == 0) {
+			e.bench.Observe(h.set, h.rules.Schedule.Leader(0), late, e.now())
+		}
+		e.pace.Observe(final.Took, txBytes, h.round.run.Took)
+	}
+	e.peers.PayForBlock(len(executed.Block.Body))
+	e.sweepOffers()
+	e.sweepDeliveries(executed.Body.Relayed())
+	e.forwarder.OnFinal(e.head.Height, txBytes, saved)
+	e.keeper.AfterBlock(machine, executed, commit)
+	e.enterHeight()
+	e.announce()
+}
+
 // traceOf completes the record of a block that has just been saved.
-func (e *Engine) traceOf(header *chain.Header, round uint32) trace.Block {
+func (e *Engine) traceOf(header *chain.Header, round uint32) (t trace.Block) {
 	h := e.height
-	t := h.round.trace
-	if round != h.round.Round {
-		t = trace.Block{}
+	if round == h.round.Round {
+		t = h.round.trace
+		t.Parts, t.Pulls = h.round.stream.Len(), h.round.stream.Pulls
 	}
 	t.Height, t.Round, t.Leader = header.Height, round, h.set.Members()[h.rules.Schedule.Leader(round)].Name
 	t.Txs, t.Stamp, t.Entered, t.Due, t.Final = int(header.TxCount), header.Time, h.entered, h.due, e.config.Clock.Now()
 	return t
 }
 
-// save runs a final block if it is not the one last run, flushes it, and makes it the head.
-func (e *Engine) save(block *chain.Block, commit *chain.Certificate) error {
-	h, number := e.height, block.Header.Height
-	if h.executed == nil || h.executed.Hash != commit.Block {
-		executed, err := e.execute(block, ledger.Trust{Certified: true})
-		if err != nil {
-			return fmt.Errorf("this node disagrees with certified block %d, so its program differs from the quorum's; "+
-				"install the version that they run: %w", number, err)
-		}
-		e.addCandidate(block, executed)
-	}
-	err := e.blocks.Append(&blockstore.Record{
-		CertifiedHeader: chain.CertifiedHeader{Header: block.Header, Certificate: *commit},
-		Body:            block.Body, Results: h.executed.Results, Signers: h.set,
-	})
-	if err != nil {
-		return fmt.Errorf("saving block %d: %w", number, err)
-	}
-	e.machine.Commit(h.executed)
-	e.upkeep.noteHorizon(h.executed)
-	h.executed, e.commit = nil, commit
-	return nil
-}
-
 // announce tells followers and standby validators of a new block, since they see no votes.
 func (e *Engine) announce() {
-	if e.standing.behind || e.Head().Height < e.blocks.Last() {
+	if e.claims.Behind || e.head.Height < e.blocks.Last() {
 		return
 	}
-	var status []byte
-	for _, l := range e.links.all {
-		if l.seat(e.height.set) < 0 {
-			if status == nil {
-				status = wire.Encode(&wire.Message{Status: e.ownStatus(false)})
-			}
-			e.config.Network.Send(l.id, status)
+	var outside []*peerset.Peer
+	for _, p := range e.peers.All() {
+		if p.Seat < 0 || p.SeatIn(e.head.Signers) < 0 {
+			outside = append(outside, p)
 		}
 	}
-}
-
-// feeCheckAfter spares the transactions that are merely queued a second look at their sender's funds.
-const feeCheckAfter = 5 * time.Second
-
-// sweepTxs drops the transactions that are saved or expired, and returns the longest wait of the saved.
-// It also drops those whose fee can no longer be paid, or one fee would buy any amount of the pool.
-func (e *Engine) sweepTxs() (longest time.Duration) {
-	head, now := e.Head(), e.now()
-	admit, done := e.admitNow()
-	defer done()
-	gone := e.txs.Remove(func(tx *chain.Tx) bool {
-		if !e.machine.Saved(tx.ID) {
-			return tx.Guard.Expiry <= head.Time ||
-				head.Terms.Fee > 0 && now-e.txs.Arrival(tx.ID) >= feeCheckAfter && errors.Is(admit(tx), ledger.ErrFeeTooLow)
-		}
-		longest = max(longest, now-e.txs.Arrival(tx.ID))
-		return true
-	})
-	e.forwarding.afterBlock(gone, head)
-	return longest
-}
-
-// afterBlock does the chores that can wait until clients have their receipts.
-func (e *Engine) afterBlock() {
-	head := e.Head()
-	e.deliveries.Keep(e.tryDelivery)
-	if self := e.signer.Seat(head.Signers); self >= 0 && slices.Contains(head.Absent, head.Signers.Members()[self].Name) {
-		e.standing.missed++
-	} else {
-		e.standing.missed = 0
+	if len(outside) > 0 {
+		e.peers.To(outside).Send(&wire.Message{Status: e.ownStatus(false)})
 	}
-	e.considerSnapshot()
-	e.considerPruning()
 }
 
 // catchUp finds the current height's block in the node's own log or among its peers, or else a
 // snapshot that is far ahead. It reports whether it found either.
-func (e *Engine) catchUp(wake *alarm) bool {
+func (e *Engine) catchUp(alarm *pace.Alarm) bool {
 	h := e.height
+	if h.saving {
+		return false
+	}
 	if !h.logRead && h.rules.Number <= e.blocks.Last() {
 		h.logRead = true
 		// A block that is absent or damaged comes from peers instead.
-		if record, err := e.blocks.Record(h.rules.Number); err == nil && record.Header.Parent == e.Head().Hash {
+		if record, err := e.blocks.Record(h.rules.Number); err == nil && record.Header.Parent == e.head.Hash {
 			h.rules.OnCertificate(&record.Certificate, e.now())
-			e.addCandidate(&chain.Block{Header: record.Header, Body: record.Body}, nil)
+			e.addCandidate(&chain.Block{Header: record.Header, Body: record.Body})
 			return true
 		}
 	}
-	found, at, err := e.sync.Advance(e.Head(), h.round.transfer != nil, e.now())
-	wake.set(at)
+	found, at, err := e.sync.Advance(e.head, h.round.proposal != nil || h.round.stream.Len() > 0, alarm.Now)
+	alarm.Set(at)
 	switch {
 	case err != nil:
 		e.fail(err)
 	case found.Block != nil:
-		e.config.Work.VoteSignatures.Add(uint64(len(found.Header.Certificate.Signatures)))
-		h.tally.AddCertificate(&found.Header.Certificate)
-		if final := h.rules.Final(); final != nil && final.Block != found.Header.Certificate.Block {
+		certificate := &found.Header.Certificate
+		e.config.Work.VoteSignatures.Add(uint64(len(certificate.Signatures)))
+		h.tally.AddCertificate(certificate)
+		if final := h.rules.Final(); final != nil && final.Block != certificate.Block {
 			e.fail(fmt.Errorf("two blocks are certified at height %d: over a third of the power is faulty", final.Height))
 		}
-		e.accept(&found.Header.Certificate)
-		e.addCandidate(found.Block, nil)
+		e.accept(certificate)
+		e.addCandidate(found.Block)
 	case found.State != nil:
 		e.adopt(found.State, found.Header)
 	default:
 		return false
 	}
 	return true
+}
+
+// adopt jumps to a verified state from peers.
+func (e *Engine) adopt(tree *state.Tree, header *chain.CertifiedHeader) {
+	machine, err := ledger.Resume(e.config.Rules, e.config.Genesis, tree, &header.Header)
+	if err != nil {
+		e.fail(fmt.Errorf("resuming from the snapshot of block %d: %w", header.Header.Height, err))
+		return
+	}
+	e.use(machine)
+	e.commit = &header.Certificate
+	e.log.Info("restored the state from peers", "height", header.Header.Height)
+	e.keeper.Snapshot(machine, e.commit)
+	e.sweepClients(new(time.Duration))
+	e.config.OnFinal(Final{Head: e.head, Round: e.commit.Round})
+	e.sweepOffers()
+	e.forwarder.OnFinal(e.head.Height, 0, 0)
+	e.enterHeight()
 }

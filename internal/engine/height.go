@@ -6,148 +6,136 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/execute"
+	"harbor/internal/engine/forward"
+	"harbor/internal/engine/lead"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/spread"
 	"harbor/internal/engine/trace"
-	"harbor/internal/ledger"
+	"harbor/internal/engine/voting"
+	"harbor/internal/p2p/wire"
 )
 
 // A height is all that the engine holds about the height being decided.
 type height struct {
-	rules   *consensus.Rules
-	tally   *consensus.Tally
-	set     *chain.Set
-	byPower []int
-	// blocks are the candidates known to be valid. Only the latest keeps the state that it leads to.
-	blocks   map[chain.Hash]*chain.Block
-	executed *ledger.Executed
-	// relayers is how many validators, apart from the leader, the shards are cut for.
-	relayers int
-	fetch    fetch
-	// logRead means that the node's own log has been searched for this height's block.
-	logRead   bool
-	round     round
-	successor successor
+	rules *consensus.Rules
+	tally *consensus.Tally
+	set   *chain.Set
+	// blocks are the candidates known to be valid.
+	blocks map[chain.Hash]*chain.Block
+	fetch  fetch
+	// logRead means that the node's own log has been searched for this height's block, and saving that
+	// the final block is on its way there.
+	logRead, saving bool
+	// benched means that the first leader is skipped at once.
+	benched bool
+	// openFrom is the earliest that a leader may open its block.
+	openFrom time.Duration
+	forecast forward.Forecast
+	// attended are the coming leaders that have been sent this validator's commit.
+	attended []chain.PublicKey
 	// entered and due are by the wall clock, for the trace.
 	entered, due chain.Time
+	round        *round
 }
 
 // A round is what the engine holds about the current round alone.
 type round struct {
 	chain.Position
-	collection
-	transfer  *transfer
-	ahead     ahead
-	headStart headStart
-	offered   *offered
-	// forwarded went to the leader before the height began.
-	forwarded map[chain.TxID]bool
-	// firstSkip is when a skip for this round was first seen, or 0.
-	firstSkip time.Duration
-	trace     trace.Block
+	route  *voting.Route
+	stream *spread.Stream
+	// checking counts the parts that are being checked.
+	checking int
+	run      *execute.Run
+	// ran means that the run's outcome has been taken, and invalid that the leader's block is no good.
+	ran, invalid bool
+	proposal     *wire.Proposal
+
+	// leader and helpers are set if this validator leads, and built once it has a block.
+	leader  *lead.Leader
+	helpers peerset.Helpers
+	built   chain.Hash
+
+	// firstSkip is when a skip for this round was first seen, and givesUpAt when this validator will
+	// send its own. Either may be 0.
+	firstSkip, givesUpAt time.Duration
+	trace                trace.Block
 }
 
-const (
-	// watchedHeights is how far back a late vote still counts as attendance or as evidence.
-	watchedHeights = 8
-	// gatherTime lets transactions and attendance reach a leader whose block is already due.
-	gatherTime = 200 * time.Millisecond
-	// Every few heights a leader waits that long whatever the block interval, so that a distant
-	// validator attends more than the 5% that it must. There is no need if everyone has just attended.
-	patientHeights = 8
-)
-
-// awaitsAbsent reports whether the leader after head waits for the commits of distant validators.
-func awaitsAbsent(head *ledger.Head) bool {
-	return head.Height%patientHeights == 0 && len(head.Absent) > 0
+// liveRun returns the round's block while there is cause to run it.
+func (h *height) liveRun() *execute.Run {
+	if h.saving {
+		return nil
+	}
+	return h.round.run
 }
 
 func (e *Engine) enterHeight() {
-	head := e.Head()
-	if err := e.machine.Supported(); err != nil {
+	head, previous, now := e.head, e.height, e.now()
+	if err := e.machine.Load().Supported(); err != nil {
 		e.fail(err)
 	}
-	previous := e.height
-	e.keepTally(previous)
 	set := head.NextSigners
-	schedule := consensus.NewSchedule(head.Domain.Ledger, head.Height+1, set, head.Absent)
+	self := e.pen.Signer.Seat(set)
+	e.peers.Seat(set, self)
+	e.pace.SetInterval(head.Settings.BlockInterval.Std())
+	e.forecaster.Observe(head)
 	h := &height{
-		set: set, tally: consensus.NewTally(head.Domain, set), blocks: map[chain.Hash]*chain.Block{},
-		relayers: len(schedule.Attending(0)) - 1, successor: newSuccessor(head),
-		rules: consensus.New(consensus.Height{
-			Number: head.Height + 1, Schedule: schedule, Self: e.signer.Seat(set), Due: e.due(head),
-			Patience: e.patience, ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
-		}, e.now()),
+		set: set, tally: e.tallies.Enter(head, e.commit), blocks: map[chain.Hash]*chain.Block{},
+		forecast: e.forecaster.Forecast(head, e.peers.IsPresent), entered: e.config.Clock.Now(),
 	}
-	h.byPower = orderByPower(set, h.rules.Self)
-	h.entered = e.config.Clock.Now()
-	h.due = h.entered.Add(chain.DurationOf(h.rules.RoundStart() - e.now()))
+	if e.awaitsAbsent(set) {
+		h.openFrom = now + pace.AttendanceWait
+	}
+	due := max(now+pace.Due(head, e.config.Genesis.Slot, h.entered), h.openFrom)
+	h.rules = consensus.New(consensus.Height{
+		Number: head.Height + 1, Schedule: consensus.NewSchedule(head.Domain.Ledger, head.Height+1, set, head.Absent),
+		Self: self, Due: due, Patience: e.pace.Patience(), Beat: e.pace.Beat(), Gather: pace.Gather,
+		ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
+	}, now)
+	h.due = h.entered.Add(chain.DurationOf(due - now))
+	h.benched = h.rules.Leader() != self && e.bench.Holds(set.Members()[h.rules.Leader()].Name, now)
 	e.height = h
 	if previous == nil || !slices.EqualFunc(previous.set.Members(), set.Members(), isReachedAlike) {
-		e.chooseTargets()
+		e.dial()
 	}
-	e.links.newHeight()
-	e.standing.progressAt = e.now()
-	// The word of an old set, which may have wiped its disks, counts only for its own height.
-	e.standing.joined = e.standing.joined && head.Time >= e.standing.startTime
-	e.weighClaims()
-	e.recall()
+	e.recallGrounds()
 	e.enterRound()
-	e.inherit(previous)
+	e.recallVotes()
+	e.weighClaims()
+	var attended []chain.PublicKey
+	if previous != nil {
+		attended = previous.attended
+	}
+	if leader := h.rules.Leader(); !slices.Contains(attended, set.Members()[leader].Key) {
+		e.attend(leader)
+	}
+}
+
+// Every few heights a leader waits for the commits of validators that are alive but have missed as many,
+// whatever the block interval, so that a distant one attends more than the 5% that it must.
+const patientHeights = 4
+
+func (e *Engine) awaitsAbsent(set *chain.Set) bool {
+	return e.head.Height%patientHeights == 0 && slices.ContainsFunc(e.head.Absent, func(name string) bool {
+		seat, isMember := set.ByName(name)
+		return isMember && e.tallies.Missed(name) >= patientHeights && e.peers.IsPresent(seat)
+	})
 }
 
 // isReachedAlike ignores power, which may change at every block and moves no link.
 func isReachedAlike(a, b chain.Validator) bool { return a.Key == b.Key && a.Address == b.Address }
 
-// keepTally moves the tally of the height just decided to the past. After a snapshot or at a start
-// there is none, and the head gets an empty one for its attendance.
-func (e *Engine) keepTally(previous *height) {
-	head := e.Head()
-	switch {
-	case previous != nil && previous.rules.Number == head.Height:
-		e.past = append(e.past, previous.tally)
-		e.past = slices.Delete(e.past, 0, max(len(e.past)-watchedHeights, 0))
-	case head.Height > 0:
-		e.past = []*consensus.Tally{consensus.NewTally(head.Domain, head.Signers)}
-	default:
-		return
-	}
-	e.past[len(e.past)-1].Reach(e.commit.Round)
+func (e *Engine) dial() {
+	e.peers.Dial(peerset.Plan{
+		Slot: e.config.Genesis.Slot, Seeds: e.config.Seeds, WholeSet: len(e.config.Keys) > 0, Previous: e.head.Signers,
+	})
 }
 
-// tallyAt returns the tally of the current height or of one just before, or else nil.
-func (e *Engine) tallyAt(number uint64) *consensus.Tally {
-	current := e.height.rules.Number
-	switch {
-	case number == current:
-		return e.height.tally
-	case number < current && current-number <= uint64(len(e.past)):
-		return e.past[uint64(len(e.past))-(current-number)]
-	default:
-		return nil
-	}
-}
-
-// due returns the uptime at which the block after head should be proposed.
-//
-// Blocks fall on a fixed grid of the wall clock, so delays do not add up. Each ledger's grid has its
-// own offset, so that the nodes on one validator's machine take turns at the processor.
-func (e *Engine) due(head *ledger.Head) time.Duration {
-	interval := uint64(head.Settings.BlockInterval)
-	offset := interval * (uint64(e.config.Genesis.Slot) * 382 % 1000) / 1000
-	earliest := uint64(head.Time) + interval/5
-	onGrid := chain.Time(earliest + interval - (earliest+interval-offset)%interval)
-
-	gather := min(gatherTime, head.Settings.BlockInterval.Std()/2)
-	if awaitsAbsent(head) {
-		gather = gatherTime
-	}
-	// The upper bound keeps a parent from the future, or a slow clock, from stopping the ledger.
-	wait := min(onGrid.Since(e.config.Clock.Now()), chain.Duration(interval+interval/5))
-	return e.now() + max(wait.Std(), gather)
-}
-
-// recall gives the rules what the signer flushed at this height before a restart.
-func (e *Engine) recall() {
-	h, memory := e.height, e.signer.Memory()
+// recallGrounds gives the rules what the signer flushed at this height before a restart.
+func (e *Engine) recallGrounds() {
+	h, memory := e.height, e.pen.Signer.Memory()
 	if memory.Position.Height != h.rules.Number {
 		return
 	}
@@ -157,32 +145,61 @@ func (e *Engine) recall() {
 		}
 	}
 	for _, block := range memory.Blocks {
-		e.addCandidate(block, nil)
+		e.addCandidate(block)
 	}
-	for _, statement := range memory.Statements {
-		h.rules.OnSigned(statement)
+}
+
+// recallVotes signs again what was signed in the current round before a restart, for peers that ask.
+func (e *Engine) recallVotes() {
+	if h, memory := e.height, e.pen.Signer.Memory(); memory.Position == h.round.Position && h.rules.Self >= 0 {
+		for _, statement := range memory.Statements {
+			e.sign(statement, func(chain.Vote) {})
+		}
 	}
 }
 
 func (e *Engine) enterRound() {
-	h := e.height
-	if h.round.firstSkip != 0 {
-		e.links.noteSkipped(h.round.firstSkip, e.now())
+	h, now := e.height, e.now()
+	if skipped := h.round; skipped != nil {
+		if skipped.firstSkip != 0 {
+			e.peers.NoteSkipped(skipped.firstSkip)
+		}
+		// What has been checked once is ready for the next leader's block, and is not checked again in it.
+		e.offer(skipped.run.CheckedTxs(), h.set.Members()[h.rules.Schedule.Leader(skipped.Round)].Key)
+		e.attend(h.rules.Leader())
 	}
-	h.round.headStart.discard()
-	h.round = round{Position: h.rules.Position(), offered: newOffered()}
-	h.round.collection = e.newCollection()
-	h.tally.Reach(h.round.Round)
-	e.links.earlyDue = true
-	e.attend(h.rules.Leader())
-	e.collect(chain.Statement{Kind: chain.KindSkip, Position: h.round.Position})
+	// A block that is long past shows only that some peer has it.
+	age := h.entered.Since(e.head.Time).Std()
+	if h.round != nil || age < e.head.Settings.ClockAllowance.Std()+4*e.pace.Patience() {
+		e.touch.Progress(h.rules.RoundStart() + e.overdueAfter())
+	}
+	position, leader := h.rules.Position(), h.rules.Leader()
+	streams := spread.Config{Peers: e.peers, Pace: e.pace, Background: e.config.Background, Work: e.config.Work}
+	h.round = &round{
+		Position: position, route: voting.NewRoute(e.peers, e.pace, leader),
+		stream: spread.New(streams, position, leader), run: execute.NewRun(h.set.Members()[leader].Name),
+	}
+	if leader == h.rules.Self {
+		h.round.leader = lead.New(e.pace, position.Round, now)
+	}
+	h.tally.Reach(position.Round)
+	e.earlyDue = true
+	e.collect(h.skip())
+}
+
+// overdueAfter is how long after a round's start a node asks around, unless it has skipped sooner.
+func (e *Engine) overdueAfter() time.Duration {
+	if e.height.rules.Self < 0 {
+		return 2 * e.pace.Patience()
+	}
+	return 5 * e.pace.Patience()
 }
 
 // flushedPosition is at or after every position at which this disk shows a signature. It is ahead
 // of the rules' own while the node replays its log.
 func (e *Engine) flushedPosition() chain.Position {
 	position := chain.Position{Height: e.blocks.Last() + 1}
-	if signed := e.signer.Memory().Position; position.Before(signed) {
+	if signed := e.pen.Signer.Memory().Position; position.Before(signed) {
 		position = signed
 	}
 	if e.height != nil && position.Before(e.height.rules.Position()) {

@@ -3,79 +3,143 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"harbor/chain"
-	"harbor/internal/engine/pool"
-	"harbor/internal/engine/spread"
+	"harbor/codec"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/lead"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/verify"
+	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 )
 
-// propose carries out C1: it builds a block unless the statement names one, and spreads it.
-func (e *Engine) propose(statement chain.Statement) {
+// builds reports whether this validator is to make a new block in the current round.
+func (e *Engine) builds() bool {
 	h := e.height
-	if statement.Block == (chain.Hash{}) {
-		executed, err := e.build()
-		if errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrRetired) {
-			// The lease ended, or the packet went stale, since the rules were asked.
-			e.deliveries = pool.Deliveries{}
-			return
-		}
-		if err != nil {
-			e.fail(fmt.Errorf("building block %d: %w", statement.Height, err))
-			return
-		}
-		e.addCandidate(executed.Block, executed)
-		statement.Block = executed.Hash
-	}
-	block := h.blocks[statement.Block]
-	rest, splice := h.round.ahead.cutOut(block.Body)
-	body, err := spread.Cut(rest, h.relayers, cargoOf(splice))
-	if err != nil {
-		e.fail(fmt.Errorf("cutting block %d: %w", statement.Height, err))
-		return
-	}
-	vote, ok := e.sign(statement)
-	if !ok {
-		return
-	}
-	proposal := &wire.Proposal{Vote: vote, Header: block.Header, Lock: h.rules.Lock(), Layout: body.Layout(), Splice: splice}
-	h.round.transfer = &transfer{proposal: proposal, inbound: inbound{shards: body, done: true}, run: true}
-	h.rules.OnProposal(&block.Header, block.Header.Time)
-	e.broadcast(&wire.Message{Proposal: proposal})
-	e.deal(body, false)
+	return h.round.leader != nil && !h.round.ran && h.rules.Lock() == nil && h.rules.Final() == nil &&
+		!h.rules.Signed(chain.KindSkip) && !h.rules.Signed(chain.KindProposal) && e.takesPart() && e.maySign() && e.canBuild()
 }
 
-// deal sends each shard to one validator to pass on, or a small body whole to all.
-func (e *Engine) deal(body *spread.Body, ahead bool) {
+func (e *Engine) canBuild() bool {
+	head, now := e.head, e.blockTime()
+	return (now <= head.LeaseEnd || e.deliveries.HasPacket()) && (!head.Retiring || now <= head.RetireAt)
+}
+
+func (e *Engine) blockTime() chain.Time { return max(e.config.Clock.Now(), e.head.Time+1) }
+
+func (e *Engine) moment() lead.Moment {
+	due := e.height.rules.RoundStart()
+	return lead.Moment{Due: due, OpenFrom: e.height.openFrom, Checking: e.intake.HoldsFrom(due)}
+}
+
+// neededAt returns when a block of this validator will next want what has been forwarded to it.
+func (e *Engine) neededAt() time.Duration {
+	if e.builds() {
+		return e.height.round.leader.NeededAt(e.moment())
+	}
+	return pace.Never
+}
+
+// lead forwards what waits and, if this validator leads, sends its next part. It reports whether it sent one.
+func (e *Engine) lead(alarm *pace.Alarm) bool {
+	e.forward(alarm)
 	h := e.height
-	shard := wire.Shard{Position: h.round.Position, Ahead: ahead, Data: body.Shard(0)}
-	if body.IsWhole() {
-		e.broadcastBy(e.config.Network.SendBulk, &wire.Message{Shard: &shard})
-		return
+	if !e.builds() || h.rules.RoundStart() == consensus.Forever {
+		return false
 	}
-	shard.PassOn = true
-	index := 0
-	relayers := h.rules.Schedule.Attending(h.round.Round)
-	if ahead {
-		// Others pass on the parcel than the rest, to share the work.
-		relayers = slices.Concat(relayers[len(relayers)/2:], relayers[:len(relayers)/2])
+	round := h.round
+	cut, due := round.leader.Next(e.offers, e.moment(), alarm)
+	if !due {
+		return false
 	}
-	for _, relayer := range relayers {
-		links := e.linksTo(relayer)
-		if len(links) == 0 || links[0].isQuiet() {
-			continue
+	contents, part := wire.Contents{}, &verify.Part{Txs: mempool.TxsOf(cut.Entries), Checked: true}
+	for _, tx := range part.Txs {
+		contents.Txs = append(contents.Txs, tx.Raw)
+	}
+	if cut.Opens {
+		contents.Opening = e.opening()
+		part.Opening = contents.Opening
+	}
+	var data []byte
+	if cut.Opens || len(cut.Entries) > 0 {
+		data, round.helpers = contents.Encode(), e.peers.Helpers(h.rules.Schedule.Attending(round.Round))
+	}
+	if data != nil || !cut.Ends {
+		number, err := round.stream.Deal(data, round.helpers, cut.Haste, alarm.Now)
+		if err != nil {
+			e.fail(fmt.Errorf("cutting block %d: %w", round.Height, err))
 		}
-		if shard.Index, shard.Data = uint8(index), body.Shard(index); shard.Data == nil {
-			return
+		round.run.Put(number, part)
+		e.stamp(&round.trace.FirstPart)
+	}
+	if cut.Ends {
+		round.run.End(round.stream.Len())
+		e.stamp(&round.trace.Whole)
+	}
+	return true
+}
+
+// opening stamps the block with the time at which it will be due.
+func (e *Engine) opening() *wire.Opening {
+	h := e.height
+	due := e.config.Clock.Now().Add(chain.DurationOf(max(h.rules.RoundStart()-e.now(), 0)))
+	o := &wire.Opening{Time: max(due, e.head.Time+1), Rules: ledger.QuorumRules(h.set, e.rulesOf)}
+	if e.commit != nil {
+		o.Attendance = e.tallies.At(e.commit.Height).Attendance(e.commit)
+	}
+	room := chain.MaxBlockDeliveryBytes
+	for _, delivery := range e.deliveries.Fairest(h.rules.Number) {
+		if size := len(codec.Encode(delivery)); size <= room {
+			o.Deliveries, room = append(o.Deliveries, *delivery), room-size
 		}
-		e.config.Network.SendBulk(links[0].id, wire.Encode(&wire.Message{Shard: &shard}))
-		index++
 	}
-	// With too few relayers left to make the body whole, the leader sends the rest itself.
-	for shard.PassOn = false; index < body.Needed(); index++ {
-		shard.Index, shard.Data = uint8(index), body.Shard(index)
-		e.broadcastBy(e.config.Network.SendBulk, &wire.Message{Shard: &shard})
+	return o
+}
+
+// rulesOf returns the newest version of Harbor's rules that the validator in a seat has announced.
+func (e *Engine) rulesOf(seat int) (version uint32) {
+	if seat == e.height.rules.Self {
+		return chain.NewestRules
 	}
+	for _, p := range e.peers.At(seat) {
+		version = max(version, p.Rules)
+	}
+	return version
+}
+
+func (e *Engine) takeBuilt(built *ledger.Executed, err error) {
+	switch {
+	case errors.Is(err, ledger.ErrHalted) || errors.Is(err, ledger.ErrRetired):
+		// The lease ended, or the packet went stale, since the block was begun.
+		e.deliveries = mempool.Deliveries{}
+	case err != nil:
+		e.fail(fmt.Errorf("building block %d: %w", e.height.rules.Number, err))
+	default:
+		e.addCandidate(built.Block)
+		e.height.round.built = built.Hash
+	}
+}
+
+// propose carries out C1, for the block that was just built or for the lock's.
+func (e *Engine) propose(statement chain.Statement) {
+	h := e.height
+	round := h.round
+	proposal := &wire.Proposal{Vote: chain.Vote{Statement: statement}, Header: h.blocks[statement.Block].Header, Lock: h.rules.Lock()}
+	if proposal.Lock == nil {
+		proposal.Parts = uint8(round.stream.Len())
+	} else {
+		round.helpers = e.peers.Helpers(h.rules.Schedule.Attending(round.Round))
+	}
+	proposal.Collectors = voting.Collectors(round.helpers)
+	e.sign(statement, func(vote chain.Vote) {
+		if proposal.Vote = vote; e.height.round == round {
+			e.peers.Everyone().Send(&wire.Message{Proposal: proposal})
+		}
+	})
+	// The leader's own prepare then shares the flush.
+	e.takeProposal(proposal, e.config.Clock.Now())
 }

@@ -2,100 +2,144 @@ package engine
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
 
-// errEarly means that a message is for a position that the node has not reached yet.
+// errEarly means that a message is for a position or a part that the node has not reached yet.
 var errEarly = errors.New("the message is early")
 
-// An early message waits with its link until the position moves.
-type early struct {
-	message *wire.Message
-	size    int
-	arrived chain.Time
+// Linked takes the news of a link to a process that holds keys.
+func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
+	if e.stopped() {
+		return
+	}
+	p := e.peers.Add(id, keys, e.now())
+	if slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return slices.Contains(keys, key) }) {
+		e.sawTwin("it is linked to this one")
+	}
+	e.forwarder.OnLinked(p)
+	e.sendStatus(p, true)
+	e.advance()
 }
 
-// A link may always have this much waiting, and more while all together hold little. What is
-// dropped is asked for again.
-const (
-	earlyMessages    = 64
-	earlyLinkBytes   = 256 << 10
-	earlySharedBytes = 32 << 20
-)
+// Unlinked takes the news that a link has ended.
+func (e *Engine) Unlinked(id peer.ID) {
+	p := e.peers.ByID(id)
+	if e.stopped() || p == nil {
+		return
+	}
+	stranger := p.Seat < 0 && (e.head.Signers == nil || p.SeatIn(e.head.Signers) < 0)
+	for _, key := range e.peers.Remove(p) {
+		if stranger && !slices.Contains(e.ownKeys(), key) {
+			e.recovery.Forget(key)
+		}
+	}
+	e.sync.Unlinked(id)
+	e.server.Unlinked(id)
+	e.weighClaims()
+	e.advance()
+}
 
 // Receive takes a peer's message. An error means that no honest peer would have sent it.
 func (e *Engine) Receive(id peer.ID, raw []byte) error {
-	l := e.links.byID[id]
-	if e.stopped() || l == nil {
+	p := e.peers.ByID(id)
+	if e.stopped() || p == nil {
 		return nil
 	}
-	message, err := wire.Decode(raw)
-	if err != nil {
-		return err
+	m, err := wire.Decode(raw)
+	if err == nil {
+		p.Heard(e.now())
+		if !e.takeForCatchUp(p, m) {
+			e.charge(p, peerset.CostOfMessage+costOfBytes(len(raw)))
+			err = e.handle(p, peerset.Early{Message: m, Size: len(raw), Arrived: e.config.Clock.Now()})
+		}
 	}
-	l.heardAt, l.quietSince = e.now(), 0
-	err = e.handle(l, early{message, len(raw), e.config.Clock.Now()})
+	if err != nil {
+		e.charge(p, peerset.CostOfForgery)
+	}
 	e.advance()
 	return err
 }
 
-func (e *Engine) handle(l *link, in early) error {
-	err := e.dispatch(l, in.message, in.arrived)
-	if !errors.Is(err, errEarly) {
-		return err
+func costOfBytes(bytes int) time.Duration { return peerset.CostOfKiB * time.Duration(bytes>>10) }
+
+func (e *Engine) charge(p *peerset.Peer, cost time.Duration) { e.peers.Charge(p, cost, e.now()) }
+
+// affords charges a peer for something that consensus can do without, unless it is in debt.
+func (e *Engine) affords(p *peerset.Peer, cost time.Duration) bool {
+	if e.peers.InDebt(p, e.now()) {
+		e.config.Work.Ignored.Add(1)
+		return false
 	}
-	if len(l.early) < earlyMessages &&
-		(l.earlyBytes+in.size <= earlyLinkBytes || e.links.earlyBytes+in.size <= earlySharedBytes) {
-		l.early = append(l.early, in)
-		l.earlyBytes += in.size
-		e.links.earlyBytes += in.size
-	}
-	return nil
+	e.charge(p, cost)
+	return true
 }
 
-func (e *Engine) dispatch(l *link, m *wire.Message, arrived chain.Time) error {
+// takeForCatchUp takes the requests and answers that have bounds of their own, and so cost no budget.
+func (e *Engine) takeForCatchUp(p *peerset.Peer, m *wire.Message) (taken bool) {
 	switch {
-	case (m.Vote != nil || m.Certificate != nil || m.Proposal != nil || m.Parcel != nil) && e.sync.Doubts(e.Head()):
-	case m.Shard != nil:
-		return e.onShard(l, m.Shard)
-	case m.Vote != nil:
-		return e.onVote(l, m.Vote)
-	case m.Certificate != nil:
-		return e.onCertificate(l, m.Certificate)
-	case m.Forward != nil:
-		return e.onForward(l, m.Forward)
-	case m.Proposal != nil:
-		return e.onProposal(l, m.Proposal, arrived)
-	case m.Parcel != nil:
-		return e.onParcel(l, m.Parcel)
-	case m.Status != nil:
-		e.onStatus(l, m.Status)
-	case m.WantShards != nil:
-		e.onWantShards(l, m.WantShards)
-	case m.WantCandidate != nil:
-		e.onWantCandidate(l, m.WantCandidate)
-	case m.Candidate != nil:
-		return e.onCandidate(m.Candidate)
-	default:
+	case m.WantBlock != nil || m.WantChunk != nil:
+		return e.server.Take(p.ID, p.Seat >= 0, m)
+	case (m.Block != nil || m.Chunk != nil) && e.sync.Receive(p.ID, m, e.now()):
 		// A peer that has dropped a snapshot holds a newer one, which only its status names.
 		if m.Chunk != nil && len(m.Chunk.Data) == 0 {
-			e.sendStatus(l, true)
+			e.sendStatus(p, true)
 		}
-		return e.sync.Receive(l.id, m, e.now())
+		return true
+	default:
+		return false
+	}
+}
+
+func (e *Engine) handle(p *peerset.Peer, in peerset.Early) error {
+	err := e.dispatch(p, in.Message, in.Arrived)
+	if errors.Is(err, errEarly) {
+		e.peers.Hold(p, in)
+		return nil
+	}
+	return err
+}
+
+func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) error {
+	switch {
+	case m.Forward != nil:
+		e.onForward(p, m.Forward)
+	case m.Status != nil:
+		e.onStatus(p, m.Status)
+	case m.WantCandidate != nil:
+		e.onWantCandidate(p, m)
+	case e.sync.Doubts(e.head):
+	case m.Shard != nil:
+		return e.onShard(p, m.Shard)
+	case m.Vote != nil:
+		return e.onVote(p, m.Vote)
+	case m.Certificate != nil:
+		return e.onCertificate(p, m.Certificate)
+	case m.Part != nil:
+		return e.onPart(p, m.Part)
+	case m.Proposal != nil:
+		return e.onProposal(p, m.Proposal, arrived)
+	case m.WantShards != nil:
+		e.onWantShards(p, m.WantShards)
+	case m.Candidate != nil:
+		return e.onCandidate(m.Candidate)
 	}
 	return nil
 }
 
 // atHeight reports whether a message is for the current height. One for the next is early, and any
 // later one shows that its sender has blocks that this node lacks.
-func (e *Engine) atHeight(l *link, number uint64) (bool, error) {
+func (e *Engine) atHeight(p *peerset.Peer, number uint64) (bool, error) {
 	current := e.height.rules.Number
-	if number > current && number > l.claimed {
-		l.claimed = number
-		e.sync.Holds(l.id, number-1)
+	if number > current && number > p.Claimed {
+		p.Claimed = number
+		e.sync.Holds(p.ID, number-1)
 		e.weighClaims()
 	}
 	if number == current+1 {
@@ -105,8 +149,8 @@ func (e *Engine) atHeight(l *link, number uint64) (bool, error) {
 }
 
 // atPosition is atHeight for the current round.
-func (e *Engine) atPosition(l *link, position chain.Position) (bool, error) {
-	if ok, err := e.atHeight(l, position.Height); !ok {
+func (e *Engine) atPosition(p *peerset.Peer, position chain.Position) (bool, error) {
+	if ok, err := e.atHeight(p, position.Height); !ok {
 		return false, err
 	}
 	if position.Round > e.height.round.Round {
@@ -117,25 +161,22 @@ func (e *Engine) atPosition(l *link, position chain.Position) (bool, error) {
 
 // replayEarly handles the held messages again after a move, and reports whether there were any.
 func (e *Engine) replayEarly() (replayed bool) {
-	if !e.links.earlyDue {
+	replayed, e.earlyDue = e.earlyDue && e.peers.HoldsEarly(), false
+	if !replayed {
 		return false
 	}
-	e.links.earlyDue = false
-	for _, l := range e.links.all {
-		for _, in := range e.links.takeEarly(l) {
-			replayed = true
-			if err := e.handle(l, in); err != nil {
-				e.config.Network.Drop(l.id)
+	for _, p := range e.peers.All() {
+		for _, in := range e.peers.TakeEarly(p) {
+			if err := e.handle(p, in); err != nil {
+				e.drop(p)
 				break
 			}
 		}
 	}
-	return replayed
+	return true
 }
 
-func (ls *links) takeEarly(l *link) []early {
-	held := l.early
-	ls.earlyBytes -= l.earlyBytes
-	l.early, l.earlyBytes = nil, 0
-	return held
+func (e *Engine) drop(p *peerset.Peer) {
+	e.charge(p, peerset.CostOfForgery)
+	e.peers.Drop(p)
 }

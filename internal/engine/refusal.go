@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 
 	"harbor/chain"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/verify"
+	"harbor/internal/ledger"
 )
 
 // An Admission is a node's answer to a transaction. Without Err, it is pooled or already saved.
@@ -40,3 +44,25 @@ func refuse(code, format string, arguments ...any) *Refusal {
 }
 
 func (r *Refusal) Error() string { return r.Detail }
+
+var refusalCodes = []struct {
+	cause error
+	code  string
+}{
+	{verify.ErrSignature, RefusedSignature}, {mempool.ErrNoRoom, RefusedPoolFull}, {mempool.ErrOrphan, RefusedAfter},
+	{ledger.ErrWrongLedger, RefusedLedger}, {ledger.ErrExpired, RefusedExpired},
+	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
+	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
+}
+
+func refusalOf(err error) *Refusal {
+	if refusal, is := errors.AsType[*Refusal](err); is || err == nil {
+		return refusal
+	}
+	for _, known := range refusalCodes {
+		if errors.Is(err, known.cause) {
+			return &Refusal{known.code, err.Error()}
+		}
+	}
+	return &Refusal{RefusedMalformed, err.Error()}
+}

@@ -1,15 +1,14 @@
 package engine
 
 import (
-	"slices"
-
 	"harbor/chain"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
 
 func (e *Engine) ownStatus(ask bool) *wire.Status {
 	status := &wire.Status{
-		Position: e.flushedPosition(), Ask: ask, Rules: chain.NewestRules,
+		Position: e.flushedPosition(), Ask: ask, Current: e.CaughtUp(), Rules: chain.NewestRules,
 		First: e.blocks.First(), Final: e.blocks.Last(), Snapshots: e.snapshots.Heights(),
 	}
 	if lock := e.height.rules.Lock(); lock != nil && lock.Height == status.Position.Height {
@@ -18,61 +17,64 @@ func (e *Engine) ownStatus(ask bool) *wire.Status {
 	return status
 }
 
-func (e *Engine) sendStatus(l *link, ask bool) { e.send(l, &wire.Message{Status: e.ownStatus(ask)}) }
+func (e *Engine) sendStatus(p *peerset.Peer, ask bool) {
+	e.peers.Send(p, &wire.Message{Status: e.ownStatus(ask)})
+}
 
 // onStatus records a peer's answer, and sends it whatever it turns out to lack.
-func (e *Engine) onStatus(l *link, status *wire.Status) {
-	for _, key := range l.keys {
+func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
+	for _, key := range p.Keys {
 		e.recovery.OnAnswer(key, status.Position)
 	}
-	l.claimed, l.rules = max(l.claimed, status.Position.Height), status.Rules
-	h := e.height
-	e.sync.OnStatus(l.id, status, e.sync.PowerOf(e.Head(), l.keys))
+	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
+	e.sync.OnStatus(p.ID, status, e.sync.PowerOf(e.head, p.Keys))
 	e.weighClaims()
-
-	if status.Position.Height == h.rules.Number && l.seat(h.set) >= 0 {
-		e.sendCertificates(l, status)
+	if !e.affords(p, peerset.CostOfAnswer) {
+		return
+	}
+	if status.Position.Height == e.height.rules.Number && p.Seat >= 0 {
+		e.sendCertificates(p, status)
 		if status.Ask {
-			e.sendVotes(l)
+			e.sendVotes(p)
 		}
 	}
 	if status.Ask {
-		e.sendStatus(l, false)
+		e.sendStatus(p, false)
 	}
 }
 
-func (e *Engine) sendCertificates(l *link, status *wire.Status) {
+func (e *Engine) sendCertificates(p *peerset.Peer, status *wire.Status) {
 	rules := e.height.rules
 	if lock := rules.Lock(); lock != nil && status.Locked <= lock.Round {
-		e.send(l, &wire.Message{Certificate: lock})
+		e.peers.Send(p, &wire.Message{Certificate: lock})
 	}
 	if opening := rules.Opening(); opening != nil && status.Position.Round <= opening.Round {
-		e.send(l, &wire.Message{Certificate: opening})
+		e.peers.Send(p, &wire.Message{Certificate: opening})
 	}
 	if final := rules.Final(); final != nil {
-		e.send(l, &wire.Message{Certificate: final})
+		e.peers.Send(p, &wire.Message{Certificate: final})
 	}
 }
 
-// sendVotes sends again what this validator has signed in the current round and the peer should have.
-func (e *Engine) sendVotes(l *link) {
-	h, memory := e.height, e.signer.Memory()
-	if !e.takesPart() || memory.Position != h.round.Position {
+// sendVotes sends again what this validator has said in the current round and the peer should have.
+func (e *Engine) sendVotes(p *peerset.Peer) {
+	h, memory := e.height, e.pen.Signer.Memory()
+	if !e.takesPart() {
+		return
+	}
+	e.charge(p, servingFactor*costOfBytes(h.round.stream.Repeat(p)))
+	if memory.Position != h.round.Position {
 		return
 	}
 	for _, statement := range memory.Statements {
-		switch {
+		switch vote, flushed := h.tally.Vote(statement, h.rules.Self); {
+		case !flushed:
 		case statement.Kind == chain.KindProposal:
-			if parcel := h.round.ahead.parcel; parcel != nil {
-				e.send(l, &wire.Message{Parcel: parcel})
+			if h.round.proposal != nil {
+				e.peers.Send(p, &wire.Message{Proposal: h.round.proposal})
 			}
-			if h.round.transfer != nil {
-				e.send(l, &wire.Message{Proposal: h.round.transfer.proposal})
-			}
-		case statement.Kind == chain.KindSkip || slices.Contains(h.round.collectors, l.seat(h.set)):
-			if vote, ok := e.sign(statement); ok {
-				e.send(l, h.round.voteFor(l.seat(h.set), vote))
-			}
+		case statement.Kind == chain.KindSkip || h.round.route.Collects(p.Seat):
+			e.peers.Send(p, h.round.route.MessageFor(p.Seat, vote))
 		}
 	}
 }
@@ -80,15 +82,14 @@ func (e *Engine) sendVotes(l *link) {
 // repeat is the last part of C5: a round that will not end has lost messages somewhere.
 func (e *Engine) repeat() {
 	h := e.height
-	vote, ok := e.sign(h.skip())
-	if !ok {
-		return
-	}
 	// Validators of a halted ledger run no timers until they hold a packet themselves.
 	if e.halted() {
-		e.broadcastPackets()
+		for _, delivery := range e.deliveries.Fairest(h.rules.Number) {
+			if delivery.Packet != nil {
+				e.peers.Everyone().SendBulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}})
+			}
+		}
 	}
-	e.broadcast(&wire.Message{Status: e.ownStatus(true)})
-	e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
-	e.collect(h.skip())
+	e.peers.Everyone().Send(&wire.Message{Status: e.ownStatus(true)})
+	e.sign(h.skip(), e.tellEveryone)
 }

@@ -1,6 +1,14 @@
 package engine
 
-import "harbor/chain"
+import (
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/standing"
+	"harbor/internal/p2p/wire"
+)
 
 // Status is what a node says of itself. None of it is proven.
 type Status struct {
@@ -24,4 +32,106 @@ type Status struct {
 	PoolBytes int
 	// Problem is something that the operator should see, or empty.
 	Problem string
+}
+
+// health is what the node has last said or learnt of itself.
+type health struct {
+	startHeight    uint64
+	turn, caughtUp bool
+	// twin says how the node learnt that another process uses its key.
+	twin string
+	// askedAt is when a peer was last asked why the head has not moved.
+	askedAt time.Duration
+}
+
+const (
+	askEvery     = time.Second
+	stalledAfter = 4 * time.Second
+)
+
+// Status returns what the node says of itself.
+func (e *Engine) Status() Status {
+	h, head := e.height, e.head
+	status := Status{
+		Height: head.Height, Time: head.Time, Round: h.round.Round, NetworkHeight: e.claims.NetworkHeight - 1,
+		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.halted(), Signing: !e.stopped() && e.takesPart() && e.maySign(),
+		Peers: len(e.peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.health.twin,
+	}
+	status.Stalled = !status.Halted && e.stalled()
+	if h.rules.Self >= 0 {
+		status.Validator = h.set.Members()[h.rules.Self].Name
+		status.Missed = uint64(e.tallies.Missed(status.Validator))
+	}
+	if e.stopped() {
+		status.Problem = e.err.Error()
+	}
+	return status
+}
+
+// Turn reports whether the node wants a relay's packets now: it is about to lead, or it is halted.
+func (e *Engine) Turn() bool { return e.health.turn }
+
+func (e *Engine) stalled() bool { return e.now() > e.height.rules.Due+stalledAfter }
+
+func (e *Engine) halted() bool { return e.blockTime() > e.head.LeaseEnd }
+
+// sawTwin ends all signing. Only a restart resumes it, since R1 and R2 then cover what the other
+// process signed.
+func (e *Engine) sawTwin(how string) {
+	if e.health.twin == "" {
+		e.health.twin = "another process uses this validator's key (" + how + "); this one has stopped signing: " +
+			"stop the other, then restart this one"
+		e.log.Error(e.health.twin)
+	}
+}
+
+func (e *Engine) weighClaims() {
+	number := e.height.rules.Number
+	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
+	// Peers sent no lock or vote while this node stood at an older height.
+	if e.claims.Weigh(view) && number > e.health.startHeight {
+		e.peers.Everyone().Send(&wire.Message{Status: e.ownStatus(true)})
+	}
+}
+
+// isReplaying reports whether the node's own log has got past its state, other than by the block being saved.
+func (e *Engine) isReplaying() bool {
+	h := e.height
+	return e.blocks.Last() > h.rules.Number || e.blocks.Last() == h.rules.Number && (!h.saving || h.logRead)
+}
+
+// watch keeps CaughtUp and Turn up to date, and asks around when the head has stopped moving. A node that
+// runs no round timer would otherwise never learn of a block that it missed.
+func (e *Engine) watch(alarm *pace.Alarm) {
+	h, s := e.height, &e.health
+	ask, until := e.touch.Watch(h.rules.Number, alarm), time.Duration(0)
+	if e.claims.CaughtUp() {
+		until = e.touch.Until()
+	}
+	if e.currentUntil.Store(int64(until)); s.caughtUp != e.CaughtUp() {
+		s.caughtUp = !s.caughtUp
+		e.config.OnCaughtUp()
+	}
+	leadsSoon := h.round.leader != nil && alarm.Reached(h.rules.Due-pace.RelayLead-e.pace.Lead(0)/2)
+	if turn := s.caughtUp && !e.claims.Behind && (e.halted() || leadsSoon); turn != s.turn {
+		s.turn = turn
+		e.config.OnTurn()
+	}
+	overdue := s.askedAt
+	if s.caughtUp {
+		overdue = max(overdue, h.rules.Due)
+	}
+	if alarm.Reached(overdue + askEvery) {
+		s.askedAt = alarm.Now
+		alarm.Set(alarm.Now + askEvery)
+		if p := e.peers.Next(func(*peerset.Peer) bool { return true }); p != nil {
+			ask = append(ask, p)
+		}
+		if len(e.config.Keys) == 0 && len(e.peers.All()) < peerset.FollowerLinks/2 && e.stalled() {
+			e.dial()
+		}
+	}
+	if len(ask) > 0 {
+		e.peers.To(ask).Send(&wire.Message{Status: e.ownStatus(true)})
+	}
 }

@@ -8,29 +8,36 @@ import (
 	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
 
 // vote asks the rules for their next action, and reports whether there was one.
-func (e *Engine) vote(wake *alarm) bool {
+func (e *Engine) vote(alarm *pace.Alarm) bool {
 	if !e.takesPart() {
 		return false
 	}
 	h := e.height
-	leader, quietSince := e.leaderPresence()
+	presence, quietSince := e.leaderPresence()
 	action := h.rules.Next(consensus.Situation{
-		Now: e.now(), Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(),
-		OthersSkip: e.othersSkip(), Leader: leader, QuietSince: quietSince,
+		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(), OthersSkip: e.othersSkip(),
+		Leader: presence, QuietSince: quietSince, RoundTrip: e.peers.TripTo(h.rules.Leader()), HeardAt: h.round.stream.HeardAt,
+		Building: e.builds(), Built: h.round.built,
 	})
-	switch {
+	switch h.round.givesUpAt = 0; {
 	case action.Sign.Kind == chain.KindProposal:
 		e.propose(action.Sign)
+	case action.Sign.Kind == chain.KindSkip:
+		e.skip()
 	case action.Sign.Kind != 0:
 		e.cast(action.Sign)
 	case action.Repeat:
 		e.repeat()
 	default:
-		wake.set(action.Wake)
+		if alarm.Set(action.Wake); action.TimesOut {
+			h.round.givesUpAt = action.Wake
+		}
 		return false
 	}
 	return true
@@ -38,20 +45,12 @@ func (e *Engine) vote(wake *alarm) bool {
 
 // takesPart is false at a height that is known to be decided already, and once a twin is seen.
 func (e *Engine) takesPart() bool {
-	return e.height.rules.Self >= 0 && !e.standing.behind && e.standing.twin == "" &&
-		e.flushedPosition() == e.height.round.Position
+	return e.height.rules.Self >= 0 && !e.claims.Behind && e.health.twin == "" && e.flushedPosition() == e.height.round.Position
 }
 
 func (e *Engine) maySign() bool {
-	return e.recovery.MaySign(e.height.round.Position, e.height.set, e.Head().Signers)
+	return e.recovery.MaySign(e.height.round.Position, e.height.set, e.head.Signers)
 }
-
-func (e *Engine) canBuild() bool {
-	head, now := e.Head(), e.blockTime()
-	return (now <= head.LeaseEnd || e.deliveries.HasPacket()) && (!head.Retiring || now <= head.RetireAt)
-}
-
-func (e *Engine) blockTime() chain.Time { return max(e.config.Clock.Now(), e.Head().Time+1) }
 
 func (h *height) skip() chain.Statement {
 	return chain.Statement{Kind: chain.KindSkip, Position: h.round.Position}
@@ -64,8 +63,8 @@ func (e *Engine) othersSkip() bool {
 	if power == 0 {
 		return false
 	}
-	for index, member := range h.set.Members() {
-		if _, skipped := h.tally.Vote(h.skip(), index); !skipped && index != h.rules.Self && len(e.linksTo(index)) == 0 {
+	for seat, member := range h.set.Members() {
+		if _, skipped := h.tally.Vote(h.skip(), seat); !skipped && seat != h.rules.Self && len(e.peers.At(seat)) == 0 {
 			power += member.Power
 		}
 	}
@@ -75,122 +74,128 @@ func (e *Engine) othersSkip() bool {
 func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duration) {
 	h := e.height
 	leader := h.rules.Leader()
-	if leader == h.rules.Self {
-		return consensus.Present, 0
-	}
-	links := e.linksTo(leader)
-	if _, skipped := h.tally.Vote(h.skip(), leader); skipped || len(links) == 0 {
+	if _, skipped := h.tally.Vote(h.skip(), leader); leader != h.rules.Self && (skipped || h.round.invalid || h.benched && h.round.Round == 0) {
 		return consensus.Gone, 0
 	}
-	for _, l := range links {
-		if !l.isQuiet() {
-			return consensus.Present, 0
-		}
-		quietSince = max(quietSince, l.quietSince)
-	}
-	return consensus.Quiet, quietSince
+	return e.peers.Presence(leader)
 }
 
-// sign flushes and signs a statement at the current position. A failure stops the node.
-func (e *Engine) sign(statement chain.Statement) (chain.Vote, bool) {
+// sign hands then a vote at the current position, once that is flushed. The node may have moved on by then.
+func (e *Engine) sign(statement chain.Statement, then func(chain.Vote)) {
 	h := e.height
 	grounds := signer.Grounds{Opening: h.rules.Opening(), Lock: h.rules.Lock()}
 	if statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare {
 		grounds.Block = h.blocks[statement.Block]
 	}
-	vote, err := e.signer.Sign(h.set, statement, grounds)
-	if err != nil {
-		e.fail(err)
-		return vote, false
-	}
 	h.rules.OnSigned(statement)
-	h.tally.AddGenuine(&vote)
-	return vote, true
+	e.pen.Sign(h.set, statement, grounds, func(vote chain.Vote) {
+		h.tally.AddGenuine(&vote)
+		then(vote)
+		e.collect(statement)
+	})
 }
 
-// cast signs a prepare, commit or skip, and sends it to those who collect it.
+// cast signs a prepare or commit, and sends it to those who collect it.
 func (e *Engine) cast(statement chain.Statement) {
 	h := e.height
-	vote, ok := e.sign(statement)
-	if !ok {
-		return
-	}
-	if statement.Kind == chain.KindSkip {
-		// The next leader proposes as soon as the skips add up, so what it needs goes ahead of them.
-		e.attend(h.rules.Schedule.Leader(h.round.Round + 1))
-		e.forwardNow()
-		if lock := h.rules.Lock(); lock != nil {
-			e.broadcast(&wire.Message{Certificate: lock})
+	round := h.round
+	e.sign(statement, func(vote chain.Vote) {
+		if e.height != h {
+			e.attend(e.height.rules.Leader())
+			return
 		}
-		e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
-	} else {
-		e.sendToCollectors(vote)
-		if statement.Kind == chain.KindPrepare {
-			h.round.trace.Prepared = e.config.Clock.Now()
+		round.route.Send(vote, e.now())
+		if vote.Kind == chain.KindPrepare {
+			e.stamp(&round.trace.Prepared)
+			return
 		}
+		// The next leader needs it for the attendance, and with it learns soonest that the block is final.
+		for _, seat := range h.forecast[0] {
+			if h.attended = append(h.attended, h.set.Members()[seat].Key); !round.route.Collects(seat) {
+				e.peers.SendTo(seat, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+			}
+		}
+	})
+}
+
+func (e *Engine) skip() {
+	h := e.height
+	// The next leader starts as soon as the skips add up, so what it needs goes ahead of them.
+	e.attend(h.rules.Schedule.Leader(h.round.Round + 1))
+	if lock := h.rules.Lock(); lock != nil {
+		e.peers.Everyone().Send(&wire.Message{Certificate: lock})
 	}
-	e.collect(statement)
+	e.touch.Skipped(e.now())
+	e.sign(h.skip(), e.tellEveryone)
+}
+
+func (e *Engine) tellEveryone(vote chain.Vote) {
+	e.peers.Everyone().Send(&wire.Message{Vote: &wire.Vote{Vote: vote}})
 }
 
 // attend sends a leader this validator's commit of the parent, for the attendance record.
 func (e *Engine) attend(leader int) {
-	if e.commit == nil || e.standing.behind {
+	if e.commit == nil || e.claims.Behind {
 		return
 	}
-	tally := e.tallyAt(e.commit.Height)
-	if self := e.signer.Seat(tally.Set()); self >= 0 {
+	tally := e.tallies.At(e.commit.Height)
+	if self := e.pen.Signer.Seat(tally.Set()); self >= 0 {
 		if vote, signed := tally.Vote(e.commit.Statement, self); signed {
-			e.sendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+			e.peers.SendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote}})
 		}
 	}
 }
 
-func (e *Engine) onVote(l *link, m *wire.Vote) error {
-	vote := &m.Vote
+func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
+	vote, round := &m.Vote, e.height.round
 	if !vote.Kind.IsValid() || vote.Kind == chain.KindSkip && vote.Block != (chain.Hash{}) {
 		return errors.New("a vote is of no known kind")
 	}
-	current, err := e.atHeight(l, vote.Height)
-	tally := e.tallyAt(vote.Height)
+	current, err := e.atHeight(p, vote.Height)
+	tally := e.tallies.At(vote.Height)
 	switch {
 	case tally == nil:
 		return err
-	case !l.speaksFor(tally.Set(), int(vote.Signer)):
+	case !p.SpeaksFor(tally.Set(), int(vote.Signer)):
 		return fmt.Errorf("a vote of validator %d came from another", vote.Signer)
-	case current && vote.Round > e.height.round.Round+1:
+	case current && vote.Round > round.Round+1:
 		return errEarly
+	case !m.Subscribe:
+	case vote.Position == round.Position:
+		round.route.Subscribe(p, vote, e.height.rules)
+	case e.commit != nil && vote.Position == e.commit.Position && vote.Kind == chain.KindPrepare && e.affords(p, peerset.CostOfAnswer):
+		// Whoever sends a commit has most likely asked with its prepare, and been answered.
+		e.peers.Send(p, &wire.Message{Certificate: e.commit})
 	}
-	if m.Subscribe {
-		e.subscribe(l, vote)
+	_, repeated := tally.Vote(vote.Statement, int(vote.Signer))
+	if tally.Add(vote); !current {
+		return nil
 	}
-	e.config.Work.VoteSignatures.Add(1)
-	tally.Add(vote)
-	if current {
-		if round := &e.height.round; vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
-			round.firstSkip = l.heardAt
-		}
-		e.collect(vote.Statement)
-		// The vote counts at once, but its request for certificates must wait for its round.
-		if m.Subscribe && vote.Round > e.height.round.Round {
-			return errEarly
-		}
+	if repeated && vote.Kind == chain.KindSkip && vote.Round < round.Round && e.affords(p, peerset.CostOfAnswer) {
+		e.peers.Send(p, &wire.Message{Certificate: e.height.rules.Opening()})
+	}
+	if vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
+		round.firstSkip = p.HeardAt
+	}
+	e.collect(vote.Statement)
+	// The vote counts at once, but its request for certificates must wait for its round.
+	if m.Subscribe && vote.Round > round.Round {
+		return errEarly
 	}
 	return nil
 }
 
 // collect makes the certificate for a statement as soon as its votes allow.
 func (e *Engine) collect(statement chain.Statement) {
-	h := e.height
-	if !h.rules.Needs(statement) {
-		return
-	}
-	if certificate := h.tally.Certify(statement); certificate != nil {
-		e.accept(certificate)
+	if h := e.height; h.rules.Needs(statement) {
+		if certificate := h.tally.Certify(statement); certificate != nil {
+			e.accept(certificate)
+		}
 	}
 }
 
-func (e *Engine) onCertificate(l *link, certificate *chain.Certificate) error {
-	if ok, err := e.atHeight(l, certificate.Height); !ok {
+func (e *Engine) onCertificate(p *peerset.Peer, certificate *chain.Certificate) error {
+	if ok, err := e.atHeight(p, certificate.Height); !ok {
 		return err
 	}
 	return e.checkAndAccept(certificate)
@@ -201,7 +206,7 @@ func (e *Engine) checkAndAccept(certificate *chain.Certificate) error {
 	if !h.rules.Needs(certificate.Statement) {
 		return nil
 	}
-	if err := certificate.VerifyExcept(e.config.Genesis.Domain, h.set, e.countUnchecked(h.tally.Checked)); err != nil {
+	if err := e.verifier.Certificate(certificate, h.set, h.tally.Checked); err != nil {
 		return err
 	}
 	h.tally.AddCertificate(certificate)
@@ -212,19 +217,18 @@ func (e *Engine) checkAndAccept(certificate *chain.Certificate) error {
 // accept gives the rules a genuine certificate.
 func (e *Engine) accept(certificate *chain.Certificate) {
 	h := e.height
-	// Where R1 or R2 holds, the node's former self never signed. So another process did.
-	if self := h.rules.Self; self >= 0 && certificate.Has(self) && certificate.Position == h.round.Position &&
-		!h.rules.Signed(certificate.Kind) && e.takesPart() && e.maySign() {
-		e.sawTwin("a certificate holds a vote that this one did not cast")
-	}
-	if h.rules.Needs(certificate.Statement) && !e.standing.behind {
-		e.publish(certificate)
-	}
-	if certificate.Position == h.round.Position && h.rules.Needs(certificate.Statement) {
-		if certificate.Kind == chain.KindPrepare {
-			h.round.trace.Locked = e.config.Clock.Now()
-		} else {
-			h.round.trace.Certified = e.config.Clock.Now()
+	if round := h.round; certificate.Position == round.Position {
+		// Where R1 or R2 holds, the node's former self never signed. So another process did.
+		if self := h.rules.Self; self >= 0 && certificate.Has(self) && !h.rules.Signed(certificate.Kind) && e.takesPart() && e.maySign() {
+			e.sawTwin("a certificate holds a vote that this one did not cast")
+		}
+		if certificate.Kind != chain.KindSkip && h.rules.Needs(certificate.Statement) && !e.claims.Behind {
+			round.route.Publish(certificate, h.tally)
+			if certificate.Kind == chain.KindPrepare {
+				e.stamp(&round.trace.Locked)
+			} else {
+				e.stamp(&round.trace.Certified)
+			}
 		}
 	}
 	h.rules.OnCertificate(certificate, e.now())

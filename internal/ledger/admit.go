@@ -6,6 +6,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/storage/state"
 )
 
 // The reasons for which no block may hold a transaction. The last two may pass with time.
@@ -20,15 +21,36 @@ var (
 	errAfterMissing  = errors.New("the transaction that must come first is not saved")
 )
 
-// Admit returns a function that tells whether a transaction could go in a block at some time from
-// earliest to latest, on the head's state. It checks no signature, and must not outlive done.
-func (m *Machine) Admit(earliest, latest chain.Time) (admit func(*chain.Tx) error, done func()) {
-	version := m.tree.Pin()
-	view := app.NewUnmeteredView(version, app.Namespace, m.head.Moment())
-	return func(tx *chain.Tx) error {
-		return m.check(view, m.decode(tx, nil), earliest, latest)
-	}, version.Release
+// A Gate judges transactions on one final state. It may be opened and used on any goroutine, while
+// blocks run. It checks no signature.
+type Gate struct {
+	// Head is the block whose state it holds.
+	Head    *Head
+	machine *Machine
+	version *state.Version
+	view    *app.View
+	latest  chain.Time
 }
+
+// OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
+func (m *Machine) OpenGate(clock chain.Time) *Gate {
+	head, version := m.PinHead()
+	return &Gate{
+		Head: head, machine: m, version: version, view: app.NewUnmeteredView(version, app.Namespace, head.Moment()),
+		latest: max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
+	}
+}
+
+// Admit tells whether the next block could hold a transaction, leaving aside what it must follow.
+func (g *Gate) Admit(tx *chain.Tx) error {
+	return g.Head.check(g.view, g.machine.decode(&g.Head.Terms, tx, nil), g.Head.Time+1, g.latest)
+}
+
+// Saved is Machine.Saved, which may know of later blocks than Head.
+func (g *Gate) Saved(id chain.TxID) bool { return g.machine.Saved(id) }
+
+// Close releases the state.
+func (g *Gate) Close() { g.version.Release() }
 
 // A decodedTx is a transaction with the steps of its operations, or why they are not valid.
 type decodedTx struct {
@@ -38,8 +60,8 @@ type decodedTx struct {
 }
 
 // decode puts the steps in room, if they fit.
-func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
-	terms, steps := &m.head.Terms, room[:0]
+func (m *Machine) decode(terms *chain.Terms, tx *chain.Tx, room []app.Step) decodedTx {
+	steps := room[:0]
 	for i, operation := range tx.Operations {
 		handler := m.rules.Application.Operation(operation.Kind)
 		if handler == nil || handler.FirstVersion() > terms.Version {
@@ -62,11 +84,11 @@ func (m *Machine) decode(tx *chain.Tx, room []app.Step) decodedTx {
 }
 
 // check tells whether a block may hold a transaction.
-func (m *Machine) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
-	terms := &m.head.Terms
+func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
+	terms := &h.Terms
 	switch expiry := tx.Guard.Expiry; {
-	case tx.Ledger != m.head.Domain.Ledger:
-		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, m.head.Domain.Ledger)
+	case tx.Ledger != h.Domain.Ledger:
+		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, h.Domain.Ledger)
 	case expiry < earliest:
 		return fmt.Errorf("%w: its expiry was %v", ErrExpired, expiry)
 	case expiry > latest.Add(chain.MaxTxLifetime):

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"errors"
+	"fmt"
 
 	"harbor/chain"
 )
@@ -14,9 +14,17 @@ type Offer struct {
 	Attendance *chain.Certificate
 	Deliveries []*chain.Delivery
 	Txs        []*chain.Tx
-	// Rules is the version of Harbor's rules to move to, if the ledger is behind it. A voter leaves it
-	// 0, since the marks of a move lead the Deliveries that it has from the leader.
+	// Rules is the version of Harbor's rules to move to, if the ledger is behind it.
 	Rules uint32
+}
+
+// OfferOf returns the offer of a block's opening, which has no transactions yet.
+func OfferOf(time chain.Time, leader string, attendance *chain.Certificate, deliveries []chain.Delivery) Offer {
+	offer := Offer{Time: time, Leader: leader, Attendance: attendance}
+	for i := range deliveries {
+		offer.Deliveries = append(offer.Deliveries, &deliveries[i])
+	}
+	return offer
 }
 
 // Build makes the next block from as much of an offer as is valid and fits.
@@ -29,38 +37,39 @@ func (m *Machine) Build(offer Offer) (*Executed, error) {
 }
 
 // A Building is a block that can take further transactions. It ends with Finish, Discard or any Commit.
-type Building struct{ x *execution }
+//
+// The block depends on the offer and on the order of the transactions, but not on how they are
+// shared among calls of Add. So a leader and its voters, given the same, leave out the same.
+type Building struct {
+	x *execution
+	// refusal is why the first thing was left out.
+	refusal error
+}
 
 // Begin is Build without the end. It makes room for about so many transactions in all.
 func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
-	x := m.newExecution(offer.Time)
-	if err := x.begin(offer.Leader, offer.Attendance, offer.movesFrom(m.head.Rules)); err != nil {
-		x.draft.Discard()
+	b := &Building{x: m.newExecution(offer.Time)}
+	if err := b.x.begin(offer.Leader, offer.Attendance, offer.movesFrom(m.head.Rules)); err != nil {
+		b.Discard()
 		return nil, err
 	}
-	for _, delivery := range offer.Deliveries {
+	for i := offer.marks(); i < len(offer.Deliveries); i++ {
 		// What is refused is stale or will fit a later block.
-		_ = x.deliver(delivery)
+		if err := b.x.deliver(offer.Deliveries[i]); err != nil && b.refusal == nil {
+			b.refusal = fmt.Errorf("delivery %d: %w", i, err)
+		}
 	}
-	x.expect(expected)
-	b := &Building{x}
+	b.x.expect(expected)
 	b.Add(offer.Txs)
 	return b, nil
 }
 
-// Time returns the block's time.
-func (b *Building) Time() chain.Time { return b.x.app.Time }
-
-// Opening returns the block's body without its transactions.
-func (b *Building) Opening() chain.Body {
-	return chain.Body{Attendance: b.x.body.Attendance, Deliveries: b.x.body.Deliveries}
-}
-
-// Add applies as many of txs as are valid and fit. One that must follow another needs it in this
-// call or an earlier one.
+// Add applies, in order, as many of txs as are valid and fit.
 func (b *Building) Add(txs []*chain.Tx) {
-	if b.x.withinLease() {
-		b.x.applyInOrder(txs)
+	for tx := range b.x.lookAhead(txs) {
+		if err := b.x.apply(tx); err != nil && b.refusal == nil {
+			b.refusal = fmt.Errorf("transaction %d: %w", len(b.x.saved), err)
+		}
 	}
 }
 
@@ -78,26 +87,3 @@ func (b *Building) Finish() (*Executed, error) {
 
 // Discard frees a block that will not be finished.
 func (b *Building) Discard() { b.x.draft.Discard() }
-
-// applyInOrder applies what it can of txs, holding each back until the one that it names as
-// coming first has been applied. Each is tried at most twice.
-func (x *execution) applyInOrder(txs []*chain.Tx) {
-	waiting := map[chain.TxID][]*chain.Tx{}
-	var ready []decodedTx
-	for tx := range x.lookAhead(txs) {
-		for ready = append(ready[:0], tx); len(ready) > 0; {
-			tx, ready = ready[len(ready)-1], ready[:len(ready)-1]
-			switch err := x.apply(tx); {
-			case err == nil:
-				for _, follower := range waiting[tx.ID] {
-					ready = append(ready, x.decode(follower, nil))
-				}
-				delete(waiting, tx.ID)
-			case errors.Is(err, errAfterMissing):
-				waiting[*tx.After] = append(waiting[*tx.After], tx.Tx)
-			case errors.Is(err, errBlockFull):
-				return
-			}
-		}
-	}
-}

@@ -38,19 +38,12 @@ type Executed struct {
 	draft            *state.Draft
 	head             *Head
 	saved, forgotten []savedTx
-	inBlock          outcomes
-}
-
-// Holds reports whether a transaction is in the block.
-func (e *Executed) Holds(id chain.TxID) bool {
-	_, held := e.inBlock[id]
-	return held
 }
 
 // Discard frees a block that will not be committed. After Commit it does nothing.
 func (e *Executed) Discard() { e.draft.Discard() }
 
-// An execution is a block on its way through the steps that Build and Execute share.
+// An execution is a block on its way through the steps of a Building.
 type execution struct {
 	*Machine
 	draft  *state.Draft
@@ -172,7 +165,7 @@ func (x *execution) apply(tx decodedTx) error {
 			failure = app.ErrAfterFailed
 		}
 	}
-	if err := x.check(&x.role.View, tx, x.app.Time, x.app.Time); err != nil {
+	if err := x.head.check(&x.role.View, tx, x.app.Time, x.app.Time); err != nil {
 		return err
 	}
 	if err := x.run.PayFee(x.role.Context, tx.Sender, x.leader.Operator, x.head.Terms.Fee); err != nil {
@@ -274,6 +267,6 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	head.Hash = head.Header.Hash()
 	return &Executed{
 		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results,
-		draft: x.draft, head: head, saved: x.saved, forgotten: forgotten, inBlock: x.inBlock,
+		draft: x.draft, head: head, saved: x.saved, forgotten: forgotten,
 	}, nil
 }

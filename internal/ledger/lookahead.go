@@ -19,7 +19,7 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 		var window [lookAheadTxs]decodedTx
 		for next := range slices.Chunk(txs, len(window)) {
 			for i, tx := range next {
-				window[i] = x.decode(tx, window[i].steps)
+				window[i] = x.decode(&x.head.Terms, tx, window[i].steps)
 				call := x.rules.Watch.begin(partHints, nil)
 				if len(tx.Operations) == 1 {
 					call.moveTo(&tx.Operations[0].Kind)

@@ -2,13 +2,14 @@
 // on every node. It knows nothing of consensus, clocks, peers or disks.
 //
 // A block runs in this order: the role begins; deliveries; transactions and the application's
-// EveryBlock, unless the lease has run out; the role ends. A leader's Build and a voter's Execute
-// are the same code, and differ only in that Build leaves out what Execute would refuse.
+// EveryBlock, unless the lease has run out; the role ends. Leaders, voters and nodes that catch up
+// all run it as a Building.
 package ledger
 
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"harbor/app"
 	"harbor/chain"
@@ -33,12 +34,15 @@ type storedHead struct {
 	Absent             []string
 }
 
-// A Machine holds a ledger's final state. One goroutine at a time may use it.
+// A Machine holds a ledger's final state. One goroutine at a time may run blocks on it. Head, Pin,
+// PinHead, Saved and OpenGate are safe on any other meanwhile.
 type Machine struct {
-	rules  Rules
-	tree   *state.Tree
-	head   *Head
-	recent recentTxs
+	rules Rules
+	tree  *state.Tree
+	// committing keeps those from seeing a block half committed.
+	committing sync.RWMutex
+	head       *Head
+	recent     recentTxs
 }
 
 // Start begins a ledger at height 0, from a tree that holds its first state.
@@ -114,13 +118,26 @@ func (h *Head) store(c *app.Context, parent *Head) {
 func sameSet(a, b *chain.Set) bool { return a == b || a != nil && b != nil && a.Hash() == b.Hash() }
 
 // Head returns the newest committed block.
-func (m *Machine) Head() *Head { return m.head }
+func (m *Machine) Head() *Head {
+	m.committing.RLock()
+	defer m.committing.RUnlock()
+	return m.head
+}
 
 // Pin returns the head's state, which stays readable on any goroutine until it is released.
 func (m *Machine) Pin() *state.Version { return m.tree.Pin() }
 
+// PinHead is Head and Pin at one moment.
+func (m *Machine) PinHead() (*Head, *state.Version) {
+	m.committing.RLock()
+	defer m.committing.RUnlock()
+	return m.head, m.tree.Pin()
+}
+
 // Saved reports whether a transaction is in a block of the last MaxTxLifetime.
 func (m *Machine) Saved(id chain.TxID) bool {
+	m.committing.RLock()
+	defer m.committing.RUnlock()
 	_, saved := m.recent.outcomeOf(id)
 	return saved
 }
@@ -139,6 +156,8 @@ func (m *Machine) Commit(e *Executed) {
 	if e.Block.Header.Parent != m.head.Hash {
 		panic("ledger: committed a block that does not follow the head")
 	}
+	m.committing.Lock()
+	defer m.committing.Unlock()
 	e.draft.Commit()
 	m.recent.apply(e.saved, e.forgotten)
 	m.head = e.head

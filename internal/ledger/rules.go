@@ -61,9 +61,12 @@ func (x *execution) moveRules() error {
 }
 
 // movesFrom returns by how many versions the offer moves a ledger that is on some rules.
-func (o *Offer) movesFrom(rules uint32) (moves int) {
-	for moves < len(o.Deliveries) && o.Deliveries[moves].MovesRules() {
-		moves++
+func (o *Offer) movesFrom(rules uint32) int { return max(o.marks(), int(o.Rules)-int(rules)) }
+
+// marks counts the marks of a move, which lead the deliveries of a stored block.
+func (o *Offer) marks() (count int) {
+	for count < len(o.Deliveries) && o.Deliveries[count].MovesRules() {
+		count++
 	}
-	return max(moves, int(o.Rules)-int(rules))
+	return count
 }

@@ -52,11 +52,10 @@ func TestAVoterBeginsTheMoveFromTheOpeningAlone(t *testing.T) {
 	offer := p.offerRules(2, tx)
 	building, err := p.leader.Begin(offer, 1)
 	require.NoError(t, err)
-	opening := building.Opening()
 	built, err := building.Finish()
 	require.NoError(t, err)
 
-	offer.Rules, offer.Deliveries = 0, []*chain.Delivery{&opening.Deliveries[0]}
+	offer.Rules, offer.Deliveries = 0, []*chain.Delivery{&built.Body.Deliveries[0]}
 	followed, err := p.voter.Build(offer)
 	require.NoError(t, err)
 	require.Equal(t, built.Hash, followed.Hash)
@@ -67,7 +66,7 @@ func TestRulesThatTheProgramLacksAreRefusedByName(t *testing.T) {
 	built, err := p.leader.Build(p.offerRules(chain.NewestRules))
 	require.NoError(t, err)
 	built.Body.Deliveries = append(built.Body.Deliveries, chain.Delivery{})
-	_, err = p.voter.Execute(&chain.Block{Header: built.Block.Header, Body: built.Body.Encode()}, ledger.Trust{Certified: true})
+	_, err = p.voter.Execute(&chain.Block{Header: built.Block.Header, Body: built.Body.Encode()})
 	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
 	require.ErrorContains(t, err, "of Harbor's rules, and this program has")
 
@@ -97,7 +96,7 @@ func TestAnOperationOfNewerRulesIsUnknownUntilTheLedgerHasMoved(t *testing.T) {
 
 	built, err := p.leader.Build(p.offerRules(2))
 	require.NoError(t, err)
-	executed, err := p.voter.Execute(built.Block, ledger.Trust{})
+	executed, err := p.voter.Execute(built.Block)
 	require.NoError(t, err)
 	p.finalize(built, executed)
 	require.Equal(t, map[chain.TxID]string{tx.ID: ""}, p.block(tx))

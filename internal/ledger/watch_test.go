@@ -8,7 +8,6 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
-	"harbor/internal/ledger"
 )
 
 func TestABlocksOwnResultHoldsTheFailureOfEveryBlockFromRulesVersion2(t *testing.T) {
@@ -22,7 +21,7 @@ func TestABlocksOwnResultHoldsTheFailureOfEveryBlockFromRulesVersion2(t *testing
 		for i, want := range []string{"", code} {
 			built, err := p.leader.Build(p.offerRules(uint32(i + 1)))
 			require.NoError(t, err)
-			executed, err := p.voter.Execute(built.Block, ledger.Trust{})
+			executed, err := p.voter.Execute(built.Block)
 			require.NoError(t, err)
 			p.finalize(built, executed)
 			own, err := codec.Decode[chain.Result](executed.Results[0])

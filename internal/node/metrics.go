@@ -111,6 +111,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	emit(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to peers.", float64(links.BytesSent))
 	emit(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from peers.", float64(links.BytesReceived))
 	emit(prometheus.CounterValue, "peer_sent_messages_total", "Messages sent to peers.", float64(links.MessagesSent))
+	gauge("longest_stall_seconds", "The longest that one event has held up the node's others.", time.Duration(g.longestHold.Load()).Seconds())
+	for _, count := range g.work.Counts() {
+		emit(prometheus.CounterValue, count.Name+"_total", count.Help, float64(count.Value))
+	}
 	if head.Domain.Ledger == chain.ProviderID {
 		gauge("horizon", "The provider height up to which withdrawals are paid.", float64(head.MaturedThrough))
 		g.collectHolders(out)

@@ -76,11 +76,16 @@ type Node struct {
 	timer      *time.Timer
 	background sync.WaitGroup
 
-	head, turn signal
+	work trace.Work
+	// longestHold is the longest that one event has held the engine, in nanoseconds.
+	longestHold atomic.Int64
+
+	head, turn, caughtUp signal
 	// newest is the head as last announced, so that no receipt waits for the hold on the engine.
 	newest atomic.Pointer[ledger.Head]
-	// verifying admits one batch of signatures at a time, so that a flood leaves consensus its share.
-	verifying sync.Mutex
+	// verifying admits one batch of signatures at a time, and delivering one packet or piece of evidence,
+	// so that a flood leaves consensus its share.
+	verifying, delivering sync.Mutex
 
 	done     chan struct{}
 	stopOnce sync.Once
@@ -143,8 +148,8 @@ func (n *Node) startEngine() (err error) {
 	opened, err := engine.Open(engine.Config{
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
-		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.inBackground, Log: n.config.Log,
-		OnFinal: n.onFinal, OnTurn: n.turn.raise,
+		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.inBackground, Chore: n.inBackground, Rest: rest, Log: n.config.Log,
+		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,
 	})
 	if err != nil {
 		return err
@@ -175,7 +180,11 @@ func (n *Node) with(call func(*engine.Engine)) {
 	n.mutex.Lock()
 	defer n.unlock()
 	if n.engine != nil {
+		began := time.Now()
 		call(n.engine)
+		if held := int64(time.Since(began)); held > n.longestHold.Load() {
+			n.longestHold.Store(held)
+		}
 	}
 }
 
@@ -212,6 +221,9 @@ func (n *Node) everySecond(do func()) {
 		}
 	}
 }
+
+// rest leaves the processor to consensus, on this ledger and others, for as long as a chore has just used it.
+func rest(worked time.Duration) { time.Sleep(min(worked, 20*time.Millisecond)) }
 
 func (n *Node) onFinal(final engine.Final) {
 	n.newest.Store(final.Head)

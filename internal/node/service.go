@@ -26,51 +26,46 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 	if err := s.handlers.stuck(); err != nil {
 		return nil, nil, err
 	}
-	err = engine.ErrCatchingUp
-	s.with(func(e *engine.Engine) {
-		if e.CaughtUp() {
-			head, version, err = e.Head(), e.Pin(), nil
-		}
-	})
-	return head, version, err
+	if !s.engine.CaughtUp() {
+		return nil, nil, engine.ErrCatchingUp
+	}
+	head, version = s.engine.PinHead()
+	return head, version, nil
 }
 
 func (s service) Status() (status server.Status) {
+	s.with(func(e *engine.Engine) { status.Status = e.Status() })
 	if err := s.handlers.stuck(); err != nil {
-		// The engine may never answer again.
-		head := s.newest.Load()
-		status.Height, status.Time, status.Stalled, status.Problem = head.Height, head.Time, true, err.Error()
-		status.Peers = s.mesh.Stats().Links
-	} else {
-		s.with(func(e *engine.Engine) { status.Status = e.Status() })
+		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()
 	}
 	s.judge(&status)
 	return status
 }
 
-func (s service) Changed() <-chan struct{} { return s.head.next() }
+func (s service) Changed() <-chan struct{} { return s.caughtUp.next() }
 
 func (s service) Submit(raw [][]byte) []engine.Admission {
-	batch := engine.ParseBatch(s.config.Genesis.Network, raw)
 	s.verifying.Lock()
-	s.with(func(e *engine.Engine) { e.Screen(batch) })
-	batch.Verify()
+	batch := s.engine.Check(raw)
 	s.verifying.Unlock()
 	s.with(func(e *engine.Engine) { e.Admit(batch) })
 	s.metrics.admitted(batch.Admissions)
 	return batch.Admissions
 }
 
-func (s service) Pending(id chain.TxID) (pending bool) {
-	s.with(func(e *engine.Engine) { pending = e.Pending(id) })
-	return pending
-}
+func (s service) Pending(id chain.TxID) bool { return s.engine.Pending(id) }
 
-func (s service) Deliver(delivery *chain.Delivery) (err error) {
-	s.verifying.Lock()
-	defer s.verifying.Unlock()
-	s.with(func(e *engine.Engine) { err = e.Deliver(delivery) })
-	return err
+func (s service) Deliver(delivery *chain.Delivery) error {
+	s.delivering.Lock()
+	defer s.delivering.Unlock()
+	outcome := make(chan error, 1)
+	s.with(func(e *engine.Engine) { e.Deliver(delivery, func(err error) { outcome <- err }) })
+	select {
+	case err := <-outcome:
+		return err
+	case <-s.done:
+		return engine.ErrCatchingUp
+	}
 }
 
 func (s service) Evidence() (evidence []*chain.Evidence) {

@@ -49,12 +49,25 @@ type Memory struct {
 	Blocks []*chain.Block
 }
 
-// A Signer signs for one ledger.
+// A Signer signs for one ledger, in two steps. Stage promises a signature. The flush that TakeFlush
+// returns then makes it, and may run on another goroutine.
 type Signer struct {
-	domain  chain.Domain
-	keys    []chain.PrivateKey
+	domain chain.Domain
+	keys   []chain.PrivateKey
+	memory Memory
+	staged []staged
+
+	// These belong to the flush. written is the newest height in the journal.
 	journal *disk.Journal
-	memory  Memory
+	written uint64
+}
+
+type staged struct {
+	record
+	// repeated means that an earlier record holds the statement.
+	repeated bool
+	seat     int
+	key      chain.PrivateKey
 }
 
 // Open reads what was signed before. Around a rotation there are two keys.
@@ -71,6 +84,7 @@ func Open(fs disk.FS, domain chain.Domain, keys []chain.PrivateKey) (*Signer, er
 		}
 		s.memory.add(&r)
 	}
+	s.written = s.memory.Position.Height
 	return s, nil
 }
 
@@ -93,7 +107,7 @@ func (m *Memory) add(r *record) {
 	}
 }
 
-// Memory returns what has been flushed.
+// Memory returns what has been flushed or staged.
 func (s *Signer) Memory() Memory { return s.memory }
 
 // Seat returns the index in set of the member that this signer signs for, or −1.
@@ -111,26 +125,26 @@ func (s *Signer) seat(set *chain.Set) (int, chain.PrivateKey) {
 	return -1, chain.PrivateKey{}
 }
 
-// Sign flushes a statement with its grounds, and only then signs it. Signing the same again is free.
-func (s *Signer) Sign(set *chain.Set, statement chain.Statement, grounds Grounds) (chain.Vote, error) {
-	index, key := s.seat(set)
-	if index < 0 {
-		return chain.Vote{}, fmt.Errorf("%w: no key of this node is in the set", ErrUnsafe)
+// Stage puts a statement and its grounds in the next flush. Staging the same again writes nothing.
+func (s *Signer) Stage(set *chain.Set, statement chain.Statement, grounds Grounds) error {
+	next := staged{record: record{Version: formatVersion, Statement: statement}}
+	if next.seat, next.key = s.seat(set); next.seat < 0 {
+		return fmt.Errorf("%w: no key of this node is in the set", ErrUnsafe)
 	}
-	if !slices.Contains(s.memory.Statements, statement) {
+	if next.repeated = slices.Contains(s.memory.Statements, statement); !next.repeated {
 		if err := s.check(statement, grounds.Lock); err != nil {
-			return chain.Vote{}, err
+			return err
 		}
-		if err := s.flush(statement, grounds); err != nil {
-			return chain.Vote{}, fmt.Errorf("saving a vote: %w", err)
-		}
+		next.Grounds = s.unwritten(statement.Height, grounds)
+		s.memory.add(&next.record)
 	}
-	return chain.SignVote(s.domain, key, index, statement), nil
+	s.staged = append(s.staged, next)
+	return nil
 }
 
 func (s *Signer) check(statement chain.Statement, lock *chain.Certificate) error {
 	if statement.Before(s.memory.Position) {
-		return fmt.Errorf("%w: %v is before the flushed position %v", ErrUnsafe, statement.Position, s.memory.Position)
+		return fmt.Errorf("%w: %v is before the signed position %v", ErrUnsafe, statement.Position, s.memory.Position)
 	}
 	if held := s.memory.Lock; held != nil && held.Height == statement.Height && (lock == nil || lock.Round < held.Round) {
 		return fmt.Errorf("%w: the lock of round %d would be given up", ErrUnsafe, held.Round)
@@ -143,32 +157,60 @@ func (s *Signer) check(statement chain.Statement, lock *chain.Certificate) error
 	return nil
 }
 
-func (s *Signer) flush(statement chain.Statement, grounds Grounds) error {
+// unwritten returns those of grounds that no record of a height holds yet.
+func (s *Signer) unwritten(height uint64, grounds Grounds) Grounds {
 	held := &s.memory
-	if statement.Height != held.Position.Height {
-		held = &Memory{}
-		if s.journal.Size() > emptyAbove {
-			if err := s.journal.Reset(); err != nil {
-				return err
-			}
-		}
+	if height != held.Position.Height {
+		return grounds
 	}
-	r := record{Version: formatVersion, Statement: statement}
-	if grounds.Opening != held.Opening {
-		r.Opening = grounds.Opening
+	if grounds.Opening == held.Opening {
+		grounds.Opening = nil
 	}
-	if grounds.Lock != held.Lock {
-		r.Lock = grounds.Lock
+	if grounds.Lock == held.Lock {
+		grounds.Lock = nil
 	}
 	if block := grounds.Block; block != nil &&
-		!slices.ContainsFunc(held.Blocks, func(b *chain.Block) bool { return b.Header == block.Header }) {
-		r.Block = block
+		slices.ContainsFunc(held.Blocks, func(b *chain.Block) bool { return b.Header == block.Header }) {
+		grounds.Block = nil
 	}
-	if err := s.journal.Append(codec.Encode(&r)); err != nil {
-		return err
+	return grounds
+}
+
+// TakeFlush returns the work of writing all that is staged and only then signing it, in order. It
+// returns nil if nothing is staged. Each flush must succeed before the next is run.
+func (s *Signer) TakeFlush() (flush func() ([]chain.Vote, error)) {
+	batch := s.staged
+	if s.staged = nil; len(batch) == 0 {
+		return nil
 	}
-	s.memory.add(&r)
-	return nil
+	return func() ([]chain.Vote, error) {
+		if err := s.write(batch); err != nil {
+			return nil, fmt.Errorf("saving a vote: %w", err)
+		}
+		votes := make([]chain.Vote, len(batch))
+		for i, each := range batch {
+			votes[i] = chain.SignVote(s.domain, each.key, each.seat, each.Statement)
+		}
+		return votes, nil
+	}
+}
+
+func (s *Signer) write(batch []staged) error {
+	if batch[0].Statement.Height > s.written && s.journal.Size() > emptyAbove {
+		if err := s.journal.Reset(); err != nil {
+			return err
+		}
+	}
+	var records [][]byte
+	for i := range batch {
+		if each := &batch[i]; !each.repeated {
+			records, s.written = append(records, codec.Encode(&each.record)), each.Statement.Height
+		}
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	return s.journal.Append(records...)
 }
 
 // Close closes the file.

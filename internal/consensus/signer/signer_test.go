@@ -24,6 +24,31 @@ func statement(kind chain.Kind, height uint64, round uint32, block byte) chain.S
 	return chain.Statement{Kind: kind, Position: chain.Position{Height: height, Round: round}, Block: chain.Hash{block}}
 }
 
+func sign(s *Signer, set *chain.Set, statement chain.Statement, grounds Grounds) (chain.Vote, error) {
+	if err := s.Stage(set, statement, grounds); err != nil {
+		return chain.Vote{}, err
+	}
+	votes, err := s.TakeFlush()()
+	if len(votes) == 0 {
+		return chain.Vote{}, err
+	}
+	return votes[0], err
+}
+
+func TestWhatIsStagedBindsTheSignerAndSharesOneFlush(t *testing.T) {
+	fs := memdisk.New()
+	s, set := open(t, fs)
+	require.NoError(t, s.Stage(set, statement(chain.KindProposal, 1, 0, 'X'), Grounds{}))
+	require.NoError(t, s.Stage(set, statement(chain.KindPrepare, 1, 0, 'X'), Grounds{}))
+	require.ErrorIs(t, s.Stage(set, statement(chain.KindPrepare, 1, 0, 'Y'), Grounds{}), ErrUnsafe)
+	before := fs.Flushes()
+	votes, err := s.TakeFlush()()
+	require.NoError(t, err)
+	require.Len(t, votes, 2)
+	require.Equal(t, before+1, fs.Flushes())
+	require.Nil(t, s.TakeFlush())
+}
+
 func TestWhatWasSignedSurvivesACrashAndBindsTheSigner(t *testing.T) {
 	fs := memdisk.New()
 	s, set := open(t, fs)
@@ -32,7 +57,7 @@ func TestWhatWasSignedSurvivesACrashAndBindsTheSigner(t *testing.T) {
 		Lock:    &chain.Certificate{Statement: statement(chain.KindPrepare, 5, 1, 'X')},
 		Block:   &chain.Block{Header: chain.Header{Height: 5}, Body: []byte("body")},
 	}
-	first, err := s.Sign(set, statement(chain.KindPrepare, 5, 2, 'X'), grounds)
+	first, err := sign(s, set, statement(chain.KindPrepare, 5, 2, 'X'), grounds)
 	require.NoError(t, err)
 	require.NoError(t, first.Verify(chain.Domain{}, set))
 
@@ -43,16 +68,16 @@ func TestWhatWasSignedSurvivesACrashAndBindsTheSigner(t *testing.T) {
 		Statements: []chain.Statement{first.Statement}, Blocks: []*chain.Block{grounds.Block},
 	}, s.Memory())
 
-	again, err := s.Sign(set, first.Statement, grounds)
+	again, err := sign(s, set, first.Statement, grounds)
 	require.NoError(t, err)
 	require.Equal(t, first, again)
 	for _, unsafe := range []chain.Statement{
 		statement(chain.KindPrepare, 5, 2, 'Y'), statement(chain.KindSkip, 5, 1, 0), statement(chain.KindCommit, 4, 9, 'X'),
 	} {
-		_, err := s.Sign(set, unsafe, grounds)
+		_, err := sign(s, set, unsafe, grounds)
 		require.ErrorIs(t, err, ErrUnsafe, unsafe)
 	}
-	_, err = s.Sign(set, statement(chain.KindPrepare, 5, 3, 'Y'), Grounds{})
+	_, err = sign(s, set, statement(chain.KindPrepare, 5, 3, 'Y'), Grounds{})
 	require.ErrorIs(t, err, ErrUnsafe, "the lock must not be forgotten")
 }
 
@@ -60,7 +85,7 @@ func TestNoSignatureLeavesWithoutItsFlush(t *testing.T) {
 	fs := memdisk.New()
 	s, set := open(t, fs)
 	fs.SetCapacity(1)
-	vote, err := s.Sign(set, statement(chain.KindCommit, 1, 0, 'X'), Grounds{})
+	vote, err := sign(s, set, statement(chain.KindCommit, 1, 0, 'X'), Grounds{})
 	require.Error(t, err)
 	require.Zero(t, vote)
 }
@@ -70,7 +95,7 @@ func TestTheFileDoesNotGrowWithTheLedger(t *testing.T) {
 	s, set := open(t, fs)
 	for height := uint64(1); height <= 20; height++ {
 		block := &chain.Block{Header: chain.Header{Height: height}, Body: make([]byte, 1<<20)}
-		_, err := s.Sign(set, statement(chain.KindPrepare, height, 0, 'X'), Grounds{Block: block})
+		_, err := sign(s, set, statement(chain.KindPrepare, height, 0, 'X'), Grounds{Block: block})
 		require.NoError(t, err)
 		require.Less(t, s.journal.Size(), int64(emptyAbove+2<<20))
 	}

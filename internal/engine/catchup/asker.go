@@ -176,28 +176,60 @@ func (a *asker) ask(r request, suits func(*source) bool) *question {
 	return nil
 }
 
-func (a *asker) pick(suits func(*source) bool) *source {
-	for range a.sources {
-		a.turn++
-		switch s := a.sources[a.turn%len(a.sources)]; {
-		case !suits(s):
-		case a.now < s.benchedUntil:
+// pick spreads the work over the peers that have least else to do, and spares large validators,
+// whose time is the whole ledger's. Among equals it takes the nearest, and else each in turn.
+func (a *asker) pick(suits func(*source) bool) (best *source) {
+	var total uint64
+	for _, s := range a.sources {
+		total += s.weight
+	}
+	var least time.Duration
+	a.turn++
+	for i := range a.sources {
+		s := a.sources[(a.turn+i)%len(a.sources)]
+		if !suits(s) {
+			continue
+		}
+		if a.now < s.benchedUntil {
 			a.wakeBy(s.benchedUntil)
-		case a.hasRoom(s):
-			return s
+			continue
+		}
+		open := a.openWith(s)
+		cost := s.roundTrip.Truncate(peer.Nearby) + time.Duration(open)*costOfQuestion
+		if s.weight > 2*total/uint64(len(a.sources)) {
+			cost += costOfQuestion
+		}
+		if s.hasRoom(open) && (best == nil || cost < least) {
+			best, least = s, cost
 		}
 	}
-	return nil
+	return best
 }
 
-// hasRoom keeps the answers that a source owes well under the backlog at which it ignores requests.
-func (a *asker) hasRoom(s *source) bool {
-	open := 0
+// costOfQuestion is the distance, as a round trip, that is worth going to spare a peer one more question.
+const costOfQuestion = 100 * time.Millisecond
+
+func (a *asker) openWith(s *source) (open int) {
 	for _, q := range a.questions {
 		if q.source == s && q.message == nil && !q.late {
 			open++
 		}
 	}
+	return open
+}
+
+// largestAnswer is the size of the largest answer that waits to be used.
+func (a *asker) largestAnswer() (bytes int) {
+	for _, q := range a.questions {
+		if q.message != nil {
+			bytes = max(bytes, payloadBytes(q.message))
+		}
+	}
+	return bytes
+}
+
+// hasRoom keeps the answers that a source owes well under the backlog at which it ignores requests.
+func (s *source) hasRoom(open int) bool {
 	return open < perSource && open*s.answerBytes <= MaxBacklog/2
 }
 
@@ -213,11 +245,12 @@ func payloadBytes(answer *wire.Message) int {
 }
 
 // onAnswer keeps an answer only if it was asked for. has is false when the source lacks the thing.
-func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool, now time.Duration) {
+func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool, now time.Duration) (asked bool) {
 	a.now = now
 	for _, q := range a.questions {
 		switch {
 		case q.request != r || q.source.id != id || q.message != nil:
+			continue
 		case has:
 			q.message, q.source.failures, q.source.answerBytes = message, 0, payloadBytes(message)
 		default:
@@ -225,7 +258,9 @@ func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool,
 			q.source.snapshots = slices.DeleteFunc(q.source.snapshots, func(h uint64) bool { return h == r.chunk.Height })
 			a.bench(q.source)
 		}
+		asked = true
 	}
+	return asked
 }
 
 // reject throws out an answer that is provably false, and the peer that gave it.

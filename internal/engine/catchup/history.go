@@ -6,21 +6,19 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/ledger"
-	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 )
 
-// MaxBacklog is how many bytes may wait for a peer before its further requests are ignored.
-const MaxBacklog = 4 << 20
-
 // backfillWindow is small, since old blocks must not crowd out new ones.
 const backfillWindow = 4
 
-func (s *Sync) serve(id peer.ID, answer func() *wire.Message) {
-	if s.config.Network.Queued(id) <= MaxBacklog {
-		s.config.Network.SendBulk(id, wire.Encode(answer()))
+func serveCandidate(blocks *blockstore.Store, want *wire.WantCandidate) *wire.Message {
+	record, err := blocks.Record(want.Height)
+	if err != nil || record.Certificate.Block != want.Hash {
+		return nil
 	}
+	return &wire.Message{Candidate: &chain.Block{Header: record.Header, Body: record.Body}}
 }
 
 func serveBlock(blocks *blockstore.Store, want wire.WantBlock) *wire.Block {

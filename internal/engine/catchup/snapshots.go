@@ -60,20 +60,30 @@ func OpenSnapshots(fs disk.FS) (*Snapshots, error) {
 // Heights returns the heights of the snapshots, newest first.
 func (s *Snapshots) Heights() []uint64 { return slices.Clone(s.heights) }
 
-// Write saves a state. Unlike the other methods it may run on another goroutine, one call at a
+// Write saves a state, and calls rest after each piece. Unlike the other methods it may run on another goroutine, one call at a
 // time. Keep then puts the snapshot to use.
-func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version) error {
+func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version, rest func()) error {
 	file, err := s.fs.Open(unfinished)
 	if err != nil {
 		return err
 	}
-	if err = snapshot.Write(io.NewOffsetWriter(file, 0), version, codec.Encode(header)); err == nil {
+	if err = snapshot.Write(restingWriter{io.NewOffsetWriter(file, 0), rest}, version, codec.Encode(header)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, s.fs.Remove(unfinished))
 	}
 	return s.fs.Rename(unfinished, snapshotName(header.Header.Height))
+}
+
+type restingWriter struct {
+	io.Writer
+	rest func()
+}
+
+func (w restingWriter) Write(piece []byte) (int, error) {
+	defer w.rest()
+	return w.Writer.Write(piece)
 }
 
 // Keep lists a snapshot that has been written, and deletes those that it makes too old.
@@ -136,17 +146,21 @@ func (s *Snapshots) Load(height uint64) (*state.Tree, *chain.CertifiedHeader, er
 	return tree, &header, err
 }
 
-func (s *Snapshots) serve(want wire.WantChunk) *wire.Chunk {
-	answer := &wire.Chunk{WantChunk: want}
-	switch file, err := s.file(want.Height); {
-	case err != nil:
-	case want.Piece == 0:
-		answer.Data = file.Manifest()
-	case int(want.Piece) <= file.Chunks():
-		// A damaged chunk is reported as absent.
-		answer.Data, _ = file.Chunk(int(want.Piece) - 1)
+// reader returns the work of answering a request, which may run on another goroutine.
+func (s *Snapshots) reader(want wire.WantChunk) func() *wire.Chunk {
+	file, err := s.file(want.Height)
+	return func() *wire.Chunk {
+		answer := &wire.Chunk{WantChunk: want}
+		switch {
+		case err != nil:
+		case want.Piece == 0:
+			answer.Data = file.Manifest()
+		case int(want.Piece) <= file.Chunks():
+			// A chunk that is damaged, or whose file has since been dropped, is reported as absent.
+			answer.Data, _ = file.Chunk(int(want.Piece) - 1)
+		}
+		return answer
 	}
-	return answer
 }
 
 // Close closes the files.

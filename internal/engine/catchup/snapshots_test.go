@@ -17,7 +17,7 @@ func TestASnapshotWhoseFlushFailedIsNeverListed(t *testing.T) {
 	snapshots, err := OpenSnapshots(folder)
 	require.NoError(t, err)
 	folder.FailFlush(rand.New(rand.NewPCG(1, 0)))
-	err = snapshots.Write(&chain.CertifiedHeader{Header: chain.Header{Height: 7}}, state.New().Pin())
+	err = snapshots.Write(&chain.CertifiedHeader{Header: chain.Header{Height: 7}}, state.New().Pin(), func() {})
 	require.ErrorIs(t, err, syscall.EIO)
 
 	snapshots, err = OpenSnapshots(folder)

@@ -73,8 +73,11 @@ type Found struct {
 }
 
 const (
-	// blockWindow is how many blocks are asked for at once.
-	blockWindow = 8
+	// A distant peer needs several round trips to send a block, so many are asked for at once, as far
+	// as windowBytes allows.
+	leastWindow = 4
+	mostWindow  = 32
+	windowBytes = 16 << 20
 	// grace lets a block that is being voted on here finish by itself before it is fetched.
 	grace = 250 * time.Millisecond
 	// nearWait lets a nearby peer get the newest block too, since a distant one needs several round
@@ -113,23 +116,17 @@ func (s *Sync) Unlinked(id peer.ID) {
 	s.wake = 0
 }
 
-// Receive takes a request for a block or a chunk, or the answer to one.
-func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) error {
-	switch {
-	case m.WantBlock != nil:
-		s.serve(id, func() *wire.Message { return &wire.Message{Block: serveBlock(s.config.Blocks, *m.WantBlock)} })
-	case m.WantChunk != nil:
-		s.serve(id, func() *wire.Message { return &wire.Message{Chunk: s.config.Snapshots.serve(*m.WantChunk)} })
-	case m.Block != nil:
-		s.asker.onAnswer(id, request{block: m.Block.WantBlock}, m, m.Block.Header != nil || m.Block.Part == wire.PartAncestors, now)
-		s.wake = 0
-	case m.Chunk != nil:
-		s.asker.onAnswer(id, request{chunk: m.Chunk.WantChunk}, m, len(m.Chunk.Data) > 0, now)
-		s.wake = 0
-	default:
-		return errors.New("the message is not about catching up")
+// Receive takes the answer to a request for a block or a chunk, and reports whether it was asked for.
+func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) (asked bool) {
+	if m.Block != nil {
+		asked = s.asker.onAnswer(id, request{block: m.Block.WantBlock}, m, m.Block.Header != nil || m.Block.Part == wire.PartAncestors, now)
+	} else {
+		asked = s.asker.onAnswer(id, request{chunk: m.Chunk.WantChunk}, m, len(m.Chunk.Data) > 0, now)
 	}
-	return nil
+	if asked {
+		s.wake = 0
+	}
+	return asked
 }
 
 // Advance sends the requests that are due, and returns what it has found, if anything, and when to
@@ -182,7 +179,8 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 		farthest = s.asker.nearby()
 	}
 	var found Found
-	for height := head.Height + 1; height <= min(head.Height+blockWindow, highest); height++ {
+	window := uint64(min(max(windowBytes/(1+s.asker.largestAnswer()), leastWindow), mostWindow))
+	for height := head.Height + 1; height <= min(head.Height+window, highest); height++ {
 		got := s.asker.ask(bodyAt(height), func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) })
 		if got == nil || height > head.Height+1 {
 			continue

@@ -65,7 +65,7 @@ func historyOf(t testing.TB, name string, steps int, backed func(step int) strin
 	}
 	version := l.Machine().Pin()
 	defer version.Release()
-	require.NoError(t, h.config.Snapshots.Write(&l.Last().CertifiedHeader, version))
+	require.NoError(t, h.config.Snapshots.Write(&l.Last().CertifiedHeader, version, func() {}))
 	require.NoError(t, h.config.Snapshots.Keep(h.top()))
 	return h
 }
@@ -76,7 +76,7 @@ func (h *history) answer(request *wire.Message) *wire.Message {
 	if request.WantBlock != nil {
 		return &wire.Message{Block: serveBlock(h.config.Blocks, *request.WantBlock)}
 	}
-	return &wire.Message{Chunk: h.config.Snapshots.serve(*request.WantChunk)}
+	return &wire.Message{Chunk: h.config.Snapshots.reader(*request.WantChunk)()}
 }
 
 // A conduct turns a peer's honest answer into the one that it gives, or nil.
@@ -120,7 +120,7 @@ func (l *laggard) decode(raw []byte) *wire.Message {
 func (l *laggard) Send(id peer.ID, raw []byte) {
 	l.requests = append(l.requests, func() {
 		if answer := l.peers[id[0]](l.decode(wire.Encode(l.history.answer(l.decode(raw))))); answer != nil {
-			require.NoError(l.t, l.Receive(id, answer, l.now))
+			l.Receive(id, answer, l.now)
 		}
 	})
 }
@@ -255,7 +255,7 @@ func TestBlocksKeepComingWhileASnapshotIsOfferedAndNeverDelivered(t *testing.T) 
 	}
 	// The honest peer has no snapshot, and is slower than the other.
 	slow := func(m *wire.Message) *wire.Message {
-		late := func() { require.NoError(t, l.Receive(peer.ID{1}, m, l.now)) }
+		late := func() { l.Receive(peer.ID{1}, m, l.now) }
 		for range 20 {
 			next := late
 			late = func() { l.requests = append(l.requests, next) }
@@ -280,7 +280,7 @@ func TestTheTwoNewestSnapshotsAreKeptAndAnUnfinishedOneIsRemoved(t *testing.T) {
 	version := h.ledger.Machine().Pin()
 	defer version.Release()
 	for _, block := range h.ledger.Blocks[:2] {
-		require.NoError(t, h.config.Snapshots.Write(&block.CertifiedHeader, version))
+		require.NoError(t, h.config.Snapshots.Write(&block.CertifiedHeader, version, func() {}))
 	}
 	_, err := h.config.Disk.Open(unfinished)
 	require.NoError(t, err)
@@ -292,8 +292,8 @@ func TestTheTwoNewestSnapshotsAreKeptAndAnUnfinishedOneIsRemoved(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, files, unfinished)
 	require.NotContains(t, files, snapshotName(1))
-	require.Empty(t, reopened.serve(wire.WantChunk{Height: 1}).Data)
-	require.Empty(t, reopened.serve(wire.WantChunk{Height: 2, Piece: 2}).Data)
+	require.Empty(t, reopened.reader(wire.WantChunk{Height: 1})().Data)
+	require.Empty(t, reopened.reader(wire.WantChunk{Height: 2, Piece: 2})().Data)
 }
 
 // FuzzAnswer has one of two peers give the same bytes in place of each answer to the same request.

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -14,9 +15,16 @@ import (
 // repeatBacklog is how many bytes a repeater keeps waiting on each link, so that none is ever idle.
 const repeatBacklog = 1 << 20
 
-// forwardOf is the message that hands transactions to a position's leader, or with the zero position to any validator.
-func forwardOf(position chain.Position, txs [][]byte) []byte {
-	return wire.Encode(&wire.Message{Forward: &wire.Forward{Position: position, Txs: txs}})
+// forwardsOf returns the messages that ask a validator to adopt transactions and, for a sender with a
+// seat, those that offer them for its block too.
+func forwardsOf(txs [][]byte, seated bool) (messages [][]byte) {
+	for some := range slices.Chunk(txs, wire.MaxForwardTxs) {
+		messages = append(messages, wire.Encode(&wire.Message{Forward: &wire.Forward{Txs: some, Adopt: true}}))
+		if seated {
+			messages = append(messages, wire.Encode(&wire.Message{Forward: &wire.Forward{Txs: some}}))
+		}
+	}
+	return messages
 }
 
 // RepeatForward sends one forward of transactions to a ledger's other validators again and again, as
@@ -41,17 +49,10 @@ func (d *Devnet) RepeatForward(ctx context.Context, validator string, ledger net
 	}
 	defer mesh.Close()
 
-	linked, copies, polled := map[peer.ID]bool{}, [][]byte{forwardOf(chain.Position{}, txs)}, time.Time{}
+	linked, copies := map[peer.ID]bool{}, forwardsOf(txs, validator != "")
 	for sleep.For(ctx, time.Millisecond) {
 		if len(links) > 0 {
 			linked[<-links] = true
-		}
-		// A validator may also offer straight to the next block's leader. A failed look leaves the last position.
-		if validator != "" && time.Since(polled) > 200*time.Millisecond {
-			if header, err := ledger.Header(ctx, 0); err == nil {
-				copies = append(copies[:1], forwardOf(chain.Position{Height: header.Header.Height + 1}, txs))
-			}
-			polled = time.Now()
 		}
 		for id := range linked {
 			if mesh.RoundTrip(id) > 0 && mesh.Queued(id) < repeatBacklog {

@@ -140,7 +140,7 @@ func runTwice(w *world, v *validator) cheat {
 func withhold(w *world, _ *validator) cheat {
 	share := pick(w.rng, 0.5, 0.8, 1)
 	return func(e *end, m *wire.Message) bool {
-		if m.Shard == nil && m.Parcel == nil && m.Certificate == nil && m.Candidate == nil && m.Block == nil || !w.chance(share) {
+		if m.Shard == nil && m.Part == nil && m.Certificate == nil && m.Candidate == nil && m.Block == nil || !w.chance(share) {
 			return false
 		}
 		if w.chance(0.5) {

@@ -5,8 +5,6 @@ import (
 
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/consensus"
-	"harbor/internal/engine/spread"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
@@ -15,7 +13,7 @@ import (
 // equivocate shows half of its peers another block than its engine's, whatever the lock says, and now
 // and then votes for a block that nobody proposed.
 func equivocate(w *world, v *validator) cheat {
-	propose := forger(v, func(offer *ledger.Offer, _ *ledger.Head) { offer.Time++ })
+	forge := forger(v, 0.5, func(offer *ledger.Offer, _ *ledger.Head) { offer.Time++ })
 	brazen := pick(w.rng, 0, 0, 0.03)
 	return func(e *end, m *wire.Message) bool {
 		if m.Vote != nil && m.Vote.Vote.Kind != chain.KindSkip && w.chance(brazen) {
@@ -24,22 +22,21 @@ func equivocate(w *world, v *validator) cheat {
 			vote := e.owner.ledger.signAs(v, statement)
 			e.post(&wire.Message{Vote: &wire.Vote{Vote: vote}})
 		}
-		return m.Proposal != nil && w.chance(0.5) && propose(e, m.Proposal)
+		return forge(e, m)
 	}
 }
 
 // lieAboutTime stamps its blocks far ahead, or just within or past what is allowed, or as early as it can.
 func lieAboutTime(w *world, v *validator) cheat {
-	propose := forger(v, func(offer *ledger.Offer, head *ledger.Head) {
+	return forger(v, 1, func(offer *ledger.Offer, head *ledger.Head) {
 		allowance := head.Settings.ClockAllowance
 		offer.Time = pick(w.rng, offer.Time.Add(365*chain.Day), offer.Time.Add(2*allowance), offer.Time.Add(allowance*3/4), head.Time+1)
 	})
-	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
 }
 
 // censorAttendance records as few validators as a quorum allows, and leaves out all that relays and users bring.
 func censorAttendance(_ *world, v *validator) cheat {
-	propose := forger(v, func(offer *ledger.Offer, head *ledger.Head) {
+	return forger(v, 1, func(offer *ledger.Offer, head *ledger.Head) {
 		if offer.Deliveries, offer.Txs = nil, nil; offer.Attendance == nil {
 			return
 		}
@@ -52,12 +49,11 @@ func censorAttendance(_ *world, v *validator) cheat {
 		}
 		offer.Attendance = new(chain.NewCertificate(head.Signers, kept))
 	})
-	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
 }
 
 // steal puts a payment to itself in its blocks, in a user's name and with a junk signature.
 func steal(w *world, v *validator) cheat {
-	propose := forger(v, func(offer *ledger.Offer, head *ledger.Head) {
+	return forger(v, 1, func(offer *ledger.Offer, head *ledger.Head) {
 		theft := must(chain.SignTx(head.Domain.Network, ledgertest.Key(users[0]), chain.TxBody{
 			Ledger: head.Domain.Ledger, MaxFee: 1, Guard: chain.Guard{Expiry: offer.Time.Add(chain.Second)},
 			Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: ledgertest.Address(v.name), Amount: 1})},
@@ -65,12 +61,11 @@ func steal(w *world, v *validator) cheat {
 		theft.Raw[len(theft.Raw)-1-w.rng.IntN(len(chain.Signature{}))]++
 		offer.Txs = append(offer.Txs, theft)
 	})
-	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
 }
 
 // falsify spoils a signature in its blocks' attendance.
 func falsify(w *world, v *validator) cheat {
-	propose := forger(v, func(offer *ledger.Offer, _ *ledger.Head) {
+	return forger(v, 1, func(offer *ledger.Offer, _ *ledger.Head) {
 		if offer.Attendance != nil {
 			spoiled := *offer.Attendance
 			spoiled.Signatures = slices.Clone(spoiled.Signatures)
@@ -78,24 +73,59 @@ func falsify(w *world, v *validator) cheat {
 			offer.Attendance = &spoiled
 		}
 	})
-	return func(e *end, m *wire.Message) bool { return m.Proposal != nil && propose(e, m.Proposal) }
 }
 
-// forger returns a function that sends a block of the cheat's own making in place of its engine's
-// proposal, and reports whether it could make one. Each position has one forgery.
-func forger(v *validator, alter func(*ledger.Offer, *ledger.Head)) func(*end, *wire.Proposal) bool {
-	forged := map[chain.Vote][]*wire.Message{}
-	return func(e *end, genuine *wire.Proposal) bool {
-		messages, done := forged[genuine.Vote]
-		if !done {
-			messages = e.owner.forge(v, genuine, alter)
-			forged[genuine.Vote] = messages
+// A forgery holds back the parts that a cheat's engine sends, until its proposal shows what to do.
+type forgery struct {
+	validator *validator
+	alter     func(*ledger.Offer, *ledger.Head)
+	// shown says for each link and position whether that peer gets the forged block.
+	shown  map[showing]bool
+	forged map[chain.Vote][]*wire.Message
+}
+
+type showing struct {
+	end *end
+	chain.Position
+}
+
+// forger returns a cheat that sends a share of its peers a block of its own making, in place of its
+// engine's. Each position has one forgery.
+func forger(v *validator, share float64, alter func(*ledger.Offer, *ledger.Head)) cheat {
+	f := &forgery{validator: v, alter: alter, shown: map[showing]bool{}, forged: map[chain.Vote][]*wire.Message{}}
+	return func(e *end, m *wire.Message) bool {
+		at := showing{end: e}
+		switch {
+		case m.Proposal != nil:
+			at.Position = m.Proposal.Vote.Position
+		case m.Part != nil:
+			at.Position = m.Part.Position
+		default:
+			return false
 		}
-		for _, m := range messages {
-			e.post(m)
+		if _, decided := f.shown[at]; !decided {
+			f.shown[at] = e.owner.world.chance(share)
 		}
-		return messages != nil
+		if !f.shown[at] || m.Part != nil && len(m.Part.Whole)+len(m.Part.Shards) == 0 && m.Part.Number < signsOfLife {
+			return false
+		}
+		return m.Part != nil || f.show(e, m.Proposal)
 	}
+}
+
+// signsOfLife is how many empty parts of its engine's a forger lets pass. Its own parts come after them.
+const signsOfLife = 4
+
+func (f *forgery) show(e *end, genuine *wire.Proposal) (forged bool) {
+	messages, done := f.forged[genuine.Vote]
+	if !done && genuine.Vote.Height == e.owner.engine.Head().Height+1 {
+		messages = e.owner.forge(f.validator, genuine, f.alter)
+		f.forged[genuine.Vote] = messages
+	}
+	for _, m := range messages {
+		e.post(m)
+	}
+	return messages != nil
 }
 
 func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger.Offer, *ledger.Head)) []*wire.Message {
@@ -122,61 +152,44 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 		header.State[0]++
 	}
 	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: header.Hash()})
-	proposal := &wire.Proposal{Vote: vote, Header: header}
-	return p.world.wrap(proposal, executed, len(p.schedule().Attending(0))-1)
+	return p.world.stream(&wire.Proposal{Vote: vote, Header: header, Collectors: genuine.Collectors}, offer)
 }
 
-// schedule says who leads at the height that the process is deciding.
-func (p *process) schedule() *consensus.Schedule {
-	head := p.engine.Head()
-	return consensus.NewSchedule(p.ledger.genesis.Ledger, head.Height+1, head.NextSigners, head.Absent)
-}
-
-// wrap returns the messages that carry a block. Half the time its start goes ahead as a parcel,
-// which is now and then spliced wrongly or never sent.
-func (w *world) wrap(proposal *wire.Proposal, executed *ledger.Executed, relayers int) (messages []*wire.Message) {
-	position, body, cargo := proposal.Vote.Position, executed.Block.Body, spread.Entire
-	addShards := func(cut *spread.Body, ahead bool) {
-		for index := range cut.Needed() {
-			shard := &wire.Shard{Position: position, Ahead: ahead, Index: uint8(index), Data: cut.Shard(index)}
-			messages = append(messages, &wire.Message{Shard: shard})
-		}
+// stream returns the messages that carry an offer as two parts, and then its proposal. Now and then the
+// parts are not those that lead to the header.
+func (w *world) stream(proposal *wire.Proposal, offer ledger.Offer) (messages []*wire.Message) {
+	var parts [2]wire.Contents
+	split, opening := w.rng.IntN(len(offer.Txs)+1), &wire.Opening{Time: offer.Time, Attendance: offer.Attendance}
+	for i, tx := range offer.Txs {
+		part := &parts[min(i/max(split, 1), 1)]
+		part.Txs = append(part.Txs, tx.Raw)
 	}
-	if txs := executed.Body.Txs; w.chance(0.5) {
-		split, start, rest := w.rng.IntN(len(txs)+1), *executed.Body, *executed.Body
-		start.Txs, rest.Txs = txs[:split], txs[split:]
-		if proposal.Splice = (&wire.Splice{KeepsOpening: w.chance(0.75)}); proposal.Splice.KeepsOpening {
-			rest.Attendance, rest.Deliveries = nil, nil
-		}
-		cargo, body = spread.Remainder, rest.Encode()
-		parcel := must(spread.Cut(start.Encode(), relayers, spread.Parcel))
-		announcement := &wire.Parcel{Position: position, Time: proposal.Header.Time, Layout: parcel.Layout()}
-		messages = append(messages, &wire.Message{Parcel: announcement})
-		addShards(parcel, true)
-		switch w.rng.IntN(10) {
-		case 0:
-			proposal.Splice.KeepsOpening = !proposal.Splice.KeepsOpening
-		case 1:
-			proposal.Splice.Omitted = []uint16{uint16(w.rng.IntN(4)), uint16(w.rng.IntN(4))}
-		case 2:
-			messages = messages[:w.rng.IntN(2)]
-		case 3:
-			announcement.Time = chain.Time(w.rng.Uint64N(2 * uint64(announcement.Time)))
-		}
+	parts[w.rng.IntN(2)].Opening, proposal.Parts = opening, signsOfLife+uint8(len(parts))
+	switch w.rng.IntN(20) {
+	case 0:
+		parts[0].Opening, parts[1].Opening = nil, nil
+	case 1:
+		parts[0], parts[1] = parts[1], parts[0]
+	case 2:
+		proposal.Parts = uint8(w.rng.IntN(2 * signsOfLife))
+	case 3:
+		opening.Time = chain.Time(w.rng.Uint64N(2 * uint64(opening.Time)))
 	}
-	rest := must(spread.Cut(body, relayers, cargo))
-	proposal.Layout = rest.Layout()
-	messages = append(messages, &wire.Message{Proposal: proposal})
-	addShards(rest, false)
-	return messages
+	for number := range signsOfLife + len(parts) {
+		word := &wire.BlockPart{Position: proposal.Vote.Position, Number: uint8(number)}
+		if number >= signsOfLife {
+			word.Whole = parts[number-signsOfLife].Encode()
+		}
+		messages = append(messages, &wire.Message{Part: word})
+	}
+	return append(messages, &wire.Message{Proposal: proposal})
 }
 
 func (p *process) copyMachine() *ledger.Machine {
-	head := p.engine.Head()
+	head, version := p.engine.PinHead()
+	defer version.Release()
 	if head.Height == 0 {
 		return must(ledger.Start(p.rules(), p.ledger.genesis, must(p.ledger.loadFirstState())))
 	}
-	version := p.engine.Pin()
-	defer version.Release()
 	return must(ledger.Resume(p.rules(), p.ledger.genesis, must(open(save(version)).Load()), head.Header))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/p2p/wire"
 )
 
@@ -62,7 +63,7 @@ func repeatSaved(w *world, v *validator) cheat {
 	const renewEvery = 10 * time.Second
 	period, txs := 400*time.Millisecond, 8
 	if costs := w.plan.costs; costs != nil {
-		period, txs = 100*time.Millisecond, max(1024/costs.scale, 1)
+		period, txs = 100*time.Millisecond, min(max(1024/costs.scale, 1), wire.MaxForwardTxs)
 	}
 	for _, n := range v.nodes {
 		var forward *wire.Message
@@ -70,7 +71,7 @@ func repeatSaved(w *world, v *validator) cheat {
 		w.every(period, func() {
 			if w.now >= renewAt {
 				if saved := n.ledger.lastSaved(txs); len(saved) > 0 {
-					forward, renewAt = &wire.Message{Forward: &wire.Forward{Txs: saved}}, w.now+renewEvery
+					forward, renewAt = &wire.Message{Forward: &wire.Forward{Txs: saved, Adopt: w.chance(0.5)}}, w.now+renewEvery
 				}
 			}
 			if forward == nil || !n.isAwake() {
@@ -94,4 +95,10 @@ func (c *chronicle) lastSaved(count int) (txs [][]byte) {
 		txs = append(txs, all[:min(len(all), count-len(txs))]...)
 	}
 	return txs
+}
+
+// schedule returns that of the height which the process is deciding.
+func (p *process) schedule() *consensus.Schedule {
+	head := p.engine.Head()
+	return consensus.NewSchedule(head.Domain.Ledger, head.Height+1, head.NextSigners, head.Absent)
 }

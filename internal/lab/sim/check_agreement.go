@@ -57,11 +57,11 @@ func certifies(m *wire.Message, kind chain.Kind) bool {
 
 // watch sees each message as it leaves an engine, whether or not it ever arrives.
 func (p *process) watch(m *wire.Message) {
-	if m.Proposal != nil && len(m.Proposal.Layout.Shards) > 1 {
-		p.world.reach("proposal in shards")
+	if m.Part != nil && len(m.Part.Shards) > 0 {
+		p.world.reach("part in shards")
 	}
-	if m.Proposal != nil && m.Proposal.Splice != nil {
-		p.world.reach("proposal after a parcel")
+	if m.Part != nil && m.Part.Number > 0 && len(m.Part.Shards)+len(m.Part.Whole) > 0 {
+		p.world.reach("block of several parts")
 	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)

@@ -124,7 +124,8 @@ func (p *process) readHead() *block {
 		result := must(codec.Decode[chain.Result](raw))
 		b.events, b.failures = append(b.events, result.Events...), append(b.failures, result.Failure)
 	}
-	version, role := p.engine.Pin(), p.rules().Role
+	_, version := p.engine.PinHead()
+	role := p.rules().Role
 	defer version.Release()
 	view := app.NewUnmeteredView(version, role.Namespace(), head.Moment())
 	c.entries = append(c.entries, entriesAfter(role, view, uint64(len(c.entries)))...)

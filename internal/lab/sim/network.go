@@ -57,6 +57,8 @@ type end struct {
 	givesUpAt time.Duration
 	// unread has arrived and waits for the loop, which takes its links in turn.
 	unread [][]byte
+	// pausedUntil is when the engine will read from this end again.
+	pausedUntil time.Duration
 	// outbox is what waits for the validator's uplink in a run with costs, and unsent its bytes.
 	outbox [2]line
 	unsent int
@@ -152,10 +154,10 @@ func (e *end) tend() {
 	}
 }
 
-// Send implements engine.Network.
+// Send implements peerset.Network.
 func (p *process) Send(id peer.ID, raw []byte) { p.emit(id, raw, urgentLane) }
 
-// SendBulk implements engine.Network.
+// SendBulk implements peerset.Network.
 func (p *process) SendBulk(id peer.ID, raw []byte) { p.emit(id, raw, bulkLane) }
 
 // emit shows a message to the checkers, and then to the validator's cheat if it has one.
@@ -178,6 +180,9 @@ func (e *end) post(m *wire.Message) {
 }
 
 func (e *end) loses(m *wire.Message) bool {
+	if far := e.far.owner; far.process != far {
+		return true
+	}
 	for _, sieve := range e.owner.world.mesh.sieves {
 		if (*sieve)(e.owner.node, e.far.owner.node, m) {
 			return true
@@ -247,6 +252,10 @@ func (e *end) read() {
 		e.unread = nil
 		return
 	}
+	if w := e.owner.world; w.now < e.pausedUntil {
+		w.after(e.pausedUntil-w.now, func() { e.owner.call(e.read) })
+		return
+	}
 	p, raw := e.owner, e.unread[0]
 	if e.unread = e.unread[1:]; len(e.unread) > 0 {
 		p.call(e.read)
@@ -258,7 +267,18 @@ func (e *end) read() {
 	}
 }
 
-// Drop implements engine.Network.
+// Pause implements peerset.Network.
+func (p *process) Pause(id peer.ID, span time.Duration) {
+	if e := p.endTo(id); e != nil {
+		if e.pausedUntil = p.world.now + span; e.far.owner.isHonest() {
+			p.world.reach("honest peer held back")
+		} else {
+			p.world.reach("cheating peer held back")
+		}
+	}
+}
+
+// Drop implements peerset.Network.
 func (p *process) Drop(id peer.ID) {
 	if e := p.endTo(id); e != nil {
 		e.drop("an answer or a message that had waited was refused")
@@ -274,7 +294,7 @@ func (e *end) drop(cause string) {
 	e.close()
 }
 
-// Queued implements engine.Network.
+// Queued implements peerset.Network.
 func (p *process) Queued(id peer.ID) (bytes int) {
 	if e := p.endTo(id); e != nil {
 		bytes = e.unsent
@@ -285,13 +305,13 @@ func (p *process) Queued(id peer.ID) (bytes int) {
 	return bytes
 }
 
-// Want implements engine.Network.
+// Want implements peerset.Network.
 func (p *process) Want(targets []peer.Target) { p.targets = targets }
 
-// Know implements engine.Network. No simulated link is ever crowded out.
+// Know implements peerset.Network. No simulated link is ever crowded out.
 func (*process) Know([]chain.PublicKey) {}
 
-// RoundTrip implements engine.Network.
+// RoundTrip implements peerset.Network.
 func (p *process) RoundTrip(id peer.ID) time.Duration {
 	if e := p.endTo(id); e != nil {
 		return 2 * oneWay(p.node, e.far.owner.node)

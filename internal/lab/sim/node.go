@@ -106,8 +106,8 @@ func (n *node) start() {
 	config := engine.Config{
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: blockstore.Options{SegmentBlocks: w.plan.segmentBlocks},
-		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Log: slog.New(slog.DiscardHandler),
-		OnFinal: p.onFinal, OnTurn: func() {}, Work: &p.meter.work,
+		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Log: slog.New(slog.DiscardHandler),
+		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
 	if v := n.validator; v != nil {
 		config.Keys, config.KeepBlocks = v.keys, v.keepBlocks
@@ -222,21 +222,28 @@ func (p *process) onStop(cause error) {
 	}
 }
 
+func (p *process) asChore(work, done func()) { p.runJob(20*time.Millisecond, work, done) }
+
+// inBackground keeps the jobs that a block waits for in proportion to the run's network.
 func (p *process) inBackground(work, done func()) {
+	p.runJob(min(p.world.plan.latency, 20*time.Millisecond)+100*time.Microsecond, work, done)
+}
+
+func (p *process) runJob(usual time.Duration, work, done func()) {
 	w := p.world
 	if w.plan.costs != nil {
 		p.afterWork(func() { p.runAtCost(work, func() { p.call(done) }) })
 		return
 	}
 	// A block may need several jobs in turn, so slow ones are the exception unless a fault makes them the rule.
-	longest := 20 * time.Millisecond
+	longest := usual
 	if p.slowJobs > 0 && w.chance(0.5) || w.now < w.calmAt && w.chance(0.03) {
 		longest = 2 * time.Second
 	}
 	w.after(w.upTo(longest), func() {
 		p.call(func() {
 			work()
-			w.after(w.upTo(10*time.Millisecond), func() { p.call(done) })
+			w.after(w.upTo(usual/2), func() { p.call(done) })
 		})
 	})
 }

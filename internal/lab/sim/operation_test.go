@@ -160,7 +160,7 @@ func TestAJunkSignatureNeverCountsAsAttendance(t *testing.T) {
 
 func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it signs and runs ten megabytes of transactions")
+		t.Skip("it signs and runs twenty megabytes of transactions")
 	}
 	t.Parallel()
 	p := calmPlan(5, 0)
@@ -168,7 +168,8 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	s := newScript(t, p)
 	c := s.provider()
 	s.pass(time.Second)
-	const blocks = 2
+	// Blocks reach the largest size in steps, which take up the first two blocks' worth.
+	const blocks = 4
 	orders := s.bulk(c, blocks*chain.MaxBlockTxBytes/len(s.bulk(c, 1)[0].Raw)+500)
 	for i, batch := range slices.Collect(slices.Chunk(orders, len(orders)/len(c.nodes)+1)) {
 		require.True(t, c.nodes[i].take(batch...))

@@ -31,10 +31,11 @@ var bugs = []bug{
 	{"vote not flushed", "internal/storage/disk/journal.go", "\t\terr = j.file.Sync()\n", ""},
 	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, 0)", "io.Discard"},
 	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
-	{"transactions not verified", "internal/ledger/execute.go", "if !trust.Certified {", "if false {"},
-	{"parcel not verified", "internal/engine/ahead.go", "case len(bad) > 0:", "case len(bad) < 0:"},
-	{"parcel's attendance not verified", "internal/engine/build.go", "e.machine.CheckAttendance(offer.Attendance, e.trust()) == nil", "true"},
-	{"rebuilt header not compared", "internal/ledger/execute.go", "executed.Block.Header != wanted.Header || ", ""},
+	{"transactions not verified", "internal/engine/verify/verify.go", "if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {", "if false {"},
+	{"every part taken as certified", "internal/engine/follow.go", "e.verifier.Part(raw, parent, certified)", "e.verifier.Part(raw, parent, certified || true)"},
+	{"attendance not verified", "internal/engine/verify/verify.go", "attendance == nil || parent.Commit == nil", "true"},
+	{"rebuilt header not compared", "internal/engine/follow.go", "case err == nil && result.Hash == round.proposal.Vote.Block:\n\t\te.addCandidate(result.Block)",
+		"case err == nil:\n\t\te.addCandidate(&chain.Block{Header: round.proposal.Header, Body: result.Block.Body})"},
 	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
 
 	// Updates in order, and the lease.

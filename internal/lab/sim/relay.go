@@ -51,9 +51,10 @@ func (p port) read(do func(ledger.Role, *app.View)) error {
 	if p.process.process != p.process || !p.engine.CaughtUp() {
 		return engine.ErrCatchingUp
 	}
-	version, role := p.engine.Pin(), p.rules().Role
+	head, version := p.engine.PinHead()
+	role := p.rules().Role
 	defer version.Release()
-	do(role, app.NewUnmeteredView(version, role.Namespace(), p.engine.Head().Moment()))
+	do(role, app.NewUnmeteredView(version, role.Namespace(), head.Moment()))
 	return nil
 }
 
@@ -88,9 +89,12 @@ func (p port) Place(_ context.Context, from chain.LedgerID) (relay.Place, error)
 	return place, err
 }
 
-// Deliver implements relay.Receiver.
+// Deliver implements relay.Receiver. It waits for no job, so it reports only what is refused at once.
 func (p port) Deliver(_ context.Context, delivery *chain.Delivery) error {
 	err := errDown
-	p.call(func() { err = p.engine.Deliver(delivery) })
+	p.call(func() {
+		err = nil
+		p.engine.Deliver(delivery, func(outcome error) { err = outcome })
+	})
 	return err
 }

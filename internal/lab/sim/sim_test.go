@@ -15,7 +15,7 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "proposal in shards", "block of 100 KiB or more"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "part in shards", "block of several parts", "block of 100 KiB or more"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 }

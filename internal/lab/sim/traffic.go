@@ -43,7 +43,12 @@ func (w *world) startTraffic() {
 	})
 	w.inStorm(time.Second/time.Duration(w.plan.churn), w.changeStake)
 	if w.plan.settings.MaxValidators >= 5 {
-		w.inStorm(8*time.Second, func() { w.submit(w.bulk(pick(w.rng, w.ledgers...), pick(w.rng, 24, 64, 90))...) })
+		w.inStorm(8*time.Second, func() {
+			c := pick(w.rng, w.ledgers...)
+			orders := w.bulk(c, pick(w.rng, 24, 90, 200))
+			// They are few and what they show is rare, so they go round until a node takes them.
+			_ = slices.ContainsFunc(c.nodes, func(n *node) bool { return n.isHonest() && n.take(orders...) })
+		})
 	}
 	if w.plan.heavy {
 		w.startHeavyLoad(pick(w.rng, w.ledgers...))
@@ -99,7 +104,7 @@ func (w *world) payment(c *chronicle) *order {
 	return w.sign(c, pick(w.rng, users...), "", pick(w.rng, 3*chain.Second, 100*chain.Second), w.pay())
 }
 
-// bulk returns transactions of the largest kind, of which 20 make a block travel in shards, and 60 a parcel.
+// bulk returns transactions of the largest kind, of which 20 make a block travel in shards, and 60 in several parts.
 func (w *world) bulk(c *chronicle, count int) (orders []*order) {
 	memo := strings.Repeat("m", chain.MaxMemoBytes)
 	for range count {
@@ -156,31 +161,28 @@ func (n *node) take(orders ...*order) bool {
 	if !n.isAwake() {
 		return false
 	}
-	p, batch := n.process, batchOf(orders)
-	p.call(func() {
-		p.engine.Screen(batch)
-		batch.Verify()
-		p.engine.Admit(batch)
-	})
+	p := n.process
+	batch := p.engine.Check(rawOf(orders))
+	p.call(func() { p.engine.Admit(batch) })
 	return !slices.ContainsFunc(batch.Admissions, func(a engine.Admission) bool { return a.Err != nil })
 }
 
 // takeAtCost is take as a real node does it, with the costly steps beside the loop.
 func (p *process) takeAtCost(orders []*order, answer func([]engine.Admission)) {
-	batch := batchOf(orders)
-	p.inBackground(func() { p.meter.extra += p.world.plan.costs.ofEntry(len(orders)) }, func() {
-		p.engine.Screen(batch)
-		p.inBackground(batch.Verify, func() {
-			p.engine.Admit(batch)
-			p.afterWork(func() { answer(batch.Admissions) })
-		})
+	var batch *engine.Batch
+	p.inBackground(func() {
+		p.meter.extra += p.world.plan.costs.ofEntry(len(orders))
+		batch = p.engine.Check(rawOf(orders))
+	}, func() {
+		p.engine.Admit(batch)
+		p.afterWork(func() { answer(batch.Admissions) })
 	})
 }
 
-func batchOf(orders []*order) *engine.Batch {
+func rawOf(orders []*order) [][]byte {
 	raw := make([][]byte, len(orders))
 	for i, o := range orders {
 		raw[i] = o.Raw
 	}
-	return engine.ParseBatch(orders[0].ledger.genesis.Network, raw)
+	return raw
 }

@@ -203,7 +203,7 @@ func (l *Ledger) Replay(restart func(height uint64) bool) {
 	machine, err := ledger.Start(l.rules, l.Genesis, l.network.load(l.firstState))
 	require.NoError(l.network.t, err)
 	for _, block := range l.Blocks {
-		executed, err := machine.Execute(&chain.Block{Header: block.Header, Body: block.Body.Encode()}, ledger.Trust{})
+		executed, err := machine.Execute(&chain.Block{Header: block.Header, Body: block.Body.Encode()})
 		require.NoError(l.network.t, err, "block %d of %s", block.Header.Height, l.Genesis.Name)
 		machine.Commit(executed)
 		if restart(block.Header.Height) {

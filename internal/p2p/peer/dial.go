@@ -17,7 +17,8 @@ const (
 	secondDialDelay = 25 * time.Millisecond
 	// maxArrivalWait bounds how long a dial waits for a connection that claims to come from its target.
 	maxArrivalWait = 2 * time.Second
-	connectTimeout = 3 * time.Second
+	// connectTimeout is just past the kernel's second try, so that a region which returns is found within a second.
+	connectTimeout = 1500 * time.Millisecond
 	// maxYields is how often in a row a dial gives way to another connection. That one may be
 	// hanging on an old address, or be a lie.
 	maxYields = 3
@@ -105,11 +106,16 @@ func (m *Mesh) pursue(t *target) {
 		if !m.keepsPursuing(t) {
 			return
 		}
+		began := time.Now()
 		if err := m.dial(t); err != nil {
 			m.log.report("peer not reached", err, "address", t.Address)
 		}
 		t.lastTry = time.Now()
 		t.backOff = min(max(t.backOff*backOffGrowth, firstBackOff), maxBackOff)
+		// A try that went unanswered has been a wait in itself.
+		if t.lastTry.Sub(began) >= connectTimeout {
+			t.backOff = maxBackOff / 4
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type link struct {
 	frames   frameReader
 	pulse    pulse
 	stranger atomic.Bool
+	// pause is how long the reader rests after the message that it is handling.
+	pause atomic.Int64
 
 	mu     sync.Mutex
 	outbox outbox
@@ -195,11 +197,23 @@ func (l *link) receiveAll(handler Handler) error {
 			l.mesh.counters.messagesReceived.Add(1)
 			l.pulse.handling.Store(true)
 			err = l.hand(handler, f.message)
+			if err == nil {
+				l.rest()
+			}
 			l.pulse.handling.Store(false)
 			if err != nil {
 				return fmt.Errorf("%w: %w", errGarbage, err)
 			}
 		}
+	}
+}
+
+// restStep is how often a reader that rests looks whether its link has ended.
+const restStep = 100 * time.Millisecond
+
+func (l *link) rest() {
+	for left := time.Duration(l.pause.Swap(0)); left > 0 && l.cause() == nil; left -= restStep {
+		time.Sleep(min(left, restStep))
 	}
 }
 

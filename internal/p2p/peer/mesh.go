@@ -172,6 +172,14 @@ func (m *Mesh) RoundTrip(id ID) time.Duration {
 	return 0
 }
 
+// Pause stops reading from a peer for a while, from its next message on. TCP then holds the peer back,
+// so that what it sends costs nothing.
+func (m *Mesh) Pause(id ID, span time.Duration) {
+	if l := m.link(id); l != nil {
+		l.pause.Store(int64(span))
+	}
+}
+
 // Drop ends the link to a peer that misbehaved, and refuses it and its keys for a few seconds.
 func (m *Mesh) Drop(id ID) {
 	if l := m.link(id); l != nil {

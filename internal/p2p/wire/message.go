@@ -19,7 +19,7 @@ const MaxMessageBytes = 24 << 20
 type Message struct {
 	Status      *Status
 	Proposal    *Proposal
-	Parcel      *Parcel
+	Part        *BlockPart
 	Shard       *Shard
 	WantShards  *WantShards
 	Vote        *Vote
@@ -46,61 +46,50 @@ type Status struct {
 	Snapshots    []uint64 `max:"2"`
 	// Ask requests whatever the receiver has that the sender lacks.
 	Ask bool
+	// Current means that the node believes that it has caught up.
+	Current bool
 	// Rules is the newest version of Harbor's rules that the sender's program has.
 	Rules uint32
 }
 
-// A Proposal offers a block, whose body follows in shards. It counts only from the round's leader.
+// A Proposal ends the round's stream of parts with the header that they lead to. It counts only from
+// the round's leader.
 type Proposal struct {
 	Vote   chain.Vote
 	Header chain.Header
-	// Lock is the prepare certificate of a block that is proposed again.
-	Lock   *chain.Certificate
-	Layout Layout
-	// Splice is nil if the shards make the whole body.
-	Splice *Splice
+	// Lock is the prepare certificate of a block that is proposed again, which has no parts.
+	Lock  *chain.Certificate
+	Parts uint8
+	// Collectors are the seats that get the round's votes, besides the leader.
+	Collectors []uint8 `max:"8"`
 }
 
-// A Splice says how the round's parcel completes the body that a proposal's shards make: its
-// transactions go first.
-type Splice struct {
-	// KeepsOpening means that the attendance and the deliveries are the parcel's too.
-	KeepsOpening bool
-	// Omitted lists, in order, the parcel's transactions that the block does not hold after all.
-	Omitted []uint16 `max:"32768"`
-}
-
-// A Parcel announces the start of a block, which the round's leader spreads ahead of its proposal.
-// Its shards make a body.
-type Parcel struct {
+// A BlockPart is the leader's word on one part of its block, whose bytes are Contents. It holds them
+// whole, or the hash of each of their shards, or nothing but the news that the leader is alive.
+type BlockPart struct {
 	chain.Position
-	// Time is what the leader means to stamp the block with.
-	Time   chain.Time
-	Layout Layout
-}
-
-// A Layout says how a body was cut, and proves each shard.
-type Layout struct {
+	Number uint8
+	Whole  []byte
+	// Any Needed of the shards rebuild the Size bytes.
 	Size   uint32
-	Shards []chain.Hash `max:"256"`
+	Needed uint8
+	Shards []chain.Hash `max:"255"`
 }
 
-// A Shard is one piece of the body proposed at a position.
+// A Shard is one piece of a part.
 type Shard struct {
 	chain.Position
-	// Ahead means that it is a piece of the parcel.
-	Ahead bool
-	Index uint8
+	Part, Index uint8
 	// PassOn, from the leader, asks the receiver to send the shard to all the others.
 	PassOn bool
 	Data   []byte
 }
 
-// WantShards asks for shards that did not come.
+// WantShards asks for enough shards to complete a part, given the indexes of those that are held.
 type WantShards struct {
 	chain.Position
-	Ahead   bool
-	Indexes []uint8 `max:"256"`
+	Part uint8
+	Held []uint8 `max:"255"`
 }
 
 // A Vote carries the sender's own vote.
@@ -110,13 +99,16 @@ type Vote struct {
 	Subscribe bool
 }
 
-// Forward hands the leader of a position what it should put in its block. With the zero position,
-// it asks a validator to take that over from a node outside the set.
+// Forward hands a coming leader what it should put in its block.
 type Forward struct {
-	chain.Position
-	Txs      [][]byte `max:"1024"`
+	Txs      [][]byte `max:"256"`
 	Delivery *chain.Delivery
+	// Adopt, from a node outside the set, asks a validator to forward these as if a client had sent them.
+	Adopt bool
 }
+
+// MaxForwardTxs is how many transactions a Forward may hold.
+const MaxForwardTxs = 256
 
 // WantCandidate asks for a block that was proposed at a height, and may not be final yet.
 type WantCandidate struct {

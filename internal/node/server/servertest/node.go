@@ -161,40 +161,46 @@ func (n *Node) Changed() <-chan struct{} {
 	return changed
 }
 
-// Submit implements server.Node. The engine checks form and signatures, and the ledger the rest.
+// Submit implements server.Node.
 func (n *Node) Submit(raw [][]byte) []engine.Admission {
-	batch := engine.ParseBatch(n.Genesis().Network, raw)
-	batch.Verify()
 	n.network.mu.Lock()
 	defer n.network.mu.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	admit, done := n.ledger.Machine().Admit(n.ledger.Head().Time+1, chain.TimeOf(time.Now()))
-	defer done()
-	for i, admission := range batch.Admissions {
-		if n.handedIn = append(n.handedIn, admission.ID); admission.Err != nil || n.pool[admission.ID] != nil {
-			continue
+	admissions := make([]engine.Admission, len(raw))
+	for i := range raw {
+		if tx, err := chain.ParseTx(n.Genesis().Network, slices.Clone(raw[i])); err != nil {
+			admissions[i].Err = &engine.Refusal{Code: engine.RefusedMalformed, Detail: err.Error()}
+		} else {
+			admissions[i] = engine.Admission{ID: tx.ID, Err: n.admit(tx)}
 		}
-		tx, _ := chain.ParseTx(n.Genesis().Network, slices.Clone(raw[i]))
-		if n.conduct.Swallowing {
-			n.pool[tx.ID] = tx
-			continue
-		}
-		if batch.Admissions[i].Err = n.conduct.Refusal; n.conduct.Refusal != nil || n.ledger.Machine().Saved(admission.ID) {
-			continue
-		}
-		if n.followsFailure(tx) {
-			batch.Admissions[i].Err = &engine.Refusal{Code: engine.RefusedAfter, Detail: "its predecessor failed or expired"}
-			continue
-		}
-		if err := admit(tx); err != nil {
-			batch.Admissions[i].Err = &engine.Refusal{Code: engine.RefusedOperation, Detail: err.Error()}
-			continue
-		}
-		n.ledger.Pool(tx)
-		n.pool[tx.ID] = tx
+		n.handedIn = append(n.handedIn, admissions[i].ID)
 	}
-	return batch.Admissions
+	return admissions
+}
+
+func (n *Node) admit(tx *chain.Tx) *engine.Refusal {
+	gate := n.ledger.Machine().OpenGate(chain.TimeOf(time.Now()))
+	defer gate.Close()
+	switch {
+	case !chain.AllTxsHold([]*chain.Tx{tx}):
+		return &engine.Refusal{Code: engine.RefusedSignature, Detail: "the signature is bad"}
+	case n.pool[tx.ID] != nil:
+		return nil
+	case n.conduct.Swallowing:
+		n.pool[tx.ID] = tx
+		return nil
+	case n.conduct.Refusal != nil || gate.Saved(tx.ID):
+		return n.conduct.Refusal
+	case n.followsFailure(tx):
+		return &engine.Refusal{Code: engine.RefusedAfter, Detail: "its predecessor failed or expired"}
+	}
+	if err := gate.Admit(tx); err != nil {
+		return &engine.Refusal{Code: engine.RefusedOperation, Detail: err.Error()}
+	}
+	n.ledger.Pool(tx)
+	n.pool[tx.ID] = tx
+	return nil
 }
 
 // Pending implements server.Node.

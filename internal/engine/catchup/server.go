@@ -1,0 +1,99 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"harbor/internal/engine/job"
+	"harbor/internal/engine/pace"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
+)
+
+// A Server answers the peers that are behind, with the time that consensus leaves. It makes one answer
+// at a time, beside the engine, and then rests for longer than that took. On a machine that is busy,
+// with this ledger or with others, answers take longer and so the server does less.
+type Server struct {
+	Blocks    *blockstore.Store
+	Snapshots *Snapshots
+	Network   Network
+	Chore     job.Runner
+	Uptime    func() time.Duration
+
+	queue     []order
+	busy      bool
+	restUntil time.Duration
+}
+
+// An order is a request that waits.
+type order struct {
+	from    peer.ID
+	member  bool
+	request *wire.Message
+}
+
+const (
+	// MaxBacklog is how many bytes may wait for a peer before its further requests are ignored.
+	MaxBacklog = 4 << 20
+	// mostOrders is more than an honest peer has open.
+	mostOrders = 2 * perSource
+	// The server rests restFactor times as long as it works, once that adds up to leastRest.
+	restFactor = 3
+	leastRest  = 5 * time.Millisecond
+)
+
+// Take queues a request for a block, a candidate or a chunk, and reports whether there was room.
+func (s *Server) Take(from peer.ID, member bool, request *wire.Message) bool {
+	open := 0
+	for _, o := range s.queue {
+		if o.from == from {
+			open++
+		}
+	}
+	if open >= mostOrders || s.Network.Queued(from) > MaxBacklog {
+		return false
+	}
+	s.queue = append(s.queue, order{from, member, request})
+	return true
+}
+
+// Unlinked forgets a peer's requests.
+func (s *Server) Unlinked(id peer.ID) {
+	s.queue = slices.DeleteFunc(s.queue, func(o order) bool { return o.from == id })
+}
+
+// Advance starts the next answer, if it is time. Validators come first, since a ledger may wait for them.
+func (s *Server) Advance(alarm *pace.Alarm) {
+	if s.busy || len(s.queue) == 0 || !alarm.Reached(s.restUntil-leastRest) {
+		return
+	}
+	at := max(slices.IndexFunc(s.queue, func(o order) bool { return o.member }), 0)
+	// Each that is passed over moves up, so that busy validators cannot shut followers out.
+	s.queue[0].member = true
+	next, started := s.queue[at], alarm.Now
+	s.queue, s.busy = slices.Delete(s.queue, at, at+1), true
+	answer := s.answerer(next.request)
+	s.Chore(func() {
+		if m := answer(); m != nil {
+			s.Network.SendBulk(next.from, wire.Encode(m))
+		}
+	}, func() {
+		s.busy, s.restUntil = false, max(s.restUntil, started)+(1+restFactor)*min(s.Uptime()-started, longestAnswer)
+	})
+}
+
+// longestAnswer keeps a stall of the machine from stopping the server for long afterwards.
+const longestAnswer = 50 * time.Millisecond
+
+func (s *Server) answerer(request *wire.Message) func() *wire.Message {
+	switch {
+	case request.WantBlock != nil:
+		return func() *wire.Message { return &wire.Message{Block: serveBlock(s.Blocks, *request.WantBlock)} }
+	case request.WantCandidate != nil:
+		return func() *wire.Message { return serveCandidate(s.Blocks, request.WantCandidate) }
+	default:
+		read := s.Snapshots.reader(*request.WantChunk)
+		return func() *wire.Message { return &wire.Message{Chunk: read()} }
+	}
+}

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"harbor/chain"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/verify"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
+)
+
+// ErrCatchingUp means that the node's state is too old to answer from.
+var ErrCatchingUp = errors.New("this node is still catching up; ask another, or try again shortly")
+
+// A Door is what clients need of an engine. Any goroutine may use it, with no hold on the engine, so
+// neither a client nor a vote waits for the other.
+type Door struct {
+	genesis  *chain.Genesis
+	clock    Clock
+	verifier *verify.Verifier
+	// clients holds the transactions that this node answers for.
+	clients *mempool.Pool
+	machine atomic.Pointer[ledger.Machine]
+	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
+	currentUntil atomic.Int64
+}
+
+// CaughtUp reports whether the node's state is recent enough to answer from.
+func (d *Door) CaughtUp() bool { return int64(d.clock.Uptime()) < d.currentUntil.Load() }
+
+// PinHead returns the newest final block and its state, which the caller releases.
+func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load().PinHead() }
+
+// Pending reports whether a client's transaction waits in this node's pool.
+func (d *Door) Pending(id chain.TxID) bool { return d.clients.Has(id) }
+
+func (d *Door) openGate() *ledger.Gate { return d.machine.Load().OpenGate(d.clock.Now()) }
+
+func senderOf(tx *chain.Tx) mempool.Owner { return tx.Signer.Key }
+
+// A Batch is a client's transactions on their way in.
+type Batch struct {
+	// Admissions has one answer for each transaction, and is complete after Engine.Admit.
+	Admissions []Admission
+	candidates []verify.Candidate
+}
+
+// Check does all the costly work on transactions, signatures included. Engine.Admit does the rest.
+func (d *Door) Check(raw [][]byte) *Batch {
+	gate := d.openGate()
+	defer gate.Close()
+	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, gate, d.clients, senderOf)}
+	if closed := d.closed(gate.Head); closed != nil {
+		for i := range b.candidates {
+			if c := &b.candidates[i]; c.Tx != nil && !gate.Saved(c.Tx.ID) {
+				c.Err = closed
+			}
+		}
+	}
+	d.verifier.Each(b.candidates)
+	return b
+}
+
+func (d *Door) closed(head *ledger.Head) *Refusal {
+	switch now := max(d.clock.Now(), head.Time+1); {
+	case !d.CaughtUp():
+		return refuse(RefusedCatchingUp, "this node is at block %d and has not caught up; try another, or again shortly", head.Height)
+	case head.Retiring && now > head.RetireAt:
+		return refuse(RefusedHalted, "%s is halted for good: it was retired at %v", d.genesis.Name, head.RetireAt)
+	case now > head.LeaseEnd:
+		return refuse(RefusedHalted, "%s is halted: its lease ran out at %v with no update from the provider; "+
+			"it resumes when a relay brings one, unless the provider has retired it; "+
+			`to find out, send a provider node the query "ledger" with {"id": %d}`,
+			d.genesis.Name, head.LeaseEnd, d.genesis.Ledger)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,174 @@
+// Package execute runs blocks, and saves those that are final, on one worker beside the engine. It is the
+// only writer of the ledger's state, and has at most one block under way.
+package execute
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/job"
+	"harbor/internal/engine/trace"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/blockstore"
+)
+
+var errNoOpening = errors.New("the block has no opening")
+
+// Config is what a pipeline works with.
+type Config struct {
+	Blocks     *blockstore.Store
+	Background job.Runner
+	Uptime     func() time.Duration
+	Work       *trace.Work
+}
+
+// A Pipeline does one job at a time: first a block that is final, then the round's block, then trials.
+type Pipeline struct {
+	config Config
+	worker *worker
+	busy   bool
+	save   *task
+	trials []task
+}
+
+type task struct{ work, done func() }
+
+// The worker is what only jobs may touch.
+type worker struct {
+	machine  *ledger.Machine
+	work     *trace.Work
+	building *ledger.Building
+	executed *ledger.Executed
+}
+
+// New returns a pipeline, which needs a machine before any work.
+func New(config Config) *Pipeline { return &Pipeline{config: config} }
+
+// Use replaces the ledger's state. No block may be waiting to be saved.
+func (p *Pipeline) Use(machine *ledger.Machine) {
+	p.worker = &worker{machine: machine, work: p.config.Work}
+}
+
+// Advance starts the next job, if the worker is free. run is the current round's block, or nil.
+func (p *Pipeline) Advance(run *Run) {
+	if p.busy {
+		return
+	}
+	next := p.save
+	if p.save = nil; next == nil && run != nil {
+		next = p.stepOf(run)
+	}
+	if next == nil && len(p.trials) > 0 {
+		next, p.trials = &p.trials[0], p.trials[1:]
+	}
+	if next != nil {
+		p.busy = true
+		p.config.Background(next.work, func() {
+			p.busy = false
+			next.done()
+		})
+	}
+}
+
+func (p *Pipeline) stepOf(run *Run) *task {
+	s, found := run.next()
+	if !found {
+		return nil
+	}
+	var result *ledger.Executed
+	var err error
+	w, started := p.worker, p.config.Uptime()
+	return &task{func() { result, err = w.do(s) }, func() {
+		if !run.IsOver() {
+			run.Result, run.Err = result, err
+		}
+		run.Took, run.TxsRun = run.Took+p.config.Uptime()-started, run.TxsRun+len(s.txs)
+	}}
+}
+
+func (w *worker) do(s step) (_ *ledger.Executed, err error) {
+	if s.begins {
+		if s.offer == nil {
+			return nil, errNoOpening
+		}
+		w.discard()
+		if w.building, err = w.machine.Begin(*s.offer, s.expected); err != nil {
+			return nil, err
+		}
+	}
+	w.work.TxsRun.Add(uint64(len(s.txs)))
+	w.building.Add(s.txs)
+	if s.finishes {
+		w.executed, err = w.building.Finish()
+		w.building = nil
+	} else if s.settles {
+		w.building.Settle()
+	}
+	return w.executed, err
+}
+
+func (w *worker) discard() {
+	switch {
+	case w.building != nil:
+		w.building.Discard()
+	case w.executed != nil:
+		w.executed.Discard()
+	default:
+		return
+	}
+	w.building, w.executed = nil, nil
+	w.work.RunsDiscarded.Add(1)
+}
+
+// Save runs a final block unless it is the one last run, flushes it, and makes it the ledger's head.
+// From this call on, no run of its height may be advanced.
+func (p *Pipeline) Save(block *chain.Block, commit *chain.Certificate, done func(*ledger.Executed, error)) {
+	var executed *ledger.Executed
+	var err error
+	w := p.worker
+	p.save = &task{func() { executed, err = w.save(p.config.Blocks, block, commit) }, func() { done(executed, err) }}
+}
+
+func (w *worker) save(blocks *blockstore.Store, block *chain.Block, commit *chain.Certificate) (_ *ledger.Executed, err error) {
+	executed, header := w.executed, &block.Header
+	if executed != nil && executed.Hash == commit.Block {
+		w.executed = nil
+		w.work.RunsUsed.Add(1)
+	} else {
+		w.discard()
+		w.work.TxsParsed.Add(uint64(header.TxCount))
+		w.work.TxsRun.Add(uint64(header.TxCount))
+		if executed, err = w.machine.Execute(block); err != nil {
+			return nil, fmt.Errorf("this node disagrees with certified block %d, so its program differs from the quorum's; "+
+				"install the version that they run: %w", header.Height, err)
+		}
+	}
+	err = blocks.Append(&blockstore.Record{
+		CertifiedHeader: chain.CertifiedHeader{Header: *header, Certificate: *commit},
+		Body:            block.Body, Results: executed.Results, Signers: w.machine.Head().NextSigners,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("saving block %d: %w", header.Height, err)
+	}
+	w.machine.Commit(executed)
+	return executed, nil
+}
+
+// mostTrials bounds the deliveries that wait to be tried.
+const mostTrials = 256
+
+// ErrBusy means that too many deliveries wait to be tried.
+var ErrBusy = errors.New("too many packets and pieces of evidence wait to be checked; send it again shortly")
+
+// Try finds the error that a block at about the time of clock would meet in applying a delivery.
+func (p *Pipeline) Try(delivery *chain.Delivery, clock chain.Time, done func(error)) {
+	if len(p.trials) >= mostTrials {
+		done(ErrBusy)
+		return
+	}
+	var err error
+	w := p.worker
+	p.trials = append(p.trials, task{func() { err = w.machine.TryDelivery(delivery, clock) }, func() { done(err) }})
+}

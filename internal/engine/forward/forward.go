@@ -1,0 +1,240 @@
+// Package forward sends what a node's clients have brought to the leaders that can use it. There is no
+// gossip: a transaction goes to the first leader whose block it can still reach, and to a later one only
+// if that block turns out to lack it.
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/trace"
+	"harbor/internal/p2p/wire"
+)
+
+// A Turn is a coming block.
+type Turn struct {
+	Height uint64
+	// Leaders are the seats that may lead it. There are two while that depends on who attends.
+	Leaders []int
+	// Cutoff is when its last transactions must be there.
+	Cutoff time.Duration
+	// Open means that the leader has begun to run it, so a delivery would come too late.
+	Open bool
+}
+
+// Config is what a Forwarder works with.
+type Config struct {
+	Peers      *peerset.Set
+	Pace       *pace.Pace
+	Pool       *mempool.Pool
+	Deliveries *mempool.Deliveries
+	Work       *trace.Work
+	// Keep takes what is meant for this node as a leader.
+	Keep func([]*chain.Tx)
+}
+
+// A Forwarder holds the one record of what was sent where.
+type Forwarder struct {
+	Config
+	unsent mempool.Queue
+	sent   []*batch
+	// delivered is who has had which delivery at this height.
+	delivered map[delivered]bool
+	notBefore time.Duration
+	// quota bounds the bytes sent for one block while blocks are full, or is 0.
+	quota int
+	// via is the validator through which a node outside the set goes at this height.
+	via *peerset.Peer
+}
+
+// A batch is what went to the leaders of one height.
+type batch struct {
+	height  uint64
+	to      []chain.PublicKey
+	entries []*mempool.Entry
+	bytes   int
+}
+
+type delivered struct {
+	what *chain.Delivery
+	to   chain.PublicKey
+}
+
+const (
+	// What would arrive within margin of a cutoff, on either side, goes to that leader and to the next.
+	margin = 20 * time.Millisecond
+	// A busy node waits for half of the time that is left, so its messages are few and only the last
+	// small ones can be late.
+	shortestPause = 6 * time.Millisecond
+	longestPause  = 250 * time.Millisecond
+	// A message counts only once it is whole, so it should fit the first window of a connection.
+	messageBytes = 12 << 10
+	// stuckAfter is the age at which a transaction shows that nearby validators do not pass it on.
+	stuckAfter = 3 * time.Second
+)
+
+// New returns a forwarder that has sent nothing.
+func New(config Config) *Forwarder {
+	return &Forwarder{Config: config, delivered: map[delivered]bool{}}
+}
+
+// OnFinal takes a final block with so many bytes of transactions, of which saved came from this node.
+func (f *Forwarder) OnFinal(height uint64, bytes, saved int) {
+	f.takeBack(func(b *batch) bool { return b.height <= height })
+	clear(f.delivered)
+	// While blocks are full a node may send twice what the last took from it, and an equal share on
+	// top, so that all together do not bury a leader.
+	limit := f.Pace.BlockBytes(0)
+	if f.via, f.quota = nil, 0; bytes > limit*3/4 {
+		f.quota = 2*saved + max(limit/f.Peers.Members().Len(), 2*chain.MaxTxBytes)
+	}
+}
+
+// OnLinked sends again what an earlier link to the same validator may have lost.
+func (f *Forwarder) OnLinked(p *peerset.Peer) {
+	isPeer := func(key chain.PublicKey) bool { return slices.Contains(p.Keys, key) }
+	if slices.ContainsFunc(f.sent, func(b *batch) bool { return slices.ContainsFunc(b.to, isPeer) }) {
+		f.takeBack(func(b *batch) bool { return slices.ContainsFunc(b.to, isPeer) })
+	}
+	for each := range f.delivered {
+		if isPeer(each.to) {
+			delete(f.delivered, each)
+		}
+	}
+}
+
+func (f *Forwarder) takeBack(lost func(*batch) bool) {
+	var entries []*mempool.Entry
+	f.sent = slices.DeleteFunc(f.sent, func(b *batch) bool {
+		if lost(b) {
+			entries = append(entries, b.entries...)
+		}
+		return lost(b)
+	})
+	f.unsent.PutBack(entries)
+	f.notBefore = 0
+}
+
+// HasWork reports whether anything waits for a block.
+func (f *Forwarder) HasWork() bool { return f.Pool.Len()+f.Deliveries.Len() > 0 }
+
+// Advance sends what is due, given the coming blocks in order.
+func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) {
+	f.unsent.Fill(f.Pool)
+	for _, turn := range turns {
+		misses := func(b *batch) bool { return b.height == turn.Height && !f.covers(b, turn) }
+		if slices.ContainsFunc(f.sent, misses) {
+			f.takeBack(misses)
+		}
+	}
+	for i, turn := range turns {
+		if !turn.Open || i == len(turns)-1 {
+			for _, seat := range turn.Leaders {
+				f.deliver(f.keyOf(seat), f.Peers.At(seat), turn.Height)
+			}
+			break
+		}
+	}
+	if f.unsent.Bytes() == 0 || !alarm.Reached(f.notBefore) {
+		return
+	}
+	aim, copies, left := f.aim(turns, alarm.Now)
+	entries := f.take(aim.Height, f.keysOf(aim.Leaders))
+	for _, seat := range slices.Compact(slices.Concat(copies, aim.Leaders)) {
+		if seat == f.Peers.Self() {
+			f.Keep(mempool.TxsOf(entries))
+		} else {
+			f.send(f.Peers.At(seat), entries, false)
+		}
+	}
+	f.pause(left, alarm)
+}
+
+func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
+	if f.notBefore = alarm.Now + min(max(left/2, shortestPause), longestPause); f.unsent.Bytes() > 0 {
+		alarm.Set(f.notBefore)
+	}
+}
+
+// aim returns the first turn that is sure to be reached, the leaders before it that may be, and the
+// time until that changes.
+func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int, left time.Duration) {
+	for _, aim = range turns {
+		var crossing time.Duration
+		for _, seat := range aim.Leaders {
+			crossing = max(crossing, f.Peers.TripTo(seat)/2)
+		}
+		if left = aim.Cutoff - crossing - now; left >= margin {
+			break
+		}
+		// A leader that has not even opened its block is late, or waits for a packet.
+		if left > -margin || !aim.Open && aim.Cutoff+crossing < now {
+			copies = append(copies, aim.Leaders...)
+		}
+	}
+	if len(copies) > 0 {
+		return aim, copies, 0
+	}
+	return aim, nil, left - margin
+}
+
+// take moves entries to the record of a height. It leaves half of the room that is left, so that a
+// backlog costs those who come later no block.
+func (f *Forwarder) take(height uint64, to []chain.PublicKey) []*mempool.Entry {
+	at := slices.IndexFunc(f.sent, func(b *batch) bool { return b.height == height && slices.Equal(b.to, to) })
+	if at < 0 {
+		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to})
+	}
+	b, room := f.sent[at], f.Pace.BlockBytes(0)*5/4
+	if f.quota > 0 {
+		room = min(room, f.quota)
+	}
+	if room -= b.bytes; room <= 0 {
+		return nil
+	}
+	entries := f.unsent.Take(max(room/2, chain.MaxTxBytes))
+	b.entries, b.bytes = append(b.entries, entries...), b.bytes+mempool.BytesOf(entries)
+	return entries
+}
+
+func (f *Forwarder) keyOf(seat int) chain.PublicKey { return f.Peers.Members().Members()[seat].Key }
+
+func (f *Forwarder) keysOf(seats []int) (keys []chain.PublicKey) {
+	for _, seat := range seats {
+		keys = append(keys, f.keyOf(seat))
+	}
+	return keys
+}
+
+func (f *Forwarder) covers(b *batch, turn Turn) bool {
+	return !slices.ContainsFunc(turn.Leaders, func(seat int) bool { return !slices.Contains(b.to, f.keyOf(seat)) })
+}
+
+func (f *Forwarder) send(to []*peerset.Peer, entries []*mempool.Entry, adopt bool) {
+	audience := f.Peers.To(to)
+	for len(entries) > 0 {
+		m := &wire.Forward{Adopt: adopt}
+		for bytes := 0; len(entries) > 0 && bytes < messageBytes && len(m.Txs) < wire.MaxForwardTxs; entries = entries[1:] {
+			m.Txs, bytes = append(m.Txs, entries[0].Raw), bytes+len(entries[0].Raw)
+		}
+		f.Work.Forwards.Add(1)
+		f.Work.TxsForwarded.Add(uint64(len(m.Txs)))
+		audience.SendBulk(&wire.Message{Forward: m})
+	}
+}
+
+func (f *Forwarder) deliver(key chain.PublicKey, to []*peerset.Peer, height uint64) {
+	if f.Deliveries.Len() == 0 || len(to) == 0 {
+		return
+	}
+	for _, delivery := range f.Deliveries.Fairest(height) {
+		if each := (delivered{delivery, key}); !f.delivered[each] {
+			f.delivered[each] = true
+			f.Peers.To(to).SendBulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}})
+		}
+	}
+}

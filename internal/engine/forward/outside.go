@@ -1,0 +1,36 @@
+package forward
+
+import (
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+)
+
+// AdvanceOutside is Advance for a node outside the set, at some height. It sees no rounds, so it asks a
+// validator to adopt what it holds, and another after each block that lacks it.
+func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) {
+	f.unsent.Fill(f.Pool)
+	if f.via != nil && f.Peers.ByID(f.via.ID) != f.via {
+		f.via = nil
+		f.takeBack(func(*batch) bool { return true })
+	}
+	if f.via == nil {
+		if f.via = f.chooseVia(alarm); f.via == nil {
+			return
+		}
+	}
+	via := []*peerset.Peer{f.via}
+	f.deliver(f.via.Keys[0], via, height)
+	if f.unsent.Bytes() > 0 && alarm.Reached(f.notBefore) {
+		f.send(via, f.take(height, f.via.Keys), true)
+		f.pause(4*shortestPause, alarm)
+	}
+}
+
+// chooseVia takes the nearby validators in turn, or all of them once a transaction is stuck. A delivery
+// has no age to show that it is being dropped, so with one it takes all of them too.
+func (f *Forwarder) chooseVia(alarm *pace.Alarm) *peerset.Peer {
+	if oldest := f.unsent.Oldest(); f.Deliveries.Len() > 0 || oldest != nil && alarm.Now-oldest.Arrived >= stuckAfter {
+		return f.Peers.Next(func(p *peerset.Peer) bool { return p.Seat >= 0 })
+	}
+	return f.Peers.NextNearby()
+}

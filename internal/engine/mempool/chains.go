@@ -1,0 +1,103 @@
+package mempool
+
+import (
+	"maps"
+	"slices"
+
+	"harbor/chain"
+)
+
+// judge tells whether a block that holds the ready entries could go on with e.
+func (p *Pool) judge(e *Entry, final Ledger) (isReady bool, err error) {
+	if e.After == nil || final.Saved(*e.After) {
+		return true, nil
+	}
+	if before := p.byID[*e.After]; before != nil {
+		return before.place != 0 && !e.Unfunded, nil
+	}
+	if e.After.Expiry() <= final.Time || p.orphans[*e.After] {
+		p.orphans.add(e.ID)
+		return false, ErrOrphan
+	}
+	return false, nil
+}
+
+func (p *Pool) park(e *Entry) error {
+	parked := &p.parked
+	if parked.byOwner[e.Owner]+weight(e.Tx) > parked.capacity/4 {
+		return ErrNoRoom
+	}
+	for parked.used+weight(e.Tx) > parked.capacity {
+		if oldest := parked.entries[0]; !hasLeftParking(oldest) {
+			p.remove(oldest)
+			p.unfile(oldest)
+		}
+		parked.entries[0], parked.entries = nil, parked.entries[1:]
+	}
+	p.byID[e.ID], p.waiting[*e.After] = e, append(p.waiting[*e.After], e)
+	parked.entries = append(parked.entries, e)
+	parked.count(e, +1)
+	return nil
+}
+
+// unfile forgets the oldest parked entry, which is also the first of those that wait for its predecessor.
+func (p *Pool) unfile(oldest *Entry) {
+	filed := p.waiting[*oldest.After]
+	if filed = filed[slices.Index(filed, oldest)+1:]; len(filed) == 0 {
+		delete(p.waiting, *oldest.After)
+	} else {
+		p.waiting[*oldest.After] = filed
+	}
+}
+
+func hasLeftParking(e *Entry) bool { return e.gone || e.place != 0 }
+
+// unpark makes a parked entry ready, if its owner has room. Otherwise the next sweep tries again.
+func (p *Pool) unpark(e *Entry) {
+	if p.fits(e.Owner, e.Tx) {
+		p.parked.count(e, -1)
+		p.release(e)
+	}
+}
+
+// release makes an entry ready, and then the chains that were parked behind it.
+func (p *Pool) release(first *Entry) {
+	p.place(first)
+	for next := len(p.ready.entries) - 1; next < len(p.ready.entries) && len(p.waiting) > 0; next++ {
+		for _, e := range p.waiting[p.ready.entries[next].ID] {
+			if !hasLeftParking(e) && !e.Unfunded && p.fits(e.Owner, e.Tx) {
+				p.parked.count(e, -1)
+				p.place(e)
+			}
+		}
+	}
+}
+
+func (p *Pool) place(e *Entry) {
+	p.places++
+	e.place, e.lane = p.places, e.Owner
+	if e.After != nil && p.byID[*e.After] != nil {
+		e.lane = p.byID[*e.After].lane
+	}
+	p.ready.entries = append(p.ready.entries, e)
+	p.ready.count(e, +1)
+}
+
+// orphans are transactions that can never be saved, though they have not expired. Remembering them
+// lets the rest of their chain be told at once.
+type orphans map[chain.TxID]bool
+
+const mostOrphans = 1 << 16
+
+func (o *orphans) add(id chain.TxID) {
+	if *o == nil {
+		*o = orphans{}
+	}
+	if len(*o) < mostOrphans {
+		(*o)[id] = true
+	}
+}
+
+func (o *orphans) forget(now chain.Time) {
+	maps.DeleteFunc(*o, func(id chain.TxID, _ bool) bool { return id.Expiry() <= now })
+}

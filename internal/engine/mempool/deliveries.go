@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+)
+
+// evidencePerLedger keeps a flood from one ledger from taking another's room.
+const evidencePerLedger = 64
+
+// ErrFull means that a delivery should be brought again after the next block.
+var ErrFull = errors.New("too much evidence from that ledger already waits for a block; send it again shortly")
+
+// Deliveries is a pool of checked packets and evidence. It keeps the newest packet from each
+// ledger, and one piece of evidence for each offender and height, so copies cost it nothing.
+type Deliveries struct {
+	held []*chain.Delivery
+}
+
+// A slot is what two deliveries share when one of them is enough.
+type slot struct {
+	ledger   chain.LedgerID
+	evidence bool
+	signer   uint16
+	height   uint64
+}
+
+func slotOf(d *chain.Delivery) slot {
+	if d.Packet != nil {
+		return slot{ledger: d.Packet.Header.Ledger}
+	}
+	return slot{d.Evidence.Ledger, true, d.Evidence.First.Signer, d.Evidence.First.Height}
+}
+
+// Wants tells whether a delivery is worth trying. One that is no better than what is held is redundant.
+func (p *Deliveries) Wants(d *chain.Delivery) error {
+	if err := d.Check(); err != nil {
+		return err
+	}
+	own, neighbours := slotOf(d), 0
+	for _, held := range p.held {
+		switch other := slotOf(held); {
+		case other == own && (own.evidence || d.Packet.Header.Height <= held.Packet.Header.Height):
+			return ledger.ErrRedundant
+		case other != own && other.ledger == own.ledger:
+			neighbours++
+		}
+	}
+	if own.evidence && neighbours >= evidencePerLedger {
+		return ErrFull
+	}
+	return nil
+}
+
+// Add puts a delivery that has been tried in the pool, if the pool still wants it.
+func (p *Deliveries) Add(d *chain.Delivery) error {
+	if err := p.Wants(d); err != nil {
+		return err
+	}
+	if at := slices.IndexFunc(p.held, func(held *chain.Delivery) bool { return slotOf(held) == slotOf(d) }); at >= 0 {
+		p.held[at] = d
+	} else {
+		p.held = append(p.held, d)
+	}
+	return nil
+}
+
+// Remove drops a delivery, if it is still held.
+func (p *Deliveries) Remove(d *chain.Delivery) {
+	p.held = slices.DeleteFunc(p.held, func(held *chain.Delivery) bool { return held == d })
+}
+
+// RemoveSaved drops the deliveries that are no better than one that a block holds.
+func (p *Deliveries) RemoveSaved(saved []chain.Delivery) {
+	for i := range saved {
+		d := &saved[i]
+		p.held = slices.DeleteFunc(p.held, func(held *chain.Delivery) bool {
+			return slotOf(held) == slotOf(d) && (d.Packet == nil || held.Packet.Header.Height <= d.Packet.Header.Height)
+		})
+	}
+}
+
+// All returns the deliveries.
+func (p *Deliveries) All() []*chain.Delivery { return slices.Clone(p.held) }
+
+// Len returns the number of deliveries.
+func (p *Deliveries) Len() int { return len(p.held) }
+
+// HasPacket reports whether the pool holds a packet.
+func (p *Deliveries) HasPacket() bool {
+	return slices.ContainsFunc(p.held, func(d *chain.Delivery) bool { return d.Packet != nil })
+}
+
+// Fairest returns a block's worth, with the ledgers taking turns. Which ledger goes first changes
+// with the height, since large packets can fill the room. Packets come right after each
+// ledger's first piece of evidence, so that no flood of evidence keeps them out.
+func (p *Deliveries) Fairest(height uint64) []*chain.Delivery {
+	turns, taken := map[*chain.Delivery]int{}, map[chain.LedgerID]int{}
+	for _, d := range p.held {
+		if d.Evidence != nil {
+			turns[d] = 2 * taken[d.Evidence.Ledger]
+			taken[d.Evidence.Ledger]++
+		} else {
+			turns[d] = 1
+		}
+	}
+	place := func(d *chain.Delivery) uint64 { return (uint64(slotOf(d).ledger) + height) % chain.MaxLedgers }
+	ordered := slices.Clone(p.held)
+	slices.SortStableFunc(ordered, func(a, b *chain.Delivery) int {
+		return cmp.Or(cmp.Compare(turns[a], turns[b]), cmp.Compare(place(a), place(b)))
+	})
+	return ordered[:min(len(ordered), chain.MaxBlockDeliveries)]
+}

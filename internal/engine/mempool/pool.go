@@ -1,0 +1,205 @@
+// Package mempool holds what waits for a block: transactions, and the packets and evidence that relays
+// bring. Every pool is bounded, and fair among those who fill it.
+package mempool
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"harbor/chain"
+)
+
+// The reasons for which a pool turns a transaction away.
+var (
+	ErrNoRoom = errors.New("this node's pool is full, or this sender has its share of it; send again after the next block")
+	ErrOrphan = errors.New("the transaction that must come first can no longer be saved, or was saved too long ago")
+)
+
+// An Owner answers for a share of a pool: a client's transactions count against their sender, and
+// forwarded ones against the validator that brought them.
+type Owner = chain.PublicKey
+
+// An Entry is a transaction whose signature has been checked.
+type Entry struct {
+	*chain.Tx
+	Owner Owner
+	// Arrived is an uptime, and Height the one being decided then.
+	Arrived time.Duration
+	Height  uint64
+	// Unfunded means that the sender has no account until the transaction named as After gives it one.
+	Unfunded bool
+
+	// place is its number in the order of ready entries, and 0 while it is parked.
+	place uint64
+	// lane is whose turn it takes. A whole chain takes its first owner's, which keeps it in order.
+	lane Owner
+	gone bool
+}
+
+// Gone reports whether the entry has left its pool.
+func (e *Entry) Gone() bool { return e.gone }
+
+// minWeight stands for what a transaction costs in memory beyond its bytes.
+const minWeight = 256
+
+func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
+
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, Holds and Room.
+//
+// An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
+// entries are kept in an order in which a block can run them. An owner may hold no more than is still
+// free, and nothing that is ready is pushed out.
+//
+// Until then an entry is parked, and goes nowhere. What it waits for may never come, so it may never
+// pay a fee. Parked entries therefore have a small room of their own, which the oldest must leave.
+type Pool struct {
+	mutex         sync.RWMutex
+	byID          map[chain.TxID]*Entry
+	ready, parked room
+	// floor is what an owner may hold however full the pool is.
+	floor   int
+	places  uint64
+	waiting map[chain.TxID][]*Entry
+	orphans orphans
+}
+
+// A room is a list of entries with the bytes that each owner has in it.
+type room struct {
+	entries        []*Entry
+	capacity, used int
+	byOwner        map[Owner]int
+}
+
+func (r *room) count(e *Entry, sign int) {
+	r.used += sign * weight(e.Tx)
+	if r.byOwner[e.Owner] += sign * weight(e.Tx); r.byOwner[e.Owner] == 0 {
+		delete(r.byOwner, e.Owner)
+	}
+}
+
+// New makes a pool for so many bytes of ready transactions, each of which counts as 256 at least. A
+// floor above 0 is only for owners that are few.
+func New(capacity, floor int) *Pool {
+	return &Pool{
+		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, floor: floor,
+		ready:  room{capacity: capacity, byOwner: map[Owner]int{}},
+		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}},
+	}
+}
+
+// Len returns the number of transactions.
+func (p *Pool) Len() int { return len(p.byID) }
+
+// Bytes returns how much of the pool is used.
+func (p *Pool) Bytes() int { return p.ready.used + p.parked.used }
+
+// Has reports whether a transaction is in the pool.
+func (p *Pool) Has(id chain.TxID) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.byID[id] != nil
+}
+
+// Holds is Has down to the signature, which an id does not cover.
+func (p *Pool) Holds(tx *chain.Tx) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	held := p.byID[tx.ID]
+	return held != nil && bytes.Equal(held.Raw, tx.Raw)
+}
+
+// Room reports whether an owner's share has room for a transaction that is ready.
+func (p *Pool) Room(owner Owner, tx *chain.Tx) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.fits(owner, tx)
+}
+
+func (p *Pool) fits(owner Owner, tx *chain.Tx) bool {
+	return p.ready.byOwner[owner]+weight(tx) <= max(p.ready.capacity-p.ready.used, p.floor)
+}
+
+// A Ledger is what a pool must know of the final blocks.
+type Ledger struct {
+	// Time is that of the newest.
+	Time  chain.Time
+	Saved func(chain.TxID) bool
+}
+
+// Add puts an entry in the pool, unless its transaction is there or is saved.
+func (p *Pool) Add(e *Entry, final Ledger) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.byID[e.ID] != nil || final.Saved(e.ID) {
+		return nil
+	}
+	switch isReady, err := p.judge(e, final); {
+	case err != nil:
+		return err
+	case !isReady:
+		return p.park(e)
+	case !p.fits(e.Owner, e.Tx):
+		return ErrNoRoom
+	}
+	p.byID[e.ID] = e
+	p.release(e)
+	return nil
+}
+
+// Since returns the ready entries past a mark, in order, and the mark for the next call. The first mark
+// is 0. The result is valid until the pool changes.
+func (p *Pool) Since(mark uint64) ([]*Entry, uint64) {
+	if mark == p.places {
+		return nil, mark
+	}
+	ready := p.ready.entries
+	return ready[sort.Search(len(ready), func(i int) bool { return ready[i].place > mark }):], p.places
+}
+
+// Sweep brings the pool up to a new block. It removes the entries that are saved, which it shows to
+// saved, those that have expired or never can follow their predecessor, and those for which stale is true.
+func (p *Pool) Sweep(final Ledger, saved func(*Entry), stale func(*Entry) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.orphans.forget(final.Time)
+	ready := p.ready.entries
+	// A ready entry lies after its predecessor, whose fate is thus known.
+	for _, e := range slices.Concat(ready, p.parked.entries) {
+		if e.gone {
+			continue
+		}
+		if final.Saved(e.ID) {
+			saved(e)
+			p.remove(e)
+			continue
+		}
+		isReady, err := p.judge(e, final)
+		switch {
+		case err != nil || e.Guard.Expiry <= final.Time || stale(e) || e.place != 0 && !isReady:
+			p.remove(e)
+		case e.place == 0 && isReady:
+			p.unpark(e)
+		}
+	}
+	p.ready.entries = slices.DeleteFunc(p.ready.entries, (*Entry).Gone)
+	p.parked.entries = slices.DeleteFunc(p.parked.entries, hasLeftParking)
+	// What is filed under a predecessor is rebuilt here, so that nothing which has left stays in memory.
+	clear(p.waiting)
+	for _, e := range p.parked.entries {
+		p.waiting[*e.After] = append(p.waiting[*e.After], e)
+	}
+}
+
+func (p *Pool) remove(e *Entry) {
+	if e.place == 0 {
+		p.parked.count(e, -1)
+	} else {
+		p.ready.count(e, -1)
+	}
+	e.gone = true
+	delete(p.byID, e.ID)
+}

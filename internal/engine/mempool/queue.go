@@ -1,0 +1,124 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor/chain"
+)
+
+// A Queue is ready entries that one reader of a pool has yet to use, in the pool's order.
+type Queue struct {
+	mark    uint64
+	entries []*Entry
+	bytes   int
+}
+
+// Fill adds the entries that have become ready since the last call.
+func (q *Queue) Fill(pool *Pool) {
+	var fresh []*Entry
+	fresh, q.mark = pool.Since(q.mark)
+	q.entries = append(q.entries, fresh...)
+	q.bytes += BytesOf(fresh)
+}
+
+// PutBack returns entries that were taken, and drops all that have left the pool.
+func (q *Queue) PutBack(entries []*Entry) {
+	q.entries = slices.DeleteFunc(append(q.entries, entries...), (*Entry).Gone)
+	slices.SortFunc(q.entries, func(a, b *Entry) int { return cmp.Compare(a.place, b.place) })
+	q.bytes = BytesOf(q.entries)
+}
+
+// Bytes returns the size of the queue's transactions.
+func (q *Queue) Bytes() int { return q.bytes }
+
+// Oldest returns the entry that has waited longest, or nil.
+func (q *Queue) Oldest() *Entry {
+	if len(q.entries) == 0 {
+		return nil
+	}
+	return q.entries[0]
+}
+
+// BytesOf returns the size of some entries' transactions.
+func BytesOf(entries []*Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Raw)
+	}
+	return bytes
+}
+
+// TxsOf returns some entries' transactions.
+func TxsOf(entries []*Entry) []*chain.Tx {
+	txs := make([]*chain.Tx, len(entries))
+	for i, e := range entries {
+		txs[i] = e.Tx
+	}
+	return txs
+}
+
+// A lane is one owner's entries, in order.
+type lane struct {
+	entries []*Entry
+	bytes   int
+	taken   int
+}
+
+// Take removes up to room bytes from the queue. The owners take turns in what it returns, since a
+// block may also run out of work.
+//
+// If not all fit, the shortest lanes go whole, within three quarters of the room, and the others share
+// the rest evenly. So a backlog, whose lane is long, drains without holding up fresh traffic.
+func (q *Queue) Take(room int) []*Entry {
+	lanes := q.lanes()
+	if q.bytes > room {
+		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(a.bytes, b.bytes) })
+	}
+	whole, reserved := 0, 0
+	for ; whole < len(lanes) && (q.bytes <= room || reserved+lanes[whole].bytes <= room/4*3); whole++ {
+		reserved += lanes[whole].bytes
+	}
+	taken, room := inTurns(nil, slices.Clone(lanes[:whole]), room)
+	taken, _ = inTurns(taken, slices.Clone(lanes[whole:]), room)
+	q.entries = q.entries[:0]
+	for _, l := range lanes[whole:] {
+		q.entries = append(q.entries, l.entries[l.taken:]...)
+	}
+	q.PutBack(nil)
+	return taken
+}
+
+func (q *Queue) lanes() (lanes []*lane) {
+	byOwner := map[Owner]*lane{}
+	for _, e := range q.entries {
+		l := byOwner[e.lane]
+		if l == nil {
+			l = &lane{}
+			byOwner[e.lane], lanes = l, append(lanes, l)
+		}
+		l.entries, l.bytes = append(l.entries, e), l.bytes+len(e.Raw)
+	}
+	return lanes
+}
+
+// inTurns appends entries from each lane in turn, until the lanes are empty or their next do not fit.
+// A turn is worth minWeight bytes, so large transactions get fewer.
+func inTurns(taken []*Entry, lanes []*lane, room int) (_ []*Entry, left int) {
+	for _, l := range lanes {
+		l.bytes = 0
+	}
+	for allowed := minWeight; len(lanes) > 0; allowed += minWeight {
+		lanes = slices.DeleteFunc(lanes, func(l *lane) bool {
+			e := l.entries[l.taken]
+			if len(e.Raw) > room {
+				return true
+			}
+			if l.bytes+weight(e.Tx) <= allowed {
+				taken, room = append(taken, e), room-len(e.Raw)
+				l.taken, l.bytes = l.taken+1, l.bytes+weight(e.Tx)
+			}
+			return l.taken == len(l.entries)
+		})
+	}
+	return taken, room
+}

@@ -1,0 +1,128 @@
+// Package pace holds every duration of a block's life, and how large a block may be. All follow from
+// the block interval, from round trips, and from how the last blocks went.
+//
+// One block at an interval of a second, across three continents, in ms from when it is due:
+//
+//	−820  The parent is final. Entry nodes forward to the leader, ever more often.
+//	−570  The leader sends a part whenever it has enough for one, and at least once a Beat, so that
+//	      its silence is noticed before the block is due. Everyone checks each part's signatures.
+//	−130  A Lead before the end it sends the opening, and everyone starts to run the block.
+//	   0  It sends the last, small part, and then the signed header.
+//	 +50  One crossing later, validators have run the same parts to the same header, and prepare.
+//	+180  After two more crossings the block is final. The Usual time is the median of these.
+//
+// Whatever is overdue by more than the Patience costs the leader its round.
+package pace
+
+import (
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+)
+
+const (
+	// leastPatience covers a lost packet, or a busy machine's wait for a core.
+	leastPatience = 200 * time.Millisecond
+	mostPatience  = 3 * time.Second
+	// firstUsual stands for the blocks that a node which has just started did not see.
+	firstUsual = 560 * time.Millisecond
+	leastBeat  = 250 * time.Millisecond
+	// leastLead covers passing the opening on and checking it. Distance adds nothing, since the
+	// proposal has as far to go.
+	leastLead = 80 * time.Millisecond
+
+	// Gather lets the transactions that were meant for a skipped leader reach the next.
+	Gather = 50 * time.Millisecond
+	// AttendanceWait lets the commits of the most distant validators reach a leader.
+	AttendanceWait = 200 * time.Millisecond
+	// RelayLead is how long before its proposal a leader wants the relay's packets. On a busy machine
+	// the relay's four calls can take most of that.
+	RelayLead = 500 * time.Millisecond
+	// LongestTrip is the most that is allowed for a round trip, which a peer can lengthen at will.
+	LongestTrip = 400 * time.Millisecond
+)
+
+// Pace is what one node has learnt from the blocks that it voted on.
+type Pace struct {
+	interval time.Duration
+	// took holds how long the newest blocks needed, from due to final. Their median is out of the
+	// reach of leaders with under a third of the turns.
+	took  [7]time.Duration
+	count int
+	usual time.Duration
+	// quickest is about the least of them, and so what distance alone costs.
+	quickest time.Duration
+
+	size size
+	// lastBytes is the size of the newest block, and runPerKiB what running blocks has lately cost.
+	lastBytes int
+	runPerKiB time.Duration
+}
+
+// New returns the pace of a node that has seen nothing, and is therefore patient.
+func New() *Pace {
+	p := &Pace{usual: firstUsual, quickest: firstUsual}
+	for i := range p.took {
+		p.took[i] = firstUsual
+	}
+	return p
+}
+
+// SetInterval takes the ledger's block interval, which a vote may change.
+func (p *Pace) SetInterval(interval time.Duration) { p.interval = interval }
+
+// Observe takes a block of so many bytes that was final so long after it was due, and took so long to run.
+func (p *Pace) Observe(took time.Duration, bytes int, ran time.Duration) {
+	p.took[p.count%len(p.took)] = took
+	p.count++
+	sorted := p.took
+	slices.Sort(sorted[:])
+	p.usual, p.quickest = sorted[len(sorted)/2], min(took, p.quickest+p.quickest/64+time.Millisecond)
+	p.size.observe(took-p.quickest, bytes, p.Period())
+	if p.lastBytes = bytes; bytes >= measurableBytes && ran > 0 {
+		p.runPerKiB += (ran/time.Duration(bytes>>10) - p.runPerKiB) / 4
+	}
+}
+
+// measurableBytes is the size from which a block's transactions outweigh its fixed costs.
+const measurableBytes = 64 << 10
+
+// Usual is the time from due to final.
+func (p *Pace) Usual() time.Duration { return p.usual }
+
+// Period is the time between blocks, which is longer than the interval where distance forces that.
+func (p *Pace) Period() time.Duration { return max(p.interval, p.quickest) }
+
+// Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
+// since skipping rounds would only add to its load.
+func (p *Pace) Patience() time.Duration { return min(max(leastPatience, p.usual*5/4), mostPatience) }
+
+// Beat is the longest that a leader stays silent.
+func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
+
+// Lead is how long before its block is due a leader sends the opening, if it has sent so many bytes.
+// No transaction can run before that, and no packet or evidence joins the block after it.
+func (p *Pace) Lead(sent int) time.Duration {
+	return leastLead + 2*p.runPerKiB*time.Duration(max(sent, p.lastBytes)>>10)
+}
+
+// BlockBytes is how many bytes of transactions a round's block may hold. It halves in each of the
+// first rounds that are skipped.
+func (p *Pace) BlockBytes(round uint32) int { return p.size.limit(p.Period()) >> min(round, 2) }
+
+// Due returns how long from now the block after head should be proposed.
+//
+// Blocks fall on a fixed grid of the wall clock, so delays do not add up. Each ledger's grid has its
+// own offset, so that the nodes on one validator's machine take turns at the processor.
+func Due(head *ledger.Head, slot uint8, clock chain.Time) time.Duration {
+	interval := uint64(head.Settings.BlockInterval)
+	offset := interval * (uint64(slot) * 382 % 1000) / 1000
+	earliest := uint64(head.Time) + interval/5
+	onGrid := chain.Time(earliest + interval - (earliest+interval-offset)%interval)
+	// The upper bound keeps a parent from the future, or a slow clock, from stopping the ledger. The
+	// lower gives nearby commits a moment to join the attendance.
+	wait := min(onGrid.Since(clock), chain.Duration(interval+interval/5))
+	return max(wait.Std(), head.Settings.BlockInterval.Std()/50)
+}

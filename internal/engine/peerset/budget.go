@@ -1,0 +1,96 @@
+package peerset
+
+import (
+	"time"
+
+	"harbor/chain"
+)
+
+// A budget is the processor time that a peer may still cause. Every message is charged, and time and
+// final blocks pay in a few times what an honest peer spends. Work that turns out to be useful, such as
+// checking a transaction that is then saved, is not charged at all.
+//
+// A peer in debt gets nothing that consensus can do without: its forwards and its requests are passed
+// over unread. One that is deep in debt is not even read from, until time has paid.
+type budget struct {
+	balance time.Duration
+	// The balance holds what was earned up to that uptime, and up to that much of the set's income.
+	at, income time.Duration
+}
+
+// What things cost, roughly, on one core.
+const (
+	CostOfMessage = 10 * time.Microsecond
+	CostOfKiB     = time.Microsecond
+	// CostOfCopy is for a transaction that is parsed and looked up, and CostOfCheck for its signature.
+	CostOfCopy     = 3 * time.Microsecond
+	CostOfCheck    = 15 * time.Microsecond
+	CostOfAnswer   = 100 * time.Microsecond
+	CostOfDelivery = 2 * time.Millisecond
+	// CostOfForgery outlasts the few seconds for which a dropped peer is refused.
+	CostOfForgery = mostCredit + deepDebt
+)
+
+const (
+	// A peer earns a five-hundredth of the time that passes.
+	timeShare       = 500
+	incomePerBlock  = time.Millisecond
+	mostCredit      = 100 * time.Millisecond
+	strangersCredit = 10 * time.Millisecond
+	deepDebt        = 50 * time.Millisecond
+)
+
+func (s *Set) strangersBudget(now time.Duration) *budget {
+	return &budget{balance: strangersCredit, at: now, income: s.income}
+}
+
+func (s *Set) keepBudgets() {
+	kept := make(map[chain.PublicKey]*budget, s.members.Len())
+	for _, member := range s.members.Members() {
+		if kept[member.Key] = s.budgets[member.Key]; kept[member.Key] == nil {
+			kept[member.Key] = &budget{balance: mostCredit, income: s.income}
+		}
+	}
+	s.budgets = kept
+}
+
+// PayForBlock gives every peer what a block of so many bytes may have cost it to help with.
+func (s *Set) PayForBlock(bytes int) {
+	s.income += incomePerBlock + 4*CostOfKiB*time.Duration(bytes>>10)
+}
+
+func (s *Set) settle(b *budget, now time.Duration) {
+	// The rest of the division stays unearned, so that frequent messages lose nothing to rounding.
+	earned := (now - b.at) / timeShare
+	b.balance = min(b.balance+earned+s.income-b.income, mostCredit)
+	b.at, b.income = b.at+earned*timeShare, s.income
+}
+
+// Charge takes a cost from a peer's budget, and stops reading from one that is deep in debt.
+func (s *Set) Charge(p *Peer, cost, now time.Duration) {
+	s.settle(p.budget, now)
+	if p.budget.balance -= cost; p.budget.balance < -deepDebt {
+		s.network.Pause(p.ID, min((-deepDebt-p.budget.balance)*timeShare, longestPause))
+	}
+}
+
+// Refund gives back a charge for work that turned out to be useful.
+func (*Set) Refund(p *Peer, cost time.Duration) { p.budget.balance += cost }
+
+// longestPause lets a link be read now and then, so that its end is noticed.
+const longestPause = 10 * time.Second
+
+// ChargeWaste charges a member for work that came to nothing, which an overload makes honest ones
+// cause too. So it never takes the debt to where the member's votes would wait.
+func (s *Set) ChargeWaste(member chain.PublicKey, cost, now time.Duration) {
+	if b := s.budgets[member]; b != nil {
+		s.settle(b, now)
+		b.balance = max(b.balance-cost, min(b.balance, -deepDebt/4))
+	}
+}
+
+// InDebt reports whether a peer has spent its budget.
+func (s *Set) InDebt(p *Peer, now time.Duration) bool {
+	s.settle(p.budget, now)
+	return p.budget.balance < 0
+}

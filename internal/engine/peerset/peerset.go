@@ -1,0 +1,233 @@
+// Package peerset is what a node knows of its peers: whose seat each holds, how far it says it has
+// got, whether it is alive, and how much work it may still cause.
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+)
+
+// A Network is the part of a peer.Mesh that a node's logic uses. Jobs may send on it too.
+type Network interface {
+	Send(id peer.ID, message []byte)
+	SendBulk(id peer.ID, message []byte)
+	Queued(id peer.ID) int
+	RoundTrip(id peer.ID) time.Duration
+	Pause(id peer.ID, span time.Duration)
+	Drop(id peer.ID)
+	Want(targets []peer.Target)
+	Know(keys []chain.PublicKey)
+}
+
+// A Peer is a linked process.
+type Peer struct {
+	ID   peer.ID
+	Keys []chain.PublicKey
+	// Seat is its index in the current set, or −1.
+	Seat int
+	// HeardAt is the uptime of its last message.
+	HeardAt time.Duration
+	// Claimed is the highest height that it has said it is at, or 0 before its first status.
+	Claimed uint64
+	// Rules and Current are from its last status.
+	Rules   uint32
+	Current bool
+
+	// quietSince is when it should first have spoken, or 0 if it has since.
+	quietSince time.Duration
+	budget     *budget
+	early      []Early
+	earlyBytes int
+}
+
+// Heard takes a sign of life.
+func (p *Peer) Heard(now time.Duration) { p.HeardAt, p.quietSince = now, 0 }
+
+// SeatIn returns the peer's index in some set, or −1.
+func (p *Peer) SeatIn(set *chain.Set) int {
+	for _, key := range p.Keys {
+		if index, isMember := set.ByKey(key); isMember {
+			return index
+		}
+	}
+	return -1
+}
+
+// SpeaksFor reports whether the peer holds the key of a seat in some set.
+func (p *Peer) SpeaksFor(set *chain.Set, seat int) bool {
+	return seat < set.Len() && slices.Contains(p.Keys, set.Members()[seat].Key)
+}
+
+// A Set is a node's peers. It keeps its own order, since that of a Go map would make a simulated run
+// unrepeatable.
+type Set struct {
+	network Network
+	all     []*Peer
+	byID    map[peer.ID]*Peer
+	byKey   map[chain.PublicKey][]*Peer
+
+	members *chain.Set
+	self    int
+	byPower []int
+
+	// budgets outlive a member's links, or a new link would buy a new one.
+	budgets    map[chain.PublicKey]*budget
+	income     time.Duration
+	earlyBytes int
+	// turn rotates choices of a peer.
+	turn int
+}
+
+// New returns an empty set. Nodes with different salts turn to different peers.
+func New(network Network, salt uint32) *Set {
+	return &Set{network: network, byID: map[peer.ID]*Peer{}, byKey: map[chain.PublicKey][]*Peer{}, turn: int(salt)}
+}
+
+// Seat takes the validators of a new height, among which this node has the seat self, or −1.
+func (s *Set) Seat(members *chain.Set, self int) {
+	if members == s.members {
+		return
+	}
+	s.members, s.self = members, self
+	// A broadcast takes milliseconds, and in this order a quorum hears it soonest. Among equals it
+	// starts after this validator, so that none is always served last.
+	s.byPower = make([]int, members.Len())
+	for i := range s.byPower {
+		s.byPower[i] = (self + 1 + i) % members.Len()
+	}
+	slices.SortStableFunc(s.byPower, func(a, b int) int {
+		return cmp.Compare(members.Members()[b].Power, members.Members()[a].Power)
+	})
+	s.keepBudgets()
+	for _, p := range s.all {
+		s.seat(p)
+	}
+}
+
+func (s *Set) seat(p *Peer) {
+	if p.Seat = p.SeatIn(s.members); p.Seat >= 0 {
+		p.budget = s.budgets[s.members.Members()[p.Seat].Key]
+	}
+}
+
+// Add takes a new link.
+func (s *Set) Add(id peer.ID, keys []chain.PublicKey, now time.Duration) *Peer {
+	p := &Peer{ID: id, Keys: keys, HeardAt: now, budget: s.strangersBudget(now)}
+	s.all, s.byID[id] = append(s.all, p), p
+	for _, key := range keys {
+		s.byKey[key] = append(s.byKey[key], p)
+	}
+	s.seat(p)
+	return p
+}
+
+// Remove ends a link, and returns the keys that no other link holds.
+func (s *Set) Remove(p *Peer) (unheld []chain.PublicKey) {
+	isPeer := func(other *Peer) bool { return other == p }
+	delete(s.byID, p.ID)
+	s.all = slices.DeleteFunc(s.all, isPeer)
+	s.TakeEarly(p)
+	for _, key := range p.Keys {
+		if s.byKey[key] = slices.DeleteFunc(s.byKey[key], isPeer); len(s.byKey[key]) == 0 {
+			delete(s.byKey, key)
+			unheld = append(unheld, key)
+		}
+	}
+	return unheld
+}
+
+// All returns every peer.
+func (s *Set) All() []*Peer { return s.all }
+
+// ByID returns a peer, or nil.
+func (s *Set) ByID(id peer.ID) *Peer { return s.byID[id] }
+
+// At returns the peers in a seat. There are two if its key runs twice.
+func (s *Set) At(seat int) []*Peer { return s.byKey[s.members.Members()[seat].Key] }
+
+// Members returns the current validators.
+func (s *Set) Members() *chain.Set { return s.members }
+
+// Self returns this node's seat, or −1.
+func (s *Set) Self() int { return s.self }
+
+// ByPower returns all seats, the largest first.
+func (s *Set) ByPower() []int { return s.byPower }
+
+// Next returns a peer for which suits is true, a different one each time, or nil.
+func (s *Set) Next(suits func(*Peer) bool) *Peer {
+	for range s.all {
+		s.turn++
+		if p := s.all[s.turn%len(s.all)]; suits(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// Send sends a peer an urgent message.
+func (s *Set) Send(p *Peer, m *wire.Message) { s.network.Send(p.ID, wire.Encode(m)) }
+
+// SendBulk sends a peer a message that urgent ones may overtake.
+func (s *Set) SendBulk(p *Peer, m *wire.Message) { s.network.SendBulk(p.ID, wire.Encode(m)) }
+
+// SendTo sends a seat an urgent message.
+func (s *Set) SendTo(seat int, m *wire.Message) { s.To(s.At(seat)).Send(m) }
+
+// Drop ends the link to a peer that misbehaved.
+func (s *Set) Drop(p *Peer) { s.network.Drop(p.ID) }
+
+// Queued returns how many bytes wait to be sent to a peer.
+func (s *Set) Queued(p *Peer) int { return s.network.Queued(p.ID) }
+
+// An Audience is a list of peers that never changes, so a job may send to it.
+type Audience struct {
+	network Network
+	ids     []peer.ID
+}
+
+// To returns some peers as an audience.
+func (s *Set) To(peers []*Peer) Audience {
+	a := Audience{s.network, make([]peer.ID, len(peers))}
+	for i, p := range peers {
+		a.ids[i] = p.ID
+	}
+	return a
+}
+
+// Seats returns the members for which wanted is true, the largest first.
+func (s *Set) Seats(wanted func(seat int) bool) Audience {
+	a := Audience{s.network, make([]peer.ID, 0, len(s.all))}
+	for _, seat := range s.byPower {
+		if wanted(seat) {
+			for _, p := range s.At(seat) {
+				a.ids = append(a.ids, p.ID)
+			}
+		}
+	}
+	return a
+}
+
+// Everyone returns all members, the largest first.
+func (s *Set) Everyone() Audience { return s.Seats(func(int) bool { return true }) }
+
+// Send sends each an urgent message.
+func (a Audience) Send(m *wire.Message) { a.each(a.network.Send, m) }
+
+// SendBulk sends each a message that urgent ones may overtake.
+func (a Audience) SendBulk(m *wire.Message) { a.each(a.network.SendBulk, m) }
+
+func (a Audience) each(send func(peer.ID, []byte), m *wire.Message) {
+	if len(a.ids) == 0 {
+		return
+	}
+	raw := wire.Encode(m)
+	for _, id := range a.ids {
+		send(id, raw)
+	}
+}

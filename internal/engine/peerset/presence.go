@@ -1,0 +1,111 @@
+package peerset
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"time"
+
+	"harbor/internal/consensus"
+	"harbor/internal/engine/pace"
+	"harbor/internal/p2p/peer"
+)
+
+// NoteSkipped ends a round in which every live validator should have spoken since the first skip.
+func (s *Set) NoteSkipped(firstSkip time.Duration) {
+	for _, p := range s.all {
+		if p.HeardAt < firstSkip && p.quietSince == 0 {
+			p.quietSince = firstSkip
+		}
+	}
+}
+
+// Presence tells whether the validator in a seat is alive and, if it is quiet, since when.
+func (s *Set) Presence(seat int) (_ consensus.Presence, quietSince time.Duration) {
+	peers := s.At(seat)
+	if seat == s.self || slices.ContainsFunc(peers, func(p *Peer) bool { return p.quietSince == 0 }) {
+		return consensus.Present, 0
+	}
+	if len(peers) == 0 {
+		return consensus.Gone, 0
+	}
+	return consensus.Quiet, peers[0].quietSince
+}
+
+// IsPresent reports whether the validator in a seat is linked and not quiet.
+func (s *Set) IsPresent(seat int) bool {
+	presence, _ := s.Presence(seat)
+	return presence == consensus.Present
+}
+
+// Trip returns the round trip to a peer.
+func (s *Set) Trip(p *Peer) time.Duration { return min(s.network.RoundTrip(p.ID), pace.LongestTrip) }
+
+// TripTo returns the round trip to a seat, which is 0 without a link.
+func (s *Set) TripTo(seat int) time.Duration {
+	if peers := s.At(seat); seat != s.self && len(peers) > 0 {
+		return s.Trip(peers[0])
+	}
+	return 0
+}
+
+// NextNearby returns a member that is about as near as the nearest, a different one each time, or nil.
+func (s *Set) NextNearby() *Peer {
+	isLive := func(p *Peer) bool { return p.Seat >= 0 && p.quietSince == 0 }
+	farthest := pace.LongestTrip
+	for _, p := range s.all {
+		if isLive(p) {
+			farthest = min(farthest, s.Trip(p)+peer.Nearby)
+		}
+	}
+	return s.Next(func(p *Peer) bool { return isLive(p) && s.Trip(p) <= farthest })
+}
+
+// Helpers are the validators to which a leader hands its chores, the nearest first.
+type Helpers struct {
+	Seats []int
+	// Near is how many are about as near as the nearest, and AllNearby whether none is far away.
+	Near      int
+	AllNearby bool
+}
+
+// enoughHelpers is the number from which large validators are spared. No quorum forms without most of
+// them, so their time is the whole ledger's.
+const enoughHelpers = 16
+
+// Helpers chooses among candidates, whose order it keeps among those at the same distance.
+func (s *Set) Helpers(candidates []int) Helpers {
+	members := s.members.Members()
+	seats := slices.DeleteFunc(slices.Clone(candidates), func(seat int) bool { return seat == s.self || !s.IsPresent(seat) })
+	small := slices.DeleteFunc(slices.Clone(seats), s.IsLarge)
+	if len(small) >= enoughHelpers {
+		seats = small
+	}
+	trips, nearest := make([]time.Duration, len(members)), pace.LongestTrip
+	for _, seat := range seats {
+		// Within a machine a long trip is a wait for the processor, which no choice of helpers shortens.
+		if !sameHost(members[seat].Address, members[s.self].Address) {
+			trips[seat] = s.TripTo(seat)
+		}
+		nearest = min(nearest, trips[seat])
+	}
+	band := func(seat int) time.Duration { return (trips[seat] - nearest) / peer.Nearby }
+	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(band(a), band(b)) })
+	h := Helpers{Seats: seats}
+	for h.Near < len(seats) && band(seats[h.Near]) == 0 {
+		h.Near++
+	}
+	h.AllNearby = !slices.ContainsFunc(seats, func(seat int) bool { return trips[seat] >= peer.Nearby })
+	return h
+}
+
+// IsLarge reports whether a seat has more than the mean power.
+func (s *Set) IsLarge(seat int) bool {
+	return s.members.Members()[seat].Power > s.members.Power()/uint64(s.members.Len())+1
+}
+
+func sameHost(a, b string) bool {
+	hostA, _, errA := net.SplitHostPort(a)
+	hostB, _, errB := net.SplitHostPort(b)
+	return errA == nil && errB == nil && hostA == hostB
+}

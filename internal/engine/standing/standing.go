@@ -1,0 +1,105 @@
+// Package standing is a node's view of where it stands: whether it has caught up since its start, whether
+// it has fallen behind, and whether it still hears from enough validators to know.
+package standing
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/peerset"
+)
+
+// toleratedLag is how many blocks a node may trail by and still answer.
+const toleratedLag = 3
+
+// Claims weighs what peers say of their heights. Less than a third of the power cannot make a node
+// think that it is behind.
+type Claims struct {
+	Peers *peerset.Set
+	// Recovery has the answers that peers gave after the start. It is nil for a node without a key.
+	Recovery *consensus.Recovery
+	// StartTime is when the node started.
+	StartTime chain.Time
+
+	// NetworkHeight is the highest height that over a third of the power says it is at.
+	NetworkHeight uint64
+	// Behind means that the current height is already decided, if that third is to be believed.
+	Behind bool
+
+	height uint64
+	// joined means that the node has, since it started, reached the height that its peers were at.
+	joined bool
+}
+
+// A View is what a node knows of itself.
+type View struct {
+	// Height is the one being decided, and HeadTime the time of the block before.
+	Height   uint64
+	HeadTime chain.Time
+	// Replaying means that its own log holds that height.
+	Replaying bool
+	// Doubts means that the height's validators may have nothing left to lose.
+	Doubts bool
+}
+
+// Weigh works everything out afresh, and reports whether the node has just joined its peers.
+func (c *Claims) Weigh(v View) (joins bool) {
+	// The word of an old set, which may have wiped its disks, counts only for its own height.
+	if v.Height != c.height && v.HeadTime < c.StartTime {
+		c.joined = false
+	}
+	c.height = v.Height
+	c.NetworkHeight = c.heightOfAThird()
+	if c.Behind = v.Doubts || c.NetworkHeight > v.Height; v.Doubts {
+		c.joined = false
+		return false
+	}
+	joins = !c.joined && !v.Replaying && c.isLevel()
+	c.joined = c.joined || joins
+	return joins
+}
+
+func (c *Claims) heightOfAThird() uint64 {
+	type claim struct{ height, power uint64 }
+	var claims []claim
+	set := c.Peers.Members()
+	for seat, member := range set.Members() {
+		ahead := claim{power: member.Power}
+		for _, p := range c.Peers.At(seat) {
+			ahead.height = max(ahead.height, p.Claimed)
+		}
+		if ahead.height > c.height {
+			claims = append(claims, ahead)
+		}
+	}
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(b.height, a.height) })
+	var power uint64
+	for _, each := range claims {
+		if power += each.power; set.IsOverThird(power) {
+			return each.height
+		}
+	}
+	return c.height
+}
+
+// isLevel reports whether the node holds every block that peers had finished with when it started.
+func (c *Claims) isLevel() bool {
+	if c.Recovery != nil {
+		return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1})
+	}
+	// A follower meets too few validators for a quorum, so it goes by most of those that it does.
+	level, ahead := 0, 0
+	for _, p := range c.Peers.All() {
+		if p.Claimed > c.height {
+			ahead++
+		} else if p.Claimed > 0 && p.Seat >= 0 {
+			level++
+		}
+	}
+	return level > ahead
+}
+
+// CaughtUp reports whether the node's state is recent enough to answer from, by what peers have said.
+func (c *Claims) CaughtUp() bool { return c.joined && c.NetworkHeight <= c.height+toleratedLag }

@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/forward"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/verify"
+	"harbor/internal/ledger"
+	"harbor/internal/p2p/wire"
+)
+
+// Admit pools the transactions of a batch that still stand, and sends them on toward a leader.
+func (e *Engine) Admit(b *Batch) {
+	e.pool(e.clients, b.candidates, senderOf)
+	for i, c := range b.candidates {
+		if b.Admissions[i].Err = refusalOf(c.Err); c.Tx != nil {
+			b.Admissions[i].ID = c.Tx.ID
+		}
+	}
+	e.advance()
+}
+
+func (e *Engine) final() mempool.Ledger {
+	return mempool.Ledger{Time: e.head.Time, Saved: e.machine.Load().Saved}
+}
+
+// pool adds the candidates that stand, and returns how many got in.
+func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner func(*chain.Tx) mempool.Owner) (added int) {
+	final, now := e.final(), e.now()
+	for i := range candidates {
+		if c := &candidates[i]; c.Stands() {
+			entry := &mempool.Entry{Tx: c.Tx, Owner: owner(c.Tx), Arrived: now, Height: e.head.Height + 1, Unfunded: c.Unfunded}
+			if c.Err = pool.Add(entry, final); c.Err == nil {
+				added++
+			}
+		}
+	}
+	return added
+}
+
+// offer puts checked transactions among the offers, in a member's name.
+func (e *Engine) offer(txs []*chain.Tx, member chain.PublicKey) {
+	candidates := make([]verify.Candidate, len(txs))
+	for i, tx := range txs {
+		candidates[i].Tx = tx
+	}
+	e.pool(e.offers, candidates, func(*chain.Tx) mempool.Owner { return member })
+}
+
+func (e *Engine) offerOwn(txs []*chain.Tx) {
+	e.offer(txs, e.height.set.Members()[e.height.rules.Self].Key)
+}
+
+func (e *Engine) onForward(p *peerset.Peer, m *wire.Forward) {
+	if m.Delivery != nil && e.deliveries.Wants(m.Delivery) == nil && e.affords(p, peerset.CostOfDelivery) {
+		// The sender's state may differ by a block, so a refusal blames nobody.
+		e.deliver(m.Delivery, func(err error) {
+			if err == nil || errors.Is(err, ledger.ErrRedundant) {
+				e.peers.Refund(p, peerset.CostOfDelivery*9/10)
+			}
+		})
+	}
+	arrival := verify.Arrival{From: p, Pool: e.clients, Owner: senderOf, Raw: m.Txs}
+	switch {
+	case len(m.Txs) == 0 || m.Adopt && e.closed(e.head) != nil:
+		return
+	case m.Adopt:
+	case p.Seat < 0 || e.height.rules.Self < 0 || !e.CaughtUp():
+		return
+	default:
+		member := e.height.set.Members()[p.Seat].Key
+		arrival.Pool, arrival.Owner = e.offers, func(*chain.Tx) mempool.Owner { return member }
+	}
+	if e.affords(p, peerset.CostOfCopy*time.Duration(len(m.Txs))) {
+		e.intake.Add(arrival, e.now())
+	}
+}
+
+func (e *Engine) onChecked(a *verify.Arrival) {
+	if a.Forged {
+		e.drop(a.From)
+		return
+	}
+	e.peers.Refund(a.From, peerset.CostOfCopy*time.Duration(e.pool(a.Pool, a.Candidates, a.Owner)))
+}
+
+// feeCheckAfter spares the transactions that are merely queued a second look at their sender's funds.
+const feeCheckAfter = 5 * time.Second
+
+// sweepClients drops what no block will hold any more. It returns the bytes that were saved, and raises
+// longest to the longest wait among them.
+func (e *Engine) sweepClients(longest *time.Duration) (saved int) {
+	if e.clients.Len() == 0 {
+		return 0
+	}
+	now, gate := e.now(), e.openGate()
+	defer gate.Close()
+	e.clients.Sweep(e.final(), func(entry *mempool.Entry) {
+		saved, *longest = saved+len(entry.Raw), max(*longest, now-entry.Arrived)
+	}, func(entry *mempool.Entry) bool {
+		if entry.Unfunded && gate.Saved(*entry.After) {
+			entry.Unfunded = false
+			return gate.Admit(entry.Tx) != nil
+		}
+		// Otherwise one fee would buy any amount of the pool.
+		return e.head.Terms.Fee > 0 && now-entry.Arrived >= feeCheckAfter && errors.Is(gate.Admit(entry.Tx), ledger.ErrFeeTooLow)
+	})
+	return saved
+}
+
+// offerHeights is how long an offer is kept. Whoever made it sends it elsewhere once its block has passed.
+const offerHeights = 4
+
+func (e *Engine) sweepOffers() {
+	now := e.now()
+	e.offers.Sweep(e.final(), func(*mempool.Entry) {}, func(entry *mempool.Entry) bool {
+		if entry.Height+offerHeights > e.head.Height && !entry.Unfunded {
+			return false
+		}
+		e.peers.ChargeWaste(entry.Owner, peerset.CostOfCheck, now)
+		return true
+	})
+}
+
+func (e *Engine) forward(alarm *pace.Alarm) {
+	switch h := e.height; {
+	case !e.forwarder.HasWork() || !e.CaughtUp():
+	case h.rules.Self < 0:
+		e.forwarder.AdvanceOutside(h.rules.Number, alarm)
+	default:
+		e.forwarder.Advance(e.turns(alarm), alarm)
+	}
+}
+
+// turns returns the coming blocks. The current height's is among them until it has been proposed, and
+// again, with its next leader, from a little before this validator gives up on the round.
+func (e *Engine) turns(alarm *pace.Alarm) []forward.Turn {
+	h := e.height
+	round, turns := h.round, make([]forward.Turn, 0, 1+len(h.forecast))
+	from := min(h.rules.RoundStart(), max(alarm.Now, h.rules.Due))
+	doubted := h.rules.Signed(chain.KindSkip) && e.maySign() || round.givesUpAt != 0 && alarm.Reached(round.givesUpAt-e.pace.Patience()/2)
+	switch {
+	case h.rules.Final() != nil || e.claims.Behind || h.rules.Lock() != nil:
+	case doubted:
+		from = max(alarm.Now, h.rules.Due)
+		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{e.nextLeader()}, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
+	case round.proposal == nil && (round.leader == nil || !round.leader.Ended()):
+		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{h.rules.Leader()}, Cutoff: from, Open: round.run.IsOpen()})
+	}
+	return h.forecast.Turns(turns, round.Height, h.rules.Due, from, e.head.Settings.BlockInterval.Std(), e.pace.Usual())
+}
+
+// nextLeader returns the first leader of a later round that seems to be alive.
+func (e *Engine) nextLeader() (seat int) {
+	const farthest = 16
+	for ahead := range uint32(farthest) {
+		if seat = e.height.rules.Schedule.Leader(e.height.round.Round + 1 + ahead); e.peers.IsPresent(seat) {
+			break
+		}
+	}
+	return seat
+}

@@ -1,0 +1,171 @@
+// Package upkeep keeps a node's restarts quick and its disk bounded: it writes snapshots, starts from
+// the newest, and drops old blocks.
+package upkeep
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"sort"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/catchup"
+	"harbor/internal/engine/job"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/state"
+)
+
+// A Keeper is one node's upkeep. It writes to the block log, so no block may be on its way there
+// during a call.
+type Keeper struct {
+	Genesis   *chain.Genesis
+	Blocks    *blockstore.Store
+	Snapshots *catchup.Snapshots
+	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
+	KeepBlocks uint64
+	// SnapshotStep, if not 0, takes a snapshot every so many blocks whatever they hold.
+	SnapshotStep uint64
+	Chore        job.Runner
+	// Rest, if set, is called between the chunks of a snapshot, with the time that the last one took.
+	Rest   func(worked time.Duration)
+	Uptime func() time.Duration
+	Log    *slog.Logger
+	Fail   func(error)
+
+	// txs counts the transactions that a restart would replay.
+	txs     uint64
+	writing bool
+	// horizon is the newest of the provider's that the node has seen.
+	horizon uint64
+	// pruned is whether blocks have been dropped since the start, or since the newest snapshot.
+	pruned bool
+}
+
+// A snapshot may be taken every step. It is taken once a restart would replay more than a second or
+// two of work. That depends only on the blocks, so all nodes hold the same snapshots, and a new
+// one can fetch chunks from many.
+const (
+	defaultSnapshotStep = 30
+	txsPerStep          = 6_000
+	mostStepsApart      = 20
+)
+
+// Step is the number of blocks from one chance of a snapshot to the next.
+func (k *Keeper) Step() uint64 { return cmp.Or(k.SnapshotStep, defaultSnapshotStep) }
+
+// Load starts a machine from the newest sound snapshot, whose commit certificate it returns too, or
+// else from the first state.
+func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)) (*ledger.Machine, *chain.Certificate, error) {
+	if last, err := k.Blocks.Header(k.Blocks.Last()); err == nil && last.Header.Domain != k.Genesis.Domain {
+		return nil, nil, fmt.Errorf("the data folder belongs to another ledger or network than %s; give each its own", k.Genesis.Name)
+	}
+	var machine *ledger.Machine
+	for _, height := range k.Snapshots.Heights() {
+		tree, header, err := k.Snapshots.Load(height)
+		if err == nil {
+			if machine, err = ledger.Resume(rules, k.Genesis, tree, &header.Header); err == nil {
+				return machine, &header.Certificate, nil
+			}
+		}
+		k.Log.Warn("a snapshot is damaged, and the state will be rebuilt", "height", height, "cause", err)
+		if err := k.Snapshots.Remove(height); err != nil {
+			return nil, nil, err
+		}
+	}
+	tree, err := firstState()
+	if err == nil {
+		machine, err = ledger.Start(rules, k.Genesis, tree)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("loading the first state: %w", err)
+	}
+	return machine, nil, nil
+}
+
+// AfterBlock takes the block that has just become a machine's head.
+func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, commit *chain.Certificate) {
+	header, step := &executed.Block.Header, k.Step()
+	k.noteHorizon(header)
+	for _, delivery := range executed.Body.Deliveries {
+		if delivery.Packet != nil {
+			k.noteHorizon(&delivery.Packet.Header)
+		}
+	}
+	k.txs += uint64(header.TxCount)
+	// The offset keeps one machine's ledgers from all writing at once.
+	place := header.Height + 7*uint64(k.Genesis.Slot)
+	if place%step == 0 && (k.txs >= txsPerStep*step || place%(mostStepsApart*step) == 0 || k.SnapshotStep != 0) {
+		k.Snapshot(machine, commit)
+	}
+	// The first pruning does not wait for a snapshot. By then the node would have fetched much history
+	// that it does not want, and on a full disk that snapshot never comes.
+	if !k.pruned {
+		if err := k.prune(header); err != nil {
+			k.Fail(fmt.Errorf("dropping old blocks: %w", err))
+		}
+	}
+}
+
+func (k *Keeper) noteHorizon(header *chain.Header) {
+	if header.Ledger == chain.ProviderID {
+		k.horizon = max(k.horizon, header.MaturedThrough)
+	}
+}
+
+// Snapshot writes a machine's state, unless another is being written.
+func (k *Keeper) Snapshot(machine *ledger.Machine, commit *chain.Certificate) {
+	if k.txs = 0; k.writing {
+		return
+	}
+	k.writing = true
+	head, version := machine.PinHead()
+	var err error
+	k.Chore(func() {
+		defer version.Release()
+		err = k.Snapshots.Write(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, k.rester())
+	}, func() {
+		if k.writing, k.pruned = false, false; err == nil {
+			err = k.Snapshots.Keep(head.Height)
+		}
+		if err != nil {
+			k.Fail(fmt.Errorf("saving the state of block %d: %w", head.Height, err))
+		}
+	})
+}
+
+func (k *Keeper) rester() func() {
+	if k.Rest == nil {
+		return func() {}
+	}
+	resumed := k.Uptime()
+	return func() {
+		k.Rest(k.Uptime() - resumed)
+		resumed = k.Uptime()
+	}
+}
+
+// prune drops old blocks if the operator asked for that, except those still needed: to replay from
+// a snapshot, to tell whether a recent transaction is saved, or for evidence and relays, which
+// reach back to the provider's horizon.
+func (k *Keeper) prune(head *chain.Header) error {
+	if k.KeepBlocks == 0 || head.Height <= k.KeepBlocks {
+		return nil
+	}
+	first, snapshots := k.Blocks.First(), k.Snapshots.Heights()
+	if len(snapshots) == 0 {
+		return nil
+	}
+	needed := func(i int) bool {
+		header, err := k.Blocks.Header(first + uint64(i))
+		return err != nil || header.Header.NextProviderHeight >= k.horizon ||
+			header.Header.Time.Add(2*chain.MaxTxLifetime) >= head.Time
+	}
+	below := min(head.Height-k.KeepBlocks, snapshots[len(snapshots)-1])
+	if below <= first || needed(0) {
+		return nil
+	}
+	k.pruned = true
+	return k.Blocks.Prune(first + uint64(sort.Search(int(below-first), needed)))
+}

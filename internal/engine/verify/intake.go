@@ -1,0 +1,153 @@
+package verify
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/job"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/ledger"
+)
+
+// An Arrival is what one peer has forwarded for one pool.
+type Arrival struct {
+	From *peerset.Peer
+	Pool *mempool.Pool
+	// Owner says against whom a transaction counts in the pool.
+	Owner func(*chain.Tx) mempool.Owner
+	Raw   [][]byte
+
+	// Candidates and Forged are the outcome. Nothing counts that came with a forgery.
+	Candidates []Candidate
+	Forged     bool
+
+	bytes int
+}
+
+// An Intake checks what peers forward. Most messages bring a few transactions, and a signature costs a
+// fraction as much in a large batch, so they wait for each other while there is time.
+type Intake struct {
+	Verifier   *Verifier
+	Background job.Runner
+	OpenGate   func() *ledger.Gate
+	// OnChecked takes each arrival with its outcome.
+	OnChecked func(*Arrival)
+
+	queue []*Arrival
+	txs   int
+	// since is when the oldest in the queue came, and busySince when the oldest being checked did.
+	since, busySince time.Duration
+	busy             bool
+}
+
+const (
+	// A batch of fullBatch is hardly dearer, for each signature, than a larger one.
+	fullBatch = 1024
+	mostBatch = 8192
+	// peerBytes bounds what waits from one peer, and queueBytes from all, apart from floorBytes each.
+	floorBytes = 128 << 10
+	peerBytes  = chain.MaxBlockTxBytes
+	queueBytes = 3 * peerBytes
+
+	shortestWait = 3 * time.Millisecond
+	longestWait  = 100 * time.Millisecond
+)
+
+// Add queues a peer's message, and reports whether there was room.
+func (in *Intake) Add(next Arrival, now time.Duration) bool {
+	for _, raw := range next.Raw {
+		next.bytes += len(raw) + 32
+	}
+	var earlier *Arrival
+	total := 0
+	for _, a := range in.queue {
+		if total += a.bytes; a.From == next.From && a.Pool == next.Pool {
+			earlier = a
+		}
+	}
+	switch {
+	case earlier == nil && total < 4*queueBytes:
+		if len(in.queue) == 0 {
+			in.since = now
+		}
+		in.queue = append(in.queue, &next)
+	case earlier != nil && (earlier.bytes < floorBytes || earlier.bytes < peerBytes && total < queueBytes):
+		earlier.Raw, earlier.bytes = append(earlier.Raw, next.Raw...), earlier.bytes+next.bytes
+	default:
+		return false
+	}
+	in.txs += len(next.Raw)
+	return true
+}
+
+// HoldsFrom reports whether anything that came by an uptime is still unchecked.
+func (in *Intake) HoldsFrom(at time.Duration) bool {
+	return in.busy && in.busySince <= at || len(in.queue) > 0 && in.since <= at
+}
+
+// Advance starts a batch if one is due. neededAt is when a block will next want what waits.
+func (in *Intake) Advance(neededAt time.Duration, alarm *pace.Alarm) {
+	if in.busy || len(in.queue) == 0 {
+		return
+	}
+	wait := min(max((neededAt-in.since)/2, shortestWait), longestWait)
+	if in.txs < fullBatch && !alarm.Reached(min(in.since+wait, neededAt)) {
+		return
+	}
+	batch, gate := in.takeBatch(), in.OpenGate()
+	in.busy, in.busySince = true, in.since
+	in.Background(func() {
+		defer gate.Close()
+		in.Verifier.checkArrivals(batch, gate)
+	}, func() {
+		in.busy = false
+		for _, a := range batch {
+			in.OnChecked(a)
+		}
+	})
+}
+
+// takeBatch takes an equal share from each peer, so that a backlog holds up nobody else.
+func (in *Intake) takeBatch() (batch []*Arrival) {
+	share := max(mostBatch/len(in.queue), 256)
+	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool {
+		taken := *a
+		count := min(share, len(a.Raw))
+		taken.Raw, a.Raw = a.Raw[:count:count], a.Raw[count:]
+		for _, raw := range taken.Raw {
+			a.bytes -= len(raw) + 32
+		}
+		batch, in.txs = append(batch, &taken), in.txs-count
+		return len(a.Raw) == 0
+	})
+	return batch
+}
+
+func (v *Verifier) checkArrivals(batch []*Arrival, gate *ledger.Gate) {
+	type place struct {
+		pool *mempool.Pool
+		id   chain.TxID
+	}
+	// A client that retries has its transaction forwarded by several nodes at once.
+	first, groups := map[place][]byte{}, make([][]*chain.Tx, len(batch))
+	for i, a := range batch {
+		a.Candidates = v.Screen(a.Raw, gate, a.Pool, a.Owner)
+		for j := range a.Candidates {
+			c := &a.Candidates[j]
+			if a.Forged = a.Forged || c.Tx == nil; c.Stands() {
+				at := place{a.Pool, c.Tx.ID}
+				c.Copy, first[at] = bytes.Equal(first[at], c.Tx.Raw), c.Tx.Raw
+			}
+		}
+		if !a.Forged {
+			groups[i], _ = v.unchecked(a.Candidates)
+		}
+	}
+	for _, bad := range v.blame(groups) {
+		batch[bad].Forged = true
+	}
+}

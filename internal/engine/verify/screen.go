@@ -1,0 +1,87 @@
+package verify
+
+import (
+	"errors"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/ledger"
+)
+
+// A Candidate is a transaction on its way into a pool.
+type Candidate struct {
+	// Tx is nil if it is malformed.
+	Tx  *chain.Tx
+	Err error
+	// Copy means that it is saved, or that the pool holds it. There is nothing more to do.
+	Copy bool
+	// Unfunded means that its sender has no account yet, but its predecessor may open one.
+	Unfunded bool
+}
+
+// Stands reports whether the candidate may still enter the pool.
+func (c *Candidate) Stands() bool { return c.Err == nil && !c.Copy }
+
+// Screen makes every test of transactions that is cheaper than their signatures. owner says against
+// whom one counts in the pool. Each keeps a copy of its bytes, and so not the message that brought it.
+func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) []Candidate {
+	v.Work.TxsParsed.Add(uint64(len(raw)))
+	candidates := make([]Candidate, len(raw))
+	for i := range raw {
+		c := &candidates[i]
+		if c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[i])); c.Err != nil {
+			continue
+		}
+		if c.Copy = gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); c.Copy {
+			continue
+		}
+		c.Err = gate.Admit(c.Tx)
+		if errors.Is(c.Err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After) {
+			c.Err, c.Unfunded = nil, true
+		}
+		if c.Err == nil && !pool.Room(owner(c.Tx), c.Tx) {
+			c.Err = mempool.ErrNoRoom
+		}
+	}
+	return candidates
+}
+
+// unchecked returns the transactions of candidates that stand and that no pool holds, with their places.
+func (v *Verifier) unchecked(candidates []Candidate) (txs []*chain.Tx, places []int) {
+	for i := range candidates {
+		if c := &candidates[i]; c.Stands() && !v.isKnown(c.Tx) {
+			txs, places = append(txs, c.Tx), append(places, i)
+		}
+	}
+	return txs, places
+}
+
+// Each checks the signatures of candidates that stand, and refuses exactly the bad ones.
+func (v *Verifier) Each(candidates []Candidate) {
+	txs, places := v.unchecked(candidates)
+	if len(txs) == 0 {
+		return
+	}
+	v.count(len(txs))
+	for _, bad := range chain.VerifyTxs(txs) {
+		candidates[places[bad]].Err = ErrSignature
+	}
+}
+
+// blame returns the indexes of the groups that hold a bad signature. It halves what fails, and never
+// looks inside a group, so one forger costs about three times the batch.
+func (v *Verifier) blame(groups [][]*chain.Tx) (bad []int) {
+	switch {
+	case v.allHold(slices.Concat(groups...)):
+		return nil
+	case len(groups) == 1:
+		return []int{0}
+	}
+	half := len(groups) / 2
+	bad = v.blame(groups[:half])
+	for _, index := range v.blame(groups[half:]) {
+		bad = append(bad, half+index)
+	}
+	return bad
+}

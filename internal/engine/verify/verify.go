@@ -1,0 +1,143 @@
+// Package verify is where a node checks signatures: of what clients and peers send, of a block's parts,
+// and of certificates. It checks them in batches, checks no bytes twice, and spends no check on a
+// transaction that is saved or that no block could hold.
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"harbor/chain"
+	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/trace"
+	"harbor/internal/ledger"
+	"harbor/internal/p2p/wire"
+)
+
+// ErrSignature is the verdict on a transaction that its sender did not sign.
+var ErrSignature = errors.New("the signature is bad, or was made for another network")
+
+// A Verifier never changes, and may be used on any goroutine.
+type Verifier struct {
+	Domain chain.Domain
+	// Pools hold transactions that have been checked.
+	Pools []*mempool.Pool
+	Work  *trace.Work
+}
+
+func (v *Verifier) isKnown(tx *chain.Tx) bool {
+	return slices.ContainsFunc(v.Pools, func(pool *mempool.Pool) bool { return pool.Holds(tx) })
+}
+
+func (v *Verifier) count(txs int) {
+	v.Work.TxSignatures.Add(uint64(txs))
+	v.Work.SignatureBatches.Add(1)
+}
+
+// smallestShare keeps each processor's batch large enough to be cheap.
+const smallestShare = 1024
+
+// allHold checks transactions, on several processors if they are many.
+func (v *Verifier) allHold(txs []*chain.Tx) bool {
+	if len(txs) == 0 {
+		return true
+	}
+	v.count(len(txs))
+	shares := min(runtime.GOMAXPROCS(0), len(txs)/smallestShare)
+	if shares <= 1 {
+		return chain.AllTxsHold(txs)
+	}
+	var workers sync.WaitGroup
+	var bad atomic.Bool
+	for share := range slices.Chunk(txs, len(txs)/shares+1) {
+		workers.Go(func() {
+			if !chain.AllTxsHold(share) {
+				bad.Store(true)
+			}
+		})
+	}
+	workers.Wait()
+	return !bad.Load()
+}
+
+// Votes returns the indexes of the bad ones among validators' signatures.
+func (v *Verifier) Votes(votes []chain.Signed) (bad []int) {
+	if len(votes) == 0 {
+		return nil
+	}
+	v.Work.VoteSignatures.Add(uint64(len(votes)))
+	v.Work.SignatureBatches.Add(1)
+	return chain.VerifyVotes(votes)
+}
+
+// Certificate checks a certificate of a set, apart from the votes for which checked is true.
+func (v *Verifier) Certificate(c *chain.Certificate, set *chain.Set, checked func(*chain.Vote) bool) error {
+	v.Work.SignatureBatches.Add(1)
+	return c.VerifyExcept(v.Domain, set, func(vote *chain.Vote) bool {
+		if checked(vote) {
+			return true
+		}
+		v.Work.VoteSignatures.Add(1)
+		return false
+	})
+}
+
+// A Part is a decoded part of a block.
+type Part struct {
+	Opening *wire.Opening
+	Txs     []*chain.Tx
+	// Checked is false if the signatures were taken on a quorum's word.
+	Checked bool
+}
+
+// A Parent is the newest final block, with its commit certificate if it has one.
+type Parent struct {
+	Head   *ledger.Head
+	Commit *chain.Certificate
+}
+
+// Part decodes a part of the block after parent, and checks its signatures unless that block already
+// has a certificate. It may then be used only for the very block that the certificate names.
+func (v *Verifier) Part(raw []byte, parent Parent, certified bool) (*Part, error) {
+	contents, err := wire.DecodeContents(raw)
+	if err != nil {
+		return nil, err
+	}
+	part := &Part{Opening: contents.Opening, Txs: make([]*chain.Tx, len(contents.Txs)), Checked: !certified}
+	v.Work.TxsParsed.Add(uint64(len(contents.Txs)))
+	for i, each := range contents.Txs {
+		if part.Txs[i], err = chain.ParseTx(v.Domain.Network, each); err != nil {
+			return nil, err
+		}
+	}
+	if certified {
+		return part, nil
+	}
+	if part.Opening != nil {
+		if err := v.attendance(part.Opening.Attendance, parent); err != nil {
+			return nil, fmt.Errorf("attendance: %w", err)
+		}
+	}
+	if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {
+		return nil, errors.New("a transaction has a bad signature")
+	}
+	return part, nil
+}
+
+// attendance leaves to the ledger whether the block should have one, and of which statement.
+func (v *Verifier) attendance(attendance *chain.Certificate, parent Parent) error {
+	if attendance == nil || parent.Commit == nil {
+		return nil
+	}
+	known := make([]chain.Vote, parent.Head.Signers.Len())
+	for vote := range parent.Commit.Votes() {
+		known[vote.Signer] = vote
+	}
+	return v.Certificate(attendance, parent.Head.Signers, func(vote *chain.Vote) bool {
+		return vote.Kind == chain.KindCommit && known[vote.Signer] == *vote
+	})
+}

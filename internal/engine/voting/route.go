@@ -1,0 +1,147 @@
+package voting
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+)
+
+const (
+	// With seven spread by distance, a region of a quarter of the validators has one at least.
+	collectorCount = 7
+	// With two, one slow collector costs nothing.
+	askedAtOnce = 2
+)
+
+// Collectors is the leader's choice of who makes the certificates besides itself. They are spread evenly
+// over the distances from it, so that every region has some.
+func Collectors(helpers peerset.Helpers) []uint8 {
+	if helpers.AllNearby {
+		return nil
+	}
+	seats := make([]uint8, min(collectorCount, len(helpers.Seats)))
+	for i := range seats {
+		seats[i] = uint8(helpers.Seats[(2*i+1)*len(helpers.Seats)/(2*len(seats))])
+	}
+	return seats
+}
+
+// A Route is the way of one round's prepares and commits. They go to the leader and its collectors,
+// each of which makes the certificates. A validator asks its nearest collectors for those, so on a wide
+// network a phase takes one crossing, as if votes went to everyone, where through the leader alone it
+// takes two.
+type Route struct {
+	peers  *peerset.Set
+	pace   *pace.Pace
+	leader int
+	// collectors get this validator's votes. It asks the first so many of them for certificates.
+	collectors []int
+	asked      int
+	// prepare is what asks one more, at askAt, while the block is not final.
+	prepare *chain.Vote
+	askAt   time.Duration
+	// subscribers are those who have asked this validator.
+	subscribers []*peerset.Peer
+}
+
+// NewRoute returns a route to the leader alone.
+func NewRoute(peers *peerset.Set, pace *pace.Pace, leader int) *Route {
+	return &Route{peers: peers, pace: pace, leader: leader, collectors: []int{leader}, asked: 1}
+}
+
+// Use takes the collectors that the round's proposal names.
+func (r *Route) Use(named []uint8) {
+	for _, seat := range named {
+		if int(seat) < r.peers.Members().Len() && !slices.Contains(r.collectors, int(seat)) {
+			r.collectors = append(r.collectors, int(seat))
+		}
+	}
+	distance := func(seat int) time.Duration {
+		switch {
+		case seat == r.peers.Self():
+			return -1
+		case !r.peers.IsPresent(seat):
+			return pace.Never
+		case seat == r.leader:
+			// It has enough to do, so it is asked only where it is clearly the nearer.
+			return r.peers.TripTo(seat) + peer.Nearby
+		default:
+			return r.peers.TripTo(seat)
+		}
+	}
+	slices.SortStableFunc(r.collectors, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
+	r.asked = min(askedAtOnce, len(r.collectors))
+	// If the nearest fail, the leader comes next, since its own round is at stake.
+	if at := slices.Index(r.collectors, r.leader); at > r.asked {
+		r.collectors = slices.Insert(slices.Delete(r.collectors, at, at+1), r.asked, r.leader)
+	}
+}
+
+// Collects reports whether a seat gets this validator's votes.
+func (r *Route) Collects(seat int) bool { return slices.Contains(r.collectors, seat) }
+
+// MessageFor returns a vote as a seat should get it.
+func (r *Route) MessageFor(seat int, vote chain.Vote) *wire.Message {
+	return &wire.Message{Vote: &wire.Vote{Vote: vote, Subscribe: slices.Contains(r.collectors[:r.asked], seat)}}
+}
+
+// Send sends this validator's prepare or commit.
+func (r *Route) Send(vote chain.Vote, now time.Duration) {
+	// The farthest needs it first.
+	for _, seat := range slices.Backward(r.collectors) {
+		r.peers.SendTo(seat, r.MessageFor(seat, vote))
+	}
+	if vote.Kind == chain.KindPrepare {
+		r.prepare, r.askAt = &vote, now+r.pace.Patience()*5/4
+	}
+}
+
+// AskOthers saves a round in which the nearest collectors have stopped. The others hold the votes,
+// but answer only those who ask.
+func (r *Route) AskOthers(alarm *pace.Alarm) {
+	if r.prepare == nil || r.asked == len(r.collectors) || !alarm.Reached(r.askAt) {
+		return
+	}
+	next := r.collectors[r.asked]
+	r.asked, r.askAt = r.asked+1, alarm.Now+r.pace.Patience()/2
+	r.peers.SendTo(next, r.MessageFor(next, *r.prepare))
+	alarm.Set(r.askAt)
+}
+
+// Subscribe takes a voter's request for the round's certificates, and sends what is ready.
+func (r *Route) Subscribe(p *peerset.Peer, vote *chain.Vote, rules *consensus.Rules) {
+	if slices.Contains(r.subscribers, p) {
+		return
+	}
+	r.subscribers = append(slices.DeleteFunc(r.subscribers, func(old *peerset.Peer) bool { return r.peers.ByID(old.ID) != old }), p)
+	if final := rules.Final(); final != nil {
+		r.peers.Send(p, &wire.Message{Certificate: final})
+	} else if lock := rules.Lock(); lock != nil && lock.Round == vote.Round && vote.Kind == chain.KindPrepare {
+		r.peers.Send(p, &wire.Message{Certificate: lock})
+	}
+}
+
+// Publish sends a prepare or commit certificate of the round to those who count on this validator.
+func (r *Route) Publish(certificate *chain.Certificate, tally *consensus.Tally) {
+	asked := make([]bool, r.peers.Members().Len())
+	for _, p := range r.subscribers {
+		if p.Seat >= 0 {
+			asked[p.Seat] = true
+		}
+	}
+	prepare := certificate.Statement
+	prepare.Kind = chain.KindPrepare
+	ends := certificate.Kind == chain.KindCommit && r.leader == r.peers.Self()
+	r.peers.Seats(func(seat int) bool {
+		// Those who have not prepared have asked nobody.
+		_, prepared := tally.Vote(prepare, seat)
+		return asked[seat] || ends && !prepared
+	}).Send(&wire.Message{Certificate: certificate})
+}

@@ -1,0 +1,57 @@
+package voting
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/ledger"
+)
+
+// watchedHeights is how far back a late vote still counts as attendance or as evidence.
+const watchedHeights = 8
+
+// Tallies holds the votes of the height being decided and of those just before.
+type Tallies struct {
+	// Verify checks a batch of votes.
+	Verify func([]chain.Signed) (bad []int)
+
+	// all ends with the tally of height.
+	all    []*consensus.Tally
+	height uint64
+	// missed counts, by name, the blocks in a row whose attendance has left a validator out.
+	missed map[string]int
+}
+
+// Enter starts the tally of the height after head, whose commit certificate is given.
+func (t *Tallies) Enter(head *ledger.Head, commit *chain.Certificate) *consensus.Tally {
+	if t.height != head.Height {
+		// After a snapshot or at a start, the head gets an empty one for its attendance.
+		t.all = []*consensus.Tally{consensus.NewTally(head.Domain, head.Signers, t.Verify)}
+	}
+	if commit != nil {
+		t.all[len(t.all)-1].Reach(commit.Round)
+	}
+	current := consensus.NewTally(head.Domain, head.NextSigners, t.Verify)
+	t.all = append(slices.Delete(t.all, 0, max(len(t.all)-watchedHeights, 0)), current)
+	missed := make(map[string]int, len(head.Absent))
+	for _, name := range head.Absent {
+		missed[name] = t.missed[name] + 1
+	}
+	t.height, t.missed = head.Height+1, missed
+	return current
+}
+
+// At returns the tally of a height, or nil.
+func (t *Tallies) At(height uint64) *consensus.Tally {
+	if back := t.height - height; height <= t.height && back < uint64(len(t.all)) {
+		return t.all[uint64(len(t.all))-1-back]
+	}
+	return nil
+}
+
+// All returns every tally that is kept.
+func (t *Tallies) All() []*consensus.Tally { return t.all }
+
+// Missed returns how many of the newest blocks, in a row, a validator did not attend.
+func (t *Tallies) Missed(name string) int { return t.missed[name] }
