@@ -26,11 +26,13 @@ import (
 // Regions are in order of size. The last is the far one, which is cut off.
 var Regions = []string{"A", "B", "C"}
 
+// pattern gives the region of validator i, by i mod 15. It is fixed so that runs compare.
+const pattern = "ABCABACBACABABC"
+
+// The placements. Near has the largest validator in the largest region, and Far swaps it with v2, in the far one.
 const (
-	// pattern gives the region of validator i, by i mod 15. It is fixed so that runs compare.
-	pattern = "ABCABACBACABABC"
-	// Near has the largest validator in the largest region. Far swaps it with v2, in the far one.
-	Near, Far = "near", "far"
+	Near = "near"
+	Far  = "far"
 )
 
 // A Host is one machine, which either runs a validator or sends its region's load.

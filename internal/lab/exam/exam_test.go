@@ -85,9 +85,9 @@ func TestHostsAreReadAsPeopleSaveThem(t *testing.T) {
 func TestAClockIsJudgedByTheShortestRoundTrip(t *testing.T) {
 	l := &line{opened: time.Now()}
 	// This clock is 70 ms ahead. The way out takes 40 ms, and the way back that and a queue.
-	for i, queued := range []time.Duration{300, 0, 90} {
+	for i, roundTrip := range []time.Duration{380 * time.Millisecond, 80 * time.Millisecond, 170 * time.Millisecond} {
 		sent := time.Duration(i) * time.Second
-		l.hear(reply{Sent: sent, Now: l.opened.Add(sent - 30*time.Millisecond).UnixNano()}, l.opened.Add(sent+(80+queued)*time.Millisecond))
+		l.hear(reply{Sent: sent, Now: l.opened.Add(sent - 30*time.Millisecond).UnixNano()}, l.opened.Add(sent+roundTrip))
 	}
 	require.Equal(t, 70*time.Millisecond, l.ahead())
 }

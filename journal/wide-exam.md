@@ -1,0 +1,40 @@
+# The wide exam as one schedule
+
+Wide runs were put together by hand from `layout`, `load`, `usage` and `audit`. Each drew its own placement of stake,
+which alone moves the p99 by 150 ms, and some ran on clocks that had drifted. A slow block could be seen, but not
+where its time went. `harbor-lab exam` fixes the placement and the schedule, and nodes now keep a trace.
+
+## A proctor, not a time chosen in advance
+
+The plain design gives every host a start time. That time must cover the slowest host's layout and start, which took
+about 10 s with 100,000 accounts and up to 60 s with a million and 13 ledgers, on one-core machines. A guess that is
+too short loses the run, and one that is too long is paid for on 153 machines. So one host holds the others together
+and gives the start once all are ready. The other design was not built.
+
+The calls that do this are datagrams, four a second, and serve twice more:
+
+- **Clocks.** The shortest of the last twelve round trips gives a host's offset. On 18 new virtual machines in three
+  regions, clocks were up to 76 ms apart. Once set they were within 1 ms by the same measure, and 8 ms four minutes later.
+  Correcting the figures afterwards would not be enough, since blocks fall on a grid of the wall clock.
+- **Faults.** A host that is cut off hears nothing, so it knows when the cut really began and ended. Recovery is
+  counted from that, and not from the plan. In the first runs the two differed by up to 0.4 s.
+
+## What a phase's figure holds
+
+A wait belongs to the second in which its transaction was planned. A cut also catches what was sent in the second
+before it, which is 5% of a 20 s phase and so would decide that phase's p99. Each fault therefore begins 2 s into its own phase.
+
+## Whose time is a block's time
+
+The slowest node says little, since one in 150 is always slow and nobody waits for it. The median node leaves out
+stake. The report takes the time at which two thirds of the power had passed each stage, and blames the step that ran
+furthest past its own median. The longest step would not do: on a wide network that is usually a crossing, in fast blocks too.
+
+The first run, with 15 validators at 2,000 tx/s, showed a region's return in one line. A block of 12,062 transactions
+took 1,371 ms, of which 498 went until the header had reached a quorum, 591 until the body had, and 97 on running it.
+
+## Asking a node
+
+A node could serve its trace and profiles on a port of its own. That is 13 more listeners and tokens for a validator, and
+Go's HTTP handlers for profiles register themselves in every builder's program. The supervisor asks over the socket that it
+already has to each node. Open questions are a part of its one standing order, so a paused node builds up no queue.
