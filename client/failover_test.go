@@ -63,9 +63,10 @@ func (b *batch) send(tx *chain.Tx, entry int) {
 	}))
 }
 
-func (b *batch) sendMany(count, entry int) {
+// sendMany sends independent payments through the first node.
+func (b *batch) sendMany(count int) {
 	for range count {
-		b.send(b.sign(1, nil), entry)
+		b.send(b.sign(1, nil), 0)
 	}
 }
 
@@ -120,7 +121,7 @@ func TestChainSentDuringAnOutageArrivesHeadFirst(t *testing.T) {
 func TestNothingIsCopiedWhileItsNodeIsWellAndTheLedgerStalls(t *testing.T) {
 	w := stalledWorld(t)
 	b := w.newBatch(w.bad.URL, w.good.URL)
-	b.sendMany(200, 0)
+	b.sendMany(200)
 	// A busy machine may cause one false move. Copies by the clock would come twice in this time.
 	time.Sleep(7 * time.Second)
 	for _, p := range []*servertest.Port{w.bad, w.good} {
@@ -140,7 +141,7 @@ func TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt(t *testing.T) {
 			w := stalledWorld(t)
 			w.good.Behave(notCurrent)
 			b := w.newBatch(w.bad.URL, w.good.URL)
-			b.sendMany(200, 0)
+			b.sendMany(200)
 			eventually(t, func() bool { return pooled(w.bad) == 200 })
 			spoil(w.bad)
 			w.good.Behave(servertest.Conduct{})
@@ -151,7 +152,7 @@ func TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt(t *testing.T) {
 	}
 }
 
-func TestMovedTransactionsSpreadOverLiveNodesAndSkipFrozenOnes(t *testing.T) {
+func TestTransactionsMoveOnlyToNodesThatHaveAnswered(t *testing.T) {
 	w := stalledWorld(t)
 	var urls []string
 	var ports []*servertest.Port
@@ -164,7 +165,7 @@ func TestMovedTransactionsSpreadOverLiveNodesAndSkipFrozenOnes(t *testing.T) {
 		p.Freeze()
 	}
 	b := w.newBatch(urls...)
-	b.sendMany(100, 0)
+	b.sendMany(100)
 	eventually(t, func() bool { return pooled(live...) >= 100 })
 	for _, p := range frozen {
 		p.Thaw()
@@ -178,12 +179,12 @@ func TestNodeThatReturnsIsNotSentWhatItHolds(t *testing.T) {
 	w := stalledWorld(t)
 	w.good.Behave(notCurrent)
 	b := w.newBatch(w.bad.URL, w.good.URL)
-	b.sendMany(100, 0)
+	b.sendMany(100)
 	eventually(t, func() bool { return pooled(w.bad) == 100 })
 	w.bad.Behave(notCurrent)
 	eventually(t, func() bool { return w.good.Calls.Load() > 0 })
 	w.bad.Behave(servertest.Conduct{})
-	b.sendMany(1, 0)
+	b.sendMany(1)
 	eventually(t, func() bool { return pooled(w.bad) == 101 })
 	require.Equal(t, b.ids, w.bad.HandedIn())
 	require.Empty(t, w.good.HandedIn())
@@ -229,7 +230,7 @@ func TestSenderLeavesAConnectionThatWasCutForANewOne(t *testing.T) {
 	w := runningWorld(t)
 	url, cut := cutRelay(t, w.good.URL)
 	b := w.newBatch(url)
-	b.sendMany(1, 0)
+	b.sendMany(1)
 	b.requireAllSaved()
 	cut()
 	// This expires before HTTP/2's own ping would find the connection dead.
