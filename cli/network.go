@@ -161,7 +161,12 @@ func (p *program) exportNetwork(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	shorten, err := network.FollowPeriods(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
 	profile := c.Profile()
+	shorten(&profile)
 	profile.Providers, profile.Published = urls, urls
 	file := network.Invitation(genesis, profile)
 	if err := file.Export(p.Home, path); err != nil {

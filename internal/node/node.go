@@ -131,6 +131,9 @@ func Start(config Config) (_ *Node, err error) {
 	if config.Validator != "" {
 		go n.everySecond((&keyAlarm{node: n}).look)
 	}
+	if len(config.Keys) == 0 && config.TrustFor != 0 {
+		go n.everySecond(n.stopIfUntrusted)
+	}
 	if config.APIListen != "" {
 		if err := n.startAPI(); err != nil {
 			return nil, err

@@ -2,10 +2,22 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/storage/blockstore"
 )
+
+// stopIfUntrusted ends a follower that has been cut off for so long that its set may have left.
+func (n *Node) stopIfUntrusted() {
+	now := chain.TimeOf(time.Now())
+	if now.Since(n.newest.Load().Time) <= n.config.TrustFor {
+		return
+	}
+	if err := n.config.checkTrust(n.engine.Blocks(), now); err != nil {
+		n.stop(err)
+	}
+}
 
 // checkTrust refuses to start from what would let validators who have left lead the node.
 func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) error {

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +44,23 @@ func TestANodeDoesNotStartFromWhatIsTooOldOrContradictsItsCheckpoint(t *testing.
 	checkpoint.Set, err = chain.NewSet(first.Signers.Members()[1:])
 	require.NoError(t, err)
 	require.ErrorContains(t, validator.checkTrust(held, n.Now), "false history")
+}
+
+func TestAFollowerThatIsCutOffStopsWhenItsTrustEnds(t *testing.T) {
+	config := startAlone(t).config
+	checkpoint, err := light.CheckpointOf(config.Genesis)
+	require.NoError(t, err)
+	config.Dir, config.Keys, config.Checkpoint, config.TrustFor = t.TempDir(), nil, &checkpoint, chain.Second
+	checkpoint.Time = chain.TimeOf(time.Now().Add(2 * time.Second))
+	follower, err := Start(config)
+	// On a very slow machine the trust has ended before the start.
+	if err == nil {
+		select {
+		case <-follower.Done():
+		case <-time.After(time.Minute):
+		}
+		err = follower.Err()
+		require.NoError(t, follower.Close())
+	}
+	require.ErrorContains(t, err, "get a newer file")
 }

@@ -66,10 +66,7 @@ func fundStake(store app.Store, founding *provider.Founding) error {
 // hosts and ports that its validators publish.
 func FirstProfile(genesis *chain.Genesis, apis []string) (client.Profile, error) {
 	checkpoint, err := light.CheckpointOf(genesis)
-	// The last third of the unbonding period is left for evidence against a lying set to arrive. A set
-	// that a consumer's header dates may have left a trust period before, but is liable until that matures.
-	s := &genesis.Settings
-	trustFor := min(s.UnbondingPeriod/3*2, max(s.UnbondingPeriod-s.TrustPeriod, s.MaturityPeriod))
+	trustFor := trustUnder(&genesis.Settings)
 	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: apiURLs(apis), Published: apiURLs(apis)}, err
 }
 

@@ -18,8 +18,8 @@ const (
 	lookWithin = 2 * time.Second
 )
 
-// FollowMoves keeps a home able to find the network while validators come, go and move. It is called
-// before the client's checkpoint is saved, and mostly asks nothing.
+// FollowMoves keeps a home able to find the network while validators come, go and move, and its
+// trust within their periods. It is called before the client's checkpoint is saved, and mostly asks nothing.
 func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 	stored, err := h.Profile()
 	if err != nil || len(stored.Published) == 0 || !mayHaveMoved(stored.Checkpoint, c.Profile().Checkpoint) {
@@ -31,7 +31,14 @@ func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return h.EditProfile(func(profile *client.Profile) { profile.Follow(published) })
+	shorten, err := FollowPeriods(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
+	return h.EditProfile(func(profile *client.Profile) {
+		profile.Follow(published)
+		shorten(profile)
+	})
 }
 
 func mayHaveMoved(before, after light.Checkpoint) bool {

@@ -137,9 +137,14 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 	if err != nil {
 		return err
 	}
+	shorten, err := network.FollowPeriods(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
 	learned := c.Profile()
 	return s.Home.EditProfile(func(stored *client.Profile) {
 		stored.Merge(learned)
+		shorten(stored)
 		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
 	})
 }
