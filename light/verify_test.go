@@ -112,10 +112,10 @@ func TestACheckpointFollowsTheProviderToAConsumersHeader(t *testing.T) {
 
 func TestAHandOverDoesNotMakeItsOldSetLookYoung(t *testing.T) {
 	h := drifting(t, 100, 5)
-	start := h.checkpoint(0)
-	handOver := consumerHeader(9, 1, h.sets[1]).Header
+	start := h.checkpoint(1)
+	handOver := consumerHeader(9, 2, h.sets[2]).Header
 	handOver.TxCount, handOver.NextProviderHeight, handOver.NextSigners = 0, 100, h.sets[100].Hash()
-	moved, err := start.Advance(quill.Ledger, new(ledgertest.Certify(&handOver, h.sets[1])), h.sets[1], h.fetch)
+	moved, err := start.Advance(quill.Ledger, new(ledgertest.Certify(&handOver, h.sets[2])), h.sets[2], h.fetch)
 	require.NoError(t, err)
 	require.Equal(t, start.Time, moved.Time)
 	require.Less(t, moved.Time, handOver.Time)

@@ -20,16 +20,16 @@ func (s *Store) Ancestors(top uint64, count int) ([]chain.Header, error) {
 
 // headersDown reads segments as far as they are unbroken. It fails only if it gets no header.
 func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err error) {
-	for len(headers) < count {
-		header, err := s.headerEvenIfPruned(top - uint64(len(headers)))
-		if err != nil && len(headers) == 0 {
-			return nil, err
-		} else if err != nil {
-			break
+	for err == nil && len(headers) < count {
+		var header *chain.CertifiedHeader
+		if header, err = s.headerEvenIfPruned(top - uint64(len(headers))); err == nil {
+			headers = append(headers, header.Header)
 		}
-		headers = append(headers, header.Header)
 	}
-	return headers, nil
+	if len(headers) > 0 {
+		err = nil
+	}
+	return headers, err
 }
 
 func (s *Store) headerEvenIfPruned(height uint64) (*chain.CertifiedHeader, error) {
