@@ -68,7 +68,7 @@ func firstState(b *testing.B, application *app.Application, setUp []func(int) ch
 func timeBlocks(b *testing.B, application *app.Application, timed func(int) chain.Operation, setUp ...func(int) chain.Operation) {
 	tree := firstState(b, application, setUp)
 	machine, err := ledger.Start(ledger.Rules{Role: consumer.NewRole(), Application: application}, &chain.Genesis{
-		Domain: chain.Domain{Ledger: 1}, Name: "bench", Time: ledgertest.Epoch, FirstState: tree.Root(),
+		Domain: chain.Domain{Ledger: 1}, Name: "bench", Time: ledgertest.Epoch, FirstState: tree.Root(), Rules: chain.NewestRules,
 		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: application.Name, Version: 1},
 		Validators: []chain.Validator{{Name: "v0", Power: 1, Key: ledgertest.SigningKey("v0").Public(), Operator: account(0)}},
 	}, tree)

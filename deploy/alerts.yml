@@ -109,6 +109,13 @@ groups:
           summary: "{{ $labels.ledger }} has run out of lease, and takes no transactions."
           action: "Unless it is retired, it resumes by itself when a relay brings a fresh update."
 
+      - alert: HarborStateNearlyFull
+        expr: harbor_state_bytes > 0.9 * harbor_state_limit_bytes
+        labels: { severity: warn }
+        annotations:
+          summary: "The state of {{ $labels.ledger }} is near its limit, where it takes nothing new."
+          action: "If the hosts have the memory, vote with `harbor consumer upgrade {{ $labels.ledger }} --state-limit MIB`."
+
       - alert: HarborWithdrawalsHeld
         expr: harbor_horizon_held_by == 1
         for: 10m

@@ -111,3 +111,19 @@ tests:
         eval_time: 1m
         exp_samples:
           - { labels: '{alertname="HarborApplicationFailing"}', value: 1 }
+  - name: a state nears its limit, and one under the first rules has none
+    interval: 10s
+    input_series:
+      - series: 'harbor_state_bytes{ledger="tessel"}'
+        values: '95+0x60'
+      - series: 'harbor_state_limit_bytes{ledger="tessel"}'
+        values: '100+0x60'
+      - series: 'harbor_state_bytes{ledger="quill"}'
+        values: '0+0x60'
+      - series: 'harbor_state_limit_bytes{ledger="quill"}'
+        values: '0+0x60'
+    promql_expr_test:
+      - expr: count by (ledger) (ALERTS{alertname="HarborStateNearlyFull", alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{ledger="tessel"}', value: 1 }

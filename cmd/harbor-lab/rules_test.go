@@ -10,6 +10,7 @@ import (
 	"harbor/client"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
+	"harbor/internal/lab/audit"
 )
 
 func TestADevnetFoundedOnTheFirstRulesMovesByItselfAndPassesTheAudit(t *testing.T) {
@@ -39,6 +40,13 @@ func TestADevnetFoundedOnTheFirstRulesMovesByItselfAndPassesTheAudit(t *testing.
 		}, 90*time.Second, 100*time.Millisecond, ledger.Name())
 	}
 	must[any](t, h, "fault", "wipe", "--validator", "v1")
+	must[any](t, h, "fault", "restart", "--validator", "v1")
 	must[any](t, h, "load", "--rate", "40", "--duration", "3s", "--history", h.Path("history"))
-	must[any](t, h, "audit", "--history", h.Path("history"))
+	require.Eventually(t, func() bool {
+		status, err := devnet.Control(h, "v1").Status(t.Context())
+		return err == nil && status.Ready
+	}, 90*time.Second, 100*time.Millisecond, "the wiped validator is back")
+	for _, ledger := range must[audit.Report](t, h, "audit", "--history", h.Path("history")).Ledgers {
+		require.Zero(t, ledger.Unreachable, ledger.Name)
+	}
 }

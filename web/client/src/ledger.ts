@@ -35,9 +35,9 @@ export class Ledger {
     return this.#history.domain;
   }
 
-  /** Signs a draft. Without a `maxFee` it asks a node for the fee; a false answer cannot raise what is charged. */
+  /** Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. */
   async sign(key: Key, draft: Draft, options: Cancellable = {}): Promise<Transaction> {
-    const maxFee = draft.maxFee ?? Number((await this.statusUnverified(options)).terms?.fee ?? 0);
+    const maxFee = draft.maxFee ?? likelyCost(await this.statusUnverified(options), draft);
     return sign(this.domain, key, { ...draft, maxFee });
   }
 
@@ -86,4 +86,13 @@ export class Ledger {
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return JSON.parse(answer.answerJson) as T;
   }
+}
+
+/** The fee, and the price of the state that a draft is likely to add: twice its operations' bytes, and a KiB for each. */
+function likelyCost(
+  { terms, statePrice }: { terms?: { fee: bigint } | undefined; statePrice: bigint },
+  draft: Draft,
+): number {
+  const growth = draft.operations.reduce((sum, { body }) => sum + 1024 + 2 * body.length, 0);
+  return Math.min(Number(terms?.fee ?? 0) + Math.floor(growth / 1024) * Number(statePrice), Number.MAX_SAFE_INTEGER);
 }

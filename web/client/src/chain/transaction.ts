@@ -27,7 +27,7 @@ export interface Draft {
   memo?: string;
   /** The id of a transaction that must have succeeded first. */
   after?: string;
-  /** The most to pay. The ledger charges its own flat fee, however high this is. */
+  /** The most to pay. The ledger charges its own fee and price of state, however high this is. */
   maxFee?: number;
   /** The time of the last block that may hold it, at most two minutes ahead. By default a minute from now. */
   expiryMs?: number;
