@@ -243,7 +243,7 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 			fmt.Fprintf(w, "%s: %s\n", l.Name, console.Text(l.Problem))
 		case l.State == api.StateStalled:
 			fmt.Fprintf(w, "%s: no block since %v; over two thirds of the power must be up and connected.\n", l.Name, l.Time)
-		case l.StateBytes > l.StateLimit/10*9:
+		case l.StateLimit > 0 && l.StateBytes > l.StateLimit/10*9:
 			fmt.Fprintf(w, "%s: its state is at %s of its limit, where it takes nothing new. Validators raise that with `harbor consumer upgrade %[1]s --state-limit MIB`.\n",
 				l.Name, percentage(l.StateBytes, l.StateLimit))
 		}

@@ -28,7 +28,7 @@ type Status struct {
 	Updates uint64
 	// Rules is the version of Harbor's own rules that is in force.
 	Rules uint32
-	// StateBytes is the size of the state, and StateLimit its limit. Both are 0 under the first rules.
+	// StateBytes is the size of the state, and StateLimit its limit. That is 0 under the first rules.
 	// StatePrice is that of chain.StateTerms.
 	StateBytes, StateLimit, StatePrice uint64
 	Node                               *harborv1.NodeStatus

@@ -110,7 +110,7 @@ groups:
           action: "Unless it is retired, it resumes by itself when a relay brings a fresh update."
 
       - alert: HarborStateNearlyFull
-        expr: harbor_state_bytes > 0.9 * harbor_state_limit_bytes
+        expr: harbor_state_bytes > 0.9 * (harbor_state_limit_bytes > 0)
         labels: { severity: warn }
         annotations:
           summary: "The state of {{ $labels.ledger }} is near its limit, where it takes nothing new."

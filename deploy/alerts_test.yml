@@ -119,7 +119,7 @@ tests:
       - series: 'harbor_state_limit_bytes{ledger="tessel"}'
         values: '100+0x60'
       - series: 'harbor_state_bytes{ledger="quill"}'
-        values: '0+0x60'
+        values: '95+0x60'
       - series: 'harbor_state_limit_bytes{ledger="quill"}'
         values: '0+0x60'
     promql_expr_test:

@@ -87,7 +87,7 @@ type GetStatusResponse struct {
 	Node        *NodeStatus `protobuf:"bytes,16,opt,name=node,proto3" json:"node,omitempty"`
 	// The version of Harbor's own rules that is in force.
 	Rules uint32 `protobuf:"varint,17,opt,name=rules,proto3" json:"rules,omitempty"`
-	// The size of the state and its limit, in bytes. Both are 0 under the first rules, which set none.
+	// The size of the state and its limit, in bytes. The limit is 0 under the first rules, which set none.
 	StateBytes      uint64 `protobuf:"varint,18,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	StateLimitBytes uint64 `protobuf:"varint,19,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
 	// What a transaction pays, besides the fee, for each whole KiB that it adds to the state.

@@ -32,7 +32,7 @@ func TestADevnetFoundedOnTheFirstRulesMovesByItselfAndPassesTheAudit(t *testing.
 	defer running.Stop()
 	c, err := h.Connect(client.Options{})
 	require.NoError(t, err)
-	defer c.Close()
+	defer func() { require.NoError(t, c.Close()) }()
 	for _, ledger := range []*client.Ledger{c.Provider(), c.Open("quill", 1, 1)} {
 		require.Eventually(t, func() bool {
 			status, err := ledger.Status(t.Context())

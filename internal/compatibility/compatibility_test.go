@@ -140,6 +140,9 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 
 		last, err := blocks.Record(blocks.Last())
 		require.NoError(t, err)
+		resumed, err := ledger.Resume(config.Rules, config.Genesis, tree, &last.Header)
+		require.NoError(t, err)
+		require.Equal(t, resumed.Head().Room, machine.Head().Room, "the size that was counted is the one that is measured")
 		requireMovesToNewestRules(t, machine, &last.Certificate)
 	})
 }

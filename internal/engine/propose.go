@@ -87,7 +87,10 @@ func (e *Engine) lead(alarm *pace.Alarm) bool {
 func (e *Engine) opening() *wire.Opening {
 	h := e.height
 	due := e.config.Clock.Now().Add(chain.DurationOf(max(h.rules.RoundStart()-e.now(), 0)))
-	o := &wire.Opening{Time: max(due, e.head.Time+1), Rules: ledger.QuorumRules(h.set, e.rulesOf)}
+	o := &wire.Opening{Time: max(due, e.head.Time+1)}
+	if h.round.Round == 0 {
+		o.Rules = ledger.QuorumRules(h.set, e.rulesOf)
+	}
 	if e.commit != nil {
 		o.Attendance = e.tallies.At(e.commit.Height).Attendance(e.commit)
 	}

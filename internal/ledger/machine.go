@@ -66,8 +66,8 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	if head.Outcome, err = rules.Role.Start(run.Context(rules.Role.Namespace(), moment), genesis); err != nil {
 		return nil, err
 	}
-	if head.Rules > chain.FirstRules {
-		head.Room = measure(draft, genesis.Ledger).after(0, head.StateTerms)
+	if head.Room = measure(draft).after(0, head.StateTerms); head.Rules > chain.FirstRules {
+		head.Room.setDefaultLimit(genesis.Ledger)
 	}
 	head.store(run.Context(namespace, moment), &Head{})
 	draft.Commit()
@@ -90,7 +90,9 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	view := app.NewUnmeteredView(version, namespace, head.Moment())
 	stored := headCell.Get(view)
 	head.NextProviderHeight, head.Standing, head.Absent = stored.NextProviderHeight, stored.Standing, stored.Absent
-	head.Room = roomCell.Get(view)
+	if head.Room = roomCell.Get(view); head.Rules == chain.FirstRules {
+		head.Room = measure(version)
+	}
 	head.StateTerms = head.Room.Terms
 	var errSigners, errNext error
 	head.Signers, errSigners = chain.NewSet(signersCell.Get(view))
@@ -104,7 +106,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 // store writes the head. A set is large and seldom changes, so it is written only when it does.
 func (h *Head) store(c *app.Context, parent *Head) {
 	headCell.Set(c, storedHead{h.NextProviderHeight, h.Standing, h.Absent})
-	if h.Room != parent.Room {
+	if h.Rules > chain.FirstRules && h.Room != parent.Room {
 		roomCell.Set(c, h.Room)
 	}
 	if !sameSet(h.Signers, parent.Signers) {

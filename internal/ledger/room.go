@@ -9,8 +9,8 @@ import (
 	"harbor/chain"
 )
 
-// A Room is how large a ledger's state is and may become, in bytes as app.EntrySize counts them. It is
-// zero under the first rules, which set no limit.
+// A Room is how large a ledger's state is and may become, in bytes as app.EntrySize counts them. Under
+// the first rules it has only a Size.
 //
 // The ledger's own records are not counted. They are a head and the ids of two minutes.
 type Room struct {
@@ -20,7 +20,7 @@ type Room struct {
 	DefaultLimit uint64
 }
 
-// Limit returns the size past which the state takes no new entry.
+// Limit returns the size past which the state takes no new entry, or 0 if there is none.
 func (r Room) Limit() uint64 { return cmp.Or(uint64(r.Terms.LimitMiB)<<20, r.DefaultLimit) }
 
 var roomCell = app.NewCell[Room]("room")
@@ -28,24 +28,28 @@ var roomCell = app.NewCell[Room]("room")
 // providerLimitMiB is the provider's default. Its own history of an unbonding period shares the room.
 const providerLimitMiB = 8 * chain.DefaultStateLimitMiB
 
-// measure sizes a whole state, once in a ledger's life: at its start, or when it leaves the first rules.
-func measure(state app.Reader, id chain.LedgerID) (room Room) {
+// measure sizes a whole state, which takes under a second for a million entries. The first rules store
+// no size, so a node measures it as it starts and then keeps count. The block that moves needs no scan.
+func measure(state app.Reader) (room Room) {
 	for from := []byte{}; ; {
 		key, value, found := state.Seek(nil, from)
 		if !found {
-			break
+			return room
 		}
 		if !bytes.HasPrefix(key, []byte(namespace)) {
 			room.Size += uint64(app.EntrySize(len(key), len(value)))
 		}
 		from = append(append(from[:0], key...), 0)
 	}
+}
+
+// setDefaultLimit is for a ledger's start, or for when it leaves the first rules.
+func (r *Room) setDefaultLimit(id chain.LedgerID) {
 	least := uint64(chain.DefaultStateLimitMiB)
 	if id == chain.ProviderID {
 		least = providerLimitMiB
 	}
-	room.DefaultLimit = max(least<<20, 2*room.Size)
-	return room
+	r.DefaultLimit = max(least<<20, 2*r.Size)
 }
 
 // after returns the room once a block has changed the size and left some terms in force.

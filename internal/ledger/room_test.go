@@ -113,13 +113,14 @@ func TestALedgerFromTheFirstRulesGetsItsSizeAndALimitAsItMoves(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill"}, Rules: chain.FirstRules})
 	n.Run(5 * chain.Second)
 	quill := n.Consumer("quill")
-	require.Zero(t, quill.Head().Room)
+	require.Zero(t, quill.Head().Room.Limit())
 	n.Provider.MoveTo, quill.MoveTo = 2, 2
 	n.Launch("late")
 	n.Run(3 * chain.Minute)
 	for _, l := range append(n.Consumers, n.Provider) {
-		l.Restart()
 		requireSizeIsExact(t, l.Machine())
+		// A node that has just started measures what the others have counted.
+		l.Replay(func(height uint64) bool { return height < 10 })
 	}
 	require.EqualValues(t, 1<<30, quill.Head().Room.Limit())
 }

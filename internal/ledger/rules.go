@@ -16,7 +16,8 @@ type Migrator interface {
 }
 
 // QuorumRules returns the newest version of Harbor's rules that a quorum of set has, given what the
-// validator in each seat has announced. A leader puts it in Offer.Rules.
+// validator in each seat has announced. A leader puts it in Offer.Rules, but only in round 0: a validator
+// may announce a version and not vote for it, and that must cost no more than one round.
 func QuorumRules(set *chain.Set, announced func(seat int) uint32) uint32 {
 	for version := chain.NewestRules; version > chain.FirstRules; version-- {
 		var power uint64
@@ -47,8 +48,7 @@ func (x *execution) moveRules() error {
 		return err
 	}
 	if x.role.Rules == chain.FirstRules {
-		// Nothing in the block has been written yet.
-		x.room = measure(x.draft, x.role.Ledger)
+		x.room.setDefaultLimit(x.role.Ledger)
 	}
 	x.role.Rules, x.app.Rules = version, version
 	app.SetRules(x.draft, version)

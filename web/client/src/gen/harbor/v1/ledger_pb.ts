@@ -137,7 +137,7 @@ export type GetStatusResponse = Message<"harbor.v1.GetStatusResponse"> & {
   rules: number;
 
   /**
-   * The size of the state and its limit, in bytes. Both are 0 under the first rules, which set none.
+   * The size of the state and its limit, in bytes. The limit is 0 under the first rules, which set none.
    *
    * @generated from field: uint64 state_bytes = 18;
    */
