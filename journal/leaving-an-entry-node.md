@@ -58,15 +58,15 @@ each node is copied every 2 to 3 s. Its receipt from elsewhere would prove that 
 
 ## A predecessor that failed
 
-A node drops such a transaction, and its stream names it in `dropped`. Sent again, it is refused with `after_failed`. Neither
+A node drops a transaction whose predecessor can no longer be saved, and its stream names it in `dropped`. Sent again, it is refused with `after_failed`. Neither
 proves anything, and a client that believed them could be made to pay twice. So the client looks the predecessor up, and
 returns `ErrAfterFailed` only on a verified receipt of failure, or a proof of expiry from the blocks. For a predecessor that it
 sent itself it has that already, and ends the whole chain at once. The error says "can never take effect" and not "is not
-saved", because a block may hold the transaction as failed.
+saved", because after a predecessor that is saved as failed, a block holds the transaction as failed too.
 
 ## Results
 
-Ten validators on loopback, on a shared machine of 32 cores with a load average of 50 to 80. `harbor-lab load --ledger quill
+Ten validators on loopback, on a shared machine of 32 cores with a load average of 40 to 80. `harbor-lab load --ledger quill
 --rate 1000 --duration 40s --seed 1`, while four times three validators were paused, or cut from the rest, for 4.3 s. A calm
 second's p99 is 1.07 s. Each figure is one run's p99 and maximum, in ms.
 
@@ -77,11 +77,14 @@ second's p99 is 1.07 s. Each figure is one run's p99 and maximum, in ms.
 | Say so 400 ms after a missed block | By the clock | 2,207; 2,855 | 2,895; 3,168 |
 | | This design, always waiting out the 300 ms | 1,703; 1,893 | 1,375; 2,068 |
 | | This design | 1,655; 2,018 | 1,335; 1,921 |
+| The pipelined engine (`2f905f4`) | By the clock | 1,639; 2,213 | 2,431; 3,087 |
+| | This design | **1,095; 1,300** | **1,039; 1,100** |
 
-The last three rows used a stand-in for the engine's rule, which judged by the age of the newest block alone. The worst single
-seconds still had a p99 of 1.8 to 1.94 s. Under a pause those are seconds with a gap of about 1.75 s between blocks, from a frozen leader,
-which no client can help. Under a partition the likely cause is that a node misses a block only when the next is due, up to a
-second after the cut. Nothing here was measured with real distances.
+The first five rows are on the engine before the pipeline. The middle three used a stand-in for its rule, which judged by the
+age of the newest block alone. Their worst seconds still had a p99 of 1.8 to 1.94 s, under a pause because a frozen leader
+left a gap of about 1.75 s between blocks. The pipelined engine's longest gap was 1.25 s.
+
+Nothing here was measured with real distances, or with a cut that silently loses packets.
 
 The chain of 36,000, sent while a ledger of four validators was killed for 12 s:
 
@@ -89,6 +92,7 @@ The chain of 36,000, sent while a ledger of four validators was killed for 12 s:
 | --- | --- | --- | --- |
 | By the clock | 224 | 28,809 | 49 s, when the rest expired |
 | This design | 36,000 | 1 | 3.5 s |
+| This design, on the pipelined engine | 36,000 | 1 | 7.3 s |
 
 ## Wrong guesses
 
