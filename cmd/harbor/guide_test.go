@@ -104,6 +104,9 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 		require.Empty(t, record.Penalties, name)
 	}
 	require.Equal(t, r.address("south.example.net:27000"), ask[provider.Validator](north, "harbor validator show south").Address)
+	quill := ask[provider.LedgerDetail](north, "harbor consumer show quill")
+	require.Equal(t, []uint64{1, 1}, []uint64{quill.Terms.Fee, quill.StateTerms.Price}, "a real network's launch has prices")
+	north.refused("harbor consumer launch empty --app payments --from treasury", "no funds to pay its fee")
 	north.run("harbor-lab audit")
 
 	require.NoError(t, home.WriteJSON(filepath.Join(north.dir, "evidence.json"), doubleSignWithOldKey(t, r.shell("east").home)))
