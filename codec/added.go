@@ -2,38 +2,32 @@ package codec
 
 import (
 	"errors"
-	"reflect"
 	"slices"
+	"unsafe"
 )
 
 var errAddedZero = errors.New("an added field is written out, though it and all after it are zero")
 
-// withAdded extends the plan of a struct's first fields by those that are tagged as added.
-func withAdded(base *plan, first int, added []*plan) *plan {
-	p := *base
-	p.openEnded = true
-	p.encode = func(out []byte, v reflect.Value) []byte {
-		out = base.encode(out, v)
-		end := len(out)
-		for i, each := range added {
-			start := len(out)
-			if out = each.encode(out, v.Field(first+i)); !isZero(out[start:]) {
-				end = len(out)
-			}
+// appendAdded writes the fields that are tagged as added, up to the last that is not zero.
+func appendAdded(out []byte, added [][]field, value unsafe.Pointer) []byte {
+	end := len(out)
+	for _, fields := range added {
+		start := len(out)
+		if out = appendFields(out, fields, value); !isZero(out[start:]) {
+			end = len(out)
 		}
-		return out[:end]
 	}
-	p.decode = func(in []byte, v reflect.Value) ([]byte, error) {
-		in, err := base.decode(in, v)
-		for i := 0; err == nil && len(in) > 0 && i < len(added); i++ {
-			before := in
-			if in, err = added[i].decode(in, v.Field(first+i)); err == nil && len(in) == 0 && isZero(before) {
-				err = errAddedZero
-			}
+	return out[:end]
+}
+
+func readAdded(in []byte, added [][]field, value unsafe.Pointer) (_ []byte, err error) {
+	for i := 0; err == nil && len(in) > 0 && i < len(added); i++ {
+		before := in
+		if in, err = readFields(in, added[i], value); err == nil && len(in) == 0 && isZero(before) {
+			err = errAddedZero
 		}
-		return in, err
 	}
-	return &p
+	return in, err
 }
 
 // isZero reports whether an encoding is that of a zero value, which alone has only zero bytes.

@@ -1,188 +1,168 @@
 package codec
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"reflect"
 	"slices"
 	"strconv"
 	"sync"
+	"unsafe"
 )
 
-// A plan encodes and decodes one type. It is built once, so no tag is parsed on a hot path.
+// A plan is a type's encoding as a flat list of fields, each at its offset in the value's memory.
+// Reflection builds it once, and has no part in encoding or decoding.
+//
+// Plain functions walk the list. Behind a closure or an interface the compiler would lose sight of
+// the value's address, and move every value to the heap.
 type plan struct {
-	encode func(out []byte, v reflect.Value) []byte
-	decode func(in []byte, v reflect.Value) (rest []byte, err error)
-	bounds bounds
+	fields []field
+	// added holds the fields of each one that is tagged as added, and bounded all that have bounds.
+	added   [][]field
+	bounded []field
 	// minSize lets a slice refuse a length that its input cannot fill before it allocates.
-	minSize    int
-	holdsBytes bool
-	// openEnded means that the encoding runs to the end of the input, so nothing may follow it.
-	openEnded bool
+	minSize                   int
+	holdsBytes, holdsPointers bool
+	goType, goSliceType       reflect.Type
+	goSize                    uintptr
 }
 
-var (
-	plans    sync.Map
-	errShort = errors.New("it ends too soon")
+type field struct {
+	kind   kind
+	offset uintptr
+	// length is that of a byte array, and the limit of a string or slice.
+	length int
+	// element is what a slice or a pointer holds.
+	element *plan
+	// path names the field in errors, such as "Guard: Expiry: ".
+	path string
+}
+
+type kind uint8
+
+const (
+	kindBool kind = iota
+	kindUint16
+	kindUint32
+	kindUint64
+	kindByte
+	kindByteArray
+	kindString
+	kindBytes
+	kindSlice
+	kindPointer
 )
+
+var scalarKinds = map[reflect.Kind]kind{
+	reflect.Bool: kindBool, reflect.Uint8: kindByte,
+	reflect.Uint16: kindUint16, reflect.Uint32: kindUint32, reflect.Uint64: kindUint64,
+}
+
+const noLimit = math.MaxInt32
+
+var plans sync.Map
 
 func planFor(t reflect.Type) *plan {
 	if p, ok := plans.Load(t); ok {
 		return p.(*plan)
 	}
-	p := buildAny(t, math.MaxInt32, nil)
+	p := newPlan(t, noLimit, nil)
 	plans.Store(t, p)
 	return p
 }
 
-// build plans a part of another value.
-func build(t reflect.Type, limit int, parents []reflect.Type) *plan {
-	p := buildAny(t, limit, parents)
-	if p.openEnded {
-		panic(fmt.Sprintf("codec: %v has added fields, so it cannot be part of another value", t))
+func newPlan(t reflect.Type, limit int, parents []reflect.Type) *plan {
+	p := &plan{goType: t, goSliceType: reflect.SliceOf(t), goSize: t.Size()}
+	p.fields = p.flatten(t, field{length: limit}, parents)
+	for _, f := range slices.Concat(p.fields, slices.Concat(p.added...)) {
+		if f.kind == kindByteArray {
+			p.minSize += f.length
+		} else {
+			p.minSize++
+		}
+		p.holdsBytes = p.holdsBytes || f.kind == kindBytes || f.element != nil && f.element.holdsBytes
+		if f.kind >= kindString {
+			p.holdsPointers, p.bounded = true, append(p.bounded, f)
+		}
 	}
 	return p
 }
 
-func buildAny(t reflect.Type, limit int, parents []reflect.Type) *plan {
+// flatten returns the fields of a t that has the offset, the limit and the path of f.
+func (p *plan) flatten(t reflect.Type, f field, parents []reflect.Type) []field {
 	if slices.Contains(parents, t) {
 		panic(fmt.Sprintf("codec: %v is recursive, so its depth has no bound", t))
 	}
 	parents = append(parents, t)
-	switch t.Kind() {
-	case reflect.Bool:
-		return boolPlan()
-	case reflect.Uint8:
-		return bytePlan()
-	case reflect.Uint16, reflect.Uint32, reflect.Uint64:
-		return numberPlan()
-	case reflect.String:
-		return stringPlan(limit)
-	case reflect.Array:
-		if t.Elem().Kind() == reflect.Uint8 {
-			return byteArrayPlan(t.Len())
-		}
-		return sequencePlan(slices.Repeat([]*plan{build(t.Elem(), limit, parents)}, t.Len()))
-	case reflect.Slice:
-		if t.Elem().Kind() == reflect.Uint8 {
-			return bytesPlan(limit)
-		}
-		return slicePlan(build(t.Elem(), math.MaxInt32, parents), limit)
-	case reflect.Pointer:
-		return pointerPlan(build(t.Elem(), limit, parents))
-	case reflect.Struct:
-		return structPlan(t, parents)
+	scalar, isScalar := scalarKinds[t.Kind()]
+	switch kind := t.Kind(); {
+	case isScalar:
+		f.kind = scalar
+	case kind == reflect.String:
+		f.kind = kindString
+	case kind == reflect.Array && t.Elem().Kind() == reflect.Uint8:
+		f.kind, f.length = kindByteArray, t.Len()
+	case kind == reflect.Array:
+		return p.flattenArray(t, f, parents)
+	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+		f.kind = kindBytes
+	case kind == reflect.Slice:
+		f.kind, f.element = kindSlice, newPlan(t.Elem(), noLimit, parents)
+	case kind == reflect.Pointer:
+		f.kind, f.element = kindPointer, newPlan(t.Elem(), f.length, parents)
+	case kind == reflect.Struct:
+		return p.flattenStruct(t, f, parents)
 	default:
 		panic(fmt.Sprintf("codec: %v has no encoding; use unsigned integers, strings, slices and structs", t))
 	}
+	return []field{f}
 }
 
-func slicePlan(element *plan, limit int) *plan {
-	return &plan{
-		bounds:     sliceBounds(element.bounds, limit),
-		minSize:    1,
-		holdsBytes: element.holdsBytes,
-		encode: func(out []byte, v reflect.Value) []byte {
-			out = binary.AppendUvarint(out, uint64(v.Len()))
-			for i := range v.Len() {
-				out = element.encode(out, v.Index(i))
-			}
-			return out
-		},
-		decode: func(in []byte, v reflect.Value) ([]byte, error) {
-			n, in, err := readLength(in, limit, element.minSize)
-			v.Grow(n)
-			v.SetLen(n)
-			for i := 0; i < n && err == nil; i++ {
-				in, err = element.decode(in, v.Index(i))
-			}
-			return in, err
-		},
+func (p *plan) flattenArray(t reflect.Type, at field, parents []reflect.Type) (fields []field) {
+	element := p.flatten(t.Elem(), field{length: at.length}, parents)
+	for i := range t.Len() {
+		for _, f := range element {
+			f.offset += at.offset + uintptr(i)*t.Elem().Size()
+			f.path = at.path + strconv.Itoa(i) + ": " + f.path
+			fields = append(fields, f)
+		}
 	}
+	return fields
 }
 
-func pointerPlan(element *plan) *plan {
-	return &plan{
-		bounds:     pointerBounds(element.bounds),
-		minSize:    1,
-		holdsBytes: element.holdsBytes,
-		encode: func(out []byte, v reflect.Value) []byte {
-			if v.IsNil() {
-				return appendFlag(out, false)
-			}
-			return element.encode(appendFlag(out, true), v.Elem())
-		},
-		decode: func(in []byte, v reflect.Value) ([]byte, error) {
-			present, in, err := readFlag(in)
-			if !present {
-				return in, err
-			}
-			v.Set(reflect.New(v.Type().Elem()))
-			return element.decode(in, v.Elem())
-		},
-	}
-}
-
-// sequencePlan handles an array whose elements are not bytes.
-func sequencePlan(elements []*plan) *plan {
-	return partsPlan(elements, reflect.Value.Index, strconv.Itoa)
-}
-
-func structPlan(t reflect.Type, parents []reflect.Type) *plan {
-	fields, original := make([]*plan, t.NumField()), 0
-	for i := range fields {
-		field := t.Field(i)
-		if !field.IsExported() {
+func (p *plan) flattenStruct(t reflect.Type, at field, parents []reflect.Type) (fields []field) {
+	for member := range t.Fields() {
+		if !member.IsExported() {
 			// Leaving it out would lose a builder's data without a word.
-			panic(fmt.Sprintf("codec: field %s of %v is not exported", field.Name, t))
+			panic(fmt.Sprintf("codec: field %s of %v is not exported", member.Name, t))
 		}
-		limit := math.MaxInt32
-		if tag, ok := field.Tag.Lookup("max"); ok {
+		f := field{offset: at.offset + member.Offset, length: noLimit, path: at.path + member.Name + ": "}
+		if tag, ok := member.Tag.Lookup("max"); ok {
 			var err error
-			if limit, err = strconv.Atoi(tag); err != nil {
-				panic(fmt.Sprintf("codec: field %s of %v: %v", field.Name, t, err))
+			if f.length, err = strconv.Atoi(tag); err != nil {
+				panic(fmt.Sprintf("codec: field %s of %v: %v", member.Name, t, err))
 			}
 		}
-		fields[i] = build(field.Type, limit, parents)
-		if field.Tag.Get("codec") != "added" {
-			if original++; original <= i {
-				panic(fmt.Sprintf("codec: field %s of %v follows an added one", field.Name, t))
-			}
+		switch isAdded, own := member.Tag.Get("codec") == "added", p.flatten(member.Type, f, parents); {
+		case isAdded && len(parents) > 1:
+			panic(fmt.Sprintf("codec: %v has added fields, so it cannot be part of another value", t))
+		case isAdded:
+			p.added = append(p.added, own)
+		case len(parents) == 1 && len(p.added) > 0:
+			panic(fmt.Sprintf("codec: field %s of %v follows an added one", member.Name, t))
+		default:
+			fields = append(fields, own...)
 		}
 	}
-	name := func(i int) string { return t.Field(i).Name }
-	whole := partsPlan(fields, reflect.Value.Field, name)
-	if original == len(fields) {
-		return whole
-	}
-	p := withAdded(partsPlan(fields[:original], reflect.Value.Field, name), original, fields[original:])
-	p.bounds, p.holdsBytes = whole.bounds, whole.holdsBytes
-	return p
+	return fields
 }
 
-func partsPlan(parts []*plan, part func(reflect.Value, int) reflect.Value, name func(int) string) *plan {
-	p := &plan{
-		bounds: partsBounds(parts, part, name),
-		encode: func(out []byte, v reflect.Value) []byte {
-			for i, each := range parts {
-				out = each.encode(out, part(v, i))
-			}
-			return out
-		},
-		decode: func(in []byte, v reflect.Value) (_ []byte, err error) {
-			for i, each := range parts {
-				if in, err = each.decode(in, part(v, i)); err != nil {
-					return nil, fmt.Errorf("%s: %w", name(i), err)
-				}
-			}
-			return in, nil
-		},
-	}
-	for _, each := range parts {
-		p.minSize += each.minSize
-		p.holdsBytes = p.holdsBytes || each.holdsBytes
-	}
-	return p
+// A sliceHeader is any slice, whatever its elements are.
+type sliceHeader struct {
+	first            unsafe.Pointer
+	length, capacity int
+}
+
+func (s *sliceHeader) at(i int, element *plan) unsafe.Pointer {
+	return unsafe.Add(s.first, uintptr(i)*element.goSize)
 }
