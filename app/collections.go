@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"unsafe"
 
 	"harbor/codec"
 )
@@ -13,28 +14,33 @@ import (
 //
 // A key is an unsigned integer, a string, a byte array such as an address, or a struct of those.
 // Entries are in the order of the key's fields. A value is anything that package codec encodes.
-type Map[K, V any] struct{ prefix string }
+type Map[K, V any] struct {
+	*keySpace
+	values codec.Codec[V]
+}
+
+type keySpace struct {
+	prefix string
+	layout keyLayout
+}
 
 // NewMap declares a collection. Its name must be unique within the application, and is part of
 // every key, so a short one saves memory.
 func NewMap[K, V any](name string) Map[K, V] {
 	mustBeName(name)
-	codec.Check[V]()
-	var key K
-	appendKey(nil, reflect.ValueOf(&key).Elem())
-	return Map[K, V]{prefix: name + "/"}
+	return Map[K, V]{&keySpace{name + "/", layOutKey(reflect.TypeFor[K]())}, codec.For[V]()}
 }
 
-func (m Map[K, V]) start(out []byte, v *View) []byte {
-	return append(append(out, v.namespace...), m.prefix...)
+func (s *keySpace) start(out []byte, v *View) []byte {
+	return append(append(out, v.namespace...), s.prefix...)
 }
 
 func (m Map[K, V]) key(v *View, key *K) []byte {
-	return appendKey(m.start(v.scratch[:0], v), reflect.ValueOf(key).Elem())
+	return m.layout.append(m.start(v.scratch[:0], v), unsafe.Pointer(key))
 }
 
 func (m Map[K, V]) decode(raw []byte) V {
-	value, err := codec.Decode[V](raw)
+	value, err := m.values.Decode(raw)
 	if err != nil {
 		panic(fmt.Sprintf("a value in %q is not of the collection's type: %v", m.prefix, err))
 	}
@@ -43,7 +49,8 @@ func (m Map[K, V]) decode(raw []byte) V {
 
 // Get returns the value at key, or the zero value and false.
 func (m Map[K, V]) Get(s State, key K) (value V, found bool) {
-	raw, found := s.view().get(m.key(s.view(), &key))
+	v := s.view()
+	raw, found := v.get(m.key(v, &key))
 	if found {
 		value = m.decode(raw)
 	}
@@ -52,17 +59,18 @@ func (m Map[K, V]) Get(s State, key K) (value V, found bool) {
 
 // Has reports whether key has a value.
 func (m Map[K, V]) Has(s State, key K) bool {
-	_, found := s.view().get(m.key(s.view(), &key))
+	v := s.view()
+	_, found := v.get(m.key(v, &key))
 	return found
 }
 
 // Set stores value at key. A value that could not be read back, because it is over a `max` tag or
 // has a string that is not UTF-8, fails the transaction.
 func (m Map[K, V]) Set(c *Context, key K, value V) {
-	if err := codec.CheckBounds(&value); err != nil {
+	if err := m.values.CheckBounds(&value); err != nil {
 		panic(ErrInvalid.Because("a value for %q cannot be stored: %v", m.prefix, err))
 	}
-	c.run.value = codec.Append(c.run.value[:0], &value)
+	c.run.value = m.values.Append(c.run.value[:0], &value)
 	if c.run.value == nil {
 		c.run.value = []byte{}
 	}
@@ -85,16 +93,37 @@ func (m Map[K, V]) From(s State, key K) iter.Seq2[K, V] { return m.Within(s, key
 // (owner, item), Within(s, Key{Owner: o}, 1) lists what one owner has.
 func (m Map[K, V]) Within(s State, key K, shared int) iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		v, fields := s.view(), reflect.ValueOf(&key).Elem()
-		prefix := m.start(nil, v)
-		skip, from := len(prefix), appendKey(bytes.Clone(prefix), fields)
-		for i := range shared {
-			prefix = appendKey(prefix, fields.Field(i))
+		for found, raw := range m.encoded(s.view(), key, shared) {
+			if !yield(found, m.decode(raw)) {
+				return
+			}
 		}
-		for rawKey, rawValue := range v.scan(prefix, from) {
+	}
+}
+
+// Keys yields every key in order. It is charged as All is, but decodes no value.
+func (m Map[K, V]) Keys(s State) iter.Seq[K] {
+	return func(yield func(K) bool) {
+		var first K
+		for key := range m.encoded(s.view(), first, 0) {
+			if !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// encoded is Within with the values as they are stored.
+func (m Map[K, V]) encoded(v *View, key K, shared int) iter.Seq2[K, []byte] {
+	return func(yield func(K, []byte) bool) {
+		prefix := m.start(nil, v)
+		skip, from := len(prefix), m.layout.append(bytes.Clone(prefix), unsafe.Pointer(&key))
+		if t := reflect.TypeFor[K](); shared > 0 && (t.Kind() != reflect.Struct || shared > t.NumField()) {
+			panic(fmt.Sprintf("key %v has fewer than %d fields to share", t, shared))
+		}
+		for rawKey, rawValue := range v.scan(m.layout.first(shared).append(prefix, unsafe.Pointer(&key)), from) {
 			var found K
-			readKey(rawKey[skip:], reflect.ValueOf(&found).Elem())
-			if !yield(found, m.decode(rawValue)) {
+			if m.layout.read(rawKey[skip:], unsafe.Pointer(&found)); !yield(found, rawValue) {
 				return
 			}
 		}

@@ -2,61 +2,92 @@ package app
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"strings"
+	"unsafe"
 )
 
-// appendKey writes a key so that the order of the bytes is the order of the values: integers
-// big-endian at their full width, strings with a zero byte after them.
-func appendKey(out []byte, v reflect.Value) []byte {
-	switch {
-	case v.CanUint() && v.Kind() != reflect.Uint && v.Kind() != reflect.Uintptr:
-		for shift := v.Type().Bits() - 8; shift >= 0; shift -= 8 {
-			out = append(out, byte(v.Uint()>>shift))
-		}
-		return out
-	case v.Kind() == reflect.String:
-		if strings.IndexByte(v.String(), 0) >= 0 {
-			panic(ErrInvalid.Because("text in a key cannot hold a zero byte"))
-		}
-		return append(append(out, v.String()...), 0)
-	case v.Kind() == reflect.Array && v.Type().Elem().Kind() == reflect.Uint8:
-		return append(out, v.Bytes()...)
-	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			if !v.Field(i).CanSet() {
-				panic(fmt.Sprintf("app: the fields of key %v must be exported", v.Type()))
+// A keyLayout lists the numbers, strings and byte arrays of a key's type, each at its offset in a key's
+// memory. Reflection builds it once, and has no part in a look-up.
+type keyLayout []keyField
+
+type keyField struct {
+	kind         reflect.Kind
+	offset, size uintptr
+	// member is the index of the struct's own field that this one is, or is within.
+	member int
+}
+
+func layOutKey(t reflect.Type) (layout keyLayout) {
+	switch kind := t.Kind(); {
+	case kind >= reflect.Uint8 && kind <= reflect.Uint64, kind == reflect.String,
+		kind == reflect.Array && t.Elem().Kind() == reflect.Uint8:
+		return keyLayout{{kind: kind, size: t.Size()}}
+	case kind == reflect.Struct:
+		for member := range t.Fields() {
+			if !member.IsExported() {
+				panic(fmt.Sprintf("app: the fields of key %v must be exported", t))
 			}
-			out = appendKey(out, v.Field(i))
+			for _, f := range layOutKey(member.Type) {
+				layout = append(layout, keyField{f.kind, member.Offset + f.offset, f.size, member.Index[0]})
+			}
 		}
-		return out
+		return layout
 	default:
-		panic(fmt.Sprintf("app: %v cannot be a key; use sized unsigned integers, strings and byte arrays", v.Type()))
+		panic(fmt.Sprintf("app: %v cannot be a key; use sized unsigned integers, strings and byte arrays", t))
 	}
 }
 
-// readKey undoes appendKey and returns the bytes that follow.
-func readKey(in []byte, v reflect.Value) []byte {
-	switch v.Kind() {
-	case reflect.String:
-		text, rest, _ := bytes.Cut(in, []byte{0})
-		v.SetString(string(text))
-		return rest
-	case reflect.Array:
-		return in[copy(v.Bytes(), in):]
-	case reflect.Struct:
-		for i := range v.NumField() {
-			in = readKey(in, v.Field(i))
+// first returns the layout of a struct's first fields.
+func (l keyLayout) first(members int) keyLayout {
+	for len(l) > 0 && l[len(l)-1].member >= members {
+		l = l[:len(l)-1]
+	}
+	return l
+}
+
+// append writes a key so that the order of the bytes is the order of the values: integers
+// big-endian at their full width, strings with a zero byte after them.
+func (l keyLayout) append(out []byte, key unsafe.Pointer) []byte {
+	for _, f := range l {
+		switch at := unsafe.Add(key, f.offset); f.kind {
+		case reflect.Uint16:
+			out = binary.BigEndian.AppendUint16(out, *(*uint16)(at))
+		case reflect.Uint32:
+			out = binary.BigEndian.AppendUint32(out, *(*uint32)(at))
+		case reflect.Uint64:
+			out = binary.BigEndian.AppendUint64(out, *(*uint64)(at))
+		case reflect.String:
+			if strings.IndexByte(*(*string)(at), 0) >= 0 {
+				panic(ErrInvalid.Because("text in a key cannot hold a zero byte"))
+			}
+			out = append(append(out, *(*string)(at)...), 0)
+		default:
+			out = append(out, unsafe.Slice((*byte)(at), f.size)...)
 		}
-		return in
-	default:
-		size := v.Type().Bits() / 8
-		var n uint64
-		for _, b := range in[:size] {
-			n = n<<8 | uint64(b)
+	}
+	return out
+}
+
+// read undoes append.
+func (l keyLayout) read(in []byte, key unsafe.Pointer) {
+	for _, f := range l {
+		size := int(f.size)
+		switch at := unsafe.Add(key, f.offset); f.kind {
+		case reflect.Uint16:
+			*(*uint16)(at) = binary.BigEndian.Uint16(in)
+		case reflect.Uint32:
+			*(*uint32)(at) = binary.BigEndian.Uint32(in)
+		case reflect.Uint64:
+			*(*uint64)(at) = binary.BigEndian.Uint64(in)
+		case reflect.String:
+			text, rest, _ := bytes.Cut(in, []byte{0})
+			*(*string)(at), size = string(text), len(in)-len(rest)
+		default:
+			size = copy(unsafe.Slice((*byte)(at), size), in)
 		}
-		v.SetUint(n)
-		return in[size:]
+		in = in[size:]
 	}
 }

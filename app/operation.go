@@ -27,12 +27,15 @@ type Step interface {
 	// IsVital reports whether its operation is marked Vital.
 	IsVital() bool
 	hint(*Hints)
+	// decode replaces the arguments.
+	decode(body []byte) error
 }
 
 // An Operation is one kind of change, whose arguments are a T. If T has a method Check() error, a
 // node calls it first and refuses the transaction at once if it fails.
 type Operation[T any] struct {
 	kind  string
+	codec codec.Codec[T]
 	apply func(*Context, T) error
 	since uint32
 	rules uint32
@@ -44,8 +47,7 @@ type Operation[T any] struct {
 // saved as failed and changes nothing but the fee.
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
-	codec.Check[T]()
-	return &Operation[T]{kind: kind, apply: apply, since: 1}
+	return &Operation[T]{kind: kind, codec: codec.For[T](), apply: apply, since: 1}
 }
 
 // Touching gives the operation a function that names the entries that it will probably touch, which
@@ -110,18 +112,23 @@ func (s *step[T]) hint(h *Hints) {
 	}
 }
 
-// Decode implements AnyOperation.
-func (o *Operation[T]) Decode(body []byte) (_ Step, err error) {
+func (s *step[T]) decode(body []byte) (err error) {
 	defer recoverInto(&err)
-	s := &step[T]{operation: o}
 	// The copy keeps a handler from changing the block that it came in.
-	if s.arguments, err = codec.Decode[T](body); err != nil {
-		return nil, err
+	if s.arguments, err = s.operation.codec.Decode(body); err != nil {
+		return err
 	}
 	if checker, ok := any(&s.arguments).(interface{ Check() error }); ok {
-		if err := checker.Check(); err != nil {
-			return nil, err
-		}
+		return checker.Check()
+	}
+	return nil
+}
+
+// Decode implements AnyOperation.
+func (o *Operation[T]) Decode(body []byte) (Step, error) {
+	s := &step[T]{operation: o}
+	if err := s.decode(body); err != nil {
+		return nil, err
 	}
 	return s, nil
 }

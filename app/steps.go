@@ -1,0 +1,44 @@
+package app
+
+// Steps decodes operations into memory that it uses again, where AnyOperation.Decode allocates for each.
+// It is for programs that run applications. The zero value is ready for one goroutine.
+type Steps struct{ kinds []stepsOfKind }
+
+type stepsOfKind struct {
+	operation AnyOperation
+	steps     []Step
+	used      int
+}
+
+// Decode is operation.Decode, with a step that is valid until Reset.
+func (s *Steps) Decode(operation AnyOperation, body []byte) (Step, error) {
+	kind := s.kindOf(operation)
+	if kind.used == len(kind.steps) {
+		step, err := operation.Decode(body)
+		if err != nil {
+			return nil, err
+		}
+		kind.steps = append(kind.steps, step)
+	} else if err := kind.steps[kind.used].decode(body); err != nil {
+		return nil, err
+	}
+	kind.used++
+	return kind.steps[kind.used-1], nil
+}
+
+func (s *Steps) kindOf(operation AnyOperation) *stepsOfKind {
+	for i := range s.kinds {
+		if s.kinds[i].operation == operation {
+			return &s.kinds[i]
+		}
+	}
+	s.kinds = append(s.kinds, stepsOfKind{operation: operation})
+	return &s.kinds[len(s.kinds)-1]
+}
+
+// Reset ends every step that Decode has returned.
+func (s *Steps) Reset() {
+	for i := range s.kinds {
+		s.kinds[i].used = 0
+	}
+}
