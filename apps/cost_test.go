@@ -246,7 +246,9 @@ func runBlock(b *testing.B, machine *ledger.Machine, raw []byte) (finish time.Du
 			building.Settle()
 			started = time.Now()
 		}
-		building.Add(parse(b, head.Domain.Network, body.Txs[first:first+partTxs]))
+		txs, err := chain.ParseTxs(head.Domain.Network, body.Txs[first:first+partTxs])
+		require.NoError(b, err)
+		building.Add(txs)
 	}
 	executed, err := building.Finish()
 	finish = time.Since(started)
@@ -260,17 +262,6 @@ func runBlock(b *testing.B, machine *ledger.Machine, raw []byte) (finish time.Du
 	}
 	require.Less(b, failed, blockTxs/100)
 	return finish
-}
-
-func parse(b *testing.B, network chain.Hash, raw [][]byte) []*chain.Tx {
-	txs := make([]*chain.Tx, len(raw))
-	for i := range raw {
-		var err error
-		if txs[i], err = chain.ParseTx(network, raw[i]); err != nil {
-			b.Fatal(err)
-		}
-	}
-	return txs
 }
 
 // processorTime counts every thread, and so the garbage collector too.

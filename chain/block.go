@@ -2,9 +2,11 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"harbor/codec"
 )
@@ -69,11 +71,50 @@ type Body struct {
 
 // Encode returns the body's bytes.
 func (b *Body) Encode() []byte {
-	size := 16 << 10
+	size := 0
 	for _, tx := range b.Txs {
 		size += len(tx) + 2
 	}
-	return codec.Append(make([]byte, 0, size), b)
+	growing := NewGrowingBody(b.Attendance, b.Deliveries, size)
+	for _, tx := range b.Txs {
+		growing.Add(tx)
+	}
+	return growing.Bytes()
+}
+
+// A GrowingBody is the bytes of a body that takes one transaction at a time.
+type GrowingBody struct {
+	// The number of transactions comes between front and them, and its length is not known until the end.
+	// So space opens with a gap, which Bytes fills from the right.
+	front, space []byte
+	gap          int
+	txs          uint64
+}
+
+// NewGrowingBody starts a body, with room for about so many bytes of transactions.
+func NewGrowingBody(attendance *Certificate, deliveries []Delivery, expected int) *GrowingBody {
+	empty := codec.Encode(&Body{Attendance: attendance, Deliveries: deliveries})
+	gap := len(empty) + binary.MaxVarintLen32
+	return &GrowingBody{front: empty[:len(empty)-1], space: make([]byte, gap, gap+expected), gap: gap}
+}
+
+var bytesCodec = codec.For[[]byte]()
+
+// Add takes the next transaction.
+func (g *GrowingBody) Add(tx []byte) {
+	if needed := len(tx) + 2; cap(g.space)-len(g.space) < needed {
+		// Left to itself, append would grow a large slice by a quarter, and so copy it five times over.
+		g.space = slices.Grow(g.space, len(g.space)+needed)
+	}
+	g.space, g.txs = bytesCodec.Append(g.space, &tx), g.txs+1
+}
+
+// Bytes returns the body's encoding. No more may be added.
+func (g *GrowingBody) Bytes() []byte {
+	front := binary.AppendUvarint(g.front, g.txs)
+	body := g.space[g.gap-len(front):]
+	copy(body, front)
+	return body
 }
 
 // DecodeBody reads a body, which keeps raw.

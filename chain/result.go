@@ -49,21 +49,48 @@ func hashPair(left, right Hash) Hash {
 
 // NewResultTree builds the tree over one or more encoded results.
 func NewResultTree(encoded [][]byte) ResultTree {
-	level := make([]Hash, len(encoded))
-	for i, result := range encoded {
-		level[i] = HashResult(result)
+	growing := NewGrowingTree(len(encoded))
+	for _, result := range encoded {
+		growing.Add(result)
 	}
-	tree := ResultTree{level}
-	for len(level) > 1 {
-		above := make([]Hash, (len(level)+1)/2)
-		for i := range above {
-			if above[i] = level[2*i]; 2*i+1 < len(level) {
-				above[i] = hashPair(level[2*i], level[2*i+1])
-			}
+	return growing.Finish()
+}
+
+// A GrowingTree is a ResultTree that takes one result at a time. It hashes each pair as soon as it is
+// complete, which leaves Finish one hash for each level.
+type GrowingTree struct{ levels ResultTree }
+
+// NewGrowingTree makes room for about so many results.
+func NewGrowingTree(expected int) *GrowingTree {
+	levels, space := make(ResultTree, 0, 18), make([]Hash, 2*expected+32)
+	for width := expected; width > 1; width = (width + 1) / 2 {
+		levels, space = append(levels, space[:0:width]), space[width:]
+	}
+	return &GrowingTree{levels}
+}
+
+// Add takes the next encoded result.
+func (g *GrowingTree) Add(encoded []byte) { g.put(0, HashResult(encoded)) }
+
+func (g *GrowingTree) put(depth int, node Hash) {
+	if depth == len(g.levels) {
+		g.levels = append(g.levels, nil)
+	}
+	level := append(g.levels[depth], node)
+	if g.levels[depth] = level; len(level)%2 == 0 {
+		g.put(depth+1, hashPair(level[len(level)-2], node))
+	}
+}
+
+// Finish returns the tree, which must have a result. No more may be added.
+func (g *GrowingTree) Finish() ResultTree {
+	depth := 0
+	for ; len(g.levels[depth]) > 1; depth++ {
+		if level := g.levels[depth]; len(level)%2 == 1 {
+			g.put(depth+1, level[len(level)-1])
 		}
-		tree, level = append(tree, above), above
 	}
-	return tree
+	return g.levels[:depth+1]
 }
 
 // Root returns what the header holds.

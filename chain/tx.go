@@ -93,8 +93,39 @@ func SignTx(network Hash, key PrivateKey, body TxBody) (*Tx, error) {
 }
 
 // ParseTx decodes a transaction, which keeps raw. It does not check the signature.
-func ParseTx(network Hash, raw []byte) (*Tx, error) {
-	tx := &Tx{Raw: raw}
+func ParseTx(network Hash, raw []byte) (*Tx, error) { return new(txSpace).parse(&network, raw) }
+
+// ParseTxs is ParseTx for transactions that live and end together, as those of a block do. They share
+// their memory, so whoever keeps one keeps its neighbours too.
+func ParseTxs(network Hash, raw [][]byte) (txs []*Tx, err error) {
+	txs = make([]*Tx, len(raw))
+	var spaces []txSpace
+	for i := range raw {
+		if len(spaces) == 0 {
+			spaces = make([]txSpace, min(len(raw)-i, txsPerAllocation))
+		}
+		if txs[i], err = spaces[0].parse(&network, raw[i]); err != nil {
+			return nil, err
+		}
+		spaces = spaces[1:]
+	}
+	return txs, nil
+}
+
+// txsPerAllocation bounds what a list of malformed transactions can make a node allocate.
+const txsPerAllocation = 256
+
+// A txSpace is a transaction with room for one operation, which is what nearly all have.
+type txSpace struct {
+	tx         Tx
+	operations [1]Operation
+}
+
+var txCodec = codec.For[TxBody]()
+
+func (s *txSpace) parse(network *Hash, raw []byte) (*Tx, error) {
+	tx := &s.tx
+	tx.Raw, tx.Operations = raw, s.operations[:0]
 	size := len(raw) - len(Signature{})
 	switch {
 	case len(raw) > MaxTxBytes:
@@ -104,7 +135,7 @@ func ParseTx(network Hash, raw []byte) (*Tx, error) {
 	case raw[0] != FormatVersion:
 		return nil, fmt.Errorf("the transaction has format version %d, not %d", raw[0], FormatVersion)
 	}
-	if err := codec.DecodeInto(raw[:size], &tx.TxBody); err != nil {
+	if err := txCodec.DecodeInto(raw[:size], &tx.TxBody); err != nil {
 		return nil, fmt.Errorf("the transaction has a %w", err)
 	}
 	switch {
@@ -117,7 +148,7 @@ func ParseTx(network Hash, raw []byte) (*Tx, error) {
 	case tx.MaxFee > MaxAmount:
 		return nil, fmt.Errorf("the transaction's fee is over the limit of %d", MaxAmount)
 	}
-	tx.digest = txDigest(network, raw[:size])
+	tx.digest = txDigest(*network, raw[:size])
 	tx.Sender = tx.Signer.Key.Address()
 	tx.ID = newTxID(tx.Guard.Expiry, tx.digest)
 	return tx, nil

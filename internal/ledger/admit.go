@@ -21,7 +21,7 @@ var (
 	errAfterMissing  = errors.New("the transaction that must come first is not saved")
 )
 
-// A Gate judges transactions on one final state. It may be opened and used on any goroutine, while
+// A Gate judges transactions on one final state. Any one goroutine may open and use it, while
 // blocks run. It checks no signature.
 type Gate struct {
 	// Head is the block whose state it holds.
@@ -30,6 +30,7 @@ type Gate struct {
 	version *state.Version
 	view    *app.View
 	latest  chain.Time
+	decoder decoder
 }
 
 // OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
@@ -43,7 +44,11 @@ func (m *Machine) OpenGate(clock chain.Time) *Gate {
 
 // Admit tells whether the next block could hold a transaction, leaving aside what it must follow.
 func (g *Gate) Admit(tx *chain.Tx) error {
-	return g.Head.check(g.view, g.machine.decode(&g.Head.Terms, tx, nil), g.Head.Time+1, g.latest)
+	watched := g.machine.rules.Watch.take()
+	defer watched.release()
+	g.decoder.reset()
+	decoded := g.decoder.decode(g.machine.rules.Application, g.Head, tx, &watched)
+	return g.Head.check(g.view, decoded, g.Head.Time+1, g.latest)
 }
 
 // Saved is Machine.Saved, which may know of later blocks than Head.
@@ -51,37 +56,6 @@ func (g *Gate) Saved(id chain.TxID) bool { return g.machine.Saved(id) }
 
 // Close releases the state.
 func (g *Gate) Close() { g.version.Release() }
-
-// A decodedTx is a transaction with the steps of its operations, or why they are not valid.
-type decodedTx struct {
-	*chain.Tx
-	steps []app.Step
-	err   error
-}
-
-// decode puts the steps in room, if they fit.
-func (m *Machine) decode(terms *chain.Terms, tx *chain.Tx, room []app.Step) decodedTx {
-	steps := room[:0]
-	for i, operation := range tx.Operations {
-		handler := m.rules.Application.Operation(operation.Kind)
-		if handler == nil || handler.FirstVersion() > terms.Version {
-			err := fmt.Errorf("%w: version %d of %s has no operation %q", ErrOperation, terms.Version, terms.Application, operation.Kind)
-			return decodedTx{Tx: tx, err: err}
-		}
-		call := m.rules.Watch.begin(partCheck, &tx.Operations[i].Kind)
-		step, err := handler.Decode(operation.Body)
-		if call.end(err); err != nil {
-			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)}
-		}
-		if needed := step.FirstRules(); needed > m.head.Rules {
-			err := fmt.Errorf("%w: %s needs version %d of Harbor's rules, to which the ledger moves once a quorum of its validators has upgraded",
-				ErrOperation, operation.Kind, needed)
-			return decodedTx{Tx: tx, err: err}
-		}
-		steps = append(steps, step)
-	}
-	return decodedTx{Tx: tx, steps: steps}
-}
 
 // check tells whether a block may hold a transaction.
 func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
@@ -97,9 +71,11 @@ func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) 
 		return fmt.Errorf("%w: the ledger charges %d and the transaction allows %d", ErrFeeTooLow, terms.Fee, tx.MaxFee)
 	case tx.err != nil:
 		return tx.err
+	case terms.Fee > 0 && view.Balance(tx.Sender) >= terms.Fee:
+		// Whoever has funds has an account, which spares a second look.
 	case !view.HasAccount(tx.Sender):
 		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
-	case terms.Fee > 0 && view.Balance(tx.Sender) < terms.Fee:
+	case terms.Fee > 0:
 		return fmt.Errorf("%w: %v holds less than %d", ErrFeeTooLow, tx.Sender, terms.Fee)
 	}
 	return nil

@@ -66,9 +66,11 @@ func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
 
 // Add applies, in order, as many of txs as are valid and fit.
 func (b *Building) Add(txs []*chain.Tx) {
+	b.x.watched = b.x.rules.Watch.take()
+	defer b.x.watched.release()
 	for tx := range b.x.lookAhead(txs) {
 		if err := b.x.apply(tx); err != nil && b.refusal == nil {
-			b.refusal = fmt.Errorf("transaction %d: %w", len(b.x.saved), err)
+			b.refusal = fmt.Errorf("transaction %d: %w", len(b.x.body.Txs), err)
 		}
 	}
 }
@@ -78,7 +80,7 @@ func (b *Building) Settle() { b.x.draft.Root() }
 
 // Finish ends the block.
 func (b *Building) Finish() (*Executed, error) {
-	executed, err := b.x.finish(b.x.body.Encode())
+	executed, err := b.x.finish()
 	if err != nil {
 		b.Discard()
 	}

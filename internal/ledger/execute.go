@@ -21,11 +21,8 @@ func (m *Machine) Execute(block *chain.Block) (*Executed, error) {
 		return nil, err
 	}
 	offer := OfferOf(block.Header.Time, block.Header.Leader, body.Attendance, body.Deliveries)
-	offer.Txs = make([]*chain.Tx, len(body.Txs))
-	for i, raw := range body.Txs {
-		if offer.Txs[i], err = chain.ParseTx(m.head.Domain.Network, raw); err != nil {
-			return nil, err
-		}
+	if offer.Txs, err = chain.ParseTxs(m.head.Domain.Network, body.Txs); err != nil {
+		return nil, err
 	}
 	building, err := m.Begin(offer, len(offer.Txs))
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"harbor/app"
 	"harbor/chain"
@@ -35,9 +36,13 @@ type Executed struct {
 	// Results holds the encoded result of each transaction, and last the block's own.
 	Results [][]byte
 
-	draft            *state.Draft
-	head             *Head
-	saved, forgotten []savedTx
+	// ResultTree proves them.
+	ResultTree chain.ResultTree
+
+	draft *state.Draft
+	head  *Head
+	saved *savedTxs
+	size  blockSize
 }
 
 // Discard frees a block that will not be committed. After Commit it does nothing.
@@ -46,25 +51,28 @@ func (e *Executed) Discard() { e.draft.Discard() }
 // An execution is a block on its way through the steps of a Building.
 type execution struct {
 	*Machine
-	draft  *state.Draft
-	run    *app.Run
-	role   *Block
+	draft *state.Draft
+	run   *app.Run
+	role  *Block
+	// own writes the ledger's own records, in a run apart, since they do not count as growth.
+	own    *app.Context
 	app    *app.Context
+	hints  *app.Hints
 	leader chain.Validator
 	body   chain.Body
 	// room is as it was before the block, whose growth the run counts.
 	room Room
 
-	hasPacket                           bool
-	deliveryBytes, txBytes, resultBytes int
-	work                                uint64
-	results                             [][]byte
-	// Each result is encoded from result into resultSpace, which spares two allocations.
-	result      chain.Result
-	resultSpace []byte
-	ownEvents   []chain.Event
-	saved       []savedTx
-	inBlock     outcomes
+	hasPacket              bool
+	deliveryBytes, txBytes int
+	work                   uint64
+	ownEvents              []chain.Event
+	// What grows with the block is done as each transaction comes, since all wait for finish.
+	encoded *chain.GrowingBody
+	results results
+	saved   *savedTxs
+	// watched shows the application's calls.
+	watched watched
 }
 
 func (m *Machine) newExecution(time chain.Time) *execution {
@@ -106,6 +114,8 @@ func (x *execution) begin(leader string, attendance *chain.Certificate, moves in
 			return err
 		}
 	}
+	x.own = app.NewRun(x.draft).Context(namespace, x.role.Moment)
+	forgetExpired(x.own)
 	x.rules.Role.Begin(x.role)
 	return nil
 }
@@ -129,17 +139,30 @@ func (x *execution) deliver(delivery *chain.Delivery) error {
 
 func (x *execution) withinLease() bool { return x.app.Time <= x.head.LeaseEnd }
 
-// expect makes room for about count transactions, which follow all deliveries.
+// expect makes room for about count transactions, which follow all deliveries. A block that comes in
+// parts is mostly like its parent, so it also gets room for a little more than that had.
 func (x *execution) expect(count int) {
-	count = min(count, chain.MaxBlockTxs)
+	last := x.lastBlock
+	count = min(max(count, last.txs+last.txs/16), chain.MaxBlockTxs)
 	x.ownEvents = slices.Clone(x.run.TakeEvents())
-	x.body.Txs, x.results = make([][]byte, 0, count), make([][]byte, 0, count+1)
-	x.saved, x.inBlock = make([]savedTx, 0, count), make(outcomes, count)
-	x.resultSpace = make([]byte, 0, 144*count)
+	x.hints, x.body.Txs = app.NewHints(x.draft, x.app.Moment), make([][]byte, 0, count)
+	x.encoded = chain.NewGrowingBody(x.body.Attendance, x.body.Deliveries, min(count*last.bytesPerTx(), chain.MaxBlockTxBytes))
+	x.results, x.saved = newResults(count+1), x.recent.spare()
 }
 
-func (x *execution) outcomeOf(id chain.TxID) (succeeded, saved bool) {
-	if succeeded, saved = x.inBlock[id]; !saved {
+// A blockSize is how many transactions a block had, and how many bytes of its body they took.
+type blockSize struct{ txs, bytes int }
+
+func (s blockSize) bytesPerTx() int {
+	const payment = 148
+	if s.txs < 100 {
+		return payment
+	}
+	return s.bytes/s.txs + 3
+}
+
+func (x *execution) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
+	if succeeded, saved = x.saved.outcomeOf(id, 0); !saved {
 		succeeded, saved = x.recent.outcomeOf(id)
 	}
 	return succeeded, saved
@@ -150,16 +173,16 @@ func (x *execution) apply(tx decodedTx) error {
 	switch {
 	case !x.withinLease():
 		return errors.New("the block holds a transaction past the lease")
-	case len(x.saved) == chain.MaxBlockTxs || x.txBytes+len(tx.Raw) > chain.MaxBlockTxBytes ||
-		x.work >= maxBlockWork || x.resultBytes >= maxBlockResultBytes:
+	case len(x.body.Txs) == chain.MaxBlockTxs || x.txBytes+len(tx.Raw) > chain.MaxBlockTxBytes ||
+		x.work >= maxBlockWork || x.results.bytes >= maxBlockResultBytes:
 		return errBlockFull
 	}
-	if _, saved := x.outcomeOf(tx.ID); saved {
+	if _, saved := x.outcomeOf(&tx.ID); saved {
 		return errRepeated
 	}
 	var failure error
 	if tx.After != nil {
-		if succeeded, saved := x.outcomeOf(*tx.After); !saved {
+		if succeeded, saved := x.outcomeOf(tx.After); !saved {
 			return errAfterMissing
 		} else if !succeeded {
 			failure = app.ErrAfterFailed
@@ -174,27 +197,29 @@ func (x *execution) apply(tx decodedTx) error {
 	if failure == nil {
 		failure = x.applySteps(tx)
 	}
-	x.addResult(chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
+	x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
 	x.txBytes += len(tx.Raw)
 	x.body.Txs = append(x.body.Txs, tx.Raw)
-	x.saved = append(x.saved, savedTx{tx.ID, failure == nil})
-	x.inBlock[tx.ID] = failure == nil
+	x.encoded.Add(tx.Raw)
+	x.saved.add(savedTx{tx.ID, failure == nil}, x.app.Time)
+	if len(x.body.Txs)%savedPerPart == 0 {
+		x.saved.storeLastPart(x.own)
+	}
 	return nil
 }
 
 func (x *execution) applySteps(tx decodedTx) error {
-	call := x.rules.Watch.begin(partApply, nil)
 	failure := x.runApplication(tx.Sender, app.TxWork, func(c *app.Context) error {
 		before := x.run.Growth()
 		for i, step := range tx.steps {
-			call.moveTo(&tx.Operations[i].Kind)
+			x.watched.begin(partApply, &tx.Operations[i].Kind)
 			if err := step.Apply(c); err != nil {
 				return err
 			}
 		}
 		return x.chargeGrowth(tx, x.run.Growth()-before)
 	})
-	call.end(failure)
+	x.watched.report(failure)
 	return failure
 }
 
@@ -204,9 +229,11 @@ func (x *execution) runEveryBlock() string {
 	if x.rules.Application.EveryBlock == nil || !x.withinLease() {
 		return ""
 	}
-	call := x.rules.Watch.begin(partEveryBlock, nil)
+	x.watched = x.rules.Watch.take()
+	defer x.watched.release()
+	x.watched.begin(partEveryBlock, nil)
 	failure := x.runApplication(chain.Address{}, app.QueryWork, x.everyBlockWithinRoom)
-	if call.end(failure); x.role.Rules < 2 {
+	if x.watched.report(failure); x.role.Rules < 2 {
 		return ""
 	}
 	return app.FailureCode(failure)
@@ -222,25 +249,32 @@ func (x *execution) runApplication(sender chain.Address, budget uint64, handler 
 	return err
 }
 
-func (x *execution) addResult(result chain.Result) {
-	start := len(x.resultSpace)
-	x.result = result
-	x.resultSpace = codec.Append(x.resultSpace, &x.result)
-	x.results = append(x.results, x.resultSpace[start:len(x.resultSpace):len(x.resultSpace)])
-	x.resultBytes += len(x.resultSpace) - start
+// hashAsideBytes is the size from which a body takes longer to hash than another goroutine takes to start.
+const hashAsideBytes = 128 << 10
+
+// startHash returns a function that gives a body's hash. The number of transactions comes before them,
+// so none of it can be done sooner.
+func startHash(body []byte) func() chain.Hash {
+	hash := sync.OnceValue(func() chain.Hash { return chain.HashBody(body) })
+	if len(body) >= hashAsideBytes {
+		go hash()
+	}
+	return hash
 }
 
-// finish ends the block and makes its header. body is the encoding of x.body.
-func (x *execution) finish(body []byte) (*Executed, error) {
+// finish ends the block and makes its header.
+func (x *execution) finish() (*Executed, error) {
 	if !x.withinLease() && !x.hasPacket {
 		return nil, ErrHalted
 	}
+	body := x.encoded.Bytes()
+	bodyHash := startHash(body)
 	failure := x.runEveryBlock()
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
 	head.Outcome = x.rules.Role.End(x.role)
 	head.Room = x.room.after(x.run.Growth(), head.StateTerms)
-	x.addResult(chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
+	x.results.add(&chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {
 		for index, member := range parent.Signers.Members() {
 			if !attendance.Has(index) {
@@ -248,15 +282,17 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 			}
 		}
 	}
-	own := x.run.Context(namespace, x.role.Moment)
-	head.store(own, parent)
-	markMilestone(own, parent)
-	forgotten := remember(own, x.saved)
+	head.store(x.own, parent)
+	markMilestone(x.own, parent)
+	if len(x.body.Txs)%savedPerPart > 0 {
+		x.saved.storeLastPart(x.own)
+	}
 
+	resultTree, stateRoot := x.results.tree.Finish(), x.draft.Root()
 	block := &chain.Block{Body: body, Header: chain.Header{
 		Version: chain.FormatVersion, Domain: head.Domain, Height: head.Height, Time: head.Time,
-		Parent: parent.Hash, Leader: x.leader.Name, Body: chain.HashBody(body), TxCount: uint32(len(x.saved)),
-		Results: chain.NewResultTree(x.results).Root(), State: x.draft.Root(),
+		Parent: parent.Hash, Leader: x.leader.Name, Body: bodyHash(), TxCount: uint32(len(x.body.Txs)),
+		Results: resultTree.Root(), State: stateRoot,
 		Signers: parent.NextSigners.Hash(), ProviderHeight: parent.NextProviderHeight,
 		NextSigners: head.NextSigners.Hash(), NextProviderHeight: head.NextProviderHeight,
 		MaturedThrough: head.MaturedThrough, Log: head.Log,
@@ -264,7 +300,7 @@ func (x *execution) finish(body []byte) (*Executed, error) {
 	head.Header = new(block.Header)
 	head.Hash = head.Header.Hash()
 	return &Executed{
-		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results,
-		draft: x.draft, head: head, saved: x.saved, forgotten: forgotten,
+		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results.encoded, ResultTree: resultTree,
+		draft: x.draft, head: head, saved: x.saved, size: blockSize{len(x.body.Txs), x.txBytes},
 	}, nil
 }

@@ -4,31 +4,37 @@ import (
 	"iter"
 	"slices"
 
-	"harbor/app"
 	"harbor/chain"
 )
 
 // lookAheadTxs is enough to keep memory busy, and few enough that what they touch stays in the cache.
 const lookAheadTxs = 32
 
+// A window is the memory that lookAhead uses again and again.
+type window struct {
+	decoder decoder
+	txs     [lookAheadTxs]decodedTx
+}
+
 // lookAhead yields txs in order. It decodes a few at a time, and fetches together the entries that
 // they will touch. The steps of each are valid until the next is yielded.
 func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 	return func(yield func(decodedTx) bool) {
-		hints := app.NewHints(x.draft, x.app.Moment)
-		var window [lookAheadTxs]decodedTx
-		for next := range slices.Chunk(txs, len(window)) {
+		w := &x.ahead
+		defer clear(w.txs[:])
+		for next := range slices.Chunk(txs, len(w.txs)) {
+			w.decoder.reset()
 			for i, tx := range next {
-				window[i] = x.decode(&x.head.Terms, tx, window[i].steps)
-				call := x.rules.Watch.begin(partHints, nil)
+				w.txs[i] = w.decoder.decode(x.rules.Application, x.head, tx, &x.watched)
+				var kind *string
 				if len(tx.Operations) == 1 {
-					call.moveTo(&tx.Operations[0].Kind)
+					kind = &tx.Operations[0].Kind
 				}
-				hints.Collect(tx.Sender, window[i].steps)
-				call.end(nil)
+				x.watched.begin(partHints, kind)
+				x.hints.Collect(tx.Sender, w.txs[i].steps)
 			}
-			x.draft.Prefetch(hints.Take())
-			for _, tx := range window[:len(next)] {
+			x.draft.Prefetch(x.hints.Take())
+			for _, tx := range w.txs[:len(next)] {
 				if !yield(tx) {
 					return
 				}

@@ -43,6 +43,9 @@ type Machine struct {
 	committing sync.RWMutex
 	head       *Head
 	recent     recentTxs
+	// lastBlock and ahead spare the next block allocations.
+	lastBlock blockSize
+	ahead     window
 }
 
 // Start begins a ledger at height 0, from a tree that holds its first state.
@@ -71,7 +74,7 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	}
 	head.store(run.Context(namespace, moment), &Head{})
 	draft.Commit()
-	return &Machine{rules: rules, tree: tree, head: head, recent: recentTxs{}}, nil
+	return &Machine{rules: rules, tree: tree, head: head}, nil
 }
 
 // Resume continues a ledger from a tree that holds the state after header.
@@ -140,7 +143,7 @@ func (m *Machine) PinHead() (*Head, *state.Version) {
 func (m *Machine) Saved(id chain.TxID) bool {
 	m.committing.RLock()
 	defer m.committing.RUnlock()
-	_, saved := m.recent.outcomeOf(id)
+	_, saved := m.recent.outcomeOf(&id)
 	return saved
 }
 
@@ -161,8 +164,8 @@ func (m *Machine) Commit(e *Executed) {
 	m.committing.Lock()
 	defer m.committing.Unlock()
 	e.draft.Commit()
-	m.recent.apply(e.saved, e.forgotten)
-	m.head = e.head
+	m.recent.commit(e.saved, e.head.Time)
+	m.head, m.lastBlock = e.head, e.size
 }
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.

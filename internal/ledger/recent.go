@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"harbor/app"
 	"harbor/chain"
 )
@@ -14,21 +12,82 @@ import (
 // payments themselves.
 //
 // Ids are grouped by their expiry. A block's transactions mostly expire together, so it looks in a
-// few small maps, where one large map would miss the processor's cache for each.
-type recentTxs map[chain.Time]outcomes
-
-type outcomes map[chain.TxID]bool
-
-func groupOf(id chain.TxID) chain.Time { return id.Expiry() / chain.Time(chain.Second) }
-
-func (r recentTxs) outcomeOf(id chain.TxID) (succeeded, saved bool) {
-	succeeded, saved = r[groupOf(id)][id]
-	return succeeded, saved
+// few small tables, where one large table would miss the processor's cache for each. An id is forgotten
+// by its time alone, and its memory goes with the last of its group.
+type recentTxs struct {
+	groups map[chain.Time]*savedTxs
+	// since is the time of the oldest block that is remembered.
+	since chain.Time
+	// emptied holds tables to use again. Only the goroutine that runs blocks touches it.
+	emptied []*savedTxs
 }
 
-type savedTx struct {
-	ID        chain.TxID
-	Succeeded bool
+// mostEmptied is enough for a block and for the groups that it opens.
+const mostEmptied = 4
+
+func groupOf(id *chain.TxID) chain.Time { return id.Expiry() / chain.Time(chain.Second) }
+
+func (r *recentTxs) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
+	if group := r.groups[groupOf(id)]; group != nil {
+		return group.outcomeOf(id, r.since)
+	}
+	return false, false
+}
+
+// spare returns an empty table.
+func (r *recentTxs) spare() *savedTxs {
+	last := len(r.emptied) - 1
+	if last < 0 {
+		return new(savedTxs)
+	}
+	table := r.emptied[last]
+	r.emptied[last], r.emptied = nil, r.emptied[:last]
+	return table
+}
+
+func (r *recentTxs) recycle(table *savedTxs) {
+	if len(r.emptied) < mostEmptied {
+		table.empty()
+		r.emptied = append(r.emptied, table)
+	}
+}
+
+// commit takes over the table of a block that is final.
+func (r *recentTxs) commit(block *savedTxs, time chain.Time) {
+	r.since = rememberedSince(time)
+	r.add(block.txs, time)
+	for key, group := range r.groups {
+		if group.blocks[len(group.blocks)-1].time < r.since {
+			delete(r.groups, key)
+			r.recycle(group)
+		}
+	}
+	r.recycle(block)
+}
+
+func (r *recentTxs) add(txs []savedTx, time chain.Time) {
+	var group *savedTxs
+	for i := range txs {
+		if key := groupOf(&txs[i].ID); i == 0 || key != groupOf(&txs[i-1].ID) {
+			group = r.open(key)
+		}
+		group.add(txs[i], time)
+	}
+}
+
+func (r *recentTxs) open(key chain.Time) *savedTxs {
+	if r.groups == nil {
+		r.groups = map[chain.Time]*savedTxs{}
+	}
+	if r.groups[key] == nil {
+		r.groups[key] = r.spare()
+	}
+	return r.groups[key]
+}
+
+// rememberedSince returns the time before which every block's transactions have expired by now.
+func rememberedSince(now chain.Time) chain.Time {
+	return now - min(now, chain.Time(chain.MaxTxLifetime))
 }
 
 type savedKey struct {
@@ -36,57 +95,42 @@ type savedKey struct {
 	Part uint8
 }
 
-var savedByTime = app.NewMap[savedKey, []savedTx]("saved")
+var (
+	savedByTime = app.NewMap[savedKey, []savedTx]("saved")
+	oldestSaved = app.NewCell[chain.Time]("oldest-saved")
+)
 
 // savedPerPart keeps a value well under app.MaxValueBytes.
 const savedPerPart = 4096
 
-func loadRecent(view *app.View) recentTxs {
-	recent := recentTxs{}
-	for _, part := range savedByTime.All(view) {
-		recent.apply(part, nil)
+// This fails to compile if a block could have more parts than a key can number.
+const _ = uint8(chain.MaxBlockTxs/savedPerPart - 1)
+
+func loadRecent(view *app.View) (recent recentTxs) {
+	for key, part := range savedByTime.All(view) {
+		recent.add(part, key.Time)
 	}
 	return recent
 }
 
-func (r recentTxs) apply(saved, forgotten []savedTx) {
-	for _, tx := range forgotten {
-		group := groupOf(tx.ID)
-		if delete(r[group], tx.ID); len(r[group]) == 0 {
-			delete(r, group)
-		}
-	}
-	for _, tx := range saved {
-		group := groupOf(tx.ID)
-		if r[group] == nil {
-			r[group] = outcomes{}
-		}
-		r[group][tx.ID] = tx.Succeeded
-	}
+// storeLastPart writes to the state the part of a block's ids that has the newest.
+func (s *savedTxs) storeLastPart(c *app.Context) {
+	part := (len(s.txs) - 1) / savedPerPart
+	savedByTime.Set(c, savedKey{c.Time, uint8(part)}, s.txs[part*savedPerPart:])
 }
 
-var oldestSaved = app.NewCell[chain.Time]("oldest-saved")
-
-// remember stores a block's ids, and drops those that have expired whatever their expiry was.
-func remember(c *app.Context, saved []savedTx) (forgotten []savedTx) {
-	key := savedKey{Time: c.Time}
-	for part := range slices.Chunk(saved, savedPerPart) {
-		savedByTime.Set(c, key, part)
-		key.Part++
+// forgetExpired drops from the state the ids that have expired whatever their expiry was.
+func forgetExpired(c *app.Context) {
+	since, oldest := rememberedSince(c.Time), c.Time
+	if oldestSaved.Get(c) >= since {
+		return
 	}
-	// The cell spares most blocks of a quiet ledger from decoding a value only to keep it.
-	if oldestSaved.Get(c).Add(chain.MaxTxLifetime) >= c.Time {
-		return nil
-	}
-	oldest := c.Time
-	for key, part := range savedByTime.All(c) {
-		if key.Time.Add(chain.MaxTxLifetime) >= c.Time {
+	for key := range savedByTime.Keys(c) {
+		if key.Time >= since {
 			oldest = key.Time
 			break
 		}
-		forgotten = append(forgotten, part...)
 		savedByTime.Delete(c, key)
 	}
 	oldestSaved.Set(c, oldest)
-	return forgotten
 }

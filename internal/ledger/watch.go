@@ -15,10 +15,11 @@ type Watch struct {
 	// goroutine that ran it. A block may be run several times, or never become final.
 	OnFault func(Handler, error)
 
-	calls atomic.Uint64
-	// Each call under way has a slot. Any that finds none free goes unwatched.
-	slots [16]slot
+	// Each goroutine that makes calls has a slot. Any that finds none free goes unwatched.
+	slots [slots]slot
 }
+
+const slots = 16
 
 // A Handler names a piece of an application's code.
 type Handler struct {
@@ -51,9 +52,14 @@ func (h Handler) String() string {
 }
 
 type slot struct {
-	// call is a number that no other call has, which also gives its part. It is 0 in a free slot.
+	taken atomic.Bool
+	// call is a number that no other call in the slot has, which also gives its part. It is 0 in a free slot.
 	call atomic.Uint64
 	kind atomic.Pointer[string]
+	// calls counts those made so far. It belongs to whoever has taken the slot.
+	calls uint64
+	// The rest of a cache line keeps goroutines from slowing each other.
+	_ [32]byte
 }
 
 // Running returns the calls under way, each by a number of its own. One that is there for long is stuck.
@@ -61,45 +67,51 @@ func (w *Watch) Running() map[uint64]Handler {
 	running := map[uint64]Handler{}
 	for i := range w.slots {
 		if number := w.slots[i].call.Load(); number != 0 {
-			running[number] = Handler{part(number) % parts, w.slots[i].kind.Load()}
+			running[number*slots+uint64(i)] = Handler{part(number) % parts, w.slots[i].kind.Load()}
 		}
 	}
 	return running
 }
 
-// A call is one run of an application's code. Its panic is recovered before end, so none is deferred.
-type call struct {
+// watched is one goroutine's calls of an application's code, one after another. Each shows until the
+// next begins, so that it costs one atomic write. So nothing that can wait may come between them.
+type watched struct {
 	Handler
 	watch *Watch
 	slot  *slot
 }
 
-func (w *Watch) begin(p part, kind *string) call {
-	c := call{Handler: Handler{part: p}, watch: w}
-	if w != nil {
-		number := w.calls.Add(uint64(parts)) + uint64(p)
-		for i := 0; i < len(w.slots) && c.slot == nil; i++ {
-			if w.slots[i].call.CompareAndSwap(0, number) {
-				c.slot = &w.slots[i]
-			}
+func (w *Watch) take() watched {
+	for i := 0; w != nil && i < len(w.slots); i++ {
+		if w.slots[i].taken.CompareAndSwap(false, true) {
+			return watched{watch: w, slot: &w.slots[i]}
 		}
 	}
-	c.moveTo(kind)
-	return c
+	return watched{watch: w}
 }
 
-// moveTo names the operation that the call has come to.
-func (c *call) moveTo(kind *string) {
-	if c.kind = kind; c.slot != nil {
-		c.slot.kind.Store(kind)
+func (w *watched) begin(p part, kind *string) {
+	sameKind := kind != nil && w.kind != nil && *kind == *w.kind
+	if w.part, w.kind = p, kind; w.slot == nil {
+		return
+	}
+	if !sameKind {
+		w.slot.kind.Store(kind)
+	}
+	w.slot.calls++
+	w.slot.call.Store(w.slot.calls*uint64(parts) + uint64(p))
+}
+
+// report takes the outcome of the call that began last.
+func (w *watched) report(err error) {
+	if err != nil && w.watch != nil && (w.IsEveryBlock() || errors.Is(err, app.ErrPanic)) {
+		w.watch.OnFault(w.Handler, err)
 	}
 }
 
-func (c *call) end(err error) {
-	if c.slot != nil {
-		c.slot.call.Store(0)
-	}
-	if err != nil && c.watch != nil && (c.IsEveryBlock() || errors.Is(err, app.ErrPanic)) {
-		c.watch.OnFault(c.Handler, err)
+func (w *watched) release() {
+	if w.slot != nil {
+		w.slot.call.Store(0)
+		w.slot.taken.Store(false)
 	}
 }

@@ -107,12 +107,10 @@ func (v *Verifier) Part(raw []byte, parent Parent, certified bool) (*Part, error
 	if err != nil {
 		return nil, err
 	}
-	part := &Part{Opening: contents.Opening, Txs: make([]*chain.Tx, len(contents.Txs)), Checked: !certified}
+	part := &Part{Opening: contents.Opening, Checked: !certified}
 	v.Work.TxsParsed.Add(uint64(len(contents.Txs)))
-	for i, each := range contents.Txs {
-		if part.Txs[i], err = chain.ParseTx(v.Domain.Network, each); err != nil {
-			return nil, err
-		}
+	if part.Txs, err = chain.ParseTxs(v.Domain.Network, contents.Txs); err != nil {
+		return nil, err
 	}
 	if certified {
 		return part, nil

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+)
+
+// results are those of a block so far, encoded and hashed.
+type results struct {
+	encoded [][]byte
+	tree    *chain.GrowingTree
+	bytes   int
+	// Each is encoded in scratch, and then copied to the end of space, which it shares with its neighbours.
+	scratch, space []byte
+}
+
+// A payment's result takes 137 bytes, with its fee.
+const usualResultBytes, mostSpaceBytes = 144, 32 << 10
+
+var resultCodec = codec.For[chain.Result]()
+
+func newResults(expected int) results {
+	return results{encoded: make([][]byte, 0, expected), tree: chain.NewGrowingTree(expected)}
+}
+
+func (r *results) add(result *chain.Result) {
+	r.scratch = resultCodec.Append(r.scratch[:0], result)
+	if cap(r.space)-len(r.space) < len(r.scratch) {
+		expected := (cap(r.encoded) - len(r.encoded)) * usualResultBytes
+		r.space = make([]byte, 0, max(len(r.scratch), min(expected, mostSpaceBytes)))
+	}
+	start := len(r.space)
+	r.space = append(r.space, r.scratch...)
+	r.encoded, r.bytes = append(r.encoded, slices.Clip(r.space[start:])), r.bytes+len(r.scratch)
+	r.tree.Add(r.scratch)
+}
