@@ -1,12 +1,9 @@
 package chain
 
 import (
-	"crypto/rand"
-	"crypto/sha512"
+	"iter"
+	"slices"
 	"sync"
-
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 // A Signed is one signature with what is needed to check it.
@@ -16,170 +13,130 @@ type Signed struct {
 	Signature Signature
 }
 
-const (
-	// batchSize bounds the work that one bad signature wastes. Larger batches are hardly cheaper.
-	batchSize = 2048
-	// voteBatchSize keeps a sum within the 190 terms up to which the library uses a key's multiples.
-	voteBatchSize = 94
-)
-
 // VerifyAll checks signatures in batches and returns the indexes of the bad ones, in order. It
 // accepts exactly what PublicKey.Verify does, which has the last word on every refusal.
-func VerifyAll(all []Signed) (bad []int) { return verifyBatches(all, batchSize, allHold) }
+func VerifyAll(all []Signed) (bad []int) { return slices.Collect(forgeries(all, anyKeys)) }
 
 // VerifyVotes is VerifyAll for validators' keys. They come again at every block, so it keeps them decoded.
-func VerifyVotes(all []Signed) (bad []int) { return verifyBatches(all, voteBatchSize, allVotesHold) }
+func VerifyVotes(all []Signed) (bad []int) { return slices.Collect(forgeries(all, votingKeys)) }
 
-func verifyBatches(all []Signed, size int, hold func([]Signed) bool) (bad []int) {
-	for start := 0; start < len(all); start += size {
-		part := all[start:min(start+size, len(all))]
-		if len(part) > 1 && hold(part) {
-			continue
-		}
-		for i := range part {
-			if !part[i].Key.Verify(part[i].Digest, part[i].Signature) {
-				bad = append(bad, start+i)
+// An equation reports whether all signatures of a batch are good, but not which are bad.
+type equation func([]Signed) bool
+
+// A kindOfKeys has its equation in each of the two arithmetics.
+type kindOfKeys struct{ inLanes, inLibrary equation }
+
+var (
+	anyKeys    = kindOfKeys{holdsInLanes, holdsInLibrary}
+	votingKeys = kindOfKeys{votesHoldInLanes, votesHoldInLibrary}
+)
+
+// batchSize bounds a batch's memory, and the work that one bad signature wastes. Larger ones are hardly cheaper.
+const batchSize = 2048
+
+// forgeries yields the indexes of the signatures that PublicKey.Verify refuses, in order.
+func forgeries(all []Signed, keys kindOfKeys) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for start := 0; start < len(all); start += batchSize {
+			end := min(start+batchSize, len(all))
+			s := search{all: all, holds: keys.inLibrary, credit: end - start, yield: yield}
+			inLanes := end-start > 1 && VectorSignaturesOff() == nil
+			if inLanes {
+				s.holds = keys.inLanes
+			}
+			if end-start > 1 && s.holds(all[start:end]) {
+				continue
+			}
+			if !s.within(start, end) {
+				return
+			}
+			if inLanes && s.found == 0 {
+				lanesErred.Store(true)
 			}
 		}
 	}
-	return bad
 }
 
-// A sum is ZIP-215's batch equation, with a random 128-bit z for each signature (R, S):
+// A search finds the bad signatures of a batch that failed, by halving it.
 //
-//	8 · (Σ z·R + Σ (z·k)·A − (Σ z·S)·B) = 0,  where k = SHA-512(R, A, digest)
-//
-// The library's own batch decodes the key A for every signature, and gives it a term each time.
-// Real traffic repeats its senders, so here a key is decoded once and has one term.
-//
-// Its room is reused, since a block's takes a megabyte.
-type sum struct {
-	factors []scalar.Scalar
-	points  []curve.EdwardsPoint
-	// The keys' terms are apart from the rest, and not yet decoded.
-	keyFactors []scalar.Scalar
-	keys       []PublicKey
-	byKey      map[PublicKey]int
-	random     []byte
+// Halving alone would let a batch full of forgeries cost its equation once more for each level. So a
+// part that fails is paid from a credit, a part that holds earns some, and without credit the rest is
+// checked one by one. One forgery then costs at most twice the batch again, and no placing of
+// forgeries costs more than one more batch and a single check of each signature.
+type search struct {
+	all   []Signed
+	holds equation
+	// credit counts signatures.
+	credit int
+	yield  func(int) bool
+	found  int
 }
 
-var sums = sync.Pool{New: func() any { return &sum{byKey: map[PublicKey]int{}} }}
+// fewestToHalve is the size below which single checks are as quick as equations.
+const fewestToHalve = 8
 
-func allHold(all []Signed) bool {
-	s := sums.Get().(*sum)
-	defer sums.Put(s)
-	if !s.gather(all) {
+// within searches a part that has failed or is taken to, and reports whether the caller wants more.
+func (s *search) within(start, end int) bool {
+	if end-start < fewestToHalve {
+		return s.oneByOne(start, end)
+	}
+	middle, before := (start+end)/2, s.found
+	if !s.suspect(start, middle) {
 		return false
 	}
-	for i, key := range s.keys {
-		if !decode(s.newTerm(&s.keyFactors[i]), key) {
-			return false
-		}
+	if s.found == before {
+		return s.within(middle, end)
 	}
-	return new(curve.EdwardsPoint).MultiscalarMulVartime(pointers(s.factors), pointers(s.points)).IsSmallOrder()
+	return s.suspect(middle, end)
 }
 
-func allVotesHold(all []Signed) bool {
-	s := sums.Get().(*sum)
-	defer sums.Put(s)
-	if !s.gather(all) {
-		return false
+// suspect searches a part that may hold.
+func (s *search) suspect(start, end int) bool {
+	switch size := end - start; {
+	case s.credit < size:
+		return s.oneByOne(start, end)
+	case s.holds(s.all[start:end]):
+		s.credit += size
+		return true
+	default:
+		s.credit -= size
+		return s.within(start, end)
 	}
-	keys, ok := votingKeys.expand(s.keys)
-	return ok && new(curve.EdwardsPoint).
-		ExpandedMultiscalarMulVartime(pointers(s.keyFactors), keys, pointers(s.factors), pointers(s.points)).IsSmallOrder()
 }
 
-// gather makes s the equation for some signatures, and reports whether they are well formed.
-func (s *sum) gather(all []Signed) bool {
-	clear(s.byKey)
-	s.factors, s.points, s.keyFactors, s.keys = s.factors[:0], s.points[:0], s.keyFactors[:0], s.keys[:0]
-	s.random = append(s.random[:0], make([]byte, 16*len(all))...)
-	rand.Read(s.random)
-
-	var sumS, z, product scalar.Scalar
-	for i := range all {
-		signed := &all[i]
-		var wide [32]byte
-		copy(wide[:], s.random[16*i:][:16])
-		var hashed [96]byte
-		copy(hashed[:32], signed.Signature[:32])
-		copy(hashed[32:], signed.Key[:])
-		copy(hashed[64:], signed.Digest[:])
-		k := sha512.Sum512(hashed[:])
-		if !scalar.ScMinimalVartime(signed.Signature[32:]) {
-			return false
+func (s *search) oneByOne(start, end int) bool {
+	for i := start; i < end; i++ {
+		if signed := &s.all[i]; !signed.Key.Verify(signed.Digest, signed.Signature) {
+			if s.found++; !s.yield(i) {
+				return false
+			}
 		}
-		// The setters fail only on a wrong size.
-		_, _ = z.SetBits(wide[:])
-		_, _ = product.SetBits(signed.Signature[32:])
-		sumS.Add(&sumS, product.Mul(&product, &z))
-
-		if !decode(s.newTerm(&z), [32]byte(signed.Signature[:32])) {
-			return false
-		}
-		term, seen := s.byKey[signed.Key]
-		if !seen {
-			term, s.byKey[signed.Key] = len(s.keys), len(s.keys)
-			s.keyFactors, s.keys = append(s.keyFactors, scalar.Scalar{}), append(s.keys, signed.Key)
-		}
-		_, _ = product.SetBytesModOrderWide(k[:])
-		s.keyFactors[term].Add(&s.keyFactors[term], product.Mul(&product, &z))
 	}
-	s.newTerm(sumS.Neg(&sumS)).Set(curve.ED25519_BASEPOINT_POINT)
 	return true
 }
 
-// newTerm adds a term, and returns its point for the caller to set.
-func (s *sum) newTerm(factor *scalar.Scalar) *curve.EdwardsPoint {
-	s.factors, s.points = append(s.factors, *factor), append(s.points, curve.EdwardsPoint{})
-	return &s.points[len(s.points)-1]
-}
-
-func pointers[T any](values []T) []*T {
-	each := make([]*T, len(values))
-	for i := range values {
-		each[i] = &values[i]
-	}
-	return each
-}
-
-func decode(point *curve.EdwardsPoint, encoded [32]byte) bool {
-	compressed := curve.CompressedEdwardsY(encoded)
-	_, err := point.SetCompressedY(&compressed)
-	return err == nil
-}
-
-// A keyCache holds keys as points with a table of their multiples, 1.5 KB each.
-type keyCache struct {
-	mutex  sync.Mutex
-	points map[PublicKey]*curve.ExpandedEdwardsPoint
+// A keyCache keeps validators' keys in the form that one arithmetic likes. It serves the whole process,
+// since a Set lasts only until the next change of stake.
+type keyCache[Prepared any] struct {
+	// prepare returns nil for a key that is not on the curve.
+	prepare func([32]byte) *Prepared
+	mutex   sync.Mutex
+	keys    map[PublicKey]*Prepared
 }
 
 // mostCachedKeys is where a keyCache starts afresh, which forgets the validators that have left.
 const mostCachedKeys = 4 * MaxValidators
 
-// votingKeys serves the whole process, since a Set lasts only until the next change of stake.
-var votingKeys = keyCache{points: map[PublicKey]*curve.ExpandedEdwardsPoint{}}
-
-// expand returns the point of each key, or false if one is not on the curve.
-func (c *keyCache) expand(keys []PublicKey) ([]*curve.ExpandedEdwardsPoint, bool) {
+func (c *keyCache[Prepared]) get(key PublicKey) *Prepared {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.points)+len(keys) > mostCachedKeys {
-		clear(c.points)
-	}
-	points := make([]*curve.ExpandedEdwardsPoint, len(keys))
-	for i, key := range keys {
-		if points[i] = c.points[key]; points[i] != nil {
-			continue
+	prepared, known := c.keys[key]
+	if !known {
+		if c.keys == nil || len(c.keys) == mostCachedKeys {
+			c.keys = map[PublicKey]*Prepared{}
 		}
-		var point curve.EdwardsPoint
-		if !decode(&point, key) {
-			return nil, false
-		}
-		points[i] = curve.NewExpandedEdwardsPoint(&point)
-		c.points[key] = points[i]
+		prepared = c.prepare(key)
+		c.keys[key] = prepared
 	}
-	return points, true
+	return prepared
 }

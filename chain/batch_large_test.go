@@ -24,8 +24,11 @@ func TestLargeBatchesAgreeWithTheSingleCheckOnOddPoints(t *testing.T) {
 			key, digest := testKey(i%200), Hash{byte(i), byte(i >> 8)}
 			all = append(all, Signed{key.Public(), digest, key.Sign(digest)})
 		}
-		require.True(t, allHold(all))
-		all[len(all)-1].Digest[31]++
-		require.False(t, allHold(all))
+		for name, holds := range equations() {
+			require.True(t, holds(all), name)
+			all[len(all)-1].Digest[31]++
+			require.False(t, holds(all), name)
+			all[len(all)-1].Digest[31]--
+		}
 	}
 }

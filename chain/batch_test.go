@@ -3,7 +3,11 @@ package chain
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -11,6 +15,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"harbor/internal/lanes/edwards"
 )
 
 // oddPoints are where verifiers disagree: the points of small order, two encodings that are not
@@ -21,6 +27,15 @@ func oddPoints() (points [][32]byte) {
 	}
 	overflowed, _ := hex.DecodeString("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f")
 	return append(points, [32]byte{0: 1, 31: 0x80}, [32]byte(overflowed), [32]byte{2})
+}
+
+// equations are those that this build and this processor can run.
+func equations() map[string]equation {
+	all := map[string]equation{"library": holdsInLibrary, "library, votes": votesHoldInLibrary}
+	if edwards.Start() == nil {
+		all["lanes"], all["lanes, votes"] = holdsInLanes, votesHoldInLanes
+	}
+	return all
 }
 
 func addToS(signature *Signature, amount *scalar.Scalar) {
@@ -59,15 +74,16 @@ func TestTheBatchEquationAgreesWithTheLibrarysSingleCheck(t *testing.T) {
 		for _, s := range all {
 			good = good && s.Key.Verify(s.Digest, s.Signature)
 		}
-		require.Equal(t, good, allHold(all))
-		require.Equal(t, good, allVotesHold(all))
+		for name, holds := range equations() {
+			require.Equal(t, good, holds(all), name)
+		}
 	})
 }
 
 func TestTwoErrorsOfOneKeyDoNotCancel(t *testing.T) {
 	key := testKey(1)
 	all := []Signed{{key.Public(), Hash{1}, key.Sign(Hash{1})}, {key.Public(), Hash{2}, key.Sign(Hash{2})}}
-	require.True(t, allHold(all))
+	require.Empty(t, VerifyAll(all))
 	addToS(&all[0].Signature, scalar.One())
 	addToS(&all[1].Signature, scalar.New().Neg(scalar.One()))
 	require.Equal(t, []int{0, 1}, VerifyAll(all))
@@ -84,23 +100,33 @@ func signedByEach(count int) []Signed {
 }
 
 func TestVotesAreJudgedAlikeWhileTheirKeysAreCachedAndForgotten(t *testing.T) {
-	all := signedByEach(mostCachedKeys + voteBatchSize)
+	all := signedByEach(mostCachedKeys + libraryVoteBatchSize)
 	require.Empty(t, VerifyVotes(all))
 	last := len(all) - 1
 	all[3].Digest, all[last].Key = Hash{2}, all[last-1].Key
 	require.Equal(t, []int{3, last}, VerifyVotes(all))
-	require.LessOrEqual(t, len(votingKeys.points), mostCachedKeys)
+	require.LessOrEqual(t, len(expandedKeys.keys), mostCachedKeys)
+	require.LessOrEqual(t, len(preparedKeys.keys), mostCachedKeys)
 }
 
-// BenchmarkQuorum checks the 101 signatures of a quorum of 150, with and without the cache of keys.
-func BenchmarkQuorum(b *testing.B) {
-	all := signedByEach(101)
-	for name, verify := range map[string]func([]Signed) []int{"cached": VerifyVotes, "decoded": VerifyAll} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				require.Empty(b, verify(all))
+// BenchmarkSizes checks batches of different keys by each equation, and one signature alone.
+func BenchmarkSizes(b *testing.B) {
+	all := signedByEach(2000)
+	b.Run("1/alone", func(b *testing.B) {
+		for b.Loop() {
+			require.True(b, all[0].Key.Verify(all[0].Digest, all[0].Signature))
+		}
+	})
+	for _, size := range []int{1, 2, 4, 8, 20, 27, 70, 120, 200, 400, 1200, 2000} {
+		for _, name := range slices.Sorted(maps.Keys(equations())) {
+			if holds := equations()[name]; size <= 120 || !strings.HasSuffix(name, "votes") {
+				b.Run(fmt.Sprint(size, "/", name), func(b *testing.B) {
+					for b.Loop() {
+						require.True(b, holds(all[:size]))
+					}
+				})
 			}
-		})
+		}
 	}
 }
 

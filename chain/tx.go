@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 
 	"harbor/codec"
 )
@@ -177,12 +176,10 @@ func (tx *Tx) Signed() Signed {
 // VerifyTxs checks the signatures of txs and returns the indexes of the bad ones, in order.
 func VerifyTxs(txs []*Tx) (bad []int) { return VerifyAll(signaturesOf(txs)) }
 
-// AllTxsHold reports whether every signature of txs is good. It does not spend time on finding a bad one.
+// AllTxsHold reports whether every signature of txs is good. It looks no further than the first bad one.
 func AllTxsHold(txs []*Tx) bool {
-	for batch := range slices.Chunk(signaturesOf(txs), batchSize) {
-		if !allHold(batch) {
-			return false
-		}
+	for range forgeries(signaturesOf(txs), anyKeys) {
+		return false
 	}
 	return true
 }

@@ -1,0 +1,24 @@
+// Package edwards checks batches of Ed25519 signatures in vector lanes. It tests ZIP-215's equation,
+// with a random z out of 2^128 for each signature (R, S) by a key A:
+//
+//	8 · (Σ z·R + Σ (z·k)·A − (Σ z·S)·B) = 0,  where k = SHA-512(R, A, digest)
+//
+// A batch passes through these files in turn:
+//
+//	sha512.go  hashes eight signatures at once
+//	batch.go   draws each z, and gives each distinct key one term, with the arithmetic of scalar.go
+//	decode.go  finds the x of eight points at once, which is a square root and over half of all the work
+//	buckets.go sums the multiples, with another sixteen bits of each factor in each lane
+//	point.go   has the curve's formulas, for eight points and for one point spread over four lanes
+//
+// Only an acceptance may be believed. Package chain puts every refusal to the library, and
+// journal/vector-signatures.md tells what else guards against a wrong answer.
+package edwards
+
+// A Signed is one signature with what is needed to check it.
+type Signed struct {
+	Key, Digest [32]byte
+	Signature   [64]byte
+	// Prepared is nil, or what Prepare returned for Key.
+	Prepared *Prepared
+}

@@ -1,0 +1,184 @@
+//go:build (goexperiment.simd && amd64) || limbproof
+
+package field
+
+type (
+	// A Tight is eight elements whose limbs are integers within ±tightBound.
+	Tight [5]Floats
+	// A Loose is eight elements whose limbs are within ±looseBound.
+	Loose [5]Ints
+)
+
+const (
+	tightBound = 1<<50 + 1<<16
+	looseBound = 1 << 58
+	// mostAddends is how many Loose limbs may be added before they are carried.
+	mostAddends = 4
+
+	limbBits = 51
+	limbMask = 1<<limbBits - 1
+
+	// Floats within 2^102 of highMagic are 2^51 apart, and those within 2^51 of lowMagic 1 apart.
+	// In both ranges a float's bits, read as an integer, count those steps.
+	highMagic = 3 << 102
+	lowMagic  = 3 << 51
+	// carryBias keeps a carry positive.
+	carryBias = 1 << 10
+)
+
+// k is on the heap, since the linker does not align variables to cache lines.
+var k *constants
+
+type constants struct {
+	high, both, centre, centre0    Floats
+	nineteen, bias, mask, exponent Ints
+	mulExcess, squareExcess        Loose
+}
+
+// SetUp must be called once before all else, and only where package lanes allows vector code.
+func SetUp() {
+	k = &constants{
+		high: everyFloat(highMagic), both: everyFloat(highMagic + lowMagic),
+		centre: everyFloat(1<<52 + 1<<50 + carryBias), centre0: everyFloat(1<<52 + 1<<50 + 19*carryBias),
+		nineteen: everyInt(19), bias: everyInt(carryBias<<limbBits + 1<<50),
+		mask: everyInt(limbMask), exponent: everyInt((1023 + 52) << 52),
+	}
+	// What the magic numbers add to any product is what they add to 0·0.
+	var zero Tight
+	var mul, square Loose
+	mul.Mul(&zero, &zero)
+	square.Square(&zero)
+	k.mulExcess, k.squareExcess = mul, square
+}
+
+// split returns a·b = high·2^51 + low, each with its magic's bits added. It needs |a·b| ≤ 2^102.
+func split(a, b, hi, both Floats) (high, low Ints) {
+	h := a.MulAdd(b, hi)
+	return h.AsInt64x8(), a.MulAdd(b, both.Sub(h)).AsInt64x8()
+}
+
+// split2 is split for a·b + c·d. It needs |a·b| + |c·d| ≤ 2^102 − 2^51.
+func split2(a, b, c, d, hi, both Floats) (high, low Ints) {
+	g := a.MulAdd(b, hi)
+	h := c.MulAdd(d, g)
+	return h.AsInt64x8(), a.MulAdd(b, both.Sub(g)).Add(c.MulAdd(d, g.Sub(h))).AsInt64x8()
+}
+
+// fold gives limb i of a product from columns i and i+5, since 2^255 = 19.
+func fold(low, high, nineteen, excess Ints) Ints { return low.Sub(excess).Add(high.Mul(nineteen)) }
+
+// Mul sets out to a·b. Storing each limb early makes the compiler load a afresh, and not spill it.
+func (out *Loose) Mul(a, b *Tight) {
+	b0, b1, b2, b3, b4, e := b[0], b[1], b[2], b[3], b[4], &k.mulExcess
+	hi, both, nineteen := k.high, k.both, k.nineteen
+	c5, c4 := split2(a[0], b4, a[1], b3, hi, both)
+	h, l := split2(a[2], b2, a[3], b1, hi, both)
+	c5, c4 = c5.Add(h), c4.Add(l)
+	h, l = split(a[4], b0, hi, both)
+	c5, out[4] = c5.Add(h), c4.Add(l)
+
+	c6, l := split2(a[1], b4, a[2], b3, hi, both)
+	c5 = c5.Add(l)
+	h, l = split2(a[3], b2, a[4], b1, hi, both)
+	c6, c5 = c6.Add(h), c5.Add(l)
+	c1, c0 := split(a[0], b0, hi, both)
+	out[0] = fold(c0, c5, nineteen, e[0])
+
+	c7, l := split2(a[2], b4, a[3], b3, hi, both)
+	c6 = c6.Add(l)
+	h, l = split(a[4], b2, hi, both)
+	c7, c6 = c7.Add(h), c6.Add(l)
+	c2, l := split2(a[0], b1, a[1], b0, hi, both)
+	out[1] = fold(c1.Add(l), c6, nineteen, e[1])
+
+	c8, l := split2(a[3], b4, a[4], b3, hi, both)
+	c7 = c7.Add(l)
+	c3, l := split2(a[0], b2, a[1], b1, hi, both)
+	c2 = c2.Add(l)
+	h, l = split(a[2], b0, hi, both)
+	c3 = c3.Add(h)
+	out[2] = fold(c2.Add(l), c7, nineteen, e[2])
+
+	c9, l := split(a[4], b4, hi, both)
+	c8 = c8.Add(l)
+	c4, l = split2(a[0], b3, a[1], b2, hi, both)
+	c3 = c3.Add(l)
+	h, l = split2(a[2], b1, a[3], b0, hi, both)
+	out[3], out[4] = fold(c3.Add(l), c8, nineteen, e[3]), fold(c4.Add(h).Add(out[4]), c9, nineteen, e[4])
+}
+
+// Square sets out to a².
+func (out *Loose) Square(a *Tight) { out[0], out[1], out[2], out[3], out[4] = square(a) }
+
+// Square sets out to a².
+func (out *Tight) Square(a *Tight) { out.carry(square(a)) }
+
+func square(a *Tight) (_, _, _, _, _ Ints) {
+	a0, a1, a2, a3, a4, hi, both := a[0], a[1], a[2], a[3], a[4], k.high, k.both
+	d0 := a0.Add(a0)
+	c1, c0 := split(a0, a0, hi, both)
+	c2, l := split(d0, a1, hi, both)
+	c1 = c1.Add(l)
+	c4, c3 := split(d0, a3, hi, both)
+	h, l := split2(d0, a2, a1, a1, hi, both)
+	c3, c2 = c3.Add(h), c2.Add(l)
+	c5, l := split2(d0, a4, a2, a2, hi, both)
+	c4 = c4.Add(l)
+	d1 := a1.Add(a1)
+	h, l = split(d1, a2, hi, both)
+	c4, c3 = c4.Add(h), c3.Add(l)
+	h, l = split(d1, a3, hi, both)
+	c5, c4 = c5.Add(h), c4.Add(l)
+	c6, l := split(d1, a4, hi, both)
+	c5 = c5.Add(l)
+	d2 := a2.Add(a2)
+	h, l = split(d2, a3, hi, both)
+	c6, c5 = c6.Add(h), c5.Add(l)
+	c7, l := split2(d2, a4, a3, a3, hi, both)
+	c6 = c6.Add(l)
+	c8, l := split(a3.Add(a3), a4, hi, both)
+	c7 = c7.Add(l)
+	c9, l := split(a4, a4, hi, both)
+	e, n := &k.squareExcess, k.nineteen
+	return fold(c0, c5, n, e[0]), fold(c1, c6, n, e[1]), fold(c2, c7, n, e[2]), fold(c3, c8.Add(l), n, e[3]), fold(c4, c9, n, e[4])
+}
+
+// settle returns a's low 51 bits plus the carry from below, less the biases, as a float.
+// The constants are arguments since the compiler fails on a fused And and Or with a load.
+func settle(a, carry, mask, exponent Ints, centre Floats) Floats {
+	return a.And(mask).Or(exponent).Add(carry).AsFloat64x8().Sub(centre)
+}
+
+// carry sets out from limbs that are each the sum of at most mostAddends Loose ones.
+func (out *Tight) carry(a0, a1, a2, a3, a4 Ints) {
+	bias, m, e, centre := k.bias, k.mask, k.exponent, k.centre
+	a0, a1, a2, a3, a4 = a0.Add(bias), a1.Add(bias), a2.Add(bias), a3.Add(bias), a4.Add(bias)
+	out[0], out[1], out[2], out[3], out[4] = settle(a0, a4.ShiftAllRight(limbBits).Mul(k.nineteen), m, e, k.centre0),
+		settle(a1, a0.ShiftAllRight(limbBits), m, e, centre), settle(a2, a1.ShiftAllRight(limbBits), m, e, centre),
+		settle(a3, a2.ShiftAllRight(limbBits), m, e, centre), settle(a4, a3.ShiftAllRight(limbBits), m, e, centre)
+}
+
+// Set sets out to a.
+func (out *Tight) Set(a *Loose) { out.carry(a[0], a[1], a[2], a[3], a[4]) }
+
+// Sum sets out to a + b.
+func (out *Tight) Sum(a, b *Loose) {
+	out.carry(a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2]), a[3].Add(b[3]), a[4].Add(b[4]))
+}
+
+// Difference sets out to a − b.
+func (out *Tight) Difference(a, b *Loose) {
+	out.carry(a[0].Sub(b[0]), a[1].Sub(b[1]), a[2].Sub(b[2]), a[3].Sub(b[3]), a[4].Sub(b[4]))
+}
+
+// TwicePlus sets out to 2a + b.
+func (out *Tight) TwicePlus(a, b *Loose) {
+	out.carry(twice(a[0]).Add(b[0]), twice(a[1]).Add(b[1]), twice(a[2]).Add(b[2]), twice(a[3]).Add(b[3]), twice(a[4]).Add(b[4]))
+}
+
+// TwiceMinus sets out to 2a − b.
+func (out *Tight) TwiceMinus(a, b *Loose) {
+	out.carry(twice(a[0]).Sub(b[0]), twice(a[1]).Sub(b[1]), twice(a[2]).Sub(b[2]), twice(a[3]).Sub(b[3]), twice(a[4]).Sub(b[4]))
+}
+
+func twice(a Ints) Ints { return a.Add(a) }

@@ -1,0 +1,40 @@
+// Package lanes decides whether this process may run code that works on several values at once in
+// AVX-512's vector lanes. Such code is Go source on simd/archsimd, in files that begin with
+//
+//	//go:build goexperiment.simd && amd64
+//
+// and it always has a plain twin that gives the same results. Its instructions kill a process whose
+// processor lacks them, so nothing may run it, not even to set a variable, before Unusable returns nil.
+package lanes
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+)
+
+// Variable names the environment variable with which an operator turns vector code off.
+const Variable = "HARBOR_VECTOR"
+
+// Unusable returns the reason why vector code must not run, or nil if it may. The answer never changes.
+func Unusable() error { return unusable() }
+
+var unusable = sync.OnceValue(func() error {
+	if err := refusal(os.Getenv(Variable)); err != nil {
+		return err
+	}
+	return unsupported()
+})
+
+// refusal takes a word that it does not know for "off", since whoever sets the variable distrusts the default.
+func refusal(setting string) error {
+	switch strings.ToLower(strings.TrimSpace(setting)) {
+	case "", "on":
+		return nil
+	case "off":
+		return errors.New(Variable + " is off")
+	}
+	return fmt.Errorf("%s is %q, which is neither on nor off", Variable, setting)
+}
