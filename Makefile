@@ -1,6 +1,8 @@
 # build, demo and test need only Go and make; test also uses curl, ps and tar.
 
-GO_BUILD  := CGO_ENABLED=0 go build -trimpath
+# This lets in the code that works in vector lanes. A program still starts on a processor without them.
+VECTOR    := GOEXPERIMENT=simd
+GO_BUILD  := $(VECTOR) CGO_ENABLED=0 go build -trimpath
 BUF       := go tool -modfile=tools/go.mod buf
 LINT_TAG  := v2.15.0
 LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
@@ -19,7 +21,7 @@ demo: build
 
 # No result is cached, since some tests build programs whose source the cache does not see.
 test:
-	go test -count=1 -timeout 20m ./...
+	$(VECTOR) go test -count=1 -timeout 20m ./...
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 race:

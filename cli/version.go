@@ -22,10 +22,17 @@ type build struct {
 	Format       int               `json:"format"`
 	Rules        uint32            `json:"rules"`
 	Applications map[string]uint32 `json:"applications"`
+	// Signatures is "vector" or "library", and VectorOff the reason for the latter.
+	Signatures string `json:"signatures"`
+	VectorOff  string `json:"vector_off,omitempty"`
 }
 
 func (p *program) build() build {
 	b := build{Version: release, Go: runtime.Version(), Format: int(chain.FormatVersion), Rules: chain.NewestRules, Applications: map[string]uint32{}}
+	b.Signatures = "vector"
+	if cause := chain.VectorSignaturesOff(); cause != nil {
+		b.Signatures, b.VectorOff = "library", cause.Error()
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
@@ -56,6 +63,11 @@ func (p *program) versionCommand() *cobra.Command {
 				console.Row(w, "Built with", b.Go)
 				console.Row(w, "Format", b.Format)
 				console.Row(w, "Rules", b.Rules)
+				if b.VectorOff == "" {
+					console.Row(w, "Signatures", b.Signatures)
+				} else {
+					console.Row(w, "Signatures", b.Signatures+", since "+b.VectorOff)
+				}
 				for _, name := range p.applicationNames() {
 					console.Row(w, "Application "+name, b.Applications[name])
 				}

@@ -104,6 +104,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("window_attended_blocks", "Blocks of its open downtime window that this validator attended.", float64(status.Window.Attended))
 	gauge("downtime_window_blocks", "The window in which a validator must attend 5% of blocks.", float64(head.Settings.DowntimeWindow))
 	gauge("absent_validators", "Validators that the newest block's attendance leaves out.", float64(len(head.Absent)))
+	flag("vector_signatures", "Whether signatures are checked in vector lanes, and not by the library.", chain.VectorSignaturesOff() == nil)
 	gauge("peers", "Links to other nodes.", float64(status.Peers))
 	gauge("pool_transactions", "Transactions that wait in this node's pool.", float64(status.PoolTxs))
 	gauge("pool_bytes", "The part of the pool that is in use.", float64(status.PoolBytes))

@@ -120,6 +120,7 @@ func Start(config Config) (_ *Node, err error) {
 			err = errors.Join(err, n.Close())
 		}
 	}()
+	go n.everySecond(logSignaturePath(n.config.Log))
 	n.metrics = newMetrics(n)
 	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
 	n.rules.Watch = &ledger.Watch{OnFault: n.handlers.onFault}

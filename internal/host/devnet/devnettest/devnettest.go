@@ -18,13 +18,16 @@ import (
 )
 
 // Build compiles main packages into a folder, each under its own name. A test under the race detector
-// gets programs that are too.
+// gets programs that are too. Any other gets them with the vector code, as `make build` does.
 func Build(folder string, packages ...string) error {
-	arguments := []string{"build", "-o", folder}
+	arguments, experiment := []string{"build", "-o", folder}, "simd"
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		arguments = append(arguments, "-race")
+		// The detector makes the vector code forty times slower.
+		arguments, experiment = append(arguments, "-race"), "nosimd"
 	}
-	if output, err := exec.Command("go", append(arguments, packages...)...).CombinedOutput(); err != nil {
+	build := exec.Command("go", append(arguments, packages...)...)
+	build.Env = append(os.Environ(), "GOEXPERIMENT="+experiment)
+	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil

@@ -1,0 +1,83 @@
+package edwards
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/lanes"
+)
+
+var planted = flag.Bool("planted", false, "build each planted bug, and see the checks find it")
+
+// A check is the arguments of `go test`.
+type check []string
+
+var (
+	proof    = check{"-tags", "limbproof", "../field"}
+	bounds   = check{"../field"}
+	selfTest = check{"-run", "SelfTest", "."}
+	scalars  = check{"-run", "Scalars|Digits", "."}
+	vectors  = check{"-run", "PublicVectors", "."}
+)
+
+func only(test string) check { return check{"-run", test, "."} }
+
+// Each bug replaces some text of one file, through an overlay, so none is ever in the source.
+var bugs = []struct {
+	name, file, right, wrong string
+	foundBy                  []check
+}{
+	{"a carry from the wrong limb", "../field/arithmetic.go", "settle(a3, a2.Shift", "settle(a3, a1.Shift", []check{proof, selfTest}},
+	{"the top carry is not folded", "../field/arithmetic.go", "limbBits).Mul(k.nineteen)", "limbBits)", []check{proof, selfTest}},
+	{"a lost half of a product", "../field/arithmetic.go", "fold(c3, c8.Add(l), n", "fold(c3, c8, n", []check{proof, vectors}},
+	// These two go wrong only for limbs that random inputs never reach.
+	{"a carry that can be negative", "../field/arithmetic.go", "carryBias = 1 << 10", "carryBias = 1 << 5", []check{proof, bounds}},
+	{"a magic number too near its octave's edge", "../field/arithmetic.go", "highMagic = 3 << 102", "highMagic = 1<<103 + 1<<101 - 1<<80", []check{proof, bounds}},
+	{"a negative number's parity", "../field/lanes.go", ".Xor(carry)", "", []check{bounds, selfTest}},
+	{"a lost carry of a sum of scalars", "scalar.go", "w[6] += mulAdd", "_ = mulAdd", []check{scalars}},
+	{"a lost carry of a scalar's bias", "scalar.go", "bits.Add64(s[2], t[2], carry)", "bits.Add64(s[2], t[2], 0)", []check{scalars, vectors}},
+	{"a lost carry of a negated factor", "digits.go", "(high ^ -borrow) + carry", "(high ^ -borrow) + carry&0", []check{scalars}},
+	{"too little of the cofactor", "buckets.go", "r.double(&r.folded, 3)", "r.double(&r.folded, 2)", []check{vectors}},
+	{"an S that is not reduced", "batch.go", "!reduced {", "!reduced && false {", []check{vectors}},
+	{"factors that are not random", "batch.go", "rand.Read(b.random)", "rand.Read(b.random[:1])", []check{only("Afresh")}},
+	{"all zeros is neutral", "point.go", "zero&0b111 == 0b011", "zero&0b011 == 0b011", []check{only("AllZeros")}},
+	{"a point off the curve", "decode.go", "r.fits(p) != 0xff", "r.fits(p) == 0", []check{only("Decod")}},
+	{"every batch holds", "buckets.go", "return r.isNeutral(&r.folded)", "return true", []check{selfTest}},
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	if !*planted {
+		t.Skip("run it with -planted")
+	}
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(bug.file)
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), bug.right))
+			spoilt, overlay := filepath.Join(t.TempDir(), "spoilt.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replacement, err := json.Marshal(map[string]any{"Replace": map[string]string{path: spoilt}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, replacement, 0o600))
+			require.NoError(t, os.WriteFile(spoilt, []byte(strings.Replace(string(source), bug.right, bug.wrong, 1)), 0o600))
+
+			for _, c := range bug.foundBy {
+				if err := lanes.Unusable(); err != nil && !slices.Equal(c, proof) {
+					t.Skip(err)
+				}
+				output, _ := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", overlay}, c...)...).CombinedOutput()
+				require.Contains(t, string(output), "--- FAIL", "go test %s", c)
+			}
+		})
+	}
+}
