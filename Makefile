@@ -9,7 +9,7 @@ LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
 VERSION   := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cli/version.go)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
-.PHONY: build demo test race planted witness model lint generate web web-check web-test dist clean
+.PHONY: build demo test race vector planted witness model lint generate web web-check web-test dist clean
 
 # bin/harbor and bin/harbor-lab.
 build:
@@ -24,13 +24,23 @@ test:
 	$(VECTOR) go test -count=1 -timeout 20m ./...
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
+# It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
 race:
 	go test -timeout 20m -race -short ./...
 	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
+	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/...
+
+# What the vector code needs beyond `make test`: the proof of its arithmetic, fuzzing against the library, planted
+# bugs, and the library's path in full. Without AVX-512, only the proof and the library's path are tested.
+vector:
+	go test -tags limbproof ./internal/lanes/field
+	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 15s ./internal/lanes/edwards
+	$(VECTOR) go test -count=1 -run Planted ./internal/lanes/edwards -planted
+	go test -count=1 ./chain ./light ./internal/lanes/... ./internal/consensus/... ./internal/engine/verify
 
 # Each planted bug in a build of its own, which some seed of the simulator must catch.
 planted:
-	go test -count=1 -timeout 1h -v -run Planted ./internal/lab/sim -planted 2000
+	$(VECTOR) go test -count=1 -timeout 1h -v -run Planted ./internal/lab/sim -planted 2000
 
 # A devnet through five kinds of fault, judged from the outside. A run that fails leaves its record.
 witness: build
@@ -40,9 +50,12 @@ witness: build
 model:
 	internal/consensus/model/check.sh
 
+# Build tags hide files from both tools, so internal/lanes is checked in each of its three builds.
 lint: $(LINT_DIR)/golangci-lint
-	go vet ./...
-	$< run ./...
+	$(VECTOR) go vet ./...
+	$(VECTOR) $< run ./...
+	$< run ./internal/lanes/...
+	$< run --build-tags limbproof ./internal/lanes/field
 	$(BUF) lint
 
 $(LINT_DIR)/golangci-lint:
