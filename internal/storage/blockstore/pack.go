@@ -3,11 +3,11 @@ package blockstore
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/fields"
 )
 
 // A result says little that its transaction does not: its id is the transaction's hash, and its
@@ -38,6 +38,9 @@ const (
 	idBytes      = len(chain.TxID{})
 )
 
+// zeros is the id of a block's own result, and begins with the address of nobody.
+var zeros chain.TxID
+
 // These bound the search of an operation for the addresses that its events name.
 const (
 	maxSought     = 2 * chain.MaxOperations
@@ -63,7 +66,7 @@ type packer struct {
 	network chain.Hash
 	opening []byte
 	// These are of the transaction at hand. sought is the places in Others of those that its events name.
-	expiry uint64
+	expiry chain.Time
 	sender chain.Address
 	sought []int
 }
@@ -83,7 +86,7 @@ func (p *packer) pack(r *Record) bool {
 	for _, result := range r.Results {
 		resultBytes += len(result)
 	}
-	p.out = appendBytes(appendNumber(appendNumber(p.out, len(r.Body)), resultBytes), r.Body[:frontBytes])
+	p.out = fields.AppendBytes(fields.AppendNumber(fields.AppendNumber(p.out, len(r.Body)), resultBytes), r.Body[:frontBytes])
 	for i, tx := range body.Txs {
 		if !p.addTx(tx, r.Results[i], i == 0) {
 			return false
@@ -103,7 +106,7 @@ func (p *packer) reset(header *chain.Header) {
 	clear(p.words)
 	p.accounts = accounts{Senders: p.accounts.Senders[:0], Others: p.accounts.Others[:0]}
 	p.out, p.addresses = p.out[:0], p.addresses[:0]
-	p.network, p.opening, p.expiry = header.Network, txOpening(header.Ledger), uint64(header.Time)
+	p.network, p.opening, p.expiry = header.Network, txOpening(header.Ledger), header.Time
 }
 
 func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
@@ -111,39 +114,33 @@ func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
 	if signedBytes < len(p.opening) || !bytes.HasPrefix(tx, p.opening) {
 		return false
 	}
-	in := cursor{data: tx[:signedBytes], at: len(p.opening)}
-	p.addSender(chain.PublicKey(in.take(len(chain.PublicKey{}))))
-	in.require(in.number() == uint64(chain.SchemeExpiry))
-	expiry, salt := in.number(), in.number()
-	in.require(salt <= math.MaxUint32)
-	p.out = binary.AppendUvarint(p.out, zigzag(expiry-p.expiry))
-	p.out, p.expiry = binary.BigEndian.AppendUint32(p.out, uint32(salt)), expiry
+	in := fields.Cursor{Data: tx[:signedBytes], At: len(p.opening)}
+	p.addSender(chain.PublicKey(in.Take(len(chain.PublicKey{}))))
+	guard := in.Guard()
+	p.out, p.expiry = fields.AppendPackedGuard(p.out, guard, p.expiry), guard.Expiry
 
 	id := chain.TxID(result)
 	// Execution gives every result its transaction's id. Hashing them all again would add a third to
 	// the work, and one shows that this ledger's ids are made as unpack makes them.
-	in.require(id.Expiry() == chain.Time(expiry) && (!isFirst || id == chain.TxIDOf(p.network, in.data, id.Expiry())))
-	in.require(p.addResult(result))
+	in.Require(id.Expiry() == guard.Expiry && (!isFirst || id == chain.TxIDOf(p.network, in.Data, id.Expiry())))
+	in.Require(p.addResult(result))
 
 	// The fee, the transaction that must come first, and the memo.
-	terms := in.at
-	in.number()
-	in.take(in.below(2) * idBytes)
-	in.bytes()
-	p.addWord(in.data[terms:in.at])
+	terms := in.At
+	in.Number()
+	in.Take(in.Below(2) * idBytes)
+	in.Bytes()
+	p.addWord(in.Data[terms:in.At])
 
-	operations := in.count()
-	p.out = appendNumber(p.out, operations)
+	operations := in.Count()
+	p.out = fields.AppendNumber(p.out, operations)
 	for range operations {
-		p.addWord(in.bytes())
-		p.addOperationBody(in.bytes())
+		p.addWord(in.Bytes())
+		p.addOperationBody(in.Bytes())
 	}
 	p.out = append(p.out, tx[signedBytes:]...)
-	return in.done()
+	return in.Done()
 }
-
-// zigzag makes a difference that is near zero, on either side, a small number.
-func zigzag(difference uint64) uint64 { return difference<<1 ^ -(difference >> 63) }
 
 func (p *packer) addSender(key chain.PublicKey) {
 	place, known := p.senders[key]
@@ -152,23 +149,23 @@ func (p *packer) addSender(key chain.PublicKey) {
 		p.senders[key], p.addresses = place, append(p.addresses, key.Address())
 		p.accounts.Senders = append(p.accounts.Senders, key)
 	}
-	p.out, p.sender = appendNumber(p.out, place), p.addresses[place]
+	p.out, p.sender = fields.AppendNumber(p.out, place), p.addresses[place]
 }
 
 // addResult leaves out the id.
 func (p *packer) addResult(result []byte) bool {
-	in := cursor{data: result, at: idBytes}
-	p.addWord(in.bytes())
-	events := in.count()
-	p.out, p.sought = appendNumber(p.out, events), p.sought[:0]
+	in := fields.Cursor{Data: result, At: idBytes}
+	p.addWord(in.Bytes())
+	events := in.Count()
+	p.out, p.sought = fields.AppendNumber(p.out, events), p.sought[:0]
 	for range events {
-		p.addWord(in.bytes())
-		p.addAccount(chain.Address(in.take(addressBytes)))
-		p.addAccount(chain.Address(in.take(addressBytes)))
-		p.out = binary.AppendUvarint(p.out, in.number())
-		p.out = appendBytes(p.out, in.bytes())
+		p.addWord(in.Bytes())
+		p.addAccount(chain.Address(in.Take(addressBytes)))
+		p.addAccount(chain.Address(in.Take(addressBytes)))
+		p.out = binary.AppendUvarint(p.out, in.Number())
+		p.out = fields.AppendBytes(p.out, in.Bytes())
 	}
-	return in.done()
+	return in.Done()
 }
 
 func (p *packer) addAccount(address chain.Address) {
@@ -183,7 +180,7 @@ func (p *packer) addAccount(address chain.Address) {
 			place = len(p.accounts.Others)
 			p.others[address], p.accounts.Others = place, append(p.accounts.Others, address)
 		}
-		p.out = appendNumber(p.out, firstOther+place)
+		p.out = fields.AppendNumber(p.out, firstOther+place)
 		if len(p.sought) < maxSought && !slices.Contains(p.sought, place) {
 			p.sought = append(p.sought, place)
 		}
@@ -194,17 +191,17 @@ func (p *packer) addAccount(address chain.Address) {
 func (p *packer) addOperationBody(body []byte) {
 	for _, place := range p.sought {
 		if at := bytes.Index(body[:min(len(body), searchedBytes)], p.accounts.Others[place][:]); at >= 0 {
-			p.out = appendBytes(appendBytes(appendNumber(p.out, firstOther+place), body[:at]), body[at+addressBytes:])
+			p.out = fields.AppendBytes(fields.AppendBytes(fields.AppendNumber(p.out, firstOther+place), body[:at]), body[at+addressBytes:])
 			return
 		}
 	}
-	p.out = appendBytes(append(p.out, nobody), body)
+	p.out = fields.AppendBytes(append(p.out, nobody), body)
 }
 
 // addWord writes bytes that are likely to recur: the first time after a 0, and then by their number.
 func (p *packer) addWord(word []byte) {
 	number := p.words[string(word)]
-	if p.out = appendNumber(p.out, number); number == 0 {
-		p.out, p.words[string(word)] = appendBytes(p.out, word), len(p.words)+1
+	if p.out = fields.AppendNumber(p.out, number); number == 0 {
+		p.out, p.words[string(word)] = fields.AppendBytes(p.out, word), len(p.words)+1
 	}
 }

@@ -5,18 +5,19 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/fields"
 )
 
 // An unpacker reads what a packer wrote, field for field.
 type unpacker struct {
-	in        cursor
+	in        fields.Cursor
 	accounts  *accounts
 	addresses []chain.Address
 	words     [][]byte
 
 	network chain.Hash
 	opening []byte
-	expiry  uint64
+	expiry  chain.Time
 	sender  chain.Address
 
 	// results is all of the block's so far, end to end, and tx the transaction at hand.
@@ -31,13 +32,13 @@ type contents struct {
 
 func unpack(header *chain.Header, named *accounts, packed []byte) (contents, error) {
 	u := unpacker{
-		in: cursor{data: packed}, accounts: named, addresses: make([]chain.Address, len(named.Senders)),
-		network: header.Network, opening: txOpening(header.Ledger), expiry: uint64(header.Time),
+		in: fields.Cursor{Data: packed}, accounts: named, addresses: make([]chain.Address, len(named.Senders)),
+		network: header.Network, opening: txOpening(header.Ledger), expiry: header.Time,
 	}
 	for i, key := range named.Senders {
 		u.addresses[i] = key.Address()
 	}
-	bodyBytes, resultBytes, front := u.in.below(chain.MaxBodyBytes+1), u.in.below(maxFrameBytes), u.in.bytes()
+	bodyBytes, resultBytes, front := u.in.Below(chain.MaxBodyBytes+1), u.in.Below(maxFrameBytes), u.in.Bytes()
 	if header.TxCount > chain.MaxBlockTxs || len(named.Senders) == 0 {
 		return contents{}, errDamaged
 	}
@@ -45,11 +46,11 @@ func unpack(header *chain.Header, named *accounts, packed []byte) (contents, err
 	u.results = make([]byte, 0, resultBytes)
 	for i := range header.TxCount {
 		results[i] = u.nextTx()
-		body = appendBytes(body, u.tx)
+		body = fields.AppendBytes(body, u.tx)
 	}
 	u.sender = chain.Address{}
 	results[header.TxCount] = u.nextResult()
-	if !u.in.done() || len(body) != bodyBytes || len(u.results) != resultBytes {
+	if !u.in.Done() || len(body) != bodyBytes || len(u.results) != resultBytes {
 		return contents{}, errDamaged
 	}
 	return contents{body, results}, nil
@@ -58,49 +59,46 @@ func unpack(header *chain.Header, named *accounts, packed []byte) (contents, err
 // nextTx leaves a transaction in tx, and returns its result.
 func (u *unpacker) nextTx() (result []byte) {
 	in := &u.in
-	sender := in.below(len(u.addresses))
+	sender := in.Below(len(u.addresses))
 	u.sender = u.addresses[sender]
-	u.expiry += unzigzag(in.number())
+	guard := in.PackedGuard(u.expiry)
 	tx := append(append(u.tx[:0], u.opening...), u.accounts.Senders[sender][:]...)
-	tx = binary.AppendUvarint(append(tx, byte(chain.SchemeExpiry)), u.expiry)
-	tx = binary.AppendUvarint(tx, uint64(binary.BigEndian.Uint32(in.take(4))))
+	tx, u.expiry = fields.AppendGuard(tx, guard), guard.Expiry
 
 	result = u.nextResult()
 
 	tx = append(tx, u.nextWord()...)
-	operations := in.count()
-	tx = appendNumber(tx, operations)
+	operations := in.Count()
+	tx = fields.AppendNumber(tx, operations)
 	for range operations {
-		tx = u.appendOperationBody(appendBytes(tx, u.nextWord()))
+		tx = u.appendOperationBody(fields.AppendBytes(tx, u.nextWord()))
 	}
-	id := chain.TxIDOf(u.network, tx, chain.Time(u.expiry))
+	id := chain.TxIDOf(u.network, tx, u.expiry)
 	copy(result, id[:])
-	tx = append(tx, in.take(signatureBytes)...)
+	tx = append(tx, in.Take(signatureBytes)...)
 	u.tx = tx
 	return result
 }
 
-func unzigzag(number uint64) uint64 { return number>>1 ^ -(number & 1) }
-
 // nextResult returns a result whose id is still zero.
 func (u *unpacker) nextResult() []byte {
 	in, start := &u.in, len(u.results)
-	out := appendBytes(append(u.results, zeros[:idBytes]...), u.nextWord())
-	events := in.count()
-	out = appendNumber(out, events)
+	out := fields.AppendBytes(append(u.results, zeros[:idBytes]...), u.nextWord())
+	events := in.Count()
+	out = fields.AppendNumber(out, events)
 	for range events {
-		out = appendBytes(out, u.nextWord())
+		out = fields.AppendBytes(out, u.nextWord())
 		out = append(out, u.nextAccount()...)
 		out = append(out, u.nextAccount()...)
-		out = binary.AppendUvarint(out, in.number())
-		out = appendBytes(out, in.bytes())
+		out = binary.AppendUvarint(out, in.Number())
+		out = fields.AppendBytes(out, in.Bytes())
 	}
 	u.results = out
 	return slices.Clip(out[start:])
 }
 
 func (u *unpacker) nextAccount() []byte {
-	return u.account(u.in.below(firstOther + len(u.accounts.Others)))
+	return u.account(u.in.Below(firstOther + len(u.accounts.Others)))
 }
 
 func (u *unpacker) account(number int) []byte {
@@ -115,19 +113,19 @@ func (u *unpacker) account(number int) []byte {
 }
 
 func (u *unpacker) appendOperationBody(tx []byte) []byte {
-	number := u.in.below(firstOther + len(u.accounts.Others))
+	number := u.in.Below(firstOther + len(u.accounts.Others))
 	if number == nobody {
-		return appendBytes(tx, u.in.bytes())
+		return fields.AppendBytes(tx, u.in.Bytes())
 	}
-	before, after := u.in.bytes(), u.in.bytes()
-	tx = append(appendNumber(tx, len(before)+addressBytes+len(after)), before...)
+	before, after := u.in.Bytes(), u.in.Bytes()
+	tx = append(fields.AppendNumber(tx, len(before)+addressBytes+len(after)), before...)
 	return append(append(tx, u.account(number)...), after...)
 }
 
 func (u *unpacker) nextWord() []byte {
-	number := u.in.below(len(u.words) + 1)
+	number := u.in.Below(len(u.words) + 1)
 	if number == 0 {
-		u.words = append(u.words, u.in.bytes())
+		u.words = append(u.words, u.in.Bytes())
 		number = len(u.words)
 	}
 	return u.words[number-1]
