@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"unsafe"
 
 	"harbor/app"
 	"harbor/chain"
@@ -17,24 +18,32 @@ const (
 	none ref = 0
 	// branchFlag tells a branch from a leaf.
 	branchFlag ref = 1 << 31
-	// ownFlag marks a node that a draft made and may change or free. Because the mark is in the
-	// parent, a draft walks its own nodes without loading any other.
-	ownFlag ref = 1 << 30
-	maxRef      = ownFlag - 1
+	// staleFlag marks a branch whose hash is yet to be set. Every branch above it is stale too. Only
+	// the draft that made it can reach it, and changes it in place. Because the mark is in the
+	// parent, a draft finds its stale branches without loading any other.
+	staleFlag ref = 1 << 30
+	maxRef        = staleFlag - 1
 )
 
-func (r ref) isBranch() bool    { return r&branchFlag != 0 }
-func (r ref) isOwn() bool       { return r&ownFlag != 0 }
-func (r ref) isOwnBranch() bool { return r >= branchFlag|ownFlag }
-func (r ref) index() uint32     { return uint32(r & maxRef) }
+func (r ref) isBranch() bool { return r&branchFlag != 0 }
+func (r ref) isStale() bool  { return r&staleFlag != 0 }
+func (r ref) index() uint32  { return uint32(r & maxRef) }
 
 // A branch parts the keys below it by their bit at one position.
 type branch struct {
 	child [2]ref
 	at    position
-	// stale says that the hash is out of date. Every branch above a stale one is stale too.
-	stale bool
 }
+
+// set makes near the child on one side, and far the other. It stores field by field: a literal would
+// be put together on the stack and read back in wider pieces, for which the processor waits until
+// every earlier store has reached the cache.
+func (b *branch) set(at position, side uint, near, far ref) {
+	b.at, *b.slot(side), *b.slot(1 - side) = at, near, far
+}
+
+// slot is &b.child[side], without the read that checks for nil: a new branch is not in the cache yet.
+func (b *branch) slot(side uint) *ref { return within[ref](b, uint32(side&1)) }
 
 // A leaf is the bytes of a page from one entry on: the key's length, the value's length in two
 // bytes, the key and the value. A large value has the length largeMark, and its blob's number.
@@ -87,16 +96,23 @@ type pages struct {
 	blobs    []blob
 }
 
+// within returns an element of a page. Plain indexing would first read the page's start, to check for
+// nil, and in a large tree that is one more wait for memory.
+func within[Element, Page any](page *Page, index uint32) *Element {
+	return (*Element)(unsafe.Add(unsafe.Pointer(page), uintptr(index)*unsafe.Sizeof(*new(Element))))
+}
+
 func (p *pages) branch(r ref) *branch {
-	return &p.branches[r.index()/pageBranches][r.index()%pageBranches]
+	return within[branch](p.branches[r.index()/pageBranches], r.index()%pageBranches)
 }
 
 func (p *pages) branchHash(r ref) *chain.Hash {
-	return &p.hashes[r.index()/pageBranches][r.index()%pageBranches]
+	return within[chain.Hash](p.hashes[r.index()/pageBranches], r.index()%pageBranches)
 }
 
 func (p *pages) leaf(r ref) leaf {
-	return p.leaves[r.index()/pageUnits][r.index()%pageUnits*leafUnit:]
+	start := r.index() % pageUnits * leafUnit
+	return unsafe.Slice(within[byte](p.leaves[r.index()/pageUnits], start), pageUnits*leafUnit-start)
 }
 
 func (p *pages) value(l leaf) []byte {
@@ -115,10 +131,6 @@ type arena struct {
 	// freeLeaves has one list for each size in units.
 	freeLeaves [maxLeafUnits + 1][]ref
 	freeBlobs  []uint32
-	// queue is the room in which a walk lists a draft's branches.
-	queue      []ref
-	rehashers  [maxRehashers]rehasher
-	prefetched byte
 }
 
 func pop[T any](list *[]T) (last T, ok bool) {
@@ -132,19 +144,23 @@ func pop[T any](list *[]T) (last T, ok bool) {
 func unitsFor(size int) ref { return ref((size + leafUnit - 1) / leafUnit) }
 
 // newBranch stores a branch, whose hash is yet to be set.
-func (a *arena) newBranch(at position, child [2]ref) ref {
-	node, reused := pop(&a.freeBranches)
-	if !reused {
-		// There are fewer branches than leaves, so the limit on leaves covers these too.
-		if a.nextBranch%pageBranches == 0 {
-			a.branches = append(a.branches, newPage[[pageBranches]branch](&a.slab))
-			a.hashes = append(a.hashes, newPage[[pageBranches]chain.Hash](&a.slab))
-		}
-		node = a.nextBranch | branchFlag
-		a.nextBranch++
-	}
-	*a.branch(node) = branch{child: child, at: at, stale: true}
+func (a *arena) newBranch(at position, left, right ref) ref {
+	node := a.placeBranch()
+	a.branch(node).set(at, 0, left, right)
 	return node
+}
+
+func (a *arena) placeBranch() ref {
+	if node, reused := pop(&a.freeBranches); reused {
+		return node
+	}
+	// There are fewer branches than leaves, so the limit on leaves covers these too.
+	if a.nextBranch%pageBranches == 0 {
+		a.branches = append(a.branches, newPage[[pageBranches]branch](&a.slab))
+		a.hashes = append(a.hashes, newPage[[pageBranches]chain.Hash](&a.slab))
+	}
+	a.nextBranch++
+	return (a.nextBranch - 1) | branchFlag
 }
 
 // newLeaf stores a copy of an entry.
@@ -186,13 +202,8 @@ func (a *arena) placeLeaf(key []byte, length uint16, content []byte) ref {
 	return node
 }
 
-// free takes back the place of one node, but not of its children.
-func (a *arena) free(node ref) {
-	node &^= ownFlag
-	if node.isBranch() {
-		a.freeBranches = append(a.freeBranches, node)
-		return
-	}
+// freeLeaf takes back the place of a leaf.
+func (a *arena) freeLeaf(node ref) {
 	l := a.leaf(node)
 	if l.isLarge() {
 		a.blobs[l.blob()] = blob{}

@@ -66,10 +66,17 @@ func BenchmarkBlock(b *testing.B) {
 			before := heapBytes()
 			tree, picked := fundedTree(b, keys), make([][23]byte, benchUpdates)
 			var value, old []byte
+			var hints [50][]byte
 			var phases [3]time.Duration
 			block := func() {
 				start, draft := time.Now(), tree.Draft()
 				for i := range picked {
+					if i%len(hints) == 0 {
+						for j := range hints {
+							hints[j] = picked[i+j][:]
+						}
+						draft.Prefetch(hints[:])
+					}
 					held, _ := draft.Get(picked[i][:])
 					value = append(value[:0], held...)
 					value[0]++
@@ -87,7 +94,7 @@ func BenchmarkBlock(b *testing.B) {
 				}
 			}
 			// A new tree lies in order of key, which flatters it. Scatter it as a running ledger does.
-			for range 300 {
+			for range 200 {
 				pick()
 				block()
 			}

@@ -6,14 +6,19 @@ import (
 )
 
 // A Builder makes a tree from entries in order of key, several times faster than a Draft does: it
-// searches nothing, and hashes each branch once, while its children are in the processor's cache.
+// searches nothing, and hashes each branch while it is still in the processor's cache.
 type Builder struct {
 	tree *Tree
 	// edge holds the branches that await their right child, from the root down.
 	edge []unfinished
 	// last is the newest leaf, which is in no branch yet.
 	last ref
+	// slots holds the entries of the tree's index, whose size is known only at the end.
+	slots []slot
 }
+
+// builtBetweenHashes is enough leaves to fill the rehasher's batches, and few enough for the cache.
+const builtBetweenHashes = 4096
 
 type unfinished struct {
 	at   position
@@ -40,6 +45,11 @@ func (b *Builder) Add(key, value []byte) error {
 		b.edge = append(b.edge, unfinished{at: fork, left: left})
 	}
 	b.last = b.tree.arena.newLeaf(key, value)
+	if b.slots = append(b.slots, slot{tagOf(key), uint32(b.last)}); len(b.slots)%builtBetweenHashes == 0 {
+		for i := range b.edge {
+			b.edge[i].left = b.tree.rehasher.rehash(&b.tree.arena, b.edge[i].left, nil)
+		}
+	}
 	return nil
 }
 
@@ -50,7 +60,8 @@ func (b *Builder) AddSpan(span Span, proof []byte) error { return span.entries(p
 // Tree returns what was built, and leaves the builder empty.
 func (b *Builder) Tree() *Tree {
 	tree := b.tree
-	tree.publish(b.finish(0))
+	tree.publish(tree.rehasher.rehash(&tree.arena, b.finish(0), nil))
+	tree.leaves = indexOf(b.slots)
 	*b = *NewBuilder()
 	return tree
 }
@@ -60,8 +71,7 @@ func (b *Builder) finish(from position) ref {
 	node := b.last
 	for len(b.edge) > 0 && b.edge[len(b.edge)-1].at >= from {
 		branch, _ := pop(&b.edge)
-		node = b.tree.arena.newBranch(branch.at, [2]ref{branch.left, node})
-		b.tree.arena.rehash(node)
+		node = b.tree.arena.newBranch(branch.at, branch.left, node) | staleFlag
 	}
 	return node
 }

@@ -4,10 +4,15 @@
 // below it differ, so the shape of the trie, and with it the root hash, depends on the content
 // alone, and the leaves from left to right are in the order of their keys.
 //
-// A Tree is the committed state. A Draft changes it by copying the paths that it touches, and hashes
-// them only when asked for the root. A Version is a committed state that stays readable while
-// commits go on. A proof is the trie with every subtree that a reader did not enter replaced by its
-// hash, and a Partial runs the same lookup over it that a Version runs over the whole.
+// A Tree is the committed state. A Draft reads it through a flat index from keys to leaves, and keeps
+// its changes in a table of its own, so running a transaction walks no trie. When asked for the root,
+// the draft links all its changes at once into copies of their paths and hashes those, level by
+// level, so that the processor waits for many nodes together. No committed node ever changes: that
+// makes a draft cheap to discard, and lets a Version, which is a committed state, be read without a
+// lock while commits go on.
+//
+// A proof is the trie with every subtree that a reader did not enter replaced by its hash, and a
+// Partial runs the same lookup over it that a Version runs over the whole.
 //
 // Nodes live in pages without pointers and refer to each other by number. The garbage collector has
 // nothing to scan, and a replaced node's place is used again once no Version can reach it.

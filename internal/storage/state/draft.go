@@ -15,14 +15,46 @@ import (
 type Draft struct {
 	// tree is nil once the draft has ended.
 	tree *Tree
+	// view is the draft's trie, which lags behind its changes.
 	view view
-	// replaced lists the committed nodes that the draft no longer holds.
-	replaced []ref
-	// path holds the branches above the leaf traced, from the root down. A change clears traced.
-	path   []ref
-	traced ref
-	// written finds the leaves of busy keys without a walk.
-	written writtenLeaves
+	*workspace
+	// replaced lists the nodes that a commit leaves behind.
+	replaced nodes
+}
+
+// A workspace holds a draft's lists. One draft hands it on to the next, so a block allocates nothing.
+type workspace struct {
+	changes []change
+	// changed finds a key's place in changes, counted from 1.
+	changed index
+	// unlinked lists the changes that the trie is yet to take in. Of those, reshaping lists the ones
+	// that have added or deleted their key, perhaps more than once.
+	unlinked, reshaping []uint32
+	// made lists the branches that a discard leaves behind.
+	made []ref
+	// path is room for the branches above one leaf, and leaves for those that relink passes on.
+	path, leaves []ref
+}
+
+// maxSpareChanges is above what a block changes, and far below what a first state does.
+const maxSpareChanges = 1 << 18
+
+func (w *workspace) reset() {
+	w.changes, w.unlinked, w.reshaping, w.made = w.changes[:0], w.unlinked[:0], w.reshaping[:0], w.made[:0]
+	w.changed.reset()
+}
+
+// A change is one key that a draft has written. Any of its leaves but the committed one is the
+// draft's own, and is freed once the change names it no more.
+type change struct {
+	tag uint32
+	// newest holds the key, and its value unless deleted is set.
+	newest ref
+	// linked and committed are the key's leaves in the draft's trie and in the tree's, or none.
+	linked, committed ref
+	deleted           bool
+	// waiting says that the change is listed in unlinked.
+	waiting bool
 }
 
 func (d *Draft) open() *view {
@@ -32,19 +64,51 @@ func (d *Draft) open() *view {
 	return &d.view
 }
 
+// A place is where a draft has a key.
+type place struct {
+	tag uint32
+	// change is the key's place in changes, counted from 1, or 0 if the draft has not written it.
+	change uint32
+	// leaf is none if the key has no entry.
+	leaf ref
+}
+
+func (d *Draft) locate(key []byte) place {
+	v, tag := d.open(), tagOf(key)
+	for number := range d.changed.candidates(tag) {
+		if c := &d.changes[number-1]; bytes.Equal(v.leaf(c.newest).key(), key) {
+			if c.deleted {
+				return place{tag, number, none}
+			}
+			return place{tag, number, c.newest}
+		}
+	}
+	for node := range d.tree.leaves.candidates(tag) {
+		if bytes.Equal(v.leaf(ref(node)).key(), key) {
+			return place{tag, 0, ref(node)}
+		}
+	}
+	return place{tag: tag}
+}
+
 // Get returns the value at key.
 func (d *Draft) Get(key []byte) (value []byte, found bool) {
-	v := d.open()
-	if leaf := v.leafWith(*d.written.slot(key), key); leaf != nil {
-		return v.value(leaf), true
+	if node := d.locate(key).leaf; node != none {
+		return d.view.value(d.view.leaf(node)), true
 	}
-	return valueOf(v.entry(v.match(key, d.trace(key))))
+	return nil, false
 }
 
 // Seek returns the first entry whose key starts with prefix and is not before from.
 func (d *Draft) Seek(prefix, from []byte) (key, value []byte, found bool) {
 	v := d.open()
-	return v.entry(v.seek(prefix, from))
+	d.reshape()
+	if key, _, found = v.entry(v.seek(prefix, from)); !found {
+		return nil, nil, false
+	}
+	// The trie now has the right keys, but a value may be newer than its leaf.
+	leaf := v.leaf(d.locate(key).leaf)
+	return leaf.key(), v.value(leaf), true
 }
 
 // Set stores a copy of an entry, and appends the value that the key had, if any, to old. It panics
@@ -53,80 +117,115 @@ func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {
 	if err := checkEntry(key, value); err != nil {
 		panic("state: " + err.Error())
 	}
-	v, slot := d.open(), d.written.slot(key)
-	if leaf := v.leafWith(*slot, key); leaf != nil && !leaf.isLarge() && len(leaf.content()) == len(value) {
-		old = append(old, leaf.content()...)
-		copy(leaf.content(), value)
+	at := d.locate(key)
+	var held []byte
+	if existed = at.leaf != none; existed {
+		held = d.view.value(d.view.leaf(at.leaf))
+		if old = append(old, held...); bytes.Equal(held, value) {
+			return old, true
+		}
+	}
+	c := d.write(at, !existed)
+	if existed && c.newest != c.committed && len(held) == len(value) && len(value) <= maxSmallValue {
+		copy(held, value)
 		return old, true
 	}
-	arena, nearest := &d.tree.arena, d.trace(key)
-	leaf := v.leafWith(nearest, key)
-	if leaf != nil && bytes.Equal(v.value(leaf), value) {
-		return append(old, value...), true
-	}
-	*slot = arena.newLeaf(key, value) | ownFlag
-	switch {
-	case nearest == none:
-		v.root = *slot
-	case leaf == nil:
-		d.insert(key, *slot, nearest)
-	default:
-		d.hang(len(d.path), key, *slot)
-		old = append(old, v.value(leaf)...)
-		d.drop(nearest)
-	}
-	return old, leaf != nil
+	former := c.newest
+	c.newest, c.deleted = d.tree.arena.newLeaf(key, value), false
+	d.release(c, former)
+	return old, existed
 }
 
 // Delete removes an entry, and appends the value that it had, if any, to old.
 func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
-	v, nearest := d.open(), d.trace(key)
-	if v.leafWith(nearest, key) == nil {
+	at := d.locate(key)
+	if at.leaf == none {
 		return old, false
 	}
-	*d.written.slot(key) = none
-	if depth := len(d.path) - 1; depth < 0 {
-		d.hang(0, key, none)
-	} else {
-		parent := v.branch(d.path[depth])
-		d.hang(depth, key, parent.child[1-parent.at.side(key)])
-		d.drop(d.path[depth])
+	d.write(at, true).deleted = true
+	return append(old, d.view.value(d.view.leaf(at.leaf))...), true
+}
+
+// write returns the change of a key that is about to be written, and lists it for the trie.
+func (d *Draft) write(at place, reshapes bool) *change {
+	if at.change == 0 {
+		d.changes = append(d.changes, change{tag: at.tag, newest: at.leaf, linked: at.leaf, committed: at.leaf})
+		at.change = uint32(len(d.changes))
+		d.changed.replace(at.tag, 0, at.change)
 	}
-	old = append(old, v.value(v.leaf(nearest))...)
-	d.drop(nearest)
-	return old, true
+	number := at.change - 1
+	c := &d.changes[number]
+	if !c.waiting {
+		c.waiting, d.unlinked = true, append(d.unlinked, number)
+	}
+	if reshapes {
+		d.reshaping = append(d.reshaping, number)
+	}
+	return c
+}
+
+// release frees a leaf that a change named, unless it still does.
+func (d *Draft) release(c *change, node ref) {
+	if node != none && node != c.newest && node != c.linked && node != c.committed {
+		d.tree.arena.freeLeaf(node)
+	}
 }
 
 // Root returns the hash of the draft's state. It hashes only what has changed since the last call.
 func (d *Draft) Root() chain.Hash {
 	v := d.open()
-	d.rehash()
+	d.reshape()
+	d.relink()
 	return v.hashOf(v.root)
 }
 
 // Commit makes the draft the committed state, and ends every draft of the tree.
 func (d *Draft) Commit() {
-	v, t := d.open(), d.tree
-	d.rehash()
-	d.disown()
-	t.current.replaced = d.replaced
+	d.Root()
+	t := d.tree
+	for i := range d.changes {
+		c := &d.changes[i]
+		if c.committed != none && c.committed != c.linked {
+			d.replaced.leaves = append(d.replaced.leaves, c.committed)
+		}
+		d.forget(c, &c.newest)
+	}
+	t.current.replaced, t.unindexed = d.replaced, d.workspace
 	t.past = append(t.past, t.current)
-	t.publish(v.root)
+	t.publish(d.view.root)
+	if len(d.changes) > maxSpareChanges {
+		// Such a draft has made a first state, and no block needs the room that it took.
+		t.indexLastCommit()
+		t.rehasher = rehasher{}
+	}
 	d.end()
 	for len(t.drafts) > 0 {
 		t.drafts[0].Discard()
 	}
-	t.reclaim()
 }
 
 // Discard drops the draft's changes. It does nothing to a draft that has ended.
 func (d *Draft) Discard() {
-	if d.tree == nil {
+	t := d.tree
+	if t == nil {
 		return
 	}
-	d.freeOwn(d.view.root)
-	d.tree.spare = d.replaced[:0]
+	for i := range d.changes {
+		c := &d.changes[i]
+		d.forget(c, &c.newest)
+		d.forget(c, &c.linked)
+	}
+	t.arena.freeBranches = append(t.arena.freeBranches, d.made...)
+	t.spareNodes = d.replaced.emptied()
+	t.recycle(d.workspace)
 	d.end()
+}
+
+// forget clears one of a change's leaves.
+func (d *Draft) forget(c *change, field *ref) {
+	node := *field
+	*field = none
+	d.release(c, node)
 }
 
 func (d *Draft) end() {
@@ -140,95 +239,4 @@ func checkEntry(key, value []byte) error {
 			len(key), len(value), app.MaxKeyBytes, app.MaxValueBytes)
 	}
 	return nil
-}
-
-// trace is descend, but leaves the way in path. Most writes follow a read of the same key, and need
-// not walk again.
-func (d *Draft) trace(key []byte) ref {
-	if d.view.leafWith(d.traced, key) != nil {
-		return d.traced
-	}
-	node, path := d.view.root, d.path[:0]
-	for node.isBranch() {
-		branch := d.view.branch(node)
-		path, node = append(path, node), branch.child[branch.at.side(key)]
-	}
-	d.path, d.traced = path, node
-	return node
-}
-
-// insert adds the leaf of a new key, under a new branch where the key parts from the traced path.
-func (d *Draft) insert(key []byte, leaf, nearest ref) {
-	fork := firstDifference(key, d.view.leaf(nearest).key())
-	depth, sibling := len(d.path), nearest
-	for depth > 0 && d.view.branch(d.path[depth-1]).at > fork {
-		depth--
-		sibling = d.path[depth]
-	}
-	children := [2]ref{sibling, sibling}
-	children[fork.side(key)] = leaf
-	d.hang(depth, key, d.tree.arena.newBranch(fork, children)|ownFlag)
-}
-
-// hang puts node at some depth of the traced path. The committed branches above it are copied, and
-// the draft's own are changed in place.
-func (d *Draft) hang(depth int, key []byte, node ref) {
-	d.traced = none
-	for _, parent := range slices.Backward(d.path[:depth]) {
-		branch := d.view.branch(parent)
-		if !parent.isOwn() {
-			children := branch.child
-			children[branch.at.side(key)] = node
-			node = d.tree.arena.newBranch(branch.at, children) | ownFlag
-			d.replaced = append(d.replaced, parent)
-			continue
-		}
-		branch.child[branch.at.side(key)] = node
-		if branch.stale {
-			return
-		}
-		branch.stale, node = true, parent
-	}
-	d.view.root = node
-}
-
-// drop disposes of a node that the draft no longer holds.
-func (d *Draft) drop(node ref) {
-	if node.isOwn() {
-		d.tree.arena.free(node)
-	} else {
-		d.replaced = append(d.replaced, node)
-	}
-}
-
-// disown turns the draft's own nodes into committed ones, level by level as rehash does.
-func (d *Draft) disown() {
-	arena := &d.tree.arena
-	own := arena.queue[:0]
-	visit := func(node *ref) {
-		if node.isOwnBranch() {
-			own = append(own, *node)
-		}
-		*node &^= ownFlag
-	}
-	visit(&d.view.root)
-	for done := 0; done < len(own); {
-		branch := arena.branch(own[done])
-		done++
-		visit(&branch.child[0])
-		visit(&branch.child[1])
-	}
-	arena.queue = own
-}
-
-func (d *Draft) freeOwn(node ref) {
-	if !node.isOwn() {
-		return
-	}
-	if node.isBranch() {
-		branch := d.view.branch(node)
-		d.freeOwn(branch.child[0])
-		d.freeOwn(branch.child[1])
-	}
-	d.tree.arena.free(node)
 }

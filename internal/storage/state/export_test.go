@@ -24,3 +24,6 @@ func (t *Tree) NodesInUse() (leaves, branches int) {
 func (t *Tree) Places() int {
 	return int(t.arena.nextBranch) + int(t.arena.nextUnit) + len(t.arena.blobs)
 }
+
+// TagOf lets a test find keys that the index cannot tell apart.
+var TagOf = tagOf

@@ -22,19 +22,34 @@ const maxSmallValue = 256
 // emptyRoot is the root of a tree without entries.
 var emptyRoot chain.Hash = sha256.Sum256(nil)
 
+// A branchInput is what a branch's hash covers: its kind, its position and its children's hashes.
+type branchInput [3 + 2*sha256.Size]byte
+
+func (b *branchInput) setPosition(at position) {
+	b[0] = hashedBranch
+	binary.BigEndian.PutUint16(b[1:], uint16(at))
+}
+
+func (b *branchInput) child(side int) *chain.Hash { return (*chain.Hash)(b[3+side*sha256.Size:]) }
+
 func hashBranch(at position, left, right *chain.Hash) chain.Hash {
-	var input [3 + 2*sha256.Size]byte
-	input[0] = hashedBranch
-	binary.BigEndian.PutUint16(input[1:], uint16(at))
-	*(*chain.Hash)(input[3:]) = *left
-	*(*chain.Hash)(input[3+sha256.Size:]) = *right
+	var input branchInput
+	input.setPosition(at)
+	*input.child(0), *input.child(1) = *left, *right
 	return sha256.Sum256(input[:])
+}
+
+// entryInputHead is how much of what an entry's hash covers comes before its key.
+const entryInputHead = 2
+
+func appendEntryInput(out []byte, kind byte, key, content []byte) []byte {
+	return append(append(append(out, kind, byte(len(key))), key...), content...)
 }
 
 // hashEntry hashes a key with its small value, or with the digest of its large one.
 func hashEntry(kind byte, key, content []byte) chain.Hash {
-	var input [2 + app.MaxKeyBytes + maxSmallValue]byte
-	return sha256.Sum256(append(append(append(input[:0], kind, byte(len(key))), key...), content...))
+	var input [entryInputHead + app.MaxKeyBytes + maxSmallValue]byte
+	return sha256.Sum256(appendEntryInput(input[:0], kind, key, content))
 }
 
 // hashValue hashes a key with its whole value, of either size.
@@ -55,16 +70,12 @@ func (p *pages) hashOf(node ref) chain.Hash {
 	if node == none {
 		return emptyRoot
 	}
-	leaf := p.leaf(node)
-	if leaf.isLarge() {
-		return hashEntry(hashedLargeEntry, leaf.key(), p.blobs[leaf.blob()].digest[:])
-	}
-	return hashEntry(hashedSmallEntry, leaf.key(), leaf.content())
+	return hashEntry(p.hashedParts(p.leaf(node)))
 }
 
-// rehash brings the hash of one branch up to date, given that its children's are.
-func (p *pages) rehash(node ref) {
-	branch := p.branch(node)
-	left, right := p.hashOf(branch.child[0]), p.hashOf(branch.child[1])
-	*p.branchHash(node), branch.stale = hashBranch(branch.at, &left, &right), false
+func (p *pages) hashedParts(l leaf) (kind byte, key, content []byte) {
+	if l.isLarge() {
+		return hashedLargeEntry, l.key(), p.blobs[l.blob()].digest[:]
+	}
+	return hashedSmallEntry, l.key(), l.content()
 }

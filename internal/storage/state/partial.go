@@ -45,7 +45,7 @@ func (p *Partial) load(r *proofReader) ref {
 		return p.arena.newLargeLeaf(r.key, blob{})
 	default:
 		at := r.at
-		return p.arena.newBranch(at, [2]ref{p.load(r), p.load(r)})
+		return p.arena.newBranch(at, p.load(r), p.load(r))
 	}
 }
 

@@ -2,33 +2,77 @@ package state
 
 import "slices"
 
-// prefetchWidth is how many walks step together.
-const prefetchWidth = 64
+// batchWidth is how many independent reads are started together. One read of a large tree waits
+// about 190 ns for memory, and many in a tight loop about 10 ns each.
+const batchWidth = 64
 
-// Prefetch brings the paths of some keys into the processor's cache. It changes no result.
+// keep stops the compiler from dropping the reads that were added up. Go has no instruction that
+// only prefetches.
 //
-// One walk down a large tree waits for memory at nearly every step. Many walks that step in turn
-// wait together.
+//go:noinline
+func keep[T any](T) {}
+
+// count is 1 for true. It compiles to no jump, so the processor has nothing to guess wrongly.
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// Prefetch brings the entries of some keys into the processor's cache. It changes no result.
 func (d *Draft) Prefetch(keys [][]byte) {
-	v := d.open()
-	for batch := range slices.Chunk(keys, prefetchWidth) {
-		d.tree.arena.prefetched = v.walkTogether(batch)
+	v, committed := d.open(), &d.tree.leaves
+	var tags [batchWidth]uint32
+	var room [batchWidth]ref
+	for batch := range slices.Chunk(keys, batchWidth) {
+		for i, key := range batch {
+			tags[i] = tagOf(key)
+		}
+		for _, tag := range tags[:len(batch)] {
+			committed.prefetch(tag)
+			d.changed.prefetch(tag)
+		}
+		leaves := room[:0]
+		for _, tag := range tags[:len(batch)] {
+			for node := range committed.candidates(tag) {
+				leaves = append(leaves, ref(node))
+				break
+			}
+		}
+		v.prefetchLeaves(leaves)
 	}
 }
 
-// walkTogether returns a sum of what it read, which only keeps the compiler from dropping the reads.
-func (v *view) walkTogether(keys [][]byte) (sum byte) {
-	var nodes [prefetchWidth]ref
+// prefetchLeaves reads both ends of as much as a usual leaf takes, which may lie in two cache lines.
+func (p *pages) prefetchLeaves(leaves []ref) {
+	const usualBytes = 32
+	var sum byte
+	for _, node := range leaves {
+		l := p.leaf(node)
+		sum += l[0] + l[min(usualBytes, len(l))-1]
+	}
+	keep(sum)
+}
+
+// prefetchPaths walks towards at most batchWidth keys, one step of each in turn.
+func (v *view) prefetchPaths(keys [][]byte) {
+	if len(keys) < 2 || !v.root.isBranch() {
+		return
+	}
+	var nodes [batchWidth]ref
 	for i := range keys {
 		nodes[i] = v.root
 	}
-	for walking := v.root.isBranch(); walking; {
+	for walking := true; walking; {
 		// This pass only loads, so that no guess of the processor's depends on what it waits for.
+		var sum position
 		for _, node := range nodes[:len(keys)] {
 			if node.isBranch() {
-				sum += byte(v.branch(node).at)
+				sum += v.branch(node).at
 			}
 		}
+		keep(sum)
 		walking = false
 		for i, key := range keys {
 			if nodes[i].isBranch() {
@@ -37,10 +81,13 @@ func (v *view) walkTogether(keys [][]byte) (sum byte) {
 			}
 		}
 	}
-	for _, node := range nodes[:len(keys)] {
-		if node != none {
-			sum += v.leaf(node)[0]
-		}
+	v.prefetchLeaves(nodes[:len(keys)])
+}
+
+func (p *pages) prefetchHashes(branches []ref) {
+	var sum byte
+	for _, node := range branches {
+		sum += p.branchHash(node)[0]
 	}
-	return sum
+	keep(sum)
 }

@@ -25,12 +25,22 @@ func newPage[Page any](s *slab) *Page {
 		return new(Page)
 	}
 	if len(s.free) < size {
-		memory := make([]byte, slabBytes)
-		start := int(-uintptr(unsafe.Pointer(&memory[0])) % hugePageBytes)
-		s.free = memory[start : start+slabBytes-hugePageBytes]
-		preferHugePages(s.free)
+		s.free = onHugePages(make([]byte, slabBytes))
 	}
 	page := (*Page)(unsafe.Pointer(&s.free[0]))
 	s.free = s.free[size:]
 	return page
+}
+
+// onHugePages asks for huge pages for as much of some untouched memory as can have them, and returns
+// that part.
+func onHugePages[T any](memory []T) []byte {
+	all := unsafe.Slice((*byte)(unsafe.Pointer(&memory[0])), len(memory)*int(unsafe.Sizeof(memory[0])))
+	start := int(-uintptr(unsafe.Pointer(&all[0])) % hugePageBytes)
+	if len(all) < start+hugePageBytes {
+		return nil
+	}
+	aligned := all[start:][:(len(all)-start)/hugePageBytes*hugePageBytes]
+	preferHugePages(aligned)
+	return aligned
 }

@@ -11,12 +11,18 @@ import (
 // A Tree is a ledger's committed state. Pin and Root are safe on any goroutine. Draft, and all the
 // methods of all its drafts, belong to one goroutine at a time: the writer.
 type Tree struct {
-	arena  arena
-	drafts []*Draft
+	arena arena
+	// leaves finds the committed leaf of a key without a walk, once unindexed has been entered. So a
+	// commit does not wait for it.
+	leaves    index
+	unindexed *workspace
+	rehasher  rehasher
+	drafts    []*Draft
 	// past holds, oldest first, the generations whose nodes a Version may still reach.
 	past []*generation
-	// spare is a used list of replaced nodes, which the next draft fills again.
-	spare []ref
+	// The next draft fills these again.
+	spareWork  *workspace
+	spareNodes nodes
 
 	// mutex makes sure that nobody pins a generation once the writer has replaced it.
 	mutex   sync.Mutex
@@ -29,8 +35,12 @@ type generation struct {
 	hash chain.Hash
 	pins atomic.Int32
 	// replaced lists the nodes that this generation has and the next has not.
-	replaced []ref
+	replaced nodes
 }
+
+type nodes struct{ branches, leaves []ref }
+
+func (n nodes) emptied() nodes { return nodes{n.branches[:0], n.leaves[:0]} }
 
 // New returns an empty tree.
 func New() *Tree {
@@ -48,10 +58,38 @@ func (t *Tree) Root() chain.Hash {
 
 // Draft starts a set of changes to the committed state. Several may be open at once.
 func (t *Tree) Draft() *Draft {
+	t.indexLastCommit()
 	t.reclaim()
-	d := &Draft{tree: t, view: view{&t.arena.pages, t.current.root}, replaced: t.spare}
-	t.drafts, t.spare = append(t.drafts, d), nil
+	d := &Draft{tree: t, view: view{&t.arena.pages, t.current.root}, workspace: t.spareWork, replaced: t.spareNodes}
+	if d.workspace == nil {
+		d.workspace = new(workspace)
+	}
+	t.drafts, t.spareWork, t.spareNodes = append(t.drafts, d), nil, nodes{}
 	return d
+}
+
+func (t *Tree) indexLastCommit() {
+	if t.unindexed == nil {
+		return
+	}
+	for batch := range slices.Chunk(t.unindexed.changes, batchWidth) {
+		for i := range batch {
+			t.leaves.prefetch(batch[i].tag)
+		}
+		for _, c := range batch {
+			t.leaves.replace(c.tag, uint32(c.committed), uint32(c.linked))
+		}
+	}
+	t.recycle(t.unindexed)
+	t.unindexed = nil
+}
+
+// recycle keeps the larger of two workspaces, unless it is far larger than a block needs.
+func (t *Tree) recycle(w *workspace) {
+	if size := cap(w.changes); size <= maxSpareChanges && (t.spareWork == nil || size > cap(t.spareWork.changes)) {
+		w.reset()
+		t.spareWork = w
+	}
 }
 
 // Pin returns the committed state, which stays as it is until it is released. Until then nothing
@@ -74,10 +112,15 @@ func (t *Tree) publish(root ref) {
 func (t *Tree) reclaim() {
 	done := 0
 	for ; done < len(t.past) && t.past[done].pins.Load() == 0; done++ {
-		for _, node := range t.past[done].replaced {
-			t.arena.free(node)
+		replaced := t.past[done].replaced
+		t.arena.freeBranches = append(t.arena.freeBranches, replaced.branches...)
+		for batch := range slices.Chunk(replaced.leaves, batchWidth) {
+			t.arena.prefetchLeaves(batch)
+			for _, node := range batch {
+				t.arena.freeLeaf(node)
+			}
 		}
-		t.spare = t.past[done].replaced[:0]
+		t.spareNodes = replaced.emptied()
 	}
 	t.past = slices.Delete(t.past, 0, done)
 }

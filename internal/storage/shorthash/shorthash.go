@@ -1,0 +1,64 @@
+// Package shorthash computes the SHA-256 of many short messages together.
+package shorthash
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"harbor/chain"
+)
+
+// MaxBytes is the longest message, which with its padding fills two of SHA-256's blocks.
+const MaxBytes = 2*sha256.BlockSize - paddingBytes
+
+// The padding is at least one marker byte, and the message's length in eight.
+const paddingBytes = 1 + 8
+
+// A Message is some bytes with SHA-256's padding in place. It needs a Reset before its first use.
+type Message struct {
+	padded [2 * sha256.BlockSize]byte
+	// Digest is where SumAll puts the hash.
+	Digest *chain.Hash
+	size   int
+}
+
+// Reset makes the message so many zeros, at most MaxBytes, and returns them for the caller to fill.
+func (m *Message) Reset(size int) []byte {
+	m.padded, m.size = [len(m.padded)]byte{}, size
+	m.padded[size] = 0x80
+	binary.BigEndian.PutUint64(m.padded[m.blocks()*sha256.BlockSize-8:], uint64(8*size))
+	return m.Bytes()
+}
+
+// Bytes returns the message, which the caller may change.
+func (m *Message) Bytes() []byte { return m.padded[:m.size:m.size] }
+
+func (m *Message) blocks() int { return 1 + (m.size+paddingBytes-1)/sha256.BlockSize }
+
+// SumAll hashes each message. No digest may lie within one of them.
+func SumAll(messages []Message) {
+	if !pairsUsable() {
+		for i := range messages {
+			messages[i].sum()
+		}
+		return
+	}
+	// The messages of a pair have the same number of blocks.
+	var single [2]*Message
+	for i := range messages {
+		m := &messages[i]
+		if other := &single[m.blocks()-1]; *other == nil {
+			*other = m
+		} else {
+			sumPair(*other, m)
+			*other = nil
+		}
+	}
+	for _, m := range single {
+		if m != nil {
+			sumPair(m, m)
+		}
+	}
+}
+
+func (m *Message) sum() { *m.Digest = sha256.Sum256(m.Bytes()) }
