@@ -4,7 +4,7 @@ package edwards
 
 import (
 	"crypto/rand"
-	"encoding/binary"
+	mathrand "math/rand/v2"
 	"simd/archsimd"
 	"slices"
 	"sync"
@@ -12,11 +12,12 @@ import (
 	library "github.com/oasisprotocol/curve25519-voi/curve"
 )
 
-// A Prepared is a key that need not be decoded again. It takes a kilobyte, and never changes.
+// A Prepared is a key that need not be decoded again. It takes six kilobytes, and never changes.
 type Prepared struct {
 	// Lane 0 has the key's point, and lane 1 has 2^128 times that, so that both halves of its factor
 	// go into the low sum.
 	points [1]affine
+	tables [2]table
 }
 
 // Prepare returns nil for a key that is not on the curve. It costs about as much as checking one signature.
@@ -36,6 +37,7 @@ func Prepare(key [32]byte) *Prepared {
 	if !b.room.decode(prepared.points[:], []*[32]byte{&key, (*[32]byte)(&encoded)}) {
 		return nil
 	}
+	b.room.tabulate(prepared.tables[:], &prepared.points[0])
 	return prepared
 }
 
@@ -51,7 +53,7 @@ func Holds(count int, signed func(index int) Signed) bool {
 		b.all[i] = signed(i)
 	}
 	b.hash()
-	return b.holds(nil)
+	return b.holds(b.bestMethod())
 }
 
 // A batch is the equation for some signatures. It is reused, since a block's takes a megabyte.
@@ -59,13 +61,15 @@ type batch struct {
 	room       *room
 	all        []Signed
 	challenges []wide
-	random     []byte
+	random     mathrand.ChaCha8
 
 	senders []sender
 	byKey   map[[32]byte]int
 	// encodings are decoded into points, to which the terms already refer.
 	encodings []*[32]byte
 	points    []affine
+	// tables is empty unless the method has them.
+	tables []table
 	// The factors of high count 2^128 times as much as those of low.
 	low, high []term
 }
@@ -98,30 +102,40 @@ func (b *batch) hash() {
 	b.room.challenges(b.challenges, b.all)
 }
 
-// holds judges b.all by b.challenges. It chooses the cut if that is nil.
-func (b *batch) holds(c cut) bool {
-	if c == nil {
-		c = b.bestCut()
-	}
-	return b.gather(c.bias()) && b.room.decode(b.points, b.encodings) && b.room.vanishes(b.low, b.high, c)
-}
-
-// bestCut assumes that the keys differ, and that all are prepared if one is. A signature then has three
-// terms, in one sum or in two.
-func (b *batch) bestCut() cut {
-	terms := 3*len(b.all) + 2
+// bestMethod assumes that the keys differ, and that all are prepared if the first is. A signature then has
+// three terms, in one sum or in two.
+func (b *batch) bestMethod() method {
+	terms := 3 * len(b.all)
 	if len(b.all) > 0 && b.all[0].Prepared == nil {
 		terms /= 2
 	}
-	return bestCut(terms)
+	return methodFor(terms)
+}
+
+// holds judges b.all by b.challenges.
+func (b *batch) holds(m method) bool {
+	most := 2 * len(b.all)
+	b.points, b.tables = resize(b.points, (most+7)/8), b.tables[:0]
+	if m.tables {
+		b.tables = resize(b.tables, most)
+	}
+	if !b.gather(m.cut.bias()) || !b.room.decode(b.points, b.encodings) {
+		return false
+	}
+	for first := 0; m.tables && first < len(b.encodings); first += 8 {
+		b.room.tabulate(b.tables[first:min(first+8, len(b.encodings))], &b.points[first/8])
+	}
+	return b.room.vanishes(b.low, b.high, m)
 }
 
 // gather makes the terms, and reports whether every S is reduced.
 func (b *batch) gather(bias bias) bool {
 	b.senders, b.encodings, b.low, b.high = b.senders[:0], b.encodings[:0], b.low[:0], b.high[:0]
-	b.points, b.random = resize(b.points, (2*len(b.all)+7)/8), resize(b.random, 16*len(b.all))
-	rand.Read(b.random)
 	clear(b.byKey)
+	// A cipher stretches the system's randomness, which is slow to draw in bulk.
+	var seed [32]byte
+	rand.Read(seed[:])
+	b.random.Seed(seed)
 
 	var sumS wide
 	for i := range b.all {
@@ -131,7 +145,7 @@ func (b *batch) gather(bias bias) bool {
 			return false
 		}
 		r := b.newTerm((*[32]byte)(signed.Signature[:32]))
-		r.digits = digits{binary.LittleEndian.Uint64(b.random[16*i:]), binary.LittleEndian.Uint64(b.random[16*i+8:])}
+		r.digits = digits{b.random.Uint64(), b.random.Uint64()}
 		b.low = append(b.low, r)
 
 		z := bias.value(r.digits)
@@ -166,10 +180,14 @@ func (b *batch) senderOf(signed *Signed) *sender {
 func (b *batch) newTerm(encoding *[32]byte) term {
 	index := len(b.encodings)
 	b.encodings = append(b.encodings, encoding)
-	return term{points: &b.points[index/8], lane: index % 8}
+	t := term{points: &b.points[index/8], lane: index % 8}
+	if len(b.tables) > 0 {
+		t.table = &b.tables[index]
+	}
+	return t
 }
 
 func (b *batch) addPrepared(p *Prepared, bias bias, factor scalar) {
 	low, high := bias.split(factor)
-	b.low = append(b.low, term{&p.points[0], 0, low}, term{&p.points[0], 1, high})
+	b.low = append(b.low, term{low, &p.points[0], 0, &p.tables[0]}, term{high, &p.points[0], 1, &p.tables[1]})
 }

@@ -5,6 +5,7 @@ package edwards
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"runtime"
@@ -44,10 +45,10 @@ func (s *Signed) isGood() bool {
 	return ed25519.VerifyWithOptions(s.Key[:], s.Digest[:], s.Signature[:], &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215})
 }
 
-func (b *batch) judge(c cut, all ...Signed) bool {
+func (b *batch) judge(m method, all ...Signed) bool {
 	b.all = all
 	b.hash()
-	return b.holds(c)
+	return b.holds(m)
 }
 
 func wideOf(hash [64]byte) (w wide) {
@@ -123,9 +124,9 @@ func TestPublicVectors(t *testing.T) {
 	for i, v := range vectors {
 		s, challenge := Signed{Key: v.Key, Signature: v.Signature}, wideOf(v.Challenge())
 		for _, s.Prepared = range []*Prepared{nil, Prepare(v.Key)} {
-			for _, c := range cuts[:min(len(cuts), enough(len(cuts)))] {
+			for _, m := range methods[:min(len(methods), enough(len(methods)))] {
 				b.all, b.challenges = []Signed{s}, []wide{challenge}
-				require.Equal(t, v.Good, b.holds(c), v.Name)
+				require.Equal(t, v.Good, b.holds(m), v.Name)
 			}
 			if v.Good && (s.Prepared == nil) == (i%2 == 0) {
 				good, challenges = append(good, s), append(challenges, challenge)
@@ -133,7 +134,7 @@ func TestPublicVectors(t *testing.T) {
 		}
 	}
 	b.all, b.challenges = good, challenges
-	require.True(t, b.holds(nil))
+	require.True(t, b.holds(b.bestMethod()))
 }
 
 func TestHashesAreSHA512InEveryLane(t *testing.T) {
@@ -147,7 +148,7 @@ func TestHashesAreSHA512InEveryLane(t *testing.T) {
 
 func TestOneFlippedBitSpoilsABatchOfAnySize(t *testing.T) {
 	b := begin(t)
-	require.True(t, b.judge(nil))
+	require.True(t, b.judge(methods[0]))
 	sizes := []int{1, 2, 7, 8, 9, 16, 17, 33, 100, 500, 2048}
 	for _, size := range sizes[:min(len(sizes), enough(250))] {
 		for _, keys := range []int{1, 20, 1e6} {
@@ -155,8 +156,8 @@ func TestOneFlippedBitSpoilsABatchOfAnySize(t *testing.T) {
 			for i := range rand.IntN(min(size, 100) + 1) {
 				all[i].Prepared = Prepare(all[i].Key)
 			}
-			for _, c := range cuts {
-				require.True(t, b.judge(c, all...), "%d signatures, %d keys, %v", size, keys, c)
+			for _, m := range methods {
+				require.True(t, b.judge(m, all...), "%d signatures, %d keys, %v", size, keys, m)
 				for part := range 4 {
 					spoilt := slices.Clone(all)
 					s := &spoilt[rand.IntN(size)]
@@ -164,7 +165,7 @@ func TestOneFlippedBitSpoilsABatchOfAnySize(t *testing.T) {
 					if s.Prepared != nil {
 						s.Prepared = Prepare(s.Key)
 					}
-					require.False(t, b.judge(c, spoilt...), "%d signatures, %d keys, %v: %x", size, keys, c, s)
+					require.False(t, b.judge(m, spoilt...), "%d signatures, %d keys, %v: %x", size, keys, m, s)
 				}
 			}
 		}
@@ -179,9 +180,9 @@ func TestOddPointsAreJudgedAsTheLibraryJudgesThem(t *testing.T) {
 			s := Signed{Key: key}
 			copy(s.Signature[:], r[:])
 			want := s.isGood()
-			require.Equal(t, want, b.judge(nil, s), "%x", s)
+			require.Equal(t, want, b.judge(methods[0], s), "%x", s)
 			s.Prepared = prepared
-			require.Equal(t, want, b.judge(nil, s), "%x", s)
+			require.Equal(t, want, b.judge(methods[0], s), "%x", s)
 		}
 	}
 }
@@ -202,7 +203,7 @@ func TestAnSPlusTheOrderIsRefused(t *testing.T) {
 	for i, word := range unreduced.plus(&order) {
 		binary.LittleEndian.PutUint64(s.Signature[32+8*i:], word)
 	}
-	require.False(t, b.judge(nil, s))
+	require.False(t, b.judge(methods[0], s))
 }
 
 func TestErrorsThatCancelInAPlainSumDoNotCancelHere(t *testing.T) {
@@ -213,7 +214,7 @@ func TestErrorsThatCancelInAPlainSumDoNotCancelHere(t *testing.T) {
 			s, _ := residue.NewFromBits(all[i].Signature[32:])
 			_ = s.Add(s, by).ToBytes(all[i].Signature[32:])
 		}
-		require.False(t, b.judge(nil, all...))
+		require.False(t, b.judge(methods[0], all...))
 	}
 }
 
@@ -221,9 +222,7 @@ func TestEveryBitOfAFactorIsDrawnAfresh(t *testing.T) {
 	b, s := begin(t), signedBy(1, 1)[0]
 	var ones, zeros digits
 	for range 64 {
-		b.all = []Signed{s, s}
-		b.hash()
-		require.True(t, b.gather(cuts[0].bias()))
+		require.True(t, b.judge(methods[0], s, s))
 		require.NotEqual(t, b.low[0].digits, b.low[1].digits)
 		for i, word := range b.low[1].digits {
 			ones[i], zeros[i] = ones[i]|word, zeros[i]|^word
@@ -293,6 +292,33 @@ func FuzzAgainstTheLibrary(f *testing.F) {
 			s.Prepared = Prepare(s.Key)
 		}
 		all := append(slices.Clone(others[:int(place)%len(others)]), s, others[0])
-		require.Equal(t, s.isGood(), b.judge(cuts[int(mode/2)%len(cuts)], all...))
+		require.Equal(t, s.isGood(), b.judge(methods[int(mode/2)%len(methods)], all...))
 	})
+}
+
+// BenchmarkMethods shows where one method overtakes another.
+func BenchmarkMethods(b *testing.B) {
+	room, all := begin(b), signedBy(1e6, 600)
+	for _, keys := range []string{"decoded", "prepared"} {
+		for _, size := range []int{1, 2, 8, 27, 45, 70, 120, 200, 300, 400, 600} {
+			for _, m := range methods {
+				b.Run(fmt.Sprint(keys, "/", size, "/", m.cut), func(b *testing.B) {
+					for b.Loop() {
+						require.True(b, room.judge(m, all[:size]...))
+					}
+				})
+			}
+		}
+		for i := range all {
+			all[i].Prepared = Prepare(all[i].Key)
+		}
+	}
+}
+
+// BenchmarkStart is what a process pays once.
+func BenchmarkStart(b *testing.B) {
+	begin(b)
+	for b.Loop() {
+		require.True(b, setUp() && passesSelfTest())
+	}
 }

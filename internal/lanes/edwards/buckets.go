@@ -2,79 +2,25 @@
 
 package edwards
 
-import (
-	"simd/archsimd"
-	"slices"
-	"unsafe"
+import "harbor/internal/lanes/field"
 
-	"harbor/internal/lanes/field"
-)
+// This is Pippenger's method, for many terms: each point is added to the bucket that a digit of its factor names,
+// and then each bucket is multiplied by its digit. Every lane has buckets of its own, so no two want the same one.
 
-// This is Pippenger's method: each point is added to the bucket that a digit of its factor names, and then
-// each bucket is multiplied by its digit. Here one addition serves one point and eight of its digits. Every
-// lane has buckets of its own, so no two lanes ever want the same one.
+// A bucket is one point's twenty limbs, padded to whole vectors.
+type bucket [3]ints
 
-type (
-	// A term is a point, in one lane of eight, with a factor.
-	term struct {
-		points *affine
-		lane   int
-		digits digits
-	}
-	// A bucket is one point's twenty limbs, padded to whole vectors.
-	bucket [3]ints
-
-	// A summer is the room for a sum of terms.
-	summer struct {
-		adder
-		// buckets has a row for each size of digit. Nothing reads the row of zero.
-		buckets             [1<<(widestDigit-1) + 1][8]bucket
-		in, run, sum, total point
-		addend              affine
-		// rows names the bucket in each lane to which addend goes.
-		rows   uints
-		digit  struct{ shift, mask, half ints }
-		folded spread
-		terms  [4]tight
-	}
-)
-
-// vanishes reports whether 8·(Σ low + 2^128·Σ high) is neutral.
-func (r *summer) vanishes(low, high []term, c cut) bool {
-	r.folded = curve.neutralSpread
-	if len(high) > 0 {
-		r.sumLanes(high, c)
-		r.foldIn(&r.folded, true, &r.total, &r.terms)
-	}
-	r.sumLanes(low, c)
-	r.foldIn(&r.folded, len(high) == 0, &r.total, &r.terms)
-	r.double(&r.folded, 3)
-	return r.isNeutral(&r.folded)
-}
-
-// sumLanes sets each lane of r.total to the sum of the terms' points, times that lane's share of their factors.
-func (r *summer) sumLanes(terms []term, c cut) {
-	shift := laneBits
-	for _, width := range slices.Backward(c) {
-		first := shift == laneBits
-		shift -= width
-		r.fill(terms, shift, width)
-		r.weigh(1 << (width - 1))
-		if first {
-			r.total = r.sum
-			continue
-		}
-		for range width {
-			r.add(&r.total, &r.total)
-		}
-		r.add(&r.total, &r.sum)
-	}
+// addFromBuckets adds to r.total, in each lane, each term's point times the digit at shift.
+func (r *summer) addFromBuckets(terms []term, shift, width int) {
+	r.fill(terms, shift, width)
+	r.weigh(1 << (width - 1))
+	r.add(&r.total, &r.sum)
 }
 
 // fill empties the buckets, and adds each term's point to one in each lane. There must be a term.
 func (r *summer) fill(terms []term, shift, width int) {
-	every, half := archsimd.BroadcastInt64x8, int64(1)<<(width-1)
-	r.digit.shift, r.digit.mask, r.digit.half = every(int64(shift)), every(2*half-1), every(half)
+	half := 1 << (width - 1)
+	r.digit.shift, r.digit.mask, r.digit.half = everyInt(shift), everyInt(2*half-1), everyInt(half)
 	for row := range half + 1 {
 		for lane := range 8 {
 			b := &r.buckets[row][lane]
@@ -98,8 +44,7 @@ func (r *summer) fill(terms []term, shift, width int) {
 
 // aim finds a term's rows, and puts its point in every lane of r.addend, negated where the digit is negative.
 func (r *summer) aim(t *term) {
-	shares := archsimd.LoadUint16x8((*[8]uint16)(unsafe.Pointer(&t.digits))).ExtendToUint64()
-	digit := shares.ShiftRight(r.digit.shift.AsUint64x8()).AsInt64x8().And(r.digit.mask).Sub(r.digit.half)
+	digit := t.digits.shares().ShiftRight(r.digit.shift.AsUint64x8()).AsInt64x8().And(r.digit.mask).Sub(r.digit.half)
 	r.rows = digit.Abs().AsUint64x8()
 
 	// Negating a point swaps y+x with y−x, which are picked as lanes 0 to 7 and 8 to 15 of a pair.

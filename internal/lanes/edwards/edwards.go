@@ -7,8 +7,8 @@
 //
 //	sha512.go  hashes eight signatures at once
 //	batch.go   draws each z, and gives each distinct key one term, with the arithmetic of scalar.go
-//	decode.go  finds the x of eight points at once, which is a square root and over half of all the work
-//	buckets.go sums the multiples, with another sixteen bits of each factor in each lane
+//	decode.go  finds the x of eight points at once, which is a square root
+//	sum.go     adds up the multiples, by tables.go if they are few and by buckets.go if they are many
 //	point.go   has the curve's formulas, for eight points and for one point spread over four lanes
 //
 // Only an acceptance may be believed. Package chain puts every refusal to the library, and

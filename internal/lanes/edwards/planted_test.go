@@ -45,12 +45,12 @@ var bugs = []struct {
 	{"a lost carry of a sum of scalars", "scalar.go", "w[6] += mulAdd", "_ = mulAdd", []check{scalars}},
 	{"a lost carry of a scalar's bias", "scalar.go", "bits.Add64(s[2], t[2], carry)", "bits.Add64(s[2], t[2], 0)", []check{scalars, vectors}},
 	{"a lost carry of a negated factor", "digits.go", "(high ^ -borrow) + carry", "(high ^ -borrow) + carry&0", []check{scalars}},
-	{"too little of the cofactor", "buckets.go", "r.double(&r.folded, 3)", "r.double(&r.folded, 2)", []check{vectors}},
+	{"too little of the cofactor", "sum.go", "r.double(&r.folded, 3)", "r.double(&r.folded, 2)", []check{vectors}},
 	{"an S that is not reduced", "batch.go", "!reduced {", "!reduced && false {", []check{vectors}},
-	{"factors that are not random", "batch.go", "rand.Read(b.random)", "rand.Read(b.random[:1])", []check{only("Afresh")}},
+	{"factors that are not random", "batch.go", "rand.Read(seed[:])", "rand.Read(seed[:0])", []check{only("Afresh")}},
 	{"all zeros is neutral", "point.go", "zero&0b111 == 0b011", "zero&0b011 == 0b011", []check{only("AllZeros")}},
 	{"a point off the curve", "decode.go", "r.fits(p) != 0xff", "r.fits(p) == 0", []check{only("Decod")}},
-	{"every batch holds", "buckets.go", "return r.isNeutral(&r.folded)", "return true", []check{selfTest}},
+	{"every batch holds", "sum.go", "return r.isNeutral(&r.folded)", "return true", []check{selfTest}},
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {

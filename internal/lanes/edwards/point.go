@@ -2,7 +2,11 @@
 
 package edwards
 
-import "harbor/internal/lanes/field"
+import (
+	"unsafe"
+
+	"harbor/internal/lanes/field"
+)
 
 // The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited", and keep
 // their letters. They are complete: they hold for equal points, opposite ones and those of small order.
@@ -12,15 +16,33 @@ type (
 	point struct{ x, y, z, t loose }
 	// An affine is eight points whose z is 1, as y+x, y−x and 2d·x·y.
 	affine struct{ plus, minus, cross tight }
+	// A cached is eight points that are ready to be added, and whose z need not be 1.
+	cached struct {
+		affine
+		z tight
+	}
 	// A spread is one point, with x, y, z and t in the first four lanes. It doubles in two
 	// multiplications rather than eight, which counts where each doubling waits for the last.
 	spread = loose
 )
 
+const cachedLimbs = 20
+
+// limbs is for moving points between lanes, which is the same for every limb.
+func (c *cached) limbs() *[cachedLimbs]ints { return (*[cachedLimbs]ints)(unsafe.Pointer(c)) }
+
+func (c *cached) negate(p *cached) {
+	for limb := range c.z {
+		c.plus[limb], c.minus[limb], c.z[limb] = p.minus[limb], p.plus[limb], p.z[limb]
+		c.cross[limb] = field.Floats{}.Sub(p.cross[limb])
+	}
+}
+
 // An adder is the room for the formulas' intermediate values.
 type adder struct {
 	a, b, c, d loose
 	e, f, g, h tight
+	q          cached
 }
 
 func (r *adder) mul(out, a, b *tight) {
@@ -50,23 +72,26 @@ func (r *adder) finish(out *point, zz *loose) {
 	out.z.Mul(&r.f, &r.g)
 }
 
+func (r *adder) cache(out *cached, p *point) {
+	r.e.Set(&p.t)
+	out.plus.Sum(&p.y, &p.x)
+	r.a.Mul(&r.e, &curve.twoD)
+	out.minus.Difference(&p.y, &p.x)
+	out.z.Set(&p.z)
+	out.cross.Set(&r.a)
+}
+
+func (r *adder) addCached(p *point, q *cached) {
+	r.h.Set(&p.z)
+	r.beginAffine(p, &q.affine)
+	r.d.Mul(&r.h, &q.z)
+	r.finish(p, &r.d)
+}
+
 // add adds q to p. They may be the same.
 func (r *adder) add(p, q *point) {
-	r.g.Set(&p.t)
-	r.h.Set(&q.t)
-	r.e.Difference(&p.y, &p.x)
-	r.f.Difference(&q.y, &q.x)
-	r.c.Mul(&r.g, &r.h)
-	r.g.Sum(&p.y, &p.x)
-	r.h.Sum(&q.y, &q.x)
-	r.a.Mul(&r.e, &r.f)
-	r.e.Set(&p.z)
-	r.f.Set(&q.z)
-	r.b.Mul(&r.g, &r.h)
-	r.g.Set(&r.c)
-	r.d.Mul(&r.e, &r.f)
-	r.c.Mul(&r.g, &curve.twoD)
-	r.finish(p, &r.d)
+	r.cache(&r.q, q)
+	r.addCached(p, &r.q)
 }
 
 // spreadFormulas are the sums within the formulas, as mixtures of a spread's lanes.
@@ -103,12 +128,9 @@ func (r *adder) double(p *spread, times int) {
 
 // foldIn takes the lanes of q from the last to the first, and for each sets p to 2^laneBits·p plus that lane.
 // If p is still neutral, the first doublings are left out.
-func (r *adder) foldIn(p *spread, neutral bool, q *point, terms *[4]tight) {
-	terms[0].Difference(&q.y, &q.x)
-	terms[1].Sum(&q.y, &q.x)
-	terms[2].Set(&q.t)
-	r.mul(&terms[2], &terms[2], &curve.twoD)
-	terms[3].Set(&q.z)
+func (r *adder) foldIn(p *spread, neutral bool, q *point) {
+	r.cache(&r.q, q)
+	terms := [4]*tight{&r.q.minus, &r.q.plus, &r.q.cross, &r.q.z}
 	for lane := 7; lane >= 0; lane-- {
 		r.h = tight{}
 		for limb := range r.h {

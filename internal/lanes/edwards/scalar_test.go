@@ -74,7 +74,8 @@ func (c cut) read(d digits) *big.Int {
 }
 
 func TestDigitsStandForTheirNumberUnderEveryCut(t *testing.T) {
-	for _, c := range cuts {
+	for _, m := range methods {
+		c := m.cut
 		require.LessOrEqual(t, slices.Max(c), widestDigit)
 		for range 2000 {
 			s := edgyScalar()

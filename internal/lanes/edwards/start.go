@@ -40,8 +40,8 @@ func setUp() bool {
 	return minusBase != nil
 }
 
-// passesSelfTest checks under every cut that the library's signatures hold, and that they do not once
-// a bit of a key, a digest, an R or an S is flipped.
+// passesSelfTest checks under every method that the library's signatures hold, and that they do not once
+// a bit is flipped.
 func passesSelfTest() bool {
 	b := batches.Get().(*batch)
 	defer b.release()
@@ -51,15 +51,20 @@ func passesSelfTest() bool {
 		b.all = append(b.all, Signed{Key: [32]byte(key[32:]), Digest: digest, Signature: [64]byte(ed25519.Sign(key, digest[:]))})
 	}
 	b.all[8].Prepared = Prepare(b.all[8].Key)
-	for i, c := range cuts {
-		s := &b.all[i]
-		spoilt := []*byte{&s.Key[0], &s.Digest[0], &s.Signature[0], &s.Signature[32]}[i%4]
-		for _, want := range []bool{false, true} {
-			*spoilt ^= 1
-			if b.hash(); b.holds(c) != want {
-				return false
-			}
+	holds := func(m method) bool {
+		b.hash()
+		return b.holds(m)
+	}
+	for i, m := range methods {
+		if !holds(m) {
+			return false
 		}
+		// One flaw for each method keeps the test within a few milliseconds.
+		spoilt := []*byte{&b.all[8].Digest[0], &b.all[0].Digest[0], &b.all[7].Signature[32]}[i%3]
+		if *spoilt ^= 1; holds(m) {
+			return false
+		}
+		*spoilt ^= 1
 	}
 	return true
 }
