@@ -11,17 +11,6 @@ import (
 	"harbor/codec"
 )
 
-// The limits of a block.
-const (
-	MaxBlockTxs     = 32_768
-	MaxBlockTxBytes = 5 << 20
-	// Deliveries have room of their own, which no flood of transactions can take.
-	MaxBlockDeliveries    = 64
-	MaxBlockDeliveryBytes = 2 << 20
-	// MaxBodyBytes adds the attendance and every length prefix.
-	MaxBodyBytes = MaxBlockTxBytes + MaxBlockDeliveryBytes + 256<<10
-)
-
 // A Header commits to a block and to everything that executing it gave.
 type Header struct {
 	Version uint8 `json:"version"`
@@ -66,7 +55,7 @@ type Body struct {
 	// The first block has none.
 	Attendance *Certificate
 	Deliveries []Delivery `max:"64"`
-	Txs        [][]byte   `max:"32768"`
+	Txs        [][]byte   `max:"131072"`
 }
 
 // Encode returns the body's bytes.

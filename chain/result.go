@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"harbor/codec"
 )
@@ -62,7 +63,7 @@ type GrowingTree struct{ levels ResultTree }
 
 // NewGrowingTree makes room for about so many results.
 func NewGrowingTree(expected int) *GrowingTree {
-	levels, space := make(ResultTree, 0, 18), make([]Hash, 2*expected+32)
+	levels, space := make(ResultTree, 0, bits.Len(uint(expected))+1), make([]Hash, 2*expected+32)
 	for width := expected; width > 1; width = (width + 1) / 2 {
 		levels, space = append(levels, space[:0:width]), space[width:]
 	}
@@ -112,7 +113,7 @@ func (t ResultTree) Prove(index uint32) []Hash {
 type ProvenResult struct {
 	Result
 	Index uint32 `json:"index"`
-	Proof []Hash `json:"proof" max:"16"`
+	Proof []Hash `json:"proof" max:"18"`
 }
 
 // Verify checks that the result is the one at its index under header.

@@ -13,13 +13,6 @@ import (
 	"harbor/internal/storage/state"
 )
 
-// A block takes no further transaction once it has done this much work or has this many bytes of
-// results. Both are far above what MaxBlockTxs payments need.
-const (
-	maxBlockWork        = 600_000
-	maxBlockResultBytes = 6 << 20
-)
-
 var (
 	errBlockFull = errors.New("the block is full")
 	// ErrHalted means that the lease has run out and there is no packet to hand over with.
@@ -36,13 +29,10 @@ type Executed struct {
 	// Results holds the encoded result of each transaction, and last the block's own.
 	Results [][]byte
 
-	// ResultTree proves them.
-	ResultTree chain.ResultTree
-
 	draft *state.Draft
 	head  *Head
 	saved *savedTxs
-	size  blockSize
+	used  chain.BlockUse
 }
 
 // Discard frees a block that will not be committed. After Commit it does nothing.
@@ -63,10 +53,10 @@ type execution struct {
 	// room is as it was before the block, whose growth the run counts.
 	room Room
 
-	hasPacket              bool
-	deliveryBytes, txBytes int
-	work                   uint64
-	ownEvents              []chain.Event
+	hasPacket     bool
+	deliveryBytes int
+	used          chain.BlockUse
+	ownEvents     []chain.Event
 	// What grows with the block is done as each transaction comes, since all wait for finish.
 	encoded *chain.GrowingBody
 	results results
@@ -143,22 +133,20 @@ func (x *execution) withinLease() bool { return x.app.Time <= x.head.LeaseEnd }
 // parts is mostly like its parent, so it also gets room for a little more than that had.
 func (x *execution) expect(count int) {
 	last := x.lastBlock
-	count = min(max(count, last.txs+last.txs/16), chain.MaxBlockTxs)
+	count = min(max(count, last.Txs+last.Txs/16), chain.MaxBlockTxs)
 	x.ownEvents = slices.Clone(x.run.TakeEvents())
 	x.hints, x.body.Txs = app.NewHints(x.draft, x.app.Moment), make([][]byte, 0, count)
-	x.encoded = chain.NewGrowingBody(x.body.Attendance, x.body.Deliveries, min(count*last.bytesPerTx(), chain.MaxBlockTxBytes))
+	x.encoded = chain.NewGrowingBody(x.body.Attendance, x.body.Deliveries, min(count*bytesPerTx(last), chain.MaxBlockTxBytes))
 	x.results, x.saved = newResults(count+1), x.recent.spare()
 }
 
-// A blockSize is how many transactions a block had, and how many bytes of its body they took.
-type blockSize struct{ txs, bytes int }
-
-func (s blockSize) bytesPerTx() int {
+// bytesPerTx guesses how much of a body a transaction will take, with its length.
+func bytesPerTx(last chain.BlockUse) int {
 	const payment = 148
-	if s.txs < 100 {
+	if last.Txs < 100 {
 		return payment
 	}
-	return s.bytes/s.txs + 3
+	return last.TxBytes/last.Txs + 3
 }
 
 func (x *execution) outcomeOf(id *chain.TxID) (succeeded, saved bool) {
@@ -173,8 +161,7 @@ func (x *execution) apply(tx decodedTx) error {
 	switch {
 	case !x.withinLease():
 		return errors.New("the block holds a transaction past the lease")
-	case len(x.body.Txs) == chain.MaxBlockTxs || x.txBytes+len(tx.Raw) > chain.MaxBlockTxBytes ||
-		x.work >= maxBlockWork || x.results.bytes >= maxBlockResultBytes:
+	case !x.used.HasRoom(x.role.Rules, len(tx.Raw)):
 		return errBlockFull
 	}
 	if _, saved := x.outcomeOf(&tx.ID); saved {
@@ -197,8 +184,8 @@ func (x *execution) apply(tx decodedTx) error {
 	if failure == nil {
 		failure = x.applySteps(tx)
 	}
-	x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
-	x.txBytes += len(tx.Raw)
+	x.used.ResultBytes += x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
+	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
 	x.body.Txs = append(x.body.Txs, tx.Raw)
 	x.encoded.Add(tx.Raw)
 	x.saved.add(savedTx{tx.ID, failure == nil}, x.app.Time)
@@ -245,7 +232,7 @@ func (x *execution) runApplication(sender chain.Address, budget uint64, handler 
 	x.app.Sender = sender
 	work, err := x.run.Try(budget, func() error { return handler(x.app) })
 	*x.app = untouched
-	x.work += work
+	x.used.Work += work
 	return err
 }
 
@@ -288,11 +275,13 @@ func (x *execution) finish() (*Executed, error) {
 		x.saved.storeLastPart(x.own)
 	}
 
-	resultTree, stateRoot := x.results.tree.Finish(), x.draft.Root()
+	head.Results = x.results.tree.Finish()
+	// The body is being hashed meanwhile.
+	stateRoot := x.draft.Root()
 	block := &chain.Block{Body: body, Header: chain.Header{
 		Version: chain.FormatVersion, Domain: head.Domain, Height: head.Height, Time: head.Time,
 		Parent: parent.Hash, Leader: x.leader.Name, Body: bodyHash(), TxCount: uint32(len(x.body.Txs)),
-		Results: resultTree.Root(), State: stateRoot,
+		Results: head.Results.Root(), State: stateRoot,
 		Signers: parent.NextSigners.Hash(), ProviderHeight: parent.NextProviderHeight,
 		NextSigners: head.NextSigners.Hash(), NextProviderHeight: head.NextProviderHeight,
 		MaturedThrough: head.MaturedThrough, Log: head.Log,
@@ -300,7 +289,7 @@ func (x *execution) finish() (*Executed, error) {
 	head.Header = new(block.Header)
 	head.Hash = head.Header.Hash()
 	return &Executed{
-		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results.encoded, ResultTree: resultTree,
-		draft: x.draft, head: head, saved: x.saved, size: blockSize{len(x.body.Txs), x.txBytes},
+		Block: block, Body: new(x.body), Hash: head.Hash, Results: x.results.encoded,
+		draft: x.draft, head: head, saved: x.saved, used: x.used,
 	}, nil
 }

@@ -23,6 +23,8 @@ type Head struct {
 	// Header and Signers are nil at height 0.
 	Header  *chain.Header
 	Signers *chain.Set
+	// Results proves the block's results. It is nil unless this machine ran the block.
+	Results chain.ResultTree
 	// Rules is the version of Harbor's own rules that the block ran under.
 	Rules uint32
 	Room  Room

@@ -44,7 +44,7 @@ type Machine struct {
 	head       *Head
 	recent     recentTxs
 	// lastBlock and ahead spare the next block allocations.
-	lastBlock blockSize
+	lastBlock chain.BlockUse
 	ahead     window
 }
 
@@ -165,7 +165,7 @@ func (m *Machine) Commit(e *Executed) {
 	defer m.committing.Unlock()
 	e.draft.Commit()
 	m.recent.commit(e.saved, e.head.Time)
-	m.head, m.lastBlock = e.head, e.size
+	m.head, m.lastBlock = e.head, e.used
 }
 
 // TryDelivery returns the error that a block of that time would meet in applying a delivery.

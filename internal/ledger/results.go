@@ -11,7 +11,6 @@ import (
 type results struct {
 	encoded [][]byte
 	tree    *chain.GrowingTree
-	bytes   int
 	// Each is encoded in scratch, and then copied to the end of space, which it shares with its neighbours.
 	scratch, space []byte
 }
@@ -25,7 +24,8 @@ func newResults(expected int) results {
 	return results{encoded: make([][]byte, 0, expected), tree: chain.NewGrowingTree(expected)}
 }
 
-func (r *results) add(result *chain.Result) {
+// add returns the size of the result.
+func (r *results) add(result *chain.Result) int {
 	r.scratch = resultCodec.Append(r.scratch[:0], result)
 	if cap(r.space)-len(r.space) < len(r.scratch) {
 		expected := (cap(r.encoded) - len(r.encoded)) * usualResultBytes
@@ -33,6 +33,7 @@ func (r *results) add(result *chain.Result) {
 	}
 	start := len(r.space)
 	r.space = append(r.space, r.scratch...)
-	r.encoded, r.bytes = append(r.encoded, slices.Clip(r.space[start:])), r.bytes+len(r.scratch)
+	r.encoded = append(r.encoded, slices.Clip(r.space[start:]))
 	r.tree.Add(r.scratch)
+	return len(r.scratch)
 }

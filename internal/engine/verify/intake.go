@@ -50,7 +50,7 @@ const (
 	mostBatch = 8192
 	// peerBytes bounds what waits from one peer, and queueBytes from all, apart from floorBytes each.
 	floorBytes = 128 << 10
-	peerBytes  = chain.MaxBlockTxBytes
+	peerBytes  = chain.MaxBlockTxBytes / 4
 	queueBytes = 3 * peerBytes
 
 	shortestWait = 3 * time.Millisecond

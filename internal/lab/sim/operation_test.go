@@ -160,7 +160,7 @@ func TestAJunkSignatureNeverCountsAsAttendance(t *testing.T) {
 
 func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it signs and runs twenty megabytes of transactions")
+		t.Skip("it signs and runs eighty megabytes of transactions")
 	}
 	t.Parallel()
 	p := calmPlan(5, 0)
@@ -171,10 +171,13 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	// Blocks reach the largest size in steps, which take up the first two blocks' worth.
 	const blocks = 4
 	orders := s.bulk(c, blocks*chain.MaxBlockTxBytes/len(s.bulk(c, 1)[0].Raw)+500)
-	for i, batch := range slices.Collect(slices.Chunk(orders, len(orders)/len(c.nodes)+1)) {
-		require.True(t, c.nodes[i].take(batch...))
-	}
 	first := c.height() + 1
+	// The pools do not hold them all, so the rest come as blocks make room.
+	waiting := 2 * chain.MaxBlockTxBytes / len(orders[0].Raw)
+	for i, batch := range slices.Collect(slices.Chunk(orders, 500)) {
+		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting })
+		require.True(t, c.nodes[i%len(c.nodes)].take(batch...))
+	}
 	s.await("all are saved", func() bool { return len(c.savedAt) == len(orders) })
 	full := 0
 	for _, b := range c.blocks[first:] {

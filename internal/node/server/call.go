@@ -12,7 +12,8 @@ import (
 )
 
 // memoryBudget is all the memory that callers together can make a node hold. The collector adds half
-// again, which leaves a node room for its own work under 300 MiB.
+// again, which leaves a node room for its own work under 300 MiB. One answer at a time may pass it: a
+// whole block, if that takes more than half of the budget.
 const memoryBudget = 96 << 20
 
 // What things cost in that budget. Each figure is above what was measured.

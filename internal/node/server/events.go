@@ -18,6 +18,8 @@ import (
 const (
 	// maxMessageEvents bounds the events of one message.
 	maxMessageEvents = 1000
+	// maxHeldEvents bounds those that a stream holds decoded. The largest block has more than the budget could pay for.
+	maxHeldEvents = 32 * maxMessageEvents
 	// progressEvery is how many old blocks without a match pass between two reports of the cursor.
 	progressEvery = 256
 )
@@ -55,7 +57,15 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 }
 
 // sendBlock sends the matching events of the cursor's block. If there are none, it sends only when it must.
-func (s *service) sendBlock(ctx context.Context, send func(*harborv1.StreamEventsResponse) error, after *harborv1.Cursor, account chain.Address, must bool) error {
+func (s *service) sendBlock(ctx context.Context, send func(*harborv1.StreamEventsResponse) error, after *harborv1.Cursor, account chain.Address, must bool) (err error) {
+	for ; after != nil && err == nil; must = true {
+		after, err = s.sendShare(ctx, send, after, account, must)
+	}
+	return err
+}
+
+// sendShare sends at most maxHeldEvents of a block's. It returns where the rest begin, or nil.
+func (s *service) sendShare(ctx context.Context, send func(*harborv1.StreamEventsResponse) error, after *harborv1.Cursor, account chain.Address, must bool) (rest *harborv1.Cursor, _ error) {
 	var events []*harborv1.PlacedEvent
 	var cost int
 	err := s.workers.do(ctx, func() (err error) {
@@ -65,29 +75,32 @@ func (s *service) sendBlock(ctx context.Context, send func(*harborv1.StreamEvent
 		for _, event := range events {
 			cost += eventBytes + proto.Size(event)
 		}
-		// The largest block must stay readable.
-		cost = min(cost, memoryBudget/2)
 		return callOf(ctx).hold(cost)
 	})
 	if err != nil || len(events) == 0 && !must {
-		return err
+		return nil, err
 	}
 	defer callOf(ctx).release(cost)
-	return sendEvents(send, events, after.Height)
+	// Only the cursor of the block's last message is past the block.
+	end := &harborv1.Cursor{Height: after.Height + 1}
+	if len(events) == maxHeldEvents {
+		rest = events[len(events)-1].Cursor
+		end = rest
+	}
+	return rest, sendEvents(send, events, end)
 }
 
-// sendEvents sends a block's events. Only the last message's cursor is past the block.
-func sendEvents(send func(*harborv1.StreamEventsResponse) error, events []*harborv1.PlacedEvent, height uint64) error {
+func sendEvents(send func(*harborv1.StreamEventsResponse) error, events []*harborv1.PlacedEvent, end *harborv1.Cursor) error {
 	for ; len(events) > maxMessageEvents; events = events[maxMessageEvents:] {
 		part := events[:maxMessageEvents]
 		if err := send(&harborv1.StreamEventsResponse{Events: part, Cursor: part[len(part)-1].Cursor}); err != nil {
 			return err
 		}
 	}
-	return send(&harborv1.StreamEventsResponse{Events: events, Cursor: &harborv1.Cursor{Height: height + 1}})
+	return send(&harborv1.StreamEventsResponse{Events: events, Cursor: end})
 }
 
-// eventsAfter returns the matching events of the cursor's block that follow the cursor.
+// eventsAfter returns the matching events of the cursor's block that follow the cursor, up to maxHeldEvents.
 func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (events []*harborv1.PlacedEvent, _ error) {
 	results, err := s.node.Blocks().ResultsNaming(after.Height, account)
 	if err != nil {
@@ -104,8 +117,8 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 	}
 	var index uint32
 	for _, encoded := range results {
-		if !mayMatch(encoded) {
-			index += chain.CountEvents(encoded)
+		if count := chain.CountEvents(encoded); index+count <= after.Index || !mayMatch(encoded) {
+			index += count
 			continue
 		}
 		result, err := codec.DecodeShared[chain.Result](encoded)
@@ -122,7 +135,9 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 			if result.Tx != (chain.TxID{}) {
 				placed.Id = result.Tx.String()
 			}
-			events = append(events, placed)
+			if events = append(events, placed); len(events) == maxHeldEvents {
+				return events, nil
+			}
 		}
 	}
 	return events, nil

@@ -12,9 +12,11 @@ import (
 )
 
 // provenBlocks is how many blocks' result trees are kept. Nearly all receipts are of the newest.
-const provenBlocks = 4
+// A block of more than mostKeptResults pushes all the others out.
+const provenBlocks, mostKeptResults = 4, chain.MaxBlockTxs / 4
 
-// A prover makes receipts. However many calls await one block, its tree is built once.
+// A prover makes receipts. However many calls await one block, its tree is built once, and
+// not at all if it is the block that the node has just run.
 type prover struct {
 	node   Node
 	blocks *lru.Cache[uint64, func() (*provenBlock, error)]
@@ -38,11 +40,14 @@ func (p *prover) block(height uint64) (*provenBlock, error) {
 		if err != nil {
 			return nil, err
 		}
+		if header.Header.TxCount > mostKeptResults {
+			p.keepOnly(height)
+		}
 		results, err := p.node.Blocks().Results(height)
 		if err != nil {
 			return nil, err
 		}
-		return &provenBlock{api.CertifiedHeader(header), results, chain.NewResultTree(results)}, nil
+		return &provenBlock{api.CertifiedHeader(header), results, p.treeOf(height, results)}, nil
 	})
 	if earlier, found, _ := p.blocks.PeekOrAdd(height, build); found {
 		build = earlier
@@ -52,6 +57,21 @@ func (p *prover) block(height uint64) (*provenBlock, error) {
 		p.blocks.Remove(height)
 	}
 	return block, err
+}
+
+func (p *prover) keepOnly(height uint64) {
+	for _, other := range p.blocks.Keys() {
+		if other != height {
+			p.blocks.Remove(other)
+		}
+	}
+}
+
+func (p *prover) treeOf(height uint64, results [][]byte) chain.ResultTree {
+	if head, _ := p.node.Head(); head.Height == height && head.Results != nil {
+		return head.Results
+	}
+	return chain.NewResultTree(results)
 }
 
 func (b *provenBlock) prove(index uint32) (*harborv1.ProvenResult, error) {

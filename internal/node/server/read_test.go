@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
@@ -92,6 +94,29 @@ func TestLargeBlocksEventsComeInPartsWhoseCursorsResume(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, txs[1000].ID.String(), next(t, resumed).Events[0].Id)
 	require.False(t, resumed.Receive())
+}
+
+func TestABlockWithMoreEventsThanAStreamMayHoldComesWholeAndInOrder(t *testing.T) {
+	s := serve(t, "quill")
+	pay := payments.Pay.With(payments.Payment{To: bob, Amount: 1})
+	const txs = 4001
+	s.network.Edit(func(n *ledgertest.Network) {
+		for range txs {
+			n.Consumer("quill").Send("alice", slices.Repeat([]chain.Operation{pay}, chain.MaxOperations)...)
+		}
+		n.Step()
+	})
+	stream, err := s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{})
+	require.NoError(t, err)
+	var seen uint32
+	for seen < txs*chain.MaxOperations {
+		message := next(t, stream)
+		for _, event := range message.Events {
+			seen++
+			require.Equal(t, seen, event.Cursor.Index)
+		}
+		require.Equal(t, seen == txs*chain.MaxOperations, message.Cursor.Height > message.Events[0].Cursor.Height)
+	}
 }
 
 func TestFullPagesOfBlocksFollowOneAnother(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	testMaxMessage = 4 << 20
+	testMaxMessage = 8 << 20
 	patience       = 30 * time.Second
 	anyPort        = "127.0.0.1:0"
 )

@@ -16,7 +16,7 @@ const (
 	// strangerAllowanceBytes is what each stranger may hold unchecked. Above it, all of them share
 	// room for strangerMessageSizes of the largest messages.
 	strangerAllowanceBytes = 256 << 10
-	strangerMessageSizes   = 8
+	strangerMessageSizes   = 4
 )
 
 // A link is a connection to a process of this ledger.

@@ -152,7 +152,7 @@ func (m *Mesh) SendBulk(id ID, message []byte) {
 }
 
 // Queued returns how many bytes wait to be sent to id, so that a sender of bulk can pace itself.
-// Each lane holds 4 times MaxMessage, in at most 4,096 messages.
+// Each lane holds twice MaxMessage, in at most 4,096 messages.
 func (m *Mesh) Queued(id ID) int {
 	if l := m.link(id); l != nil {
 		return l.queued()

@@ -3,7 +3,7 @@ package peer
 const (
 	maxQueuedMessages = 4096
 	// queuedMessageSizes is how many of the largest messages fit in a lane's queue.
-	queuedMessageSizes = 4
+	queuedMessageSizes = 2
 	// batchBytes bounds one write, and so how much bulk is past overtaking inside this process.
 	batchBytes = 64 << 10
 )

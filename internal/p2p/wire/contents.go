@@ -10,7 +10,7 @@ import (
 type Contents struct {
 	// Opening is in one part of each block. It need not be the first.
 	Opening *Opening
-	Txs     [][]byte `max:"32768"`
+	Txs     [][]byte `max:"131072"`
 }
 
 // An Opening is all that must be known before a block's first transaction can run.

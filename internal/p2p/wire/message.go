@@ -13,7 +13,7 @@ import (
 )
 
 // MaxMessageBytes fits the largest block with its results.
-const MaxMessageBytes = 24 << 20
+const MaxMessageBytes = chain.MaxBodyBytes + chain.MaxResultsBytes + 1<<20
 
 // A Message is exactly one of these.
 type Message struct {
@@ -142,7 +142,7 @@ type Block struct {
 	WantBlock
 	Header  *chain.CertifiedHeader
 	Body    []byte
-	Results [][]byte          `max:"32769"`
+	Results [][]byte          `max:"131073"`
 	Signers []chain.Validator `max:"256"`
 }
 

@@ -1,0 +1,39 @@
+package chain
+
+// The limits of a block under the newest rules, which no earlier rules exceed.
+const (
+	MaxBlockTxs     = 131_072
+	MaxBlockTxBytes = 20 << 20
+	// Deliveries have room of their own, which no flood of transactions can take.
+	MaxBlockDeliveries    = 64
+	MaxBlockDeliveryBytes = 2 << 20
+	// MaxBodyBytes adds the attendance and every length prefix.
+	MaxBodyBytes = MaxBlockTxBytes + MaxBlockDeliveryBytes + 2*MaxBlockTxs + 192<<10
+	// MaxResultsBytes bounds a block's results together. It adds those of the transaction that fills the
+	// block, and the block's own.
+	MaxResultsBytes = mostGrowth*baseResultBytes + 10<<20
+)
+
+// From rules version 2, room for work and results grows with the bytes of transactions, to mostGrowth times
+// in a full block. Leaders size blocks by their bytes, and under a flat limit that fits the most payments a
+// few hundred small transactions could keep every validator busy for seconds.
+const baseWork, baseResultBytes, mostGrowth = 600_000, 6 << 20, 4
+
+// BlockUse is how much of a block its transactions have taken so far.
+type BlockUse struct {
+	Txs, TxBytes, ResultBytes int
+	Work                      uint64
+}
+
+// HasRoom reports whether the block may take one more transaction, of so many bytes, under a version of the rules.
+func (u *BlockUse) HasRoom(rules uint32, txBytes int) bool {
+	if rules < 2 {
+		return u.Txs < 32_768 && u.TxBytes+txBytes <= 5<<20 && u.Work < baseWork && u.ResultBytes < baseResultBytes
+	}
+	return u.Txs < MaxBlockTxs && u.TxBytes+txBytes <= MaxBlockTxBytes &&
+		u.Work < u.grown(baseWork) && uint64(u.ResultBytes) < u.grown(baseResultBytes)
+}
+
+func (u *BlockUse) grown(base uint64) uint64 {
+	return base + (mostGrowth-1)*base*uint64(u.TxBytes)/MaxBlockTxBytes
+}
