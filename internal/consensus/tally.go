@@ -21,7 +21,13 @@ type Tally struct {
 	round     uint32
 	conflicts [][2]chain.Vote
 	verify    func([]chain.Signed) (bad []int)
+	// forgeries counts the bad signatures of each signer.
+	forgeries map[uint16]int
 }
+
+// mostForgeries is how many bad signatures a member may have checked at one height. Its lone votes are
+// then passed over, since each could cost another check.
+const mostForgeries = 4
 
 // keptRounds is how many rounds before the node's own are still counted and watched.
 const keptRounds = 4
@@ -55,7 +61,7 @@ const (
 
 // NewTally starts an empty tally, which checks batches of votes with verify.
 func NewTally(domain chain.Domain, set *chain.Set, verify func([]chain.Signed) (bad []int)) *Tally {
-	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify}
+	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify, forgeries: map[uint16]int{}}
 }
 
 // Set returns the height's validators.
@@ -81,7 +87,7 @@ func (t *Tally) box(s *chain.Statement) *box {
 
 // Add takes a vote from its signer's own link. The signer must be a member.
 func (t *Tally) Add(vote *chain.Vote) {
-	if vote.Round <= t.round+1 && vote.Round+keptRounds >= t.round {
+	if vote.Round <= t.round+1 && vote.Round+keptRounds >= t.round && t.forgeries[vote.Signer] < mostForgeries {
 		t.add(vote, unchecked)
 	}
 }
@@ -107,11 +113,11 @@ func (t *Tally) add(vote *chain.Vote, state ballotState) {
 		}
 	case held.state == conflicted:
 		return
-	case state == unchecked && vote.Verify(t.domain, t.set) != nil:
+	case state == unchecked && !t.holds(vote):
 		return
 	default:
 		state = genuine
-		if first := held.vote(vote.Statement, int(vote.Signer)); held.state == genuine || first.Verify(t.domain, t.set) == nil {
+		if first := held.vote(vote.Statement, int(vote.Signer)); held.state == genuine || t.holds(&first) {
 			held.state = conflicted
 			if first.ConflictsWith(vote) {
 				t.conflicts = append(t.conflicts, [2]chain.Vote{first, *vote})
@@ -122,6 +128,15 @@ func (t *Tally) add(vote *chain.Vote, state ballotState) {
 	t.clear(b, int(vote.Signer))
 	*held = ballot{vote.Block, vote.Signature, state}
 	b.power[vote.Block] += t.set.Members()[vote.Signer].Power
+}
+
+func (t *Tally) holds(vote *chain.Vote) bool {
+	signed := chain.Signed{Key: t.set.Members()[vote.Signer].Key, Digest: vote.Digest(t.domain), Signature: vote.Signature}
+	if len(t.verify([]chain.Signed{signed})) > 0 {
+		t.forgeries[vote.Signer]++
+		return false
+	}
+	return true
 }
 
 func (t *Tally) clear(b *box, signer int) {
@@ -224,6 +239,7 @@ func (t *Tally) check(s chain.Statement, votes []chain.Vote) bool {
 	bad := t.verify(batch)
 	for _, i := range bad {
 		t.clear(b, signers[i])
+		t.forgeries[uint16(signers[i])]++
 	}
 	return len(bad) == 0
 }
