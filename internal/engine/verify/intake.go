@@ -128,26 +128,60 @@ func (in *Intake) takeBatch() (batch []*Arrival) {
 }
 
 func (v *Verifier) checkArrivals(batch []*Arrival, gate *ledger.Gate) {
+	for _, a := range batch {
+		a.Candidates = v.Screen(a.Raw, gate, a.Pool, a.Owner)
+		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil })
+	}
+	// A client that retries has its transaction forwarded by several nodes at once, and only the first
+	// is checked. If that came with a forgery, the others are checked after all.
+	groups, repeats := v.firsts(batch)
+	v.markForged(batch, groups)
+	clear(groups)
+	for _, r := range repeats {
+		if r.Copy = !r.first.Forged; !r.Copy && !batch[r.arrival].Forged && !v.isKnown(r.Tx) {
+			groups[r.arrival] = append(groups[r.arrival], r.Tx)
+		}
+	}
+	v.markForged(batch, groups)
+}
+
+func (v *Verifier) markForged(batch []*Arrival, groups [][]*chain.Tx) {
+	for _, bad := range v.blame(groups) {
+		batch[bad].Forged = true
+	}
+}
+
+// A repeat is a candidate whose very bytes came earlier in the batch, for the same pool.
+type repeat struct {
+	*Candidate
+	arrival int
+	first   *Arrival
+}
+
+// firsts returns what is to be checked of each arrival, apart from the repeats.
+func (v *Verifier) firsts(batch []*Arrival) (groups [][]*chain.Tx, repeats []repeat) {
 	type place struct {
 		pool *mempool.Pool
 		id   chain.TxID
 	}
-	// A client that retries has its transaction forwarded by several nodes at once.
-	first, groups := map[place][]byte{}, make([][]*chain.Tx, len(batch))
+	type sighting struct {
+		raw []byte
+		in  *Arrival
+	}
+	seen, groups := map[place]sighting{}, make([][]*chain.Tx, len(batch))
 	for i, a := range batch {
-		a.Candidates = v.Screen(a.Raw, gate, a.Pool, a.Owner)
 		for j := range a.Candidates {
 			c := &a.Candidates[j]
-			if a.Forged = a.Forged || c.Tx == nil; c.Stands() {
-				at := place{a.Pool, c.Tx.ID}
-				c.Copy, first[at] = bytes.Equal(first[at], c.Tx.Raw), c.Tx.Raw
+			if a.Forged || !c.Stands() {
+				continue
+			}
+			at := place{a.Pool, c.Tx.ID}
+			if first := seen[at]; bytes.Equal(first.raw, c.Tx.Raw) {
+				repeats = append(repeats, repeat{c, i, first.in})
+			} else if seen[at] = (sighting{c.Tx.Raw, a}); !v.isKnown(c.Tx) {
+				groups[i] = append(groups[i], c.Tx)
 			}
 		}
-		if !a.Forged {
-			groups[i], _ = v.unchecked(a.Candidates)
-		}
 	}
-	for _, bad := range v.blame(groups) {
-		batch[bad].Forged = true
-	}
+	return groups, repeats
 }
