@@ -24,8 +24,8 @@ func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart) error {
 		return nil
 	}
 	e.stamp(&h.round.trace.FirstPart)
-	// Its shards may have overtaken it.
-	e.earlyDue = e.earlyDue || len(word.Shards) > 0
+	// Its shards may have overtaken it. A repeat must not buy another pass over all that waits.
+	e.earlyDue = e.earlyDue || len(word.Shards) > 0 && !h.round.stream.Has(word.Number)
 	return h.round.stream.OnPart(word, e.now())
 }
 

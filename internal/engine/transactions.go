@@ -29,18 +29,19 @@ func (e *Engine) final() mempool.Ledger {
 	return mempool.Ledger{Time: e.head.Time, Saved: e.machine.Load().Saved}
 }
 
-// pool adds the candidates that stand, and returns how many got in.
-func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner func(*chain.Tx) mempool.Owner) (added int) {
+// pool adds the candidates that stand, and returns how many were worth their check. Another signature on
+// a pooled transaction is not. Nor is a client's that is parked, for which nobody is charged later.
+func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner func(*chain.Tx) mempool.Owner) (useful int) {
 	final, now := e.final(), e.now()
 	for i := range candidates {
 		if c := &candidates[i]; c.Stands() {
 			entry := &mempool.Entry{Tx: c.Tx, Owner: owner(c.Tx), Arrived: now, Height: e.head.Height + 1, Unfunded: c.Unfunded}
-			if c.Err = pool.Add(entry, final); c.Err == nil {
-				added++
+			if c.Err = pool.Add(entry, final); entry.IsReady() || entry.IsParked() && pool == e.offers {
+				useful++
 			}
 		}
 	}
-	return added
+	return useful
 }
 
 // offer puts checked transactions among the offers, in a member's name.

@@ -52,9 +52,11 @@ type question struct {
 	source  *source
 	overdue time.Duration
 	// late means that another source is being tried, though this one's answer is still welcome.
-	late    bool
-	message *wire.Message
-	wanted  bool
+	late bool
+	// declined means that the source has said that it lacks the thing, which it need not say twice.
+	declined bool
+	message  *wire.Message
+	wanted   bool
 }
 
 // An asker gets requests answered by whichever sources will. Between begin and end its caller
@@ -249,12 +251,12 @@ func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool,
 	a.now = now
 	for _, q := range a.questions {
 		switch {
-		case q.request != r || q.source.id != id || q.message != nil:
+		case q.request != r || q.source.id != id || q.message != nil || q.declined && !has:
 			continue
 		case has:
 			q.message, q.source.failures, q.source.answerBytes = message, 0, payloadBytes(message)
 		default:
-			q.late = true
+			q.late, q.declined = true, true
 			q.source.snapshots = slices.DeleteFunc(q.source.snapshots, func(h uint64) bool { return h == r.chunk.Height })
 			a.bench(q.source)
 		}

@@ -35,7 +35,7 @@ func (p *Pool) park(e *Entry) error {
 		parked.entries[0], parked.entries = nil, parked.entries[1:]
 	}
 	p.byID[e.ID], p.waiting[*e.After] = e, append(p.waiting[*e.After], e)
-	parked.entries = append(parked.entries, e)
+	parked.entries, e.parked = append(parked.entries, e), true
 	parked.count(e, +1)
 	return nil
 }

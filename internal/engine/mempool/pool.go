@@ -37,11 +37,18 @@ type Entry struct {
 	place uint64
 	// lane is whose turn it takes. A whole chain takes its first owner's, which keeps it in order.
 	lane Owner
-	gone bool
+	// parked means that it has entered its pool by way of the parking room.
+	parked, gone bool
 }
 
 // Gone reports whether the entry has left its pool.
 func (e *Entry) Gone() bool { return e.gone }
+
+// IsReady reports whether the entry is in a pool, and a block could hold it.
+func (e *Entry) IsReady() bool { return e.place != 0 && !e.gone }
+
+// IsParked reports whether the entry is in a pool, and waits for its predecessor.
+func (e *Entry) IsParked() bool { return e.parked && !hasLeftParking(e) }
 
 // minWeight stands for what a transaction costs in memory beyond its bytes.
 const minWeight = 256
