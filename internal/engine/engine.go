@@ -39,6 +39,7 @@ import (
 	"harbor/internal/engine/verify"
 	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
+	"harbor/internal/p2p/compact"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/state"
@@ -102,6 +103,9 @@ type Engine struct {
 	head   *ledger.Head
 	commit *chain.Certificate
 	height *height
+	// history is what the parts of the next block may refer to, and index how this node finds it as leader.
+	history *compact.History
+	index   compact.Index
 
 	blocks    *blockstore.Store
 	snapshots *catchup.Snapshots
@@ -220,6 +224,7 @@ func (e *Engine) advancing(run job.Runner) job.Runner {
 
 func (e *Engine) use(machine *ledger.Machine) {
 	e.head = machine.Head()
+	e.history = compact.HistoryAt(e.head.Height)
 	e.machine.Store(machine)
 	e.pipeline.Use(machine)
 }

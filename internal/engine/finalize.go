@@ -70,6 +70,7 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 		}
 		e.pace.Observe(final.Took, txBytes, h.round.run.Took)
 	}
+	e.history = e.history.With(executed.Block.Body)
 	e.peers.PayForBlock(len(executed.Block.Body))
 	e.sweepOffers()
 	e.sweepDeliveries(executed.Body.Relayed())

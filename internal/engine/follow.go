@@ -9,6 +9,7 @@ import (
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
+	"harbor/internal/p2p/compact"
 	"harbor/internal/p2p/wire"
 )
 
@@ -138,21 +139,38 @@ func (e *Engine) follow(alarm *pace.Alarm) {
 func (e *Engine) checkPart(number int, join func() ([]byte, error)) {
 	round, parent := e.height.round, verify.Parent{Head: e.head, Commit: e.commit}
 	certified := round.proposal != nil && e.height.certified(round.proposal.Vote.Block) != nil
+	history := e.history
 	var part *verify.Part
 	var err error
 	round.checking++
 	e.config.Background(func() {
 		var raw []byte
-		if raw, err = join(); err == nil {
-			part, err = e.verifier.Part(raw, parent, certified)
+		if raw, err = join(); err != nil {
+			return
 		}
+		past := compact.Recall{History: history, Read: e.savedBody}
+		var contents *wire.Contents
+		if contents, err = wire.DecodeContents(raw, &past, &round.tab); err == nil {
+			part, err = e.verifier.Part(contents, parent, certified)
+		}
+		history = past.History
 	}, func() {
+		e.history = e.history.OrLonger(history)
 		if round.checking--; err != nil {
 			round.run.Fail(fmt.Errorf("part %d: %w", number, err))
 		} else {
 			round.run.Put(number, part)
 		}
 	})
+}
+
+// savedBody returns a block's body from the log, or nil. It may be called on any goroutine.
+func (e *Engine) savedBody(height uint64) []byte {
+	record, err := e.blocks.Record(height)
+	if err != nil {
+		return nil
+	}
+	return record.Body
 }
 
 // takeRun takes the outcome of running the round's block, and reports whether there was one.
@@ -169,6 +187,8 @@ func (e *Engine) takeRun() bool {
 		e.takeBuilt(result, err)
 	case err == nil && result.Hash == round.proposal.Vote.Block:
 		e.addCandidate(result.Block)
+	case errors.Is(err, compact.ErrUnknown):
+		e.log.Info("this block refers to older ones that the node lacks, and will be fetched whole", "height", round.Height)
 	default:
 		if round.invalid = true; err == nil {
 			err = ledger.ErrDiverged

@@ -47,6 +47,7 @@ type round struct {
 	stream *spread.Stream
 	// checking counts the parts that are being checked.
 	checking int
+	tab      wire.Tab
 	run      *execute.Run
 	// ran means that the run's outcome has been taken, and invalid that the leader's block is no good.
 	ran, invalid bool

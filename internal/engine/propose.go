@@ -14,6 +14,7 @@ import (
 	"harbor/internal/engine/verify"
 	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
+	"harbor/internal/p2p/compact"
 	"harbor/internal/p2p/wire"
 )
 
@@ -66,7 +67,7 @@ func (e *Engine) lead(alarm *pace.Alarm) bool {
 	}
 	var data []byte
 	if cut.Opens || len(cut.Entries) > 0 {
-		data, round.helpers = contents.Encode(), e.peers.Helpers(h.rules.Schedule.Attending(round.Round))
+		data, round.helpers = contents.Encode(e.finder()), e.peers.Helpers(h.rules.Schedule.Attending(round.Round))
 	}
 	if data != nil || !cut.Ends {
 		number, err := round.stream.Deal(data, round.helpers, cut.Haste, alarm.Now)
@@ -81,6 +82,15 @@ func (e *Engine) lead(alarm *pace.Alarm) bool {
 		e.stamp(&round.trace.Whole)
 	}
 	return true
+}
+
+// finder returns what a part may refer to. After a skipped round that is nothing, so a ledger goes on
+// even if many of its validators lack the recent blocks.
+func (e *Engine) finder() compact.Finder {
+	if e.height.round.Round > 0 {
+		return nil
+	}
+	return e.index.Of(e.history)
 }
 
 // opening stamps the block with the time at which it will be due.

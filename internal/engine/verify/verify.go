@@ -100,13 +100,9 @@ type Parent struct {
 	Commit *chain.Certificate
 }
 
-// Part decodes a part of the block after parent, and checks its signatures unless that block already
+// Part parses a part of the block after parent, and checks its signatures unless that block already
 // has a certificate. It may then be used only for the very block that the certificate names.
-func (v *Verifier) Part(raw []byte, parent Parent, certified bool) (*Part, error) {
-	contents, err := wire.DecodeContents(raw)
-	if err != nil {
-		return nil, err
-	}
+func (v *Verifier) Part(contents *wire.Contents, parent Parent, certified bool) (_ *Part, err error) {
 	part := &Part{Opening: contents.Opening, Checked: !certified}
 	v.Work.TxsParsed.Add(uint64(len(contents.Txs)))
 	if part.Txs, err = chain.ParseTxs(v.Domain.Network, contents.Txs); err != nil {

@@ -178,7 +178,7 @@ func (w *world) stream(proposal *wire.Proposal, offer ledger.Offer) (messages []
 	for number := range signsOfLife + len(parts) {
 		word := &wire.BlockPart{Position: proposal.Vote.Position, Number: uint8(number)}
 		if number >= signsOfLife {
-			word.Whole = parts[number-signsOfLife].Encode()
+			word.Whole = parts[number-signsOfLife].Encode(nil)
 		}
 		messages = append(messages, &wire.Message{Part: word})
 	}
