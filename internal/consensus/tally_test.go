@@ -74,3 +74,21 @@ func TestVotesForFarRoundsAreNotKept(t *testing.T) {
 	tally.Reach(100)
 	require.Empty(t, tally.boxes)
 }
+
+func TestAMemberCanHaveOnlyAFewBadSignaturesChecked(t *testing.T) {
+	checks := 0
+	tally := NewTally(testDomain, testSet(t, equalPowers(4)...), func(votes []chain.Signed) []int {
+		checks += len(votes)
+		return chain.VerifyVotes(votes)
+	})
+	tally.Add(voteOf(0, commitX))
+	tally.Add(voteOf(2, commitX))
+	for range 100 {
+		tally.Add(junk(voteOf(1, commitX)))
+		require.Nil(t, tally.Certify(commitX))
+		tally.Add(junk(voteOf(2, commitY)))
+	}
+	require.Equal(t, 2+2*mostForgeries, checks)
+	tally.Add(voteOf(3, commitX))
+	require.NoError(t, tally.Certify(commitX).Verify(testDomain, tally.Set()))
+}

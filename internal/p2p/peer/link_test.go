@@ -152,3 +152,29 @@ func TestCallsStayInOrderWhileLinksComeAndGo(t *testing.T) {
 	}
 	awaitLink(a, b)
 }
+
+func TestAPausedPeerIsReadAgainLaterAndHoldsUpNoOther(t *testing.T) {
+	const span = 300 * time.Millisecond
+	n, paused, other := newNode(t), newNode(t), newNode(t)
+	linkUp(paused, n)
+	linkUp(other, n)
+	began := time.Now()
+	n.Pause(paused.ID(), span)
+	paused.Send(n.ID(), []byte("first"))
+	paused.Send(n.ID(), []byte("second"))
+	n.awaitMessages(2)
+	require.GreaterOrEqual(t, time.Since(began), span)
+
+	n.Pause(paused.ID(), time.Hour)
+	paused.Send(n.ID(), []byte("third"))
+	paused.Send(n.ID(), []byte("unread"))
+	n.awaitMessages(3)
+	other.Send(n.ID(), []byte("another's"))
+	require.Equal(t, "another's", string(n.awaitMessages(4)[3]))
+	n.Send(paused.ID(), []byte("it is still written to"))
+	paused.awaitMessages(1)
+
+	n.Drop(paused.ID())
+	await(t, "the end of the link cuts the pause short", func() bool { return n.unlinkedCount() == 1 })
+	require.Len(t, n.awaitMessages(4), 4)
+}

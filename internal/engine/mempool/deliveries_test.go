@@ -1,0 +1,58 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/ledger"
+)
+
+func evidence(from chain.LedgerID, height uint64) *chain.Delivery {
+	d := &chain.Delivery{Evidence: &chain.Evidence{Ledger: from}}
+	d.Evidence.First.Height = height
+	return d
+}
+
+func packet(from chain.LedgerID, height uint64) *chain.Delivery {
+	d := &chain.Delivery{Packet: &chain.Packet{}}
+	d.Packet.Header.Ledger, d.Packet.Header.Height = from, height
+	return d
+}
+
+func TestCopiesAndOlderPacketsAreNotEvenTried(t *testing.T) {
+	var p Deliveries
+	for _, d := range []*chain.Delivery{evidence(1, 5), packet(1, 8), packet(1, 9)} {
+		require.NoError(t, p.Add(d))
+	}
+	require.ErrorIs(t, p.Wants(evidence(1, 5)), ledger.ErrRedundant)
+	require.ErrorIs(t, p.Wants(packet(1, 8)), ledger.ErrRedundant)
+	require.ErrorIs(t, p.Add(packet(1, 8)), ledger.ErrRedundant, "a newer one came while it was being tried")
+	require.Error(t, p.Wants(&chain.Delivery{}))
+	require.NoError(t, p.Wants(packet(1, 1e9)))
+	require.Equal(t, []*chain.Delivery{evidence(1, 5), packet(1, 9)}, p.Fairest(0))
+}
+
+func TestABlockRemovesOnlyWhatIsNoBetterThanItsOwn(t *testing.T) {
+	var p Deliveries
+	for _, d := range []*chain.Delivery{evidence(1, 5), evidence(1, 6), packet(1, 9), packet(2, 9)} {
+		require.NoError(t, p.Add(d))
+	}
+	p.RemoveSaved([]chain.Delivery{*evidence(1, 5), *packet(1, 8), *packet(2, 9)})
+	p.Remove(packet(1, 9)) // The end of an equal one's trial must not take this one.
+	require.Equal(t, []*chain.Delivery{evidence(1, 6), packet(1, 9)}, p.All())
+}
+
+func TestAFloodFromOneLedgerDelaysNoOther(t *testing.T) {
+	var p Deliveries
+	for height := range uint64(1000) {
+		if err := p.Add(evidence(1, height)); height >= evidencePerLedger {
+			require.ErrorIs(t, err, ErrFull)
+		}
+	}
+	require.NoError(t, p.Add(evidence(2, 7)))
+	require.NoError(t, p.Add(packet(1, 3)))
+	require.NoError(t, p.Add(packet(3, 3)))
+	require.Subset(t, p.Fairest(0)[:4], []*chain.Delivery{evidence(2, 7), packet(1, 3), packet(3, 3)})
+}
