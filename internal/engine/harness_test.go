@@ -290,16 +290,6 @@ func rawOf(txs []*chain.Tx) (raw [][]byte) {
 	return raw
 }
 
-// bulk returns transactions of the largest kind, of which 24 make a part travel in shards.
-func (c *cluster) bulk(count int) (txs []*chain.Tx) {
-	for range count {
-		txs = append(txs, c.payment(func(body *chain.TxBody) {
-			body.Memo, body.Operations = string(make([]byte, chain.MaxMemoBytes)), slices.Repeat(body.Operations, chain.MaxOperations)
-		}))
-	}
-	return txs
-}
-
 func (c *cluster) vote(signer int, statement chain.Statement) chain.Vote {
 	return chain.SignVote(c.genesis.Domain, keyOf(signer), signer, statement)
 }

@@ -58,7 +58,7 @@ func (f *forgery) messages(header chain.Header, parts ...[]byte) (messages []*wi
 
 func (f *forgery) send() *chain.Block {
 	block, parts := f.build()
-	for _, message := range f.messages(block.Header, parts[0].Encode(), parts[1].Encode()) {
+	for _, message := range f.messages(block.Header, parts[0].Encode(nil), parts[1].Encode(nil)) {
 		require.NoError(f.t, f.listener.hear(f.leader.index, message))
 	}
 	return block
@@ -129,7 +129,7 @@ func TestAPartCountsOnlyFromTheLeader(t *testing.T) {
 func TestPartsAreCheckedAndRunBeforeTheProposalAndNotAgain(t *testing.T) {
 	f := newForgery(t)
 	block, parts := f.build()
-	messages, work := f.messages(block.Header, parts[0].Encode(), parts[1].Encode()), &f.listener.work
+	messages, work := f.messages(block.Header, parts[0].Encode(nil), parts[1].Encode(nil)), &f.listener.work
 	f.listener.take(f.offer.Txs[0])
 	require.NoError(t, f.listener.hear(f.leader.index, messages[0]))
 	require.EqualValues(t, 1, work.TxSignatures.Load(), "the pool's check serves the part")
@@ -190,7 +190,7 @@ func TestACertificateForOneBlockSparesNoCheckOfAnother(t *testing.T) {
 	lock := f.certify(chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: honest.Header.Hash()}, f.allBut(f.listener)...)
 	f.offer.Txs = f.withForgery(f.offer.Txs)
 	_, parts := f.build()
-	messages := f.messages(honest.Header, parts[0].Encode(), parts[1].Encode())
+	messages := f.messages(honest.Header, parts[0].Encode(nil), parts[1].Encode(nil))
 	for _, message := range []*wire.Message{messages[2], {Certificate: lock}, messages[0], messages[1]} {
 		require.NoError(t, f.listener.hear(f.leader.index, message))
 	}
@@ -206,7 +206,7 @@ func TestACertificateForOneBlockSparesNoCheckOfAnother(t *testing.T) {
 // if they make the very block that the leader signed.
 func FuzzParts(f *testing.F) {
 	_, parts := newForgery(f).build()
-	first, last, opening := parts[0].Encode(), parts[1].Encode(), parts[1].Opening
+	first, last, opening := parts[0].Encode(nil), parts[1].Encode(nil), parts[1].Opening
 	for order := range uint8(6) {
 		f.Add(first, last, uint8(2), order)
 	}
@@ -214,9 +214,9 @@ func FuzzParts(f *testing.F) {
 	f.Add(first, last, uint8(1), uint8(0))
 	f.Add(first, last, uint8(255), uint8(0))
 	f.Add(last, last, uint8(2), uint8(0))
-	f.Add([]byte{}, (&wire.Contents{Opening: opening, Txs: slices.Concat(parts[0].Txs, parts[1].Txs)}).Encode(), uint8(2), uint8(0))
+	f.Add([]byte{}, (&wire.Contents{Opening: opening, Txs: slices.Concat(parts[0].Txs, parts[1].Txs)}).Encode(nil), uint8(2), uint8(0))
 	for _, stamp := range []chain.Time{0, opening.Time + 1, 1<<63 - 1, chain.EndOfTime} {
-		f.Add(first, (&wire.Contents{Opening: &wire.Opening{Time: stamp, Attendance: opening.Attendance}}).Encode(), uint8(2), uint8(0))
+		f.Add(first, (&wire.Contents{Opening: &wire.Opening{Time: stamp, Attendance: opening.Attendance}}).Encode(nil), uint8(2), uint8(0))
 	}
 	f.Fuzz(func(t *testing.T, one, other []byte, count, order uint8) {
 		forged := newForgery(t)

@@ -16,7 +16,7 @@ import (
 func (c *cluster) openingOnItsWay() *wire.Opening {
 	for _, l := range c.letters {
 		if part := c.open(l).Part; part != nil && len(part.Whole) > 0 {
-			if opening := must(wire.DecodeContents(part.Whole)).Opening; opening != nil {
+			if opening := must(wire.DecodeContents(part.Whole, nil, new(wire.Tab))).Opening; opening != nil {
 				return opening
 			}
 		}

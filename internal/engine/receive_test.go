@@ -117,7 +117,7 @@ func FuzzReceive(f *testing.F) {
 	status := &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 20}, First: 1, Final: 19, Snapshots: []uint64{18}, Ask: true}}
 	for _, message := range []*wire.Message{
 		status, {Proposal: proposal},
-		{Part: &wire.BlockPart{Position: position, Number: proposal.Parts, Whole: new(wire.Contents).Encode()}},
+		{Part: &wire.BlockPart{Position: position, Number: proposal.Parts, Whole: new(wire.Contents).Encode(nil)}},
 		{Part: &wire.BlockPart{Position: position, Number: proposal.Parts, Size: 1, Needed: 1, Shards: shards}},
 		{Shard: &wire.Shard{Position: position, Part: proposal.Parts - 1, PassOn: true, Data: []byte{1}}},
 		{WantShards: &wire.WantShards{Position: position, Held: []uint8{0, 1}}},
@@ -165,7 +165,7 @@ func TestAnEmptyChunkThatNobodyAskedForPromptsNothing(t *testing.T) {
 
 func TestAShardThatItsLeaderDidNotNameIsNotPassedOn(t *testing.T) {
 	c := newCluster(t, 7)
-	leader, txs := c.comingLeader(), c.bulk(24)
+	leader, txs := c.comingLeader(), c.payments(400)
 	leader.take(txs...)
 	isShard := func(l letter) bool { return c.open(l).Shard != nil }
 	c.until(func() bool { return len(c.letters) > 0 && isShard(c.letters[0]) })
@@ -187,7 +187,7 @@ func TestAShardThatItsLeaderDidNotNameIsNotPassedOn(t *testing.T) {
 
 func TestAValidatorThatLacksShardsAsksForThem(t *testing.T) {
 	c := newCluster(t, 7)
-	leader, txs := c.comingLeader(), c.bulk(24)
+	leader, txs := c.comingLeader(), c.payments(400)
 	// The round needs its vote.
 	unlucky, mute := c.members[c.allBut(leader)[0]], c.allBut(leader)[1:3]
 	c.loses = func(l letter, m *wire.Message) bool {
