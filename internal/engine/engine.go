@@ -103,6 +103,8 @@ type Engine struct {
 	head   *ledger.Head
 	commit *chain.Certificate
 	height *height
+	// exhausted means that the head ran out of work.
+	exhausted bool
 	// history is what the parts of the next block may refer to, and index how this node finds it as leader.
 	history *compact.History
 	index   compact.Index

@@ -54,7 +54,7 @@ func (e *Engine) finalize(alarm *pace.Alarm) bool {
 
 func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 	h, machine := e.height, e.machine.Load()
-	e.head, e.commit = machine.Head(), commit
+	e.head, e.commit, e.exhausted = machine.Head(), commit, executed.IsExhausted()
 	final := Final{Head: e.head, Round: commit.Round, Trace: e.traceOf(&executed.Block.Header, commit.Round)}
 	if h.round.proposal != nil && commit.Round == h.round.Round && !e.claims.Behind {
 		final.Took = max(e.now()-h.rules.Due, 1)

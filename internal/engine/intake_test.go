@@ -186,3 +186,41 @@ func TestTransactionsWhoseSenderCanPayNoMoreFeesLeaveThePool(t *testing.T) {
 	}
 	require.Zero(t, l.Status().PoolTxs)
 }
+
+func TestOneSendersCostlyTransactionsKeepOthersOutOfOneBlockAtMost(t *testing.T) {
+	c := newClusterOf(t, 4, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		tree := must(firststate.Build([]firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}}))
+		genesis := &chain.Genesis{
+			Domain: chain.Domain{Network: network, Ledger: 1}, Name: "quill", Time: ledgertest.Epoch, FirstState: tree.Root(),
+			Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1},
+		}
+		for i := range 4 {
+			genesis.Validators = append(genesis.Validators, chain.Validator{Name: ledgertest.Validator(i), Power: 1, Key: keyOf(i).Public()})
+		}
+		return ledger.Rules{Role: consumer.NewRole(), Application: application}, genesis, tree
+	})
+	entry, honest := c.anyBut(c.leaderAt(4), c.leaderAt(5)), c.payments(1)[0]
+	var distant []letter
+	c.loses = func(l letter, m *wire.Message) bool {
+		isDistant := l.from == entry.index && m.Forward != nil
+		if isDistant {
+			distant = append(distant, l)
+		}
+		return isDistant
+	}
+	entry.take(honest)
+	for height := uint64(4); height <= 5; height++ {
+		var costly []*chain.Tx
+		for range 2000 {
+			costly = append(costly, c.payment(func(body *chain.TxBody) { body.Operations = []chain.Operation{toil.With(struct{}{})} }))
+		}
+		c.comingLeader().take(costly...)
+		c.pass(400 * time.Millisecond)
+		for _, l := range distant {
+			require.NoError(t, c.members[l.to].Receive(idOf(l.from), l.raw))
+		}
+		distant = nil
+		require.Less(t, c.txsIn(height), len(costly))
+	}
+	require.False(t, entry.Pending(honest.ID))
+}

@@ -34,7 +34,7 @@ func (e *Engine) blockTime() chain.Time { return max(e.config.Clock.Now(), e.hea
 
 func (e *Engine) moment() lead.Moment {
 	due := e.height.rules.RoundStart()
-	return lead.Moment{Due: due, OpenFrom: e.height.openFrom, Checking: e.intake.HoldsFrom(due)}
+	return lead.Moment{Due: due, OpenFrom: e.height.openFrom, Scarce: e.exhausted, Checking: e.intake.HoldsFrom(due)}
 }
 
 // neededAt returns when a block of this validator will next want what has been forwarded to it.

@@ -35,6 +35,9 @@ type Executed struct {
 	used  chain.BlockUse
 }
 
+// IsExhausted reports whether the block has no room for another transaction, however small.
+func (e *Executed) IsExhausted() bool { return !e.used.HasRoom(e.head.Rules, 0) }
+
 // Discard frees a block that will not be committed. After Commit it does nothing.
 func (e *Executed) Discard() { e.draft.Discard() }
 

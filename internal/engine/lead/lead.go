@@ -58,6 +58,9 @@ type Moment struct {
 	Due, OpenFrom time.Duration
 	// Checking means that transactions which came by Due are not in the pool yet.
 	Checking bool
+	// Scarce means that the last block ran out of work. This one's would go to whoever came first, so
+	// nothing leaves before the opening, when all take turns.
+	Scarce bool
 }
 
 // A Cut is the next step. If it neither opens the block nor has entries nor ends it, it is a sign of life.
@@ -98,6 +101,9 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	waiting := min(l.queue.Bytes(), l.room)
 	isDue := alarm.Reached(m.Due) && (!m.Checking || alarm.Reached(m.Due+graceForChecks))
 	cut.Opens = !l.opened && alarm.Reached(l.opensAt(m))
+	if m.Scarce && !l.opened && !cut.Opens {
+		waiting = 0
+	}
 	closes := !l.closing && l.opened && alarm.Reached(m.Due-closingLead)
 	l.closing = l.closing || closes
 	switch {
