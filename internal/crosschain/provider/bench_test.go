@@ -277,6 +277,37 @@ func BenchmarkSlashing100000Delegators(b *testing.B) {
 	}
 }
 
+func BenchmarkRaisingASlashOf100000Delegators(b *testing.B) {
+	for b.Loop() {
+		l := newLarge(b, 21*chain.Day)
+		l.block(nil)
+		graver := l.doubleSign()
+		l.crowdDoes(func(int) chain.Operation { return undelegate("v0", 5000) })
+		l.block(nil)
+		for _, evidence := range []*chain.Delivery{l.doubleSign(), graver} {
+			l.block(nil, evidence)
+			for range provider.SlashDelay - 1 {
+				l.block(nil)
+			}
+			l.timings = nil
+			for settled := false; !settled; {
+				l.block(nil)
+				settled = l.newestPenalty().Settled
+			}
+		}
+		require.EqualValues(b, (largeCrowd*10_000+1000)/20, l.newestPenalty().Burned)
+		l.report()
+	}
+}
+
+func (l *large) newestPenalty() provider.Penalty {
+	state := l.machine.Pin()
+	defer state.Release()
+	list, err := provider.PenaltiesQuery.Answer(app.NewView(state, app.Namespace, l.machine.Head().Moment()), provider.PenaltiesRequest{})
+	require.NoError(l.b, err)
+	return list.Penalties[0]
+}
+
 func (l *large) doubleSign() *chain.Delivery {
 	head := l.machine.Head()
 	evidence := &chain.Evidence{Anchor: new(ledgertest.Certify(head.Header, head.Signers))}
@@ -303,8 +334,13 @@ func (l *large) runUntilMoved(kind string, total uint64) {
 func Benchmark100000WithdrawalsDueTogether(b *testing.B) {
 	for b.Loop() {
 		l := newLarge(b, 100*chain.Second)
+		firstDue := l.machine.Head().Height + 1 + 100
 		l.crowdDoes(func(int) chain.Operation { return undelegate("v0", 10_000) })
-		l.now, l.timings = l.now.Add(100*chain.Second), nil
+		l.now = l.now.Add(100 * chain.Second)
+		for l.machine.Head().Height < firstDue-1 {
+			l.block(nil)
+		}
+		l.timings = nil
 		l.runUntilMoved(provider.EventPayout, largeCrowd*10_000)
 		l.report()
 	}

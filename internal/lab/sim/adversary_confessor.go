@@ -2,10 +2,12 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
 )
 
@@ -14,7 +16,7 @@ import (
 func confess(w *world, v *validator) cheat {
 	c := w.provider()
 	var lesser, graver *chain.Delivery
-	var slashed bool
+	var slashed, revealed bool
 	w.every(200*time.Millisecond, func() {
 		newest := c.newest()
 		if !w.stake.IsPunished(v.name) {
@@ -32,9 +34,16 @@ func confess(w *world, v *validator) cheat {
 			evidence = graver
 		}
 		for _, n := range c.nodes {
-			if evidence != nil && n.isAwake() {
-				_ = port{n.process}.Deliver(context.Background(), evidence)
+			if evidence == nil || !n.isAwake() || n.process.engine.Head().Height != c.height() {
+				continue
 			}
+			err := port{n.process}.Deliver(context.Background(), evidence)
+			// No block shows evidence that is turned away. Until one node has taken it, no pool has a copy.
+			if evidence == graver && !revealed && errors.Is(err, ledger.ErrRedundant) &&
+				w.stake.IsGraver(v.name, provider.OffenceDoubleSign, graver.Evidence.Anchor.Header.ProviderHeight) {
+				w.violate(promisePenalty, "%v calls evidence of a graver offence by %v a duplicate", n.process, v)
+			}
+			revealed = revealed || evidence == graver && err == nil
 		}
 	})
 	return func(*end, *wire.Message) bool { return false }

@@ -78,6 +78,19 @@ func (m *Model) pronounce(kind, validator string) {
 	m.verdicts = append(m.verdicts, chain.Event{Kind: kind, Subject: validator})
 }
 
+// IsGraver reports whether a proof would raise a slash that is already fixed. Between two blocks, it
+// answers for the next.
+func (m *Model) IsGraver(validator, offence string, providerHeight uint64) bool {
+	p := m.standings[validator].answered[offence]
+	switch {
+	case p == nil || m.rules < 2 || m.height() <= p.SlashHeight || providerHeight < m.horizon:
+		return false
+	case p.unrecorded != nil && *p.unrecorded < m.horizon:
+		return false
+	}
+	return 10*stakeOf(m.past[providerHeight].bonded, validator) > 11*p.Stake
+}
+
 func (m *Model) weigh(p *Penalty, providerHeight, stake uint64) (counts bool) {
 	switch {
 	case m.height() <= p.SlashHeight:
@@ -85,7 +98,7 @@ func (m *Model) weigh(p *Penalty, providerHeight, stake uint64) (counts bool) {
 			return false
 		}
 		m.saw("heavier evidence")
-	case m.rules < 2 || 10*stake <= 11*p.Stake || p.lowestNeeded() < m.horizon && p.unrecorded != nil:
+	case !m.IsGraver(p.Validator, p.Offence, providerHeight):
 		return false
 	default:
 		m.saw("graver offence")
