@@ -3,7 +3,7 @@
 The rules for release and penalties interact: a redelegation, a late packet, a retirement and a second
 offence can all touch the same funds. Scripted cases cover the combinations that someone thought of. So
 `internal/crosschain` runs the real provider, consumers and packet choice through random histories, and a
-model checks every block.
+model checks every block. Its part about stake is now [shared with the simulator](graver-offence.md#one-model-of-stake).
 
 ## What the model fixes, and what it leaves open
 

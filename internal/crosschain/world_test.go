@@ -24,6 +24,8 @@ type world struct {
 	// relayDown holds the consumers whose relays carry nothing at present.
 	relayDown map[chain.LedgerID]bool
 	launches  int
+	// lastOffender goes on double-signing, so that evidence also comes after its slash.
+	lastOffender string
 }
 
 type flight struct {
@@ -86,8 +88,8 @@ func (w *world) run(steps int) {
 		if w.oneIn(45) {
 			w.offend()
 		}
-		if punished := w.model.stake.Penalties(); len(punished) > 0 && w.oneIn(3) {
-			w.accuse(punished[len(punished)-1].Validator)
+		if w.lastOffender != "" && w.oneIn(3) {
+			w.accuse(w.lastOffender)
 		}
 		w.relay()
 		w.Step()
@@ -176,9 +178,9 @@ func (w *world) govern() {
 }
 
 func (w *world) offend() {
-	name := pick(w, w.validators[1:]...)
-	w.flee(name)
-	w.accuse(name)
+	w.lastOffender = pick(w, w.validators[1:]...)
+	w.flee(w.lastOffender)
+	w.accuse(w.lastOffender)
 }
 
 // accuse has a validator double-sign at several heights of several ledgers. Copies of the evidence
