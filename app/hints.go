@@ -38,19 +38,41 @@ func (h *Hints) add(key []byte) {
 	h.keys = append(h.keys, h.space[start:])
 }
 
+// Prefetch fetches together the entries that name hints at. It is for code that goes through many
+// entries by itself, as an EveryBlock may. It is not charged, and changes no result.
+func (c *Context) Prefetch(name func(*Hints)) {
+	store, prefetches := c.reader.(interface{ Prefetch(keys [][]byte) })
+	if !prefetches {
+		return
+	}
+	if c.run.hints == nil {
+		c.run.hints = NewHints(c.reader, c.Moment)
+	}
+	h := c.run.hints
+	h.Moment, h.namespace = c.Moment, c.namespace
+	h.collect(c.Sender, QueryWork, name)
+	store.Prefetch(h.Take())
+}
+
 // Collect is for programs that run applications. It adds the hints of one transaction.
 func (h *Hints) Collect(sender chain.Address, steps []Step) {
+	h.collect(sender, maxHintWork, func(h *Hints) {
+		h.Account(sender)
+		for _, step := range steps {
+			step.hint(h)
+		}
+	})
+}
+
+func (h *Hints) collect(sender chain.Address, budget uint64, name func(*Hints)) {
 	view := h.View
 	defer func() {
 		// A faulty hint must not stop the ledger, nor spoil the next.
 		_ = recover()
 		h.View = view
 	}()
-	h.Sender, *h.meter = sender, meter{left: maxHintWork}
-	h.Account(sender)
-	for _, step := range steps {
-		step.hint(h)
-	}
+	h.Sender, *h.meter = sender, meter{left: budget}
+	name(h)
 }
 
 // Take returns the keys collected since the last call. They are valid until the next Collect.

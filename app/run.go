@@ -17,6 +17,7 @@ type Run struct {
 	saved []byte
 	depth int
 	value []byte
+	hints *Hints
 	// growth is the change in the size of the state.
 	growth int64
 }

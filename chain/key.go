@@ -66,7 +66,9 @@ func (k PublicKey) CheckStrong() error {
 
 // Address returns the account that the key controls.
 func (k PublicKey) Address() Address {
-	digest := sha256.Sum256(append([]byte{byte(SchemeEd25519)}, k[:]...))
+	tagged := [1 + len(k)]byte{byte(SchemeEd25519)}
+	copy(tagged[1:], k[:])
+	digest := sha256.Sum256(tagged[:])
 	return Address(digest[:len(Address{})])
 }
 

@@ -2,6 +2,10 @@ package codec
 
 import (
 	"encoding/hex"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,6 +54,46 @@ func TestEveryOtherEncodingIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, ErrMalformed)
 		require.ErrorContains(t, err, cause)
 	}
+}
+
+type nested struct {
+	Small uint8
+	Rows  [2]struct {
+		Name  string `max:"2"`
+		Count uint16
+	}
+	Lists [][]string
+}
+
+func TestFieldsWithinFieldsKeepTheirPlacesAndNames(t *testing.T) {
+	value := nested{Small: 1, Lists: [][]string{{"a", strings.Repeat("b", 100)}, nil, {""}}}
+	value.Rows[0].Name, value.Rows[1].Name, value.Rows[1].Count = "x", "yz", 65535
+	raw := Encode(&value)
+	decoded, err := Decode[nested](raw)
+	require.NoError(t, err)
+	clear(raw)
+	runtime.GC()
+	require.Equal(t, value, decoded)
+
+	value.Rows[1].Name = "xyz"
+	_, err = Decode[nested](Encode(&value))
+	require.ErrorContains(t, err, "Rows: 1: Name: length 3")
+	require.ErrorContains(t, CheckBounds(&value), "Rows: 1: Name: length 3")
+}
+
+func TestStringsThatShareASlotStayApart(t *testing.T) {
+	var group sync.WaitGroup
+	for range 4 {
+		group.Go(func() {
+			for i := range 3 * len(knownTexts) {
+				text := strconv.Itoa(i)
+				if decoded, err := Decode[string](Encode(&text)); err != nil || decoded != text {
+					t.Errorf("%q came back as %q, %v", text, decoded, err)
+				}
+			}
+		})
+	}
+	group.Wait()
 }
 
 type recursive struct{ Next *recursive }

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 )
 
@@ -27,7 +28,7 @@ func appendFields(out []byte, fields []field, value unsafe.Pointer) []byte {
 			out = append(binary.AppendUvarint(out, uint64(len(bytes))), bytes...)
 		case kindSlice:
 			slice := (*sliceHeader)(at)
-			out = binary.AppendUvarint(out, uint64(slice.length))
+			out = slices.Grow(binary.AppendUvarint(out, uint64(slice.length)), slice.length*f.element.minSize)
 			for i := range slice.length {
 				out = appendFields(out, f.element.fields, slice.at(i, f.element))
 			}

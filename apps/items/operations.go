@@ -80,6 +80,9 @@ var Burn = app.NewOperation("burn", func(c *app.Context, choice Choice) error {
 		handOver(c, item, chain.Address{}, EventBurned, 0)
 	}
 	return err
+}).Touching(func(h *app.Hints, choice Choice) {
+	catalogue.Hint(h, choice.Item)
+	holdings.Hint(h, holding{h.Sender, choice.Item})
 })
 
 // Sell offers the sender's item to anyone at a price, in place of any earlier offer.

@@ -1,7 +1,8 @@
 package lending
 
 import (
-	"math/big"
+	"math"
+	"math/bits"
 
 	"harbor/app"
 	"harbor/chain"
@@ -30,16 +31,23 @@ func (p *position) accrue(rate chain.Fraction, now chain.Time) (added uint64) {
 	if rate == 0 || p.Principal == 0 {
 		return 0
 	}
-	const divisor = int64(chain.Whole) * int64(year)
-	owed := new(big.Int).SetUint64(p.Principal)
-	owed.Mul(owed, big.NewInt(int64(rate))).Mul(owed, big.NewInt(int64(elapsed)))
-	owed.Add(owed, big.NewInt(divisor-1)).Div(owed, big.NewInt(divisor))
-	added = p.Deposit - p.debt()
-	if owed.IsUint64() {
-		added = min(added, owed.Uint64())
-	}
+	added = min(p.Deposit-p.debt(), interestOn(p.Principal, rate, elapsed))
 	p.Interest += added
 	return added
+}
+
+// interestOn returns principal × rate × elapsed for a year, rounded up, or the largest number if it is more.
+func interestOn(principal uint64, rate chain.Fraction, elapsed chain.Duration) uint64 {
+	const divisor = uint64(chain.Whole) * uint64(year)
+	// The product has at most 53 + 20 + 48 bits.
+	high, low := bits.Mul64(principal, uint64(rate))
+	carried, low := bits.Mul64(low, uint64(elapsed))
+	low, carry := bits.Add64(low, divisor-1, 0)
+	if high = high*uint64(elapsed) + carried + carry; high >= divisor {
+		return math.MaxUint64
+	}
+	owed, _ := bits.Div64(high, low, divisor)
+	return owed
 }
 
 // An account is a position that an operation is changing, with its interest brought up to date.

@@ -22,7 +22,13 @@ type Terms struct {
 // DefaultTerms hold on a ledger whose first state sets none.
 func DefaultTerms() Terms { return Terms{Limit: 50 * chain.Percent, Bonus: 5 * chain.Percent} }
 
-var chosenTerms = app.NewCell[*Terms]("terms")
+// A choice has the bytes of a pointer to Terms, and takes no allocation to read.
+type choice struct {
+	Made  bool
+	Terms Terms
+}
+
+var chosenTerms = app.NewCell[choice]("terms")
 
 // SetTerms puts terms in a first state. It needs the Store itself, so no transaction can call it.
 func SetTerms(store app.Store, terms Terms) error {
@@ -32,13 +38,13 @@ func SetTerms(store app.Store, terms Terms) error {
 	case terms.Rate > 0 && terms.Treasury.IsZero():
 		return errors.New("a ledger that charges interest needs a treasury to receive it")
 	}
-	chosenTerms.Set(app.NewRun(store).Context(app.Namespace, app.Moment{}), &terms)
+	chosenTerms.Set(app.NewRun(store).Context(app.Namespace, app.Moment{}), choice{true, terms})
 	return nil
 }
 
 func termsOf(s app.State) Terms {
-	if terms := chosenTerms.Get(s); terms != nil {
-		return *terms
+	if chosen := chosenTerms.Get(s); chosen.Made {
+		return chosen.Terms
 	}
 	return DefaultTerms()
 }

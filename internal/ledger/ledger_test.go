@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -202,30 +201,31 @@ func TestAFaultyHintChangesNoResult(t *testing.T) {
 	}
 }
 
-// BenchmarkExecute is a voter's work on 2,000 Zipf payments among a million accounts.
-func BenchmarkExecute(b *testing.B) {
-	accounts, keys := make([]chain.Address, 1_000_000), make([]chain.PrivateKey, 50_000)
-	random := rand.NewChaCha8([32]byte{})
-	for i := range accounts {
-		if _, _ = random.Read(accounts[i][:]); i < len(keys) {
-			keys[i] = chain.KeyFromSeed([32]byte(slices.Concat(accounts[i][:], accounts[i][:12])))
-			accounts[i] = keys[i].Address()
-		}
+func TestABuildersOperationRunsWithoutAllocating(t *testing.T) {
+	type seat struct {
+		Row    string
+		Number uint16
 	}
-	p := newPair(b, accounts...)
-	zipf := rand.NewZipf(rand.New(random), 1.01, 10, uint64(len(accounts)-1))
-	for b.Loop() {
-		b.StopTimer()
-		txs := make([]*chain.Tx, 2000)
-		for i := range txs {
-			txs[i] = p.pay(keys[zipf.Uint64()%uint64(len(keys))], accounts[zipf.Uint64()], 1)
-		}
-		built := p.build(txs...)
-		b.StartTimer()
+	type booking struct {
+		Holder chain.Address
+		Class  string `max:"16"`
+		Times  uint64
+	}
+	bookings := app.NewMap[seat, booking]("bookings")
+	book := app.NewOperation("book", func(c *app.Context, s seat) error {
+		held, _ := bookings.Get(c, s)
+		bookings.Set(c, s, booking{c.Sender, "first", held.Times + 1})
+		c.Emit(chain.Event{Kind: "booked", From: c.Sender, Subject: s.Row})
+		return c.Transfer(c.Sender, bob.Address(), 1)
+	}).Touching(bookings.Hint)
+	p := newPairOf(t, &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{book}})
+	const txs = 10_000
+	built := p.build(p.unsigned(txs, book.With(seat{"stalls", 7}))...)
+	require.Len(t, built.Body.Txs, txs)
+	allocations := testing.AllocsPerRun(3, func() {
 		executed, err := p.voter.Execute(built.Block)
-		b.StopTimer()
-		require.NoError(b, err)
-		p.finalize(built, executed)
-		b.StartTimer()
-	}
+		require.NoError(t, err)
+		executed.Discard()
+	})
+	require.Less(t, allocations, txs/20.0)
 }

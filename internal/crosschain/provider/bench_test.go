@@ -345,3 +345,15 @@ func Benchmark100000WithdrawalsDueTogether(b *testing.B) {
 		l.report()
 	}
 }
+
+func BenchmarkABlockOf8000Withdrawals(b *testing.B) {
+	l, rng := newLarge(b, 21*chain.Day), rand.New(rand.NewPCG(1, 2))
+	for delegators := range slices.Chunk(rng.Perm(largeDelegators)[:96_000], 8000) {
+		var txs []*chain.Tx
+		for _, delegator := range delegators {
+			txs = append(txs, l.tx(delegator, undelegate(validatorOf(delegator), 10_000)))
+		}
+		l.block(txs)
+	}
+	l.report()
+}

@@ -73,7 +73,7 @@ func Undelegate(c *app.Context, v *validators.Record, amount uint64) error {
 	}
 	// Only withdrawals count against a withdrawal, and the last place is kept for all that is left.
 	e.saveAtCost(c)
-	if p := e.position(0); p.Bonded > 0 && len(p.Exits) >= MaxEntries {
+	if len(e.Lots) >= MaxEntries && e.bonded() > 0 && len(e.position(0).Exits) >= MaxEntries {
 		return ErrTooManyEntries.Because("the account has %d withdrawals from that validator under way; undelegate all that is left, or wait until some are paid", MaxEntries-1)
 	}
 	return nil

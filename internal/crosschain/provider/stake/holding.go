@@ -116,17 +116,27 @@ type edit struct {
 	bondedBefore uint64
 }
 
+// open is small enough to be inlined, which keeps most edits on the stack.
 func open(c *app.Context, key holdingKey, horizon uint64) *edit {
-	h, found := holdings.Get(c, key)
-	if !found {
-		return &edit{key: key}
-	}
-	return editOf(key, h, horizon)
+	e := &edit{key: key}
+	e.load(c, horizon)
+	return e
+}
+
+func (e *edit) load(c *app.Context, horizon uint64) {
+	e.holding, e.existed = holdings.Get(c, e.key)
+	e.begin(horizon)
 }
 
 func editOf(key holdingKey, stored holding, horizon uint64) *edit {
-	stored.forget(horizon)
-	return &edit{holding: stored, key: key, existed: true, bondedBefore: stored.bonded()}
+	e := &edit{holding: stored, key: key, existed: true}
+	e.begin(horizon)
+	return e
+}
+
+func (e *edit) begin(horizon uint64) {
+	e.forget(horizon)
+	e.bondedBefore = e.bonded()
 }
 
 func (e *edit) save(c *app.Context) {

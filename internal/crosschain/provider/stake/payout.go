@@ -2,6 +2,7 @@ package stake
 
 import (
 	"iter"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -54,22 +55,35 @@ func Queue(s app.State, first Queued) iter.Seq[Queued] {
 
 // PayOut pays the oldest withdrawals that left at or below the horizon.
 func PayOut(c *app.Context, horizon uint64) error {
-	var visited uint64
-	for due := range queue.All(c) {
-		if due.Height > horizon || visited == PayoutsPerBlock {
+	// The queue is read before it changes, since a search after each change would rebuild the tree each time.
+	var visits []visit
+	for due := range queue.Keys(c) {
+		if due.Height > horizon || len(visits) == PayoutsPerBlock {
 			break
 		}
-		visited++
-		queue.Delete(c, due)
-		if err := pay(c, due, horizon); err != nil {
-			return err
+		visits = append(visits, due)
+	}
+	for next := range slices.Chunk(visits, prefetchedVisits) {
+		c.Prefetch(func(h *app.Hints) {
+			for _, due := range next {
+				holdings.Hint(h, due.Holding)
+				h.Account(due.Holding.Holder)
+			}
+		})
+		for _, due := range next {
+			queue.Delete(c, due)
+			if err := pay(c, due, horizon); err != nil {
+				return err
+			}
 		}
 	}
-	if visited > 0 {
-		queueLength.Set(c, queueLength.Get(c)-visited)
+	if len(visits) > 0 {
+		queueLength.Set(c, queueLength.Get(c)-uint64(len(visits)))
 	}
 	return nil
 }
+
+const prefetchedVisits = 32
 
 func pay(c *app.Context, due visit, horizon uint64) error {
 	e := open(c, due.Holding, horizon)

@@ -30,7 +30,8 @@ func (r *Record) rerank(c *app.Context) {
 
 // rerankChanged brings the ranking up to date, and reports whether any validator had changed.
 func rerankChanged(c *app.Context) (some bool) {
-	for name := range changed.All(c) {
+	// The names are read first, since a search after each change would rebuild the tree each time.
+	for _, name := range slices.Collect(changed.Keys(c)) {
 		r := Get(c, name)
 		r.rerank(c)
 		r.Changed, some = false, true
