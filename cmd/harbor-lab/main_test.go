@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -156,4 +157,16 @@ func TestEveryReceiptStandsAfterAllNodesAreKilledUnderLoad(t *testing.T) {
 
 func TestAShortChaosPassesTheAudit(t *testing.T) {
 	require.Greater(t, play(t, "chaos", "--duration", "25s").Faults, 2)
+}
+
+func TestANodeWithFewFilesOutlastsIdleConnections(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it lowers the limit of a running process")
+	}
+	require.NotZero(t, play(t, "hostile", "--validators", "5", "--only", "idle-connections", "--duration", "5s").Faults)
+}
+
+func TestAStepThatDoesNotExistIsRefused(t *testing.T) {
+	refused(t, home.Home(t.TempDir()), "scenario hostile --only flood", "choose from api-floods")
+	refused(t, home.Home(t.TempDir()), "scenario chaos --only flood", "no steps")
 }

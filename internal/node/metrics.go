@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/storage/disk"
 )
 
 // metrics counts events as they happen. Everything else is read only when Prometheus asks.
@@ -111,7 +111,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("rules_version", "The version of Harbor's own rules that is in force.", float64(head.Rules))
 	gauge("state_bytes", "The size of the state, as its limit counts it.", float64(head.Room.Size))
 	gauge("state_limit_bytes", "The size past which the state takes nothing new, or 0 under the first rules.", float64(head.Room.Limit()))
-	gauge("disk_bytes", "The size of the data folder.", float64(g.diskBytes()))
+	gauge("disk_bytes", "The size of the data folder.", float64(disk.FolderBytes(g.config.Dir)))
 	emit(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to peers.", float64(links.BytesSent))
 	emit(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from peers.", float64(links.BytesReceived))
 	emit(prometheus.CounterValue, "peer_sent_messages_total", "Messages sent to peers.", float64(links.MessagesSent))
@@ -147,15 +147,4 @@ func (g gauges) collectHolders(out chan<- prometheus.Metric) {
 	for _, name := range overview.HeldBy.WaitingFor {
 		out <- prometheus.MustNewConstMetric(holdsHorizon, prometheus.GaugeValue, 1, name)
 	}
-}
-
-// diskBytes leaves out a file that is removed while it is counted.
-func (g gauges) diskBytes() (total int64) {
-	entries, _ := os.ReadDir(g.config.Dir)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			total += info.Size()
-		}
-	}
-	return total
 }

@@ -99,7 +99,11 @@ func (s *stage) expectPunished(name, status string) error {
 }
 
 func (s *stage) voteForJail() error {
-	motion := provider.Motion{Settings: []provider.SettingChange{{Name: "downtime_outcome", Value: chain.OutcomeJail}}}
+	return s.pass(provider.Motion{Settings: []provider.SettingChange{{Name: "downtime_outcome", Value: chain.OutcomeJail}}})
+}
+
+// pass has all validators but the last vote for a motion.
+func (s *stage) pass(motion provider.Motion) error {
 	ballots := make([]burst.Order, s.Validators-1)
 	for i := range ballots {
 		ballots[i] = order(s.operators[i], provider.Vote.With(provider.Ballot{Validator: devnet.Name(i), Motion: motion}))

@@ -20,7 +20,7 @@ var hostile = &Scenario{
 	Name:    "hostile",
 	Summary: "callers, peers and senders try outages that cost them almost nothing, one step after another",
 	// The last validator comes to have a stake of 1, and the others must outlast one failure.
-	sizes:           Sizes{Validators: 5, Consumers: 1, Rate: 2000, Duration: 20 * time.Second},
+	sizes:           Sizes{Validators: 5, Consumers: 2, Rate: 2000, Duration: 20 * time.Second},
 	leastValidators: 5,
 	prepare: func(o *devnet.Options, sizes Sizes) {
 		// A validator that is kept from its work for one step must show as punished, and an outage of 12 s must not.
@@ -31,6 +31,8 @@ var hostile = &Scenario{
 		{"idle-connections", holdIdleConnections},
 		{"follower-forwards", repeatAsFollower},
 		{"validator-forwards", repeatAsValidator},
+		{"state-growth", growState},
+		{"unapproved-launches", launchUnapproved},
 		{"parked-after", parkBehindAfter},
 		{"chain-outage", chainAcrossOutage},
 		{"no-peers", cutOffNode},
@@ -163,18 +165,25 @@ type sending struct {
 	outcomes chan error
 }
 
-func (s *stage) send(txs []*chain.Tx, options client.SenderOptions) sending {
-	out := sending{s.victim().NewSender(options), make(chan error, len(txs))}
+func send(ledger netview.Ledger, txs []*chain.Tx, options client.SenderOptions) sending {
+	out := sending{ledger.NewSender(options), make(chan error, len(txs))}
 	for _, tx := range txs {
-		if err := out.Send(tx, client.AnyNode, func(_ *client.Receipt, err error) { out.outcomes <- err }); err != nil {
+		if err := out.Send(tx, client.AnyNode, out.note); err != nil {
 			out.outcomes <- err
 		}
 	}
 	return out
 }
 
-// awaitSaved returns how many were saved within a time, and what became of the first other one.
-func (s *stage) awaitSaved(out sending, within time.Duration) (saved int, first error) {
+func (s sending) note(receipt *client.Receipt, err error) {
+	if err == nil && receipt.Failure != "" {
+		err = fmt.Errorf("a transaction failed with %s", receipt.Failure)
+	}
+	s.outcomes <- err
+}
+
+// awaitSuccess returns how many succeeded within a time, and what became of the first other one.
+func (s *stage) awaitSuccess(out sending, within time.Duration) (saved int, first error) {
 	defer out.Close()
 	deadline := time.After(within)
 	for range cap(out.outcomes) {

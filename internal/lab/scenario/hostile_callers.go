@@ -29,12 +29,21 @@ func floodAPI(s *stage) error {
 		return err
 	}
 	node, err := s.victimNode(devnet.Name(0))
-	for _, flood := range abuse.Floods {
-		if err == nil {
-			err = s.underAbuse(flood, node, s.Duration/2, apiAddress(node))
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	turns := []time.Time{time.Now()}
+	for _, flood := range abuse.Floods {
+		if err := s.underAbuse(flood, node, s.Duration/2, apiAddress(node)); err != nil {
+			return err
+		}
+		turns = append(turns, time.Now())
+	}
+	s.stopLoad()
+	for i, flood := range abuse.Floods {
+		s.say("under %s the honest load's p99 was %d ms", flood.Name, s.over(turns[i], turns[i+1]).Ledger(s.victim().Name()).P99Ms)
+	}
+	return nil
 }
 
 func holdIdleConnections(s *stage) error {

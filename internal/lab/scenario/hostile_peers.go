@@ -51,7 +51,7 @@ func (s *stage) repeatForward(validator string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.awaitSaved(s.send(txs, client.SenderOptions{}), recoverWithin); err != nil {
+	if _, err := s.awaitSuccess(send(s.victim(), txs, client.SenderOptions{}), recoverWithin); err != nil {
 		return err
 	}
 	return s.expectUnharmed(func() error {

@@ -67,7 +67,7 @@ func (s *stage) expectHonestAfter(until time.Time) error {
 		if err != nil {
 			return err
 		}
-		count, err := s.awaitSaved(s.send(pair, client.SenderOptions{}), s.Duration)
+		count, err := s.awaitSuccess(send(s.victim(), pair, client.SenderOptions{}), s.Duration)
 		sent, saved, first = sent+len(pair), saved+count, cmp.Or(first, err)
 		if err != nil {
 			break
@@ -86,13 +86,13 @@ func chainAcrossOutage(s *stage) error {
 		return err
 	}
 	down := time.Now()
-	out := s.send(txs, client.SenderOptions{Persist: true})
+	out := send(s.victim(), txs, client.SenderOptions{Persist: true})
 	if err := cmp.Or(s.sleep(outage-time.Since(down)), s.mend((*fault.Devnet).Revive, on(s.victim()))); err != nil {
 		out.Close()
 		return err
 	}
 	back := time.Now()
-	saved, err := s.awaitSaved(out, recoverWithin)
+	saved, err := s.awaitSuccess(out, recoverWithin)
 	took := time.Since(back).Round(100 * time.Millisecond)
 	s.expect(saved == len(txs), "%d of a chain of %d payments were saved after an outage of %v%s", saved, len(txs), outage, because(err))
 	s.expectPace(took <= chainWithin, "the last had its outcome %v after the nodes were started (bound: %v)", took, chainWithin)

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"harbor/api"
 	v1 "harbor/api/harborv1"
@@ -184,4 +185,24 @@ func TestLongHonestUseNeverRunsOutOfBudget(t *testing.T) {
 		}
 		require.NoError(t, errorOf(s.Submit(t.Context(), &v1.SubmitRequest{Transactions: large.Transactions})))
 	}
+}
+
+func TestAllReceiptsOfALargeBlockReachManyCallersAtOnce(t *testing.T) {
+	const callers = 100
+	s := serve(t, "quill")
+	txs := make([]*chain.Tx, api.MaxBatch)
+	request := new(v1.WatchRequest)
+	for i := range txs {
+		txs[i] = s.payment(bob, 1, 0)
+		request.Ids = append(request.Ids, txs[i].ID.String())
+	}
+	var reading errgroup.Group
+	for range callers {
+		stream, err := api.Dial(api.NewHTTPClient(), s.url).Watch(t.Context(), request)
+		require.NoError(t, err)
+		next(t, stream)
+		reading.Go(func() error { return ending(stream, nil) })
+	}
+	s.save(txs...)
+	require.NoError(t, reading.Wait())
 }
