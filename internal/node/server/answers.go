@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net/http"
-	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -28,6 +27,7 @@ type meter struct{}
 
 func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		callOf(ctx).keepOnlyDecoded()
 		response, err := next(ctx, request)
 		if err == nil {
 			_, err = callOf(ctx).holdAnswer(response.Any())
@@ -53,20 +53,24 @@ func (meter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.Str
 	}
 }
 
-// A meteredStream may be sent to by several goroutines.
 type meteredStream struct {
 	connect.StreamingHandlerConn
-	call    *call
-	sending sync.Mutex
+	call *call
 }
 
 // Receive calls Connect only once a whole message is here. Connect would wait with a buffer from its
 // pool in hand, which may be the largest that any earlier request needed.
 func (s *meteredStream) Receive(message any) error {
-	if s.call.requests != nil {
-		if err := s.call.requests.next(); err != nil {
-			return err
+	if s.call.requests == nil {
+		err := s.StreamingHandlerConn.Receive(message)
+		// Connect asks for a second message, to make sure that there is none.
+		if s.call.unread.Len() == 0 {
+			s.call.keepOnlyDecoded()
 		}
+		return err
+	}
+	if err := s.call.requests.next(); err != nil {
+		return err
 	}
 	return s.StreamingHandlerConn.Receive(message)
 }
@@ -77,8 +81,6 @@ func (s *meteredStream) Send(message any) error {
 		return err
 	}
 	defer s.call.release(cost)
-	s.sending.Lock()
-	defer s.sending.Unlock()
 	s.call.writeWithin(slowAfter)
 	defer s.call.rest()
 	return s.StreamingHandlerConn.Send(message)

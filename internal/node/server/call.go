@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	headerBytes     = 160
 	// requestCopies is how often a request's bytes are held: as read, twice in Connect's buffer, and decoded.
 	requestCopies = 4
+	// decodedCopies is what then stays, while the call runs.
+	decodedCopies = 2
 	// windowCopies allows for the pool in which HTTP/2 keeps buffers that it has used.
 	windowCopies = 2
 	// An answer is held as a message and encoded. JSON is longer, and grows by doubling.
@@ -52,8 +55,10 @@ type call struct {
 	json    bool
 	control *http.ResponseController
 	gone    <-chan struct{}
-	// requests is nil unless the call is a stream of them.
+	// A call has either a stream of requests, or one request and what Connect has not read of it.
 	requests *requestStream
+	request  []byte
+	unread   bytes.Reader
 }
 
 type callKey struct{}
@@ -61,17 +66,17 @@ type callKey struct{}
 func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
 // hold takes bytes from the budget, until release or the call's end.
-func (c *call) hold(bytes int) error {
-	if !c.memory.Take(c.caller, bytes) {
+func (c *call) hold(size int) error {
+	if !c.memory.Take(c.caller, size) {
 		return errNoMemory()
 	}
-	c.held.Add(int64(bytes))
+	c.held.Add(int64(size))
 	return nil
 }
 
-func (c *call) release(bytes int) {
-	c.held.Add(-int64(bytes))
-	c.memory.Give(c.caller, bytes)
+func (c *call) release(size int) {
+	c.held.Add(-int64(size))
+	c.memory.Give(c.caller, size)
 }
 
 func (c *call) end() { c.release(int(c.held.Load())) }

@@ -65,7 +65,16 @@ func (c *call) readRequest(body io.Reader, limit int) (io.Reader, error) {
 		_, _ = io.Copy(io.Discard, body)
 		return nil, tooLarge(limit)
 	}
-	return bytes.NewReader(data), err
+	c.request = data
+	c.unread.Reset(data)
+	return &c.unread, err
+}
+
+// keepOnlyDecoded frees the copies of a single request, which Connect has decoded by now.
+func (c *call) keepOnlyDecoded() {
+	c.release(requestCopies*cap(c.request) - decodedCopies*len(c.request))
+	c.request = nil
+	c.unread.Reset(nil)
 }
 
 // A requestStream reads a stream's messages as they arrive, so that those which wait for the handler

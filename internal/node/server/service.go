@@ -44,6 +44,8 @@ type service struct {
 	loader workers
 	// entry hands batches to the node.
 	entry workers
+	// portioning sizes one message of receipts at a time.
+	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
 	headerReads chan struct{}
 }
@@ -55,7 +57,7 @@ func newService(node Node, options Options) *service {
 	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
-		entry: newWorkers(maxBatches), headerReads: make(chan struct{}, maxHeaderReads),
+		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	// These bound the receipts and expiries of one message, when memory is short and when it is not.
 	minMessageOutcomes, maxMessageOutcomes = 64, 4096
+	// portionBytes is about what a receipt costs at its most, decoded and encoded.
+	portionBytes = 3 << 10
 	// pipelineIdleAfter is how long a pipeline may go without a request. It outlasts any transaction.
 	pipelineIdleAfter = 5 * time.Minute
 )
@@ -140,12 +142,14 @@ func (s *service) answerRequests(ctx context.Context, w *watcher, receive func()
 func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-chan struct{}) error {
 	for {
 		changed := s.node.Changed()
-		// Messages shrink as memory runs short, so that a large block's receipts slow down and do not fail.
-		news, done := s.watchers.take(w, min(max(w.call.memory.Free()/(16*receiptBytes), minMessageOutcomes), maxMessageOutcomes))
+		news, done, err := s.portion(ctx, w)
+		if err != nil {
+			return err
+		}
 		if len(news) > 0 || out.owesWord(s.watchers.isCurrent(), !done) {
 			progress := new(harborv1.Progress)
 			paid, err := s.report(ctx, progress, news)
-			if err == nil {
+			if w.call.release(len(news) * portionBytes); err == nil {
 				err = out.send(progress)
 			}
 			if w.call.release(paid); err != nil {
@@ -164,6 +168,20 @@ func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-
 			return ctx.Err()
 		}
 	}
+}
+
+// portion takes the outcomes for one message, and pays portionBytes for each until they are proven.
+// Messages shrink as memory runs short, so that a large block's receipts slow down and do not fail.
+// One call portions at a time, since a block wakes all, and each would see the same memory free.
+func (s *service) portion(ctx context.Context, w *watcher) (news []outcome, done bool, _ error) {
+	err := s.portioning.do(ctx, func() error {
+		count := (w.call.memory.Free() - memoryBudget/2) / 8 / portionBytes
+		if news, done = s.watchers.take(w, min(max(count, minMessageOutcomes), maxMessageOutcomes)); len(news) == 0 {
+			return nil
+		}
+		return w.call.hold(len(news) * portionBytes)
+	})
+	return news, done, err
 }
 
 // admit hands a request's transactions to the node and, unless w is nil, watches them and its ids.
