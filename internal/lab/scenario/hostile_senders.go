@@ -62,16 +62,14 @@ func (s *stage) park(txs []*chain.Tx) error {
 func (s *stage) expectHonestAfter(until time.Time) error {
 	var sent, saved int
 	var first error
-	for more := true; more; more = time.Now().Before(until) && s.ctx.Err() == nil {
+	for more := true; more; more = first == nil && time.Now().Before(until) {
 		pair, err := s.payments(devnet.Users[1], 2, time.Minute, afterTheLast)
 		if err != nil {
 			return err
 		}
-		count, err := s.awaitSuccess(send(s.victim(), pair, client.SenderOptions{}), s.Duration)
-		sent, saved, first = sent+len(pair), saved+count, cmp.Or(first, err)
-		if err != nil {
-			break
-		}
+		var count int
+		count, first = s.awaitSuccess(send(s.victim(), pair, client.SenderOptions{}), s.Duration)
+		sent, saved = sent+len(pair), saved+count
 	}
 	s.expect(saved == sent, "%d of another user's %d payments with `after` were saved%s", saved, sent, because(first))
 	return nil

@@ -1,0 +1,95 @@
+# One budget in bytes for the API
+
+## The problem
+
+The API's limits counted calls: 1,024 submissions, 256 bulk reads, 2,048 connections. Nothing tied them to memory or files.
+On release 0.1.0, one host took a node from 24 MiB to 9.6 GB with 256 `Submit` calls of empty transactions. Each 2 MiB
+request decoded to a million slices before the limit of 1,024 was looked at. Unfinished bodies gave 640 MiB, and
+unread pages of blocks 3 GB. Under a limit of 1,024 files, 1,100 idle connections ended the node within seconds: its
+next block could not open its segment.
+
+The counts also failed the other way. Four hosts, or one on loopback, could fill a class with quiet calls and shut out
+everyone else.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Keep counting calls, with each count set by the worst case | A submission can cost 8 MiB, so 96 MiB would allow 12 at once. Honest load needs hundreds. Rejected on that arithmetic |
+| A budget where callers wait, or the newest is refused | Memory is bounded, but whoever comes first and stalls keeps it for 20 s and then asks again. Not built |
+| A fixed share for each host | One honest host, such as an exchange, could use a quarter, and four hostile ones all. That is how the counts worked |
+| A budget where whoever holds most gives way | Chosen. It costs nothing until it is full, and a flood pushes out itself |
+
+The loser is a whole connection, and not a call. An HTTP/2 call that is stuck behind a full socket cannot be ended
+without closing that socket. The same type shares out the connections of the API and of the control port, and the calls that keep
+a file open. The peer port already pushed out the greediest handshake, so it only gained the bound of a quarter of the files.
+
+Requests are counted before they are decoded, and read whole before Connect sees them. That is one more copy, and it gives
+one place where input is paid for as it arrives.
+
+## What failed on the way
+
+The first version (`a85214e`) paid for every request and answer. Under twelve floods on a real node
+it still reached 1.9 GB. Nearly all of that lay in libraries, where no handler sees it.
+
+| Cause | Found by | Fix |
+| --- | --- | --- |
+| A loser's memory was written off when it was cut off, though it had not left yet | Reasoning from the 1.3 GB under unread pipelines. It was a real gap, but the wrong guess for that figure: 596 MiB remained | A taker waits until the losers have given back |
+| When net/http closes an HTTP/2 connection with open calls, it starts the idle timer again after stopping it. The timer keeps all the connection's buffers for 2 minutes | 188 MiB of them in a heap profile, a whole flood later, with 17 goroutines alive | No `IdleTimeout`. The connection has a timer of its own |
+| HTTP/2 buffers 1 MiB for a connection faster than a handler reads small messages | 100 MiB in its buffers, with a third of that paid for. Tripling the price for a blocked reader changed nothing (253 to 248 MiB) | Bytes are paid for at the socket until the streams have read them: 116 MiB |
+| Connect puts each answer's buffer in a pool, and takes none out unless the codec can append | 194 MiB of dead pages in a profile | A plain call's codec takes one and drops it |
+| Connect waits for a stream's next message with a pooled buffer in hand, which may have 4 MiB | Reading | It is called only once a whole message is here |
+
+A smaller HTTP/2 window would have been the simple cure for the third. At 64 KiB and a round trip of 200 ms it allows about 2,200
+payments a second on a connection, so it stays at 1 MiB.
+
+Honest load broke the budget once. In a test, 100 connections awaited 1,024 receipts each of one block, and some were cut off.
+The first guess was that all of them saw the same memory free and sized their messages by it. That is so, and they now take turns.
+But the test still failed: each request of 67 KB stayed charged at 512 KiB for the whole call. Only the decoded copy is charged now.
+
+## Figures
+
+`harbor-lab scenario hostile`: five validators, 2,000 payments a second, on a 32-core machine that was busy with other work.
+Each figure is from one run. The floods follow one another on one node, so a figure includes what the last left behind.
+
+| Flood | Peak memory, MiB | Honest p99, ms |
+| --- | --- | --- |
+| Empty transactions | 106 | 1,215 |
+| Empty transactions as JSON | 116 | 1,087 |
+| Unfinished bodies | 101 | 1,127 |
+| Unfinished messages of pipelines | 121 | 1,143 |
+| Unread blocks | 170 | 1,039 |
+| Unread events | 154 | 1,031 |
+| Unread pipelines | 151 | 1,031 |
+| Quiet pipelines among large requests | 140 | 1,047 |
+| Made-up ids | 124 | 1,031 |
+| Quiet streams | 125 | 1,039 |
+| Unfinished headers | 169 | 1,071 |
+| Unread pings | 167 | 2,671 |
+| Idle connections, under 1,024 files, on another node | 79 | 1,047 |
+
+Every honest caller on the flood's own host was served at the first try. The server's test of the same floods stops at 160 MiB
+of live memory. The old code fails it under ten of the twelve, all but made-up ids and unread pings.
+
+A receipt over a pipeline took 234 to 255 µs before and 233 to 274 µs after, which is within that machine's noise. It makes 108 allocations
+where it made 87, both ends together. A ledger at 50,000 transactions a second was not run. By arithmetic, a quarter of that
+load for two seconds is 6 MiB of awaited ids at an entry node.
+
+## What it does not do
+
+- It does not bound processor time. With 500 connections that send only pings, the honest load's p99 rose from 1.05 s to 2.7 s, and in another run to 3.4 s. In those two runs no other flood took it past 1.4 s.
+- Within one host, many connections that are each small and busy can crowd out a larger one. Other hosts do not notice.
+- The kernel's socket buffers are not counted.
+
+## The other hostile steps on the old code
+
+These are the figures of `4de309e`, which has the engine and client of release 0.1.0.
+
+| Step | Result |
+| --- | --- |
+| `idle-connections` | The node ended with "too many open files" |
+| `follower-forwards` | 4,384 copies in 20 s took honest p99 from 1,359 to 7,903 ms |
+| `validator-forwards` | 7,016 copies took it from 1,119 to 1,623 ms. A run on the same engine, a few commits later, gave 1,055 to 8,959 ms |
+| `parked-after` | Each node took about 32,400, and p99 went from 1,207 to 3,743 ms. The other user's `after` was not refused, so that half of the step does not tell old from new |
+| `chain-outage` | 3,060 of 36,000 were saved, and the rest expired |
+| `no-peers` | `/readyz` still passed after 10 s, and all six calls answered as if the node were current |
