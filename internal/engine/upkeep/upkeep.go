@@ -43,12 +43,12 @@ type Keeper struct {
 	pruned bool
 }
 
-// A snapshot may be taken every step. It is taken once a restart would replay more than a second or
-// two of work. That depends only on the blocks, so all nodes hold the same snapshots, and a new
+// A snapshot may be taken every step. It is taken once a restart would replay more than about half a
+// second of work. That depends only on the blocks, so all nodes hold the same snapshots, and a new
 // one can fetch chunks from many.
 const (
 	defaultSnapshotStep = 30
-	txsPerStep          = 6_000
+	txsPerStep          = 3_000
 	mostStepsApart      = 20
 )
 

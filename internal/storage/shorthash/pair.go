@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"simd/archsimd"
 	"sync"
+	"unsafe"
 
-	"harbor/chain"
 	"harbor/internal/lanes"
 )
 
@@ -46,13 +46,12 @@ func passesSelfTest() bool {
 	var pair [2]Message
 	for size := range MaxBytes + 1 {
 		for i := range pair {
-			pair[i].Digest = new(chain.Hash)
 			for j := range pair[i].Reset(size) {
 				pair[i].Bytes()[j] = byte(131*i + 7*j + size)
 			}
 		}
 		sumPair(&pair[0], &pair[1])
-		if *pair[0].Digest != sha256.Sum256(pair[0].Bytes()) || *pair[1].Digest != sha256.Sum256(pair[1].Bytes()) {
+		if pair[0].Digest != sha256.Sum256(pair[0].Bytes()) || pair[1].Digest != sha256.Sum256(pair[1].Bytes()) {
 			return false
 		}
 	}
@@ -66,7 +65,7 @@ func passesSelfTest() bool {
 //
 //go:noinline
 func sumPair(x, y *Message) {
-	xHigh, xLow := archsimd.LoadUint32x4(&firstState[0]), archsimd.LoadUint32x4(&firstState[1])
+	xHigh, xLow := *vectorAt[words](&firstState[0]), *vectorAt[words](&firstState[1])
 	yHigh, yLow := xHigh, xLow
 	for block := range x.blocks() {
 		xs, ys := x.block(block), y.block(block)
@@ -98,8 +97,8 @@ func sumPair(x, y *Message) {
 		}
 		xHigh, xLow, yHigh, yLow = xHigh.Add(before[0]), xLow.Add(before[1]), yHigh.Add(before[2]), yLow.Add(before[3])
 	}
-	store(x.Digest, xHigh, xLow)
-	store(y.Digest, yHigh, yLow)
+	store(&x.Digest, xHigh, xLow)
+	store(&y.Digest, yHigh, yLow)
 }
 
 func (m *Message) block(number int) *[sha256.BlockSize]byte {
@@ -107,11 +106,11 @@ func (m *Message) block(number int) *[sha256.BlockSize]byte {
 }
 
 func load(from []byte) words {
-	return archsimd.LoadUint8x16((*[16]byte)(from)).PermuteOrZero(archsimd.LoadInt8x16(&bigEndian)).AsUint32x4()
+	return vectorAt[archsimd.Uint8x16]((*[16]byte)(from)).PermuteOrZero(*vectorAt[archsimd.Int8x16](&bigEndian)).AsUint32x4()
 }
 
 func fourRounds(high, low, message words, constants *[4]uint32) (words, words) {
-	sum := message.Add(archsimd.LoadUint32x4(constants))
+	sum := message.Add(*vectorAt[words](constants))
 	low = low.SHA256TwoRounds(high, sum)
 	return high.SHA256TwoRounds(low, sum.PermuteScalars(2, 3, 0, 0)), low
 }
@@ -121,14 +120,14 @@ func schedule(a, b, c, d words) words {
 	return a.SHA256Message1(b).Add(dropFirstWord(c, d)).SHA256Message2(d)
 }
 
-func store(digest *chain.Hash, high, low words) {
-	order := archsimd.LoadInt8x16(&backwards)
+func store(digest *[sha256.Size]byte, high, low words) {
+	order := *vectorAt[archsimd.Int8x16](&backwards)
 	abef, cdgh := high.AsUint8x16().PermuteOrZero(order).AsUint64x2(), low.AsUint8x16().PermuteOrZero(order).AsUint64x2()
-	abef.InterleaveLo(cdgh).AsUint8x16().Store((*[16]byte)(digest[:]))
-	abef.InterleaveHi(cdgh).AsUint8x16().Store((*[16]byte)(digest[16:]))
+	*vectorAt[archsimd.Uint64x2]((*[16]byte)(digest[:])) = abef.InterleaveLo(cdgh)
+	*vectorAt[archsimd.Uint64x2]((*[16]byte)(digest[16:])) = abef.InterleaveHi(cdgh)
 }
 
-// dropFirstWord returns the second to the fifth of eight words.
-func dropFirstWord(first, second words) words {
-	return second.AsUint8x16().ConcatShiftBytesRight(4, first.AsUint8x16()).AsUint32x4()
+// vectorAt treats 16 bytes as a vector. The package's own loads and stores are renamed in Go 1.27.
+func vectorAt[Vector any, Array [16]byte | [16]int8 | [4]uint32](array *Array) *Vector {
+	return (*Vector)(unsafe.Pointer(array))
 }

@@ -4,8 +4,6 @@ package shorthash
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"harbor/chain"
 )
 
 // MaxBytes is the longest message, which with its padding fills two of SHA-256's blocks.
@@ -17,8 +15,8 @@ const paddingBytes = 1 + 8
 // A Message is some bytes with SHA-256's padding in place. It needs a Reset before its first use.
 type Message struct {
 	padded [2 * sha256.BlockSize]byte
-	// Digest is where SumAll puts the hash.
-	Digest *chain.Hash
+	// Digest is set by SumAll.
+	Digest [sha256.Size]byte
 	size   int
 }
 
@@ -35,7 +33,7 @@ func (m *Message) Bytes() []byte { return m.padded[:m.size:m.size] }
 
 func (m *Message) blocks() int { return 1 + (m.size+paddingBytes-1)/sha256.BlockSize }
 
-// SumAll hashes each message. No digest may lie within one of them.
+// SumAll hashes each message.
 func SumAll(messages []Message) {
 	if !pairsUsable() {
 		for i := range messages {
@@ -61,4 +59,4 @@ func SumAll(messages []Message) {
 	}
 }
 
-func (m *Message) sum() { *m.Digest = sha256.Sum256(m.Bytes()) }
+func (m *Message) sum() { m.Digest = sha256.Sum256(m.Bytes()) }

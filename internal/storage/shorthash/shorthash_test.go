@@ -6,23 +6,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harbor/chain"
 )
 
 func TestEverySizeAndMixGivesTheLibrarysDigests(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	messages := make([]Message, 9)
 	for round := range 3000 {
-		batch, want := messages[:round%(len(messages)+1)], []chain.Hash{}
-		got := make([]chain.Hash, len(batch))
+		batch, want := messages[:round%(len(messages)+1)], [][sha256.Size]byte{}
 		for i := range batch {
 			content := batch[i].Reset(int(random.Uint64() % (MaxBytes + 1)))
 			_, _ = random.Read(content)
-			batch[i].Digest, want = &got[i], append(want, sha256.Sum256(content))
+			want = append(want, sha256.Sum256(content))
 		}
 		SumAll(batch)
-		require.Equal(t, want, got)
+		for i := range batch {
+			require.Equal(t, want[i], batch[i].Digest)
+		}
 	}
 }
 
@@ -30,7 +29,6 @@ func BenchmarkBranches(b *testing.B) {
 	messages := make([]Message, 64)
 	for i := range messages {
 		messages[i].Reset(67)
-		messages[i].Digest = new(chain.Hash)
 	}
 	for b.Loop() {
 		SumAll(messages)

@@ -36,8 +36,9 @@ type workspace struct {
 	path, leaves []ref
 }
 
-// maxSpareChanges is above what a block changes, and far below what a first state does.
-const maxSpareChanges = 1 << 18
+// maxSpareChanges is above what the largest block of payments changes. A draft with more gives its
+// room back.
+const maxSpareChanges = 1 << 19
 
 func (w *workspace) reset() {
 	w.changes, w.unlinked, w.reshaping, w.made = w.changes[:0], w.unlinked[:0], w.reshaping[:0], w.made[:0]
@@ -194,7 +195,6 @@ func (d *Draft) Commit() {
 	t.past = append(t.past, t.current)
 	t.publish(d.view.root)
 	if len(d.changes) > maxSpareChanges {
-		// Such a draft has made a first state, and no block needs the room that it took.
 		t.indexLastCommit()
 		t.rehasher = rehasher{}
 	}

@@ -110,7 +110,12 @@ func (x *index) vacate(gap int) {
 	x.slots[gap] = slot{}
 }
 
+// reset empties the index. It keeps its room, unless one burst has left it with far too much.
 func (x *index) reset() {
+	const alwaysKept = 1 << 16
+	if len(x.slots) > max(alwaysKept, 16*x.entries) {
+		x.slots = nil
+	}
 	clear(x.slots)
 	x.entries = 0
 }

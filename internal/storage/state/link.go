@@ -108,9 +108,5 @@ func (d *Draft) relink() {
 	d.leaves, d.unlinked = leaves, d.unlinked[:0]
 	r := &d.tree.rehasher
 	d.view.root = r.rehash(&d.tree.arena, d.view.root, leaves)
-	for i := range r.visits {
-		if v := &r.visits[i]; v.node != v.source {
-			d.made, d.replaced.branches = append(d.made, v.node), append(d.replaced.branches, v.source)
-		}
-	}
+	d.made, d.replaced.branches = append(d.made, r.copies...), append(d.replaced.branches, r.sources...)
 }

@@ -91,3 +91,11 @@ func (p *pages) prefetchHashes(branches []ref) {
 	}
 	keep(sum)
 }
+
+func (p *pages) prefetchBranches(branches []ref) {
+	var sum position
+	for _, node := range branches {
+		sum += p.branch(node).at
+	}
+	keep(sum)
+}

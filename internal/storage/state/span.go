@@ -37,29 +37,29 @@ type cutter struct {
 	span  Span
 	proof []byte
 	full  bool
-	// queue and prefetched are for prefetch.
-	queue      []ref
-	prefetched byte
+	// The lists in which prefetch gathers nodes.
+	branches, leaves []ref
 }
 
-// cut writes one subtree. atEdge says that the span's first entry is in it.
-func (c *cutter) cut(node ref, depth int, atEdge bool) {
+// cut writes one subtree, of which so many levels have been fetched. atEdge says that the span's first
+// entry is in it.
+func (c *cutter) cut(node ref, fetched int, atEdge bool) {
 	switch {
 	case len(c.span.Next) > 0:
 		c.proof = c.view.appendPruned(c.proof, node)
 	case node.isBranch():
-		if depth%prefetchLevels == 0 {
-			c.prefetch(node)
+		if fetched <= 0 && c.view.looksSmall(node) {
+			fetched = c.prefetch(node)
 		}
 		branch := c.view.branch(node)
 		c.proof = appendBranch(c.proof, branch.at)
 		if atEdge && branch.at.side(c.span.First) == 1 {
 			c.proof = c.view.appendPruned(c.proof, branch.child[0])
-			c.cut(branch.child[1], depth+1, true)
+			c.cut(branch.child[1], fetched-1, true)
 			return
 		}
-		c.cut(branch.child[0], depth+1, atEdge)
-		c.cut(branch.child[1], depth+1, false)
+		c.cut(branch.child[0], fetched-1, atEdge)
+		c.cut(branch.child[1], fetched-1, false)
 	case c.full:
 		c.proof, c.span.Next = c.view.appendLeaf(c.proof, node, false), c.view.leaf(node).key()
 	default:
@@ -68,29 +68,43 @@ func (c *cutter) cut(node ref, depth int, atEdge bool) {
 	}
 }
 
-// prefetchLevels is how far below a branch the cutter reads ahead.
-const prefetchLevels = 8
+// A subtree of about 2^smallLevels leaves is fetched whole, but never more than mostFetched branches.
+const (
+	smallLevels = 9
+	mostFetched = 2048
+)
 
-// prefetch reads the next few levels below a branch, one level at a time. The processor then fetches
-// many nodes from memory at once, where the walk in order of key would wait for each in turn.
-func (c *cutter) prefetch(root ref) {
-	queue, done := c.queue[:0], 0
-	queue = append(queue, root)
-	for range prefetchLevels {
-		level := queue[done:]
-		done = len(queue)
+// looksSmall judges a subtree by its leftmost path, which the cutter is about to take anyway.
+func (p *pages) looksSmall(node ref) bool {
+	for level := 0; level < smallLevels && node.isBranch(); level++ {
+		node = p.branch(node).child[0]
+	}
+	return !node.isBranch()
+}
+
+// prefetch reads a subtree one level at a time, and returns how many levels it has read. The processor
+// then fetches many nodes from memory at once, where the walk in order of key would wait for each in turn.
+func (c *cutter) prefetch(root ref) (levels int) {
+	if c.branches == nil {
+		// Fewer than mostFetched branches are entered, and each has two children.
+		c.branches, c.leaves = make([]ref, 2*mostFetched+1), make([]ref, 2*mostFetched+1)
+	}
+	branches, leaves := c.branches, c.leaves
+	branches[0] = root
+	listed, leafCount := 1, 0
+	for entered := 0; entered < listed && listed < mostFetched; levels++ {
+		level := branches[entered:listed]
+		entered = listed
+		c.view.prefetchBranches(level)
 		for _, node := range level {
-			if node.isBranch() {
-				queue = append(queue, c.view.branch(node).child[0], c.view.branch(node).child[1])
+			for _, child := range &c.view.branch(node).child {
+				branches[listed], leaves[leafCount] = child, child
+				listed, leafCount = listed+count(child.isBranch()), leafCount+count(!child.isBranch())
 			}
 		}
 	}
-	for _, node := range queue {
-		if !node.isBranch() {
-			c.prefetched += c.view.leaf(node)[0]
-		}
-	}
-	c.queue = queue
+	c.view.prefetchLeaves(leaves[:leafCount])
+	return levels
 }
 
 // Verify checks that untrusted bytes show every entry that the span has in the state of root.
