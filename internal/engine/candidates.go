@@ -87,19 +87,20 @@ func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
 		e.server.Take(p.ID, p.Seat >= 0, m)
 	} else if e.peers.Queued(p) <= catchup.MaxBacklog && e.affords(p, servingFactor*costOfBytes(len(block.Body))) {
 		asker := e.peers.To([]*peerset.Peer{p})
-		e.config.Background(func() { asker.SendBulk(&wire.Message{Candidate: block}) }, func() {})
+		e.config.Background(func() { asker.SendBulk(wire.NewCandidate(&block.Header, block.Body)) }, func() {})
 	}
 }
 
 // onCandidate takes a block that has a certificate. A quorum has run it, so it needs running here
 // only once it is final.
-func (e *Engine) onCandidate(block *chain.Block) error {
+func (e *Engine) onCandidate(block *wire.Candidate) error {
 	if hash := block.Header.Hash(); e.height.certified(hash) == nil || e.height.blocks[hash] != nil {
 		return nil
 	}
-	if chain.HashBody(block.Body) != block.Header.Body {
+	body, fits := wire.ExpandBody(block.Body, &block.Header)
+	if !fits {
 		return errors.New("a block's body is not the one that its header names")
 	}
-	e.addCandidate(block)
+	e.addCandidate(&chain.Block{Header: block.Header, Body: body})
 	return nil
 }

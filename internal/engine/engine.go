@@ -106,8 +106,9 @@ type Engine struct {
 	// exhausted means that the head ran out of work.
 	exhausted bool
 	// history is what the parts of the next block may refer to, and index how this node finds it as leader.
+	// index is nil while a job has it.
 	history *compact.History
-	index   compact.Index
+	index   *compact.Index
 
 	blocks    *blockstore.Store
 	snapshots *catchup.Snapshots
@@ -152,7 +153,7 @@ const (
 // Open recovers a node from its disk, whatever that holds. It does not use the network yet.
 func Open(config Config) (*Engine, error) {
 	config.Work = cmp.Or(config.Work, new(trace.Work))
-	e := &Engine{config: config, log: config.Log, wake: pace.Never}
+	e := &Engine{config: config, log: config.Log, index: new(compact.Index), wake: pace.Never}
 	e.config.Background, e.config.Chore = e.advancing(config.Background), e.advancing(config.Chore)
 	machine, err := e.openDisk()
 	if err != nil {

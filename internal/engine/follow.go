@@ -151,6 +151,8 @@ func (e *Engine) checkPart(number int, join func() ([]byte, error)) {
 		past := compact.Recall{History: history, Read: e.savedBody}
 		var contents *wire.Contents
 		if contents, err = wire.DecodeContents(raw, &past, &round.tab); err == nil {
+			e.config.Work.PartBytes.Add(uint64(len(raw)))
+			e.config.Work.PartTxs.Add(uint64(len(contents.Txs)))
 			part, err = e.verifier.Part(contents, parent, certified)
 		}
 		history = past.History
@@ -162,15 +164,6 @@ func (e *Engine) checkPart(number int, join func() ([]byte, error)) {
 			round.run.Put(number, part)
 		}
 	})
-}
-
-// savedBody returns a block's body from the log, or nil. It may be called on any goroutine.
-func (e *Engine) savedBody(height uint64) []byte {
-	record, err := e.blocks.Record(height)
-	if err != nil {
-		return nil
-	}
-	return record.Body
 }
 
 // takeRun takes the outcome of running the round's block, and reports whether there was one.
@@ -188,7 +181,8 @@ func (e *Engine) takeRun() bool {
 	case err == nil && result.Hash == round.proposal.Vote.Block:
 		e.addCandidate(result.Block)
 	case errors.Is(err, compact.ErrUnknown):
-		e.log.Info("this block refers to older ones that the node lacks, and will be fetched whole", "height", round.Height)
+		// The leader may be honest. The block is fetched whole once it has a certificate.
+		e.config.Work.Unread.Add(1)
 	default:
 		if round.invalid = true; err == nil {
 			err = ledger.ErrDiverged

@@ -105,6 +105,7 @@ func (e *Engine) enterHeight() {
 	e.enterRound()
 	e.recallVotes()
 	e.weighClaims()
+	e.prepareIndex()
 	var attended []chain.PublicKey
 	if previous != nil {
 		attended = previous.attended

@@ -14,7 +14,6 @@ import (
 	"harbor/internal/engine/verify"
 	"harbor/internal/engine/voting"
 	"harbor/internal/ledger"
-	"harbor/internal/p2p/compact"
 	"harbor/internal/p2p/wire"
 )
 
@@ -82,15 +81,6 @@ func (e *Engine) lead(alarm *pace.Alarm) bool {
 		e.stamp(&round.trace.Whole)
 	}
 	return true
-}
-
-// finder returns what a part may refer to. After a skipped round that is nothing, so a ledger goes on
-// even if many of its validators lack the recent blocks.
-func (e *Engine) finder() compact.Finder {
-	if e.height.round.Round > 0 {
-		return nil
-	}
-	return e.index.Of(e.history)
 }
 
 // opening stamps the block with the time at which it will be due.

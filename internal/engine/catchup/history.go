@@ -18,7 +18,7 @@ func serveCandidate(blocks *blockstore.Store, want *wire.WantCandidate) *wire.Me
 	if err != nil || record.Certificate.Block != want.Hash {
 		return nil
 	}
-	return &wire.Message{Candidate: &chain.Block{Header: record.Header, Body: record.Body}}
+	return wire.NewCandidate(&record.Header, record.Body)
 }
 
 func serveBlock(blocks *blockstore.Store, want wire.WantBlock) *wire.Block {
@@ -32,7 +32,7 @@ func serveBlock(blocks *blockstore.Store, want wire.WantBlock) *wire.Block {
 			answer.Header, answer.Signers = header, signers.Members()
 		}
 	} else if record, err := blocks.Record(want.Height); err == nil {
-		answer.Header, answer.Body = &record.CertifiedHeader, record.Body
+		answer.Header, answer.Body = &record.CertifiedHeader, wire.CompactBody(record.Body)
 		if want.Part == wire.PartAll {
 			answer.Results, answer.Signers = record.Results, record.Signers.Members()
 		}
@@ -51,10 +51,13 @@ func recordOf(domain chain.Domain, block *wire.Block) (*blockstore.Record, error
 	if header.Height != block.Height {
 		return nil, errors.New("the block is of another height")
 	}
-	if block.Part == wire.PartAll && (chain.HashBody(block.Body) != header.Body || !header.CommitsTo(block.Results)) {
-		return nil, errors.New("the block's parts do not fit its header")
+	record := &blockstore.Record{CertifiedHeader: *block.Header, Results: block.Results, Signers: signers}
+	if block.Part == wire.PartAll {
+		var fits bool
+		if record.Body, fits = wire.ExpandBody(block.Body, header); !fits || !header.CommitsTo(block.Results) {
+			return nil, errors.New("the block's parts do not fit its header")
+		}
 	}
-	record := &blockstore.Record{CertifiedHeader: *block.Header, Body: block.Body, Results: block.Results, Signers: signers}
 	return record, block.Header.Verify(domain, signers)
 }
 

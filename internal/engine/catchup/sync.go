@@ -186,12 +186,13 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 			continue
 		}
 		block := got.message.Block
-		if block.Header.Header.Height != height || chain.HashBody(block.Body) != block.Header.Header.Body ||
+		body, fits := wire.ExpandBody(block.Body, &block.Header.Header)
+		if block.Header.Header.Height != height || !fits ||
 			doubts && block.Header.Certificate.Block != linked || block.Header.Verify(head.Domain, head.NextSigners) != nil {
 			s.asker.reject(got)
 			continue
 		}
-		found = Found{Header: block.Header, Block: &chain.Block{Header: block.Header.Header, Body: block.Body}}
+		found = Found{Header: block.Header, Block: &chain.Block{Header: block.Header.Header, Body: body}}
 	}
 	return found
 }

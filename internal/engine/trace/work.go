@@ -17,6 +17,9 @@ type Work struct {
 	RunsUsed, RunsDiscarded atomic.Uint64
 	// Shards counts those received, and Pulls the requests for missing ones.
 	Shards, Pulls atomic.Uint64
+	// PartBytes is the size of the parts received, and PartTxs the transactions in them. Unread counts the
+	// blocks whose parts referred to older blocks that the node lacked.
+	PartBytes, PartTxs, Unread atomic.Uint64
 	// Forwards counts the messages sent to leaders, and TxsForwarded the transactions in them.
 	Forwards, TxsForwarded atomic.Uint64
 	// Ignored counts the messages passed over because their peer had spent its budget.
@@ -40,6 +43,9 @@ func (w *Work) Counts() []Count {
 		{"speculation_discarded", "Blocks that were begun and never became final.", w.RunsDiscarded.Load()},
 		{"shards_received", "Shards of blocks received.", w.Shards.Load()},
 		{"shard_pulls", "Requests for shards that had not come.", w.Pulls.Load()},
+		{"part_bytes", "Bytes of the parts of others' blocks, in the compact form and without spare shards.", w.PartBytes.Load()},
+		{"part_transactions", "Transactions in the parts of others' blocks.", w.PartTxs.Load()},
+		{"blocks_unread", "Blocks that were fetched whole, since their parts referred to older blocks that the node lacked.", w.Unread.Load()},
 		{"forwards", "Messages with transactions sent to leaders.", w.Forwards.Load()},
 		{"transactions_forwarded", "Transactions sent to leaders, repeats included.", w.TxsForwarded.Load()},
 		{"peer_messages_ignored", "Messages passed over because their peer had spent its budget.", w.Ignored.Load()},

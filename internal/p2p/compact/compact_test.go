@@ -118,6 +118,9 @@ func TestAListMakesNoMoreThanItClaims(t *testing.T) {
 		_, err := Decode(append(fields.AppendNumber(nil, claim), list[in.At:]...), nil)
 		require.ErrorIs(t, err, errMalformed, "a claim of %d", claim)
 	}
+	require.Zero(t, Size(fields.AppendNumber(nil, chain.MaxBodyBytes)), "a few bytes cannot claim a block's memory")
+	padded := slices.Repeat([][]byte{encodeTx(chain.TxBody{Operations: []chain.Operation{{Kind: string(make([]byte, 9000))}}})}, 100)
+	requireSame(t, padded, Encode(padded, nil), nil)
 }
 
 func TestDecodingAllocatesNothingForEachTransaction(t *testing.T) {
@@ -166,6 +169,16 @@ func TestARestartedNodeReadsOnlyTheBlocksThatItNeedsAndOnlyOnce(t *testing.T) {
 	// No leader can make it read further.
 	require.Nil(t, recall.At(farthest, keyBytes))
 	require.Len(t, recall.History.bodies, historyBlocks)
+}
+
+func TestAnIndexLagsOnlyByBlocksThatItHasNotRead(t *testing.T) {
+	history, index := HistoryAt(0).With(make([]byte, lagBytes)), new(Index)
+	require.False(t, index.Of(history).Lags())
+	history = history.With(bodyOf(payment(1, 2)))
+	require.True(t, index.Of(history).Lags())
+	index.CatchUp()
+	require.False(t, index.Of(history.With(bodyOf())).Lags())
+	require.Positive(t, index.Find(new(keyOf(1))[:]))
 }
 
 func TestAHistoryIsBoundedInBytes(t *testing.T) {

@@ -30,7 +30,7 @@ func Encode(txs [][]byte, finder Finder) []byte {
 		e.start += len(tx)
 	}
 	// Transactions that are made to share nothing must not push a block past its limit.
-	if len(e.out)-front > len(e.plain)+2*len(txs) {
+	if len(e.out)-front > len(e.plain)+2*len(txs) || len(e.plain) > mostExpansion*len(e.out) {
 		e.out = e.out[:front]
 		for _, tx := range txs {
 			e.addVerbatim(tx)

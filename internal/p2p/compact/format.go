@@ -18,6 +18,9 @@ const (
 	signatureBytes = len(chain.Signature{})
 )
 
+// mostExpansion bounds what a list stands for, in times its own size. No valid transaction packs as well.
+const mostExpansion = 16
+
 // A transaction starts with one of these numbers, and an address is always a reference.
 const (
 	// verbatim is followed by the whole transaction.

@@ -28,13 +28,23 @@ func (x *Index) Of(h *History) *Index {
 	return x
 }
 
-// catchUp waits for the first search, so that the leader of an idle ledger pays nothing.
-func (x *Index) catchUp() {
+func (x *Index) unread() int {
+	return int(min(x.history.height-x.height, uint64(len(x.history.bodies))))
+}
+
+// lagBytes take a millisecond or two to read.
+const lagBytes = 1 << 20
+
+// Lags reports whether CatchUp has much to do.
+func (x *Index) Lags() bool { return x.unread() > 0 && x.history.reaches[x.unread()-1] > lagBytes }
+
+// CatchUp reads the blocks that are new to the index. It is otherwise left to the first search, so the
+// leader of an idle ledger pays nothing.
+func (x *Index) CatchUp() {
 	if x.slots == nil {
 		x.slots = make([]uint32, indexSlots)
 	}
-	h := x.history
-	unread := int(min(h.height-x.height, uint64(len(h.bodies))))
+	h, unread := x.history, x.unread()
 	x.height = h.height
 	for age := unread - 1; age >= 0; age-- {
 		x.read(h.bodies[age])
@@ -67,7 +77,7 @@ func (x *Index) read(raw []byte) {
 // Find returns the distance of a key or an address from the history's end, or 0.
 func (x *Index) Find(value []byte) int {
 	if x.slots == nil || x.height != x.history.height {
-		x.catchUp()
+		x.CatchUp()
 	}
 	distance := x.end - x.slots[slotOf(value, indexSlots)]
 	if distance > historyBytes || !bytes.Equal(x.history.At(int(distance), len(value)), value) {

@@ -27,7 +27,7 @@ type Message struct {
 	Forward     *Forward
 
 	WantCandidate *WantCandidate
-	Candidate     *chain.Block
+	Candidate     *Candidate
 	WantBlock     *WantBlock
 	Block         *Block
 	WantChunk     *WantChunk
@@ -116,6 +116,12 @@ type WantCandidate struct {
 	Hash   chain.Hash
 }
 
+// A Candidate answers WantCandidate. Its Body is what CompactBody makes.
+type Candidate struct {
+	Header chain.Header
+	Body   []byte
+}
+
 // A Part is how much of a final block is wanted.
 type Part uint8
 
@@ -137,7 +143,8 @@ type WantBlock struct {
 	Part   Part
 }
 
-// A Block answers WantBlock. Without a Header it says that the sender lacks the block.
+// A Block answers WantBlock. Without a Header it says that the sender lacks the block. A block's
+// Body is what CompactBody makes.
 type Block struct {
 	WantBlock
 	Header  *chain.CertifiedHeader
