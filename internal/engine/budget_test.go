@@ -48,7 +48,7 @@ func TestAPeerThatRepeatsSavedTransactionsReachesNoCheckAndIsSoonNotRead(t *test
 
 func TestANewLinkGivesAMemberNoNewBudget(t *testing.T) {
 	c := newCluster(t, 4)
-	m, junk := c.members[0], &wire.Message{Candidate: &chain.Block{Body: make([]byte, 1<<20)}}
+	m, junk := c.members[0], &wire.Message{Candidate: &wire.Candidate{Body: make([]byte, 1<<20)}}
 	require.True(t, m.pester(1, 1000, func() *wire.Message { return junk }))
 	c.unlink(m, c.members[1])
 	c.link(m, c.members[1])

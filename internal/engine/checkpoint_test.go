@@ -23,7 +23,7 @@ func TestANewNodeDoesNotFollowASetThatItsCheckpointHasReplaced(t *testing.T) {
 		}
 		first := must(founders[0].Blocks().Record(1))
 		require.NoError(t, newcomer.hear(0, &wire.Message{Certificate: &first.Certificate}))
-		require.NoError(t, newcomer.hear(0, &wire.Message{Candidate: &chain.Block{Header: first.Header, Body: first.Body}}))
+		require.NoError(t, newcomer.hear(0, wire.NewCandidate(&first.Header, first.Body)))
 		c.until(func() bool {
 			require.False(t, newcomer.CaughtUp(), name)
 			return founders[0].Head().Height == 30

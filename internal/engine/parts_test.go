@@ -118,7 +118,10 @@ func TestWhatTheLedgerLeavesOutOfAPartIsInNoBlock(t *testing.T) {
 
 func (f *forgery) heldBody(hash chain.Hash) []byte {
 	require.NoError(f.t, f.listener.hear(f.leader.index, &wire.Message{WantCandidate: &wire.WantCandidate{Height: 4, Hash: hash}}))
-	return f.open(f.letters[len(f.letters)-1]).Candidate.Body
+	candidate := f.open(f.letters[len(f.letters)-1]).Candidate
+	body, fits := wire.ExpandBody(candidate.Body, &candidate.Header)
+	require.True(f.t, fits)
+	return body
 }
 
 func TestAPartCountsOnlyFromTheLeader(t *testing.T) {

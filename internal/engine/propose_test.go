@@ -91,7 +91,7 @@ func TestAnotherBlockMayBecomeFinalWhileALeaderRunsItsOwn(t *testing.T) {
 		idle.reach(4)
 		record, from := must(idle.members[0].Blocks().Record(4)), c.allBut(leader)[0]
 		require.NoError(t, leader.hear(from, &wire.Message{Certificate: c.certify(record.Certificate.Statement, c.allBut(leader)...)}))
-		require.NoError(t, leader.hear(from, &wire.Message{Candidate: &chain.Block{Header: record.Header, Body: record.Body}}))
+		require.NoError(t, leader.hear(from, wire.NewCandidate(&record.Header, record.Body)))
 		leader.slow = false
 		leader.Tick()
 		require.NoError(t, leader.Err())
