@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"harbor/apps/payments"
@@ -106,9 +106,13 @@ func (w *world) payment(c *chronicle) *order {
 
 // bulk returns transactions of the largest kind, of which 20 make a block travel in shards, and 60 in several parts.
 func (w *world) bulk(c *chronicle, count int) (orders []*order) {
-	memo := strings.Repeat("m", chain.MaxMemoBytes)
 	for range count {
-		operations := slices.Repeat([]chain.Operation{w.pay()}, chain.MaxOperations)
+		// No memo or payee recurs, so they are as large on the wire.
+		number, operations := len(w.traffic.orders), make([]chain.Operation, chain.MaxOperations)
+		for i := range operations {
+			operations[i] = payments.Pay.With(payments.Payment{To: chain.ReservedAddress(fmt.Sprint(number, i)), Amount: 1})
+		}
+		memo := fmt.Sprintf("%*d", chain.MaxMemoBytes, number)
 		orders = append(orders, w.sign(c, pick(w.rng, users...), memo, chain.Minute, operations...))
 	}
 	return orders
