@@ -60,7 +60,10 @@ func (r *decoder) guessRoots(vectors []coded) {
 	step := func(out, in *powers, squarings int, factor *powers) {
 		for range squarings {
 			for i := range vectors {
-				r.run[i].Square(&in[i])
+				vectors[i].x.Square(&in[i])
+			}
+			for i := range vectors {
+				r.run[i].Set(&vectors[i].x)
 			}
 			in = &r.run
 		}
@@ -110,7 +113,7 @@ func (r *decoder) settle(out *affine, p *coded, signs uint8) bool {
 // fits gives a bit for each lane in which v·x² = u. It leaves x in r.e.
 func (r *decoder) fits(p *coded) uint8 {
 	r.e.Set(&p.x)
-	r.f.Square(&r.e)
+	r.mul(&r.f, &r.e, &r.e)
 	r.a.Mul(&r.f, &p.v)
 	r.b.Mul(&p.u, &curve.tightOne)
 	r.f.Difference(&r.a, &r.b)

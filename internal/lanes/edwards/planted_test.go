@@ -37,7 +37,7 @@ var bugs = []struct {
 }{
 	{"a carry from the wrong limb", "../field/arithmetic.go", "settle(a3, a2.Shift", "settle(a3, a1.Shift", []check{proof, selfTest}},
 	{"the top carry is not folded", "../field/arithmetic.go", "limbBits).Mul(k.nineteen)", "limbBits)", []check{proof, selfTest}},
-	{"a lost half of a product", "../field/arithmetic.go", "fold(c3, c8.Add(l), n", "fold(c3, c8, n", []check{proof, vectors}},
+	{"a lost half of a product", "../field/arithmetic.go", "c5, out[4] = c5.Add(h).Add(g)", "c5, out[4] = c5.Add(h).Add(g.Sub(g))", []check{proof, vectors}},
 	// These two go wrong only for limbs that random inputs never reach.
 	{"a carry that can be negative", "../field/arithmetic.go", "carryBias = 1 << 10", "carryBias = 1 << 5", []check{proof, bounds}},
 	{"a magic number too near its octave's edge", "../field/arithmetic.go", "highMagic = 3 << 102", "highMagic = 1<<103 + 1<<101 - 1<<80", []check{proof, bounds}},

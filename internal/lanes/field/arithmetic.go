@@ -64,83 +64,76 @@ func split2(a, b, c, d, hi, both Floats) (high, low Ints) {
 	return h.AsInt64x8(), a.MulAdd(b, both.Sub(g)).Add(c.MulAdd(d, g.Sub(h))).AsInt64x8()
 }
 
-// fold gives limb i of a product from columns i and i+5, since 2^255 = 19.
-func fold(low, high, nineteen, excess Ints) Ints { return low.Sub(excess).Add(high.Mul(nineteen)) }
+// fold gives a limb of a product from columns i and i+5, since 2^255 = 19.
+func fold(low, high, excess Ints) Ints { return low.Sub(excess).Add(high.Mul(k.nineteen)) }
 
-// Mul sets out to a·b. Storing each limb early makes the compiler load a afresh, and not spill it.
+// Mul sets out to a·b. Column n, in cn, sums the low halves of a[i]·b[n−i] and the high halves of column n−1.
+//
+// The compiler has fifteen vector registers, loads all that it can at once, and spills the rest to a stack
+// that is not aligned. But it moves no load above a store, so each paragraph ends with one, needed or not.
 func (out *Loose) Mul(a, b *Tight) {
-	b0, b1, b2, b3, b4, e := b[0], b[1], b[2], b[3], b[4], &k.mulExcess
-	hi, both, nineteen := k.high, k.both, k.nineteen
-	c5, c4 := split2(a[0], b4, a[1], b3, hi, both)
-	h, l := split2(a[2], b2, a[3], b1, hi, both)
-	c5, c4 = c5.Add(h), c4.Add(l)
-	h, l = split(a[4], b0, hi, both)
-	c5, out[4] = c5.Add(h), c4.Add(l)
+	hi, both, excess := k.high, k.both, &k.mulExcess
+	c1, c0 := split(a[0], b[0], hi, both)
+	c2, l := split2(a[0], b[1], a[1], b[0], hi, both)
+	out[0], out[1] = c0, c1.Add(l)
 
-	c6, l := split2(a[1], b4, a[2], b3, hi, both)
-	c5 = c5.Add(l)
-	h, l = split2(a[3], b2, a[4], b1, hi, both)
-	c6, c5 = c6.Add(h), c5.Add(l)
-	c1, c0 := split(a[0], b0, hi, both)
-	out[0] = fold(c0, c5, nineteen, e[0])
+	c3, l := split2(a[0], b[2], a[1], b[1], hi, both)
+	h, m := split(a[2], b[0], hi, both)
+	c3, out[2] = c3.Add(h), c2.Add(l).Add(m)
 
-	c7, l := split2(a[2], b4, a[3], b3, hi, both)
-	c6 = c6.Add(l)
-	h, l = split(a[4], b2, hi, both)
-	c7, c6 = c7.Add(h), c6.Add(l)
-	c2, l := split2(a[0], b1, a[1], b0, hi, both)
-	out[1] = fold(c1.Add(l), c6, nineteen, e[1])
+	c4, l := split2(a[0], b[3], a[1], b[2], hi, both)
+	h, m = split2(a[2], b[1], a[3], b[0], hi, both)
+	c4, out[3] = c4.Add(h), c3.Add(l).Add(m)
 
-	c8, l := split2(a[3], b4, a[4], b3, hi, both)
-	c7 = c7.Add(l)
-	c3, l := split2(a[0], b2, a[1], b1, hi, both)
-	c2 = c2.Add(l)
-	h, l = split(a[2], b0, hi, both)
-	c3 = c3.Add(h)
-	out[2] = fold(c2.Add(l), c7, nineteen, e[2])
+	c5, l := split2(a[0], b[4], a[1], b[3], hi, both)
+	c4 = c4.Add(l)
+	out[4] = c4
 
-	c9, l := split(a[4], b4, hi, both)
-	c8 = c8.Add(l)
-	c4, l = split2(a[0], b3, a[1], b2, hi, both)
-	c3 = c3.Add(l)
-	h, l = split2(a[2], b1, a[3], b0, hi, both)
-	out[3], out[4] = fold(c3.Add(l), c8, nineteen, e[3]), fold(c4.Add(h).Add(out[4]), c9, nineteen, e[4])
+	h, l = split2(a[2], b[2], a[3], b[1], hi, both)
+	g, m := split(a[4], b[0], hi, both)
+	c5, out[4] = c5.Add(h).Add(g), c4.Add(l).Add(m)
+
+	c6, l := split2(a[1], b[4], a[2], b[3], hi, both)
+	h, m = split2(a[3], b[2], a[4], b[1], hi, both)
+	c6, out[0] = c6.Add(h), fold(out[0], c5.Add(l).Add(m), excess[0])
+
+	c7, l := split2(a[2], b[4], a[3], b[3], hi, both)
+	h, m = split(a[4], b[2], hi, both)
+	c7, out[1] = c7.Add(h), fold(out[1], c6.Add(l).Add(m), excess[1])
+
+	c8, l := split2(a[3], b[4], a[4], b[3], hi, both)
+	c9, m := split(a[4], b[4], hi, both)
+	out[2], out[3], out[4] = fold(out[2], c7.Add(l), excess[2]), fold(out[3], c8.Add(m), excess[3]), fold(out[4], c9, excess[4])
 }
 
-// Square sets out to a².
-func (out *Loose) Square(a *Tight) { out[0], out[1], out[2], out[3], out[4] = square(a) }
+// Square sets out to a². It is laid out as Mul is.
+func (out *Loose) Square(a *Tight) {
+	hi, both, excess := k.high, k.both, &k.squareExcess
+	d0, d1 := a[0].Add(a[0]), a[1].Add(a[1])
+	c1, c0 := split(a[0], a[0], hi, both)
+	c2, l := split(d0, a[1], hi, both)
+	c3, m := split2(d0, a[2], a[1], a[1], hi, both)
+	out[0], out[1], out[2] = c0, c1.Add(l), c2.Add(m)
 
-// Square sets out to a².
-func (out *Tight) Square(a *Tight) { out.carry(square(a)) }
+	c4, l := split(d0, a[3], hi, both)
+	h, m := split(d1, a[2], hi, both)
+	c4, out[3] = c4.Add(h), c3.Add(l).Add(m)
 
-func square(a *Tight) (_, _, _, _, _ Ints) {
-	a0, a1, a2, a3, a4, hi, both := a[0], a[1], a[2], a[3], a[4], k.high, k.both
-	d0 := a0.Add(a0)
-	c1, c0 := split(a0, a0, hi, both)
-	c2, l := split(d0, a1, hi, both)
-	c1 = c1.Add(l)
-	c4, c3 := split(d0, a3, hi, both)
-	h, l := split2(d0, a2, a1, a1, hi, both)
-	c3, c2 = c3.Add(h), c2.Add(l)
-	c5, l := split2(d0, a4, a2, a2, hi, both)
-	c4 = c4.Add(l)
-	d1 := a1.Add(a1)
-	h, l = split(d1, a2, hi, both)
-	c4, c3 = c4.Add(h), c3.Add(l)
-	h, l = split(d1, a3, hi, both)
-	c5, c4 = c5.Add(h), c4.Add(l)
-	c6, l := split(d1, a4, hi, both)
-	c5 = c5.Add(l)
-	d2 := a2.Add(a2)
-	h, l = split(d2, a3, hi, both)
-	c6, c5 = c6.Add(h), c5.Add(l)
-	c7, l := split2(d2, a4, a3, a3, hi, both)
-	c6 = c6.Add(l)
-	c8, l := split(a3.Add(a3), a4, hi, both)
-	c7 = c7.Add(l)
-	c9, l := split(a4, a4, hi, both)
-	e, n := &k.squareExcess, k.nineteen
-	return fold(c0, c5, n, e[0]), fold(c1, c6, n, e[1]), fold(c2, c7, n, e[2]), fold(c3, c8.Add(l), n, e[3]), fold(c4, c9, n, e[4])
+	c5, l := split2(d0, a[4], a[2], a[2], hi, both)
+	h, m = split(d1, a[3], hi, both)
+	c5, out[4] = c5.Add(h), c4.Add(l).Add(m)
+
+	d2 := a[2].Add(a[2])
+	c6, l := split(d1, a[4], hi, both)
+	h, m = split(d2, a[3], hi, both)
+	c6, out[0] = c6.Add(h), fold(out[0], c5.Add(l).Add(m), excess[0])
+
+	c7, l := split2(d2, a[4], a[3], a[3], hi, both)
+	out[1] = fold(out[1], c6.Add(l), excess[1])
+
+	c8, l := split(a[3].Add(a[3]), a[4], hi, both)
+	c9, m := split(a[4], a[4], hi, both)
+	out[2], out[3], out[4] = fold(out[2], c7.Add(l), excess[2]), fold(out[3], c8.Add(m), excess[3]), fold(out[4], c9, excess[4])
 }
 
 // settle returns a's low 51 bits plus the carry from below, less the biases, as a float.

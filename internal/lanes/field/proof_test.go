@@ -62,9 +62,6 @@ func TestProductsAreExactAndInBoundsForAllInputs(t *testing.T) {
 	congruent(t, a.number().times(b.number()), loose.number())
 	loose.Square(&a)
 	congruent(t, a.number().times(a.number()), loose.number())
-	square := a
-	square.Square(&square)
-	congruent(t, a.number().times(a.number()), square.number())
 }
 
 func TestSumsAreExactAndInBoundsForAllInputs(t *testing.T) {
