@@ -14,6 +14,8 @@ const lookAheadTxs = 32
 type window struct {
 	decoder decoder
 	txs     [lookAheadTxs]decodedTx
+	// fetched only keeps the compiler from dropping the reads that it adds up.
+	fetched uint64
 }
 
 // lookAhead yields txs in order. It decodes a few at a time, and fetches together the entries that
@@ -23,6 +25,9 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 		w := &x.ahead
 		defer clear(w.txs[:])
 		for next := range slices.Chunk(txs, len(w.txs)) {
+			for _, tx := range next {
+				w.fetched += x.saved.prefetch(&tx.ID) + x.recent.groups[groupOf(&tx.ID)].prefetch(&tx.ID)
+			}
 			w.decoder.reset()
 			for i, tx := range next {
 				w.txs[i] = w.decoder.decode(x.rules.Application, x.head, tx, &x.watched)

@@ -51,6 +51,14 @@ func (s *savedTxs) outcomeOf(id *chain.TxID, since chain.Time) (succeeded, saved
 	return false, false
 }
 
+// prefetch reads the slot at which a search for id starts.
+func (s *savedTxs) prefetch(id *chain.TxID) uint64 {
+	if s == nil || len(s.slots) == 0 {
+		return 0
+	}
+	return s.slots[s.home(hashOf(id))]
+}
+
 // firstSince returns the place of the first transaction that was saved at since or later.
 func (s *savedTxs) firstSince(since chain.Time) int {
 	for _, block := range s.blocks {
