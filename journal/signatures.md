@@ -41,10 +41,9 @@ with other changes, and was not timed alone.
   from an account takes two thirds of the power, and with this it would take one third.
 - **Sending the points' x coordinates**, so that nobody decodes them. It would save half, for 64 more bytes
   on a 140-byte transaction, and the library has no way to take a point in that form.
-- **Curve arithmetic of our own, eight signatures at a time with AVX-512's 52-bit multiplier.** Signatures are 41% of a
-  loaded validator's 1.3 cores, so making them three times as fast would about reach one core. Nothing else that we know of
-  would. But it is a second copy of the arithmetic, in assembly, for some processors only, and a carry that the two copies
-  treat differently lets a forgery in or splits the validators. It should come from a library that others audit.
+- **Curve arithmetic of our own, in assembly.** It is a second copy, for some processors only, and a carry that the two copies
+  treat differently lets a forgery in or splits the validators. Once Go could express vector code, it was built after all, with a
+  proof of its carries: see [vector-signatures.md](vector-signatures.md). What this page describes is now the path for other processors.
 - **BLS for votes.** A certificate would be 67 bytes rather than 6.5 KB, and take 1.0 ms to check rather
   than 1.2. Certificates are a few percent of a loaded node's traffic, and with uneven stake they hold about
   30 signatures, since collectors pick the largest validators first.
