@@ -44,7 +44,7 @@ func newBlocks(application string, accounts *Accounts, even bool) *blocks {
 }
 
 func (b *blocks) next() (body chain.Body) {
-	stories := append(b.due, slices.Repeat([]story{b.start}, 2000-len(b.due))...)
+	stories := slices.Concat(b.due, slices.Repeat([]story{b.start}, 2000-len(b.due)))
 	b.draw.Shuffle(len(stories), func(i, j int) { stories[i], stories[j] = stories[j], stories[i] })
 	b.due, b.now = nil, b.now.Add(chain.Second)
 	for i, tell := range stories {
@@ -127,31 +127,8 @@ func BenchmarkWire(b *testing.B) {
 					b.ReportMetric(float64(alone.plain)/float64(alone.txs), "plain-B")
 					alone.report(b, "alone")
 					withHistory.report(b, "history")
-					for _, before := range []int{32, 1800} {
-						numbered := costWithNumbers(b, newBlocks(application, accounts, even), before, 60)
-						numbered.report(b, fmt.Sprint("numbers", before))
-					}
 				}
 			})
 		}
 	}
-}
-
-// costWithNumbers numbers every funded account at the start, in no order of popularity.
-func costWithNumbers(t testing.TB, b *blocks, before, sent int) (cost wireCost) {
-	var numbers compact.Numbers
-	for _, i := range rand.New(rand.NewPCG(3, 4)).Perm(b.draw.accounts.Len()) {
-		numbers.Open(b.draw.accounts.At(i).Address)
-	}
-	for i := range before + sent {
-		body := b.next()
-		if i >= before {
-			cost.send(t, body.Txs, &numbers, &numbers)
-		}
-		for _, tx := range body.Txs {
-			key := chain.PublicKey(tx[3:])
-			numbers.Learn(key.Address(), key)
-		}
-	}
-	return cost
 }

@@ -19,7 +19,9 @@ func Size(list []byte) int {
 	return readSize(&in)
 }
 
-func readSize(in *fields.Cursor) int { return in.Below(min(chain.MaxBodyBytes, mostExpansion*len(in.Data)) + 1) }
+func readSize(in *fields.Cursor) int {
+	return in.Below(min(chain.MaxBodyBytes, mostExpansion*len(in.Data)) + 1)
+}
 
 // Decode rebuilds a list's transactions in one new piece of memory. past may be nil.
 func Decode(list []byte, past Past) ([][]byte, error) {
