@@ -27,7 +27,7 @@ work kept overloaded. `5d3b21d` and `d645fdf` ran in turn, nine times. `go test 
 | 120 votes, keys known | 2,842 | 608 | 3.6, **4.5**, 9.9 |
 
 The goals were 3.5 for a block and 2.3 for a certificate. **The gain needs AVX-512.** Both quiet machines that we took for
-these timings turned out to lack it (the one we examined was a Zen 3), and ran the library's path at the old speed. That is how we learned to read
+these timings ran at the old speed, and the one that we examined was a Zen 3, which lacks it. That is how we learned to read
 `harbor version` before a benchmark. Nothing was measured on Intel, whose 64-bit vector multiplication is slower.
 
 **The roofline.** A signature by a new key takes 63 vector squarings of about 110 operations for its two square roots, 55
@@ -44,7 +44,7 @@ and cannot name the 52-bit integer multiplier, which would need about half the o
 | Digits of 5, 5 and 6 bits for 47 to 400 signatures | Digits of 8 bits | 325 µs for 481 at 70 signatures, and 731 for 829 at 200 |
 | Tables of multiples for up to 46 signatures | Buckets with digits of 2 to 4 bits, in `337d1b2` | 42 µs for 63 at 2 signatures, 67 for 91 at 8, and 155 for 172 at 27. Above 46 they lose: 991 for 731 at 200 |
 | A validator's key kept decoded, with 2^128 times itself | Decoding it each time | 122 µs for 181 at 27 votes, and 374 for 488 at 120 |
-| Stores between the columns of a product | 26 and 13 instructions that spilled registers, in `53262d0` | 2 to 6% of the median, with one pair of twelve 1% worse |
+| Stores between the columns of a product | 26 and 13 instructions that spilled registers, in `53262d0` | 4 to 7% of the median, with one pair of twelve 1% worse |
 
 Rows three to five are the best of about ten short runs. One signature alone stays with the library, which takes 29 µs to the lanes' 41.
 
@@ -74,7 +74,7 @@ could. It was no bug: the proof does not know that a square is never negative. T
 
 ## After a batch fails
 
-A failed batch was checked again one by one, so a single forgery cost four times the batch. Halving is better for few
+A failed batch was checked again one by one, so a single forgery cost over three times the batch. Halving is better for few
 forgeries and far worse for many, so the halves are paid from a credit, which parts that hold refill. Milliseconds for 1,200:
 
 | Forgeries | Zen 5: before; lanes | Zen 3, the library's path: before; now |
