@@ -102,3 +102,11 @@ func (v *Vote) ConflictsWith(other *Vote) bool {
 	return v.Signer == other.Signer && v.Kind == other.Kind && v.Kind.IsValid() && v.Kind != KindSkip &&
 		v.Position == other.Position && v.Block != other.Block
 }
+
+// PartDigest returns what a leader signs to vouch for a part of its block. That is no vote, and no evidence.
+func PartDigest(domain Domain, word []byte) Hash {
+	return hashOf("part", &struct {
+		Domain Domain
+		Word   []byte
+	}{domain, word})
+}

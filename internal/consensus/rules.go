@@ -153,6 +153,8 @@ type Situation struct {
 	Leader     Presence
 	// RoundTrip is that to the leader, and HeardAt when its newest part of this round came.
 	RoundTrip, HeardAt time.Duration
+	// WorkedAt is when this validator last worked on those parts.
+	WorkedAt time.Duration
 	// QuietSince is when a Quiet leader should first have spoken.
 	QuietSince time.Duration
 	// Building means that this validator leads, and is at work on a new block. Built is that block

@@ -34,6 +34,8 @@ func (r *Rules) deadline(s Situation) time.Duration {
 	// The leader may have begun the round a crossing later, and its word takes another.
 	begun := r.current.opened + s.RoundTrip
 	proposalAt := max(r.current.start+s.RoundTrip/2, begun)
+	// A block that keeps this validator busy keeps its leader and the others busy too.
+	proposalAt = min(max(proposalAt, s.WorkedAt), proposalAt+2*r.wait())
 	switch {
 	case r.current.proposal != nil && s.Leader == Gone:
 		// Collectors can still finish the round, but what the leader had not sent will never come.

@@ -67,7 +67,7 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 	}
 	certificate := h.certified(hash)
 	// Only the signers are sure to hold it, but they are the largest validators, and may be far or gone.
-	p := e.peers.NextNearby()
+	p := e.peers.NextNearby(alarm.Now)
 	if h.fetch.tries%2 == 1 || p == nil {
 		anyone := h.fetch.tries%4 == 3
 		p = e.peers.Next(func(p *peerset.Peer) bool { return anyone || p.Seat >= 0 && certificate.Has(p.Seat) })

@@ -81,6 +81,8 @@ type Config struct {
 	Network peerset.Network
 	// Background runs the jobs that a block waits for, and Chore those that get what time is left.
 	Background, Chore job.Runner
+	// Load, if set, tells how busy the machine has been since it was last called.
+	Load func() pace.Load
 	// Rest, if set, is called between the steps of a long chore, with the time that the last one took.
 	Rest func(worked time.Duration)
 	Log  *slog.Logger
@@ -196,7 +198,7 @@ func (e *Engine) wire() {
 		Domain: c.Genesis.Domain, Checkpoint: c.Checkpoint, Liable: c.Liable, SnapshotGap: 4 * e.keeper.Step(),
 		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Log: e.log,
 	})
-	e.server = catchup.Server{Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Chore: c.Chore, Uptime: c.Clock.Uptime}
+	e.server = catchup.Server{Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Chore: c.Chore, Uptime: c.Clock.Uptime, Pace: e.pace}
 	e.pipeline = execute.New(execute.Config{Blocks: e.blocks, Background: c.Background, Uptime: c.Clock.Uptime, Work: c.Work})
 
 	e.pen.Background, e.pen.Fail, e.tallies.Verify = c.Background, e.fail, verifier.Votes
@@ -313,7 +315,7 @@ func (e *Engine) advance() {
 	}
 	e.pen.Advance()
 	e.follow(&alarm)
-	e.intake.Advance(e.neededAt(), &alarm)
+	e.checkForwards(&alarm)
 	e.reportConflicts()
 	e.pipeline.Advance(e.height.liveRun())
 	e.server.Advance(&alarm)

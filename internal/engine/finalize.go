@@ -68,13 +68,14 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 		if late := e.pace.IsLate(final.Took); !h.benched && (late || commit.Round == 0) {
 			e.bench.Observe(h.set, h.rules.Schedule.Leader(0), late, e.now())
 		}
-		e.pace.Observe(final.Took, txBytes, h.round.run.Took)
+		e.pace.Observe(e.now()-h.rules.RoundStart(), txBytes, h.round.run.Took)
 	}
 	e.history = e.history.With(executed.Block.Body)
+	e.peers.Judge(append(h.round.stream.Chores(), h.round.route.Chores()...), e.now())
 	e.peers.PayForBlock(len(executed.Block.Body))
 	e.sweepOffers()
 	e.sweepDeliveries(executed.Body.Relayed())
-	e.forwarder.OnFinal(e.head.Height, txBytes, saved)
+	e.forwarder.OnFinal(e.head.Height, txBytes, saved, e.isRecovering())
 	e.keeper.AfterBlock(machine, executed, commit)
 	e.enterHeight()
 	e.announce()
@@ -160,6 +161,6 @@ func (e *Engine) adopt(tree *state.Tree, header *chain.CertifiedHeader) {
 	e.sweepClients(new(time.Duration))
 	e.config.OnFinal(Final{Head: e.head, Round: e.commit.Round})
 	e.sweepOffers()
-	e.forwarder.OnFinal(e.head.Height, 0, 0)
+	e.forwarder.OnFinal(e.head.Height, 0, 0, true)
 	e.enterHeight()
 }

@@ -7,27 +7,34 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/spread"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/compact"
 	"harbor/internal/p2p/wire"
 )
 
-func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart) error {
-	if ok, err := e.atPosition(p, word.Position); !ok {
+// onPart takes the leader's word on a part, which comes alone or with a shard.
+func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart, shard *wire.Shard) error {
+	ok, err := e.atPosition(p, word.Position)
+	round := e.height.round
+	if !ok || round.leader != nil || p.Seat < 0 {
 		return err
 	}
-	h := e.height
-	if !p.SpeaksFor(h.set, h.rules.Leader()) {
-		return errors.New("a part came from another than the round's leader")
+	if shard != nil {
+		err = round.stream.OnShard(shard, p, e.now())
+	} else {
+		err = round.stream.OnPart(word, p, e.now())
 	}
-	if h.round.leader != nil {
+	if errors.Is(err, spread.ErrUnsigned) {
+		e.charge(p, peerset.CostOfAnswer)
 		return nil
 	}
-	e.stamp(&h.round.trace.FirstPart)
-	// Its shards may have overtaken it. A repeat must not buy another pass over all that waits.
-	e.earlyDue = e.earlyDue || len(word.Shards) > 0 && !h.round.stream.Has(word.Number)
-	return h.round.stream.OnPart(word, e.now())
+	if round.stream.HeardAt != 0 {
+		e.stamp(&round.trace.FirstPart)
+		e.peers.Vouch(e.height.rules.Leader())
+	}
+	return err
 }
 
 // stamp records the first time that a stage is reached.
@@ -37,20 +44,14 @@ func (e *Engine) stamp(stage *chain.Time) {
 	}
 }
 
-func (e *Engine) onShard(p *peerset.Peer, shard *wire.Shard) error {
-	ok, err := e.atPosition(p, shard.Position)
-	if ok && !e.height.round.stream.OnShard(shard, p, e.now()) {
-		return errEarly
-	}
-	return err
-}
-
 // servingFactor makes a byte that a peer asks for dearer than one that it sends, since it takes the uplink.
 const servingFactor = 4
 
 func (e *Engine) onWantShards(p *peerset.Peer, want *wire.WantShards) {
-	if round := e.height.round; want.Position == round.Position && e.affords(p, 0) {
-		e.charge(p, servingFactor*costOfBytes(round.stream.Serve(want, p)))
+	for _, stream := range []*spread.Stream{e.height.round.stream, e.height.parent} {
+		if stream != nil && stream.Position() == want.Position && e.affords(p, 0) {
+			e.charge(p, servingFactor*costOfBytes(stream.Serve(want, p)))
+		}
 	}
 }
 
@@ -93,8 +94,9 @@ func (e *Engine) takeProposal(proposal *wire.Proposal, arrived chain.Time) {
 	}
 	round := h.round
 	round.proposal, round.trace.Proposed = proposal, arrived
-	round.route.Use(proposal.Collectors)
+	round.route.Use(proposal.Collectors, e.now())
 	if proposal.Parts > 0 && round.leader == nil {
+		round.stream.Expect(int(proposal.Parts), e.now())
 		round.run.End(int(proposal.Parts))
 		round.trace.LateTxs = max(int(proposal.Header.TxCount)-round.run.TxsRun, 0)
 		e.config.Work.LateTxs.Add(uint64(round.trace.LateTxs))

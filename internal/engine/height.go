@@ -30,6 +30,8 @@ type height struct {
 	logRead, saving bool
 	// benched means that the first leader is skipped at once.
 	benched bool
+	// failed counts the rounds that were skipped though their block had been opened.
+	failed int
 	// openFrom is the earliest that a leader may open its block.
 	openFrom time.Duration
 	forecast forward.Forecast
@@ -38,6 +40,8 @@ type height struct {
 	// entered and due are by the wall clock, for the trace.
 	entered, due chain.Time
 	round        *round
+	// parent is the stream of the block before, for peers that are still gathering it, or nil.
+	parent *spread.Stream
 }
 
 // A round is what the engine holds about the current round alone.
@@ -62,6 +66,14 @@ type round struct {
 	// send its own. Either may be 0.
 	firstSkip, givesUpAt time.Duration
 	trace                trace.Block
+}
+
+// workedAt returns when this node last worked on the round's block.
+func (r *round) workedAt(now time.Duration) time.Duration {
+	if r.checking > 0 || r.run.Working {
+		return now
+	}
+	return r.run.SteppedAt
 }
 
 // liveRun returns the round's block while there is cause to run it.
@@ -96,8 +108,8 @@ func (e *Engine) enterHeight() {
 		ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
 	}, now)
 	h.due = h.entered.Add(chain.DurationOf(due - now))
-	h.benched = h.rules.Leader() != self && e.bench.Holds(set.Members()[h.rules.Leader()].Name, now)
 	e.height = h
+	e.weighLoad()
 	if previous == nil || !slices.EqualFunc(previous.set.Members(), set.Members(), isReachedAlike) {
 		e.dial()
 	}
@@ -108,11 +120,39 @@ func (e *Engine) enterHeight() {
 	e.prepareIndex()
 	var attended []chain.PublicKey
 	if previous != nil {
-		attended = previous.attended
+		attended, h.parent = previous.attended, previous.round.stream
 	}
 	if leader := h.rules.Leader(); !slices.Contains(attended, set.Members()[leader].Key) {
 		e.attend(leader)
 	}
+}
+
+const (
+	// busyTxs is the size of block from which the machine's load is worth reading at every height.
+	busyTxs = 256
+	// For recoveryTime after it was behind, a node may share its machine with others that still are.
+	recoveryTime = 10 * time.Second
+)
+
+// weighLoad reads how busy the machine is, if that may matter, and decides whether the first leader is
+// skipped at once. A validator that has just returned passes its own turn while its cores are full.
+func (e *Engine) weighLoad() {
+	h, now := e.height, e.now()
+	leader, self := h.rules.Leader(), h.rules.Self
+	var load pace.Load
+	if e.config.Load != nil && !e.claims.Behind &&
+		(leader == self || slices.Contains(h.forecast[0], self) || e.head.Height > 0 && e.head.Header.TxCount >= busyTxs) {
+		load = e.config.Load()
+	}
+	if e.pace.SetLoad(load); leader == self {
+		h.benched = e.isRecovering() && load.Idle < load.Busy/10 && !h.set.IsOverThird(h.set.Members()[self].Power)
+	} else {
+		h.benched = e.bench.Holds(h.set.Members()[leader].Name, now)
+	}
+}
+
+func (e *Engine) isRecovering() bool {
+	return e.health.laggedAt != 0 && e.now() < e.health.laggedAt+recoveryTime
 }
 
 // Every few heights a leader waits for the commits of validators that are alive but have missed as many,
@@ -166,6 +206,10 @@ func (e *Engine) enterRound() {
 		if skipped.firstSkip != 0 {
 			e.peers.NoteSkipped(skipped.firstSkip)
 		}
+		if skipped.run.IsOpen() && e.peers.IsPresent(h.rules.Schedule.Leader(skipped.Round)) {
+			h.failed++
+		}
+		e.peers.Judge(skipped.stream.Chores(), now)
 		// What has been checked once is ready for the next leader's block, and is not checked again in it.
 		e.offer(skipped.run.CheckedTxs(), h.set.Members()[h.rules.Schedule.Leader(skipped.Round)].Key)
 		e.attend(h.rules.Leader())
@@ -176,13 +220,16 @@ func (e *Engine) enterRound() {
 		e.touch.Progress(h.rules.RoundStart() + e.overdueAfter())
 	}
 	position, leader := h.rules.Position(), h.rules.Leader()
-	streams := spread.Config{Peers: e.peers, Pace: e.pace, Background: e.config.Background, Work: e.config.Work}
+	streams := spread.Config{
+		Domain: e.head.Domain, Peers: e.peers, Pace: e.pace, Background: e.config.Background, Work: e.config.Work,
+		Sign: func(word []byte) chain.Signature { return e.pen.Signer.SignPart(h.set, word) },
+	}
 	h.round = &round{
 		Position: position, route: voting.NewRoute(e.peers, e.pace, leader),
 		stream: spread.New(streams, position, leader), run: execute.NewRun(h.set.Members()[leader].Name),
 	}
 	if leader == h.rules.Self {
-		h.round.leader = lead.New(e.pace, position.Round, now)
+		h.round.leader = lead.New(e.pace, h.failed, now)
 	}
 	h.tally.Reach(position.Round)
 	e.earlyDue = true

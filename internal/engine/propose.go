@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -20,7 +19,7 @@ import (
 // builds reports whether this validator is to make a new block in the current round.
 func (e *Engine) builds() bool {
 	h := e.height
-	return h.round.leader != nil && !h.round.ran && h.rules.Lock() == nil && h.rules.Final() == nil &&
+	return h.round.leader != nil && !h.round.ran && (!h.benched || h.round.Round > 0) && h.rules.Lock() == nil && h.rules.Final() == nil &&
 		!h.rules.Signed(chain.KindSkip) && !h.rules.Signed(chain.KindProposal) && e.takesPart() && e.maySign() && e.canBuild()
 }
 
@@ -33,15 +32,27 @@ func (e *Engine) blockTime() chain.Time { return max(e.config.Clock.Now(), e.hea
 
 func (e *Engine) moment() lead.Moment {
 	due := e.height.rules.RoundStart()
-	return lead.Moment{Due: due, OpenFrom: e.height.openFrom, Scarce: e.exhausted, Checking: e.intake.HoldsFrom(due)}
+	return lead.Moment{Due: due, OpenFrom: e.height.openFrom, Scarce: e.exhausted, Checking: e.intake.HoldsFrom(due, e.wantsBacklog())}
 }
 
-// neededAt returns when a block of this validator will next want what has been forwarded to it.
-func (e *Engine) neededAt() time.Duration {
-	if e.builds() {
-		return e.height.round.leader.NeededAt(e.moment())
+// wantsBacklog reports whether a block of this validator has room for more than it holds checked.
+func (e *Engine) wantsBacklog() bool {
+	if leader := e.height.round.leader; leader != nil && !leader.Ended() {
+		return leader.HasRoom()
 	}
-	return pace.Never
+	return e.offers.Bytes() < e.pace.BlockBytes(0)
+}
+
+// checkForwards gives the intake its turn, unless a block that is due needs the processor.
+func (e *Engine) checkForwards(alarm *pace.Alarm) {
+	round, neededAt := e.height.round, pace.Never
+	if round.run.IsEnding() && e.height.rules.Final() == nil && !alarm.Reached(e.height.rules.RoundStart()+e.pace.Patience()) {
+		return
+	}
+	if e.builds() {
+		neededAt = round.leader.NeededAt(e.moment())
+	}
+	e.intake.Advance(neededAt, e.wantsBacklog(), alarm)
 }
 
 // lead forwards what waits and, if this validator leads, sends its next part. It reports whether it sent one.
@@ -66,7 +77,7 @@ func (e *Engine) lead(alarm *pace.Alarm) bool {
 	}
 	var data []byte
 	if cut.Opens || len(cut.Entries) > 0 {
-		data, round.helpers = contents.Encode(e.finder()), e.peers.Helpers(h.rules.Schedule.Attending(round.Round))
+		data, round.helpers = contents.Encode(e.finder()), e.peers.Helpers(h.rules.Schedule.Attending(round.Round), e.now())
 	}
 	if data != nil || !cut.Ends {
 		number, err := round.stream.Deal(data, round.helpers, cut.Haste, alarm.Now)
@@ -135,12 +146,15 @@ func (e *Engine) propose(statement chain.Statement) {
 	if proposal.Lock == nil {
 		proposal.Parts = uint8(round.stream.Len())
 	} else {
-		round.helpers = e.peers.Helpers(h.rules.Schedule.Attending(round.Round))
+		round.helpers = e.peers.Helpers(h.rules.Schedule.Attending(round.Round), e.now())
 	}
 	proposal.Collectors = voting.Collectors(round.helpers)
 	e.sign(statement, func(vote chain.Vote) {
 		if proposal.Vote = vote; e.height.round == round {
-			e.peers.Everyone().Send(&wire.Message{Proposal: proposal})
+			// The leader's own prepare must not wait behind messages to those whom no quorum needs.
+			largest, others := e.peers.Largest()
+			largest.Send(&wire.Message{Proposal: proposal})
+			e.config.Background(func() { others.Send(&wire.Message{Proposal: proposal}) }, func() {})
 		}
 	})
 	// The leader's own prepare then shares the flush.

@@ -11,7 +11,7 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// errEarly means that a message is for a position or a part that the node has not reached yet.
+// errEarly means that a message is for a position that the node has not reached yet.
 var errEarly = errors.New("the message is early")
 
 // Linked takes the news of a link to a process that holds keys.
@@ -116,13 +116,13 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onWantCandidate(p, m)
 	case e.sync.Doubts(e.head):
 	case m.Shard != nil:
-		return e.onShard(p, m.Shard)
+		return e.onPart(p, &m.Shard.Of, m.Shard)
 	case m.Vote != nil:
 		return e.onVote(p, m.Vote)
 	case m.Certificate != nil:
 		return e.onCertificate(p, m.Certificate)
 	case m.Part != nil:
-		return e.onPart(p, m.Part)
+		return e.onPart(p, m.Part, nil)
 	case m.Proposal != nil:
 		return e.onProposal(p, m.Proposal, arrived)
 	case m.WantShards != nil:

@@ -59,11 +59,7 @@ func (e *Engine) sendCertificates(p *peerset.Peer, status *wire.Status) {
 // sendVotes sends again what this validator has said in the current round and the peer should have.
 func (e *Engine) sendVotes(p *peerset.Peer) {
 	h, memory := e.height, e.pen.Signer.Memory()
-	if !e.takesPart() {
-		return
-	}
-	e.charge(p, servingFactor*costOfBytes(h.round.stream.Repeat(p)))
-	if memory.Position != h.round.Position {
+	if !e.takesPart() || memory.Position != h.round.Position {
 		return
 	}
 	for _, statement := range memory.Statements {

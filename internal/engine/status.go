@@ -42,6 +42,8 @@ type health struct {
 	twin string
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
+	// laggedAt is when the node was last several blocks behind.
+	laggedAt time.Duration
 }
 
 const (
@@ -88,6 +90,9 @@ func (e *Engine) sawTwin(how string) {
 func (e *Engine) weighClaims() {
 	number := e.height.rules.Number
 	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
+	if e.claims.NetworkHeight > number+1 {
+		e.health.laggedAt = e.now()
+	}
 	// Peers sent no lock or vote while this node stood at an older height.
 	if e.claims.Weigh(view) && number > e.health.startHeight {
 		e.peers.Everyone().Send(&wire.Message{Status: e.ownStatus(true)})

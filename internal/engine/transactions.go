@@ -66,7 +66,7 @@ func (e *Engine) onForward(p *peerset.Peer, m *wire.Forward) {
 			}
 		})
 	}
-	arrival := verify.Arrival{From: p, Pool: e.clients, Owner: senderOf, Raw: m.Txs}
+	arrival := verify.Arrival{From: p, Pool: e.clients, Owner: senderOf, Raw: m.Txs, Adopted: m.Adopt}
 	switch {
 	case len(m.Txs) == 0 || m.Adopt && e.closed(e.head) != nil:
 		return

@@ -23,7 +23,7 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	action := h.rules.Next(consensus.Situation{
 		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(), OthersSkip: e.othersSkip(),
 		Leader: presence, QuietSince: quietSince, RoundTrip: e.peers.TripTo(h.rules.Leader()), HeardAt: h.round.stream.HeardAt,
-		Building: e.builds(), Built: h.round.built,
+		WorkedAt: h.round.workedAt(alarm.Now), Building: e.builds(), Built: h.round.built,
 	})
 	switch h.round.givesUpAt = 0; {
 	case action.Sign.Kind == chain.KindProposal:
@@ -74,7 +74,7 @@ func (e *Engine) othersSkip() bool {
 func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duration) {
 	h := e.height
 	leader := h.rules.Leader()
-	if _, skipped := h.tally.Vote(h.skip(), leader); leader != h.rules.Self && (skipped || h.round.invalid || h.benched && h.round.Round == 0) {
+	if _, skipped := h.tally.Vote(h.skip(), leader); skipped && leader != h.rules.Self || h.round.invalid || h.benched && h.round.Round == 0 {
 		return consensus.Gone, 0
 	}
 	return e.peers.Presence(leader)

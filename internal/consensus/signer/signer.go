@@ -125,6 +125,12 @@ func (s *Signer) seat(set *chain.Set) (int, chain.PrivateKey) {
 	return -1, chain.PrivateKey{}
 }
 
+// SignPart signs a leader's word on a part of its block. It binds nobody, and so needs no flush.
+func (s *Signer) SignPart(set *chain.Set, word []byte) chain.Signature {
+	_, key := s.seat(set)
+	return key.Sign(chain.PartDigest(s.domain, word))
+}
+
 // Stage puts a statement and its grounds in the next flush. Staging the same again writes nothing.
 func (s *Signer) Stage(set *chain.Set, statement chain.Statement, grounds Grounds) error {
 	next := staged{record: record{Version: formatVersion, Statement: statement}}

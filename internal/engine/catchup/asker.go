@@ -70,13 +70,24 @@ type asker struct {
 }
 
 const (
-	answerWithin = 2 * time.Second
+	leastAnswerWait   = 500 * time.Millisecond
+	longestAnswerWait = 2 * time.Second
+	slowestByte       = 400 * time.Nanosecond
 	// A source's bench time doubles with each failure in a row, from the first to the longest.
 	firstBench   = 250 * time.Millisecond
 	longestBench = 16 * time.Second
 	// perSource spreads the load, and bounds what one slow source can hold up.
 	perSource = 4
 )
+
+// answerWithin is short for a block that is to be run, since the node can do nothing without it. A cold
+// connection needs several round trips for one.
+func (s *source) answerWithin(r request) time.Duration {
+	if r.block.Height == 0 || r.block.Part != wire.PartBody {
+		return longestAnswerWait
+	}
+	return min(leastAnswerWait+6*s.roundTrip+time.Duration(s.answerBytes)*slowestByte, longestAnswerWait)
+}
 
 func (a *asker) source(id peer.ID) *source {
 	for _, s := range a.sources {
@@ -168,7 +179,7 @@ func (a *asker) ask(r request, suits func(*source) bool) *question {
 	}
 	if s := a.pick(suits); s != nil {
 		a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return q.request == r && q.source == s })
-		a.questions = append(a.questions, &question{request: r, source: s, overdue: a.now + answerWithin, wanted: true})
+		a.questions = append(a.questions, &question{request: r, source: s, overdue: a.now + s.answerWithin(r), wanted: true})
 		message := &wire.Message{WantBlock: &r.block}
 		if r.block == (wire.WantBlock{}) {
 			message = &wire.Message{WantChunk: &r.chunk}

@@ -12,14 +12,14 @@ import (
 )
 
 // A Server answers the peers that are behind, with the time that consensus leaves. It makes one answer
-// at a time, beside the engine, and then rests for longer than that took. On a machine that is busy,
-// with this ledger or with others, answers take longer and so the server does less.
+// at a time, beside the engine, and then rests for as long as keeps it within its share of the machine.
 type Server struct {
 	Blocks    *blockstore.Store
 	Snapshots *Snapshots
 	Network   Network
 	Chore     job.Runner
 	Uptime    func() time.Duration
+	Pace      *pace.Pace
 
 	queue     []order
 	busy      bool
@@ -38,9 +38,8 @@ const (
 	MaxBacklog = 4 << 20
 	// mostOrders is more than an honest peer has open.
 	mostOrders = 2 * perSource
-	// The server rests restFactor times as long as it works, once that adds up to leastRest.
-	restFactor = 3
-	leastRest  = 5 * time.Millisecond
+	// The server rests once it owes leastRest, so a few answers go at once.
+	leastRest = 100 * time.Millisecond
 )
 
 // Take queues a request for a block, a candidate or a chunk, and reports whether there was room.
@@ -79,12 +78,13 @@ func (s *Server) Advance(alarm *pace.Alarm) {
 			s.Network.SendBulk(next.from, wire.Encode(m))
 		}
 	}, func() {
-		s.busy, s.restUntil = false, max(s.restUntil, started)+(1+restFactor)*min(s.Uptime()-started, longestAnswer)
+		took := min(s.Uptime()-started, longestAnswer)
+		s.busy, s.restUntil = false, max(s.restUntil, started)+time.Duration(float64(took)/s.Pace.Share())
 	})
 }
 
 // longestAnswer keeps a stall of the machine from stopping the server for long afterwards.
-const longestAnswer = 50 * time.Millisecond
+const longestAnswer = 20 * time.Millisecond
 
 func (s *Server) answerer(request *wire.Message) func() *wire.Message {
 	switch {

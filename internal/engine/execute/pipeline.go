@@ -80,11 +80,13 @@ func (p *Pipeline) stepOf(run *Run) *task {
 	var result *ledger.Executed
 	var err error
 	w, started := p.worker, p.config.Uptime()
+	run.Working = true
 	return &task{func() { result, err = w.do(s) }, func() {
+		run.Working, run.SteppedAt = false, p.config.Uptime()
 		if !run.IsOver() {
 			run.Result, run.Err = result, err
 		}
-		run.Took, run.TxsRun = run.Took+p.config.Uptime()-started, run.TxsRun+len(s.txs)
+		run.Took, run.TxsRun = run.Took+run.SteppedAt-started, run.TxsRun+len(s.txs)
 	}}
 }
 

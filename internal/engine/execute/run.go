@@ -25,6 +25,9 @@ type Run struct {
 	// Took is the time that the worker has spent on it, and TxsRun how many transactions it has run.
 	Took   time.Duration
 	TxsRun int
+	// Working means that the worker has a step of it, and SteppedAt is when the last one ended.
+	Working   bool
+	SteppedAt time.Duration
 }
 
 // NewRun starts the block of a leader.
@@ -50,6 +53,9 @@ func (r *Run) Fail(err error) {
 
 // IsOver reports whether the run has a result or has failed.
 func (r *Run) IsOver() bool { return r.Result != nil || r.Err != nil }
+
+// IsEnding reports whether the run knows its end and has yet to reach it.
+func (r *Run) IsEnding() bool { return r.end >= 0 && !r.IsOver() }
 
 // IsOpen reports whether the block's opening is here.
 func (r *Run) IsOpen() bool { return r.opening() != nil }

@@ -83,14 +83,17 @@ func New(config Config) *Forwarder {
 }
 
 // OnFinal takes a final block with so many bytes of transactions, of which saved came from this node.
-func (f *Forwarder) OnFinal(height uint64, bytes, saved int) {
+// A node that is recovering is likely to be one of many with a backlog.
+func (f *Forwarder) OnFinal(height uint64, bytes, saved int, recovering bool) {
 	f.takeBack(func(b *batch) bool { return b.height <= height })
 	clear(f.delivered)
-	// While blocks are full a node may send twice what the last took from it, and an equal share on
+	// While blocks are full a node may send half as much again as the last took from it, and an equal share on
 	// top, so that all together do not bury a leader.
 	limit := f.Pace.BlockBytes(0)
 	if f.via, f.quota = nil, 0; bytes > limit*3/4 {
-		f.quota = 2*saved + max(limit/f.Peers.Members().Len(), 2*chain.MaxTxBytes)
+		f.quota = saved*3/2 + max(limit/f.Peers.Members().Len(), 2*chain.MaxTxBytes)
+	} else if recovering {
+		f.quota = saved*3/2 + limit/8
 	}
 }
 

@@ -32,5 +32,5 @@ func (f *Forwarder) chooseVia(alarm *pace.Alarm) *peerset.Peer {
 	if oldest := f.unsent.Oldest(); f.Deliveries.Len() > 0 || oldest != nil && alarm.Now-oldest.Arrived >= stuckAfter {
 		return f.Peers.Next(func(p *peerset.Peer) bool { return p.Seat >= 0 })
 	}
-	return f.Peers.NextNearby()
+	return f.Peers.NextNearby(alarm.Now)
 }

@@ -24,6 +24,8 @@ const (
 	// closingPart is the least that is worth sending closingLead before the end, to shrink the last part.
 	closingPart = 12 << 10
 	closingLead = 30 * time.Millisecond
+	// A tenth of the room is kept for those who come last, whatever a backlog has taken.
+	keptForLast = 10
 	// lateWithin is how near the due time a part has no time for a second crossing.
 	lateWithin = 300 * time.Millisecond
 	// graceForChecks is how long a block that is due waits for what came in time and is being checked.
@@ -42,14 +44,14 @@ type Leader struct {
 	room   int
 	roomAt time.Duration
 
-	begunAt, sentAt                 time.Duration
-	parts, bytes                    int
-	started, opened, closing, ended bool
+	begunAt, sentAt                           time.Duration
+	parts, bytes                              int
+	started, toppedUp, opened, closing, ended bool
 }
 
-// New starts a round's block.
-func New(p *pace.Pace, round uint32, now time.Duration) *Leader {
-	return &Leader{pace: p, limit: p.BlockBytes(round), begunAt: now, sentAt: now}
+// New starts a round's block, after so many at this height that were too slow.
+func New(p *pace.Pace, failed int, now time.Duration) *Leader {
+	return &Leader{pace: p, limit: p.BlockBytes(failed), begunAt: now, sentAt: now}
 }
 
 // A Moment is what a leader goes by.
@@ -72,6 +74,9 @@ type Cut struct {
 
 // Ended reports whether the last cut has been made.
 func (l *Leader) Ended() bool { return l.ended }
+
+// HasRoom reports whether the block will soon want more than what waits for it.
+func (l *Leader) HasRoom() bool { return l.queue.Bytes() < min(l.room+l.limit/8, l.limit-l.bytes) }
 
 // NeededAt returns when the leader will next want all that has reached it.
 func (l *Leader) NeededAt(m Moment) time.Duration {
@@ -136,19 +141,26 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 }
 
 // accrue lets out the block's room over the period that ends when it is due. A leader that starts late
-// has what it missed at once. Room that finds nothing to fill it is kept only up to a third of the block.
+// has what it missed at once. Room that goes unused is kept only up to a third of the block, and near
+// the end an eighth.
 func (l *Leader) accrue(due, now time.Duration) {
 	period, until := l.pace.Period(), min(now, due)
 	if !l.started {
-		l.started, l.room, l.roomAt = true, l.limit/8, due-period
+		l.started, l.roomAt = true, due-period
 	}
 	if until > l.roomAt {
-		l.room += int(time.Duration(l.limit) * (until - l.roomAt) / period)
+		l.room += int(time.Duration(l.limit-l.limit/keptForLast) * (until - l.roomAt) / period)
 		l.roomAt = until
 	}
 	// A leader that has only begun may still be waiting for all that was meant for it.
-	if now-l.begunAt > period/4 {
-		l.room = min(l.room, max(l.limit/3, l.queue.Bytes()))
+	if kept := l.limit / 3; now-l.begunAt > period/4 && !l.toppedUp {
+		if l.opened && due-now < lateWithin {
+			kept = l.limit / 8
+		}
+		l.room = min(l.room, kept)
+	}
+	if now >= due && !l.toppedUp {
+		l.room, l.toppedUp = max(l.room, 0)+l.limit/keptForLast, true
 	}
 	l.room = min(l.room, l.limit-l.bytes)
 }

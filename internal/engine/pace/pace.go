@@ -99,6 +99,10 @@ func (p *Pace) Period() time.Duration { return max(p.interval, p.quickest) }
 // since skipping rounds would only add to its load.
 func (p *Pace) Patience() time.Duration { return min(max(leastPatience, p.usual*5/4), mostPatience) }
 
+// Retry is how long to wait for a helper before turning to another. It hardly grows with the patience,
+// or helpers that withhold would make blocks slow, and slow blocks make their withholding dearer.
+func (p *Pace) Retry() time.Duration { return min(p.Patience(), leastPatience*3/2) }
+
 // Beat is the longest that a leader stays silent.
 func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
 
@@ -108,9 +112,24 @@ func (p *Pace) Lead(sent int) time.Duration {
 	return leastLead + 2*p.runPerKiB*time.Duration(max(sent, p.lastBytes)>>10)
 }
 
-// BlockBytes is how many bytes of transactions a round's block may hold. It halves in each of the
-// first rounds that are skipped.
-func (p *Pace) BlockBytes(round uint32) int { return p.size.limit(p.Period()) >> min(round, 2) }
+// SetLoad takes how busy the machine is.
+func (p *Pace) SetLoad(load Load) { p.size.load = load }
+
+// Share is the part of one core that a node may spend on serving those who are behind: half of an equal
+// share of what the machine has to spare.
+func (p *Pace) Share() float64 {
+	const least, most = 0.02, 0.25
+	if p.size.load == (Load{}) {
+		return most
+	}
+	return min(max(p.size.load.spare()/usualLedgers/2, least), most)
+}
+
+// BlockBytes is how many bytes of transactions a block may hold, after so many at its height that were
+// too slow. The first two of those halve it.
+func (p *Pace) BlockBytes(failed int) int {
+	return min(p.size.limit(p.Period())>>min(failed, 2), p.size.affordable(p.Period()))
+}
 
 // Due returns how long from now the block after head should be proposed.
 //

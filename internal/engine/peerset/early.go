@@ -5,7 +5,7 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// An Early message is for a position or a part that the node has not reached. It waits with its peer.
+// An Early message is for a position that the node has not reached. It waits with its peer.
 type Early struct {
 	Message *wire.Message
 	Size    int

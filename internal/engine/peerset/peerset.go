@@ -40,6 +40,9 @@ type Peer struct {
 
 	// quietSince is when it should first have spoken, or 0 if it has since.
 	quietSince time.Duration
+	// doubt is from 0 to 1, by the chores that it has missed, as of doubtedAt.
+	doubt      float64
+	doubtedAt  time.Duration
 	budget     *budget
 	early      []Early
 	earlyBytes int
@@ -211,6 +214,20 @@ func (s *Set) Seats(wanted func(seat int) bool) Audience {
 		}
 	}
 	return a
+}
+
+// fewSends take no time worth saving.
+const fewSends = 32
+
+// Largest returns the members that hold four fifths of the power, or fewSends at least, and then the others.
+func (s *Set) Largest() (largest, others Audience) {
+	var power uint64
+	among := make([]bool, s.members.Len())
+	for rank, seat := range s.byPower {
+		among[seat] = rank < fewSends || power < s.members.Power()/5*4
+		power += s.members.Members()[seat].Power
+	}
+	return s.Seats(func(seat int) bool { return among[seat] }), s.Seats(func(seat int) bool { return !among[seat] })
 }
 
 // Everyone returns all members, the largest first.

@@ -20,6 +20,54 @@ func (s *Set) NoteSkipped(firstSkip time.Duration) {
 	}
 }
 
+// Vouch takes a sign of a validator's life that another has brought.
+func (s *Set) Vouch(seat int) {
+	for _, p := range s.At(seat) {
+		p.quietSince = 0
+	}
+}
+
+// A Chore is the news that a helper has or has not done its part. Perhaps the leader never gave it one, so
+// a default costs it nothing but further chores.
+type Chore struct {
+	Seat int
+	Done bool
+}
+
+// A helper is trusted while its doubt is below mostDoubt. Its newest chores count most, and time heals.
+const (
+	mostDoubt    = 0.25
+	doubtPerMiss = 0.3
+	doubtFades   = 5 * time.Minute
+)
+
+// Judge takes the chores of a round.
+func (s *Set) Judge(chores []Chore, now time.Duration) {
+	for _, chore := range chores {
+		for _, p := range s.At(chore.Seat) {
+			if p.doubt, p.doubtedAt = p.doubtAt(now), now; chore.Done {
+				p.doubt *= 1 - doubtPerMiss/2
+			} else {
+				p.doubt += (1 - p.doubt) * doubtPerMiss
+			}
+		}
+	}
+}
+
+func (p *Peer) doubtAt(now time.Duration) float64 {
+	return max(p.doubt-float64(now-p.doubtedAt)/float64(doubtFades), 0)
+}
+
+func (s *Set) doubtOf(seat int, now time.Duration) (doubt float64) {
+	for _, p := range s.At(seat) {
+		doubt = max(doubt, p.doubtAt(now))
+	}
+	return doubt
+}
+
+// IsTrusted reports whether a seat has not lately failed as a helper.
+func (s *Set) IsTrusted(seat int, now time.Duration) bool { return s.doubtOf(seat, now) < mostDoubt }
+
 // Presence tells whether the validator in a seat is alive and, if it is quiet, since when.
 func (s *Set) Presence(seat int) (_ consensus.Presence, quietSince time.Duration) {
 	peers := s.At(seat)
@@ -50,8 +98,8 @@ func (s *Set) TripTo(seat int) time.Duration {
 }
 
 // NextNearby returns a member that is about as near as the nearest, a different one each time, or nil.
-func (s *Set) NextNearby() *Peer {
-	isLive := func(p *Peer) bool { return p.Seat >= 0 && p.quietSince == 0 }
+func (s *Set) NextNearby(now time.Duration) *Peer {
+	isLive := func(p *Peer) bool { return p.Seat >= 0 && p.quietSince == 0 && p.doubtAt(now) < mostDoubt }
 	farthest := pace.LongestTrip
 	for _, p := range s.all {
 		if isLive(p) {
@@ -67,6 +115,8 @@ type Helpers struct {
 	// Near is how many are about as near as the nearest, and AllNearby whether none is far away.
 	Near      int
 	AllNearby bool
+	// Wary means that many helpers have lately failed.
+	Wary bool
 }
 
 // enoughHelpers is the number from which large validators are spared. No quorum forms without most of
@@ -74,9 +124,20 @@ type Helpers struct {
 const enoughHelpers = 16
 
 // Helpers chooses among candidates, whose order it keeps among those at the same distance.
-func (s *Set) Helpers(candidates []int) Helpers {
+func (s *Set) Helpers(candidates []int, now time.Duration) Helpers {
 	members := s.members.Members()
 	seats := slices.DeleteFunc(slices.Clone(candidates), func(seat int) bool { return seat == s.self || !s.IsPresent(seat) })
+	// Where many are doubted, the least doubted will have to do.
+	doubts := make([]float64, len(seats))
+	for i, seat := range seats {
+		doubts[i] = s.doubtOf(seat, now)
+	}
+	slices.Sort(doubts)
+	bar, wary := mostDoubt, len(doubts) > 0 && doubts[len(doubts)*3/4] >= mostDoubt
+	if wary {
+		bar = max(bar, doubts[min(len(doubts)/2, enoughHelpers)])
+	}
+	seats = slices.DeleteFunc(seats, func(seat int) bool { return s.doubtOf(seat, now) > bar })
 	small := slices.DeleteFunc(slices.Clone(seats), s.IsLarge)
 	if len(small) >= enoughHelpers {
 		seats = small
@@ -91,7 +152,7 @@ func (s *Set) Helpers(candidates []int) Helpers {
 	}
 	band := func(seat int) time.Duration { return (trips[seat] - nearest) / peer.Nearby }
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(band(a), band(b)) })
-	h := Helpers{Seats: seats}
+	h := Helpers{Seats: seats, Wary: wary}
 	for h.Near < len(seats) && band(seats[h.Near]) == 0 {
 		h.Near++
 	}

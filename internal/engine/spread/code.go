@@ -25,7 +25,7 @@ func coder(needed, total int) (reedsolomon.Encoder, error) {
 }
 
 // cut completes the word on a part, and makes its shards if it has any.
-func cut(word *wire.BlockPart, data []byte, s shape) (*part, error) {
+func cut(word *wire.BlockPart, data []byte, s shape, helpers []int) (*part, error) {
 	p := &part{word: word, held: s.total}
 	if s.total == 0 {
 		word.Whole = data
@@ -43,10 +43,15 @@ func cut(word *wire.BlockPart, data []byte, s shape) (*part, error) {
 		return nil, err
 	}
 	word.Size, word.Needed = uint32(len(data)), uint8(s.needed)
-	for _, shard := range p.shards {
-		word.Shards = append(word.Shards, sha256.Sum256(shard))
+	for i, shard := range p.shards {
+		word.Shards = append(word.Shards, wire.ShardName{Hash: hashOf(shard), Helper: uint8(helpers[i])})
 	}
 	return p, nil
+}
+
+func hashOf(shard []byte) [16]byte {
+	sum := sha256.Sum256(shard)
+	return [16]byte(sum[:])
 }
 
 // expect starts to gather the shards that a leader names. Their number is bounded, so that a leader
@@ -75,7 +80,7 @@ func (p *part) add(index int, data []byte) bool {
 	if p.shards[index] != nil {
 		return bytes.Equal(p.shards[index], data)
 	}
-	if sha256.Sum256(data) != p.word.Shards[index] {
+	if hashOf(data) != p.word.Shards[index].Hash {
 		return false
 	}
 	p.shards[index] = data

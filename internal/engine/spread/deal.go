@@ -30,25 +30,30 @@ const (
 	leastSpare = 2
 	// leastHelpers is the fewest among whom some can fail and shards still pay.
 	leastHelpers = 4
-	// A leader sends a part whole if that takes one packet each, or about a millisecond in all.
-	packetBytes     = 1200
+	// A leader sends a part whole if that takes it about a millisecond.
+	wholeMembers    = 24
 	wholeTotalBytes = 128 << 10
 )
 
 // A shape is how many shards a part has, and how many rebuild it. The zero shape is for a whole part.
 type shape struct{ needed, total int }
 
-func shapeOf(size, helpers, members int, haste Haste) shape {
-	if size <= packetBytes || size*members <= wholeTotalBytes || helpers < leastHelpers || size <= shardBytes && haste != Last {
+func shapeOf(size, members int, helpers peerset.Helpers, haste Haste) shape {
+	count := min(len(helpers.Seats), MaxParts)
+	// Among near neighbours no window is small and no core is spare, so the fewest messages are best.
+	if size == 0 || count < leastHelpers || members <= wholeMembers && size*members <= wholeTotalBytes || helpers.AllNearby && size <= shardBytes {
 		return shape{}
 	}
 	needed := (size + shardBytes - 1) / shardBytes
-	if haste == Last {
+	if haste == Last || needed < leastSpare {
 		needed = max(needed, min((size+lastShardBytes-1)/lastShardBytes, mostLastShards))
 	}
-	helpers = min(helpers, MaxParts)
-	needed = min(needed, helpers*2/3)
-	return shape{needed, min(needed+max((needed+2)/3, leastSpare), helpers)}
+	if helpers.Wary {
+		needed = min(needed, (count-1)/2)
+		return shape{needed, min(2*needed+leastSpare, count)}
+	}
+	needed = min(needed, count*2/3)
+	return shape{needed, min(needed+max((needed+2)/3, leastSpare), count)}
 }
 
 // A dealer remembers which helpers have had a shard, so that the next go to others.
@@ -73,24 +78,21 @@ func (d *dealer) choose(helpers peerset.Helpers, count int, haste Haste) []int {
 // sign of life.
 func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration) (number int, err error) {
 	number = len(s.parts)
-	shape := shapeOf(len(data), len(helpers.Seats), s.Peers.Members().Len(), haste)
-	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(number)}, data, shape)
+	shape := shapeOf(len(data), s.Peers.Members().Len(), helpers, haste)
+	seats := s.dealer.choose(helpers, shape.total, haste)
+	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(number)}, data, shape, seats)
 	if err != nil {
 		return 0, err
 	}
-	s.put(&inbound{part: p, taken: true})
-	s.HeardAt = now
-	word, helps := &wire.Message{Part: p.word}, make([]bool, s.Peers.Members().Len())
-	// Helpers come first, since everyone else waits for them too.
-	for index, seat := range s.dealer.choose(helpers, shape.total, haste) {
-		helps[seat] = true
-		helper := s.Peers.To(s.Peers.At(seat))
-		helper.SendBulk(word)
-		helper.SendBulk(&wire.Message{Shard: &wire.Shard{
-			Position: s.position, Part: uint8(number), Index: uint8(index), PassOn: true, Data: p.shards[index],
-		}})
+	p.word.Signature = s.Sign(p.word.Unsigned())
+	s.put(p, now).taken = true
+	for index, seat := range seats {
+		shard := &wire.Shard{Of: *p.word, Index: uint8(index), PassOn: true, Data: p.shards[index]}
+		s.Peers.To(s.Peers.At(seat)).SendBulk(&wire.Message{Shard: shard})
 	}
-	others := s.Peers.Seats(func(seat int) bool { return !helps[seat] })
-	s.Background(func() { others.SendBulk(word) }, func() {})
+	if len(seats) == 0 {
+		everyone := s.Peers.Everyone()
+		s.Background(func() { everyone.SendBulk(&wire.Message{Part: p.word}) }, func() {})
+	}
 	return number, nil
 }

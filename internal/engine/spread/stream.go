@@ -1,7 +1,7 @@
 // Package spread carries a block from its leader to every validator, as numbered parts.
 //
-// The leader tells everyone of each part, cuts it into Reed-Solomon shards, and sends each shard to one
-// helper, which passes it on to all. The helpers are near the leader, so a shard crosses the world only
+// The leader cuts a part into Reed-Solomon shards, and sends each, with its signed word on the part, to one
+// helper, which passes it on to all. So the leader, for whom everyone waits, sends few messages. The helpers are near the leader, so a shard crosses the world only
 // once, and no message is large enough to wait for a TCP window. A node that lacks shards asks for them.
 package spread
 
@@ -23,7 +23,10 @@ const MaxParts = 255
 
 // Config is what every round's stream works with.
 type Config struct {
-	Peers      *peerset.Set
+	Domain chain.Domain
+	Peers  *peerset.Set
+	// Sign signs this validator's word on a part.
+	Sign       func(word []byte) chain.Signature
 	Pace       *pace.Pace
 	Background job.Runner
 	Work       *trace.Work
@@ -34,7 +37,7 @@ type Stream struct {
 	Config
 	position chain.Position
 	leader   int
-	// parts is by number, and nil where the leader's word has not come.
+	// parts is by number, as far as the stream is known to go.
 	parts []*inbound
 	// bytes is the size of all parts, and passed that of the shards that this node has passed on.
 	bytes, passed int
@@ -47,8 +50,11 @@ type Stream struct {
 }
 
 type inbound struct {
+	// part is nil until the leader's word has come.
 	*part
 	passedOn, taken bool
+	// brought says of each shard whether its own helper has sent it.
+	brought []bool
 	// pullAt is when to ask for shards, unless one more comes first.
 	pullAt time.Duration
 	pulls  int
@@ -66,60 +72,103 @@ func (s *Stream) Len() int { return len(s.parts) }
 func (s *Stream) Has(number uint8) bool { return s.part(number) != nil }
 
 // pullAfter is longer than a busy helper needs to pass a shard on.
-func (s *Stream) pullAfter() time.Duration { return s.Pace.Patience() * 2 / 3 }
+func (s *Stream) pullAfter() time.Duration { return s.Pace.Retry() * 2 / 3 }
+
+// Expect takes the news that the block has at least so many parts.
+func (s *Stream) Expect(parts int, now time.Duration) {
+	for len(s.parts) < parts {
+		s.parts = append(s.parts, &inbound{pullAt: now + s.pullAfter()})
+	}
+}
+
+// ErrUnsigned means that a word on a part does not bear the leader's signature. It blames nobody, since
+// the leader's own link is believed without one, and whoever took the word from there may pass it on.
+var ErrUnsigned = errors.New("the leader has not signed the word on a part")
 
 // OnPart takes the leader's word on a part. Only the first for each number counts.
-func (s *Stream) OnPart(word *wire.BlockPart, now time.Duration) error {
+func (s *Stream) OnPart(word *wire.BlockPart, from *peerset.Peer, now time.Duration) error {
+	if s.part(word.Number) != nil {
+		return nil
+	}
 	p, err := expect(word)
-	if err != nil || s.part(word.Number) != nil {
+	if err != nil {
 		return err
 	}
-	if s.bytes += p.size(); s.bytes > chain.MaxBodyBytes || word.Number >= MaxParts {
-		return errors.New("a block's parts are over its limits")
+	if from.Seat != s.leader {
+		s.Work.VoteSignatures.Add(1)
+		if !s.Peers.Members().Members()[s.leader].Key.Verify(chain.PartDigest(s.Domain, word.Unsigned()), word.Signature) {
+			return ErrUnsigned
+		}
 	}
-	s.put(&inbound{part: p, pullAt: now + s.pullAfter()})
-	s.HeardAt = now
+	if s.bytes+p.size() > chain.MaxBodyBytes || word.Number >= MaxParts {
+		return nil
+	}
+	s.put(p, now)
 	return nil
 }
 
 func (s *Stream) part(number uint8) *inbound {
-	if int(number) >= len(s.parts) {
+	if int(number) >= len(s.parts) || s.parts[number].part == nil {
 		return nil
 	}
 	return s.parts[number]
 }
 
-func (s *Stream) put(in *inbound) {
-	for len(s.parts) <= int(in.word.Number) {
-		s.parts = append(s.parts, nil)
-	}
-	s.parts[in.word.Number] = in
+func (s *Stream) put(p *part, now time.Duration) *inbound {
+	s.Expect(int(p.word.Number)+1, now)
+	in := s.parts[p.word.Number]
+	in.part, in.brought = p, make([]bool, len(p.shards))
+	s.bytes, s.HeardAt = s.bytes+p.size(), now
+	return in
 }
 
-// OnShard takes a shard, and passes it on if the leader asks. It reports false if the leader's word on
-// its part has yet to come.
-func (s *Stream) OnShard(shard *wire.Shard, from *peerset.Peer, now time.Duration) (known bool) {
-	in := s.part(shard.Part)
-	if in == nil {
-		return false
-	}
+// OnShard takes a shard, and passes it on if the leader asks.
+func (s *Stream) OnShard(shard *wire.Shard, from *peerset.Peer, now time.Duration) error {
 	s.Work.Shards.Add(1)
+	err := s.OnPart(&shard.Of, from, now)
+	in := s.part(shard.Of.Number)
+	if in == nil || int(shard.Index) >= len(in.shards) {
+		return err
+	}
 	passOn := shard.PassOn && !in.passedOn && from.Seat == s.leader && s.passed+len(shard.Data) <= s.duty()
 	// A shard that does not fit blames nobody: the leader may have told its sender of other shards.
 	held := in.held
-	if in.short() == 0 && !passOn || !in.add(int(shard.Index), shard.Data) {
-		return true
+	if (in.short() > 0 || passOn) && !in.add(int(shard.Index), shard.Data) {
+		return nil
+	}
+	if from.Seat == int(in.word.Shards[shard.Index].Helper) {
+		in.brought[shard.Index] = true
 	}
 	if in.pulls == 0 && in.held > held {
 		in.pullAt = now + s.pullAfter()
 	}
 	if passOn {
-		in.passedOn, shard.PassOn, s.passed = true, false, s.passed+len(shard.Data)
+		in.passedOn, s.passed = true, s.passed+len(shard.Data)
+		onward := &wire.Message{Shard: &wire.Shard{Of: *in.word, Index: shard.Index, Data: shard.Data}}
 		others := s.Peers.Seats(func(seat int) bool { return seat != s.leader })
-		s.Background(func() { others.SendBulk(&wire.Message{Shard: shard}) }, func() {})
+		s.Background(func() { others.SendBulk(onward) }, func() {})
 	}
-	return true
+	return nil
 }
+
+// Chores says of the helpers whether they have brought their shards. One that has not may merely be
+// distant, so that counts only for a part which had to be asked for.
+func (s *Stream) Chores() (chores []peerset.Chore) {
+	for _, in := range s.parts {
+		for index, brought := range in.brought {
+			helper := int(in.word.Shards[index].Helper)
+			if (brought || in.pulls > 0) && helper < s.Peers.Members().Len() && len(chores) < 2*s.Peers.Members().Len() {
+				chores = append(chores, peerset.Chore{Seat: helper, Done: brought})
+			}
+		}
+	}
+	return chores
+}
+
+// Position returns the stream's round.
+func (s *Stream) Position() chain.Position { return s.position }
+
+func (in *inbound) isWhole() bool { return in.part != nil && in.short() == 0 }
 
 // duty bounds what a leader can make one helper send to everyone.
 func (s *Stream) duty() int { return 64<<10 + 8*s.bytes/s.Peers.Members().Len() }
@@ -128,7 +177,7 @@ func (s *Stream) duty() int { return 64<<10 + 8*s.bytes/s.Peers.Members().Len() 
 // The number is −1 if there is none.
 func (s *Stream) TakeWhole() (number int, join func() ([]byte, error)) {
 	for number, in := range s.parts {
-		if in != nil && !in.taken && in.short() == 0 {
+		if !in.taken && in.isWhole() {
 			if in.taken = true; in.size() == 0 {
 				return number, nil
 			}
@@ -140,28 +189,25 @@ func (s *Stream) TakeWhole() (number int, join func() ([]byte, error)) {
 
 // IsWhole reports whether so many parts are all here.
 func (s *Stream) IsWhole(parts int) bool {
-	return parts <= len(s.parts) && !slices.ContainsFunc(s.parts[:parts], func(in *inbound) bool { return in == nil || in.short() > 0 })
+	return parts <= len(s.parts) && !slices.ContainsFunc(s.parts[:parts], func(in *inbound) bool { return !in.isWhole() })
 }
 
 // Pull asks for the shards that have not come. A nearby validator answers soonest, but only the
 // leader is sure to have them, so the two take turns.
 func (s *Stream) Pull(alarm *pace.Alarm) {
-	for _, in := range s.parts {
-		if in == nil || in.short() == 0 || !alarm.Reached(in.pullAt) {
+	for number, in := range s.parts {
+		if in.isWhole() || !alarm.Reached(in.pullAt) {
 			continue
 		}
-		want := &wire.WantShards{Position: s.position, Part: in.word.Number}
-		for index, shard := range in.shards {
-			if shard != nil {
+		want := &wire.WantShards{Position: s.position, Part: uint8(number)}
+		for index := range in.brought {
+			if in.shards[index] != nil {
 				want.Held = append(want.Held, uint8(index))
 			}
 		}
 		asked := s.Peers.At(s.leader)
-		if in.pulls%2 == 0 {
-			asked = nil
-			if nearby := s.Peers.NextNearby(); nearby != nil {
-				asked = append(asked, nearby)
-			}
+		if nearby := s.Peers.NextNearby(alarm.Now); in.pulls%2 == 0 && nearby != nil {
+			asked = []*peerset.Peer{nearby}
 		}
 		s.Peers.To(asked).Send(&wire.Message{WantShards: want})
 		wait := s.pullAfter() / 4 << min(in.pulls, 6)
@@ -177,28 +223,20 @@ func (s *Stream) Pull(alarm *pace.Alarm) {
 // Serve answers a member's request for shards, and returns how many bytes that took.
 func (s *Stream) Serve(want *wire.WantShards, to *peerset.Peer) (bytes int) {
 	in := s.part(want.Part)
-	// What is still queued for the peer may be the very shards that it misses.
-	if in == nil || to.Seat < 0 || s.Peers.Queued(to) > 0 {
+	// What has long been queued for the peer may be the very shards that it misses.
+	if in == nil || to.Seat < 0 || s.Peers.Queued(to) > in.size() {
 		return 0
+	}
+	if len(in.shards) == 0 {
+		s.Peers.SendBulk(to, &wire.Message{Part: in.word})
+		return in.size()
 	}
 	short := int(in.word.Needed) - len(want.Held)
 	for index, data := range in.shards {
 		if short > 0 && data != nil && !slices.Contains(want.Held, uint8(index)) {
-			s.Peers.SendBulk(to, &wire.Message{Shard: &wire.Shard{Position: s.position, Part: want.Part, Index: uint8(index), Data: data}})
+			s.Peers.SendBulk(to, &wire.Message{Shard: &wire.Shard{Of: *in.word, Index: uint8(index), Data: data}})
 			short, bytes = short-1, bytes+len(data)
 		}
-	}
-	return bytes
-}
-
-// Repeat sends the leader's words again to a peer that may have missed them, and returns the bytes.
-func (s *Stream) Repeat(to *peerset.Peer) (bytes int) {
-	if s.leader != s.Peers.Self() || s.Peers.Queued(to) > 0 {
-		return 0
-	}
-	for _, in := range s.parts {
-		s.Peers.SendBulk(to, &wire.Message{Part: in.word})
-		bytes += len(in.word.Whole)
 	}
 	return bytes
 }

@@ -20,12 +20,16 @@ type Arrival struct {
 	// Owner says against whom a transaction counts in the pool.
 	Owner func(*chain.Tx) mempool.Owner
 	Raw   [][]byte
+	// Adopted means that it is no offer for a block of this node.
+	Adopted bool
 
 	// Candidates and Forged are the outcome. Nothing counts that came with a forgery.
 	Candidates []Candidate
 	Forged     bool
 
 	bytes int
+	// since is when the oldest of Raw came.
+	since time.Duration
 }
 
 // An Intake checks what peers forward. Most messages bring a few transactions, and a signature costs a
@@ -38,16 +42,18 @@ type Intake struct {
 	OnChecked func(*Arrival)
 
 	queue []*Arrival
-	txs   int
-	// since is when the oldest in the queue came, and busySince when the oldest being checked did.
-	since, busySince time.Duration
-	busy             bool
+	// busySince is when the oldest that is being checked came.
+	busySince time.Duration
+	busy      bool
 }
 
 const (
 	// A batch of fullBatch is hardly dearer, for each signature, than a larger one.
-	fullBatch = 1024
-	mostBatch = 8192
+	fullBatch  = 1024
+	mostBatch  = 4096
+	leastShare = 64
+	// An arrival of more than this is a backlog, which is checked only as fast as a block can use it.
+	backlogBytes = 32 << 10
 	// peerBytes bounds what waits from one peer, and queueBytes from all, apart from floorBytes each.
 	floorBytes = 128 << 10
 	peerBytes  = chain.MaxBlockTxBytes / 4
@@ -71,35 +77,52 @@ func (in *Intake) Add(next Arrival, now time.Duration) bool {
 	}
 	switch {
 	case earlier == nil && total < 4*queueBytes:
-		if len(in.queue) == 0 {
-			in.since = now
-		}
+		next.since = now
 		in.queue = append(in.queue, &next)
 	case earlier != nil && (earlier.bytes < floorBytes || earlier.bytes < peerBytes && total < queueBytes):
 		earlier.Raw, earlier.bytes = append(earlier.Raw, next.Raw...), earlier.bytes+next.bytes
 	default:
 		return false
 	}
-	in.txs += len(next.Raw)
 	return true
 }
 
-// HoldsFrom reports whether anything that came by an uptime is still unchecked.
-func (in *Intake) HoldsFrom(at time.Duration) bool {
-	return in.busy && in.busySince <= at || len(in.queue) > 0 && in.since <= at
+func (a *Arrival) isWanted(backlog bool) bool { return backlog || a.Adopted || a.bytes <= backlogBytes }
+
+// wanted returns how many arrivals and transactions are to be checked, and when the oldest came.
+func (in *Intake) wanted(backlog bool) (arrivals, txs int, since time.Duration) {
+	since = pace.Never
+	for _, a := range in.queue {
+		if a.isWanted(backlog) {
+			arrivals, txs, since = arrivals+1, txs+len(a.Raw), min(since, a.since)
+		}
+	}
+	return arrivals, txs, since
 }
 
-// Advance starts a batch if one is due. neededAt is when a block will next want what waits.
-func (in *Intake) Advance(neededAt time.Duration, alarm *pace.Alarm) {
-	if in.busy || len(in.queue) == 0 {
+// HoldsFrom reports whether anything wanted that came by an uptime is still unchecked.
+func (in *Intake) HoldsFrom(at time.Duration, backlog bool) bool {
+	_, _, since := in.wanted(backlog)
+	return in.busy && in.busySince <= at || since <= at
+}
+
+// Advance starts a batch if one is due. neededAt is when a block will next want what waits, and backlog
+// whether it has room for one.
+func (in *Intake) Advance(neededAt time.Duration, backlog bool, alarm *pace.Alarm) {
+	arrivals, txs, since := in.wanted(backlog)
+	if in.busy || arrivals == 0 {
 		return
 	}
-	wait := min(max((neededAt-in.since)/2, shortestWait), longestWait)
-	if in.txs < fullBatch && !alarm.Reached(min(in.since+wait, neededAt)) {
+	wait := min(max((neededAt-since)/2, shortestWait), longestWait)
+	if txs < fullBatch && !alarm.Reached(min(since+wait, neededAt)) {
 		return
 	}
-	batch, gate := in.takeBatch(), in.OpenGate()
-	in.busy, in.busySince = true, in.since
+	most := mostBatch
+	if neededAt-alarm.Now < longestWait {
+		most = fullBatch
+	}
+	batch, gate := in.takeBatch(max(most/arrivals, leastShare), backlog), in.OpenGate()
+	in.busy, in.busySince = true, since
 	in.Background(func() {
 		defer gate.Close()
 		in.Verifier.checkArrivals(batch, gate)
@@ -112,16 +135,18 @@ func (in *Intake) Advance(neededAt time.Duration, alarm *pace.Alarm) {
 }
 
 // takeBatch takes an equal share from each peer, so that a backlog holds up nobody else.
-func (in *Intake) takeBatch() (batch []*Arrival) {
-	share := max(mostBatch/len(in.queue), 256)
+func (in *Intake) takeBatch(share int, backlog bool) (batch []*Arrival) {
 	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool {
+		if !a.isWanted(backlog) {
+			return false
+		}
 		taken := *a
 		count := min(share, len(a.Raw))
 		taken.Raw, a.Raw = a.Raw[:count:count], a.Raw[count:]
 		for _, raw := range taken.Raw {
 			a.bytes -= len(raw) + 32
 		}
-		batch, in.txs = append(batch, &taken), in.txs-count
+		batch = append(batch, &taken)
 		return len(a.Raw) == 0
 	})
 	return batch

@@ -57,7 +57,7 @@ func NewRoute(peers *peerset.Set, pace *pace.Pace, leader int) *Route {
 }
 
 // Use takes the collectors that the round's proposal names.
-func (r *Route) Use(named []uint8) {
+func (r *Route) Use(named []uint8, now time.Duration) {
 	for _, seat := range named {
 		if int(seat) < r.peers.Members().Len() && !slices.Contains(r.collectors, int(seat)) {
 			r.collectors = append(r.collectors, int(seat))
@@ -69,6 +69,8 @@ func (r *Route) Use(named []uint8) {
 			return -1
 		case !r.peers.IsPresent(seat):
 			return pace.Never
+		case !r.peers.IsTrusted(seat, now):
+			return pace.LongestTrip + r.peers.TripTo(seat)
 		case seat == r.leader:
 			// It has enough to do, so it is asked only where it is clearly the nearer.
 			return r.peers.TripTo(seat) + peer.Nearby
@@ -99,7 +101,7 @@ func (r *Route) Send(vote chain.Vote, now time.Duration) {
 		r.peers.SendTo(seat, r.MessageFor(seat, vote))
 	}
 	if vote.Kind == chain.KindPrepare {
-		r.prepare, r.askAt = &vote, now+r.pace.Patience()*5/4
+		r.prepare, r.askAt = &vote, now+r.pace.Retry()*5/4
 	}
 }
 
@@ -110,9 +112,19 @@ func (r *Route) AskOthers(alarm *pace.Alarm) {
 		return
 	}
 	next := r.collectors[r.asked]
-	r.asked, r.askAt = r.asked+1, alarm.Now+r.pace.Patience()/2
+	r.asked, r.askAt = r.asked+1, alarm.Now+r.pace.Retry()/2
 	r.peers.SendTo(next, r.MessageFor(next, *r.prepare))
 	alarm.Set(r.askAt)
+}
+
+// Chores returns the collectors that were asked in vain, if others had to be.
+func (r *Route) Chores() (chores []peerset.Chore) {
+	for _, seat := range r.collectors[:min(r.asked, askedAtOnce)] {
+		if r.asked > askedAtOnce && seat != r.leader {
+			chores = append(chores, peerset.Chore{Seat: seat})
+		}
+	}
+	return chores
 }
 
 // Subscribe takes a voter's request for the round's certificates, and sends what is ready.
@@ -130,6 +142,10 @@ func (r *Route) Subscribe(p *peerset.Peer, vote *chain.Vote, rules *consensus.Ru
 
 // Publish sends a prepare or commit certificate of the round to those who count on this validator.
 func (r *Route) Publish(certificate *chain.Certificate, tally *consensus.Tally) {
+	ends := certificate.Kind == chain.KindCommit && r.leader == r.peers.Self()
+	if len(r.subscribers) == 0 && !ends {
+		return
+	}
 	asked := make([]bool, r.peers.Members().Len())
 	for _, p := range r.subscribers {
 		if p.Seat >= 0 {
@@ -138,10 +154,13 @@ func (r *Route) Publish(certificate *chain.Certificate, tally *consensus.Tally) 
 	}
 	prepare := certificate.Statement
 	prepare.Kind = chain.KindPrepare
-	ends := certificate.Kind == chain.KindCommit && r.leader == r.peers.Self()
 	r.peers.Seats(func(seat int) bool {
-		// Those who have not prepared have asked nobody.
+		if asked[seat] || !ends {
+			return asked[seat]
+		}
+		// One that has not prepared asks when it has. Without a collector of its own, or when blocks are
+		// shorter than its round trip allows for, that would leave it behind.
 		_, prepared := tally.Vote(prepare, seat)
-		return asked[seat] || ends && !prepared
+		return !prepared && (len(r.collectors) == 1 || 2*r.peers.TripTo(seat) > r.pace.Period())
 	}).Send(&wire.Message{Certificate: certificate})
 }

@@ -17,9 +17,10 @@ func Tuning(processes int) []string {
 	// A cap keeps an overloaded ledger off the other ledgers' cores. It also bounds the threads
 	// that each process starts, and the idle ones that spin.
 	cores := runtime.GOMAXPROCS(0)
-	threads := min(cores, 4)
+	// Even on one core there are two, or a vote would wait for whatever job is running.
+	threads := max(min(cores, 4), 2)
 	if processes > cores {
-		threads = min(cores, 2)
+		threads = 2
 	}
 	if isCrowded(processes) {
 		threads = 1

@@ -100,6 +100,8 @@ func forger(v *validator, share float64, alter func(*ledger.Offer, *ledger.Head)
 			at.Position = m.Proposal.Vote.Position
 		case m.Part != nil:
 			at.Position = m.Part.Position
+		case m.Shard != nil && m.Shard.PassOn && share == 1:
+			return true
 		default:
 			return false
 		}

@@ -57,10 +57,10 @@ func certifies(m *wire.Message, kind chain.Kind) bool {
 
 // watch sees each message as it leaves an engine, whether or not it ever arrives.
 func (p *process) watch(m *wire.Message) {
-	if m.Part != nil && len(m.Part.Shards) > 0 {
+	if m.Shard != nil {
 		p.world.reach("part in shards")
 	}
-	if m.Part != nil && m.Part.Number > 0 && len(m.Part.Shards)+len(m.Part.Whole) > 0 {
+	if m.Shard != nil && m.Shard.Of.Number > 0 || m.Part != nil && m.Part.Number > 0 && len(m.Part.Whole) > 0 {
 		p.world.reach("block of several parts")
 	}
 	for _, vote := range votesIn(m) {

@@ -88,6 +88,10 @@ func (b *block) parent() *block   { return b.ledger.blocks[b.Header.Height-1] }
 
 // onFinal runs at the moment from which the node would give out receipts.
 func (p *process) onFinal(final engine.Final) {
+	if t := final.Trace; p.world.trace != nil && p.world.plan.costs != nil && t.Proposed != 0 {
+		p.world.note("%v has block %d of %s, from its due time: stamp %d, proposed %d, whole %d, executed %d, locked %d, final %d ms; %d pulls", p, t.Height, t.Leader,
+			t.Stamp.Since(t.Due), t.Proposed.Since(t.Due), max(t.Whole, t.Due).Since(t.Due), max(t.Executed, t.Due).Since(t.Due), max(t.Locked, t.Due).Since(t.Due), t.Final.Since(t.Due), t.Pulls)
+	}
 	w, c, head := p.world, p.ledger, final.Head
 	p.saved = max(p.saved, head.Height)
 	if problem := p.engine.Status().Problem; problem != "" && p.isHonest() && !p.mayStop {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"harbor/internal/engine/pace"
 	"harbor/internal/engine/trace"
 )
 
@@ -33,6 +34,22 @@ type meter struct {
 	extra time.Duration
 	// begun is the reading when the call or job began, and billed that up to which thread has its steps.
 	begun, billed reading
+	// load is the newest, taken at loadAt, when the cores had been used for so long.
+	load         pace.Load
+	loadAt, used time.Duration
+}
+
+// load tells how busy the validator's cores have been since the last call.
+func (p *process) load() pace.Load {
+	if p.world.plan.costs == nil {
+		return pace.Load{}
+	}
+	m, cores := &p.meter, p.validator.machine.cores
+	if span := p.world.now - m.loadAt; span >= 400*time.Millisecond {
+		busy := float64(cores.usedByNow()-m.used) / float64(span)
+		m.load, m.loadAt, m.used = pace.Load{Idle: float64(cores.units) - busy, Busy: busy}, p.world.now, cores.usedByNow()
+	}
+	return m.load
 }
 
 // A reading is how long a process has computed, and waited for its disk.

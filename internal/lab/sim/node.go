@@ -106,7 +106,7 @@ func (n *node) start() {
 	config := engine.Config{
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: blockstore.Options{SegmentBlocks: w.plan.segmentBlocks},
-		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Log: slog.New(slog.DiscardHandler),
+		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Load: p.load, Log: slog.New(slog.DiscardHandler),
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
 	if v := n.validator; v != nil {

@@ -36,6 +36,11 @@ func (s *shared) serve(amount time.Duration, done func()) {
 	s.setAlarm()
 }
 
+func (s *shared) usedByNow() time.Duration {
+	s.catchUp()
+	return s.used
+}
+
 // claims is the number of shares into which the units are cut.
 func (s *shared) claims() int { return max(len(s.tasks), s.units) }
 

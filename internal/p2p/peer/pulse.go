@@ -33,6 +33,7 @@ type pulse struct {
 	unanswered int // sweeps in a row that found a message unanswered
 	silent     int // sweeps since a ping after which nothing was heard, from 1; otherwise 0
 	rest       int // sweeps to go until a routine ping; the first comes at once, to better the handshake's sample
+	restAtMost int // the mean of the last rest
 
 	mu       sync.Mutex
 	pingedAt time.Time // zero when no pong is due
@@ -68,7 +69,9 @@ func (p *pulse) sweep() (ping, dead bool) {
 	if p.unanswered < patienceSweeps && p.rest > 0 {
 		return false, false
 	}
-	p.silent, p.rest = 1, restSweeps/2+rand.N(restSweeps)
+	// The first samples are taken while a whole machine starts, so better ones follow soon.
+	p.restAtMost = min(max(4*p.restAtMost, 2), restSweeps)
+	p.silent, p.rest = 1, p.restAtMost/2+rand.N(p.restAtMost)+1
 	return true, false
 }
 

@@ -7,12 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// rested returns a pulse whose first ping has been answered.
+// rested returns a pulse whose first pings, which come sooner, have been answered.
 func rested(t *testing.T) *pulse {
 	p := new(pulse)
-	ping, _ := p.sweep()
-	require.True(t, ping)
-	p.hear()
+	for pings := 0; pings < roundTripSamples; {
+		if ping, _ := p.sweep(); ping {
+			pings++
+			p.hear()
+		}
+	}
 	p.sweep()
 	return p
 }

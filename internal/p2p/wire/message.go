@@ -73,19 +73,34 @@ type BlockPart struct {
 	// Any Needed of the shards rebuild the Size bytes.
 	Size   uint32
 	Needed uint8
-	Shards []chain.Hash `max:"255"`
+	Shards []ShardName `max:"255"`
+	// Signature lets others bring the word, which spares the leader a message to everyone.
+	Signature chain.Signature
+}
+
+// A ShardName proves a shard, and says which seat was to pass it on. Half of a hash is enough, since only
+// the leader could choose two shards with one name, and it can spoil its own block in simpler ways.
+type ShardName struct {
+	Hash   [16]byte
+	Helper uint8
+}
+
+// Unsigned returns the bytes that the leader signs.
+func (p BlockPart) Unsigned() []byte {
+	p.Signature = chain.Signature{}
+	return codec.Encode(&p)
 }
 
 // A Shard is one piece of a part.
 type Shard struct {
-	chain.Position
-	Part, Index uint8
+	Of    BlockPart
+	Index uint8
 	// PassOn, from the leader, asks the receiver to send the shard to all the others.
 	PassOn bool
 	Data   []byte
 }
 
-// WantShards asks for enough shards to complete a part, given the indexes of those that are held.
+// WantShards asks for a part, or for enough shards to complete it, given the indexes of those that are held.
 type WantShards struct {
 	chain.Position
 	Part uint8
