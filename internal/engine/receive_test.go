@@ -119,7 +119,7 @@ func FuzzReceive(f *testing.F) {
 		status, {Proposal: proposal},
 		{Part: &wire.BlockPart{Position: position, Number: proposal.Parts, Whole: new(wire.Contents).Encode(nil)}},
 		{Part: &wire.BlockPart{Position: position, Number: proposal.Parts, Size: 1, Needed: 1, Shards: shards}},
-		{Shard: &wire.Shard{Position: position, Part: proposal.Parts - 1, PassOn: true, Data: []byte{1}}},
+		{Shard: &wire.Shard{Of: wire.BlockPart{Position: position, Number: proposal.Parts - 1}, PassOn: true, Data: []byte{1}}},
 		{WantShards: &wire.WantShards{Position: position, Held: []uint8{0, 1}}},
 		{Vote: &wire.Vote{Vote: c.vote(leader, prepare)}},
 		{Vote: &wire.Vote{Vote: c.vote(leader, chain.Statement{Kind: chain.KindSkip, Position: position})}},

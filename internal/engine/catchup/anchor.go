@@ -126,14 +126,14 @@ func (s *Sync) linkedHash(head *ledger.Head) (hash chain.Hash, known bool) {
 
 // findAnchor tries the sources in turn, so that those on a false history cannot keep it from the others.
 func (s *Sync) findAnchor(head *ledger.Head) {
-	if s.trial == nil || s.asker.now >= s.trial.progressAt+answerWithin {
+	if s.trial == nil || s.asker.now >= s.trial.progressAt+longestAnswerWait {
 		s.nextTrial(head)
 	}
 	t := s.trial
 	if t == nil {
 		return
 	}
-	s.asker.wakeBy(t.progressAt + answerWithin)
+	s.asker.wakeBy(t.progressAt + longestAnswerWait)
 	got := s.asker.ask(request{block: wire.WantBlock{Height: t.height, Part: wire.PartSigners}}, is(t.from))
 	if got == nil {
 		return

@@ -180,7 +180,7 @@ func (s *Sync) chooseManifest() error {
 			answers = append(answers, got)
 		}
 	}
-	if patience := r.progressAt + answerWithin; len(answers) < len(r.helpers) && s.asker.now < patience {
+	if patience := r.progressAt + longestAnswerWait; len(answers) < len(r.helpers) && s.asker.now < patience {
 		s.asker.wakeBy(patience)
 		return nil
 	}

@@ -352,8 +352,8 @@ func TestOneSilenceBenchesASourceOnce(t *testing.T) {
 	l := newLaggard(t, newHistory(t), 100, silent)
 	askFor(&l.asker, 0, 1, 2, 3, 4)
 	l.requests = nil
-	askFor(&l.asker, answerWithin, 1, 2, 3, 4)
+	askFor(&l.asker, longestAnswerWait, 1, 2, 3, 4)
 	require.Empty(t, l.requests)
-	askFor(&l.asker, 2*answerWithin, 1, 2, 3, 4)
+	askFor(&l.asker, 2*longestAnswerWait, 1, 2, 3, 4)
 	require.Len(t, l.requests, 4)
 }

@@ -68,9 +68,6 @@ func New(config Config, position chain.Position, leader int) *Stream {
 // Len returns how many parts there are, as far as is known.
 func (s *Stream) Len() int { return len(s.parts) }
 
-// Has reports whether the leader's word on a part has come.
-func (s *Stream) Has(number uint8) bool { return s.part(number) != nil }
-
 // pullAfter is longer than a busy helper needs to pass a shard on.
 func (s *Stream) pullAfter() time.Duration { return s.Pace.Retry() * 2 / 3 }
 
