@@ -113,7 +113,7 @@ func FuzzReceive(f *testing.F) {
 	position, record := proposal.Vote.Position, must(listener.Blocks().Record(3))
 	prepare := chain.Statement{Kind: chain.KindPrepare, Position: position, Block: proposal.Vote.Block}
 	evidence := &chain.Evidence{First: c.vote(leader, prepare), Second: c.vote(leader, prepare), Anchor: &record.CertifiedHeader}
-	shards := []chain.Hash{sha256.Sum256([]byte{1}), {}, {}}
+	shards := []wire.ShardName{{Hash: [16]byte(new(sha256.Sum256([]byte{1}))[:])}, {}, {}}
 	status := &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 20}, First: 1, Final: 19, Snapshots: []uint64{18}, Ask: true}}
 	for _, message := range []*wire.Message{
 		status, {Proposal: proposal},

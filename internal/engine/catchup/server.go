@@ -73,12 +73,14 @@ func (s *Server) Advance(alarm *pace.Alarm) {
 	next, started := s.queue[at], alarm.Now
 	s.queue, s.busy = slices.Delete(s.queue, at, at+1), true
 	answer := s.answerer(next.request)
+	var took time.Duration
 	s.Chore(func() {
+		began := s.Uptime()
 		if m := answer(); m != nil {
 			s.Network.SendBulk(next.from, wire.Encode(m))
 		}
+		took = min(s.Uptime()-began, longestAnswer)
 	}, func() {
-		took := min(s.Uptime()-started, longestAnswer)
 		s.busy, s.restUntil = false, max(s.restUntil, started)+time.Duration(float64(took)/s.Pace.Share())
 	})
 }

@@ -52,5 +52,6 @@ func TestCheatsAndLostDisksStayUnderAThird(t *testing.T) {
 	require.False(t, other.loseData(other.disk.Clone()), "three of seven would be faulty")
 	first.start()
 	s.awaitLevel(first)
+	s.await("it has flushed a new block", func() bool { return first.saved >= first.recoversAt })
 	require.True(t, other.loseData(other.disk.Clone()), "the first has recovered")
 }
