@@ -52,8 +52,8 @@ func TestValidatorsThatDisagreeAboutWhoCollectsWaitForNoTimer(t *testing.T) {
 	c.requireFinalAtOnce()
 }
 
-func TestOneWhoHasNotPreparedGetsOnlyTheCommitCertificateAndFromTheLeader(t *testing.T) {
-	c, leader := newWideCluster(t, allFar)
+func TestWithoutCollectorsOneWhoHasNotPreparedGetsTheCommitCertificateFromTheLeader(t *testing.T) {
+	c, leader := newWideCluster(t, func(_, _ *member) []int { return nil })
 	deaf, senders := c.anyBut(leader), map[chain.Kind][]int{}
 	c.loses = func(l letter, m *wire.Message) bool {
 		if l.to == deaf.index && m.Certificate != nil {

@@ -124,9 +124,18 @@ func (f *forgery) heldBody(hash chain.Hash) []byte {
 	return body
 }
 
-func TestAPartCountsOnlyFromTheLeader(t *testing.T) {
+func TestAPartFromAnotherCountsOnlyWithTheLeadersSignature(t *testing.T) {
 	f := newForgery(t)
-	require.Error(t, f.listener.hear(f.anyBut(f.leader, f.listener).index, &wire.Message{Part: &wire.BlockPart{Position: firstRound}}))
+	other, work := f.anyBut(f.leader, f.listener), &f.listener.work
+	_, parts := f.build()
+	word := wire.BlockPart{Position: firstRound, Number: 7, Whole: parts[0].Encode(nil)}
+	parsed := work.TxsParsed.Load()
+	for _, signer := range []*member{other, f.leader} {
+		require.Equal(t, parsed, work.TxsParsed.Load())
+		word.Signature = keyOf(signer.index).Sign(chain.PartDigest(f.genesis.Domain, word.Unsigned()))
+		require.NoError(t, f.listener.hear(other.index, &wire.Message{Part: &word}))
+	}
+	require.Greater(t, work.TxsParsed.Load(), parsed)
 }
 
 func TestPartsAreCheckedAndRunBeforeTheProposalAndNotAgain(t *testing.T) {
