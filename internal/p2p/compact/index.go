@@ -32,7 +32,7 @@ func (x *Index) unread() int {
 	return int(min(x.history.height-x.height, uint64(len(x.history.bodies))))
 }
 
-// lagBytes take a millisecond or two to read.
+// lagBytes take a few milliseconds to read.
 const lagBytes = 1 << 20
 
 // Lags reports whether CatchUp has much to do.
