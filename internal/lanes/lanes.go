@@ -22,11 +22,15 @@ const Variable = "HARBOR_VECTOR"
 func Unusable() error { return unusable() }
 
 var unusable = sync.OnceValue(func() error {
-	if err := refusal(os.Getenv(Variable)); err != nil {
+	if err := TurnedOff(); err != nil {
 		return err
 	}
 	return unsupported()
 })
+
+// TurnedOff is the operator's part of Unusable, for code that needs less than AVX-512 and checks the
+// processor itself.
+func TurnedOff() error { return refusal(os.Getenv(Variable)) }
 
 // refusal takes a word that it does not know for "off", since whoever sets the variable distrusts the default.
 func refusal(setting string) error {

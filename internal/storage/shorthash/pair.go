@@ -37,9 +37,9 @@ var (
 	backwards = [16]int8{15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0}
 )
 
-// pairsUsable also tests sumPair on this processor, as this compiler built it.
+// pairsUsable needs no AVX-512. It also tests sumPair on this processor, as this compiler built it.
 var pairsUsable = sync.OnceValue(func() bool {
-	return lanes.Unusable() == nil && archsimd.X86.SHA() && passesSelfTest()
+	return lanes.TurnedOff() == nil && archsimd.X86.AVX2() && archsimd.X86.SHA() && passesSelfTest()
 })
 
 func passesSelfTest() bool {

@@ -13,5 +13,5 @@ import (
 
 // A failed self-test falls back on the library, which every other test would accept.
 func TestPairsAreUsedWhereTheProcessorAllows(t *testing.T) {
-	require.Equal(t, lanes.Unusable() == nil && archsimd.X86.SHA(), pairsUsable())
+	require.Equal(t, lanes.TurnedOff() == nil && archsimd.X86.AVX2() && archsimd.X86.SHA(), pairsUsable())
 }
