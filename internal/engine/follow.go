@@ -26,10 +26,6 @@ func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart, shard *wire.Shard
 	} else {
 		err = round.stream.OnPart(word, p, e.now())
 	}
-	if errors.Is(err, spread.ErrUnsigned) {
-		e.charge(p, peerset.CostOfAnswer)
-		return nil
-	}
 	if round.stream.HeardAt != 0 {
 		e.stamp(&round.trace.FirstPart)
 		e.peers.Vouch(e.height.rules.Leader())

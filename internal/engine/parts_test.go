@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/spread"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
@@ -249,4 +251,43 @@ func FuzzParts(f *testing.F) {
 		}
 		forged.reach(5)
 	})
+}
+
+// dealTo has the coming leader ask a helper to pass on a shard of each of as many parts as a block may
+// have, and another member ask for the same. It returns the bytes that this one gets, and those that a third does.
+func (c *cluster) dealTo(helper *member, shards int, sign func(*wire.BlockPart)) (served, passedOn int) {
+	leader, data, passed := c.comingLeader(), []byte{1}, map[int]int{}
+	other, hash := c.anyBut(leader, helper), sha256.Sum256(data)
+	for number := range spread.MaxParts {
+		word := wire.BlockPart{Position: firstRound, Number: uint8(number), Needed: uint8(shards - 1), Size: uint32(shards - 1)}
+		word.Shards = slices.Repeat([]wire.ShardName{{Hash: [16]byte(hash[:])}}, shards)
+		sign(&word)
+		if helper.hear(leader.index, &wire.Message{Shard: &wire.Shard{Of: word, PassOn: true, Data: data}}) != nil {
+			break
+		}
+		require.NoError(c.t, helper.hear(other.index, &wire.Message{WantShards: &wire.WantShards{Position: firstRound, Part: word.Number}}))
+	}
+	for _, l := range c.letters {
+		if c.open(l).Shard != nil {
+			passed[l.to] += len(l.raw)
+		}
+	}
+	return passed[other.index], passed[c.anyBut(leader, helper, other).index]
+}
+
+// Otherwise a leader could have everyone hold its helper to account for the checks that fail.
+func TestAWordThatItsLeaderDidNotSignGoesNoFurther(t *testing.T) {
+	c := newCluster(t, 4)
+	served, passed := c.dealTo(c.anyBut(c.comingLeader()), 2, func(*wire.BlockPart) {})
+	require.Zero(t, served+passed)
+}
+
+func TestLongWordsOnTinyShardsCountTowardAHelpersDuty(t *testing.T) {
+	c := newCluster(t, 4)
+	leader := c.comingLeader()
+	_, passed := c.dealTo(c.anyBut(leader), 255, func(word *wire.BlockPart) {
+		word.Signature = keyOf(leader.index).Sign(chain.PartDigest(c.genesis.Domain, word.Unsigned()))
+	})
+	require.Positive(t, passed)
+	require.Less(t, passed, 256<<10)
 }

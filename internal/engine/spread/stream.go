@@ -53,6 +53,8 @@ type inbound struct {
 	// part is nil until the leader's word has come.
 	*part
 	passedOn, taken bool
+	// checked means that the word's signature has been looked at, and signed that it holds.
+	checked, signed bool
 	// brought says of each shard whether its own helper has sent it.
 	brought []bool
 	// pullAt is when to ask for shards, unless one more comes first.
@@ -78,9 +80,21 @@ func (s *Stream) Expect(parts int, now time.Duration) {
 	}
 }
 
-// ErrUnsigned means that a word on a part does not bear the leader's signature. It blames nobody, since
-// the leader's own link is believed without one, and whoever took the word from there may pass it on.
-var ErrUnsigned = errors.New("the leader has not signed the word on a part")
+var errUnsigned = errors.New("the leader has not signed the word on a part")
+
+func (s *Stream) bearsSignature(word *wire.BlockPart) bool {
+	s.Work.VoteSignatures.Add(1)
+	return s.Peers.Members().Members()[s.leader].Key.Verify(chain.PartDigest(s.Domain, word.Unsigned()), word.Signature)
+}
+
+// mayShare reports whether others will believe the word on a part. The leader's own link is believed
+// without a signature, but whoever brings a word from there answers for it.
+func (s *Stream) mayShare(in *inbound) bool {
+	if !in.checked {
+		in.checked, in.signed = true, s.leader == s.Peers.Self() || s.bearsSignature(in.word)
+	}
+	return in.signed
+}
 
 // OnPart takes the leader's word on a part. Only the first for each number counts.
 func (s *Stream) OnPart(word *wire.BlockPart, from *peerset.Peer, now time.Duration) error {
@@ -91,16 +105,15 @@ func (s *Stream) OnPart(word *wire.BlockPart, from *peerset.Peer, now time.Durat
 	if err != nil {
 		return err
 	}
-	if from.Seat != s.leader {
-		s.Work.VoteSignatures.Add(1)
-		if !s.Peers.Members().Members()[s.leader].Key.Verify(chain.PartDigest(s.Domain, word.Unsigned()), word.Signature) {
-			return ErrUnsigned
-		}
+	secondHand := from.Seat != s.leader
+	if secondHand && !s.bearsSignature(word) {
+		return errUnsigned
 	}
 	if s.bytes+p.size() > chain.MaxBodyBytes || word.Number >= MaxParts {
 		return nil
 	}
-	s.put(p, now)
+	in := s.put(p, now)
+	in.checked, in.signed = secondHand, secondHand
 	return nil
 }
 
@@ -127,7 +140,8 @@ func (s *Stream) OnShard(shard *wire.Shard, from *peerset.Peer, now time.Duratio
 	if in == nil || int(shard.Index) >= len(in.shards) {
 		return err
 	}
-	passOn := shard.PassOn && !in.passedOn && from.Seat == s.leader && s.passed+len(shard.Data) <= s.duty()
+	cost := len(shard.Data) + nameBytes*len(in.shards)
+	passOn := shard.PassOn && !in.passedOn && from.Seat == s.leader && s.passed+cost <= s.duty() && s.mayShare(in)
 	// A shard that does not fit blames nobody: the leader may have told its sender of other shards.
 	held := in.held
 	if (in.short() > 0 || passOn) && !in.add(int(shard.Index), shard.Data) {
@@ -140,7 +154,7 @@ func (s *Stream) OnShard(shard *wire.Shard, from *peerset.Peer, now time.Duratio
 		in.pullAt = now + s.pullAfter()
 	}
 	if passOn {
-		in.passedOn, s.passed = true, s.passed+len(shard.Data)
+		in.passedOn, s.passed = true, s.passed+cost
 		onward := &wire.Message{Shard: &wire.Shard{Of: *in.word, Index: shard.Index, Data: shard.Data}}
 		others := s.Peers.Seats(func(seat int) bool { return seat != s.leader })
 		s.Background(func() { others.SendBulk(onward) }, func() {})
@@ -167,8 +181,14 @@ func (s *Stream) Position() chain.Position { return s.position }
 
 func (in *inbound) isWhole() bool { return in.part != nil && in.short() == 0 }
 
-// duty bounds what a leader can make one helper send to everyone.
-func (s *Stream) duty() int { return 64<<10 + 8*s.bytes/s.Peers.Members().Len() }
+// nameBytes is what each shard of a part adds to the word that goes with all of them.
+const nameBytes = 17
+
+// duty bounds what a leader can make one helper send to everyone. The sizes of its parts are mere claims,
+// so they count only up to a few times the block that this node would make.
+func (s *Stream) duty() int {
+	return 64<<10 + 8*min(s.bytes, 4*s.Pace.BlockBytes(0))/s.Peers.Members().Len()
+}
 
 // TakeWhole returns a part that has become whole, with the work of rebuilding its bytes if it has any.
 // The number is −1 if there is none.
@@ -221,7 +241,7 @@ func (s *Stream) Pull(alarm *pace.Alarm) {
 func (s *Stream) Serve(want *wire.WantShards, to *peerset.Peer) (bytes int) {
 	in := s.part(want.Part)
 	// What has long been queued for the peer may be the very shards that it misses.
-	if in == nil || to.Seat < 0 || s.Peers.Queued(to) > in.size() {
+	if in == nil || to.Seat < 0 || s.Peers.Queued(to) > in.size() || !s.mayShare(in) {
 		return 0
 	}
 	if len(in.shards) == 0 {
@@ -232,7 +252,7 @@ func (s *Stream) Serve(want *wire.WantShards, to *peerset.Peer) (bytes int) {
 	for index, data := range in.shards {
 		if short > 0 && data != nil && !slices.Contains(want.Held, uint8(index)) {
 			s.Peers.SendBulk(to, &wire.Message{Shard: &wire.Shard{Of: *in.word, Index: uint8(index), Data: data}})
-			short, bytes = short-1, bytes+len(data)
+			short, bytes = short-1, bytes+len(data)+nameBytes*len(in.shards)
 		}
 	}
 	return bytes
