@@ -4,6 +4,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type Forwarder struct {
 	notBefore time.Duration
 	// quota bounds the bytes sent for one block while blocks are full, or is 0.
 	quota int
+	// lastLimit is the size of block that was allowed at the height before.
+	lastLimit int
 	// via is the validator through which a node outside the set goes at this height.
 	via *peerset.Peer
 }
@@ -90,7 +93,9 @@ func (f *Forwarder) OnFinal(height uint64, bytes, saved int, recovering bool) {
 	// While blocks are full a node may send half as much again as the last took from it, and an equal share on
 	// top, so that all together do not bury a leader.
 	limit := f.Pace.BlockBytes(0)
-	if f.via, f.quota = nil, 0; bytes > limit*3/4 {
+	// The limit may just have grown on account of this very block.
+	full := bytes > min(limit, cmp.Or(f.lastLimit, limit))*3/4
+	if f.via, f.quota, f.lastLimit = nil, 0, limit; full {
 		f.quota = saved*3/2 + max(limit/f.Peers.Members().Len(), 2*chain.MaxTxBytes)
 	} else if recovering {
 		f.quota = saved*3/2 + limit/8
