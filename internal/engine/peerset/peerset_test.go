@@ -1,0 +1,91 @@
+package peerset
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/peer"
+)
+
+// A network has only what these tests use.
+type network struct {
+	Network
+	paused map[peer.ID]time.Duration
+}
+
+func (n network) Pause(id peer.ID, span time.Duration) { n.paused[id] = span }
+
+func keyOf(seat int) []chain.PublicKey {
+	return []chain.PublicKey{ledgertest.SigningKey(ledgertest.Validator(seat)).Public()}
+}
+
+// newSet returns the peers of seat 0 of four, which has no link yet.
+func newSet(t *testing.T) (*Set, network) {
+	var members []chain.Validator
+	for seat := range 4 {
+		members = append(members, chain.Validator{Name: ledgertest.Validator(seat), Power: 1, Key: keyOf(seat)[0]})
+	}
+	set, err := chain.NewSet(members)
+	require.NoError(t, err)
+	n := network{paused: map[peer.ID]time.Duration{}}
+	s := New(n, 0)
+	s.Seat(set, 0)
+	return s, n
+}
+
+func TestCreditDoesNotPileUpAndTimePaysADebt(t *testing.T) {
+	s, n := newSet(t)
+	p, now := s.Add(peer.ID{1}, keyOf(1), 0), 24*time.Hour
+	s.Charge(p, mostCredit+1, now)
+	require.True(t, s.InDebt(p, now))
+	require.Empty(t, n.paused)
+	s.Charge(p, time.Second, now)
+	require.Equal(t, longestPause, n.paused[p.ID])
+	require.False(t, s.InDebt(p, now+time.Hour))
+}
+
+func TestWasteNeverStopsAMembersVotes(t *testing.T) {
+	s, n := newSet(t)
+	p := s.Add(peer.ID{1}, keyOf(1), 0)
+	for range 1_000_000 {
+		s.ChargeWaste(keyOf(1)[0], CostOfCheck, 0)
+	}
+	s.Charge(p, 100*CostOfMessage, 0)
+	require.True(t, s.InDebt(p, 0))
+	require.Empty(t, n.paused)
+}
+
+func TestEarlyMessagesAreBoundedAndLeaveEveryPeerSomeRoom(t *testing.T) {
+	s, _ := newSet(t)
+	greedy, modest, stranger := s.Add(peer.ID{1}, keyOf(1), 0), s.Add(peer.ID{2}, keyOf(2), 0), s.Add(peer.ID{9}, nil, 0)
+	for range 1000 {
+		s.Hold(stranger, Early{Size: earlyPeerBytes})
+		s.Hold(greedy, Early{Size: 1 << 20})
+	}
+	require.LessOrEqual(t, s.earlyBytes, earlySharedBytes+earlyPeerBytes)
+	for range 1000 {
+		s.Hold(modest, Early{Size: 100})
+	}
+	require.Len(t, s.TakeEarly(stranger), 1)
+	require.Len(t, s.TakeEarly(modest), earlyMessages)
+	s.Remove(greedy)
+	require.False(t, s.HoldsEarly())
+}
+
+func TestOneWhoKeepsSilentThroughASkipIsQuietUntilItSpeaks(t *testing.T) {
+	s, _ := newSet(t)
+	silent := s.Add(peer.ID{1}, keyOf(1), 0)
+	s.Add(peer.ID{2}, keyOf(2), 0).Heard(6)
+	s.NoteSkipped(5)
+	for seat, want := range []consensus.Presence{consensus.Present, consensus.Quiet, consensus.Present, consensus.Gone} {
+		presence, _ := s.Presence(seat)
+		require.Equal(t, want, presence, "seat %d", seat)
+	}
+	silent.Heard(7)
+	require.True(t, s.IsPresent(1))
+}
