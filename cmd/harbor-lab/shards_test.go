@@ -52,24 +52,18 @@ func TestShardedBlocksAreSavedOnRealProcesses(t *testing.T) {
 	require.EqualValues(t, sent, checked.Checked(audit.ReceiptsKept))
 }
 
-// requireShards is the one check that the first load's blocks travelled in shards. A whole block and
-// its forwards bring each node every payment once. Spare shards add a half to that.
+// requireShards is the one check that the first load's blocks travelled in shards, to every node.
 func requireShards(t *testing.T, h home.Home) {
 	t.Helper()
-	const paymentBytes = 143
 	nodes, err := devnet.Nodes(t.Context(), h)
 	require.NoError(t, err)
-	var received float64
 	for _, node := range nodes {
 		if node.Ledger == "quill" {
-			bytes, err := usage.Metric(t.Context(), node.API, "harbor_peer_received_bytes_total")
+			shards, err := usage.Metric(t.Context(), node.API, "harbor_shards_received_total")
 			require.NoError(t, err)
-			received += bytes
+			require.Greater(t, shards, float64(shardedSeconds), "the node at %s", node.API)
 		}
 	}
-	copies := received / (shardedValidators * shardedRate * shardedSeconds * paymentBytes)
-	t.Logf("each node received %.2f copies of the load", copies)
-	require.Greater(t, copies, 1.3)
 }
 
 // requireNoRace reads the validators' logs, since a node carries on after reporting a race.

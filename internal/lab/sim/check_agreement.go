@@ -60,8 +60,13 @@ func (p *process) watch(m *wire.Message) {
 	if m.Shard != nil {
 		p.world.reach("part in shards")
 	}
-	if m.Shard != nil && m.Shard.Of.Number > 0 || m.Part != nil && m.Part.Number > 0 && len(m.Part.Whole) > 0 {
-		p.world.reach("block of several parts")
+	if m.Shard != nil && m.Shard.PassOn {
+		// Signs of life are numbered too, and most blocks have a small opening. So only shards count.
+		word := &m.Shard.Of
+		if last := p.lastDealt; last != nil && last.Position == word.Position && last.Number != word.Number {
+			p.world.reach("block of several parts")
+		}
+		p.lastDealt = word
 	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)

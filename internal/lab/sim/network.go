@@ -180,8 +180,9 @@ func (e *end) post(m *wire.Message) {
 }
 
 func (e *end) loses(m *wire.Message) bool {
+	// Sieves see only the living. What is sent to a process that has ended still takes the uplink.
 	if far := e.far.owner; far.process != far {
-		return true
+		return false
 	}
 	for _, sieve := range e.owner.world.mesh.sieves {
 		if (*sieve)(e.owner.node, e.far.owner.node, m) {

@@ -14,6 +14,7 @@ import (
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -75,6 +76,8 @@ type process struct {
 	busy    bool
 	backlog []func()
 	meter   meter
+	// lastDealt is the newest part that it has cut into shards.
+	lastDealt *wire.BlockPart
 }
 
 func (n *node) String() string { return n.name }

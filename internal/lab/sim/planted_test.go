@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -24,7 +25,7 @@ var bugs = []bug{
 	{"no lock", "internal/consensus/rules.go", "return r.lock.Block == p.block", "return r.lock.Block == p.block || p.fresh"},
 	{"lock forgotten in a new round", "internal/consensus/rules.go", "r.round, r.opening, r.current = c.Round+1, c,", "r.lock, r.round, r.opening, r.current = nil, c.Round+1, c,"},
 	{"commit on an old prepare certificate", "internal/consensus/rules.go", "r.lock.Round == r.round: // C3", "r.lock.Round <= r.round: // C3"},
-	{"no R1 or R2", "internal/consensus/rules.go", "if !s.MaySign { // R3", "if false {"},
+	{"no R1 or R2", "internal/consensus/recovery.go", "return at == r.cleared", "return true"},
 	{"R1 a round early", "internal/consensus/recovery.go", "Round: at.Round - 1}", "Round: at.Round + 1}"},
 	{"R2 a height early", "internal/consensus/recovery.go", "Height: at.Height - 1}", "Height: at.Height + 1}"},
 	{"block not flushed", "internal/storage/blockstore/write.go", "return s.store(record, true)", "return s.store(record, false)"},
@@ -84,14 +85,48 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func (b bug) build(t *testing.T) (program string) {
+// Each of these switches a fast path off. No promise breaks, but a test in fastpaths_test.go must fail.
+var slowdowns = []bug{
+	{"parts run only after the proposal", "internal/engine/execute/run.go", "\tparts := r.inOrder()\n", "\tif r.end < 0 {\n\t\treturn s, false\n\t}\n\tparts := r.inOrder()\n"},
+	{"parts checked only after the proposal", "internal/engine/follow.go", "round.checking < mostChecking", "round.checking < mostChecking && round.proposal != nil"},
+	{"a final block is run again", "internal/engine/execute/pipeline.go", "executed.Hash == commit.Block", "false"},
+	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
+	{"no forward quota", "internal/engine/forward/forward.go", "if f.quota > 0 {", "if false {"},
+	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
+	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "proposalAt"},
+	{"no beat sent", "internal/engine/lead/lead.go", "l.sentAt + l.pace.Beat()", "l.sentAt + time.Hour"},
+	{"no bench", "internal/engine/pace/bench.go", "return r != nil && now < r.until", "return r != nil && false"},
+	{"no limit on a block's size", "internal/engine/pace/size.go", "first := firstLimit(period)", "first := 2 * chain.MaxBlockTxBytes"},
+}
+
+func TestPlantedSlowdownsAreCaught(t *testing.T) {
+	if *plantedRuns == 0 {
+		t.Skip("it builds the simulator once for each fast path; ask for it with -planted 2000")
+	}
+	for _, b := range slowdowns {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-run", "^TestFastPath", ".").CombinedOutput()
+			failed := regexp.MustCompile(`--- FAIL: (\w+)`).FindAllString(string(output), -1)
+			require.NotEmpty(t, failed, "no test noticed: %.1000s", output)
+			t.Log(failed)
+		})
+	}
+}
+
+func (b bug) overlay(t *testing.T) (path string) {
 	original, folder := must(filepath.Abs(filepath.Join("..", "..", "..", b.file))), t.TempDir()
 	source := string(must(os.ReadFile(original)))
 	require.Equal(t, 1, strings.Count(source, b.right), "the source has changed, and the bug must follow it")
-	changed, overlay, program := filepath.Join(folder, "changed.go"), filepath.Join(folder, "overlay.json"), filepath.Join(folder, "harbor-lab")
+	changed, path := filepath.Join(folder, "changed.go"), filepath.Join(folder, "overlay.json")
 	require.NoError(t, os.WriteFile(changed, []byte(strings.Replace(source, b.right, b.wrong, 1)), 0o600))
-	require.NoError(t, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})), 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program, "harbor/cmd/harbor-lab").CombinedOutput()
+	require.NoError(t, os.WriteFile(path, must(json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})), 0o600))
+	return path
+}
+
+func (b bug) build(t *testing.T) (program string) {
+	program = filepath.Join(t.TempDir(), "harbor-lab")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", b.overlay(t), "-o", program, "harbor/cmd/harbor-lab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return program
 }
