@@ -135,7 +135,7 @@ func TestAPartFromAnotherCountsOnlyWithTheLeadersSignature(t *testing.T) {
 	for _, signer := range []*member{other, f.leader} {
 		require.Equal(t, parsed, work.TxsParsed.Load())
 		word.Signature = keyOf(signer.index).Sign(chain.PartDigest(f.genesis.Domain, word.Unsigned()))
-		require.NoError(t, f.listener.hear(other.index, &wire.Message{Part: &word}))
+		require.Equal(t, signer == f.leader, f.listener.hear(other.index, &wire.Message{Part: &word}) == nil)
 	}
 	require.Greater(t, work.TxsParsed.Load(), parsed)
 }

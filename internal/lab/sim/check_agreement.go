@@ -60,9 +60,12 @@ func (p *process) watch(m *wire.Message) {
 	if m.Shard != nil {
 		p.world.reach("part in shards")
 	}
-	if m.Shard != nil && m.Shard.PassOn {
-		// Signs of life are numbered too, and most blocks have a small opening. So only shards count.
-		word := &m.Shard.Of
+	word := m.Part
+	if m.Shard != nil {
+		word = &m.Shard.Of
+	}
+	// Signs of life are numbered too, and every block has an opening. So only large parts count.
+	if word != nil && int(word.Size)+len(word.Whole) > 8<<10 {
 		if last := p.lastDealt; last != nil && last.Position == word.Position && last.Number != word.Number {
 			p.world.reach("block of several parts")
 		}

@@ -76,7 +76,7 @@ type process struct {
 	busy    bool
 	backlog []func()
 	meter   meter
-	// lastDealt is the newest part that it has cut into shards.
+	// lastDealt is the newest large part that it has sent.
 	lastDealt *wire.BlockPart
 }
 

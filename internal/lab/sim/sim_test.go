@@ -18,6 +18,7 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "part in shards", "block of several parts", "block of 100 KiB or more"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
+	require.Zero(t, counts.Reached["honest peer held back"])
 }
 
 const quickSeeds = 16

@@ -42,12 +42,16 @@ func (w *world) startTraffic() {
 		}
 	})
 	w.inStorm(time.Second/time.Duration(w.plan.churn), w.changeStake)
-	if w.plan.settings.MaxValidators >= 5 {
+	if w.plan.settings.MaxValidators >= 5 || w.chance(0.3) {
 		w.inStorm(8*time.Second, func() {
 			c := pick(w.rng, w.ledgers...)
-			orders := w.bulk(c, pick(w.rng, 24, 90, 200))
-			// They are few and what they show is rare, so they go round until a node takes them.
-			_ = slices.ContainsFunc(c.nodes, func(n *node) bool { return n.isHonest() && n.take(orders...) })
+			// Bursts a beat apart leave their leader as separate parts.
+			for i, orders := range slices.Collect(slices.Chunk(w.bulk(c, pick(w.rng, 24, 140, 210)), 70)) {
+				w.after(time.Duration(i)*300*time.Millisecond, func() {
+					// They are few and what they show is rare, so they go round until a node takes them.
+					_ = slices.ContainsFunc(c.nodes, func(n *node) bool { return n.isHonest() && n.take(orders...) })
+				})
+			}
 		})
 	}
 	if w.plan.heavy {

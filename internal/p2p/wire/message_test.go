@@ -41,7 +41,7 @@ func samples() []*Message {
 		{Certificate: &certificate},
 		{Forward: &Forward{Txs: [][]byte{{40}}, Delivery: &chain.Delivery{Evidence: &chain.Evidence{Ledger: 41, First: vote, Anchor: certified}}, Adopt: true}},
 		{WantCandidate: &WantCandidate{Height: 42, Hash: chain.Hash{43}}},
-		{Candidate: &chain.Block{Header: header, Body: []byte{44}}},
+		{Candidate: &Candidate{Header: header, Body: []byte{44}}},
 		{WantBlock: &wantBlock},
 		{Block: &Block{
 			WantBlock: wantBlock, Header: certified, Body: []byte{45}, Results: [][]byte{{46}},
