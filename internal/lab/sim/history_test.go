@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,17 +14,19 @@ import (
 // payees are each paid once early, and once when only an old block names them.
 const payees = 8
 
-// payEach pays the payees in a block each, and returns how many of those took more than one round.
-func (s script) payEach(through *node) (slow int) {
+// payEach pays the payees in a block each, and returns the leaders of those that came after round 0.
+func (s script) payEach(through *node) (later []string) {
 	s.t.Helper()
 	c := through.ledger
 	for i := range byte(payees) {
 		o := s.sign(c, users[0], "", chain.Minute, payments.Pay.With(payments.Payment{To: chain.Address{1, i}, Amount: 1}))
 		s.await("the payment is taken", func() bool { return through.take(o) })
 		s.await("the payment is saved", func() bool { return c.savedAt[o.ID] != 0 })
-		slow += int(min(c.blocks[c.savedAt[o.ID]].Certificate.Round, 1))
+		if block := c.blocks[c.savedAt[o.ID]]; block.Certificate.Round > 0 {
+			later = append(later, block.Header.Leader)
+		}
 	}
-	return slow
+	return later
 }
 
 func TestARestartedValidatorReadsPartsThatReferToBlocksBeforeItsSnapshot(t *testing.T) {
@@ -57,6 +60,7 @@ func TestALedgerGoesOnWhenItsQuorumNeedsAValidatorThatLacksTheRecentBlocks(t *te
 	require.Equal(t, 1, s.counts.Reached["snapshot from peers"])
 	s.grow(c, 2)
 	c.nodes[2].kill()
-	require.Positive(t, s.payEach(c.nodes[0]))
+	others := slices.DeleteFunc(s.payEach(c.nodes[0]), func(leader string) bool { return leader == n.validator.name })
+	require.NotEmpty(t, others, "a payment need not wait until that validator leads")
 	require.Positive(t, n.process.meter.work.Unread.Load())
 }
