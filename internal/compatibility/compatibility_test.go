@@ -214,7 +214,7 @@ func TestAKeptJournalHoldsTheLastVote(t *testing.T) {
 		blocks, err := blockstore.Open(config.Disk, blockstore.Options{})
 		require.NoError(t, err)
 		closeAfter(t, blocks.Close)
-		votes, err := signer.Open(config.Disk, config.Genesis.Domain, nil)
+		votes, err := signer.Open(config.Disk, blocks, config.Genesis.Domain, nil)
 		require.NoError(t, err)
 		closeAfter(t, votes.Close)
 		require.GreaterOrEqual(t, votes.Memory().Position.Height, blocks.Last())

@@ -171,7 +171,7 @@ func (e *Engine) openDisk() (machine *ledger.Machine, err error) {
 	if e.blocks, err = blockstore.Open(c.Disk, c.Segments); err != nil {
 		return nil, fmt.Errorf("opening the block log: %w", err)
 	}
-	if e.pen.Signer, err = signer.Open(c.Disk, c.Genesis.Domain, c.Keys); err != nil {
+	if e.pen.Signer, err = signer.Open(c.Disk, e.blocks, c.Genesis.Domain, c.Keys); err != nil {
 		return nil, fmt.Errorf("opening the record of votes: %w", err)
 	}
 	if e.snapshots, err = catchup.OpenSnapshots(c.Disk); err != nil {
@@ -199,7 +199,7 @@ func (e *Engine) wire() {
 		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Log: e.log,
 	})
 	e.server = catchup.Server{Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Chore: c.Chore, Uptime: c.Clock.Uptime, Pace: e.pace}
-	e.pipeline = execute.New(execute.Config{Blocks: e.blocks, Background: c.Background, Uptime: c.Clock.Uptime, Work: c.Work})
+	e.pipeline = execute.New(execute.Config{Blocks: e.blocks, Background: c.Background, Uptime: c.Clock.Uptime, Work: c.Work, Fail: e.fail})
 
 	e.pen.Background, e.pen.Fail, e.tallies.Verify = c.Background, e.fail, verifier.Votes
 	e.recovery = consensus.NewRecovery(e.ownKeys(), e.flushedPosition())

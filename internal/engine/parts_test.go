@@ -14,6 +14,7 @@ import (
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
 )
 
 // A forgery is a block 4 of a faulty leader's making, in two parts, for a listener that has heard nothing yet.
@@ -167,7 +168,8 @@ func TestNoVoteLeavesBeforeItsFlush(t *testing.T) {
 	}
 	require.True(t, f.isPrepared())
 	f.listener.disk.Crash(rand.New(rand.NewPCG(1, 2)))
-	memory := must(signer.Open(f.listener.disk, f.genesis.Domain, nil)).Memory()
+	log := must(blockstore.Open(f.listener.disk, blockstore.Options{}))
+	memory := must(signer.Open(f.listener.disk, log, f.genesis.Domain, nil)).Memory()
 	require.Equal(t, []chain.Statement{{Kind: chain.KindPrepare, Position: firstRound, Block: block.Header.Hash()}}, memory.Statements)
 	require.Equal(t, []*chain.Block{block}, memory.Blocks)
 }

@@ -85,7 +85,7 @@ func (e *Engine) sign(statement chain.Statement, then func(chain.Vote)) {
 	h := e.height
 	grounds := signer.Grounds{Opening: h.rules.Opening(), Lock: h.rules.Lock()}
 	if statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare {
-		grounds.Block = h.blocks[statement.Block]
+		grounds.Block, grounds.Draft = h.blocks[statement.Block], h.round.run.Draft
 	}
 	h.rules.OnSigned(statement)
 	e.pen.Sign(h.set, statement, grounds, func(vote chain.Vote) {

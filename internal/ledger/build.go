@@ -78,6 +78,9 @@ func (b *Building) Add(txs []*chain.Tx) {
 // Settle hashes the changes so far, which leaves Finish less to do.
 func (b *Building) Settle() { b.x.draft.Root() }
 
+// SoFar returns the transactions that the block has taken, and their encoded results.
+func (b *Building) SoFar() (txs, results [][]byte) { return b.x.body.Txs, b.x.results.encoded }
+
 // Finish ends the block.
 func (b *Building) Finish() (*Executed, error) {
 	executed, err := b.x.finish()

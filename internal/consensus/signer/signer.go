@@ -1,6 +1,9 @@
 // Package signer is the only code that signs votes. It enforces rule C6 whatever its caller does:
 // no signature before the flush, none at an earlier position or under a lower lock, and never two
 // that conflict.
+//
+// A flush goes to the vote journal, unless it brings a block that the block log will take. Then its
+// records go there too, as the candidate's note, so that it is still one flush and the block is written once.
 package signer
 
 import (
@@ -9,7 +12,7 @@ import (
 	"slices"
 
 	"harbor/chain"
-	"harbor/codec"
+	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 )
 
@@ -30,13 +33,16 @@ type Grounds struct {
 	Opening, Lock *chain.Certificate
 	// Block is the block that is proposed or prepared.
 	Block *chain.Block
+	// Draft is that block as the log would store it, if this node has run it.
+	Draft *blockstore.Draft
 }
 
 // A record holds a statement and those of its grounds that no earlier record holds.
 type record struct {
-	Version   uint8
-	Statement chain.Statement
-	Grounds
+	Version       uint8
+	Statement     chain.Statement
+	Opening, Lock *chain.Certificate
+	Block         *chain.Block
 }
 
 // Memory is what the signer holds of the newest height at which it signed.
@@ -59,6 +65,7 @@ type Signer struct {
 
 	// These belong to the flush. written is the newest height in the journal.
 	journal *disk.Journal
+	log     *blockstore.Store
 	written uint64
 }
 
@@ -66,25 +73,21 @@ type staged struct {
 	record
 	// repeated means that an earlier record holds the statement.
 	repeated bool
+	draft    *blockstore.Draft
 	seat     int
 	key      chain.PrivateKey
 }
 
 // Open reads what was signed before. Around a rotation there are two keys.
-func Open(fs disk.FS, domain chain.Domain, keys []chain.PrivateKey) (*Signer, error) {
+func Open(fs disk.FS, log *blockstore.Store, domain chain.Domain, keys []chain.PrivateKey) (*Signer, error) {
 	journal, records, err := disk.OpenJournal(fs, fileName)
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{domain: domain, keys: keys, journal: journal}
-	for _, raw := range records {
-		r, err := codec.DecodeShared[record](raw)
-		if err != nil || r.Version != formatVersion {
-			return nil, errors.Join(fmt.Errorf("file %q is not in format version %d", fileName, formatVersion), journal.Close())
-		}
-		s.memory.add(&r)
+	s := &Signer{domain: domain, keys: keys, journal: journal, log: log}
+	if err := s.recall(records); err != nil {
+		return nil, errors.Join(err, journal.Close())
 	}
-	s.written = s.memory.Position.Height
 	return s, nil
 }
 
@@ -99,7 +102,8 @@ func (m *Memory) add(r *record) {
 	if r.Opening != nil {
 		m.Opening = r.Opening
 	}
-	if r.Lock != nil {
+	// The two files do not say which of one round's records came first.
+	if r.Lock != nil && (m.Lock == nil || r.Lock.Round >= m.Lock.Round) {
 		m.Lock = r.Lock
 	}
 	if r.Block != nil {
@@ -141,7 +145,8 @@ func (s *Signer) Stage(set *chain.Set, statement chain.Statement, grounds Ground
 		if err := s.check(statement, grounds.Lock); err != nil {
 			return err
 		}
-		next.Grounds = s.unwritten(statement.Height, grounds)
+		grounds = s.unwritten(statement.Height, grounds)
+		next.Opening, next.Lock, next.Block, next.draft = grounds.Opening, grounds.Lock, grounds.Block, grounds.Draft
 		s.memory.add(&next.record)
 	}
 	s.staged = append(s.staged, next)
@@ -199,24 +204,6 @@ func (s *Signer) TakeFlush() (flush func() ([]chain.Vote, error)) {
 		}
 		return votes, nil
 	}
-}
-
-func (s *Signer) write(batch []staged) error {
-	if batch[0].Statement.Height > s.written && s.journal.Size() > emptyAbove {
-		if err := s.journal.Reset(); err != nil {
-			return err
-		}
-	}
-	var records [][]byte
-	for i := range batch {
-		if each := &batch[i]; !each.repeated {
-			records, s.written = append(records, codec.Encode(&each.record)), each.Statement.Height
-		}
-	}
-	if len(records) == 0 {
-		return nil
-	}
-	return s.journal.Append(records...)
 }
 
 // Close closes the file.

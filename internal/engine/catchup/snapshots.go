@@ -67,7 +67,7 @@ func (s *Snapshots) Write(header *chain.CertifiedHeader, version *state.Version,
 	if err != nil {
 		return err
 	}
-	if err = snapshot.Write(restingWriter{io.NewOffsetWriter(file, 0), rest}, version, codec.Encode(header)); err == nil {
+	if err = snapshot.Write(restingWriter{disk.Trickle(file), rest}, version, codec.Encode(header)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

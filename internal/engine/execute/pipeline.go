@@ -22,6 +22,8 @@ type Config struct {
 	Background job.Runner
 	Uptime     func() time.Duration
 	Work       *trace.Work
+	// Fail takes an error of the disk that no caller waits for.
+	Fail func(error)
 }
 
 // A Pipeline does one job at a time: first a block that is final, then the round's block, then trials.
@@ -29,8 +31,9 @@ type Pipeline struct {
 	config Config
 	worker *worker
 	busy   bool
-	save   *task
-	trials []task
+	// tidy is the block log's work after the save that ends a segment.
+	save, tidy *task
+	trials     []task
 }
 
 type task struct{ work, done func() }
@@ -38,9 +41,12 @@ type task struct{ work, done func() }
 // The worker is what only jobs may touch.
 type worker struct {
 	machine  *ledger.Machine
+	blocks   *blockstore.Store
 	work     *trace.Work
 	building *ledger.Building
 	executed *ledger.Executed
+	// draft is of whichever of those two is set.
+	draft *blockstore.Draft
 }
 
 // New returns a pipeline, which needs a machine before any work.
@@ -48,7 +54,7 @@ func New(config Config) *Pipeline { return &Pipeline{config: config} }
 
 // Use replaces the ledger's state. No block may be waiting to be saved.
 func (p *Pipeline) Use(machine *ledger.Machine) {
-	p.worker = &worker{machine: machine, work: p.config.Work}
+	p.worker = &worker{machine: machine, blocks: p.config.Blocks, work: p.config.Work}
 }
 
 // Advance starts the next job, if the worker is free. run is the current round's block, or nil.
@@ -56,8 +62,13 @@ func (p *Pipeline) Advance(run *Run) {
 	if p.busy {
 		return
 	}
-	next := p.save
-	if p.save = nil; next == nil && run != nil {
+	var next *task
+	switch {
+	case p.tidy != nil:
+		next, p.tidy = p.tidy, nil
+	case p.save != nil:
+		next, p.save = p.save, nil
+	case run != nil:
 		next = p.stepOf(run)
 	}
 	if next == nil && len(p.trials) > 0 {
@@ -78,16 +89,27 @@ func (p *Pipeline) stepOf(run *Run) *task {
 		return nil
 	}
 	var result *ledger.Executed
-	var err error
+	var draft *blockstore.Draft
+	var err, diskErr error
 	w, started := p.worker, p.config.Uptime()
 	run.Working = true
-	return &task{func() { result, err = w.do(s) }, func() {
+	return &task{func() {
+		if result, err = w.do(s); err == nil {
+			draft, diskErr = w.pack(s)
+		}
+	}, func() {
 		run.Working, run.SteppedAt = false, p.config.Uptime()
-		if !run.IsOver() {
-			run.Result, run.Err = result, err
+		if p.failOn(diskErr); !run.IsOver() {
+			run.Result, run.Draft, run.Err = result, draft, err
 		}
 		run.Took, run.TxsRun = run.Took+run.SteppedAt-started, run.TxsRun+len(s.txs)
 	}}
+}
+
+func (p *Pipeline) failOn(err error) {
+	if err != nil {
+		p.config.Fail(err)
+	}
 }
 
 func (w *worker) do(s step) (_ *ledger.Executed, err error) {
@@ -99,6 +121,7 @@ func (w *worker) do(s step) (_ *ledger.Executed, err error) {
 		if w.building, err = w.machine.Begin(*s.offer, s.expected); err != nil {
 			return nil, err
 		}
+		w.draft = blockstore.NewDraft(w.machine.Head().Domain, s.offer.Time)
 	}
 	w.work.TxsRun.Add(uint64(len(s.txs)))
 	w.building.Add(s.txs)
@@ -111,6 +134,17 @@ func (w *worker) do(s step) (_ *ledger.Executed, err error) {
 	return w.executed, err
 }
 
+// pack does the block log's share of a step, so that the vote waits only for that of the last. It
+// returns the draft once that is finished.
+func (w *worker) pack(s step) (*blockstore.Draft, error) {
+	if s.finishes {
+		w.draft.Finish(w.executed.Block, w.executed.Body.Txs, w.executed.Results)
+		return w.draft, nil
+	}
+	w.draft.Add(w.building.SoFar())
+	return nil, w.blocks.WriteAhead(w.machine.Head().Height+1, w.draft)
+}
+
 func (w *worker) discard() {
 	switch {
 	case w.building != nil:
@@ -120,7 +154,7 @@ func (w *worker) discard() {
 	default:
 		return
 	}
-	w.building, w.executed = nil, nil
+	w.building, w.executed, w.draft = nil, nil, nil
 	w.work.RunsDiscarded.Add(1)
 }
 
@@ -130,10 +164,16 @@ func (p *Pipeline) Save(block *chain.Block, commit *chain.Certificate, done func
 	var executed *ledger.Executed
 	var err error
 	w := p.worker
-	p.save = &task{func() { executed, err = w.save(p.config.Blocks, block, commit) }, func() { done(executed, err) }}
+	p.save = &task{func() { executed, err = w.save(block, commit) }, func() {
+		if err == nil && w.blocks.EndsSegment(block.Header.Height) {
+			var untidy error
+			p.tidy = &task{func() { untidy = w.blocks.Tidy() }, func() { p.failOn(untidy) }}
+		}
+		done(executed, err)
+	}}
 }
 
-func (w *worker) save(blocks *blockstore.Store, block *chain.Block, commit *chain.Certificate) (_ *ledger.Executed, err error) {
+func (w *worker) save(block *chain.Block, commit *chain.Certificate) (_ *ledger.Executed, err error) {
 	executed, header := w.executed, &block.Header
 	if executed != nil && executed.Hash == commit.Block {
 		w.executed = nil
@@ -147,11 +187,11 @@ func (w *worker) save(blocks *blockstore.Store, block *chain.Block, commit *chai
 				"install the version that they run: %w", header.Height, err)
 		}
 	}
-	err = blocks.Append(&blockstore.Record{
+	err = w.blocks.Save(&blockstore.Record{
 		CertifiedHeader: chain.CertifiedHeader{Header: *header, Certificate: *commit},
 		Body:            block.Body, Results: executed.Results, Signers: w.machine.Head().NextSigners,
-	})
-	if err != nil {
+	}, w.draft)
+	if w.draft = nil; err != nil {
 		return nil, fmt.Errorf("saving block %d: %w", header.Height, err)
 	}
 	w.machine.Commit(executed)

@@ -6,6 +6,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
+	"harbor/internal/storage/blockstore"
 )
 
 // A Run is one round's block on its way through the pipeline. The leader and its voters put in the
@@ -22,6 +23,8 @@ type Run struct {
 	// Result or Err is set once the run is over.
 	Result *ledger.Executed
 	Err    error
+	// Draft is the result as the block log will store it.
+	Draft *blockstore.Draft
 	// Took is the time that the worker has spent on it, and TxsRun how many transactions it has run.
 	Took   time.Duration
 	TxsRun int

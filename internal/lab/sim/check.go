@@ -12,6 +12,7 @@ import (
 const (
 	promiseOneBlock = "one block at each height"
 	promiseOneVote  = "no honest key signs two conflicting votes"
+	promiseGrounds  = "a vote's block survives a crash"
 	promiseReceipts = "every receipt stands"
 	promiseFresh    = "a node catches up before it answers"
 	promiseOnce     = "a transaction applies at most once, and only if it was sent"

@@ -73,6 +73,7 @@ func (p *process) watch(m *wire.Message) {
 	}
 	for _, vote := range votesIn(m) {
 		p.world.see(p.ledger, vote)
+		p.noteBacked(vote.Statement)
 	}
 	if certificate := certificateIn(m); certificate != nil {
 		for vote := range certificate.Votes() {

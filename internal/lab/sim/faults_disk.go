@@ -133,6 +133,6 @@ func (n *node) loseData(replacement *memdisk.Disk) bool {
 		c.recovering, n.recoversAt = append(c.recovering, n), c.height()+1
 	}
 	n.cutPower()
-	n.disk, n.saved, n.lostData = replacement, 0, true
+	n.disk, n.saved, n.backed, n.lostData = replacement, 0, backed{}, true
 	return true
 }

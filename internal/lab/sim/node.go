@@ -15,7 +15,6 @@ import (
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
-	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -41,6 +40,7 @@ type node struct {
 	backups   []*memdisk.Disk
 	// slowJobs counts the faults that hold up its background jobs.
 	slowJobs int
+	backed   backed
 	// recoversAt is the block that it must flush to make up for its last loss of data.
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
@@ -108,7 +108,7 @@ func (n *node) start() {
 	binary.BigEndian.PutUint64(p.id[:], w.rng.Uint64())
 	config := engine.Config{
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
-		SnapshotStep: w.plan.snapshotStep, Segments: blockstore.Options{SegmentBlocks: w.plan.segmentBlocks},
+		SnapshotStep: w.plan.snapshotStep, Segments: w.plan.segments(),
 		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Load: p.load, Log: slog.New(slog.DiscardHandler),
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
@@ -120,6 +120,7 @@ func (n *node) start() {
 		config.Log = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
 	w.note("%v starts", n)
+	n.checkGrounds()
 	n.process, n.stopped = p, nil
 	var err error
 	if p.engine, err = engine.Open(config); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/storage/blockstore"
 )
 
 // ownStake is what every validator bonds itself, and never takes back.
@@ -28,6 +29,8 @@ type plan struct {
 	// latency is the longest that a message takes between two validators in fair weather.
 	latency                     time.Duration
 	snapshotStep, segmentBlocks uint64
+	// stageFrom is the size from which a block enters the log before it is final, and in pieces. It is 0 for the real one.
+	stageFrom int
 	// skew is the most that a clock is off in fair weather.
 	skew time.Duration
 	// linkTimeout bounds how long a link survives in silence.
@@ -65,7 +68,7 @@ func calmPlan(validators, consumers int) plan {
 	settings.RetireAfter, settings.MaxValidators = chain.Never, uint64(validators)
 	p := plan{
 		settings: settings, validators: make([]validatorPlan, validators), consumers: consumers,
-		latency: 20 * time.Millisecond, snapshotStep: 4, segmentBlocks: 8, skew: 200 * time.Millisecond,
+		latency: 20 * time.Millisecond, snapshotStep: 4, segmentBlocks: 8, stageFrom: 1, skew: 200 * time.Millisecond,
 	}
 	p.linkTimeout.most = linkPatience
 	for i := range p.validators {
@@ -93,6 +96,7 @@ func drawPlan(seed uint64) plan {
 	}
 	p.drawValidators(rng)
 	p.heavy = seats >= 5 && rng.IntN(3) == 0
+	p.stageFrom = pick(rng, 1, 1, 700, 0)
 	return p
 }
 
@@ -128,6 +132,10 @@ func (p *plan) tolerates(faulty []int) bool {
 	}
 	others := int(p.settings.MaxValidators) - len(faulty)
 	return others > 0 && 2*most < uint64(others)*ownStake
+}
+
+func (p *plan) segments() blockstore.Options {
+	return blockstore.Options{SegmentBlocks: p.segmentBlocks, PieceBytes: p.stageFrom, StageFrom: p.stageFrom}
 }
 
 func (p *plan) prunes() bool { return p.validators[0].keepBlocks > 0 }

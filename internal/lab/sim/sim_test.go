@@ -15,10 +15,24 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "part in shards", "block of several parts", "block of 100 KiB or more"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of several parts"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 	require.Zero(t, counts.Reached["honest peer held back"])
+}
+
+// None of the first seeds draws a heavy load.
+func TestEveryPromiseHoldsWithLargeBlocks(t *testing.T) {
+	t.Parallel()
+	large := 0
+	for seed, runs := uint64(1), 0; runs < 3; seed++ {
+		if drawPlan(seed).heavy {
+			counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
+			require.Nil(t, violation)
+			runs, large = runs+1, large+counts.Reached["block of 100 KiB or more"]
+		}
+	}
+	require.Positive(t, large)
 }
 
 const quickSeeds = 16

@@ -63,8 +63,8 @@ func (s *Store) runsIn(seg *segment) (runs [][]chain.Header) {
 
 // KeepAncestors stores headers that the caller has verified, newest first, without their blocks.
 func (s *Store) KeepAncestors(headers []chain.Header) error {
-	if s.failed != nil {
-		return s.failed
+	if err := s.failure(); err != nil {
+		return err
 	}
 	return s.stopOn(s.writeRuns([][]chain.Header{headers}))
 }

@@ -1,12 +1,10 @@
 package blockstore
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
 
-	"harbor/chain"
 	"harbor/codec"
 )
 
@@ -16,6 +14,8 @@ const (
 	partFingerprints
 	partResults
 	partBody
+	// partPlacement is the second and last part of a block that was a candidate first.
+	partPlacement = 1
 )
 
 // check refuses a record that could not be read back.
@@ -34,17 +34,19 @@ func (r *Record) check() error {
 	return nil
 }
 
-func (b *batch) addBlock(r *Record, parent lender, p *packer) frame {
-	appendResults, body := func(out []byte) []byte { return codec.Append(out, &r.Results) }, r.Body
-	if p.pack(r) {
-		appendResults, body = func(out []byte) []byte { return codec.Append(out, &p.accounts) }, p.out
+// addBlock appends the frames of a final block, less what the file holds of it. A draft that is nil is made here.
+func (b *batch) addBlock(r *Record, d *Draft, held staged, parent lender) frame {
+	certified := func(out []byte) []byte { return codec.Append(out, &r.CertifiedHeader) }
+	if held.Header != r.Header {
+		if d == nil || !d.IsOf(&r.Header) {
+			d = draftOf(r)
+		}
+		if len(d.pieces) == 0 {
+			return b.addContents(kindBlock, certified, d, parent)
+		}
+		held = b.addCandidate(d, nil, parent)
 	}
-	return b.add(kindBlock,
-		func(out []byte) []byte { return codec.Append(out, &r.CertifiedHeader) },
-		func(out []byte) []byte { return appendFingerprints(out, r.Results[:r.Header.TxCount]) },
-		appendResults,
-		func(out []byte) []byte { return parent.appendBody(out, body) },
-	)
+	return b.add(kindBlock, certified, func(out []byte) []byte { return codec.Append(out, new(held.placement())) })
 }
 
 // readValue reads and decodes a part.
@@ -58,25 +60,4 @@ func readValue[T any](file io.ReaderAt, at extent) (*T, error) {
 		return nil, errDamaged
 	}
 	return value, nil
-}
-
-// fingerprintBytes is how much of each transaction's id is kept apart from the results.
-const fingerprintBytes = 4
-
-// fingerprintOf takes the end of an id, which is part of a digest.
-func fingerprintOf(id chain.TxID) uint32 {
-	return binary.BigEndian.Uint32(id[len(id)-fingerprintBytes:])
-}
-
-// appendFingerprints writes the fingerprints in order of value, for a binary search.
-func appendFingerprints(out []byte, results [][]byte) []byte {
-	fingerprints := make([]uint32, len(results))
-	for i, result := range results {
-		fingerprints[i] = fingerprintOf(chain.TxID(result))
-	}
-	slices.Sort(fingerprints)
-	for _, fingerprint := range fingerprints {
-		out = binary.BigEndian.AppendUint32(out, fingerprint)
-	}
-	return out
 }

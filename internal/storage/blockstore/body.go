@@ -34,8 +34,9 @@ const signatureBytes = len(chain.Signature{})
 // attendanceBytes is how far into a body its attendance can reach.
 const attendanceBytes = (chain.MaxValidators + 2) * signatureBytes
 
-// appendBody finds the loans by searching, since both lists are in the order of the set.
-func (l lender) appendBody(out, body []byte) []byte {
+// appendBody finds the loans by searching, since both lists are in the order of the set. The tail
+// follows the body, and is not searched.
+func (l lender) appendBody(out, body, tail []byte) []byte {
 	var stored storedBody
 	var kept []byte
 	for number, signature := range l.signatures {
@@ -48,10 +49,10 @@ func (l lender) appendBody(out, body []byte) []byte {
 	if len(stored.Loans) > 0 {
 		stored.Lender = l.at
 	}
-	// Rest is kept and body together. It is encoded by hand, since joining them would copy the block.
+	// Rest is kept, body and tail together. It is encoded by hand, since joining them would copy the block.
 	out = codec.Append(codec.Append(out, &stored.Lender), &stored.Loans)
-	out = codec.Append(out, new(uint64(len(kept)+len(body))))
-	return append(append(out, kept...), body...)
+	out = codec.Append(out, new(uint64(len(kept)+len(body)+len(tail))))
+	return append(append(append(out, kept...), body...), tail...)
 }
 
 // restore puts the borrowed signatures back.

@@ -14,11 +14,11 @@ import (
 // is read without the others. The second head lets a scan step over a frame whose first is damaged;
 // searching for the next frame instead could be fooled by a transaction that looks like one.
 //
-// A head is the magic, the version, the kind, and the size of each part with its checksum. Version 2
-// only adds forms that the parts themselves announce, so one reader serves both versions.
+// A head is the magic, the version, the kind, and the size of each part with its checksum. Later
+// versions only add kinds, and forms that the parts themselves announce, so one reader serves them all.
 const (
 	frameMagic    = "HB"
-	formatVersion = 2
+	formatVersion = 3
 	maxParts      = 4
 	headBytes     = len(frameMagic) + 2 + 4*maxParts + disk.ChecksumBytes
 	// maxFrameBytes is far above the largest block with its results.
@@ -30,6 +30,8 @@ const (
 	kindBlock = iota + 1
 	kindSet
 	kindIndex
+	kindPiece
+	kindCandidate
 )
 
 // errDamaged says that a part is not what was written.
@@ -79,8 +81,13 @@ func (b *batch) add(kind byte, parts ...func(out []byte) []byte) frame {
 	return f
 }
 
+// heads states version 3 only in the frames that are new to it.
 func (f frame) heads(kind byte) []byte {
-	head := append([]byte(frameMagic), formatVersion, kind)
+	version := byte(2)
+	if kind > kindIndex || kind == kindBlock && f.Sizes[partResults] == 0 {
+		version = formatVersion
+	}
+	head := append([]byte(frameMagic), version, kind)
 	for _, size := range f.Sizes {
 		head = binary.BigEndian.AppendUint32(head, size)
 	}

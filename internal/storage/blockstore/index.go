@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
 	"slices"
 
@@ -87,73 +86,4 @@ func readIndex(file io.ReaderAt, size, blocks uint64) (*index, error) {
 		return nil, errDamaged
 	}
 	return x, nil
-}
-
-// A scanner makes an index by checking every byte of a file.
-type scanner struct {
-	file   io.ReaderAt
-	first  uint64
-	index  *index
-	buffer []byte
-	// headers holds the header parts that are intact, from which a body may borrow.
-	headers map[extent]bool
-}
-
-// scan steps over damaged frames, and ends at one that is cut short or has no intact head.
-func scan(file io.ReaderAt, size, first, blocks uint64) (*index, error) {
-	s := scanner{file: file, first: first, index: &index{Blocks: make([]entry, blocks)}, headers: map[extent]bool{}}
-	for offset := uint64(0); offset < size; {
-		kind, f, err := readHead(file, offset)
-		if errors.Is(err, errDamaged) || err == nil && f.end() > size {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		switch offset = f.end(); kind {
-		case kindBlock:
-			err = s.addBlock(f)
-		case kindSet:
-			err = s.addSet(f)
-		default:
-			continue
-		}
-		if err == nil {
-			s.index.End = offset
-		} else if !errors.Is(err, errDamaged) {
-			return nil, err
-		}
-	}
-	return s.index, nil
-}
-
-func (s *scanner) addSet(f frame) error {
-	set, err := readSet(s.file, f)
-	if err == nil {
-		number := s.index.setNumber(set.Hash())
-		s.index.Sets[number].Frame = f
-	}
-	return err
-}
-
-func (s *scanner) addBlock(f frame) error {
-	certified, err := readValue[chain.CertifiedHeader](s.file, f.part(partHeader))
-	if err != nil {
-		return err
-	}
-	s.headers[f.part(partHeader)] = true
-	for _, part := range []int{partFingerprints, partResults, partBody} {
-		checked, err := readPart(s.file, s.buffer, f.part(part))
-		if err != nil {
-			return err
-		}
-		s.buffer = checked
-	}
-	header := &certified.Header
-	body, err := codec.DecodeShared[storedBody](s.buffer)
-	if err != nil || len(body.Loans) > 0 && !s.headers[body.Lender] || header.Height-s.first >= uint64(len(s.index.Blocks)) {
-		return errDamaged
-	}
-	s.index.Blocks[header.Height-s.first] = entry{Frame: f, Time: header.Time, Set: s.index.setNumber(header.Signers)}
-	return nil
 }

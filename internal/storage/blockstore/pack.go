@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -57,9 +58,9 @@ type packer struct {
 	accounts accounts
 	out      []byte
 
-	senders map[chain.PublicKey]int
-	others  map[chain.Address]int
-	words   map[string]int
+	// senders and others go by the first eight bytes, which is quicker. Where those mislead, an account is listed again.
+	senders, others map[uint64]int32
+	words           map[string]int
 	// addresses has the address of each of the senders.
 	addresses []chain.Address
 
@@ -71,44 +72,28 @@ type packer struct {
 	sought []int
 }
 
-// pack fills accounts and out. It is false for a block without transactions, and for one that it
-// cannot take apart, as with another format of transactions.
-func (p *packer) pack(r *Record) bool {
-	if r.Header.TxCount == 0 {
-		return false
-	}
-	body, err := chain.DecodeBody(r.Body)
-	if err != nil || len(body.Txs) != int(r.Header.TxCount) {
-		return false
-	}
-	p.reset(&r.Header)
-	frontBytes, resultBytes := chain.TxsOffset(r.Body, body.Txs), 0
-	for _, result := range r.Results {
-		resultBytes += len(result)
-	}
-	p.out = fields.AppendBytes(fields.AppendNumber(fields.AppendNumber(p.out, len(r.Body)), resultBytes), r.Body[:frontBytes])
-	for i, tx := range body.Txs {
-		if !p.addTx(tx, r.Results[i], i == 0) {
-			return false
-		}
-	}
-	own := r.Results[len(body.Txs)]
-	p.sender = chain.Address{}
-	return resultBytes < maxFrameBytes && bytes.HasPrefix(own, zeros[:idBytes]) && p.addResult(own)
-}
+var packers = sync.Pool{New: func() any {
+	return &packer{senders: map[uint64]int32{}, others: map[uint64]int32{}, words: map[string]int{}}
+}}
 
-func (p *packer) reset(header *chain.Header) {
-	if p.words == nil {
-		p.senders, p.others, p.words = map[chain.PublicKey]int{}, map[chain.Address]int{}, map[string]int{}
-	}
+func newPacker(domain chain.Domain, time chain.Time) *packer {
+	p := packers.Get().(*packer)
 	clear(p.senders)
 	clear(p.others)
 	clear(p.words)
 	p.accounts = accounts{Senders: p.accounts.Senders[:0], Others: p.accounts.Others[:0]}
 	p.out, p.addresses = p.out[:0], p.addresses[:0]
-	p.network, p.opening, p.expiry = header.Network, txOpening(header.Ledger), header.Time
+	p.network, p.opening, p.expiry = domain.Network, txOpening(domain.Ledger), time
+	return p
 }
 
+// addOwnResult takes the block's own result, which comes last.
+func (p *packer) addOwnResult(result []byte) bool {
+	p.sender = chain.Address{}
+	return p.addResult(result)
+}
+
+// addTx is false for a transaction that it cannot take apart.
 func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
 	signedBytes := len(tx) - signatureBytes
 	if signedBytes < len(p.opening) || !bytes.HasPrefix(tx, p.opening) {
@@ -143,13 +128,20 @@ func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
 }
 
 func (p *packer) addSender(key chain.PublicKey) {
-	place, known := p.senders[key]
-	if !known {
-		place = len(p.addresses)
-		p.senders[key], p.addresses = place, append(p.addresses, key.Address())
-		p.accounts.Senders = append(p.accounts.Senders, key)
+	place := placeOf(p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[:]))
+	if place == len(p.addresses) {
+		p.addresses = append(p.addresses, key.Address())
 	}
 	p.out, p.sender = fields.AppendNumber(p.out, place), p.addresses[place]
+}
+
+// placeOf returns the place of an account in a list, at whose end it goes if it is new.
+func placeOf[T comparable](places map[uint64]int32, list *[]T, account T, start uint64) int {
+	if place, known := places[start]; known && (*list)[place] == account {
+		return int(place)
+	}
+	places[start], *list = int32(len(*list)), append(*list, account)
+	return len(*list) - 1
 }
 
 // addResult leaves out the id.
@@ -175,11 +167,7 @@ func (p *packer) addAccount(address chain.Address) {
 	case p.sender:
 		p.out = append(p.out, theSender)
 	default:
-		place, known := p.others[address]
-		if !known {
-			place = len(p.accounts.Others)
-			p.others[address], p.accounts.Others = place, append(p.accounts.Others, address)
-		}
+		place := placeOf(p.others, &p.accounts.Others, address, binary.LittleEndian.Uint64(address[:]))
 		p.out = fields.AppendNumber(p.out, firstOther+place)
 		if len(p.sought) < maxSought && !slices.Contains(p.sought, place) {
 			p.sought = append(p.sought, place)

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -67,14 +66,25 @@ func drawRecord(t *rapid.T) *Record {
 	return r
 }
 
+// pack returns nil for a block that is left plain.
+func pack(t require.TestingT, r *Record) (named *accounts, packed []byte) {
+	d := draftOf(r)
+	if !isPacked(d.results) {
+		return nil, nil
+	}
+	named = new(accounts)
+	require.NoError(t, codec.DecodeInto(d.results, named))
+	return named, slices.Concat(d.front, d.rest)
+}
+
 const layoutsDiffer = "packer.addTx and the unpacker must follow the layouts of chain.TxBody and chain.Result; did one change?"
 
 func TestEveryValidBlockUnpacksToTheSameBytes(t *testing.T) {
-	var p packer
 	rapid.Check(t, func(t *rapid.T) {
 		r := drawRecord(t)
-		require.True(t, p.pack(r), layoutsDiffer)
-		got, err := unpack(&r.Header, &p.accounts, p.out)
+		named, packed := pack(t, r)
+		require.NotNil(t, named, layoutsDiffer)
+		got, err := unpack(&r.Header, named, packed)
 		require.NoError(t, err, layoutsDiffer)
 		require.Equal(t, contents{r.Body, r.Results}, got, layoutsDiffer)
 	})
@@ -88,7 +98,6 @@ func spoil(t *rapid.T, data []byte, from int) []byte {
 }
 
 func TestAMalformedBlockIsLeftPlainOrUnpacksToTheSameBytes(t *testing.T) {
-	var p packer
 	rapid.Check(t, func(t *rapid.T) {
 		r := drawRecord(t)
 		body, err := chain.DecodeBody(r.Body)
@@ -100,8 +109,9 @@ func TestAMalformedBlockIsLeftPlainOrUnpacksToTheSameBytes(t *testing.T) {
 			id := chain.TxIDOf(testDomain.Network, body.Txs[i][:len(body.Txs[i])-signatureBytes], chain.TxID(r.Results[i]).Expiry())
 			copy(r.Results[i], id[:])
 		}
-		if r.Body = body.Encode(); p.pack(r) {
-			got, err := unpack(&r.Header, &p.accounts, p.out)
+		r.Body = body.Encode()
+		if named, packed := pack(t, r); named != nil {
+			got, err := unpack(&r.Header, named, packed)
 			require.NoError(t, err)
 			require.Equal(t, contents{r.Body, r.Results}, got)
 		}
@@ -111,16 +121,17 @@ func TestAMalformedBlockIsLeftPlainOrUnpacksToTheSameBytes(t *testing.T) {
 func TestABlockWhoseIdsAreMadeAnotherWayIsLeftPlain(t *testing.T) {
 	r := rapid.Custom(drawRecord).Example(1)
 	r.Header.Network = chain.Hash{8}
-	require.False(t, new(packer).pack(r))
+	named, _ := pack(t, r)
+	require.Nil(t, named)
 }
 
 func FuzzUnpack(f *testing.F) {
-	var p packer
 	r := rapid.Custom(drawRecord).Example(1)
-	require.True(f, p.pack(r))
-	f.Add(bytes.Clone(p.out))
+	named, seed := pack(f, r)
+	require.NotNil(f, named)
+	f.Add(seed)
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		if got, err := unpack(&r.Header, &p.accounts, packed); err == nil {
+		if got, err := unpack(&r.Header, named, packed); err == nil {
 			require.Len(t, got.results, len(r.Results))
 		}
 	})

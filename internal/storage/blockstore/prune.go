@@ -19,8 +19,13 @@ func parseFloorName(name string) (floor uint64, ok bool) {
 // Prune drops the blocks below a height for good, but never the last. Their space is freed a whole
 // segment at a time, and their headers stay: see Ancestors.
 func (s *Store) Prune(below uint64) error {
-	if below = min(below, s.Last()); s.failed != nil || below <= s.floor {
-		return s.failed
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if err := s.sealUnsealed(); err != nil {
+		return err
+	}
+	if below = min(below, s.Last()); below <= s.floor {
+		return nil
 	}
 	if err := s.saveFloor(below); err != nil {
 		return s.stopOn(err)
@@ -51,8 +56,8 @@ const sweptAtOnce = 16
 
 // Sweep deletes more of the pruned segments, if Prune has left any.
 func (s *Store) Sweep() error {
-	if s.failed != nil {
-		return s.failed
+	if err := s.failure(); err != nil {
+		return err
 	}
 	return s.stopOn(s.removePruned())
 }

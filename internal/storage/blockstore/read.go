@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/storage/disk"
 )
 
@@ -43,7 +42,9 @@ type reading struct {
 	height  uint64
 	file    disk.File
 	block   frame
-	set     storedSet
+	// at is where the contents lie, once that has been read.
+	at  placement
+	set storedSet
 }
 
 // A decodedSet is the set that was read last, which is most often the one that is wanted next.
@@ -128,6 +129,12 @@ func (r *reading) lose(lost frame, cause error) error {
 		switch set := &seg.index.Sets[e.Set]; lost {
 		case e.Frame:
 			*e, seg.suspects = entry{}, append(seg.suspects, suspect{kindBlock, lost})
+			if r.at.Frame.exists() && r.at.Frame != lost {
+				seg.suspects = append(seg.suspects, suspect{kindCandidate, r.at.Frame})
+			}
+			for _, piece := range r.at.Pieces {
+				seg.suspects = append(seg.suspects, suspect{kindPiece, piece})
+			}
 		case set.Frame:
 			set.Frame, seg.suspects = frame{}, append(seg.suspects, suspect{kindSet, lost})
 		}
@@ -162,8 +169,10 @@ func (r *reading) signers() (*chain.Set, error) {
 	return set, nil
 }
 
-func (r *reading) fingerprints() ([]byte, error) {
-	fingerprints, err := readPart(r.file, nil, r.block.part(partFingerprints))
+func (r *reading) fingerprints() (fingerprints []byte, err error) {
+	if r.at, err = placementOf(r.file, r.block); err == nil {
+		fingerprints, err = readPart(r.file, nil, r.at.Frame.part(partFingerprints))
+	}
 	if err != nil {
 		return nil, r.lose(r.block, err)
 	}
@@ -178,7 +187,7 @@ func (r *reading) results(account chain.Address) ([][]byte, error) {
 	if named == nil || !account.IsZero() && !named.mayName(account) {
 		return results, err
 	}
-	unpacked, err := r.unpack(named)
+	unpacked, err := r.rest(nil, named)
 	return unpacked.results, err
 }
 
@@ -187,26 +196,16 @@ func (r *reading) contents() (contents, error) {
 		return known, nil
 	}
 	results, named, err := r.resultsOrAccounts()
-	switch {
-	case err != nil:
+	if err != nil {
 		return contents{}, err
-	case named != nil:
-		return r.unpack(named)
 	}
-	body, err := r.body()
-	return contents{body, results}, err
+	return r.rest(results, named)
 }
 
 // resultsOrAccounts returns the results of a plain block, or the accounts of a packed one.
 func (r *reading) resultsOrAccounts() (results [][]byte, named *accounts, err error) {
-	part, err := readPart(r.file, nil, r.block.part(partResults))
-	switch {
-	case err != nil:
-	case isPacked(part):
-		named = new(accounts)
-		err = codec.DecodeInto(part, named)
-	default:
-		err = codec.DecodeInto(part, &results)
+	if r.at, err = placementOf(r.file, r.block); err == nil {
+		results, named, err = r.at.results(r.file)
 	}
 	if err != nil {
 		return nil, nil, r.lose(r.block, err)
@@ -214,33 +213,20 @@ func (r *reading) resultsOrAccounts() (results [][]byte, named *accounts, err er
 	return results, named, nil
 }
 
-// body returns the body of a plain block, or what a packed one has in its place.
-func (r *reading) body() (body []byte, err error) {
-	stored, err := readValue[storedBody](r.file, r.block.part(partBody))
-	if err == nil {
-		body, err = stored.restore(r.file)
-	}
-	if err != nil {
-		return nil, r.lose(r.block, err)
-	}
-	return body, nil
-}
-
-func (r *reading) unpack(named *accounts) (contents, error) {
+// rest returns a block's contents, given what resultsOrAccounts did.
+func (r *reading) rest(results [][]byte, named *accounts) (contents, error) {
 	header, err := r.header()
 	if err != nil {
 		return contents{}, err
 	}
-	packed, err := r.body()
-	if err != nil {
-		return contents{}, err
-	}
-	unpacked, err := unpack(&header.Header, named, packed)
+	whole, err := r.at.contents(r.file, &header.Header, results, named)
 	if err != nil {
 		return contents{}, r.lose(r.block, err)
 	}
-	r.store.unpacked[r.height%cachedUnpacked].Store(&unpackedBlock{r.height, unpacked})
-	return unpacked, nil
+	if named != nil {
+		r.store.unpacked[r.height%cachedUnpacked].Store(&unpackedBlock{r.height, whole})
+	}
+	return whole, nil
 }
 
 func (r *reading) unpackedBefore() (contents, bool) {
@@ -253,8 +239,8 @@ func (r *reading) unpackedBefore() (contents, bool) {
 // record reads every part even if one fails, so that one repair mends all the damage.
 func (r *reading) record() (*Record, error) {
 	signers, signersErr := r.signers()
-	header, headerErr := r.header()
 	contents, contentsErr := r.contents()
+	header, headerErr := r.header()
 	if err := cmp.Or(signersErr, headerErr, contentsErr); err != nil {
 		return nil, err
 	}

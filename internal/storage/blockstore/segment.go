@@ -23,6 +23,8 @@ type segment struct {
 	index *index
 	// suspects lists the frames that reads have found damaged since the last write.
 	suspects []suspect
+	// staged is the newest candidate that a scan found.
+	staged staged
 }
 
 type suspect struct {
@@ -100,6 +102,19 @@ func (s *Store) search(height uint64) (place int, found bool) {
 	return place, place < len(s.segments) && s.segments[place].first <= height
 }
 
+// segmentFor returns the segment of a height with its index in memory, and lists one if there is none.
+func (s *Store) segmentFor(height uint64) (*segment, error) {
+	place, found := s.search(height)
+	if !found {
+		seg := s.newSegment(height)
+		seg.index = &index{Blocks: make([]entry, s.segmentBlocks)}
+		s.segments = slices.Insert(s.segments, place, seg)
+	}
+	seg := s.segments[place]
+	_, err := s.indexOf(seg)
+	return seg, err
+}
+
 // withFile is for the writer, and for callers that hold the mutex: nobody else knows the file's name.
 func (s *Store) withFile(seg *segment, use func(disk.File) error) error {
 	file, err := s.fs.Open(seg.name())
@@ -139,7 +154,7 @@ func (seg *segment) load(file disk.File) error {
 			return err
 		}
 	}
-	seg.index, err = scan(file, uint64(size), seg.first, blocks)
+	seg.index, seg.staged, err = scan(file, uint64(size), seg.first, blocks)
 	return err
 }
 

@@ -5,6 +5,8 @@
 // to it in any order, and a block that is stored again replaces a damaged one. A segment that holds
 // all its heights gets an index and is renamed as sealed, so Open reads only the few that are not.
 //
+// The next block may enter its segment before it is final, so that it is written once: see candidate.go.
+//
 // Every read is checked. A block that fails the check counts as absent from then on, and Missing
 // names it until Fill brings it back: damage and the gap below a snapshot are mended the same way.
 //
@@ -46,34 +48,44 @@ type Record struct {
 type Options struct {
 	// SegmentBlocks is the number of heights in a file. It cannot change once a store has blocks.
 	SegmentBlocks uint64
+	// PieceBytes is the least that WriteAhead writes, and StageFrom the least that Stage takes.
+	PieceBytes, StageFrom int
 }
 
 // The sizes of a segment and of the caches.
 const (
 	// defaultSegmentBlocks weighs the bytes that Open reads against the number of files.
 	defaultSegmentBlocks = 512
-	cachedRecords        = 4
-	cachedUnpacked       = 4
-	cachedIndexes        = 16
+	defaultPieceBytes    = 16 << 10
+	// defaultStageFrom is over an idle block of 150 validators, to which a second frame would add 5% for good.
+	defaultStageFrom = 16 << 10
+	cachedRecords    = 4
+	cachedUnpacked   = 4
+	cachedIndexes    = 16
 	// cachedFingerprints covers twice chain.MaxTxLifetime at a block a second.
 	cachedFingerprints = 256
 )
 
-// A Store holds blocks. Append, Fill, KeepAncestors, Prune, Sweep and Close are for one goroutine at a
-// time, the writer. The rest are safe on any, and do not wait for a block's flush.
+// A Store holds blocks. Writers take turns, and readers do not wait for a block's flush.
 type Store struct {
-	fs            disk.FS
-	segmentBlocks uint64
-	set           atomic.Pointer[decodedSet]
-	unpacked      [cachedUnpacked]atomic.Pointer[unpackedBlock]
+	fs                    disk.FS
+	segmentBlocks         uint64
+	pieceBytes, stageFrom int
+	set                   atomic.Pointer[decodedSet]
+	unpacked              [cachedUnpacked]atomic.Pointer[unpackedBlock]
 
-	// These are the writer's alone.
+	// writer is held by whoever adds to a segment, and guards what follows.
+	writer sync.Mutex
 	buffer []byte
-	packer packer
 	lender lender
-	failed error
+	staged staged
+	// drafted is the highest height at which pieces were written.
+	drafted uint64
+	// unsealed is a segment that Save has made whole.
+	unsealed *segment
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	failed error
 	// segments has an element for each file, in order of height.
 	segments []*segment
 	// loaded lists the sealed segments whose index is in memory, the least recently used first.
@@ -98,7 +110,10 @@ type Store struct {
 // Open opens the store in a folder, whose other files it leaves alone. It settles and reads the
 // segments that are not sealed, so that what it then says of them is both durable and intact.
 func Open(fs disk.FS, options Options) (*Store, error) {
-	s := &Store{fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1}
+	s := &Store{
+		fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1,
+		pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom),
+	}
 	if err := s.recover(); err != nil {
 		return nil, fmt.Errorf("cannot open the block store: %w", err)
 	}
@@ -152,8 +167,14 @@ func (s *Store) recoverSegment(seg *segment) error {
 	if err := s.withFile(seg, disk.Settle); err != nil {
 		return err
 	}
-	if _, err := s.indexOf(seg); err != nil || !seg.index.isComplete() {
+	if _, err := s.indexOf(seg); err != nil {
 		return err
+	}
+	if seg.staged.frame.exists() {
+		s.staged = seg.staged
+	}
+	if !seg.index.isComplete() {
+		return nil
 	}
 	return s.seal(seg)
 }

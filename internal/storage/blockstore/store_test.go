@@ -237,10 +237,10 @@ func TestAnotherSegmentSizeOrVersionIsRefused(t *testing.T) {
 
 	name := names(t, folder)[0]
 	data := readFile(t, folder, name)
-	data[2] = 3
+	data[2] = 4
 	copy(data[20:], disk.Checksum(data[:20], 0))
 	_, err = blockstore.Open(withFile(t, folder, name, data), blockstore.Options{SegmentBlocks: tinySegment})
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 }
 
 func TestSegmentBytesNeverChange(t *testing.T) {

@@ -30,7 +30,8 @@ type contents struct {
 	results [][]byte
 }
 
-func unpack(header *chain.Header, named *accounts, packed []byte) (contents, error) {
+// unpack takes the first transactions from pieces, if there are any.
+func unpack(header *chain.Header, named *accounts, packed []byte, pieces ...[]byte) (contents, error) {
 	u := unpacker{
 		in: fields.Cursor{Data: packed}, accounts: named, addresses: make([]chain.Address, len(named.Senders)),
 		network: header.Network, opening: txOpening(header.Ledger), expiry: header.Time,
@@ -39,8 +40,11 @@ func unpack(header *chain.Header, named *accounts, packed []byte) (contents, err
 		u.addresses[i] = key.Address()
 	}
 	bodyBytes, resultBytes, front := u.in.Below(chain.MaxBodyBytes+1), u.in.Below(maxFrameBytes), u.in.Bytes()
-	if header.TxCount > chain.MaxBlockTxs || len(named.Senders) == 0 {
+	if header.TxCount > chain.MaxBlockTxs || len(named.Senders) == 0 || u.in.Failed() {
 		return contents{}, errDamaged
+	}
+	if len(pieces) > 0 {
+		u.in = fields.Cursor{Data: slices.Concat(append(pieces, packed[u.in.At:])...)}
 	}
 	body, results := append(make([]byte, 0, bodyBytes), front...), make([][]byte, header.TxCount+1)
 	u.results = make([]byte, 0, resultBytes)

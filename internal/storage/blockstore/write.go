@@ -15,7 +15,57 @@ const maxKeptBuffer = 2 << 20
 // Append stores a final block, durably and with one flush. The height is normally above Last, by
 // any distance. One up to Last is stored as by Fill, but flushed, so that a node whose replay ended
 // at a damaged block can go on from there.
-func (s *Store) Append(record *Record) error { return s.store(record, true) }
+func (s *Store) Append(record *Record) error {
+	if err := s.Save(record, nil); err != nil {
+		return err
+	}
+	return s.sealWhole()
+}
+
+// Save is Append for a block that others wait for. It takes the block's finished draft, if there is one,
+// and leaves to Tidy whatever is not needed to make the block durable.
+func (s *Store) Save(record *Record, draft *Draft) error {
+	return s.store(record, draft, disk.File.Sync)
+}
+
+// EndsSegment reports whether Tidy has work after the Save of a height.
+func (s *Store) EndsSegment(height uint64) bool { return height%s.segmentBlocks == 0 }
+
+// Tidy seals a segment that Save has made whole, and makes the file of the next block. Each changes the
+// folder, and so costs further flushes.
+func (s *Store) Tidy() error {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if err := s.sealUnsealed(); err != nil {
+		return err
+	}
+	_, err := s.writeNext(s.Last()+1, noFlush, func(*batch, lender) {})
+	return err
+}
+
+func noFlush(disk.File) error { return nil }
+
+func (s *Store) sealWhole() error {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	return s.sealUnsealed()
+}
+
+func (s *Store) sealUnsealed() error {
+	seg := s.unsealed
+	if err := s.failure(); err != nil || seg == nil {
+		return err
+	}
+	s.unsealed = nil
+	s.mutex.Lock()
+	// A read may have found damage since.
+	isDue := seg.index.isComplete()
+	s.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	return s.stopOn(s.seal(seg))
+}
 
 // Fill stores a block up to Last that the caller has verified, if it is neither held nor pruned. It
 // flushes only when a segment becomes whole; what a crash loses is Missing again.
@@ -23,12 +73,17 @@ func (s *Store) Fill(record *Record) error {
 	if last := s.Last(); record.Header.Height > last {
 		return fmt.Errorf("block %d fills no gap: the store ends at %d", record.Header.Height, last)
 	}
-	return s.store(record, false)
+	if err := s.store(record, nil, noFlush); err != nil {
+		return err
+	}
+	return s.sealWhole()
 }
 
-func (s *Store) store(record *Record, flush bool) error {
-	if s.failed != nil {
-		return s.failed
+func (s *Store) store(record *Record, draft *Draft, flush func(disk.File) error) error {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if err := s.sealUnsealed(); err != nil {
+		return err
 	}
 	if err := record.check(); err != nil {
 		return err
@@ -43,16 +98,20 @@ func (s *Store) store(record *Record, flush bool) error {
 	case height < s.floor:
 		return nil
 	}
-	return s.stopOn(s.write(record, flush))
+	return s.stopOn(s.write(record, draft, flush))
 }
 
 // stopOn makes a failure final: after it nobody knows what the disk holds, until Open reads it.
 func (s *Store) stopOn(err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err != nil {
 		s.failed = fmt.Errorf("cannot write to the block store: %w; free some space or repair the disk, then start again", err)
 	}
 	return s.failed
 }
+
+func (s *Store) failure() error { return s.stopOn(nil) }
 
 // A plan says what a segment lacks of a record, and where that goes.
 type plan struct {
@@ -61,9 +120,11 @@ type plan struct {
 	lacksBlock, lacksSet bool
 	// newestSet is the frame whose base a new set is most likely to fit.
 	newestSet frame
+	// held is the candidate that the record may rest on.
+	held staged
 }
 
-func (s *Store) write(record *Record, flush bool) error {
+func (s *Store) write(record *Record, draft *Draft, flush func(disk.File) error) error {
 	p, err := s.plan(record)
 	if err != nil {
 		return err
@@ -76,31 +137,28 @@ func (s *Store) write(record *Record, flush bool) error {
 		set = b.addSet(record.Signers, base)
 	}
 	if p.lacksBlock {
-		if s.lender.height != height-1 || height == p.segment.first {
-			s.lender = lender{}
-		}
-		block = b.addBlock(record, s.lender, &s.packer)
+		block = b.addBlock(record, draft, p.held, s.lenderTo(p.segment, height))
 		s.lender = lender{height, block.part(partHeader), record.Certificate.Signatures}
-	}
-	if cap(b.bytes) <= maxKeptBuffer {
-		s.buffer = b.bytes
-	} else {
-		s.packer = packer{}
 	}
 	if len(b.bytes) == 0 {
 		// The block is held, but perhaps from a Fill that has not been flushed.
-		if flush {
-			return s.withFile(p.segment, disk.File.Sync)
-		}
-		return nil
+		return s.withFile(p.segment, flush)
 	}
 	if err := s.writeBatch(p.segment, &b, flush); err != nil {
 		return err
 	}
 	if complete := s.publish(p.segment, record, block, set, b.end()); complete {
-		return s.seal(p.segment)
+		s.unsealed = p.segment
 	}
 	return nil
+}
+
+// lenderTo returns the parent of a height, if that was the last block written and is in the same file.
+func (s *Store) lenderTo(seg *segment, height uint64) lender {
+	if s.lender.height != height-1 || height == seg.first {
+		return lender{}
+	}
+	return s.lender
 }
 
 // plan makes the record's segment if there is none, and unseals it if it is to be repaired.
@@ -108,21 +166,19 @@ func (s *Store) plan(record *Record) (plan, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height := record.Header.Height
-	place, found := s.search(height)
-	if !found {
-		seg := s.newSegment(height)
-		seg.index = &index{Blocks: make([]entry, s.segmentBlocks)}
-		s.segments = slices.Insert(s.segments, place, seg)
-	}
-	seg := s.segments[place]
-	x, err := s.indexOf(seg)
+	seg, err := s.segmentFor(height)
 	if err != nil {
 		return plan{}, err
 	}
+	x := seg.index
 	set := x.setNumber(record.Header.Signers)
 	p := plan{
 		segment: seg, offset: x.End,
 		lacksBlock: !x.Blocks[height-seg.first].Frame.exists(), lacksSet: !x.Sets[set].Frame.exists(),
+	}
+	// A block that is stored again was lost, and its candidate may be why.
+	if height > s.last {
+		p.held = s.staged
 	}
 	// Whatever cost an old block may have hit its set too, which no read need have noticed.
 	if stored := x.Sets[set].Frame; p.lacksBlock && !p.lacksSet && height <= s.last {
@@ -148,7 +204,10 @@ func (s *Store) baseOf(seg *segment, set frame) (base baseSet, intact bool) {
 	return base, intact
 }
 
-func (s *Store) writeBatch(seg *segment, b *batch, flush bool) error {
+func (s *Store) writeBatch(seg *segment, b *batch, flush func(disk.File) error) error {
+	if cap(b.bytes) <= maxKeptBuffer {
+		s.buffer = b.bytes
+	}
 	if len(b.bytes) > maxFrameBytes {
 		return fmt.Errorf("a block of %d bytes is over the limit of %d", len(b.bytes), maxFrameBytes)
 	}
@@ -166,10 +225,10 @@ func (s *Store) writeBatch(seg *segment, b *batch, flush bool) error {
 		if err := disk.CutTo(file, int64(b.offset)); err != nil {
 			return err
 		}
-		if err := disk.Extend(file, b.bytes, int64(b.offset)); err != nil || !flush {
+		if err := disk.Extend(file, b.bytes, int64(b.offset)); err != nil {
 			return err
 		}
-		return file.Sync()
+		return flush(file)
 	})
 }
 
@@ -199,10 +258,10 @@ func (s *Store) publish(seg *segment, record *Record, block, set frame, end uint
 // seal ends a whole segment's file with its index.
 func (s *Store) seal(seg *segment) error {
 	s.mutex.Lock()
-	b := batch{offset: seg.index.End}
+	b := batch{offset: seg.index.End, bytes: s.buffer[:0]}
 	b.addIndex(seg.index)
 	s.mutex.Unlock()
-	if err := s.writeBatch(seg, &b, true); err != nil {
+	if err := s.writeBatch(seg, &b, disk.File.Sync); err != nil {
 		return err
 	}
 	// This gives back the room that was reserved for further blocks.

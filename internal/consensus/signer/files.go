@@ -1,0 +1,101 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"harbor/codec"
+)
+
+func (s *Signer) write(batch []staged) error {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(each staged) bool { return each.repeated })
+	if len(batch) == 0 {
+		return nil
+	}
+	if stored, err := s.writeToLog(batch); stored || err != nil {
+		return err
+	}
+	if batch[0].Statement.Height > s.written && s.journal.Size() > emptyAbove {
+		if err := s.journal.Reset(); err != nil {
+			return err
+		}
+	}
+	s.written = batch[len(batch)-1].Statement.Height
+	return s.journal.Append(encodeRecords(batch)...)
+}
+
+// writeToLog offers the log a batch that brings one block, and ends at that block's height.
+func (s *Signer) writeToLog(batch []staged) (stored bool, err error) {
+	hasBlock := func(each staged) bool { return each.Block != nil }
+	place := slices.IndexFunc(batch, hasBlock)
+	if place < 0 || slices.ContainsFunc(batch[place+1:], hasBlock) {
+		return false, nil
+	}
+	bearer := batch[place]
+	if bearer.draft == nil || !bearer.draft.IsOf(&bearer.Block.Header) || bearer.Statement.Height != batch[len(batch)-1].Statement.Height {
+		return false, nil
+	}
+	noted := slices.Clone(batch)
+	noted[place].Block = nil
+	return s.log.Stage(bearer.draft, codec.Encode(new(encodeRecords(noted))))
+}
+
+func encodeRecords(batch []staged) [][]byte {
+	records := make([][]byte, len(batch))
+	for i := range batch {
+		records[i] = codec.Encode(&batch[i].record)
+	}
+	return records
+}
+
+// recall joins the journal's records with those of the log's newest candidate.
+func (s *Signer) recall(journaled [][]byte) error {
+	records, err := decodeRecords(journaled)
+	if err != nil {
+		return fmt.Errorf("file %q %w", fileName, err)
+	}
+	if len(records) > 0 {
+		s.written = records[len(records)-1].Statement.Height
+	}
+	noted, err := s.readLog()
+	if err != nil {
+		return err
+	}
+	records = append(records, noted...)
+	slices.SortStableFunc(records, func(a, b record) int {
+		return cmp.Or(cmp.Compare(a.Statement.Height, b.Statement.Height), cmp.Compare(a.Statement.Round, b.Statement.Round))
+	})
+	for i := range records {
+		s.memory.add(&records[i])
+	}
+	return nil
+}
+
+func (s *Signer) readLog() (noted []record, _ error) {
+	block, note, err := s.log.Staged()
+	if block == nil {
+		return nil, err
+	}
+	raws, err := codec.DecodeShared[[][]byte](note)
+	if err == nil {
+		noted, err = decodeRecords(raws)
+	}
+	if err != nil || len(noted) == 0 {
+		return nil, fmt.Errorf("the vote for block %d in the block log %w", block.Header.Height, errVersion)
+	}
+	noted[len(noted)-1].Block = block
+	return noted, nil
+}
+
+var errVersion = fmt.Errorf("is not in format version %d", formatVersion)
+
+func decodeRecords(raws [][]byte) ([]record, error) {
+	records := make([]record, len(raws))
+	for i, raw := range raws {
+		if codec.DecodeInto(raw, &records[i]) != nil || records[i].Version != formatVersion {
+			return nil, errVersion
+		}
+	}
+	return records, nil
+}
