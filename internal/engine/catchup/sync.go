@@ -145,7 +145,7 @@ func (s *Sync) Advance(head *ledger.Head, voting bool, now time.Duration) (found
 	found, restoring, err := s.advanceRestore(head, now)
 	if err == nil && found.Header == nil && !restoring {
 		found = s.nextBlock(head, voting, now)
-		err = errors.Join(s.backfill(head), s.keepAncestors(), s.config.Blocks.Sweep())
+		err = errors.Join(s.backfill(head), s.keepAncestors())
 	}
 	s.wake = s.asker.end()
 	return found, s.wake, err

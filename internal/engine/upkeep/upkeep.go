@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"sort"
 	"time"
 
 	"harbor/chain"
@@ -41,6 +40,8 @@ type Keeper struct {
 	horizon uint64
 	// pruned is whether blocks have been dropped since the start, or since the newest snapshot.
 	pruned bool
+	// swept is whether the block log has since been asked to free their space, and sweeping whether it is at it.
+	swept, sweeping bool
 }
 
 // A snapshot may be taken every step. It is taken once a restart would replay more than about half a
@@ -60,6 +61,9 @@ func (k *Keeper) Step() uint64 { return cmp.Or(k.SnapshotStep, defaultSnapshotSt
 func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)) (*ledger.Machine, *chain.Certificate, error) {
 	if last, err := k.Blocks.Header(k.Blocks.Last()); err == nil && last.Header.Domain != k.Genesis.Domain {
 		return nil, nil, fmt.Errorf("the data folder belongs to another ledger or network than %s; give each its own", k.Genesis.Name)
+	}
+	if err := k.makeRoom(); err != nil {
+		return nil, nil, fmt.Errorf("dropping old blocks: %w", err)
 	}
 	var machine *ledger.Machine
 	for _, height := range k.Snapshots.Heights() {
@@ -100,11 +104,15 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 		k.Snapshot(machine, commit)
 	}
 	// The first pruning does not wait for a snapshot. By then the node would have fetched much history
-	// that it does not want, and on a full disk that snapshot never comes.
+	// that it does not want.
 	if !k.pruned {
 		if err := k.prune(header); err != nil {
 			k.Fail(fmt.Errorf("dropping old blocks: %w", err))
 		}
+	}
+	if !k.swept {
+		k.swept = true
+		k.sweep()
 	}
 }
 
@@ -126,7 +134,7 @@ func (k *Keeper) Snapshot(machine *ledger.Machine, commit *chain.Certificate) {
 		defer version.Release()
 		err = k.Snapshots.Write(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, k.rester())
 	}, func() {
-		if k.writing, k.pruned = false, false; err == nil {
+		if k.writing, k.pruned, k.swept = false, false, false; err == nil {
 			err = k.Snapshots.Keep(head.Height)
 		}
 		if err != nil {
@@ -144,28 +152,4 @@ func (k *Keeper) rester() func() {
 		k.Rest(k.Uptime() - resumed)
 		resumed = k.Uptime()
 	}
-}
-
-// prune drops old blocks if the operator asked for that, except those still needed: to replay from
-// a snapshot, to tell whether a recent transaction is saved, or for evidence and relays, which
-// reach back to the provider's horizon.
-func (k *Keeper) prune(head *chain.Header) error {
-	if k.KeepBlocks == 0 || head.Height <= k.KeepBlocks {
-		return nil
-	}
-	first, snapshots := k.Blocks.First(), k.Snapshots.Heights()
-	if len(snapshots) == 0 {
-		return nil
-	}
-	needed := func(i int) bool {
-		header, err := k.Blocks.Header(first + uint64(i))
-		return err != nil || header.Header.NextProviderHeight >= k.horizon ||
-			header.Header.Time.Add(2*chain.MaxTxLifetime) >= head.Time
-	}
-	below := min(head.Height-k.KeepBlocks, snapshots[len(snapshots)-1])
-	if below <= first || needed(0) {
-		return nil
-	}
-	k.pruned = true
-	return k.Blocks.Prune(first + uint64(sort.Search(int(below-first), needed)))
 }

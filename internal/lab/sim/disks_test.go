@@ -304,8 +304,13 @@ func TestPruningKeepsWhatEvidenceAndRelaysNeed(t *testing.T) {
 		blocks := n.process.engine.Blocks()
 		_, err := blocks.Record(1)
 		require.ErrorIs(t, err, blockstore.ErrAbsent, "%v has pruned nothing", n)
-		require.LessOrEqual(t, n.ledger.blocks[blocks.First()].Header.ProviderHeight, source.newest().Header.MaturedThrough)
+		for _, b := range n.ledger.blocks[1 : blocks.Last()+1] {
+			if b.Header.NextProviderHeight >= source.newest().Header.MaturedThrough {
+				require.NoError(t, must(blocks.Header(b.Header.Height)).Verify(n.ledger.genesis.Domain, must(blocks.Signers(b.Header.Height))))
+			}
+		}
 	}
+	require.Greater(t, source.nodes[0].process.engine.Blocks().First(), source.newest().Header.MaturedThrough+10, "whole blocks are kept back to the horizon")
 
 	culprit := s.validators[3]
 	culprit.cheat = func(*end, *wire.Message) bool { return false }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -48,4 +49,22 @@ func TestTurningPruningOnClearsAFullDisk(t *testing.T) {
 	require.ErrorContains(t, full.engine.Err(), "free some space")
 	n.validator.keepBlocks = 2
 	s.recovers()
+}
+
+func TestANodeWithNothingToReplayPrunesBeforeItWrites(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(4, 0)
+	p.snapshotStep, p.settings.BlockInterval = 1, 10*chain.Second
+	s := newScript(t, p)
+	s.grow(s.provider(), 50)
+	s.pass(5 * time.Second)
+	n := s.nodes[0]
+	n.kill()
+	n.disk.SetCapacity(n.disk.Used())
+	n.validator.keepBlocks = 2
+	n.start()
+	started := n.process
+	s.grow(s.provider(), 1)
+	s.awaitLevel(n)
+	require.NoError(t, started.engine.Err())
 }

@@ -9,6 +9,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/storage/blockstore"
 )
 
 func (s *service) GetHeader(ctx context.Context, request *harborv1.GetHeaderRequest) (*harborv1.GetHeaderResponse, error) {
@@ -57,8 +58,9 @@ func (s *service) firstSince(since chain.Time, newest uint64) (uint64, error) {
 	}
 	if low == first && first > 1 {
 		// An earlier block could be the one.
-		_, err := s.header(first - 1)
-		return low, err
+		if earlier, err := s.header(first - 1); err != nil || earlier.Header.Time >= since {
+			return 0, s.storeError(first-1, blockstore.ErrAbsent)
+		}
 	}
 	return low, nil
 }

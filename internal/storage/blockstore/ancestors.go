@@ -1,8 +1,6 @@
 package blockstore
 
 import (
-	"errors"
-
 	"harbor/chain"
 	"harbor/light"
 )
@@ -22,7 +20,7 @@ func (s *Store) Ancestors(top uint64, count int) ([]chain.Header, error) {
 func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err error) {
 	for err == nil && len(headers) < count {
 		var header *chain.CertifiedHeader
-		if header, err = s.headerEvenIfPruned(top - uint64(len(headers))); err == nil {
+		if header, err = s.Header(top - uint64(len(headers))); err == nil {
 			headers = append(headers, header.Header)
 		}
 	}
@@ -30,23 +28,6 @@ func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err 
 		err = nil
 	}
 	return headers, err
-}
-
-func (s *Store) headerEvenIfPruned(height uint64) (*chain.CertifiedHeader, error) {
-	var r *reading
-	s.mutex.Lock()
-	seg, e, err := s.entryFrom(1, height)
-	if s.closed {
-		err = ErrClosed
-	} else if err == nil {
-		r, err = s.open(seg, e, height)
-	}
-	s.mutex.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	header, err := r.header()
-	return header, errors.Join(err, r.file.Close())
 }
 
 // runsIn returns the headers that a segment holds, cut at its holes.
@@ -66,7 +47,7 @@ func (s *Store) KeepAncestors(headers []chain.Header) error {
 	if err := s.failure(); err != nil {
 		return err
 	}
-	return s.stopOn(s.writeRuns([][]chain.Header{headers}))
+	return s.stopOn(s.writeRuns(unfinishedRun, [][]chain.Header{headers}))
 }
 
 // A gap is the highest header that is absent below a hole. Its height is 0 if there is none.
@@ -104,7 +85,7 @@ func (s *Store) highestAbsent(top uint64) uint64 {
 			top = r.first - 1
 		} else if found && s.segments[place].index == nil {
 			top = s.segments[place].first - 1
-		} else if _, _, err := s.entryFrom(1, top); err == nil {
+		} else if _, _, err := s.entryIn(s.segments, top); err == nil {
 			top--
 		} else {
 			break

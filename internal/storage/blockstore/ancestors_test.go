@@ -39,7 +39,7 @@ func TestHeadersOutliveTheirBlocksWhereverPowerFails(t *testing.T) {
 		folder := whole.Clone()
 		store := open(t, folder)
 		folder.FailAfter(changes)
-		done = store.Prune(11) == nil
+		done = prune(store, 11, 0) == nil
 		folder.Crash(rand.New(rand.NewPCG(1, uint64(changes))))
 		l.traced(t, open(t, folder))
 	}
@@ -51,11 +51,12 @@ func TestALongHistoryIsSweptInStepsEvenOnAFullDisk(t *testing.T) {
 	full := folder.Used()
 	folder.SetCapacity(full)
 	require.NoError(t, store.Prune(199))
+	swept, err := store.Sweep(1)
+	require.NoError(t, err)
+	require.True(t, swept)
 	l.traced(t, store)
 	require.Greater(t, folder.Used(), full/2)
-	for range 3 {
-		require.NoError(t, store.Sweep())
-	}
+	require.NoError(t, prune(store, 199, 1))
 	require.Less(t, folder.Used(), full/4)
 	l.traced(t, store)
 }
@@ -63,7 +64,7 @@ func TestALongHistoryIsSweptInStepsEvenOnAFullDisk(t *testing.T) {
 func TestDamagedHeadersAreMissingUntilTheyAreKeptAgain(t *testing.T) {
 	l, folder := small(14).ledger(t), memdisk.New()
 	store := l.storedOn(t, folder)
-	require.NoError(t, store.Prune(13))
+	require.NoError(t, prune(store, 13, 1))
 	headers, err := store.Ancestors(8, light.MaxAncestors)
 	require.NoError(t, err)
 	file, err := folder.Open("headers-000000000005-000000000008")

@@ -166,13 +166,18 @@ func (at placement) results(file io.ReaderAt) (results [][]byte, named *accounts
 	return results, named, err
 }
 
-// contents reads the rest of a block, given what results returned.
-func (at placement) contents(file io.ReaderAt, header *chain.Header, results [][]byte, named *accounts) (contents, error) {
+// body returns the body of a plain block, or what a packed one has in its place.
+func (at placement) body(file io.ReaderAt) ([]byte, error) {
 	stored, err := readValue[storedBody](file, at.Frame.part(partBody))
 	if err != nil {
-		return contents{}, err
+		return nil, err
 	}
-	body, err := stored.restore(file)
+	return stored.restore(file)
+}
+
+// contents reads the rest of a block, given what results returned.
+func (at placement) contents(file io.ReaderAt, header *chain.Header, results [][]byte, named *accounts) (contents, error) {
+	body, err := at.body(file)
 	if err != nil || named == nil {
 		return contents{body, results}, err
 	}

@@ -119,7 +119,7 @@ func (s *Store) fingerprintsOf(height uint64) ([]byte, error) {
 		return cached.sorted, nil
 	}
 	fromRecord := func(r *Record) []byte { return appendFingerprints(nil, r.Results[:r.Header.TxCount]) }
-	sorted, err := read(s, height, fromRecord, (*reading).fingerprints)
+	sorted, err := read(s, s.entryOf, height, fromRecord, (*reading).fingerprints)
 	if err != nil {
 		return nil, err
 	}

@@ -237,3 +237,12 @@ func withFile(t testing.TB, folder *memdisk.Disk, name string, data []byte) *mem
 	require.NoError(t, file.Sync())
 	return clone
 }
+
+// prune also sweeps all that it can, under a horizon.
+func prune(store *blockstore.Store, below, horizon uint64) error {
+	err := store.Prune(below)
+	for more := true; more && err == nil; {
+		more, err = store.Sweep(horizon)
+	}
+	return err
+}

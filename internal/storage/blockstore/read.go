@@ -9,14 +9,19 @@ import (
 	"harbor/internal/storage/disk"
 )
 
-// Header returns the certified header at a height. It does not read the body.
+// Header returns the certified header at a height. It does not read the body, and
+// finds the headers of pruned blocks as far back as Sweep has kept them. So does Signers.
 func (s *Store) Header(height uint64) (*chain.CertifiedHeader, error) {
-	return read(s, height, func(r *Record) *chain.CertifiedHeader { return new(r.CertifiedHeader) }, (*reading).header)
+	return s.headerBy(s.certifiedEntryOf, height)
+}
+
+func (s *Store) headerBy(find lookup, height uint64) (*chain.CertifiedHeader, error) {
+	return read(s, find, height, func(r *Record) *chain.CertifiedHeader { return new(r.CertifiedHeader) }, (*reading).header)
 }
 
 // Signers returns the validator set that certified a height.
 func (s *Store) Signers(height uint64) (*chain.Set, error) {
-	return read(s, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
+	return read(s, s.certifiedEntryOf, height, func(r *Record) *chain.Set { return r.Signers }, (*reading).signers)
 }
 
 // Results returns the encoded results at a height.
@@ -27,12 +32,12 @@ func (s *Store) Results(height uint64) ([][]byte, error) {
 // ResultsNaming is Results, but may return nil, at a fraction of the cost, if no event of the block
 // names an account. The zero address asks for the results in any case.
 func (s *Store) ResultsNaming(height uint64, account chain.Address) ([][]byte, error) {
-	return read(s, height, func(r *Record) [][]byte { return r.Results }, func(r *reading) ([][]byte, error) { return r.results(account) })
+	return read(s, s.entryOf, height, func(r *Record) [][]byte { return r.Results }, func(r *reading) ([][]byte, error) { return r.results(account) })
 }
 
 // Record returns all that is stored for a height.
 func (s *Store) Record(height uint64) (*Record, error) {
-	return read(s, height, func(r *Record) *Record { return r }, (*reading).record)
+	return read(s, s.entryOf, height, func(r *Record) *Record { return r }, (*reading).record)
 }
 
 // A reading is one block's place, with its file open. It is used without the store's mutex.
@@ -60,9 +65,12 @@ type unpackedBlock struct {
 	contents
 }
 
+// A lookup finds the entry of a height, under the store's mutex.
+type lookup func(height uint64) (*segment, *entry, error)
+
 // read takes something of a block from its cached record, or else from its file.
-func read[T any](s *Store, height uint64, cached func(*Record) T, stored func(*reading) (T, error)) (value T, err error) {
-	record, r, err := s.locate(height)
+func read[T any](s *Store, find lookup, height uint64, cached func(*Record) T, stored func(*reading) (T, error)) (value T, err error) {
+	record, r, err := s.locate(find, height)
 	switch {
 	case err != nil:
 		return value, err
@@ -74,13 +82,13 @@ func read[T any](s *Store, height uint64, cached func(*Record) T, stored func(*r
 }
 
 // locate returns a block's cached record, or else opens its file.
-func (s *Store) locate(height uint64) (*Record, *reading, error) {
+func (s *Store) locate(find lookup, height uint64) (*Record, *reading, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.closed {
 		return nil, nil, ErrClosed
 	}
-	seg, e, err := s.entryOf(height)
+	seg, e, err := find(height)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -101,13 +109,16 @@ func (s *Store) open(seg *segment, e *entry, height uint64) (*reading, error) {
 
 // entryOf returns the entry of a block that is there, and its segment with the index in memory.
 func (s *Store) entryOf(height uint64) (*segment, *entry, error) {
-	return s.entryFrom(s.floor, height)
+	if height < s.floor {
+		return s.entryIn(nil, height)
+	}
+	return s.entryIn(s.segments, height)
 }
 
-// entryFrom is entryOf under another floor. A pruned block is there until its segment is deleted.
-func (s *Store) entryFrom(floor, height uint64) (*segment, *entry, error) {
-	if place, found := s.search(height); found && height >= floor {
-		seg := s.segments[place]
+// entryIn is entryOf without the floor. A pruned block is there until its segment is deleted.
+func (s *Store) entryIn(segments []*segment, height uint64) (*segment, *entry, error) {
+	if place, found := searchIn(segments, height); found {
+		seg := segments[place]
 		x, err := s.indexOf(seg)
 		if err != nil {
 			return nil, nil, fmt.Errorf("cannot read block %d: %w", height, err)

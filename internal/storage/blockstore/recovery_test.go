@@ -128,7 +128,7 @@ func TestLostFilesAreFetchedAgain(t *testing.T) {
 func TestAStoreThatLostAllAboveItsFloorStartsOver(t *testing.T) {
 	l := small(14).ledger(t)
 	folder := l.stored(t)
-	require.NoError(t, open(t, folder).Prune(13))
+	require.NoError(t, prune(open(t, folder), 13, 0))
 	require.NoError(t, folder.Remove("blocks-000000000013-000000000016.open"))
 	require.Empty(t, l.requireMends(t, folder))
 }
@@ -178,7 +178,7 @@ func TestAppendedBlocksSurviveACrashAtAnyMoment(t *testing.T) {
 				switch action := rng.IntN(20); {
 				case action == 0:
 					floor = max(floor, store.Last()/2)
-					err = store.Prune(floor)
+					err = prune(store, floor, 0)
 				case action < 10 && ok:
 					err = store.Fill(l[missing])
 				default:

@@ -91,23 +91,28 @@ func (r run) unpack(file disk.File) ([]chain.Header, error) {
 	return headers, nil
 }
 
-func (s *Store) writeRuns(runs [][]chain.Header) error {
+// writeWhole makes a file under a temporary name first, so that it appears whole or not at all.
+func (s *Store) writeWhole(temporary, name string, data []byte) error {
+	file, err := s.fs.Open(temporary)
+	if err != nil {
+		return err
+	}
+	if err = file.Truncate(0); err == nil {
+		_, err = disk.Trickle(file).Write(data)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return s.fs.Rename(temporary, name)
+}
+
+func (s *Store) writeRuns(temporary string, runs [][]chain.Header) error {
 	for _, headers := range runs {
 		r := run{headers[len(headers)-1].Height, headers[0].Height}
-		file, err := s.fs.Open(unfinishedRun)
-		if err != nil {
-			return err
-		}
-		if err = file.Truncate(0); err == nil {
-			_, err = file.WriteAt(packRun(headers), 0)
-		}
-		if err == nil {
-			err = file.Sync()
-		}
-		if err = errors.Join(err, file.Close()); err == nil {
-			err = s.fs.Rename(unfinishedRun, r.name())
-		}
-		if err != nil {
+		if err := s.writeWhole(temporary, r.name(), packRun(headers)); err != nil {
 			return err
 		}
 		s.mutex.Lock()

@@ -130,17 +130,29 @@ func (s *scanner) addBlock(f frame) error {
 	}
 	s.headers[f.part(partHeader)] = true
 	header := &certified.Header
-	at, err := placementOf(s.file, f)
-	switch {
+	if !s.covers(header.Height) {
+		return errDamaged
+	}
+	if err := s.checkBlock(f); err != nil {
+		return err
+	}
+	s.newest = &s.index.Blocks[header.Height-s.first]
+	*s.newest = entry{Frame: f, Time: header.Time, Set: s.index.setNumber(header.Signers)}
+	return nil
+}
+
+// checkBlock checks all but the header, which is all that the block of a thin segment has.
+func (s *scanner) checkBlock(f frame) error {
+	if f.Sizes[partPlacement] == 0 {
+		return nil
+	}
+	switch at, err := placementOf(s.file, f); {
 	case err != nil:
-	case !s.covers(header.Height) || at.Frame != f && !s.intact[at.Frame]:
-		err = errDamaged
+		return err
 	case at.Frame == f:
-		err = s.checkContents(f)
+		return s.checkContents(f)
+	case !s.intact[at.Frame]:
+		return errDamaged
 	}
-	if err == nil {
-		s.newest = &s.index.Blocks[header.Height-s.first]
-		*s.newest = entry{Frame: f, Time: header.Time, Set: s.index.setNumber(header.Signers)}
-	}
-	return err
+	return nil
 }

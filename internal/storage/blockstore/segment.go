@@ -19,6 +19,8 @@ type segment struct {
 	first, last uint64
 	// sealed says that the file held all its heights when it got its index.
 	sealed bool
+	// thin says that it has only headers and sets. It counts as sealed.
+	thin bool
 	// index is nil only if the segment is sealed and not known to be damaged.
 	index *index
 	// suspects lists the frames that reads have found damaged since the last write.
@@ -32,7 +34,12 @@ type suspect struct {
 	frame frame
 }
 
-func (seg *segment) name() string { return segmentName(seg.first, seg.last, seg.sealed) }
+func (seg *segment) name() string {
+	if seg.thin {
+		return fmt.Sprintf(thinFormat, seg.first, seg.last)
+	}
+	return segmentName(seg.first, seg.last, seg.sealed)
+}
 
 func segmentName(first, last uint64, sealed bool) string {
 	state := "open"
@@ -74,12 +81,16 @@ func (s *Store) listFiles() error {
 		if r, ok := parseRunName(name); ok {
 			s.addRun(r)
 		}
-		seg := parseSegmentName(name)
+		seg := cmp.Or(parseSegmentName(name), parseThinName(name))
 		if seg == nil {
 			continue
 		}
 		if fitting := s.newSegment(seg.first); fitting.first != seg.first || fitting.last != seg.last {
 			return fmt.Errorf("%s is not a segment of %d blocks", name, s.segmentBlocks)
+		}
+		if seg.thin {
+			s.addThin(seg)
+			continue
 		}
 		// Restoring a backup over a folder can leave a segment under both names. The sealed one
 		// sorts last, and is whole.
@@ -95,11 +106,13 @@ func (s *Store) listFiles() error {
 }
 
 // search returns the place that a height's segment has in the list, or would have.
-func (s *Store) search(height uint64) (place int, found bool) {
-	place, _ = slices.BinarySearchFunc(s.segments, height, func(seg *segment, height uint64) int {
+func (s *Store) search(height uint64) (place int, found bool) { return searchIn(s.segments, height) }
+
+func searchIn(segments []*segment, height uint64) (place int, found bool) {
+	place, _ = slices.BinarySearchFunc(segments, height, func(seg *segment, height uint64) int {
 		return cmp.Compare(seg.last, height)
 	})
-	return place, place < len(s.segments) && s.segments[place].first <= height
+	return place, place < len(segments) && segments[place].first <= height
 }
 
 // segmentFor returns the segment of a height with its index in memory, and lists one if there is none.
@@ -166,7 +179,7 @@ func (s *Store) touch(seg *segment) {
 	}
 	s.loaded = append(slices.DeleteFunc(s.loaded, func(other *segment) bool { return other == seg }), seg)
 	if len(s.loaded) > cachedIndexes {
-		if oldest := s.loaded[0]; oldest.sealed && oldest.index.isComplete() {
+		if oldest := s.loaded[0]; oldest.thin || oldest.sealed && oldest.index.isComplete() {
 			oldest.index = nil
 		}
 		s.loaded = slices.Delete(s.loaded, 0, 1)
@@ -180,6 +193,9 @@ func (s *Store) atOrBelow(height uint64) (uint64, entry, error) {
 		place++
 	}
 	for _, seg := range slices.Backward(s.segments[:place]) {
+		if seg.last < s.floor {
+			break
+		}
 		x, err := s.indexOf(seg)
 		if err != nil {
 			return 0, entry{}, err

@@ -27,9 +27,13 @@ type baseSet struct {
 	members []chain.Validator
 }
 
+// fits reports whether a set differs from the base in power alone.
+func (base baseSet) fits(set *chain.Set) bool {
+	return slices.EqualFunc(set.Members(), base.members, func(a, b chain.Validator) bool { a.Power = b.Power; return a == b })
+}
+
 func (b *batch) addSet(set *chain.Set, base baseSet) frame {
-	sameButPower := func(a, b chain.Validator) bool { a.Power = b.Power; return a == b }
-	if !slices.EqualFunc(set.Members(), base.members, sameButPower) {
+	if !base.fits(set) {
 		return b.add(kindSet, func(out []byte) []byte { return append(out, set.Encode()...) })
 	}
 	change := setChange{Base: base.at}

@@ -88,6 +88,8 @@ type Store struct {
 	failed error
 	// segments has an element for each file, in order of height.
 	segments []*segment
+	// thin is the same for what is left of pruned ones.
+	thin []*segment
 	// loaded lists the sealed segments whose index is in memory, the least recently used first.
 	loaded []*segment
 	last   uint64
@@ -124,11 +126,12 @@ func (s *Store) recover() error {
 	if err := s.listFiles(); err != nil {
 		return err
 	}
-	if err := s.removePruned(); err != nil {
-		return err
-	}
+	return s.recoverSegments()
+}
+
+func (s *Store) recoverSegments() error {
 	for _, seg := range s.segments {
-		if !seg.sealed {
+		if !seg.sealed && seg.last >= s.floor {
 			if err := s.recoverSegment(seg); err != nil {
 				return err
 			}
@@ -142,7 +145,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.floor, s.floorName = 1, ""
-	return s.findLast()
+	return s.recoverSegments()
 }
 
 // findLast takes the highest block whose header is intact. The loop ends since a read that fails
@@ -176,7 +179,11 @@ func (s *Store) recoverSegment(seg *segment) error {
 	if !seg.index.isComplete() {
 		return nil
 	}
-	return s.seal(seg)
+	// A full disk must not keep the node from starting, and so from pruning. A later start seals it.
+	if err := s.seal(seg); !disk.IsFull(err) {
+		return err
+	}
+	return nil
 }
 
 // Last returns the highest height that has been stored, or 0.

@@ -51,7 +51,7 @@ func (m *model) Fill(t *rapid.T) {
 
 func (m *model) Prune(t *rapid.T) {
 	below := rapid.Uint64Range(0, m.last+2).Draw(t, "below")
-	require.NoError(t, m.store.Prune(below))
+	require.NoError(t, prune(m.store, below, below%2))
 	for ; m.floor < min(below, m.last); m.floor++ {
 		m.held[m.floor] = false
 	}
@@ -148,7 +148,7 @@ func TestPruningFreesSpaceAndIsRemembered(t *testing.T) {
 	l := small(40).ledger(t)
 	folder := l.stored(t)
 	before := folder.Used()
-	require.NoError(t, open(t, folder).Prune(34))
+	require.NoError(t, prune(open(t, folder), 34, 1))
 	require.Less(t, folder.Used(), before/4)
 	store := open(t, folder)
 	require.Empty(t, l.repair(t, store))
@@ -271,7 +271,7 @@ func TestReadersRunBesideTheWriterOnARealDisk(t *testing.T) {
 	}
 	for height := uint64(61); height <= l.last(); height++ {
 		require.NoError(t, store.Fill(l[60-min(height-60, 59)]))
-		require.NoError(t, store.Prune((height-60)/2))
+		require.NoError(t, prune(store, (height-60)/2, 0))
 		require.NoError(t, store.Append(l[height]))
 	}
 	readers.Wait()

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -19,3 +20,6 @@ func FreeBytes(folder string) int64 {
 	}
 	return int64(stat.Bavail * uint64(stat.Bsize))
 }
+
+// IsFull reports whether an error is for lack of room.
+func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

@@ -1,0 +1,74 @@
+package upkeep
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"harbor/chain"
+	"harbor/internal/storage/blockstore"
+)
+
+// prune drops old blocks if the operator asked for that, except those still needed to replay from a
+// snapshot, or to tell whether a recent transaction is saved. What evidence and relays need outlasts
+// its block: see blockstore.Sweep.
+func (k *Keeper) prune(head *chain.Header) error {
+	if k.KeepBlocks == 0 || head.Height <= k.KeepBlocks {
+		return nil
+	}
+	first, snapshots := k.Blocks.First(), k.Snapshots.Heights()
+	if len(snapshots) == 0 {
+		return nil
+	}
+	needed := func(i int) bool {
+		header, err := k.Blocks.Header(first + uint64(i))
+		return err != nil || header.Header.Time.Add(2*chain.MaxTxLifetime) >= head.Time
+	}
+	below := min(head.Height-k.KeepBlocks, snapshots[len(snapshots)-1])
+	if below <= first || needed(0) {
+		return nil
+	}
+	k.pruned, k.swept = true, false
+	return k.Blocks.Prune(first + uint64(sort.Search(int(below-first), needed)))
+}
+
+// sweptAtStart frees enough to go on with, and costs a start a fraction of a second.
+const sweptAtStart = 4
+
+// makeRoom prunes before the node writes anything, since on a full disk its first vote or block would stop it.
+func (k *Keeper) makeRoom() error {
+	last, err := k.Blocks.Header(k.Blocks.Last())
+	if errors.Is(err, blockstore.ErrAbsent) {
+		return nil
+	}
+	if err == nil {
+		k.noteHorizon(&last.Header)
+		err = k.prune(&last.Header)
+	}
+	for count, more := 0, true; count < sweptAtStart && more && err == nil; count++ {
+		more, err = k.Blocks.Sweep(k.horizon)
+	}
+	return err
+}
+
+// sweep frees the space of pruned blocks beside the engine, one file after another.
+func (k *Keeper) sweep() {
+	if k.sweeping {
+		return
+	}
+	k.sweeping = true
+	var more bool
+	var err error
+	horizon := k.horizon
+	k.Chore(func() {
+		rest := k.rester()
+		more, err = k.Blocks.Sweep(horizon)
+		rest()
+	}, func() {
+		if k.sweeping = false; err != nil {
+			k.Fail(fmt.Errorf("dropping old blocks: %w", err))
+		} else if more {
+			k.sweep()
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package blockstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/fields"
+)
+
+// Evidence, relays and clients need the certified headers and the sets of a ledger as far back as the
+// provider's horizon, but not its transactions. So a pruned segment of that span leaves a thin one: the
+// same frames and index, but with only the first part of each block.
+
+const thinFormat = "certificates-%012d-%012d"
+
+// parseThinName returns nil for the name of any other file.
+func parseThinName(name string) *segment {
+	seg := &segment{sealed: true, thin: true}
+	if _, err := fmt.Sscanf(name, thinFormat, &seg.first, &seg.last); err != nil || seg.first == 0 || seg.name() != name {
+		return nil
+	}
+	return seg
+}
+
+func (s *Store) addThin(seg *segment) {
+	if place, listed := searchIn(s.thin, seg.first); listed {
+		s.thin[place] = seg
+	} else {
+		s.thin = slices.Insert(s.thin, place, seg)
+	}
+}
+
+// certifiedEntryOf is entryOf for a reader that wants only a header or a set, which outlast their block.
+func (s *Store) certifiedEntryOf(height uint64) (*segment, *entry, error) {
+	seg, e, err := s.entryIn(s.segments, height)
+	if errors.Is(err, ErrAbsent) && height < s.floor {
+		return s.entryIn(s.thin, height)
+	}
+	return seg, e, err
+}
+
+// thinOut returns the file of a segment's thin form. It leaves out what is damaged.
+func (s *Store) thinOut(seg *segment) ([]byte, error) {
+	var b batch
+	var base baseSet
+	x := &index{Blocks: make([]entry, s.segmentBlocks)}
+	for height := seg.first; height <= seg.last; height++ {
+		certified, headerErr := s.Header(height)
+		set, setErr := s.Signers(height)
+		if err := cmp.Or(headerErr, setErr); errors.Is(err, ErrAbsent) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		number := x.setNumber(set.Hash())
+		if stored := &x.Sets[number]; !stored.Frame.exists() {
+			if stored.Frame = b.addSet(set, base); !base.fits(set) {
+				base = baseSet{stored.Frame.part(0), set.Members()}
+			}
+		}
+		certified.Certificate = leanest(&certified.Certificate, s.attendanceIn(height+1), set)
+		f := b.add(kindBlock, func(out []byte) []byte { return codec.Append(out, certified) })
+		x.Blocks[height-seg.first] = entry{Frame: f, Time: certified.Header.Time, Set: number}
+	}
+	x.End = b.end()
+	b.addIndex(x)
+	return b.bytes, nil
+}
+
+// leanest returns a block's certificate with as few signatures as will do: those of the largest validators
+// among all that its child's attendance holds. The signatures are nearly all of a thin segment.
+func leanest(own, attendance *chain.Certificate, set *chain.Set) chain.Certificate {
+	if attendance == nil || attendance.Kind != own.Kind || attendance.Height != own.Height || attendance.Block != own.Block {
+		return *own
+	}
+	members, votes := set.Members(), slices.Collect(attendance.Votes())
+	votes = slices.DeleteFunc(votes, func(vote chain.Vote) bool { return int(vote.Signer) >= len(members) })
+	slices.SortStableFunc(votes, func(a, b chain.Vote) int { return cmp.Compare(members[b.Signer].Power, members[a.Signer].Power) })
+	var power uint64
+	for count, vote := range votes[:min(len(votes), len(own.Signatures))] {
+		if power += members[vote.Signer].Power; set.IsQuorum(power) {
+			return chain.NewCertificate(set, votes[:count+1])
+		}
+	}
+	return *own
+}
+
+// attendanceIn returns the attendance in a block, pruned or not, or nil if that cannot be read.
+func (s *Store) attendanceIn(height uint64) *chain.Certificate {
+	anyBlock := func(height uint64) (*segment, *entry, error) { return s.entryIn(s.segments, height) }
+	front, err := read(s, anyBlock, height, func(r *Record) []byte { return r.Body }, (*reading).front)
+	if err != nil {
+		return nil
+	}
+	body, err := chain.DecodeBody(front)
+	if err != nil {
+		return nil
+	}
+	return body.Attendance
+}
+
+// front returns a block's body, without the transactions if those would need unpacking.
+func (r *reading) front() ([]byte, error) {
+	header, err := r.header()
+	if err != nil {
+		return nil, err
+	}
+	_, named, err := r.resultsOrAccounts()
+	if err != nil {
+		return nil, err
+	}
+	body, err := r.at.body(r.file)
+	if err != nil || named == nil {
+		return body, err
+	}
+	in := fields.Cursor{Data: body}
+	in.Number()
+	in.Number()
+	front, count := in.Bytes(), fields.AppendNumber(nil, int(header.Header.TxCount))
+	if len(front) < len(count) {
+		return nil, errDamaged
+	}
+	return append(front[:len(front)-len(count)], 0), nil
+}
