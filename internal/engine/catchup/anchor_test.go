@@ -85,6 +85,7 @@ func TestASetThatIsFarFromTheCheckpointIsBelievedOnlyWhileItIsLiable(t *testing.
 func TestANodeGetsEveryHeaderFromPeersThatHavePrunedTheBlocks(t *testing.T) {
 	h := historyOf(t, chain.ProviderName, 30, founder)
 	require.NoError(t, h.config.Blocks.Prune(h.top()-2))
+	h.sweep(t)
 	lacking := func(m *wire.Message) *wire.Message {
 		if m.Block != nil && m.Block.Part == wire.PartAncestors {
 			m.Block.Body = nil

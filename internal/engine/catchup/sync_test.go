@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -198,6 +199,7 @@ func TestALongGapIsClosedWithASnapshotAcrossAChangeOfEverySeat(t *testing.T) {
 func TestACheckpointStandsInForHeadersThatEveryPeerHasPruned(t *testing.T) {
 	h := newHistory(t)
 	require.NoError(t, h.config.Blocks.Prune(h.top()))
+	h.sweep(t)
 	without := newLaggard(t, h, 4, honest)
 	without.run()
 	require.Zero(t, without.head.Height, "nothing links the snapshot to the first set")
@@ -356,4 +358,13 @@ func TestOneSilenceBenchesASourceOnce(t *testing.T) {
 	require.Empty(t, l.requests)
 	askFor(&l.asker, 2*longestAnswerWait, 1, 2, 3, 4)
 	require.Len(t, l.requests, 4)
+}
+
+// sweep deletes the pruned blocks, with their certificates.
+func (h *history) sweep(t *testing.T) {
+	for more := true; more; {
+		var err error
+		more, err = h.config.Blocks.Sweep(math.MaxUint64)
+		require.NoError(t, err)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"harbor/internal/engine/peerset"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -29,7 +30,9 @@ func newDesk(t *testing.T) *desk {
 	var err error
 	d.set, err = chain.NewSet([]chain.Validator{{Name: "v0", Power: 1, Key: key.Public()}})
 	require.NoError(t, err)
-	d.Signer, err = signer.Open(d.disk, chain.Domain{}, []chain.PrivateKey{key})
+	log, err := blockstore.Open(d.disk, blockstore.Options{})
+	require.NoError(t, err)
+	d.Signer, err = signer.Open(d.disk, log, chain.Domain{}, []chain.PrivateKey{key})
 	require.NoError(t, err)
 	d.Background = func(work, done func()) { d.flushes = append(d.flushes, func() { work(); done() }) }
 	d.Fail = func(err error) { d.err = err }

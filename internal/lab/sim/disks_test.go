@@ -324,9 +324,9 @@ func TestPruningKeepsWhatEvidenceAndRelaysNeed(t *testing.T) {
 	consumer.relayCuts--
 	s.grow(consumer, 12)
 	s.recovers()
-	require.Less(t, segments(source.nodes[0].disk), segments(used), "the horizon has moved on, and whole files are gone")
+	require.Less(t, thinSegments(source.nodes[0].disk), thinSegments(used), "the horizon has moved on, and whole files are gone")
 }
 
-func segments(disk *memdisk.Disk) int {
-	return len(slices.DeleteFunc(must(disk.List()), func(name string) bool { return !strings.HasPrefix(name, "blocks") }))
+func thinSegments(disk *memdisk.Disk) int {
+	return len(slices.DeleteFunc(must(disk.List()), func(name string) bool { return !strings.HasPrefix(name, "certificates") }))
 }

@@ -55,6 +55,7 @@ func TestANodeWithNothingToReplayPrunesBeforeItWrites(t *testing.T) {
 	t.Parallel()
 	p := calmPlan(4, 0)
 	p.snapshotStep, p.settings.BlockInterval = 1, 10*chain.Second
+	p.settings.TrustPeriod, p.settings.UnbondingPeriod = chain.Minute, chain.Minute
 	s := newScript(t, p)
 	s.grow(s.provider(), 50)
 	s.pass(5 * time.Second)
