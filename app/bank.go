@@ -3,6 +3,7 @@ package app
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"harbor/chain"
 )
@@ -17,7 +18,12 @@ const (
 )
 
 func (v *View) balanceKey(account chain.Address) []byte {
-	return append(append(v.scratch[:0], balancePrefix...), account[:]...)
+	const size = len(balancePrefix) + len(account)
+	// Copies of a constant size are a few instructions, where append would make a call.
+	key := slices.Grow(v.scratch[:0], size)[:size]
+	copy(key, balancePrefix)
+	*(*chain.Address)(key[len(balancePrefix):]) = account
+	return key
 }
 
 func (v *View) number(key []byte) uint64 {
@@ -87,16 +93,17 @@ func (c *Context) move(event chain.Event) error {
 	if event.To.IsZero() && event.Kind != chain.EventBurn {
 		return ErrInvalid.Because("the funds have no recipient")
 	}
-	held := c.Balance(event.From)
+	key := c.balanceKey(event.From)
+	held := c.number(key)
 	if held < event.Amount {
 		return ErrInsufficientFunds.Because("%v holds %d, not %d", event.From, held, event.Amount)
 	}
-	c.setNumber(c.balanceKey(event.From), held-event.Amount)
+	c.setNumber(key, held-event.Amount)
 	if event.Kind == chain.EventBurn {
 		c.setNumber([]byte(supplyKey), c.Supply()-event.Amount)
 	} else {
-		total := c.Balance(event.To) + event.Amount
-		c.setNumber(c.balanceKey(event.To), total)
+		key = c.balanceKey(event.To)
+		c.setNumber(key, c.number(key)+event.Amount)
 	}
 	c.emit(event)
 	return nil

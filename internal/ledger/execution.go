@@ -48,11 +48,13 @@ type execution struct {
 	run   *app.Run
 	role  *Block
 	// own writes the ledger's own records, in a run apart, since they do not count as growth.
-	own    *app.Context
-	app    *app.Context
-	hints  *app.Hints
-	leader chain.Validator
-	body   chain.Body
+	own   *app.Context
+	app   *app.Context
+	hints *app.Hints
+	// untouched is app as the first transaction finds it.
+	untouched app.Context
+	leader    chain.Validator
+	body      chain.Body
 	// room is as it was before the block, whose growth the run counts.
 	room Room
 
@@ -137,7 +139,7 @@ func (x *execution) withinLease() bool { return x.app.Time <= x.head.LeaseEnd }
 func (x *execution) expect(count int) {
 	last := x.lastBlock
 	count = min(max(count, last.Txs+last.Txs/16), chain.MaxBlockTxs)
-	x.ownEvents = slices.Clone(x.run.TakeEvents())
+	x.ownEvents, x.untouched = slices.Clone(x.run.TakeEvents()), *x.app
 	x.hints, x.body.Txs = app.NewHints(x.draft, x.app.Moment), make([][]byte, 0, count)
 	x.encoded = chain.NewGrowingBody(x.body.Attendance, x.body.Deliveries, min(count*bytesPerTx(last), chain.MaxBlockTxBytes))
 	x.results, x.saved = newResults(count+1), x.recent.spare()
@@ -231,10 +233,9 @@ func (x *execution) runEveryBlock() string {
 
 // runApplication restores the context afterwards, since a handler could have overwritten any of it.
 func (x *execution) runApplication(sender chain.Address, budget uint64, handler func(*app.Context) error) error {
-	untouched := *x.app
 	x.app.Sender = sender
 	work, err := x.run.Try(budget, func() error { return handler(x.app) })
-	*x.app = untouched
+	*x.app = x.untouched
 	x.used.Work += work
 	return err
 }
