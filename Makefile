@@ -28,7 +28,7 @@ test:
 race:
 	go test -timeout 20m -race -short ./...
 	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
-	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/... ./internal/storage/shorthash
+	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
 # What the vector code needs beyond `make test`: the proof of its arithmetic, fuzzing against the library, planted
 # bugs, and the library's path in full. Without AVX-512, only the proof and the library's path are tested.

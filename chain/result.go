@@ -35,17 +35,16 @@ func CountEvents(encoded []byte) uint32 {
 // sibling moves up unchanged.
 type ResultTree [][]Hash
 
+// What is hashed for a leaf, and for a pair of nodes, starts with its tag.
+var leafTag, pairTag = []byte{0}, []byte{1}
+
 // HashResult returns the leaf for a result's bytes.
 func HashResult(encoded []byte) Hash {
-	return sha256.Sum256(append(append(make([]byte, 0, 256), 0), encoded...))
+	return sha256.Sum256(append(append(make([]byte, 0, 256), leafTag...), encoded...))
 }
 
 func hashPair(left, right Hash) Hash {
-	var pair [65]byte
-	pair[0] = 1
-	copy(pair[1:], left[:])
-	copy(pair[33:], right[:])
-	return sha256.Sum256(pair[:])
+	return sha256.Sum256(append(append(append(make([]byte, 0, 65), pairTag...), left[:]...), right[:]...))
 }
 
 // NewResultTree builds the tree over one or more encoded results.
@@ -57,9 +56,14 @@ func NewResultTree(encoded [][]byte) ResultTree {
 	return growing.Finish()
 }
 
-// A GrowingTree is a ResultTree that takes one result at a time. It hashes each pair as soon as it is
-// complete, which leaves Finish one hash for each level.
-type GrowingTree struct{ levels ResultTree }
+// A GrowingTree is a ResultTree that takes one result at a time. It hashes a batch as soon as one is
+// complete, which leaves Finish less than a batch on each level.
+type GrowingTree struct {
+	levels ResultTree
+	// batch holds the results that wait to be hashed.
+	batch   hashBatch
+	waiting int
+}
 
 // NewGrowingTree makes room for about so many results.
 func NewGrowingTree(expected int) *GrowingTree {
@@ -67,29 +71,50 @@ func NewGrowingTree(expected int) *GrowingTree {
 	for width := expected; width > 1; width = (width + 1) / 2 {
 		levels, space = append(levels, space[:0:width]), space[width:]
 	}
-	return &GrowingTree{levels}
+	return &GrowingTree{levels: levels}
 }
 
 // Add takes the next encoded result.
-func (g *GrowingTree) Add(encoded []byte) { g.put(0, HashResult(encoded)) }
+func (g *GrowingTree) Add(encoded []byte) {
+	g.batch.put(g.waiting, leafTag, encoded)
+	if g.waiting++; g.waiting == hashBatchSize {
+		g.hashOnto(0)
+		for depth := 0; len(g.unpaired(depth)) >= 2*hashBatchSize; depth++ {
+			g.pairUp(depth)
+		}
+	}
+}
 
-func (g *GrowingTree) put(depth int, node Hash) {
-	if depth == len(g.levels) {
+// hashOnto adds the hashes of what waits to a level.
+func (g *GrowingTree) hashOnto(depth int) {
+	for len(g.levels) <= depth+1 {
 		g.levels = append(g.levels, nil)
 	}
-	level := append(g.levels[depth], node)
-	if g.levels[depth] = level; len(level)%2 == 0 {
-		g.put(depth+1, hashPair(level[len(level)-2], node))
+	g.batch.sum(g.waiting)
+	for i := range g.waiting {
+		g.levels[depth] = append(g.levels[depth], g.batch.digest(i))
 	}
+	g.waiting = 0
+}
+
+func (g *GrowingTree) unpaired(depth int) []Hash { return g.levels[depth][2*len(g.levels[depth+1]):] }
+
+// pairUp hashes the pairs that wait on a level, which are at most a batch.
+func (g *GrowingTree) pairUp(depth int) {
+	for nodes := g.unpaired(depth); len(nodes) > 1; nodes = nodes[2:] {
+		g.batch.putPair(g.waiting, pairTag, &nodes[0], &nodes[1])
+		g.waiting++
+	}
+	g.hashOnto(depth + 1)
 }
 
 // Finish returns the tree, which must have a result. No more may be added.
 func (g *GrowingTree) Finish() ResultTree {
+	g.hashOnto(0)
 	depth := 0
 	for ; len(g.levels[depth]) > 1; depth++ {
-		if level := g.levels[depth]; len(level)%2 == 1 {
-			g.put(depth+1, level[len(level)-1])
-		}
+		g.pairUp(depth)
+		g.levels[depth+1] = append(g.levels[depth+1], g.unpaired(depth)...)
 	}
 	return g.levels[:depth+1]
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"harbor/chain"
-	"harbor/internal/storage/shorthash"
+	"harbor/internal/shorthash"
 )
 
 // visitWidth is the most branches that are visited together. The paths below so many fit the

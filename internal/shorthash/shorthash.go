@@ -6,15 +6,18 @@ import (
 	"encoding/binary"
 )
 
-// MaxBytes is the longest message, which with its padding fills two of SHA-256's blocks.
-const MaxBytes = 2*sha256.BlockSize - paddingBytes
+// MaxBytes is the longest message, which with its padding fills mostBlocks of SHA-256's blocks.
+const MaxBytes = mostBlocks*sha256.BlockSize - paddingBytes
+
+// mostBlocks is what the result of a payment takes.
+const mostBlocks = 3
 
 // The padding is at least one marker byte, and the message's length in eight.
 const paddingBytes = 1 + 8
 
 // A Message is some bytes with SHA-256's padding in place. It needs a Reset before its first use.
 type Message struct {
-	padded [2 * sha256.BlockSize]byte
+	padded [mostBlocks * sha256.BlockSize]byte
 	// Digest is set by SumAll.
 	Digest [sha256.Size]byte
 	size   int
@@ -22,7 +25,10 @@ type Message struct {
 
 // Reset makes the message so many zeros, at most MaxBytes, and returns them for the caller to fill.
 func (m *Message) Reset(size int) []byte {
-	m.padded, m.size = [len(m.padded)]byte{}, size
+	m.size = size
+	for block := range m.blocks() {
+		*(*[sha256.BlockSize]byte)(m.padded[block*sha256.BlockSize:]) = [sha256.BlockSize]byte{}
+	}
 	m.padded[size] = 0x80
 	binary.BigEndian.PutUint64(m.padded[m.blocks()*sha256.BlockSize-8:], uint64(8*size))
 	return m.Bytes()
@@ -42,7 +48,7 @@ func SumAll(messages []Message) {
 		return
 	}
 	// The messages of a pair have the same number of blocks.
-	var single [2]*Message
+	var single [mostBlocks]*Message
 	for i := range messages {
 		m := &messages[i]
 		if other := &single[m.blocks()-1]; *other == nil {
