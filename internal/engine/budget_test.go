@@ -129,3 +129,29 @@ func TestNoHonestPeerIsHeldBackUnderABacklogAndSkippedRounds(t *testing.T) {
 		require.Zero(t, m.work.Ignored.Load())
 	}
 }
+
+// A faulty leader can make an honest validator ask another for as much as it likes.
+func TestAskingForPartsCostsAValidatorOnlyFurtherAnswers(t *testing.T) {
+	c := newCluster(t, 4)
+	leader := c.comingLeader()
+	m := c.anyBut(leader)
+	asker := c.anyBut(leader, m)
+	for number, size := range []int{1 << 20, chain.MaxBodyBytes - 2<<20} {
+		word := &wire.BlockPart{Position: firstRound, Number: uint8(number), Whole: make([]byte, size)}
+		word.Signature = keyOf(leader.index).Sign(chain.PartDigest(c.genesis.Domain, word.Unsigned()))
+		require.NoError(t, m.hear(leader.index, &wire.Message{Part: word}))
+	}
+	isServed := func(part uint8) bool {
+		c.letters = nil
+		require.NoError(t, m.hear(asker.index, &wire.Message{WantShards: &wire.WantShards{Position: firstRound, Part: part}}))
+		return len(c.letters) > 0
+	}
+	for range 20 {
+		require.True(t, isServed(0))
+	}
+	require.True(t, isServed(1))
+	require.Empty(t, m.paused)
+	m.offer(asker.index, c.payments(1)...)
+	require.Zero(t, m.work.Ignored.Load())
+	require.False(t, isServed(0))
+}

@@ -85,9 +85,12 @@ func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
 	block := e.height.blocks[m.WantCandidate.Hash]
 	if block == nil {
 		e.server.Take(p.ID, p.Seat >= 0, m)
-	} else if e.peers.Queued(p) <= catchup.MaxBacklog && e.affords(p, servingFactor*costOfBytes(len(block.Body))) {
-		asker := e.peers.To([]*peerset.Peer{p})
-		e.config.Background(func() { asker.SendBulk(wire.NewCandidate(&block.Header, block.Body)) }, func() {})
+	} else if e.peers.Queued(p) <= catchup.MaxBacklog {
+		e.serve(p, func() int {
+			asker := e.peers.To([]*peerset.Peer{p})
+			e.config.Background(func() { asker.SendBulk(wire.NewCandidate(&block.Header, block.Body)) }, func() {})
+			return len(block.Body)
+		})
 	}
 }
 

@@ -40,13 +40,10 @@ func (e *Engine) stamp(stage *chain.Time) {
 	}
 }
 
-// servingFactor makes a byte that a peer asks for dearer than one that it sends, since it takes the uplink.
-const servingFactor = 4
-
 func (e *Engine) onWantShards(p *peerset.Peer, want *wire.WantShards) {
 	for _, stream := range []*spread.Stream{e.height.round.stream, e.height.parent} {
-		if stream != nil && stream.Position() == want.Position && e.affords(p, 0) {
-			e.charge(p, servingFactor*costOfBytes(stream.Serve(want, p)))
+		if stream != nil && stream.Position() == want.Position {
+			e.serve(p, func() int { return stream.Serve(want, p) })
 		}
 	}
 }

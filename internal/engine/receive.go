@@ -81,6 +81,12 @@ func (e *Engine) affords(p *peerset.Peer, cost time.Duration) bool {
 	return true
 }
 
+func (e *Engine) serve(p *peerset.Peer, answer func() (bytes int)) {
+	if !e.peers.Serve(p, e.now(), answer) {
+		e.config.Work.Ignored.Add(1)
+	}
+}
+
 // takeForCatchUp takes the requests and answers that have bounds of their own, and so cost no budget.
 func (e *Engine) takeForCatchUp(p *peerset.Peer, m *wire.Message) (taken bool) {
 	switch {

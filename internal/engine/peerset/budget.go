@@ -14,6 +14,9 @@ import (
 // over unread. One that is deep in debt is not even read from, until time has paid.
 type budget struct {
 	balance time.Duration
+	// allowance is earned alike, and pays for the blocks and shards that the peer asks for. It is kept
+	// apart, since a faulty leader can make an honest peer ask.
+	allowance time.Duration
 	// The balance holds what was earned up to that uptime, and up to that much of the set's income.
 	at, income time.Duration
 }
@@ -41,14 +44,14 @@ const (
 )
 
 func (s *Set) strangersBudget(now time.Duration) *budget {
-	return &budget{balance: strangersCredit, at: now, income: s.income}
+	return &budget{balance: strangersCredit, allowance: strangersCredit, at: now, income: s.income}
 }
 
 func (s *Set) keepBudgets() {
 	kept := make(map[chain.PublicKey]*budget, s.members.Len())
 	for _, member := range s.members.Members() {
 		if kept[member.Key] = s.budgets[member.Key]; kept[member.Key] == nil {
-			kept[member.Key] = &budget{balance: mostCredit, income: s.income}
+			kept[member.Key] = &budget{balance: mostCredit, allowance: mostCredit, income: s.income}
 		}
 	}
 	s.budgets = kept
@@ -63,6 +66,7 @@ func (s *Set) settle(b *budget, now time.Duration) {
 	// The rest of the division stays unearned, so that frequent messages lose nothing to rounding.
 	earned := (now - b.at) / timeShare
 	b.balance = min(b.balance+earned+s.income-b.income, mostCredit)
+	b.allowance = min(b.allowance+earned+s.income-b.income, mostCredit)
 	b.at, b.income = b.at+earned*timeShare, s.income
 }
 
@@ -72,6 +76,19 @@ func (s *Set) Charge(p *Peer, cost, now time.Duration) {
 	if p.budget.balance -= cost; p.budget.balance < -deepDebt {
 		s.network.Pause(p.ID, min((-deepDebt-p.budget.balance)*timeShare, longestPause))
 	}
+}
+
+// servingFactor makes a byte that a peer asks for dearer than one that it sends, since it takes the uplink.
+const servingFactor = 4
+
+// Serve calls answer, which returns the bytes that it sends, unless the peer has had its allowance or is
+// in debt. It reports whether it did.
+func (s *Set) Serve(p *Peer, now time.Duration, answer func() (bytes int)) bool {
+	if s.InDebt(p, now) || p.budget.allowance < 0 {
+		return false
+	}
+	p.budget.allowance -= servingFactor * CostOfKiB * time.Duration(answer()>>10)
+	return true
 }
 
 // Refund gives back a charge for work that turned out to be useful.

@@ -237,6 +237,9 @@ func (s *Stream) Pull(alarm *pace.Alarm) {
 	}
 }
 
+// leastServedBytes is what even a tiny shard counts for, since its receiver charges for each message.
+const leastServedBytes = 4 << 10
+
 // Serve answers a member's request for shards, and returns how many bytes that took.
 func (s *Stream) Serve(want *wire.WantShards, to *peerset.Peer) (bytes int) {
 	in := s.part(want.Part)
@@ -252,7 +255,7 @@ func (s *Stream) Serve(want *wire.WantShards, to *peerset.Peer) (bytes int) {
 	for index, data := range in.shards {
 		if short > 0 && data != nil && !slices.Contains(want.Held, uint8(index)) {
 			s.Peers.SendBulk(to, &wire.Message{Shard: &wire.Shard{Of: *in.word, Index: uint8(index), Data: data}})
-			short, bytes = short-1, bytes+len(data)+nameBytes*len(in.shards)
+			short, bytes = short-1, bytes+max(len(data)+nameBytes*len(in.shards), leastServedBytes)
 		}
 	}
 	return bytes
