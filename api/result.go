@@ -4,6 +4,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
+	"harbor/codec"
 )
 
 const (
@@ -28,11 +29,56 @@ func Result(r *chain.Result) *harborv1.Result {
 
 // ProvenResult makes the message for a result and its proof.
 func ProvenResult(r *chain.ProvenResult) *harborv1.ProvenResult {
-	proof := make([]byte, 0, len(r.Proof)*hashBytes)
-	for i := range r.Proof {
-		proof = append(proof, r.Proof[i][:]...)
+	return &harborv1.ProvenResult{Result: Result(&r.Result), Index: r.Index, Proof: joinHashes(r.Proof)}
+}
+
+func joinHashes(hashes []chain.Hash) []byte {
+	joined := make([]byte, 0, len(hashes)*hashBytes)
+	for i := range hashes {
+		joined = append(joined, hashes[i][:]...)
 	}
-	return &harborv1.ProvenResult{Result: Result(&r.Result), Index: r.Index, Proof: proof}
+	return joined
+}
+
+func (f *fields) hashes(name string, joined []byte, limit int) []chain.Hash {
+	hashes := make([]chain.Hash, f.items(name, joined, hashBytes, limit))
+	for i := range hashes {
+		hashes[i] = chain.Hash(joined[i*hashBytes:])
+	}
+	return hashes
+}
+
+// CompactReceipts makes the message for some of a block's encoded results, whose indexes must ascend.
+func CompactReceipts(block *harborv1.CertifiedHeader, results [][]byte, tree chain.ResultTree, indexes []uint32) *harborv1.Receipts {
+	m := &harborv1.Receipts{
+		Block: block, Indexes: indexes, EncodedResults: make([][]byte, len(indexes)), JointProof: joinHashes(tree.ProveJointly(indexes)),
+	}
+	for i, index := range indexes {
+		m.EncodedResults[i] = results[index]
+	}
+	return m
+}
+
+// VerifyCompactReceipts checks the compact form against a header that the caller has verified, and
+// returns each result with a proof of its own.
+func VerifyCompactReceipts(m *harborv1.Receipts, header *chain.Header) ([]chain.ProvenResult, error) {
+	var f fields
+	joint := f.hashes("joint_proof", m.GetJointProof(), int(header.TxCount))
+	if f.err != nil {
+		return nil, f.err
+	}
+	proofs, err := header.VerifyJointly(m.GetIndexes(), m.GetEncodedResults(), joint)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]chain.ProvenResult, len(proofs))
+	for i := range results {
+		results[i].Index, results[i].Proof = m.Indexes[i], proofs[i]
+		if results[i].Result, err = codec.Decode[chain.Result](m.EncodedResults[i]); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
 }
 
 // ParseProvenResult reads a result and its proof.
@@ -42,7 +88,7 @@ func ParseProvenResult(m *harborv1.ProvenResult) (*chain.ProvenResult, error) {
 	r := &chain.ProvenResult{
 		Result: chain.Result{Failure: f.text("failure", m.GetResult().GetFailure(), 32), Events: make([]chain.Event, len(events))},
 		Index:  m.GetIndex(),
-		Proof:  make([]chain.Hash, f.items("proof", m.GetProof(), hashBytes, maxProofDepth)),
+		Proof:  f.hashes("proof", m.GetProof(), maxProofDepth),
 	}
 	f.parse("id", m.GetResult().GetId(), &r.Tx)
 	for i, e := range events {
@@ -50,9 +96,6 @@ func ParseProvenResult(m *harborv1.ProvenResult) (*chain.ProvenResult, error) {
 			Kind: f.text("kind", e.GetKind(), 32), From: f.address("from", e.GetFrom()), To: f.address("to", e.GetTo()),
 			Amount: e.GetAmount(), Subject: f.text("subject", e.GetSubject(), 128),
 		}
-	}
-	for i := range r.Proof {
-		r.Proof[i] = chain.Hash(m.GetProof()[i*hashBytes:])
 	}
 	if f.err != nil {
 		return nil, f.err

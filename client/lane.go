@@ -212,7 +212,7 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 	}
 	message = new(harborv1.WatchRequest)
 	if !lane.greeted {
-		message.HeartbeatMs = uint32(heartbeat.Milliseconds())
+		message.HeartbeatMs, message.Compact = uint32(heartbeat.Milliseconds()), true
 	}
 	sent, rest := request{since: lane.queued.since}, lane.queued.flights
 	for size := 0; len(rest) > 0 && len(sent.flights) < api.MaxBatch && size < api.MaxRequestBytes/2; rest = rest[1:] {
@@ -240,13 +240,11 @@ func (s *Sender) read(ctx context.Context, lane *lane, n *node, progress *harbor
 		if err != nil {
 			return err
 		}
-		for _, result := range group.Results {
-			receipt, err := s.ledger.believeResult(header, result)
-			if err != nil {
-				return err
-			}
-			receipts = append(receipts, receipt)
+		believed, err := s.ledger.believeResults(header, group)
+		if err != nil {
+			return err
 		}
+		receipts = append(receipts, believed...)
 		s.ledger.preferred.Store(int64(lane.index))
 	}
 	s.mu.Lock()

@@ -57,9 +57,37 @@ func (l *Ledger) believeResult(header *Header, message *harborv1.ProvenResult) (
 	return l.newReceipt(header, result), nil
 }
 
+// believeResults is believeResult for all that a node sent of one block. A node may ignore the wish for the compact form.
+func (l *Ledger) believeResults(header *Header, group *harborv1.Receipts) ([]*Receipt, error) {
+	receipts := make([]*Receipt, 0, len(group.Results)+len(group.Indexes))
+	for _, result := range group.Results {
+		receipt, err := l.believeResult(header, result)
+		if err != nil {
+			return nil, err
+		}
+		receipts = append(receipts, receipt)
+	}
+	if len(receipts) > 0 {
+		return receipts, nil
+	}
+	results, err := api.VerifyCompactReceipts(group, &header.Header)
+	if err == nil && results[len(results)-1].Index == header.Header.TxCount {
+		err = errNoSuchIndex
+	}
+	if err != nil {
+		return nil, fmt.Errorf("it sent a false receipt: %w", err)
+	}
+	for i := range results {
+		receipts = append(receipts, l.newReceipt(header, &results[i]))
+	}
+	return receipts, nil
+}
+
+var errNoSuchIndex = errors.New("the block has no transaction at that index")
+
 func verifyResult(result *chain.ProvenResult, header *chain.Header) error {
 	if result.Index >= header.TxCount {
-		return errors.New("the block has no transaction at that index")
+		return errNoSuchIndex
 	}
 	return result.Verify(header)
 }

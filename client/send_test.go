@@ -12,7 +12,9 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/chain"
 	"harbor/client"
+	"harbor/codec"
 	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
@@ -36,25 +38,40 @@ func onReceipts(change func(*harborv1.Receipts)) func(*servertest.Port) {
 	}
 }
 
+func onResult(change func(*chain.Result)) func(*servertest.Port) {
+	return onReceipts(func(r *harborv1.Receipts) {
+		result, _ := codec.Decode[chain.Result](r.EncodedResults[0])
+		change(&result)
+		r.EncodedResults[0] = codec.Encode(&result)
+	})
+}
+
+// expand turns a lone compact receipt, whose joint proof is its own, into the plain form.
+func expand(r *harborv1.Receipts) {
+	result, _ := codec.Decode[chain.Result](r.EncodedResults[0])
+	r.Results = []*harborv1.ProvenResult{{Result: api.Result(&result), Index: r.Indexes[0], Proof: r.JointProof}}
+	r.Indexes, r.EncodedResults, r.JointProof = nil, nil, nil
+}
+
 func refusing(code string) servertest.Conduct {
 	return servertest.Conduct{Refusal: &engine.Refusal{Code: code, Detail: "because of " + code}}
 }
 
 func TestPaymentIsSavedOnceWhateverTheEntryNodeDoes(t *testing.T) {
 	for name, spoil := range map[string]func(*servertest.Port){
-		"is well":         func(*servertest.Port) {},
-		"is dead":         (*servertest.Port).Kill,
-		"is frozen":       (*servertest.Port).Freeze,
-		"drops it":        func(p *servertest.Port) { p.Behave(servertest.Conduct{Swallowing: true}) },
-		"is cut off":      func(p *servertest.Port) { p.Behave(servertest.Conduct{Lagging: true}) },
-		"is catching up":  func(p *servertest.Port) { p.Behave(refusing(engine.RefusedCatchingUp)) },
-		"has a full pool": func(p *servertest.Port) { p.Behave(refusing(engine.RefusedPoolFull)) },
-		"forges a failure": onReceipts(func(r *harborv1.Receipts) {
-			r.Results[0].Result.Failure = "insufficient_funds"
-		}),
-		"forges an amount":      onReceipts(func(r *harborv1.Receipts) { r.Results[0].Result.Events[0].Amount++ }),
+		"is well":               func(*servertest.Port) {},
+		"is dead":               (*servertest.Port).Kill,
+		"is frozen":             (*servertest.Port).Freeze,
+		"drops it":              func(p *servertest.Port) { p.Behave(servertest.Conduct{Swallowing: true}) },
+		"is cut off":            func(p *servertest.Port) { p.Behave(servertest.Conduct{Lagging: true}) },
+		"is catching up":        func(p *servertest.Port) { p.Behave(refusing(engine.RefusedCatchingUp)) },
+		"has a full pool":       func(p *servertest.Port) { p.Behave(refusing(engine.RefusedPoolFull)) },
+		"forges a failure":      onResult(func(r *chain.Result) { r.Failure = "insufficient_funds" }),
+		"forges an amount":      onResult(func(r *chain.Result) { r.Events[0].Amount++ }),
+		"sends the plain form":  onReceipts(expand),
+		"forges the plain form": onReceipts(func(r *harborv1.Receipts) { expand(r); r.Results[0].Result.Events[0].Amount++ }),
 		"forges a certificate":  onReceipts(func(r *harborv1.Receipts) { r.Block.Certificate.Signatures[0]++ }),
-		"sends half of a proof": onReceipts(func(r *harborv1.Receipts) { r.Results[0].Proof = r.Results[0].Proof[:16] }),
+		"sends half of a proof": onReceipts(func(r *harborv1.Receipts) { r.JointProof = r.JointProof[:16] }),
 		"saves it and says that it refused": func(p *servertest.Port) {
 			p.Lie(onProgress(func(progress *harborv1.Progress) {
 				progress.Receipts, progress.Accepted = nil, nil
@@ -64,7 +81,7 @@ func TestPaymentIsSavedOnceWhateverTheEntryNodeDoes(t *testing.T) {
 		"saves it and says that it expired": func(p *servertest.Port) {
 			p.Lie(onProgress(func(progress *harborv1.Progress) {
 				for _, group := range progress.Receipts {
-					progress.Expired = append(progress.Expired, group.Results[0].Result.Id)
+					progress.Expired = append(progress.Expired, chain.TxID(group.EncodedResults[0]).String())
 				}
 				progress.Receipts = nil
 			}))

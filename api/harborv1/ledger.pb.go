@@ -564,7 +564,10 @@ type WatchRequest struct {
 	Ids []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
 	// Asks for a sign of life: while the stream awaits an outcome, the node sends a message whenever
 	// it has sent none for this long. The least is 100. With 0, the stream's last value stays.
-	HeartbeatMs   uint32 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	HeartbeatMs uint32 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	// Asks for the compact form from here on: answers leave accepted empty, and the receipts of a
+	// block come encoded, with one proof for all.
+	Compact       bool `protobuf:"varint,4,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +621,13 @@ func (x *WatchRequest) GetHeartbeatMs() uint32 {
 		return x.HeartbeatMs
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetCompact() bool {
+	if x != nil {
+		return x.Compact
+	}
+	return false
 }
 
 // News of transactions. Only receipts prove anything.
@@ -822,9 +832,16 @@ func (x *Refusal) GetDetail() string {
 
 // The receipts of one block, which share its header and certificate.
 type Receipts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Block         *CertifiedHeader       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	Results       []*ProvenResult        `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Block   *CertifiedHeader       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Results []*ProvenResult        `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// In the compact form, these three replace results. The indexes ascend, and each has its result
+	// in the canonical encoding.
+	Indexes        []uint32 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	EncodedResults [][]byte `protobuf:"bytes,4,rep,name=encoded_results,json=encodedResults,proto3" json:"encoded_results,omitempty"`
+	// The siblings that do not follow from those results, 32 bytes each: level by level from the
+	// leaves, and within a level from the left.
+	JointProof    []byte `protobuf:"bytes,5,opt,name=joint_proof,json=jointProof,proto3" json:"joint_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +886,27 @@ func (x *Receipts) GetBlock() *CertifiedHeader {
 func (x *Receipts) GetResults() []*ProvenResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *Receipts) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Receipts) GetEncodedResults() [][]byte {
+	if x != nil {
+		return x.EncodedResults
+	}
+	return nil
+}
+
+func (x *Receipts) GetJointProof() []byte {
+	if x != nil {
+		return x.JointProof
 	}
 	return nil
 }
@@ -3431,11 +3469,12 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12)\n" +
-	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"g\n" +
+	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"\x81\x01\n" +
 	"\fWatchRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12!\n" +
-	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\"\xd0\x02\n" +
+	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\x12\x18\n" +
+	"\acompact\x18\x04 \x01(\bR\acompact\"\xd0\x02\n" +
 	"\bProgress\x12'\n" +
 	"\x0fanswers_request\x18\x01 \x01(\bR\x0eanswersRequest\x12\x1a\n" +
 	"\baccepted\x18\x02 \x03(\tR\baccepted\x12.\n" +
@@ -3453,10 +3492,14 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"o\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd3\x01\n" +
 	"\bReceipts\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x121\n" +
-	"\aresults\x18\x02 \x03(\v2\x17.harbor.v1.ProvenResultR\aresults\"@\n" +
+	"\aresults\x18\x02 \x03(\v2\x17.harbor.v1.ProvenResultR\aresults\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\rR\aindexes\x12'\n" +
+	"\x0fencoded_results\x18\x04 \x03(\fR\x0eencodedResults\x12\x1f\n" +
+	"\vjoint_proof\x18\x05 \x01(\fR\n" +
+	"jointProof\"@\n" +
 	"\x15GetTransactionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xcd\x01\n" +

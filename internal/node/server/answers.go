@@ -81,8 +81,7 @@ func (s *meteredStream) Send(message any) error {
 		return err
 	}
 	defer s.call.release(cost)
-	s.call.writeWithin(slowAfter)
-	defer s.call.rest()
+	defer s.call.watchWrite()()
 	return s.StreamingHandlerConn.Send(message)
 }
 

@@ -49,10 +49,12 @@ func errNoMemory() error {
 
 // A call is one request's hold on the node: its memory, its place in queues, and its deadlines.
 type call struct {
-	caller  *budget.Caller
-	memory  *budget.Budget
-	held    atomic.Int64
-	json    bool
+	caller *budget.Caller
+	memory *budget.Budget
+	held   atomic.Int64
+	json   bool
+	// compact means that the caller has asked for that form of answers and receipts.
+	compact atomic.Bool
 	control *http.ResponseController
 	gone    <-chan struct{}
 	// A call has either a stream of requests, or one request and what Connect has not read of it.
@@ -93,6 +95,21 @@ func (c *call) writeWithin(limit time.Duration) {
 	case <-c.gone:
 	default:
 		_ = c.control.SetWriteDeadline(time.Now().Add(limit))
+	}
+}
+
+// watchWrite breaks off a write that is not done within slowAfter. A deadline would do the same, but
+// under HTTP/2 setting and clearing it each wake the connection's goroutine.
+func (c *call) watchWrite() (done func()) {
+	broken := make(chan struct{})
+	timer := time.AfterFunc(slowAfter, func() {
+		defer close(broken)
+		c.writeWithin(-time.Second)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-broken
+		}
 	}
 }
 

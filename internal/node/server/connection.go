@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"io"
@@ -33,7 +34,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &connection{Conn: accepted.(*budget.Conn), memory: l.memory}
+		c := &connection{Conn: accepted.(*budget.Conn), input: bufio.NewReader(accepted), memory: l.memory}
 		if c.charge(&c.own, connectionBytes) {
 			c.closeIfIdle()
 			return c, nil
@@ -45,6 +46,8 @@ func (l meteredListener) Accept() (net.Conn, error) {
 // A connection also pays for the input that net/http holds, and that no call has seen.
 type connection struct {
 	*budget.Conn
+	// input saves system calls: HTTP/2 reads each frame's header and its payload apart.
+	input   *bufio.Reader
 	memory  *budget.Budget
 	writing atomic.Bool
 	// streams counts the open streams of requests, and behind those that may have more to read.
@@ -101,7 +104,7 @@ func (c *connection) closeIfIdle() {
 }
 
 func (c *connection) Read(data []byte) (int, error) {
-	count, err := c.Conn.Read(data)
+	count, err := c.input.Read(data)
 	tab, cost := &c.backlog, 0
 	switch {
 	case c.writing.Load():

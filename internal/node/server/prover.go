@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -72,6 +73,28 @@ func (p *prover) treeOf(height uint64, results [][]byte) chain.ResultTree {
 		return head.Results
 	}
 	return chain.NewResultTree(results)
+}
+
+// costOf returns the memory that receipts take at their most.
+func (b *provenBlock) costOf(indexes []uint32) (cost int) {
+	for _, index := range indexes {
+		cost += receiptBytes + 2*len(b.results[index])
+	}
+	return cost
+}
+
+// receipts takes indexes in order. One may repeat, if a call has asked again for what it was about to be told.
+func (b *provenBlock) receipts(indexes []uint32, compact bool) (_ *harborv1.Receipts, err error) {
+	if compact {
+		return api.CompactReceipts(b.header, b.results, b.tree, slices.Compact(indexes)), nil
+	}
+	group := &harborv1.Receipts{Block: b.header, Results: make([]*harborv1.ProvenResult, len(indexes))}
+	for i, index := range indexes {
+		if group.Results[i], err = b.prove(index); err != nil {
+			return nil, err
+		}
+	}
+	return group, nil
 }
 
 func (b *provenBlock) prove(index uint32) (*harborv1.ProvenResult, error) {

@@ -11,11 +11,11 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+
+	"harbor/api"
 )
 
 const (
-	// prefixBytes precede each message of a stream: one of flags, and four of length.
-	prefixBytes = 5
 	// windowBytes is what HTTP/2 buffers for a connection whose calls do not read.
 	windowBytes = 1 << 20
 	// maxQueuedRequests bounds the messages of a stream that wait for its handler. So does windowBytes.
@@ -57,8 +57,8 @@ func tooLarge(limit int) error {
 
 // readRequest reads the whole body of a call that takes one request.
 func (c *call) readRequest(body io.Reader, limit int) (io.Reader, error) {
-	data, err := c.read(body, nil, prefixBytes+limit+1)
-	if len(data) > prefixBytes+limit {
+	data, err := c.read(body, nil, api.PrefixBytes+limit+1)
+	if len(data) > api.PrefixBytes+limit {
 		c.release(requestCopies * cap(data))
 		defer c.caller.Await()()
 		// Many clients read no answer before they have sent all. The deadline bounds this.
@@ -125,10 +125,10 @@ func (c *call) streamRequests(ctx context.Context, body io.Reader, limit int) (_
 
 // readMessage returns a message with its prefix, or nil at the stream's end.
 func (s *requestStream) readMessage(body io.Reader, limit int) ([]byte, error) {
-	if err := s.call.hold(requestCopies * prefixBytes); err != nil {
+	if err := s.call.hold(requestCopies * api.PrefixBytes); err != nil {
 		return nil, err
 	}
-	prefix := make([]byte, prefixBytes)
+	prefix := make([]byte, api.PrefixBytes)
 	if _, err := io.ReadFull(body, prefix); errors.Is(err, io.EOF) {
 		return nil, nil
 	} else if err != nil {
@@ -141,8 +141,8 @@ func (s *requestStream) readMessage(body io.Reader, limit int) ([]byte, error) {
 	case size > limit:
 		return nil, tooLarge(limit)
 	}
-	message, err := s.call.read(body, prefix, prefixBytes+size)
-	if err == nil && len(message) < prefixBytes+size {
+	message, err := s.call.read(body, prefix, api.PrefixBytes+size)
+	if err == nil && len(message) < api.PrefixBytes+size {
 		return nil, refuse(connect.CodeInvalidArgument, "the stream ends in the middle of a message")
 	}
 	return message, err

@@ -26,6 +26,7 @@ const (
 	portionBytes = 3 << 10
 	// pipelineIdleAfter is how long a pipeline may go without a request. It outlasts any transaction.
 	pipelineIdleAfter = 5 * time.Minute
+	extendEvery       = time.Second
 )
 
 var tooManyWatched = fmt.Sprintf("a call awaits at most %d transactions, and fewer while this node is short of memory; wait for some, or ask another node",
@@ -121,8 +122,12 @@ func (s *service) Pipeline(ctx context.Context, stream *connect.BidiStream[harbo
 }
 
 func (s *service) answerRequests(ctx context.Context, w *watcher, receive func() (*harborv1.WatchRequest, error), out *feed) error {
-	for ctx.Err() == nil {
-		callOf(ctx).readWithin(pipelineIdleAfter)
+	for extended := (time.Time{}); ctx.Err() == nil; {
+		// Each change of a deadline wakes the connection's goroutine.
+		if now := time.Now(); now.Sub(extended) > extendEvery {
+			extended = now
+			callOf(ctx).readWithin(pipelineIdleAfter + extendEvery)
+		}
 		request, err := receive()
 		if err != nil {
 			return err
@@ -211,7 +216,10 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 			return nil, err
 		}
 	}
-	progress, accepted := answerOf(admissions)
+	if request.Compact {
+		callOf(ctx).compact.Store(true)
+	}
+	progress, accepted := answerOf(admissions, callOf(ctx).compact.Load())
 	if w != nil {
 		if err := s.watchers.watch(ctx, w, accepted, named); err != nil {
 			return nil, err
@@ -221,11 +229,13 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	return progress, err
 }
 
-func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []chain.TxID) {
-	progress := &harborv1.Progress{AnswersRequest: true}
+func answerOf(admissions []engine.Admission, compact bool) (*harborv1.Progress, []chain.TxID) {
+	progress, accepted := &harborv1.Progress{AnswersRequest: true}, make([]chain.TxID, 0, len(admissions))
 	for index, admission := range admissions {
 		if admission.Err == nil {
-			accepted, progress.Accepted = append(accepted, admission.ID), append(progress.Accepted, admission.ID.String())
+			if accepted = append(accepted, admission.ID); !compact {
+				progress.Accepted = append(progress.Accepted, admission.ID.String())
+			}
 			continue
 		}
 		refusal := &harborv1.Refusal{Index: uint32(index), Code: admission.Err.Code, Detail: validText(admission.Err.Detail)}
@@ -235,61 +245,4 @@ func answerOf(admissions []engine.Admission) (_ *harborv1.Progress, accepted []c
 		progress.Refusals = append(progress.Refusals, refusal)
 	}
 	return progress, accepted
-}
-
-// report adds outcomes to a message, with each block's header and certificate once. It returns
-// the memory that it has paid for them.
-func (s *service) report(ctx context.Context, progress *harborv1.Progress, news []outcome) (paid int, _ error) {
-	head, _ := s.node.Head()
-	progress.Height, progress.TimeMs, progress.CatchingUp = head.Height, uint64(head.Time), !s.watchers.isCurrent()
-	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Compare(a.height, b.height) })
-	var block *provenBlock
-	var group *harborv1.Receipts
-	for i, o := range news {
-		switch {
-		case o.status == api.StatusExpired:
-			progress.Expired = append(progress.Expired, o.id.String())
-			continue
-		case o.status == api.StatusUnknown:
-			progress.Unknown = append(progress.Unknown, o.id.String())
-			continue
-		case o.status == statusDropped:
-			progress.Dropped = append(progress.Dropped, o.id.String())
-			continue
-		case i == 0 || o.height != news[i-1].height:
-			var err error
-			if block, err = s.blockToProve(ctx, o.height, head.Height); err != nil {
-				return paid, err
-			}
-			group = &harborv1.Receipts{Block: block.header}
-			progress.Receipts = append(progress.Receipts, group)
-		}
-		cost := receiptBytes + 2*len(block.results[o.index])
-		if err := callOf(ctx).hold(cost); err != nil {
-			return paid, err
-		}
-		paid += cost
-		result, err := block.prove(o.index)
-		if err != nil {
-			return paid, err
-		}
-		group.Results = append(group.Results, result)
-	}
-	return paid, nil
-}
-
-// blockToProve makes an old block wait its turn, since its tree has to be built afresh.
-func (s *service) blockToProve(ctx context.Context, height, newest uint64) (block *provenBlock, err error) {
-	read := func() (err error) {
-		if block, err = s.proofs.block(height); err != nil {
-			return s.storeError(height, err)
-		}
-		return nil
-	}
-	if height+provenBlocks > newest {
-		err = read()
-	} else {
-		err = s.watchers.lookups.do(ctx, read)
-	}
-	return block, err
 }
