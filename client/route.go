@@ -164,12 +164,17 @@ func (s *Sender) spareLane(f *flight, now time.Time) *lane {
 	return nil
 }
 
+// isInBacklog reports whether a flight's node is still busy bringing the receipts of older ones.
+func (f *flight) isInBacklog(now time.Time) bool {
+	return f.lane.servedOrder < f.order && now.Sub(f.lane.servedAt) < neglectedAfter && now.Sub(f.since) < longestBacklog
+}
+
 // copyNeglected sends late flights through another node, if their own has no excuse.
 func (s *Sender) copyNeglected(late []*flight, now time.Time) {
 	slices.SortFunc(late, byOrder)
 	for _, f := range late {
 		lane := f.lane
-		if lane == nil || lane.servedOrder < f.order && now.Sub(lane.servedAt) < neglectedAfter && now.Sub(f.since) < longestBacklog {
+		if lane == nil {
 			continue
 		}
 		// If no blocks are known to pass, the ledger has stalled or the node hides them. One copy tells which.

@@ -20,6 +20,9 @@ const (
 	// tickEvery is how often a Sender looks at its nodes, and reviewEvery at all of its transactions.
 	tickEvery   = 25 * time.Millisecond
 	reviewEvery = 100 * time.Millisecond
+	// restPerFlight stretches both for a long backlog. Going through it holds up sending and receipts,
+	// and at a fixed rate would soon leave them no time at all.
+	restPerFlight = 4 * time.Microsecond
 	// settleEvery spaces the attempts to prove what became of transactions past their expiry.
 	settleEvery = time.Second
 )
@@ -136,7 +139,7 @@ func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
 
 // watch keeps the sender's time until it closes.
 func (s *Sender) watch() {
-	var reviewed time.Time
+	var reviewed, dispatched time.Time
 	var excused bool
 	for asleep := time.Now(); sleep.For(s.ctx, tickEvery); asleep = time.Now() {
 		s.mu.Lock()
@@ -145,11 +148,14 @@ func (s *Sender) watch() {
 		if excused = !excused && now.Sub(asleep) > 3*tickEvery; !excused {
 			s.judgeLanes(now)
 		}
-		if now.Sub(reviewed) >= reviewEvery {
-			reviewed = now
+		if now.Sub(reviewed) >= max(reviewEvery, time.Duration(len(s.flights))*restPerFlight) {
 			s.review(now)
+			reviewed = time.Now()
 		}
-		s.dispatch(now)
+		if now.Sub(dispatched) >= time.Duration(len(s.waiting))*restPerFlight {
+			s.dispatch(now)
+			dispatched = time.Now()
+		}
 		s.unlock()
 	}
 }
@@ -164,7 +170,7 @@ func (s *Sender) review(now time.Time) {
 			s.giveUp(f)
 		case isOverdue(id, now):
 			overdue = append(overdue, id)
-		case f.lane != nil && now.After(f.due) && s.predecessorOf(f) == nil:
+		case f.lane != nil && now.After(f.due) && !f.isInBacklog(now) && s.predecessorOf(f) == nil:
 			late = append(late, f)
 		}
 	}

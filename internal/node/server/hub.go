@@ -42,6 +42,7 @@ type hub struct {
 
 	mu       sync.Mutex
 	watching map[chain.TxID][]*watcher
+	watchers map[*watcher]struct{}
 	// peak is the most ids that watching has held.
 	peak    int
 	running bool
@@ -60,7 +61,10 @@ type watcher struct {
 }
 
 func newHub(node Node) *hub {
-	return &hub{node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell(), watching: map[chain.TxID][]*watcher{}}
+	return &hub{
+		node: node, lookups: newWorkers(maxWorkers), emptied: sleep.NewBell(),
+		watching: map[chain.TxID][]*watcher{}, watchers: map[*watcher]struct{}{},
+	}
 }
 
 func newWatcher(ctx context.Context) *watcher {
@@ -111,6 +115,7 @@ func (h *hub) watch(ctx context.Context, w *watcher, accepted, named []chain.TxI
 			h.watching[id] = append(h.watching[id], w)
 		}
 	}
+	h.watchers[w] = struct{}{}
 	w.coming, h.peak = 0, max(h.peak, len(h.watching))
 	if !h.running && len(h.watching) > 0 {
 		h.running = true
@@ -166,7 +171,7 @@ func (h *hub) search(id chain.TxID) bool {
 // tell ends the waits for an id. One that was only named may still be saved through another node,
 // so a drop does not end the wait for it.
 func (h *hub) tell(o outcome) {
-	h.watching[o.id] = slices.DeleteFunc(h.watching[o.id], func(w *watcher) bool {
+	h.forget(o.id, func(w *watcher) bool {
 		if o.status == statusDropped && !w.ids[o.id] {
 			return false
 		}
@@ -175,8 +180,14 @@ func (h *hub) tell(o outcome) {
 		w.wake.Ring()
 		return true
 	})
-	if len(h.watching[o.id]) == 0 {
-		delete(h.watching, o.id)
+}
+
+// forget removes the watchers of an id for which ends is true.
+func (h *hub) forget(id chain.TxID, ends func(*watcher) bool) {
+	if left := slices.DeleteFunc(h.watching[id], ends); len(left) > 0 {
+		h.watching[id] = left
+	} else {
+		delete(h.watching, id)
 	}
 }
 
@@ -210,10 +221,9 @@ func (h *hub) drop(w *watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for id := range w.ids {
-		if h.watching[id] = slices.DeleteFunc(h.watching[id], func(other *watcher) bool { return other == w }); len(h.watching[id]) == 0 {
-			delete(h.watching, id)
-		}
+		h.forget(id, func(other *watcher) bool { return other == w })
 	}
+	delete(h.watchers, w)
 	w.ids, w.news = nil, nil
 	h.shrink(w)
 	if len(h.watching) == 0 {
@@ -264,14 +274,20 @@ func (h *hub) settle(now chain.Time, newBlock <-chan struct{}) {
 	}
 }
 
+// match lets go of the lock now and then, so that a large block's first receipts leave while the rest are found.
 func (h *hub) match(height uint64, results [][]byte) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	const resultsAtOnce = 8192
+	var index uint32
 	// A result starts with its transaction's id. The last is the block's own.
-	for index, result := range results[:len(results)-1] {
-		if id := chain.TxID(result); h.watching[id] != nil {
-			h.tell(outcome{id: id, height: height, index: uint32(index)})
+	for some := range slices.Chunk(results[:len(results)-1], resultsAtOnce) {
+		h.mu.Lock()
+		for _, result := range some {
+			if id := chain.TxID(result); h.watching[id] != nil {
+				h.tell(outcome{id: id, height: height, index: index})
+			}
+			index++
 		}
+		h.mu.Unlock()
 	}
 }
 
@@ -279,9 +295,11 @@ func (h *hub) match(height uint64, results [][]byte) {
 func (h *hub) unsettled(now chain.Time) (ids []chain.TxID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for id, watchers := range h.watching {
-		if id.Expiry() < now || slices.ContainsFunc(watchers, func(w *watcher) bool { return w.ids[id] }) {
-			ids = append(ids, id)
+	for w := range h.watchers {
+		for id, handedIn := range w.ids {
+			if handedIn || id.Expiry() < now {
+				ids = append(ids, id)
+			}
 		}
 	}
 	return ids
