@@ -220,9 +220,11 @@ func (e *Engine) enterRound() {
 		e.touch.Progress(h.rules.RoundStart() + e.overdueAfter())
 	}
 	position, leader := h.rules.Position(), h.rules.Leader()
+	// The next height keeps the stream, which must not keep this height, and so every one before it.
+	set := h.set
 	streams := spread.Config{
 		Domain: e.head.Domain, Peers: e.peers, Pace: e.pace, Background: e.config.Background, Work: e.config.Work,
-		Sign: func(word []byte) chain.Signature { return e.pen.Signer.SignPart(h.set, word) },
+		Sign: func(word []byte) chain.Signature { return e.pen.Signer.SignPart(set, word) },
 	}
 	h.round = &round{
 		Position: position, route: voting.NewRoute(e.peers, e.pace, leader),
