@@ -1,4 +1,4 @@
-// Package budget shares what a process has little of, such as memory, files and workers, among
+// Package budget shares what a process has little of, such as memory, files and time, among
 // callers whom it does not trust.
 //
 // Nothing is set aside for a caller, so one alone may use everything. Fairness begins when a budget
@@ -148,16 +148,34 @@ func (c claim) exceeds(other claim) bool {
 	return cmp.Or(c.hostHolds-other.hostHolds, c.stalled-other.stalled, c.holds-other.holds, cmp.Compare(c.waited, other.waited)) > 0
 }
 
+// idleHoldMost reports whether all idle callers together hold as much as a taker would, and as any busy
+// caller does. Until they do, a pause between two calls is not held against one.
+func (b *Budget) idleHoldMost(takers int) bool {
+	idle, most := 0, takers
+	for c, holds := range b.callers {
+		if c.Idle() {
+			idle += holds
+		} else {
+			most = max(most, holds)
+		}
+	}
+	return idle >= most
+}
+
 // chooseLoser returns who must give way to a taker, or nil if that is the taker itself.
 func (b *Budget) chooseLoser(taker *Caller, amount int) (loser *Caller) {
 	now := time.Now()
 	own, greatest := b.claimOn(taker, now), claim{}
+	idleMatter := b.idleHoldMost(b.callers[taker] + amount)
 	for c := range b.callers {
-		other := b.claimOn(c, now)
+		other, idle := b.claimOn(c, now), c.Idle()
+		if idle && !idleMatter {
+			other.stalled = 0
+		}
 		holdsMore := other.hostHolds > own.hostHolds+amount || c.host == taker.host && other.holds > own.holds+amount
 		// An idle caller yields to one of about its size at once, or a crowd that connects afresh each
 		// second would shut out every newcomer.
-		wastes := other.hostHolds >= own.hostHolds && (other.stalled == 1 || own.holds <= 4*other.holds && c.Idle())
+		wastes := other.hostHolds >= own.hostHolds && (other.stalled == 1 || own.holds <= 4*other.holds && idle)
 		if c != taker && (holdsMore || wastes) && (loser == nil || other.exceeds(greatest)) {
 			loser, greatest = c, other
 		}

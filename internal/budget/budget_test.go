@@ -72,6 +72,29 @@ func TestCallerThatKeepsTheProcessWaitingGivesWayFirst(t *testing.T) {
 	})
 }
 
+func TestPauseBetweenCallsCostsNoConnectionUntilTheIdleHoldMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(100)
+		idle := func(port int) *Caller {
+			var c *Caller
+			c = NewCaller(fmt.Sprintf("192.0.2.1:%d", port), func() { b.Give(c, b.limit) })
+			require.True(t, b.Take(c, 1))
+			return c
+		}
+		pausing, greedy := idle(1), holding(t, b, "192.0.2.1:2", 99)
+		time.Sleep(stalledAfter)
+		require.False(t, b.Take(greedy, 1))
+		growing := holding(t, b, "192.0.2.1:3", 10)
+		require.Equal(t, []bool{false, true}, []bool{pausing.isCut(), greedy.isCut()})
+
+		for port := range 89 {
+			idle(10 + port)
+		}
+		time.Sleep(stalledAfter)
+		require.True(t, b.Take(growing, 30))
+	})
+}
+
 func TestTakerWaitsUntilTheLoserHasReallyLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, slow := New(100), NewCaller("192.0.2.1:1", func() {})

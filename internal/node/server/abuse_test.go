@@ -1,8 +1,11 @@
 package server_test
 
 import (
+	"bufio"
 	"context"
 	"io"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -96,6 +99,24 @@ func TestNoFloodTakesMuchMoreThanTheBudgetOrShutsOutAnHonestCaller(t *testing.T)
 			s.requireServed(t)
 			t.Logf("at most %d MiB", peak>>20)
 		})
+	}
+}
+
+func TestPauseBetweenTwoCallsDoesNotCostAConnectionUnderAFloodFromItsHost(t *testing.T) {
+	s := serve(t, "quill")
+	s.flood(t, abuse.Floods[slices.IndexFunc(abuse.Floods, func(f abuse.Flood) bool { return f.Name == "quiet streams" })])
+	socket, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, socket.Close()) }()
+	answers := bufio.NewReader(socket)
+	for range 3 {
+		time.Sleep(1500 * time.Millisecond)
+		_, err := io.WriteString(socket, "HEAD /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+		require.NoError(t, err)
+		answer, err := http.ReadResponse(answers, &http.Request{Method: http.MethodHead})
+		require.NoError(t, err)
+		require.NoError(t, answer.Body.Close())
+		require.Equal(t, http.StatusOK, answer.StatusCode)
 	}
 }
 
