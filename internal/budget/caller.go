@@ -18,6 +18,8 @@ type Caller struct {
 
 	mu           sync.Mutex
 	calls, waits int
+	// credit is processor time that it has earned.
+	credit time.Duration
 }
 
 // NewCaller describes the connection from an address. cut must end all that it has under way.
@@ -63,9 +65,11 @@ func (c *Caller) Idle() bool {
 // Cut ends the connection. The caller gets nothing more from any budget.
 func (c *Caller) Cut() { c.cut() }
 
-func (c *Caller) isCut() bool {
+func (c *Caller) isCut() bool { return isClosed(c.gone) }
+
+func isClosed(signal <-chan struct{}) bool {
 	select {
-	case <-c.gone:
+	case <-signal:
 		return true
 	default:
 		return false

@@ -14,6 +14,8 @@ import (
 type Admission struct {
 	ID  chain.TxID
 	Err *Refusal
+	// Copy means that the node had it already.
+	Copy bool
 }
 
 // A Refusal says why a node did not take a transaction.

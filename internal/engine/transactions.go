@@ -19,7 +19,7 @@ func (e *Engine) Admit(b *Batch) {
 	e.pool(e.clients, b.candidates, senderOf)
 	for i, c := range b.candidates {
 		if b.Admissions[i].Err = refusalOf(c.Err); c.Tx != nil {
-			b.Admissions[i].ID = c.Tx.ID
+			b.Admissions[i].ID, b.Admissions[i].Copy = c.Tx.ID, c.Copy
 		}
 	}
 	e.advance()

@@ -41,7 +41,7 @@ func (s *service) GetAncestors(ctx context.Context, request *harborv1.GetAncesto
 		return nil, err
 	}
 	response := new(harborv1.GetAncestorsResponse)
-	return response, s.workers.do(ctx, func() error {
+	return response, s.workers.read(ctx, func() error {
 		headers, err := s.node.Blocks().Ancestors(top, cmp.Or(int(request.Count), light.MaxAncestors))
 		if errors.Is(err, blockstore.ErrAbsent) {
 			return refuse(connect.CodeOutOfRange, "this node lacks header %d, and fetches it if a peer has it; ask another", top)

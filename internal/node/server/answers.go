@@ -3,21 +3,24 @@ package server
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/internal/budget"
 )
 
 // holdAnswer pays for a message until its caller has taken it.
 func (c *call) holdAnswer(message any) (cost int, _ error) {
-	copies := answerCopies
+	size, copies, price := proto.Size(message.(proto.Message)), answerCopies, answerByteTime
 	if c.json {
-		copies = jsonAnswerCopies
+		copies, price = jsonAnswerCopies, jsonByteTime
 	}
+	c.charge(time.Duration(size) * price)
 	// The largest block must stay readable, also as JSON.
-	cost = min(copies*proto.Size(message.(proto.Message)), memoryBudget/2)
+	cost = min(copies*size, memoryBudget/2)
 	return cost, c.hold(cost)
 }
 
@@ -72,10 +75,17 @@ func (s *meteredStream) Receive(message any) error {
 	if err := s.call.requests.next(); err != nil {
 		return err
 	}
+	if !s.call.awaitTurn() {
+		return unfinished(context.Canceled)
+	}
 	return s.StreamingHandlerConn.Receive(message)
 }
 
 func (s *meteredStream) Send(message any) error {
+	// News of transactions never waits. The requests that it answers have had their turn.
+	if _, isNews := message.(*harborv1.Progress); !isNews && !s.call.awaitTurn() {
+		return context.Canceled
+	}
 	cost, err := s.call.holdAnswer(message)
 	if err != nil {
 		return err

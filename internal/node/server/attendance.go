@@ -60,7 +60,7 @@ func (s *service) attendanceAt(ctx context.Context, height uint64) (*attendanceR
 		return record, nil
 	}
 	record := new(attendanceRecord)
-	return record, s.workers.do(ctx, func() error {
+	return record, s.workers.read(ctx, func() error {
 		_, next, err := s.block(height + 1)
 		if err != nil {
 			return err

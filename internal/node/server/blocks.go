@@ -31,7 +31,7 @@ func (s *service) GetBlocks(ctx context.Context, request *harborv1.GetBlocksRequ
 	page := pageRequest{request.FromHeight, count, request.WithBody, request.WithResults, request.KnownSigners}
 	blocks := s.ahead.take(page)
 	if blocks == nil {
-		if err := s.workers.do(ctx, func() (err error) { blocks, err = read(page); return err }); err != nil {
+		if err := s.workers.read(ctx, func() (err error) { blocks, err = read(page); return err }); err != nil {
 			return nil, err
 		}
 	}
@@ -102,7 +102,7 @@ func (s *service) GetBlock(ctx context.Context, request *harborv1.GetBlockReques
 		return nil, err
 	}
 	response := new(harborv1.GetBlockResponse)
-	return response, s.workers.do(ctx, func() error { return s.describeBlock(height, int(request.FromIndex), count, response) })
+	return response, s.workers.read(ctx, func() error { return s.describeBlock(height, int(request.FromIndex), count, response) })
 }
 
 func (s *service) describeBlock(height uint64, from, count int, response *harborv1.GetBlockResponse) error {

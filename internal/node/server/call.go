@@ -49,10 +49,11 @@ func errNoMemory() error {
 
 // A call is one request's hold on the node: its memory, its place in queues, and its deadlines.
 type call struct {
-	caller *budget.Caller
-	memory *budget.Budget
-	held   atomic.Int64
-	json   bool
+	caller   *budget.Caller
+	memory   *budget.Budget
+	throttle *budget.Throttle
+	held     atomic.Int64
+	json     bool
 	// compact means that the caller has asked for that form of answers and receipts.
 	compact atomic.Bool
 	control *http.ResponseController
@@ -126,6 +127,22 @@ func (c *call) dropDeadlines() {
 type workers struct{ *budget.Queue }
 
 func newWorkers(count int) workers { return workers{budget.NewQueue(count)} }
+
+// doTimed is do for work that has no price, and is paid for by the clock.
+func (w workers) doTimed(ctx context.Context, work func() error) error {
+	return w.do(ctx, func() error {
+		defer func(began time.Time) { callOf(ctx).charge(time.Since(began)) }(time.Now())
+		return work()
+	})
+}
+
+// read is doTimed once the processor has time for the caller, since one call may read without end.
+func (w workers) read(ctx context.Context, work func() error) error {
+	if !callOf(ctx).awaitTurn() {
+		return context.Canceled
+	}
+	return w.doTimed(ctx, work)
+}
 
 // do runs work in the call's turn, unless the caller has gone by then.
 func (w workers) do(ctx context.Context, work func() error) error {

@@ -22,10 +22,11 @@ const (
 	maxTabBytes = windowCopies * windowBytes
 )
 
-// A meteredListener makes each connection pay for its memory.
+// A meteredListener makes each connection pay for its memory and time.
 type meteredListener struct {
 	*budget.Listener
-	memory *budget.Budget
+	memory   *budget.Budget
+	throttle *budget.Throttle
 }
 
 func (l meteredListener) Accept() (net.Conn, error) {
@@ -34,7 +35,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &connection{Conn: accepted.(*budget.Conn), input: bufio.NewReader(accepted), memory: l.memory}
+		c := &connection{Conn: accepted.(*budget.Conn), input: bufio.NewReader(accepted), memory: l.memory, throttle: l.throttle, unpaid: readsAtOnce}
 		if c.charge(&c.own, connectionBytes) {
 			c.closeIfIdle()
 			return c, nil
@@ -47,8 +48,11 @@ func (l meteredListener) Accept() (net.Conn, error) {
 type connection struct {
 	*budget.Conn
 	// input saves system calls: HTTP/2 reads each frame's header and its payload apart.
-	input   *bufio.Reader
-	memory  *budget.Budget
+	input    *bufio.Reader
+	memory   *budget.Budget
+	throttle *budget.Throttle
+	// unpaid is the processor time of its last reads. Only the goroutine that reads uses it.
+	unpaid  time.Duration
 	writing atomic.Bool
 	// streams counts the open streams of requests, and behind those that may have more to read.
 	streams, behind atomic.Int32
@@ -115,7 +119,7 @@ func (c *connection) Read(data []byte) (int, error) {
 		tab, cost = &c.unread, windowCopies*count
 	}
 	// Also at no cost, this waits whenever calls wait for memory, since they read nothing meanwhile.
-	if !c.charge(tab, cost) {
+	if !c.charge(tab, cost) || count > 0 && !c.payForRead(count) {
 		c.Cut()
 		return 0, net.ErrClosed
 	}

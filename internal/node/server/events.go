@@ -68,7 +68,7 @@ func (s *service) sendBlock(ctx context.Context, send func(*harborv1.StreamEvent
 func (s *service) sendShare(ctx context.Context, send func(*harborv1.StreamEventsResponse) error, after *harborv1.Cursor, account chain.Address, must bool) (rest *harborv1.Cursor, _ error) {
 	var events []*harborv1.PlacedEvent
 	var cost int
-	err := s.workers.do(ctx, func() (err error) {
+	err := s.workers.read(ctx, func() (err error) {
 		if events, err = s.eventsAfter(after, account); err != nil {
 			return err
 		}

@@ -51,11 +51,12 @@ func (p procedure) requestLimit() int {
 	return maxSmallRequestBytes
 }
 
-// A gate makes each request a call: it pays for its memory and files, and has deadlines.
+// A gate makes each request a call: it pays for its memory, time and files, and has deadlines.
 type gate struct {
 	next     http.Handler
 	cors     *cors.Cors
 	memory   *budget.Budget
+	throttle *budget.Throttle
 	files    map[string]*budget.Budget
 	refusals *budget.Budget
 	errors   *connect.ErrorWriter
@@ -63,7 +64,7 @@ type gate struct {
 
 func newGate(next http.Handler) *gate {
 	g := &gate{
-		next: next, memory: budget.New(memoryBudget), files: map[string]*budget.Budget{},
+		next: next, memory: budget.New(memoryBudget), throttle: newThrottle(), files: map[string]*budget.Budget{},
 		refusals: budget.New(maxRefusals), errors: connect.NewErrorWriter(),
 		// Any page may call any node: the API has no cookies or secrets, and all that it changes is signed.
 		cors: cors.New(cors.Options{
@@ -83,7 +84,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	c := &call{
-		caller: callerOf(r, cancel), memory: g.memory, control: http.NewResponseController(w), gone: ctx.Done(),
+		caller: callerOf(r, cancel), memory: g.memory, throttle: g.throttle, control: http.NewResponseController(w), gone: ctx.Done(),
 		json: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"),
 	}
 	defer c.caller.Serve()()
@@ -118,6 +119,9 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // serve returns an error only if nothing has been answered.
 func (g *gate) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	c, p := callOf(r.Context()), procedures[r.URL.Path]
+	if !c.awaitTurn() {
+		return unfinished(context.Canceled)
+	}
 	if files := g.files[r.URL.Path]; files != nil {
 		if !files.Take(c.caller, 1) {
 			return refuse(connect.CodeResourceExhausted, "this node runs at most %d such calls at once; try again, or ask another", p.maxFiles)

@@ -22,7 +22,7 @@ func (s *service) GetHeader(ctx context.Context, request *harborv1.GetHeaderRequ
 	}
 	height, err := s.finalHeight(ctx, request.Height, wait)
 	if err == nil && request.SinceMs != 0 {
-		err = s.workers.do(ctx, func() (err error) {
+		err = s.workers.read(ctx, func() (err error) {
 			height, err = s.firstSince(chain.Time(request.SinceMs), height)
 			return err
 		})

@@ -127,7 +127,7 @@ func (h *hub) watch(ctx context.Context, w *watcher, accepted, named []chain.TxI
 		if h.node.Pending(id) {
 			continue
 		}
-		if err := h.lookups.do(ctx, func() error { h.search(id); return nil }); err != nil {
+		if err := h.lookups.doTimed(ctx, func() error { h.search(id); return nil }); err != nil {
 			return err
 		}
 	}

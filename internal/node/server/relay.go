@@ -76,7 +76,7 @@ func (s *service) Deliver(ctx context.Context, request *harborv1.DeliverRequest)
 		return nil, invalid("delivery", err)
 	}
 	response := new(harborv1.DeliverResponse)
-	return response, s.relayWorkers.do(ctx, func() error {
+	return response, s.relayWorkers.read(ctx, func() error {
 		err := s.node.Deliver(&delivery)
 		switch response.Redundant = errors.Is(err, ledger.ErrRedundant); {
 		case err == nil || response.Redundant:

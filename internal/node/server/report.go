@@ -58,7 +58,7 @@ func (s *service) blockToProve(ctx context.Context, height, newest uint64) (bloc
 	if height+provenBlocks > newest {
 		err = read()
 	} else {
-		err = s.watchers.lookups.do(ctx, read)
+		err = s.watchers.lookups.doTimed(ctx, read)
 	}
 	return block, err
 }

@@ -115,7 +115,7 @@ func (s *service) awaitHeightFor(ctx context.Context, height uint64, wait time.D
 // withState runs read on the newest state, which is not below minHeight.
 func (s *service) withState(ctx context.Context, minHeight uint64, slots workers, read func(*ledger.Head, *state.Version) error) error {
 	s.awaitHeightFor(ctx, minHeight, behindWait)
-	return slots.do(ctx, func() error {
+	return slots.read(ctx, func() error {
 		head, version, err := s.node.Pin()
 		if err != nil {
 			return connect.NewError(connect.CodeUnavailable, err)

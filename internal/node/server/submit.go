@@ -216,6 +216,7 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 			return nil, err
 		}
 	}
+	callOf(ctx).settleUp(count, admissions)
 	if request.Compact {
 		callOf(ctx).compact.Store(true)
 	}

@@ -29,7 +29,7 @@ func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTrans
 		s.collect(ctx, w, wait)
 	}
 	response := new(harborv1.GetTransactionResponse)
-	return response, s.workers.do(ctx, func() error {
+	return response, s.workers.read(ctx, func() error {
 		// The pool is read first. A transaction reaches the store before it leaves the pool, so one on
 		// its way between them is never called unknown.
 		pending := s.node.Pending(id)
