@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -139,6 +140,11 @@ func TestAnOldReceiptVerifiesInFewCallsAfterEveryNodeHasPruned(t *testing.T) {
 	s.Edit(func(*ledgertest.Network) {
 		for _, port := range []*servertest.Port{s.provider, s.bad, s.good} {
 			require.NoError(t, port.Blocks().Prune(3000))
+			for more := true; more; {
+				var err error
+				more, err = port.Blocks().Sweep(math.MaxUint64)
+				require.NoError(t, err)
+			}
 		}
 	})
 	s.Run()

@@ -61,6 +61,25 @@ groups:
           summary: "{{ $labels.ledger }}: the node is {{ $value }} blocks behind."
           action: "Unless it is still syncing, the host lacks cores, disk speed or bandwidth."
 
+      # Every ledger shares the disk, so these two go by the provider's node alone.
+      - alert: HarborDiskFillingUp
+        expr: predict_linear(harbor_disk_free_bytes{ledger="provider"}[12h], 7 * 86400) < 0
+        for: 1h
+        labels: { severity: warn }
+        annotations:
+          summary: "At this rate the disk is full within a week, and then every node stops."
+          action: "Add space, or set keep_blocks in validator.toml and restart the validator."
+
+      - alert: HarborDiskNearlyFull
+        expr: >-
+          predict_linear(harbor_disk_free_bytes{ledger="provider"}[3h], 86400) < 0
+          or harbor_disk_free_bytes{ledger="provider"} < 2^30
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk is full within a day, or has under 1 GiB left."
+          action: "Add space, or set keep_blocks in validator.toml and restart the validator."
+
       - alert: HarborPoolFull
         expr: rate(harbor_transactions_submitted_total{outcome="pool_full"}[5m]) > 0
         for: 10m

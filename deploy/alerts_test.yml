@@ -127,3 +127,18 @@ tests:
         eval_time: 1m
         exp_samples:
           - { labels: '{ledger="tessel"}', value: 1 }
+  - name: a disk with four days left, and later with half a day
+    interval: 1m
+    input_series:
+      - series: 'harbor_disk_free_bytes{ledger="provider"}'
+        values: '576000000000-100000000x5100'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - { labels: '{alertname="HarborDiskFillingUp"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 84h
+        exp_samples:
+          - { labels: '{alertname="HarborDiskFillingUp"}', value: 1 }
+          - { labels: '{alertname="HarborDiskNearlyFull"}', value: 1 }

@@ -112,6 +112,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("state_bytes", "The size of the state, as its limit counts it.", float64(head.Room.Size))
 	gauge("state_limit_bytes", "The size past which the state takes nothing new, or 0 under the first rules.", float64(head.Room.Limit()))
 	gauge("disk_bytes", "The size of the data folder.", float64(disk.FolderBytes(g.config.Dir)))
+	gauge("disk_free_bytes", "The room that is left on the data folder's disk.", float64(disk.FreeBytes(g.config.Dir)))
 	emit(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to peers.", float64(links.BytesSent))
 	emit(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from peers.", float64(links.BytesReceived))
 	emit(prometheus.CounterValue, "peer_sent_messages_total", "Messages sent to peers.", float64(links.MessagesSent))

@@ -130,14 +130,17 @@ func listenOn(chosen, published Endpoint) Endpoint {
 
 // Node says where the node of a ledger is found, whether or not it runs.
 func (c *Config) Node(h home.Home, genesis *chain.Genesis) Node {
-	data := c.Data
-	if !filepath.IsAbs(data) {
-		data = h.Path(data)
-	}
 	return Node{
 		Validator: c.Name, Ledger: genesis.Name, LedgerID: genesis.Ledger,
 		API: c.apiListen().local().URL(genesis.Slot), Peer: c.Address.At(genesis.Slot),
 		// The id keeps apart two ledgers that had the same name.
-		Dir: filepath.Join(data, fmt.Sprintf("%d-%s", genesis.Ledger, genesis.Name)),
+		Dir: filepath.Join(c.dataFolder(h), fmt.Sprintf("%d-%s", genesis.Ledger, genesis.Name)),
 	}
+}
+
+func (c *Config) dataFolder(h home.Home) string {
+	if filepath.IsAbs(c.Data) {
+		return c.Data
+	}
+	return h.Path(c.Data)
 }

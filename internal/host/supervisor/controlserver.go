@@ -10,11 +10,14 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
 
 	"harbor/internal/budget"
+	"harbor/internal/sleep"
+	"harbor/internal/storage/disk"
 )
 
 const (
@@ -26,8 +29,27 @@ const (
 
 type connectionKey struct{}
 
+// publishRetry is short, since pruning frees a full disk within a moment of the nodes' start.
+const publishRetry = time.Second
+
+// publish makes the file that tells the home's owner how to reach the controls. A full disk only delays
+// that: the nodes must run, so that they can prune.
+func (s *supervisor) publish(ctx context.Context, tasks *sync.WaitGroup, write func() error) error {
+	err := write()
+	if !disk.IsFull(err) {
+		return err
+	}
+	s.Log.Error("the disk is full, so `harbor validator status` cannot reach this process yet; free some space, or set keep_blocks and start again")
+	tasks.Go(func() {
+		for err != nil && sleep.For(ctx, publishRetry) {
+			err = write()
+		}
+	})
+	return nil
+}
+
 // listenForControl serves the controls until the returned server is closed.
-func (s *supervisor) listenForControl() (*http.Server, error) {
+func (s *supervisor) listenForControl(ctx context.Context, tasks *sync.WaitGroup) (*http.Server, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -35,7 +57,9 @@ func (s *supervisor) listenForControl() (*http.Server, error) {
 	access := controlAccess{PID: os.Getpid(), Address: listener.Addr().String(), Token: rand.Text()}
 	text, err := json.Marshal(access)
 	if err == nil {
-		err = renameio.WriteFile(accessPath(s.Home), text, 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(s.Home.Path("run")))
+		err = s.publish(ctx, tasks, func() error {
+			return renameio.WriteFile(accessPath(s.Home), text, 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(s.Home.Path("run")))
+		})
 	}
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

@@ -2,8 +2,11 @@ package supervisor
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"os"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +19,7 @@ func TestConnectionsWithoutTheTokenCannotPileUpOnTheControlPort(t *testing.T) {
 	s := new(supervisor)
 	s.Home = home.Home(t.TempDir())
 	require.NoError(t, os.MkdirAll(s.Home.Path("run"), 0o700))
-	server, err := s.listenForControl()
+	server, err := s.listenForControl(t.Context(), new(sync.WaitGroup))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	access, err := home.ReadJSON[controlAccess](accessPath(s.Home))
@@ -35,4 +38,18 @@ func TestConnectionsWithoutTheTokenCannotPileUpOnTheControlPort(t *testing.T) {
 		}()
 	}
 	require.Eventually(t, func() bool { return len(ended) >= cap(ended)-64 }, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestAFullDiskOnlyDelaysTheControls(t *testing.T) {
+	s := new(supervisor)
+	s.Log = slog.New(slog.DiscardHandler)
+	var tasks sync.WaitGroup
+	outcomes := []error{&os.PathError{Op: "write", Err: syscall.ENOSPC}, nil}
+	require.NoError(t, s.publish(t.Context(), &tasks, func() (err error) {
+		err, outcomes = outcomes[0], outcomes[1:]
+		return err
+	}))
+	tasks.Wait()
+	require.Empty(t, outcomes)
+	require.ErrorIs(t, s.publish(t.Context(), &tasks, func() error { return os.ErrPermission }), os.ErrPermission)
 }

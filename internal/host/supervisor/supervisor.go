@@ -100,15 +100,16 @@ func Run(ctx context.Context, options Options) (err error) {
 	restored := s.restoreStates(ctx, known)
 	s.add(options.Held, known...)
 	s.reconnect()
-	controls, err := s.listenForControl()
+	var tasks sync.WaitGroup
+	controls, err := s.listenForControl(ctx, &tasks)
 	if err != nil {
 		return err
 	}
 	s.Log.Info("the validator is running", "ledgers", len(s.all()), "address", config.Address)
 
-	var tasks sync.WaitGroup
 	tasks.Go(func() { s.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
+	tasks.Go(func() { s.watchDisk(ctx) })
 	tasks.Go(func() {
 		for !restored && sleep.For(ctx, longestDelay) {
 			restored = s.restoreStates(ctx, known)

@@ -163,3 +163,24 @@ func TestFastPathTheLastPartCrossesTheWorldOnce(t *testing.T) {
 	}
 	require.Greater(t, near, 4*far)
 }
+
+func TestFastPathABlockIsWrittenOnceAndMostlyBeforeItsProposal(t *testing.T) {
+	p := calmPlan(7, 0)
+	p.stageFrom, p.segmentBlocks = 0, 64
+	s, c := newSteadyScript(t, p)
+	before := map[*node]int64{}
+	for _, n := range c.nodes {
+		before[n] = n.disk.Used()
+	}
+	orders := s.large(c, 40)
+	bytes := float64(len(orders) * largeBytes)
+	require.True(t, except(c.nodes, s.comingLeader(c))[0].take(orders...))
+	s.nextVote(c, chain.KindProposal)
+	for _, n := range c.nodes {
+		require.InEpsilon(t, bytes, n.disk.Used()-before[n], 0.1, "%v by the time of the proposal", n)
+	}
+	s.awaitSaved(c, len(orders))
+	for _, n := range c.nodes {
+		require.InEpsilon(t, bytes, n.disk.Used()-before[n], 0.1, "%v in all", n)
+	}
+}

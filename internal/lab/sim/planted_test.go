@@ -93,6 +93,8 @@ var slowdowns = []bug{
 	{"parts run only after the proposal", "internal/engine/execute/run.go", "\tparts := r.inOrder()\n", "\tif r.end < 0 {\n\t\treturn s, false\n\t}\n\tparts := r.inOrder()\n"},
 	{"parts checked only after the proposal", "internal/engine/follow.go", "round.checking < mostChecking", "round.checking < mostChecking && round.proposal != nil"},
 	{"a final block is run again", "internal/engine/execute/pipeline.go", "executed.Hash == commit.Block", "false"},
+	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
+	{"a block goes to the vote journal too", "internal/engine/votes.go", "h.round.run.Draft", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
 	{"no forward quota", "internal/engine/forward/forward.go", "if f.quota > 0 {", "if false {"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},

@@ -48,6 +48,8 @@ const (
 	searchedBytes = 64
 )
 
+const commonWords = 8
+
 // txOpening returns the bytes that come before the key in each of a ledger's transactions.
 func txOpening(ledger chain.LedgerID) []byte {
 	return append(codec.Append([]byte{1}, &ledger), byte(chain.SchemeEd25519))
@@ -61,6 +63,8 @@ type packer struct {
 	// senders and others go by the first eight bytes, which is quicker. Where those mislead, an account is listed again.
 	senders, others map[uint64]int32
 	words           map[string]int
+	// common is the first words, which are quicker to compare than to hash. Most blocks have no others.
+	common []string
 	// addresses has the address of each of the senders.
 	addresses []chain.Address
 
@@ -82,7 +86,7 @@ func newPacker(domain chain.Domain, time chain.Time) *packer {
 	clear(p.others)
 	clear(p.words)
 	p.accounts = accounts{Senders: p.accounts.Senders[:0], Others: p.accounts.Others[:0]}
-	p.out, p.addresses = p.out[:0], p.addresses[:0]
+	p.out, p.addresses, p.common = p.out[:0], p.addresses[:0], p.common[:0]
 	p.network, p.opening, p.expiry = domain.Network, txOpening(domain.Ledger), time
 	return p
 }
@@ -188,8 +192,18 @@ func (p *packer) addOperationBody(body []byte) {
 
 // addWord writes bytes that are likely to recur: the first time after a 0, and then by their number.
 func (p *packer) addWord(word []byte) {
+	for i, common := range p.common {
+		if common == string(word) {
+			p.out = append(p.out, byte(i+1))
+			return
+		}
+	}
 	number := p.words[string(word)]
-	if p.out = fields.AppendNumber(p.out, number); number == 0 {
-		p.out, p.words[string(word)] = fields.AppendBytes(p.out, word), len(p.words)+1
+	if p.out = fields.AppendNumber(p.out, number); number > 0 {
+		return
+	}
+	p.out, p.words[string(word)] = fields.AppendBytes(p.out, word), len(p.words)+1
+	if len(p.common) < commonWords {
+		p.common = append(p.common, string(word))
 	}
 }
