@@ -134,12 +134,16 @@ func (k *Keeper) Snapshot(machine *ledger.Machine, commit *chain.Certificate) {
 		defer version.Release()
 		err = k.Snapshots.Write(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, k.rester())
 	}, func() {
-		if k.writing, k.pruned, k.swept = false, false, false; err == nil {
-			err = k.Snapshots.Keep(head.Height)
-		}
-		if err != nil {
+		if k.writing, k.pruned, k.swept = false, false, false; err != nil {
 			k.Fail(fmt.Errorf("saving the state of block %d: %w", head.Height, err))
+			return
 		}
+		deleteOld := k.Snapshots.Use(head.Height)
+		k.Chore(func() { err = deleteOld() }, func() {
+			if err != nil {
+				k.Fail(fmt.Errorf("deleting an old snapshot: %w", err))
+			}
+		})
 	})
 }
 
