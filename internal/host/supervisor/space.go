@@ -42,7 +42,7 @@ func (s *supervisor) watchDisk(ctx context.Context) {
 		folder := s.config.Load().dataFolder(s.Home)
 		free := disk.FreeBytes(folder)
 		if warning := trend.add(free); warning != "" {
-			s.Log.Warn(warning+", and then every node stops; add space, or set keep_blocks in validator.toml and start again",
+			s.Log.Warn(warning+". A full disk stops every node, so add space, or set keep_blocks in validator.toml and start again",
 				"folder", folder, "free_mib", free>>20)
 		}
 	}

@@ -2,6 +2,8 @@ package blockstore_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"math/rand/v2"
 	"testing"
 
@@ -211,4 +213,14 @@ func BenchmarkPacking(b *testing.B) {
 		}
 		perTx(b)
 	})
+}
+
+func TestTheBytesOfStagedBlocksAndOfCertificatesNeverChange(t *testing.T) {
+	l, folder := small(tinySegment+1).ledger(t), memdisk.New()
+	store := openEager(t, folder)
+	l.voteAndSave(t, store, 1, l.last())
+	staged := readFile(t, folder, "blocks-000000000001-000000000004.sealed")
+	require.NoError(t, prune(store, l.last(), 0))
+	digest := sha256.Sum256(append(staged, readFile(t, folder, "certificates-000000000001-000000000004")...))
+	require.Equal(t, "6b2b44aaf1126c2b4d6ca19c0c223ab199522447219c198398e6abe60e351ab4", hex.EncodeToString(digest[:]))
 }
