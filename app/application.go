@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"harbor/chain"
 )
@@ -21,6 +22,12 @@ type Application struct {
 	// operation it is metered, and if it fails it changes nothing: nodes log that, and the block's own
 	// result has the failure's code.
 	EveryBlock func(*Context) error
+	// OnArrival, if set, runs once a transfer from another ledger is in its recipient's account. If it
+	// fails, all that it did is undone and the transfer goes back with the failure's code.
+	OnArrival func(*Context, chain.Transfer) error
+	// OnReturn, if set, runs once a transfer from this ledger is back in its sender's account. If it
+	// fails, all that it did is undone and the funds stay.
+	OnReturn func(*Context, chain.Transfer) error
 }
 
 // Check refuses an application that could not run.
@@ -44,9 +51,26 @@ func (a *Application) Check() error {
 	return nil
 }
 
-// Operation returns the operation of a kind, or nil.
+// Reaction returns OnReturn for a transfer that has come back, and otherwise OnArrival.
+func (a *Application) Reaction(t *chain.Transfer) func(*Context, chain.Transfer) error {
+	if t.Refusal != "" {
+		return a.OnReturn
+	}
+	return a.OnArrival
+}
+
+// Operation returns the operation of a kind, or nil. Every application has SendTransfer and PayAsset.
 func (a *Application) Operation(kind string) AnyOperation {
 	for _, operation := range a.Operations {
+		if operation.Kind() == kind {
+			return operation
+		}
+	}
+	common := []AnyOperation{sendForeign, payForeign}
+	if slices.ContainsFunc(a.Operations, freesFunds) {
+		common = []AnyOperation{SendTransfer, PayAsset}
+	}
+	for _, operation := range common {
 		if operation.Kind() == kind {
 			return operation
 		}
@@ -54,9 +78,9 @@ func (a *Application) Operation(kind string) AnyOperation {
 	return nil
 }
 
-// Query returns the query of a name, or nil. Every application has Balance and Supply.
+// Query returns the query of a name, or nil. Every application has Balance, Supply, Assets and TraceTransfer.
 func (a *Application) Query(name string) AnyQuery {
-	for _, query := range append([]AnyQuery{Balance, Supply}, a.Queries...) {
+	for _, query := range append([]AnyQuery{Balance, Supply, Assets, TraceTransfer}, a.Queries...) {
 		if query.Name() == name {
 			return query
 		}

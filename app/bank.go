@@ -8,8 +8,8 @@ import (
 	"harbor/chain"
 )
 
-// BankNamespace holds the balances and the supply. Only this file writes there, so that no
-// application can make funds.
+// BankNamespace holds the balances, the supply and the transfers under way. Only this package writes
+// there, so that no application can make funds.
 const BankNamespace = "b/"
 
 const (
@@ -85,8 +85,19 @@ func (r *Run) PayFee(c *Context, from, to chain.Address, fee uint64) error {
 	return c.move(chain.Event{Kind: chain.EventFee, From: from, To: to, Amount: fee})
 }
 
-// move needs no overflow check: no balance exceeds the supply, which is below 2^53.
+// abroad is a copy that no application can change.
+var abroad = chain.Abroad
+
+// move keeps an application from spending again what other ledgers hold.
 func (c *Context) move(event chain.Event) error {
+	if event.From == abroad {
+		return errAbroad
+	}
+	return c.moveAny(&event)
+}
+
+// moveAny needs no overflow check: no balance exceeds the supply, which is below 2^53.
+func (c *Context) moveAny(event *chain.Event) error {
 	if event.Amount == 0 {
 		return nil
 	}
@@ -105,7 +116,7 @@ func (c *Context) move(event chain.Event) error {
 		key = c.balanceKey(event.To)
 		c.setNumber(key, c.number(key)+event.Amount)
 	}
-	c.emit(event)
+	c.emit(*event)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package app
 
 import (
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"harbor/chain"
@@ -40,11 +41,14 @@ func (c *Context) write(key, value []byte) {
 	}
 }
 
+var assetEvents = []string{chain.EventAssetMoved, chain.EventSent, chain.EventArrived, chain.EventReturned}
+
 // Emit records an event in the receipt. Transfer and Burn emit their own, and their kinds are
 // reserved so that those events always mean that a balance changed.
 func (c *Context) Emit(event chain.Event) {
 	switch {
-	case event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn:
+	case event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn,
+		c.Rules >= AssetRules && slices.Contains(assetEvents, event.Kind):
 		panic(fmt.Sprintf("events of kind %q are the ledger's own", event.Kind))
 	case len(event.Kind) == 0 || len(event.Kind) > 32 || len(event.Subject) > 128 || event.Amount > chain.MaxAmount:
 		panic("an event needs a kind of 1 to 32 bytes, a subject of at most 128 and an amount below 2^53")

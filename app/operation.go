@@ -40,6 +40,7 @@ type Operation[T any] struct {
 	since uint32
 	rules uint32
 	vital bool
+	frees bool
 	hints func(*Hints, T)
 }
 
@@ -80,6 +81,20 @@ func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
 func (o *Operation[T]) Vital() *Operation[T] {
 	o.vital = true
 	return o
+}
+
+// FreeingFunds marks an operation that lets any sender pay any of its balance to anyone. On a ledger
+// that has one, SendTransfer also lets the sender take that balance to other ledgers.
+func (o *Operation[T]) FreeingFunds() *Operation[T] {
+	o.frees = true
+	return o
+}
+
+func (o *Operation[T]) freesFunds() bool { return o.frees }
+
+func freesFunds(operation AnyOperation) bool {
+	marked, can := operation.(interface{ freesFunds() bool })
+	return can && marked.freesFunds()
 }
 
 // Kind returns the operation's name.

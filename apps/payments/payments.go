@@ -26,7 +26,7 @@ func (p Payment) Check() error {
 // Pay is the one operation.
 var Pay = app.NewOperation("pay", func(c *app.Context, p Payment) error {
 	return c.Transfer(c.Sender, p.To, p.Amount)
-}).Touching(func(h *app.Hints, p Payment) { h.Account(p.To) })
+}).Touching(func(h *app.Hints, p Payment) { h.Account(p.To) }).FreeingFunds()
 
 // Application is the ledger's rules.
 var Application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{Pay}}

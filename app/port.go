@@ -1,0 +1,153 @@
+package app
+
+import (
+	"harbor/chain"
+)
+
+// A Port is where a ledger stands with the provider, through which all its transfers go.
+type Port struct {
+	// Currency is the ledger's own asset, by which the provider knows its line.
+	Currency chain.Asset `json:"currency"`
+	// Sent counts the transfers that it has sent or sent back. It still holds those after Confirmed.
+	Sent      uint64 `json:"sent"`
+	Confirmed uint64 `json:"confirmed"`
+	// Received counts those that it has taken from the provider.
+	Received uint64 `json:"received"`
+	// Refunds counts the records that it keeps of its own transfers that came back. Those with a number
+	// up to Forgotten are gone.
+	Refunds   uint64 `json:"refunds"`
+	Forgotten uint64 `json:"forgotten"`
+}
+
+// keptRefunds bounds Port.Refunds, to about 10 MB.
+const keptRefunds = 100_000
+
+// A TransferID identifies a transfer in the whole network.
+type TransferID struct {
+	Origin chain.Asset `json:"origin"`
+	Number uint64      `json:"number"`
+}
+
+var (
+	portCell = NewCell[Port]("port")
+	// outgoing holds each transfer under the number sent before it.
+	outgoing = NewMap[uint64, chain.Transfer]("out")
+	// refusals has why a transfer is among the outgoing on its way back, or why one of the ledger's own came back.
+	refusals = NewMap[TransferID, string]("refused")
+	// newestFrom is the number of the last transfer from each origin. Those of one origin come in order.
+	newestFrom = NewMap[chain.Asset, uint64]("newest")
+)
+
+// Port returns where the ledger stands with the provider.
+func (v *View) Port() Port {
+	port := portCell.Get(v.bank())
+	if port.Currency == chain.ProviderID {
+		port.Currency = v.Ledger
+	}
+	return port
+}
+
+// Outgoing returns the transfer that follows the first `after`, unless the provider has confirmed it.
+func (v *View) Outgoing(after uint64) (chain.Transfer, bool) { return outgoing.Get(v.bank(), after) }
+
+func (c *Context) changePort(change func(bank *Context, port *Port)) {
+	bank, port := c.bank(), c.Port()
+	change(bank, &port)
+	portCell.Set(bank, port)
+}
+
+func (c *Context) post(t *chain.Transfer) {
+	c.changePort(func(bank *Context, port *Port) {
+		outgoing.Set(bank, port.Sent, *t)
+		port.Sent++
+	})
+}
+
+// Confirm forgets the outgoing transfers that are among the first count, which the provider has taken.
+func (r *Run) Confirm(c *Context, count uint64) {
+	if count <= c.Port().Confirmed {
+		return
+	}
+	c.changePort(func(bank *Context, port *Port) {
+		for ; port.Confirmed < min(count, port.Sent); port.Confirmed++ {
+			if t, _ := outgoing.Get(bank, port.Confirmed); t.Refusal != "" {
+				refusals.Delete(bank, TransferID{t.Origin, t.Number})
+			}
+			outgoing.Delete(bank, port.Confirmed)
+		}
+	})
+}
+
+// ArrivalWork is the budget of an application's OnArrival or OnReturn.
+const ArrivalWork = 1_000
+
+// Receive takes the next transfer from the provider, and calls react once the funds are in their
+// account. If react fails, a new transfer is sent back. One that has come back stays all the same.
+func (r *Run) Receive(c *Context, t chain.Transfer, react func() error) {
+	c.changePort(func(_ *Context, port *Port) { port.Received++ })
+	if t.Refusal != "" {
+		c.recordRefund(&t)
+		// The provider's books rule a failure out, and the application has no say.
+		_ = c.credit(&t, t.From, chain.EventReturned)
+		_, _ = r.Try(r.meter.left, react)
+		return
+	}
+	newestFrom.Set(c.bank(), t.Origin, t.Number)
+	_, err := r.Try(r.meter.left, func() error {
+		if err := c.credit(&t, t.To, chain.EventArrived); err != nil {
+			return err
+		}
+		return react()
+	})
+	if t.Refusal = FailureCode(err); err != nil {
+		refusals.Set(c.bank(), TransferID{t.Origin, t.Number}, t.Refusal)
+		c.post(&t)
+	}
+}
+
+func (c *Context) credit(t *chain.Transfer, account chain.Address, kind string) error {
+	err := c.moveAsset(abroad, account, t.Asset, t.Amount)
+	if err == nil {
+		c.emit(t.Event(kind))
+	}
+	return err
+}
+
+func (c *Context) recordRefund(t *chain.Transfer) {
+	c.changePort(func(bank *Context, port *Port) {
+		refusals.Set(bank, TransferID{port.Currency, t.Number}, t.Refusal)
+		if port.Refunds < keptRefunds {
+			port.Refunds++
+			return
+		}
+		for oldest := range refusals.Within(bank, TransferID{Origin: port.Currency}, 1) {
+			refusals.Delete(bank, oldest)
+			port.Forgotten = max(port.Forgotten, oldest.Number)
+			break
+		}
+	})
+}
+
+// A Trace is what one ledger knows of a transfer.
+type Trace struct {
+	Port
+	// Newest is the number of the last transfer that this ledger has had from the same origin.
+	Newest uint64 `json:"newest"`
+	// Refusal is set on the origin once the transfer is back, and on the destination while it sends it back.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// TraceTransfer is a query that every ledger answers.
+var TraceTransfer = NewQuery("harbor-transfer", func(v *View, id TransferID) (Trace, error) {
+	trace := Trace{Port: v.Port()}
+	trace.Newest, _ = newestFrom.Get(v.bank(), id.Origin)
+	trace.Refusal, _ = refusals.Get(v.bank(), id)
+	return trace, nil
+})
+
+// TakeOver makes a copy of a ledger's bank the first state of its successor, which goes on with the same
+// currency. It needs the Store itself, which no running application has.
+func TakeOver(store Store, predecessor chain.LedgerID) {
+	c := NewRun(store).Context(Namespace, Moment{Domain: chain.Domain{Ledger: predecessor}})
+	c.changePort(func(*Context, *Port) {})
+}

@@ -1,0 +1,112 @@
+package app
+
+import (
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"harbor/chain"
+)
+
+// MaxWaiting bounds the transfers that a ledger has sent and the provider has not confirmed.
+const MaxWaiting = 8192
+
+// ownRoom is kept beyond MaxWaiting for what Harbor's own rules send, so that no flood holds up the fees.
+const ownRoom = 64
+
+// ErrTransfersFull means that MaxWaiting transfers wait for the provider.
+var ErrTransfersFull = NewFailure("too_many_transfers_waiting")
+
+// A Remittance is what a sender says of a transfer to another ledger.
+type Remittance struct {
+	Ledger chain.LedgerID `json:"ledger_id"`
+	To     chain.Address  `json:"to"`
+	Asset  chain.Asset    `json:"asset"`
+	Amount uint64         `json:"amount"`
+	// Memo is for the application or the recipient on the other ledger.
+	Memo string `json:"memo,omitempty" max:"64"`
+}
+
+// Check refuses a remittance that could never succeed.
+func (r Remittance) Check() error {
+	switch {
+	case r.To.IsZero() || r.To == abroad:
+		return errors.New("the transfer has no recipient")
+	case len(r.Memo) > chain.MaxTransferMemo || !utf8.ValidString(r.Memo):
+		return fmt.Errorf("a transfer's memo is at most %d bytes of UTF-8", chain.MaxTransferMemo)
+	}
+	return chain.CheckAmount(r.Amount)
+}
+
+// Send takes funds from an account and starts them on their way to another ledger. They are either
+// delivered there or returned to from, exactly once. It returns the transfer's number on this ledger.
+func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error) {
+	port, room := c.Port(), uint64(MaxWaiting)
+	if c.namespace != Namespace {
+		room += ownRoom
+	}
+	switch err := r.Check(); {
+	case c.Rules < AssetRules:
+		return 0, ErrNotAllowed.Because("transfers need version %d of Harbor's rules", AssetRules)
+	case err != nil:
+		return 0, ErrInvalid.Because("%v", err)
+	case from == abroad:
+		return 0, errAbroad
+	case c.isOwn(r.Ledger):
+		return 0, ErrInvalid.Because("the transfer is to its own ledger; make a payment")
+	case port.Sent-port.Confirmed >= room:
+		return 0, ErrTransfersFull.Because("%d transfers wait for the provider; try again later", MaxWaiting)
+	}
+	if c.isOwn(r.Asset) {
+		r.Asset = port.Currency
+	}
+	if err := c.moveAsset(from, abroad, r.Asset, r.Amount); err != nil {
+		return 0, err
+	}
+	t := chain.Transfer{
+		Origin: port.Currency, Number: port.Sent + 1, Destination: r.Ledger,
+		Asset: r.Asset, From: from, To: r.To, Amount: r.Amount, Memo: r.Memo,
+	}
+	c.post(&t)
+	c.emit(t.Event(chain.EventSent))
+	return t.Number, nil
+}
+
+// An AssetPayment moves any asset from the sender to another account of the same ledger.
+type AssetPayment struct {
+	To     chain.Address `json:"to"`
+	Asset  chain.Asset   `json:"asset"`
+	Amount uint64        `json:"amount"`
+}
+
+// Check refuses a payment that could never succeed.
+func (p AssetPayment) Check() error { return Remittance{To: p.To, Amount: p.Amount}.Check() }
+
+// SendTransfer and PayAsset are operations of every ledger. They move the ledger's own currency only if
+// its application has an operation that is marked FreeingFunds, as payments.Pay is.
+var SendTransfer, PayAsset = assetOperations(func(*Context, chain.Asset) error { return nil })
+
+var sendForeign, payForeign = assetOperations(func(c *Context, asset chain.Asset) error {
+	if c.isOwn(asset) {
+		return ErrNotAllowed.Because("only this ledger's application moves its own currency")
+	}
+	return nil
+})
+
+func assetOperations(allow func(*Context, chain.Asset) error) (*Operation[Remittance], *Operation[AssetPayment]) {
+	send := NewOperation("harbor-send", func(c *Context, r Remittance) error {
+		if err := allow(c, r.Asset); err != nil {
+			return err
+		}
+		_, err := c.Send(c.Sender, r)
+		return err
+	})
+	pay := NewOperation("harbor-pay", func(c *Context, p AssetPayment) error {
+		if err := allow(c, p.Asset); err != nil {
+			return err
+		}
+		return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
+	})
+	// MaxWaiting bounds what a transfer adds.
+	return send.SinceRules(AssetRules).Vital(), pay.SinceRules(AssetRules)
+}
