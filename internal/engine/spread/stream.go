@@ -37,6 +37,9 @@ type Stream struct {
 	Config
 	position chain.Position
 	leader   int
+	// leaderKey and isOwn outlast the seats, which may change while the stream is still served.
+	leaderKey chain.PublicKey
+	isOwn     bool
 	// parts is by number, as far as the stream is known to go.
 	parts []*inbound
 	// bytes is the size of all parts, and passed that of the shards that this node has passed on.
@@ -64,7 +67,10 @@ type inbound struct {
 
 // New starts the stream of a round, whose leader has that seat.
 func New(config Config, position chain.Position, leader int) *Stream {
-	return &Stream{Config: config, position: position, leader: leader}
+	return &Stream{
+		Config: config, position: position, leader: leader,
+		leaderKey: config.Peers.Members().Members()[leader].Key, isOwn: leader == config.Peers.Self(),
+	}
 }
 
 // Len returns how many parts there are, as far as is known.
@@ -84,14 +90,14 @@ var errUnsigned = errors.New("the leader has not signed the word on a part")
 
 func (s *Stream) bearsSignature(word *wire.BlockPart) bool {
 	s.Work.VoteSignatures.Add(1)
-	return s.Peers.Members().Members()[s.leader].Key.Verify(chain.PartDigest(s.Domain, word.Unsigned()), word.Signature)
+	return s.leaderKey.Verify(chain.PartDigest(s.Domain, word.Unsigned()), word.Signature)
 }
 
 // mayShare reports whether others will believe the word on a part. The leader's own link is believed
 // without a signature, but whoever brings a word from there answers for it.
 func (s *Stream) mayShare(in *inbound) bool {
 	if !in.checked {
-		in.checked, in.signed = true, s.leader == s.Peers.Self() || s.bearsSignature(in.word)
+		in.checked, in.signed = true, s.isOwn || s.bearsSignature(in.word)
 	}
 	return in.signed
 }

@@ -36,7 +36,7 @@ var bugs = []bug{
 	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, 0)", "io.Discard"},
 	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/engine/verify/verify.go", "if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {", "if false {"},
-	{"every part taken as certified", "internal/engine/follow.go", "e.verifier.Part(raw, parent, certified)", "e.verifier.Part(raw, parent, certified || true)"},
+	{"every part taken as certified", "internal/engine/follow.go", "e.verifier.Part(contents, parent, certified)", "e.verifier.Part(contents, parent, certified || true)"},
 	{"attendance not verified", "internal/engine/verify/verify.go", "attendance == nil || parent.Commit == nil", "true"},
 	{"rebuilt header not compared", "internal/engine/follow.go", "case err == nil && result.Hash == round.proposal.Vote.Block:\n\t\te.addCandidate(result.Block)",
 		"case err == nil:\n\t\te.addCandidate(&chain.Block{Header: round.proposal.Header, Body: result.Block.Body})"},

@@ -1,0 +1,45 @@
+package spread
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/trace"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+)
+
+// A sink is a network that loses everything.
+type sink struct{ peerset.Network }
+
+func (sink) Queued(peer.ID) int              { return 0 }
+func (sink) SendBulk(peer.ID, []byte)        {}
+func (sink) RoundTrip(peer.ID) time.Duration { return 0 }
+
+func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
+	var members []chain.Validator
+	for i := range 3 {
+		name := ledgertest.Validator(i)
+		members = append(members, chain.Validator{Name: name, Power: 1, Key: ledgertest.SigningKey(name).Public()})
+	}
+	peers := peerset.New(sink{}, 0)
+	seat := func(count int) {
+		set, err := chain.NewSet(members[:count])
+		require.NoError(t, err)
+		peers.Seat(set, 0)
+	}
+	seat(3)
+	asker, leader := peers.Add(peer.ID{1}, []chain.PublicKey{members[1].Key}, 0), peers.Add(peer.ID{2}, []chain.PublicKey{members[2].Key}, 0)
+	s := New(Config{Peers: peers, Pace: pace.New(), Work: new(trace.Work)}, chain.Position{}, leader.Seat)
+	word := &wire.BlockPart{Whole: []byte{1}}
+	word.Signature = ledgertest.SigningKey(members[2].Name).Sign(chain.PartDigest(s.Domain, word.Unsigned()))
+	require.NoError(t, s.OnPart(word, leader, 0))
+	seat(2)
+	require.Positive(t, s.Serve(new(wire.WantShards), asker))
+}
