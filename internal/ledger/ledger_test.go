@@ -27,11 +27,9 @@ type pair struct {
 
 var alice, bob = ledgertest.Key("alice"), ledgertest.Key("bob")
 
-func newPair(t testing.TB, funded ...chain.Address) *pair {
-	return newPairOf(t, payments.Application, funded...)
-}
+func newPair(t testing.TB) *pair { return newPairOf(t, payments.Application) }
 
-func newPairOf(t testing.TB, application *app.Application, funded ...chain.Address) *pair {
+func newPairOf(t testing.TB, application *app.Application) *pair {
 	rules := ledger.Rules{Role: consumer.NewRole(), Application: application}
 	p := &pair{t: t, now: ledgertest.Epoch, genesis: &chain.Genesis{
 		Domain: chain.Domain{Network: chain.Hash{1}, Ledger: 1}, Name: "quill", Time: ledgertest.Epoch,
@@ -41,9 +39,7 @@ func newPairOf(t testing.TB, application *app.Application, funded ...chain.Addre
 	for _, machine := range []**ledger.Machine{&p.leader, &p.voter} {
 		tree := state.New()
 		draft := tree.Draft()
-		for _, account := range append(funded, alice.Address()) {
-			require.NoError(t, app.Fund(draft, account, 1_000_000))
-		}
+		require.NoError(t, app.Fund(draft, alice.Address(), 1_000_000))
 		p.genesis.FirstState = draft.Root()
 		draft.Commit()
 		var err error
