@@ -55,6 +55,15 @@ func (p *pages) prefetchLeaves(leaves []ref) {
 	keep(sum)
 }
 
+// prefetchLeafStarts is for a reader beside the writer, which may be filling the bytes after a short leaf.
+func (p *pages) prefetchLeafStarts(leaves []ref) {
+	var sum byte
+	for _, node := range leaves {
+		sum += p.leaf(node)[0]
+	}
+	keep(sum)
+}
+
 // prefetchPaths walks towards at most batchWidth keys, one step of each in turn.
 func (v *view) prefetchPaths(keys [][]byte) {
 	if len(keys) < 2 || !v.root.isBranch() {

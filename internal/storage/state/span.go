@@ -103,7 +103,7 @@ func (c *cutter) prefetch(root ref) (levels int) {
 			}
 		}
 	}
-	c.view.prefetchLeaves(leaves[:leafCount])
+	c.view.prefetchLeafStarts(leaves[:leafCount])
 	return levels
 }
 
