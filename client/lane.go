@@ -21,8 +21,8 @@ import (
 
 const (
 	// batchGap is the least time between two requests to a node. A lone transaction leaves at once,
-	// and a flood shares requests.
-	batchGap = 4 * time.Millisecond
+	// and a flood shares requests, each of which costs a node as much as twenty transactions.
+	batchGap = 20 * time.Millisecond
 	// longestReading is how long a node is excused while the client works through one of its messages.
 	longestReading = time.Second
 )

@@ -35,7 +35,10 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &connection{Conn: accepted.(*budget.Conn), input: bufio.NewReader(accepted), memory: l.memory, throttle: l.throttle, unpaid: readsAtOnce}
+		c := &connection{
+			Conn: accepted.(*budget.Conn), input: bufio.NewReader(accepted), output: output{socket: accepted},
+			memory: l.memory, throttle: l.throttle, unpaid: readsAtOnce,
+		}
 		if c.charge(&c.own, connectionBytes) {
 			c.closeIfIdle()
 			return c, nil
@@ -49,6 +52,7 @@ type connection struct {
 	*budget.Conn
 	// input saves system calls: HTTP/2 reads each frame's header and its payload apart.
 	input    *bufio.Reader
+	output   output
 	memory   *budget.Budget
 	throttle *budget.Throttle
 	// unpaid is the processor time of its last reads. Only the goroutine that reads uses it.
@@ -130,7 +134,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.writing.Store(true)
 	defer c.clear(&c.backlog)
 	defer c.writing.Store(false)
-	return c.Conn.Write(data)
+	return c.output.Write(data)
 }
 
 // charge is for one goroutine at a time.
