@@ -32,9 +32,10 @@ type height struct {
 	benched bool
 	// failed counts the rounds that were skipped though their block had been opened.
 	failed int
-	// openFrom is the earliest that a leader may open its block.
-	openFrom time.Duration
-	forecast forward.Forecast
+	// awaited are the seats whose commit a leader waits for, until awaitedUntil, before it opens its block.
+	awaited      []int
+	awaitedUntil time.Duration
+	forecast     forward.Forecast
 	// attended are the coming leaders that have been sent this validator's commit.
 	attended []chain.PublicKey
 	// entered and due are by the wall clock, for the trace.
@@ -98,13 +99,14 @@ func (e *Engine) enterHeight() {
 		set: set, tally: e.tallies.Enter(head, e.commit), blocks: map[chain.Hash]*chain.Block{},
 		forecast: e.forecaster.Forecast(head, e.peers.IsPresent), entered: e.config.Clock.Now(),
 	}
-	if e.awaitsAbsent(set) {
-		h.openFrom = now + pace.AttendanceWait
+	h.awaited, h.awaitedUntil = e.longAbsent(set), now+pace.AttendanceWait
+	due, patience := now+pace.Due(head, e.config.Genesis.Slot, h.entered), e.pace.Patience()
+	if len(h.awaited) > 0 {
+		patience += max(h.awaitedUntil-due, 0)
 	}
-	due := max(now+pace.Due(head, e.config.Genesis.Slot, h.entered), h.openFrom)
 	h.rules = consensus.New(consensus.Height{
 		Number: head.Height + 1, Schedule: consensus.NewSchedule(head.Domain.Ledger, head.Height+1, set, head.Absent),
-		Self: self, Due: due, Patience: e.pace.Patience(), Beat: e.pace.Beat(), Gather: pace.Gather,
+		Self: self, Due: due, Patience: patience, Beat: e.pace.Beat(), Gather: pace.Gather,
 		ClockAllowance: head.Settings.ClockAllowance, LeaseEnd: head.LeaseEnd,
 	}, now)
 	h.due = h.entered.Add(chain.DurationOf(due - now))
@@ -159,11 +161,33 @@ func (e *Engine) isRecovering() bool {
 // whatever the block interval, so that a distant one attends more than the 5% that it must.
 const patientHeights = 4
 
-func (e *Engine) awaitsAbsent(set *chain.Set) bool {
-	return e.head.Height%patientHeights == 0 && slices.ContainsFunc(e.head.Absent, func(name string) bool {
-		seat, isMember := set.ByName(name)
-		return isMember && e.tallies.Missed(name) >= patientHeights && e.peers.IsPresent(seat)
+func (e *Engine) longAbsent(set *chain.Set) (seats []int) {
+	if e.head.Height%patientHeights != 0 {
+		return nil
+	}
+	for _, name := range e.head.Absent {
+		if seat, isMember := set.ByName(name); isMember && e.tallies.Missed(name) >= patientHeights && e.peers.IsPresent(seat) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
+// opensFrom returns the earliest that a leader may open its block.
+func (e *Engine) opensFrom() time.Duration {
+	h := e.height
+	h.awaited = slices.DeleteFunc(h.awaited, func(seat int) bool {
+		signer, signs := e.head.Signers.ByName(h.set.Members()[seat].Name)
+		if !signs {
+			return true
+		}
+		_, committed := e.tallies.At(e.commit.Height).Vote(e.commit.Statement, signer)
+		return committed
 	})
+	if len(h.awaited) == 0 {
+		return 0
+	}
+	return h.awaitedUntil
 }
 
 // isReachedAlike ignores power, which may change at every block and moves no link.

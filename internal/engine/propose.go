@@ -31,8 +31,9 @@ func (e *Engine) canBuild() bool {
 func (e *Engine) blockTime() chain.Time { return max(e.config.Clock.Now(), e.head.Time+1) }
 
 func (e *Engine) moment() lead.Moment {
-	due := e.height.rules.RoundStart()
-	return lead.Moment{Due: due, OpenFrom: e.height.openFrom, Scarce: e.exhausted, Checking: e.intake.HoldsFrom(due, e.wantsBacklog())}
+	opensFrom := e.opensFrom()
+	due := max(e.height.rules.RoundStart(), opensFrom)
+	return lead.Moment{Due: due, OpenFrom: opensFrom, Scarce: e.exhausted, Checking: e.intake.HoldsFrom(due, e.wantsBacklog())}
 }
 
 // wantsBacklog reports whether a block of this validator has room for more than it holds checked.

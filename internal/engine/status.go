@@ -92,6 +92,7 @@ func (e *Engine) weighClaims() {
 	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
 	if e.claims.NetworkHeight > number+1 {
 		e.health.laggedAt = e.now()
+		e.sync.NetworkHolds(e.claims.NetworkHeight - 2)
 	}
 	// Peers sent no lock or vote while this node stood at an older height.
 	if e.claims.Weigh(view) && number > e.health.startHeight {

@@ -13,6 +13,8 @@ type source struct {
 	id           peer.ID
 	first, final uint64
 	snapshots    []uint64
+	// current means that it had caught up, and has since lacked nothing that it was asked for.
+	current bool
 	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
 	weight    uint64
 	roundTrip time.Duration
@@ -268,6 +270,7 @@ func (a *asker) onAnswer(id peer.ID, r request, message *wire.Message, has bool,
 			q.message, q.source.failures, q.source.answerBytes = message, 0, payloadBytes(message)
 		default:
 			q.late, q.declined = true, true
+			q.source.current = false
 			q.source.snapshots = slices.DeleteFunc(q.source.snapshots, func(h uint64) bool { return h == r.chunk.Height })
 			a.bench(q.source)
 		}

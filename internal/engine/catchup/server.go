@@ -39,7 +39,7 @@ const (
 	// mostOrders is more than an honest peer has open.
 	mostOrders = 2 * perSource
 	// The server rests once it owes leastRest, so a few answers go at once.
-	leastRest = 100 * time.Millisecond
+	leastRest = 300 * time.Millisecond
 )
 
 // Take queues a request for a block, a candidate or a chunk, and reports whether there was room.

@@ -101,6 +101,7 @@ func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 		from.trialAt = 0
 	}
 	from.first, from.final, from.snapshots = status.First, status.Final, status.Snapshots
+	from.current = status.Current
 	from.weight, from.roundTrip, s.wake = 1+power, s.config.Network.RoundTrip(id), 0
 }
 
@@ -108,6 +109,16 @@ func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
 func (s *Sync) Holds(id peer.ID, height uint64) {
 	from := s.asker.source(id)
 	from.final, s.wake = max(from.final, height), 0
+}
+
+// NetworkHolds takes a height that over a third of the power has passed. A validator says so only when
+// asked, but one that was level when it last spoke most likely holds it too.
+func (s *Sync) NetworkHolds(height uint64) {
+	for _, from := range s.asker.sources {
+		if from.current && from.weight > 1 && from.final < height {
+			from.final, s.wake = height, 0
+		}
+	}
 }
 
 // Unlinked forgets a peer.

@@ -169,8 +169,10 @@ func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
 }
 
 // aim returns the first turn that is sure to be reached, the leaders before it that may be, and the
-// time until that changes.
+// time until that changes. Where a block takes most of the period, leaders are often late or busy, and a
+// miss is found out too late for the next block, so the margin is wider.
 func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int, left time.Duration) {
+	margin := max(margin, f.Pace.Usual()-f.Pace.Period()/2)
 	for _, aim = range turns {
 		var crossing time.Duration
 		for _, seat := range aim.Leaders {

@@ -115,14 +115,14 @@ func (p *Pace) Lead(sent int) time.Duration {
 // SetLoad takes how busy the machine is.
 func (p *Pace) SetLoad(load Load) { p.size.load = load }
 
-// Share is the part of one core that a node may spend on serving those who are behind: half of an equal
-// share of what the machine has to spare.
+// Share is the part of one core that a node may spend on serving those who are behind. It is a little
+// over an equal share of what the machine has to spare, since seldom do all ledgers want theirs.
 func (p *Pace) Share() float64 {
 	const least, most = 0.02, 0.25
 	if p.size.load == (Load{}) {
 		return most
 	}
-	return min(max(p.size.load.spare()/usualLedgers/2, least), most)
+	return min(max(p.size.load.spare()/usualLedgers*3/2, least), most)
 }
 
 // BlockBytes is how many bytes of transactions a block may hold, after so many at its height that were

@@ -102,8 +102,10 @@ func (m *Mesh) answerKnock(a *arrival, k knock) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !k.insists {
-		for id := range m.roster.links {
+		for id, l := range m.roster.links {
 			if tagOf(id) == k.process {
+				// If the link is dead at the other end, anything sent on it brings a reset.
+				m.workers.Go(func() { l.sendControl(kindPing, l.pulse.ask(time.Now())) })
 				return errDuplicate
 			}
 		}

@@ -53,8 +53,8 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes); err != nil {
-		return nil, fmt.Errorf("limiting the socket's unsent bytes: %w", err)
+	if err := errors.Join(setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes), limitRetries(raw)); err != nil {
+		return nil, fmt.Errorf("limiting the socket's unsent bytes and retries: %w", err)
 	}
 	s := &socket{TCPConn: conn, raw: raw, counters: counters}
 	s.tryRead, s.tryFlush = s.readFrom, s.flushTo

@@ -2,7 +2,10 @@ package peer
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // These calls never sleep, since the socket does not block. They are made without telling the Go
@@ -23,4 +26,12 @@ func transfer(call, fd uintptr, data []byte) (int, error) {
 			return 0, errno
 		}
 	}
+}
+
+// unacknowledgedFor is how long sent bytes may go unacknowledged before the link ends. TCP doubles its
+// wait at every try, so after a longer cut a new connection gets through seconds before the old one would.
+const unacknowledgedFor = 5 * time.Second
+
+func limitRetries(raw syscall.RawConn) error {
+	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedFor.Milliseconds()))
 }
