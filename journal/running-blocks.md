@@ -85,7 +85,7 @@ The median block of stake changes meets its aim, with little to spare: the worst
 and on an overloaded machine so is the median. Gifts spread evenly over a million items still take about half
 of a ledger's share of the core. Their profile is now flat: two fifths is hashing the changed paths, and a
 sixth is the handler's own walk over nodes that were already fetched. Much less needs a shallower tree, which
-would change every root.
+would change every root. [A flat state](flat-state.md) later halved it without one.
 
 ## Wrong guesses
 

@@ -6,8 +6,8 @@
 //
 // A Tree is the committed state. A Draft reads it through a flat index from keys to leaves, and keeps
 // its changes in a table of its own, so running a transaction walks no trie. When asked for the root,
-// the draft links all its changes at once into copies of their paths and hashes those, level by
-// level, so that the processor waits for many nodes together. No committed node ever changes: that
+// the draft links all its changes at once into copies of their paths and hashes those in
+// batches, so that the processor waits for many nodes together. No committed node ever changes: that
 // makes a draft cheap to discard, and lets a Version, which is a committed state, be read without a
 // lock while commits go on.
 //
