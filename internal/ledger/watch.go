@@ -11,7 +11,7 @@ import (
 // A Watch shows what an application's code is doing, to a goroutine that holds nothing. No block
 // depends on it. A nil Watch watches nothing.
 type Watch struct {
-	// OnFault hears of each panic of a handler or a Check, and of each failure of EveryBlock, on the
+	// OnFault hears of each panic of a handler, a Check or a query, and of each failure of EveryBlock, on the
 	// goroutine that ran it. A block may be run several times, or never become final.
 	OnFault func(Handler, error)
 
@@ -34,13 +34,20 @@ const (
 	partCheck
 	partHints
 	partEveryBlock
+	partQuery
 	parts
 )
 
 // IsEveryBlock reports whether the handler is the application's EveryBlock.
 func (h Handler) IsEveryBlock() bool { return h.part == partEveryBlock }
 
+// IsQuery reports whether the handler answers a query, which no block waits for.
+func (h Handler) IsQuery() bool { return h.part == partQuery }
+
 func (h Handler) String() string {
+	if h.IsQuery() {
+		return fmt.Sprintf("query %q", *h.kind)
+	}
 	if h.IsEveryBlock() {
 		return "EveryBlock"
 	}
@@ -71,6 +78,16 @@ func (w *Watch) Running() map[uint64]Handler {
 		}
 	}
 	return running
+}
+
+// Query runs the application's answer to a query, and returns its failure.
+func (w *Watch) Query(name string, answer func() error) error {
+	watched := w.take()
+	defer watched.release()
+	watched.begin(partQuery, &name)
+	err := answer()
+	watched.report(err)
+	return err
 }
 
 // watched is one goroutine's calls of an application's code, one after another. Each shows until the

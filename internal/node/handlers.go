@@ -28,8 +28,9 @@ type handlerWatch struct {
 	metrics *metrics
 
 	// seen counts the looks that have found each call. Only look uses it.
-	seen    map[uint64]int
-	problem atomic.Pointer[error]
+	seen map[uint64]int
+	// problem is about a handler that blocks wait for, and queryProblem about a query.
+	problem, queryProblem atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// logged has at most an entry for each of the application's handlers.
@@ -70,18 +71,23 @@ func (w *handlerWatch) mayLog(handler string) (unlogged int, due bool) {
 
 func (w *handlerWatch) look(running map[uint64]ledger.Handler) {
 	seen := make(map[uint64]int, len(running))
-	var problem error
+	var problem, queryProblem error
 	for call, handler := range running {
 		if seen[call] = w.seen[call] + 1; seen[call] < stuckLooks {
 			continue
 		}
-		problem = fmt.Errorf("the application is stuck: %v has not returned, so this node can run no block; tell its builder", handler)
+		found, harm := &problem, "this node can run no block"
+		if handler.IsQuery() {
+			found, harm = &queryProblem, "reads may hang until this node is restarted"
+		}
+		*found = fmt.Errorf("the application is stuck: %v has not returned, so %s; tell its builder", handler, harm)
 		if (seen[call]-stuckLooks)%int(logEvery/time.Second) == 0 {
-			w.log.Error(problem.Error(), "seconds", seen[call], "stack", ledgerStacks())
+			w.log.Error((*found).Error(), "seconds", seen[call], "stack", ledgerStacks())
 		}
 	}
 	w.seen = seen
 	w.problem.Store(&problem)
+	w.queryProblem.Store(&queryProblem)
 }
 
 // stuck names a handler that has not returned for seconds.
@@ -92,7 +98,15 @@ func (w *handlerWatch) stuck() error {
 	return *w.problem.Load()
 }
 
-// ledgerStacks returns the stacks of the goroutines that are running a block or checking a transaction.
+// stuckQuery is stuck for a query.
+func (w *handlerWatch) stuckQuery() error {
+	if w == nil || w.queryProblem.Load() == nil {
+		return nil
+	}
+	return *w.queryProblem.Load()
+}
+
+// ledgerStacks returns the stacks of the goroutines that are running a block, a check or a query.
 func ledgerStacks() (stacks string) {
 	var all bytes.Buffer
 	_ = pprof.Lookup("goroutine").WriteTo(&all, 1) // A buffer takes everything.

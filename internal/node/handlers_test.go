@@ -2,6 +2,8 @@ package node
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,9 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/node/server"
 )
 
 const patience, poll = time.Minute, 20 * time.Millisecond
@@ -25,13 +29,13 @@ type faulty struct {
 	logPath string
 }
 
-func startFaulty(t *testing.T, refund, everyBlock func(*app.Context) error) *faulty {
+func startFaulty(t *testing.T, refund, everyBlock func(*app.Context) error, queries ...app.AnyQuery) *faulty {
 	operation := app.NewOperation("refund", func(c *app.Context, _ struct{}) error { return refund(c) })
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	n := startAlone(t, func(config *Config) {
-		config.Application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{operation}, EveryBlock: everyBlock}
+		config.Application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{operation}, EveryBlock: everyBlock, Queries: queries}
 		config.Log, config.Genesis.Rules = slog.New(slog.NewTextHandler(log, nil)), chain.NewestRules
 	})
 	require.Eventually(t, func() bool { return n.Service().Status().Height > 0 }, patience, poll)
@@ -100,4 +104,22 @@ func TestAHandlerThatDoesNotReturnIsNamed(t *testing.T) {
 		now := f.Service().Status()
 		return now.Problem == "" && now.Height > status.Height
 	}, patience, poll)
+}
+
+func TestAQueryThatDoesNotReturnIsNamedAndStopsNoBlock(t *testing.T) {
+	release := make(chan struct{})
+	f := startFaulty(t, nil, nil, app.NewQuery("bids", func(*app.View, struct{}) (bool, error) { <-release; return true, nil }))
+	request := httptest.NewRequest(http.MethodPost, harborv1.LedgerServiceQueryProcedure, strings.NewReader(`{"name": "bids", "request_json": "{}"}`))
+	request.Header.Set("Content-Type", "application/json")
+	go server.New(f.Service(), server.Options{}).ServeHTTP(httptest.NewRecorder(), request)
+	require.Eventually(t, func() bool { return f.handlers.stuckQuery() != nil }, patience, poll)
+
+	status := f.Service().Status()
+	require.Contains(t, status.Problem, `query "bids" has not returned`)
+	require.Regexp(t, `has not returned.*handlers_test.go:`, f.log())
+	require.Equal(t, 1.0, f.metric("harbor_handler_stuck"))
+	require.Eventually(t, func() bool { return f.Service().Status().Height > status.Height }, patience, poll)
+
+	close(release)
+	require.Eventually(t, func() bool { return f.Service().Status().Problem == "" }, patience, poll)
 }

@@ -99,7 +99,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	flag("problem", "Whether the node's status names a problem, such as its key running twice.", status.Problem != "")
 	gauge("missed_blocks", "Blocks in a row that this validator did not attend.", float64(status.Missed))
 	flag("wrong_key", "Whether the node lacks the signing key that the ledger has under its validator's name.", status.WrongKey)
-	flag("handler_stuck", "Whether a handler of the application has not returned for seconds.", g.handlers.stuck() != nil)
+	flag("handler_stuck", "Whether a handler of the application has not returned for seconds.", g.handlers.stuck() != nil || g.handlers.stuckQuery() != nil)
 	gauge("window_missed_blocks", "Blocks of its open downtime window that this validator did not attend.", float64(status.Window.Missed))
 	gauge("window_attended_blocks", "Blocks of its open downtime window that this validator attended.", float64(status.Window.Attended))
 	gauge("downtime_window_blocks", "The window in which a validator must attend 5% of blocks.", float64(head.Settings.DowntimeWindow))

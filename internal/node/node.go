@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -261,7 +262,7 @@ func (n *Node) Err() error {
 // Close stops the node. Nothing is lost by killing it instead.
 func (n *Node) Close() error {
 	n.stop(nil)
-	if err := n.handlers.stuck(); err != nil {
+	if err := cmp.Or(n.handlers.stuck(), n.handlers.stuckQuery()); err != nil {
 		// Nothing can interrupt it, so only the end of the process frees the files.
 		return err
 	}

@@ -39,6 +39,9 @@ func (s service) Status() (status server.Status) {
 		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()
 	}
 	s.judge(&status)
+	if err := s.handlers.stuckQuery(); err != nil && status.Problem == "" {
+		status.Problem = err.Error()
+	}
 	return status
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -42,10 +43,20 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) error {
 	}
 	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; "+
 		"get a newer file from `harbor network export`, and pass it to `harbor network join`", c.Dir, c.TrustFor)
-	if len(c.Keys) == 0 || blocks.Last() == 0 {
+	if !c.holdsSeat(blocks, checkpoint.Set) {
 		return stale
 	}
 	// The whole network may have been down that long, and then no newer checkpoint can exist.
 	c.Log.Warn("unless the whole network has stood still, " + stale.Error())
 	return nil
+}
+
+// holdsSeat reports whether a quorum may need this node: it has a key of its newest block's set, or of the checkpoint's.
+func (c *Config) holdsSeat(blocks *blockstore.Store, trusted *chain.Set) bool {
+	signers, err := blocks.Signers(blocks.Last())
+	return err == nil && slices.ContainsFunc(c.Keys, func(key chain.PrivateKey) bool {
+		_, wasSeated := signers.ByKey(key.Public())
+		_, isSeated := trusted.ByKey(key.Public())
+		return wasSeated || isSeated
+	})
 }

@@ -38,6 +38,9 @@ func TestANodeDoesNotStartFromWhatIsTooOldOrContradictsItsCheckpoint(t *testing.
 	require.ErrorContains(t, follower.checkTrust(held, n.Now.Add(chain.Day)), "get a newer file")
 	require.ErrorContains(t, validator.checkTrust(empty, n.Now), "get a newer file")
 	require.NoError(t, validator.checkTrust(held, n.Now.Add(chain.Day)), "a network must be able to resume after any outage")
+	standby := follower
+	standby.Keys = []chain.PrivateKey{ledgertest.SigningKey("unseated")}
+	require.ErrorContains(t, standby.checkTrust(held, n.Now.Add(chain.Day)), "get a newer file")
 
 	checkpoint.ProviderHeight, checkpoint.Set = 1, first.Signers
 	require.NoError(t, validator.checkTrust(held, n.Now))

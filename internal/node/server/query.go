@@ -39,7 +39,11 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		moment := head.Moment()
 		// Reading the rules puts them in the proof, where the client's run of the query finds them.
 		moment.Rules = app.RulesOf(reader)
-		answer, err := query.AnswerJSON(app.NewView(reader, app.Namespace, moment), []byte(request.RequestJson))
+		var answer []byte
+		err := s.node.Rules().Watch.Query(query.Name(), func() (err error) {
+			answer, err = query.AnswerJSON(app.NewView(reader, app.Namespace, moment), []byte(request.RequestJson))
+			return err
+		})
 		if response.AnswerJson = validText(string(answer)); err != nil {
 			response.Failure, response.Detail = app.FailureCode(err), validText(err.Error())
 		}
