@@ -37,5 +37,5 @@ const (
 	RefusedCatchingUp = "catching_up"
 )
 
-// RefusedAfter is the code of refusal for a transaction whose predecessor failed or expired.
+// RefusedAfter is the code of refusal for a transaction whose predecessor can no longer be saved.
 const RefusedAfter = "after_failed"

@@ -14,6 +14,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/engine"
@@ -55,8 +56,12 @@ func (b *batch) sign(amount uint64, after *chain.TxID) *chain.Tx {
 func (b *batch) send(tx *chain.Tx, entry int) {
 	b.ids = append(b.ids, tx.ID)
 	b.done.Add(1)
-	require.NoError(b.w.t, b.sender.Send(tx, entry, func(_ *client.Receipt, err error) {
+	require.NoError(b.w.t, b.sender.Send(tx, entry, func(receipt *client.Receipt, err error) {
 		defer b.done.Done()
+		// A node saves the follower of a failure as failed, which is as final as the error.
+		if receipt != nil && receipt.Failure == app.FailureCode(app.ErrAfterFailed) {
+			err = client.ErrAfterFailed
+		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.errs[tx.ID] = err
@@ -252,7 +257,7 @@ func TestChainBehindAFailureEndsAtOnceAndForGood(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			b.send(first, 0)
 			b.done.Wait()
-			// One sender saw the failure, and a new one has to look it up.
+			// One sender saw the failure, and a new one has to learn of it.
 			for _, b := range []*batch{b, w.newBatch(w.bad.URL, w.good.URL)} {
 				b.ids = nil
 				b.sendChain(50, &first.ID)

@@ -40,7 +40,7 @@ func TestStreamGetsHeartbeatsNoFasterThanTheLeastInterval(t *testing.T) {
 
 func TestCallIsToldOfATransactionThatLeftThePool(t *testing.T) {
 	s := serve(t, "quill")
-	first := s.payment(bob, ledgertest.Funds+1, 0)
+	first := s.payment(bob, 1, 20*time.Second)
 	draft := client.Draft{Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: bob, Amount: 1})}, After: &first.ID}
 	second, err := client.Sign(s.node.Genesis().Domain, ledgertest.Key("alice"), draft)
 	require.NoError(t, err)
@@ -49,7 +49,7 @@ func TestCallIsToldOfATransactionThatLeftThePool(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, next(t, stream).Accepted, 1)
 	s.node.Behave(servertest.Conduct{})
-	s.save(first)
+	s.pass(30 * chain.Second)
 	require.Equal(t, []string{second.ID.String()}, next(t, stream).Dropped)
 	require.NoError(t, ending(stream, nil))
 	progress, err := s.Submit(t.Context(), &harborv1.SubmitRequest{Transactions: [][]byte{second.Raw}})

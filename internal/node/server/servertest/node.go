@@ -43,8 +43,9 @@ type Node struct {
 	version       *state.Version
 	next, changed chan struct{}
 	pool          map[chain.TxID]*chain.Tx
-	// failed has the transactions that are saved as failed, and handedIn all that came, in order.
-	failed   map[chain.TxID]bool
+	// orphans are the transactions that were turned away for their predecessors.
+	orphans map[chain.TxID]bool
+	// handedIn is all that came, in order.
 	handedIn []chain.TxID
 }
 
@@ -52,7 +53,7 @@ type Node struct {
 func (n *Network) NewNode(name string, from uint64) *Node {
 	blocks, err := blockstore.Open(memdisk.New(), blockstore.Options{})
 	require.NoError(n.t, err)
-	node := &Node{network: n, blocks: blocks, next: make(chan struct{}), changed: make(chan struct{}), pool: map[chain.TxID]*chain.Tx{}, failed: map[chain.TxID]bool{}}
+	node := &Node{network: n, blocks: blocks, next: make(chan struct{}), changed: make(chan struct{}), pool: map[chain.TxID]*chain.Tx{}, orphans: map[chain.TxID]bool{}}
 	n.Edit(func(ledgers *ledgertest.Network) {
 		if node.ledger = ledgers.Provider; name != chain.ProviderName {
 			node.ledger = ledgers.Consumer(name)
@@ -87,7 +88,7 @@ func (n *Node) follow() {
 	}
 	n.head = n.ledger.Head()
 	for id, tx := range n.pool {
-		if id.Expiry() < n.head.Time || n.followsFailure(tx) {
+		if id.Expiry() < n.head.Time || n.abandons(tx) {
 			delete(n.pool, id)
 		}
 	}
@@ -103,15 +104,17 @@ func (n *Node) store(block *ledgertest.Block) {
 	for i := range block.Results {
 		record.Results = append(record.Results, codec.Encode(&block.Results[i]))
 		delete(n.pool, block.Results[i].Tx)
-		if block.Results[i].Failure != "" {
-			n.failed[block.Results[i].Tx] = true
-		}
 	}
 	require.NoError(n.network.t, n.blocks.Append(record))
 }
 
-func (n *Node) followsFailure(tx *chain.Tx) bool {
-	return tx.After != nil && (n.failed[*tx.After] || tx.After.Expiry() < n.head.Time && !n.ledger.Machine().Saved(*tx.After))
+// abandons reports whether a transaction's predecessor can no longer be saved. As in the engine, one
+// whose predecessor is saved as failed stays, and is saved as failed too.
+func (n *Node) abandons(tx *chain.Tx) bool {
+	if tx.After != nil && !n.ledger.Machine().Saved(*tx.After) && (tx.After.Expiry() <= n.head.Time || n.orphans[*tx.After]) {
+		n.orphans[tx.ID] = true
+	}
+	return n.orphans[tx.ID]
 }
 
 // HandedIn returns every transaction that the node was sent, copies included, in order.
@@ -192,8 +195,8 @@ func (n *Node) admit(tx *chain.Tx) *engine.Refusal {
 		return nil
 	case n.conduct.Refusal != nil || gate.Saved(tx.ID):
 		return n.conduct.Refusal
-	case n.followsFailure(tx):
-		return &engine.Refusal{Code: engine.RefusedAfter, Detail: "its predecessor failed or expired"}
+	case n.abandons(tx):
+		return &engine.Refusal{Code: engine.RefusedAfter, Detail: "its predecessor can no longer be saved"}
 	}
 	if err := gate.Admit(tx); err != nil {
 		return &engine.Refusal{Code: engine.RefusedOperation, Detail: err.Error()}

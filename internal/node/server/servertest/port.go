@@ -1,12 +1,15 @@
 package servertest
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
+	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"harbor/internal/node/server"
@@ -48,11 +51,22 @@ func (n *Node) Serve() *Port {
 	p.http.Config.Protocols = new(http.Protocols)
 	p.http.Config.Protocols.SetHTTP1(true)
 	p.http.Config.Protocols.SetUnencryptedHTTP2(true)
+	reserve(t, p.http.Listener)
 	p.http.Listener = &freezableListener{p.http.Listener, &p.frozen}
 	p.http.Start()
 	p.URL = p.http.URL
 	t.Cleanup(p.Kill)
 	return p
+}
+
+// reserve keeps one connection on a listener's port until the test ends. Once the listener has closed, the
+// system would otherwise give the port to another test's node, and a dead node would seem to answer.
+func reserve(t testing.TB, listener net.Listener) {
+	dialled, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(dialled.Close(), accepted.Close())) })
 }
 
 // Lie has change rewrite every answer of the calls that start from now on.
