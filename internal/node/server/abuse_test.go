@@ -64,6 +64,24 @@ func liveBytes() int {
 	return int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }
 
+// rerunWithExactCollector runs a test in a copy of this program whose collections stop the world, unless
+// this is that copy. A concurrent collection counts as live all that is allocated while it runs, which on
+// a busy machine can be twice what the server holds.
+func rerunWithExactCollector(t *testing.T) (reran bool) {
+	const exact = "gcstoptheworld=1"
+	if testing.Short() || os.Getenv("GODEBUG") == exact {
+		return false
+	}
+	program, err := os.Executable()
+	require.NoError(t, err)
+	command := exec.Command(program, "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), "GODEBUG="+exact)
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+	return true
+}
+
 // requireServed has a new caller on the flood's own host send a payment and read a block, with no second try.
 func (s *served) requireServed(t *testing.T) {
 	connection := api.NewHTTPClient()
@@ -76,8 +94,11 @@ func (s *served) requireServed(t *testing.T) {
 }
 
 func TestNoFloodTakesMuchMoreThanTheBudgetOrShutsOutAnHonestCaller(t *testing.T) {
-	// The collector adds half again, which leaves a node 60 MiB of its own under 300.
-	const bound = 160 << 20
+	// The collector adds half again, which leaves a node over 100 MiB of its own under 300.
+	const bound = 128 << 20
+	if rerunWithExactCollector(t) {
+		return
+	}
 	full := serve(t, "quill")
 	for range 4 {
 		txs := make([]*chain.Tx, 2500)

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbor/api/harborv1"
-	"harbor/internal/budget"
 )
 
 // holdAnswer pays for a message until its caller has taken it.
@@ -38,7 +37,7 @@ func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
-		return response, nil
+		return connect.NewResponse(&outgoing{response.Any(), callOf(ctx)}), nil
 	}
 }
 
@@ -92,22 +91,22 @@ func (s *meteredStream) Send(message any) error {
 	}
 	defer s.call.release(cost)
 	defer s.call.watchWrite()()
-	return s.StreamingHandlerConn.Send(message)
+	return s.StreamingHandlerConn.Send(&outgoing{message, s.call})
 }
 
 // An awaitingWriter lets the budgets know for how long a caller has not taken its answer.
 type awaitingWriter struct {
 	http.ResponseWriter
-	caller *budget.Caller
+	call *call
 }
 
 func (w awaitingWriter) Write(data []byte) (int, error) {
-	defer w.caller.Await()()
-	return w.ResponseWriter.Write(data)
+	defer w.call.caller.Await()()
+	return w.ResponseWriter.Write(w.call.restore(data))
 }
 
 // Flush fails only if the client has gone, and the next write reports that.
 func (w awaitingWriter) Flush() {
-	defer w.caller.Await()()
+	defer w.call.caller.Await()()
 	_ = http.NewResponseController(w.ResponseWriter).Flush()
 }

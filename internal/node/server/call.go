@@ -62,6 +62,8 @@ type call struct {
 	requests *requestStream
 	request  []byte
 	unread   bytes.Reader
+	// withheld is the answer whose stand-in Connect is about to write.
+	withheld []byte
 }
 
 type callKey struct{}

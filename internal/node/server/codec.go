@@ -47,7 +47,7 @@ type protoCodec struct{}
 
 func (protoCodec) Name() string { return "proto" }
 
-func (protoCodec) Marshal(value any) ([]byte, error) { return proto.Marshal(value.(proto.Message)) }
+func (protoCodec) Marshal(value any) ([]byte, error) { return encode(value, proto.Marshal) }
 
 func (protoCodec) Unmarshal(encoded []byte, value any) error {
 	message := value.(proto.Message)
@@ -91,7 +91,7 @@ type jsonCodec string
 func (c jsonCodec) Name() string { return string(c) }
 
 func (jsonCodec) Marshal(value any) ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(value.(proto.Message))
+	return encode(value, protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal)
 }
 
 func (jsonCodec) Unmarshal(text []byte, value any) error {

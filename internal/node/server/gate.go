@@ -102,7 +102,7 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		c.writeWithin(time.Second)
 		serve = func(http.ResponseWriter, *http.Request) error { return err }
 	}
-	out := awaitingWriter{w, c.caller}
+	out := awaitingWriter{w, c}
 	g.cors.ServeHTTP(out, r.WithContext(context.WithValue(ctx, callKey{}, c)), func(w http.ResponseWriter, r *http.Request) {
 		if err := serve(w, r); err != nil {
 			// A client that has gone needs no refusal.
