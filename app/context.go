@@ -14,7 +14,15 @@ type Context struct {
 	// Sender is who signed the transaction. It is zero outside one.
 	Sender chain.Address
 	run    *Run
+	waived bool
 }
+
+// WaiveVital holds this transaction to the state's limit and price, though its operations are Vital.
+// An operation calls it for a use that could be repeated without end.
+func (c *Context) WaiveVital() { c.waived = true }
+
+// HasWaivedVital reports whether this transaction has called WaiveVital.
+func (c *Context) HasWaivedVital() bool { return c.waived }
 
 // write sets key to value, or deletes it if value is nil.
 func (c *Context) write(key, value []byte) {

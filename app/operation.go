@@ -77,7 +77,8 @@ func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
 }
 
 // Vital marks an operation that must work even when the ledger's state is full, such as taking funds
-// out. What it adds is neither refused nor priced, so the operation must bound that itself.
+// out. What it adds is neither refused nor priced, so the operation must bound that itself, or
+// call Context.WaiveVital.
 func (o *Operation[T]) Vital() *Operation[T] {
 	o.vital = true
 	return o

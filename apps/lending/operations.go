@@ -47,7 +47,8 @@ var Deposit = app.NewOperation("deposit", func(c *app.Context, s Sum) error {
 	return nil
 }).Touching(ownPosition)
 
-// Withdraw takes back a part of the deposit that the debt does not need.
+// Withdraw takes back a part of the deposit that the debt does not need. Like Repay and Liquidate it is
+// vital, and adds at most a few bytes to a position, and once the treasury's account.
 var Withdraw = app.NewOperation("withdraw", func(c *app.Context, s Sum) error {
 	a := open(c, c.Sender)
 	if s.Amount > a.Deposit {
@@ -55,7 +56,7 @@ var Withdraw = app.NewOperation("withdraw", func(c *app.Context, s Sum) error {
 	}
 	a.Deposit -= s.Amount
 	return a.payOut(c, EventWithdrawn, s.Amount)
-}).Touching(ownPosition)
+}).Vital().Touching(ownPosition)
 
 // Borrow takes funds from the pool, as long as the debt stays within the limit.
 var Borrow = app.NewOperation("borrow", func(c *app.Context, s Sum) error {
@@ -84,7 +85,7 @@ var Repay = app.NewOperation("repay", func(c *app.Context, s Sum) error {
 		a.save(c, EventRepaid, paid, nobody)
 	}
 	return err
-}).Touching(ownPosition)
+}).Vital().Touching(ownPosition)
 
 // Liquidate repays a debt that is past its limit, and takes as much from the borrower's deposit,
 // with a bonus. The bonus comes only from the part of the deposit that the debt leaves free.
@@ -103,4 +104,4 @@ var Liquidate = app.NewOperation("liquidate", func(c *app.Context, l Liquidation
 	a.save(c, EventLiquidated, paid, c.Sender)
 	c.Emit(chain.Event{Kind: EventSeized, From: l.Borrower, To: c.Sender, Amount: seized})
 	return c.Transfer(Pool, c.Sender, seized)
-})
+}).Vital()

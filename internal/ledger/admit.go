@@ -59,7 +59,7 @@ func (g *Gate) Close() { g.version.Release() }
 
 // check tells whether a block may hold a transaction.
 func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
-	terms := &h.Terms
+	charge := h.Terms.Fee + h.Room.priceOf(len(tx.Raw))
 	switch expiry := tx.Guard.Expiry; {
 	case tx.Ledger != h.Domain.Ledger:
 		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, h.Domain.Ledger)
@@ -67,16 +67,16 @@ func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) 
 		return fmt.Errorf("%w: its expiry was %v", ErrExpired, expiry)
 	case expiry > latest.Add(chain.MaxTxLifetime):
 		return fmt.Errorf("%w: %v is more than %v from now; check the sender's clock", ErrExpiryTooFar, expiry, chain.MaxTxLifetime)
-	case tx.MaxFee < terms.Fee:
-		return fmt.Errorf("%w: the ledger charges %d and the transaction allows %d", ErrFeeTooLow, terms.Fee, tx.MaxFee)
+	case tx.MaxFee < charge:
+		return fmt.Errorf("%w: the ledger charges %d and the transaction allows %d", ErrFeeTooLow, charge, tx.MaxFee)
 	case tx.err != nil:
 		return tx.err
-	case terms.Fee > 0 && view.Balance(tx.Sender) >= terms.Fee:
+	case charge > 0 && view.Balance(tx.Sender) >= charge:
 		// Whoever has funds has an account, which spares a second look.
 	case !view.HasAccount(tx.Sender):
 		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
-	case terms.Fee > 0:
-		return fmt.Errorf("%w: %v holds less than %d", ErrFeeTooLow, tx.Sender, terms.Fee)
+	case charge > 0:
+		return fmt.Errorf("%w: %v holds less than %d", ErrFeeTooLow, tx.Sender, charge)
 	}
 	return nil
 }

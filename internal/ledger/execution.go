@@ -186,6 +186,10 @@ func (x *execution) apply(tx decodedTx) error {
 	if err := x.run.PayFee(x.role.Context, tx.Sender, x.leader.Operator, x.head.Terms.Fee); err != nil {
 		return err
 	}
+	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
+		// The check has seen the funds, so this cannot fail.
+		_ = x.role.Burn(tx.Sender, price)
+	}
 	if failure == nil {
 		failure = x.applySteps(tx)
 	}

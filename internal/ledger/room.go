@@ -75,18 +75,22 @@ func (x *execution) fit(growth int64, useReserve bool) error {
 
 // chargeGrowth holds what a transaction has added to the limit and the price.
 func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
-	if growth <= 0 || !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
+	if growth <= 0 || !x.app.HasWaivedVital() && !slices.ContainsFunc(tx.steps, func(step app.Step) bool { return !step.IsVital() }) {
 		return nil
 	}
 	if err := x.fit(growth, growth < app.EntryOverhead); err != nil {
 		return err
 	}
-	cost := uint64(growth) / chain.PricedBytes * x.room.Terms.Price
+	cost, paid := x.room.priceOf(int(growth)), x.room.priceOf(len(tx.Raw))
 	if cost > tx.MaxFee-x.head.Terms.Fee {
 		return app.ErrStateCost
 	}
-	return x.role.Burn(tx.Sender, cost)
+	return x.role.Burn(tx.Sender, cost-min(cost, paid))
 }
+
+// priceOf returns what so many bytes cost beside the fee. A transaction pays for its own, which every
+// node keeps even if it fails, or for those that it adds to the state if they are more.
+func (r Room) priceOf(bytes int) uint64 { return uint64(bytes) / chain.PricedBytes * r.Terms.Price }
 
 // everyBlockWithinRoom runs the application's EveryBlock, which nobody pays for.
 func (x *execution) everyBlockWithinRoom(c *app.Context) error {

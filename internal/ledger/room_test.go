@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/lending"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
@@ -31,15 +32,24 @@ func putBlob(c *app.Context, b blob) error {
 
 var put, putVital = app.NewOperation("put", putBlob), app.NewOperation("vital", putBlob).Vital()
 
+// padded makes a transaction large.
+type padded struct {
+	Blob    blob
+	Padding []byte `max:"8192"`
+}
+
+var putPadded = app.NewOperation("padded", func(c *app.Context, p padded) error { return putBlob(c, p.Blob) })
+
 func newBoundedPair(t *testing.T, terms chain.StateTerms, everyBlock func(*app.Context) error) *pair {
 	p := newPair(t)
 	p.genesis.Rules, p.genesis.StateTerms = 2, terms
-	application := &app.Application{Version: 1, Operations: []app.AnyOperation{payments.Pay, put, putVital}, EveryBlock: everyBlock}
+	application := &app.Application{Version: 1, Operations: []app.AnyOperation{payments.Pay, put, putVital, putPadded, lending.Deposit, lending.Borrow, lending.Repay}, EveryBlock: everyBlock}
 	for _, machine := range []**ledger.Machine{&p.leader, &p.voter} {
 		tree := state.New()
 		draft := tree.Draft()
 		require.NoError(t, app.Fund(draft, alice.Address(), 1_000_000))
 		require.NoError(t, app.Fund(draft, bob.Address(), 1))
+		require.NoError(t, lending.SetTerms(draft, lending.Terms{Limit: chain.Whole, Rate: chain.Percent, Treasury: chain.Address{9}}))
 		p.genesis.FirstState = draft.Root()
 		draft.Commit()
 		var err error
@@ -123,4 +133,32 @@ func TestALedgerFromTheFirstRulesGetsItsSizeAndALimitAsItMoves(t *testing.T) {
 		l.Replay(func(height uint64) bool { return height < 10 })
 	}
 	require.EqualValues(t, 1<<30, quill.Head().Room.Limit())
+}
+
+func TestALargeTransactionPaysForItsBytesEvenIfItFailsAndNeverTwice(t *testing.T) {
+	p := newBoundedPair(t, chain.StateTerms{LimitMiB: 1, Price: 1}, nil)
+	require.Equal(t, "state_costs_over_max_fee", p.failureOf(putPadded.With(padded{blob{1, 9000}, make([]byte, 3072)})))
+	require.EqualValues(t, 1_000_000-4, p.balance(alice.Address()))
+	require.Empty(t, p.failureOf(putPadded.With(padded{blob{1, 4096}, make([]byte, 3072)})))
+	require.EqualValues(t, 1_000_000-4-5, p.balance(alice.Address()))
+
+	gate := p.voter.OpenGate(p.voter.Head().Time)
+	defer gate.Close()
+	admit := func(from chain.PrivateKey, padding int) error {
+		return gate.Admit(p.pay(from, bob.Address(), 1, func(b *chain.TxBody) {
+			b.Operations = []chain.Operation{putPadded.With(padded{Padding: make([]byte, padding)})}
+		}))
+	}
+	require.ErrorIs(t, admit(alice, 5120), ledger.ErrFeeTooLow)
+	require.NoError(t, admit(bob, 1))
+	require.ErrorIs(t, admit(bob, 1024), ledger.ErrFeeTooLow)
+}
+
+func TestABorrowerCanRepayOnAFullLedger(t *testing.T) {
+	p := newBoundedPair(t, chain.StateTerms{LimitMiB: 1}, nil)
+	require.Empty(t, p.failureOf(lending.Deposit.With(lending.Sum{Amount: 1000}), lending.Borrow.With(lending.Sum{Amount: 500})))
+	for key := range uint32(2) {
+		require.Empty(t, p.failureOf(putVital.With(blob{key, 530_000})))
+	}
+	require.Empty(t, p.failureOf(lending.Repay.With(lending.Sum{Amount: 600})), "its interest opens the treasury's account")
 }

@@ -8,6 +8,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
 )
 
 func unjail(validator string) chain.Operation {
@@ -133,4 +134,20 @@ func TestAValidatorThatIsJailedOverAndOverStaysThereUntilTheHorizonCatchesUp(t *
 	w.Provider.Offer(quill.packet(outages))
 	w.Step()
 	w.Do("v1", unjail("v1"))
+}
+
+func TestADoubleSignOnATrifleBuysOffNoOutage(t *testing.T) {
+	for rules, burned := range map[uint32]uint64{1: 0, 2: 10_000} {
+		w := foundWorld(t, stakes(2_000_000, 10, 2_000_000, 2_000_000), setting("downtime_slash", "1%"), func(c *ledgertest.Config) { c.Rules = rules })
+		trifle := w.offend()
+		w.Do("v1", delegate("v1", 1_000_000))
+		w.follow()
+		outage := w.outage("v1", 1)
+		w.punish(trifle)
+		quill := w.forge("quill")
+		quill.add(outage)
+		w.punish(quill.packet(0))
+		require.Equal(t, []uint64{burned}, w.lost("v1"))
+		require.Len(t, w.events(provider.EventBan), 1)
+	}
 }

@@ -66,7 +66,7 @@ func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
 		Offence: penalty.DoubleSign, Ledger: scene.ID, Height: charge.Height, ProviderHeight: charge.ProviderHeight,
 		Stake: charge.Offender.Power, Votes: []chain.Vote{evidence.First, evidence.Second},
 	}
-	if err := penalty.Weigh(q.c, offender, proof); err != nil {
+	if err := penalty.Weigh(q.c, offender, proof, q.settings); err != nil {
 		return err
 	}
 	if err := charge.Verify(); err != nil {
@@ -102,7 +102,7 @@ func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error 
 		Offence: penalty.Downtime, Ledger: scene.ID, Height: report.Height, ProviderHeight: report.ProviderHeight,
 		Stake: set.Members()[index].Power,
 	}
-	if err := penalty.Weigh(q.c, offender, proof); err != nil {
+	if err := penalty.Weigh(q.c, offender, proof, q.settings); err != nil {
 		return err
 	}
 	penalty.Impose(q.c, offender, proof, q.settings)

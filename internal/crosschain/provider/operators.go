@@ -9,6 +9,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/penalty"
 	"harbor/internal/crosschain/provider/stake"
 	"harbor/internal/crosschain/provider/validators"
@@ -149,6 +150,10 @@ var RotateKey = app.NewOperation("rotate-key", func(c *app.Context, r KeyRotatio
 	v, err := operated(c, r.Validator)
 	if err != nil {
 		return err
+	}
+	// Every key is kept for ever, so only a seat's first rotation since the horizon is vital.
+	if c.Rules >= 2 && (!v.Seated || v.KeySince > history.Horizon(c)) {
+		c.WaiveVital()
 	}
 	if err := v.RotateKey(c, r.Key); err != nil {
 		return err

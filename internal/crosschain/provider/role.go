@@ -32,6 +32,12 @@ func (*role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, erro
 	return outcome(c, set), nil
 }
 
+func (*role) Migrate(b *ledger.Block) {
+	if b.Rules == 2 {
+		ledgers.NoteUnnamedLapses(b.Context, settingsOf(b))
+	}
+}
+
 func (r *role) Begin(b *ledger.Block) {
 	own, settings := ownRecord(b), settingsOf(b)
 	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, own.GraceEnd(b, settings)) {

@@ -52,7 +52,8 @@ func TestNoBlockOfTheFirstRulesHoldsStateTerms(t *testing.T) {
 	require.NotZero(t, launched.Height*voted.Height)
 }
 
-func TestOnAFullProviderHoldersLeaveAndValidatorsRaiseTheLimit(t *testing.T) {
+// newFullWorld has a provider with no room left, on which alice has delegated 10 to v0.
+func newFullWorld(t *testing.T) *world {
 	w := newWorld(t, func(c *ledgertest.Config) {
 		for i := range 10_000 {
 			c.Delegations = append(c.Delegations, provider.FoundingDelegation{Delegator: chain.Address{1, byte(i), byte(i >> 8)}, Validator: ledgertest.Validator(i % 7), Amount: 1})
@@ -60,6 +61,28 @@ func TestOnAFullProviderHoldersLeaveAndValidatorsRaiseTheLimit(t *testing.T) {
 	})
 	w.Do("alice", delegate("v0", 10))
 	w.Pass(limitOf(chain.ProviderID, "1"))
+	return w
+}
+
+func TestVitalOperationsCannotGrowAFullProviderWithoutEnd(t *testing.T) {
+	w := newFullWorld(t)
+	w.Do("alice", undelegate("v0", 1))
+	w.requireFails(app.ErrStateFull, "alice", undelegate("v0", 1))
+	w.Do("alice", undelegate("v0", 9))
+
+	rotate := func(validator, seed string) chain.Operation {
+		key := provider.ProveKey(ledgertest.SigningKey(seed), w.Provider.Genesis.Network, validator, ledgertest.Address(validator))
+		return provider.RotateKey.With(provider.KeyRotation{Validator: validator, SigningKey: key})
+	}
+	require.NotContains(t, w.seated(), "v7")
+	w.requireFails(app.ErrStateFull, "v7", rotate("v7", "first"))
+	w.Provider.Absent = []string{"v1"}
+	w.Do("v1", rotate("v1", "second"))
+	w.requireFails(app.ErrStateFull, "v1", rotate("v1", "third"))
+}
+
+func TestOnAFullProviderHoldersLeaveAndValidatorsRaiseTheLimit(t *testing.T) {
+	w := newFullWorld(t)
 	w.requireFails(app.ErrStateFull, "bob", delegate("v0", 10))
 	w.Do("alice", provider.Undelegate.With(provider.StakeChange{Validator: "v0", Amount: 5}))
 	w.Pass(limitOf(chain.ProviderID, "100"))
@@ -79,4 +102,20 @@ func TestALaunchThatTookAnothersNameIsContested(t *testing.T) {
 		w.follow()
 		require.True(t, w.detail("new").Contested)
 	}
+}
+
+func TestANameThatMayHaveLapsedBeforeTheMoveIsContestedForAsLongAsItCouldHaveWaited(t *testing.T) {
+	w := newWorld(t, onFirstRules, consumers())
+	w.Do("alice", w.bid("new", 0))
+	w.Now = w.Now.Add(30 * chain.Day)
+	w.follow()
+	w.Provider.MoveTo = 2
+	w.follow()
+	w.Do("bob", w.bid("new", 0))
+	require.True(t, w.detail("new").Contested)
+
+	w.Now = w.Now.Add(30 * chain.Day)
+	w.follow()
+	w.Do("bob", w.bid("later", 0))
+	require.False(t, w.detail("later").Contested)
 }

@@ -25,10 +25,16 @@ func newFunds(first, late *statement) *funds {
 	return f
 }
 
+// paysForSize reports whether an event can be the price of a large transaction's own bytes.
+func paysForSize(tx *chain.Tx, event chain.Event) bool {
+	priced := uint64(len(tx.Raw)) / chain.PricedBytes
+	return event.Kind == chain.EventBurn && event.From == tx.Sender && priced > 0 && event.Amount%priced == 0 && event.Amount <= tx.MaxFee
+}
+
 func (f *funds) check(b *block) error {
-	for _, result := range b.results {
+	for i, result := range b.results {
 		for _, event := range result.Events {
-			if result.Failure != "" && result.Tx != (chain.TxID{}) && event.Kind != chain.EventFee {
+			if result.Failure != "" && result.Tx != (chain.TxID{}) && event.Kind != chain.EventFee && !paysForSize(b.txs[i], event) {
 				return fmt.Errorf("failed transaction %v did more than pay its fee", result.Tx)
 			}
 			if err := f.move(event); err != nil {

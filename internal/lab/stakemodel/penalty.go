@@ -51,7 +51,9 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 	case p != nil:
 		return m.weigh(p, providerHeight, stake)
 	case offence == provider.OffenceDowntime && s.banned:
-		return false
+		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < 2 || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
+			return false
+		}
 	}
 	fraction, jails := m.settings.DoubleSignSlash, false
 	if offence == provider.OffenceDowntime {

@@ -11,6 +11,8 @@ var (
 	stateTerms = app.NewMap[chain.LedgerID, chain.StateTerms]("state-terms")
 	// lapsedNames holds each name under which a launch has lapsed or been outbid.
 	lapsedNames = app.NewMap[string, struct{}]("lapsed-name")
+	// unnamedUntil is when the last launch would have lapsed that went under the first rules, which kept no name.
+	unnamedUntil = app.NewCell[chain.Time]("unnamed-until")
 )
 
 // StateTerms returns the limit and the price of the ledger's state.
@@ -39,13 +41,25 @@ func (r *Record) IsContested(s app.State) bool {
 	if stateTerms.Has(s, r.ID) {
 		return lapsedNames.Has(s, r.Name)
 	}
-	// Under the first rules, all that a lapsed launch left was a gap in the ids.
+	return hasGapBelow(s, r.ID)
+}
+
+// hasGapBelow reports whether a launch with a lower id has lapsed. Under the first rules, it left nothing else.
+func hasGapBelow(s app.State, end chain.LedgerID) bool {
 	next := chain.ProviderID
-	for id := range records.All(s) {
-		if id != next || id == r.ID {
-			return id != next
+	for id := range records.Keys(s) {
+		if id != next || id >= end {
+			break
 		}
 		next++
 	}
-	return false
+	return next < end
+}
+
+// NoteUnnamedLapses runs as the provider leaves the first rules. If a launch has gone, any name may have
+// been its name, for as long as an operator could think that it still waits.
+func NoteUnnamedLapses(c *app.Context, settings *chain.Settings) {
+	if hasGapBelow(c, lastID.Get(c)+1) {
+		unnamedUntil.Set(c, lapseOf(c, settings))
+	}
 }

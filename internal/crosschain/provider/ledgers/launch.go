@@ -68,12 +68,20 @@ func Propose(c *app.Context, r *Record, settings *chain.Settings) error {
 		return err
 	}
 	r.ID = lastID.Get(c) + 1
-	r.Bid.LapsesAt = c.Time.Add(max(settings.UnbondingPeriod, shortestWait))
+	r.Bid.LapsesAt = lapseOf(c, settings)
+	if c.Rules >= 2 && c.Time <= unnamedUntil.Get(c) {
+		lapsedNames.Set(c, r.Name, struct{}{})
+	}
 	lastID.Set(c, r.ID)
 	pending.Set(c, r.ID, struct{}{})
 	byName.Set(c, named{r.Name, ^r.ID}, struct{}{})
 	r.enter(c, Launching)
 	return nil
+}
+
+// lapseOf returns when a launch of this block lapses.
+func lapseOf(c *app.Context, settings *chain.Settings) chain.Time {
+	return c.Time.Add(max(settings.UnbondingPeriod, shortestWait))
 }
 
 func makeRoom(c *app.Context, r *Record) error {

@@ -118,10 +118,10 @@ func answered(v *validators.Record, offence string) *uint64 {
 }
 
 // Weigh returns ledger.ErrRedundant if the proof, were it genuine, would change nothing.
-func Weigh(c *app.Context, v *validators.Record, proof *Proof) error {
+func Weigh(c *app.Context, v *validators.Record, proof *Proof, settings *chain.Settings) error {
 	number := *answered(v, proof.Offence)
 	if number == 0 {
-		if proof.Offence == Downtime && v.Banned {
+		if proof.Offence == Downtime && v.Banned && !outweighsBan(c, v, settings.DowntimeSlash.Of(proof.Stake)) {
 			return fmt.Errorf("%w: %s is banned", ledger.ErrRedundant, v.Name)
 		}
 		return nil
@@ -136,6 +136,16 @@ func Weigh(c *app.Context, v *validators.Record, proof *Proof) error {
 		return fmt.Errorf("%w: %s has its penalty for that offence", ledger.ErrRedundant, v.Name)
 	}
 	return nil
+}
+
+// outweighsBan reports whether a slash for downtime is larger than the one that came with v's ban. A
+// banned validator may stop its nodes, but not buy off an outage by double-signing on a trifle.
+func outweighsBan(c *app.Context, v *validators.Record, slash uint64) bool {
+	if c.Rules < 2 {
+		return false
+	}
+	ban := get(c, v.DoubleSignPenalty)
+	return slash > ban.Amount()
 }
 
 // Impose acts on a genuine proof that Weigh has accepted.

@@ -61,6 +61,10 @@ func Undelegate(c *app.Context, v *validators.Record, amount uint64) error {
 	if err != nil {
 		return err
 	}
+	// A holding's first withdrawal and its last are vital. Hundreds of trifles between them are not.
+	if amount < e.bondedBefore && slices.ContainsFunc(e.Lots, func(l lot) bool { return l.Left > 0 }) {
+		c.WaiveVital()
+	}
 	for _, l := range taken {
 		l.Left = c.Height
 		e.Lots = append(e.Lots, l)
