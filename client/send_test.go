@@ -99,6 +99,18 @@ func TestPaymentIsSavedOnceWhateverTheEntryNodeDoes(t *testing.T) {
 	}
 }
 
+func TestSendAllGivesEachTransactionOneOutcome(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	sender, outcomes := quill.NewSender(client.SenderOptions{}), make(chan error, 3)
+	defer sender.Close()
+	done := func(_ *client.Receipt, err error) { outcomes <- err }
+	first, second := w.payment(quill, 1, 0), w.payment(quill, 2, 0)
+	sender.SendAll([]client.Sending{{Tx: first, Done: done}, {Tx: first, Done: done}, {Tx: second, Entry: client.AnyNode, Done: done}})
+	require.ElementsMatch(t, []error{client.ErrDuplicate, nil, nil}, []error{<-outcomes, <-outcomes, <-outcomes})
+	require.Equal(t, uint64(3), w.paid(quill))
+}
+
 func TestFailedTransactionStillHasAReceipt(t *testing.T) {
 	w := runningWorld(t)
 	quill := w.quill()

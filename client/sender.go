@@ -87,22 +87,51 @@ func (s *Sender) Send(tx *chain.Tx, entry int, done func(*Receipt, error)) error
 	if err := s.ledger.checkUsable(); err != nil {
 		return err
 	}
-	if entry < 0 {
-		entry = int(s.ledger.preferred.Load())
-	}
 	s.mu.Lock()
 	defer s.unlock()
+	return s.start(Sending{tx, entry, done}, time.Now())
+}
+
+// A Sending is the arguments of one Send.
+type Sending struct {
+	Tx    *chain.Tx
+	Entry int
+	Done  func(*Receipt, error)
+}
+
+// SendAll is Send for many transactions, in order. An error that Send would return goes to Done. It
+// waits for the Sender once, so it keeps up with tens of thousands a second on a busy machine too.
+func (s *Sender) SendAll(all []Sending) {
+	unusable := s.ledger.checkUsable()
+	s.mu.Lock()
+	defer s.unlock()
+	now := time.Now()
+	for _, one := range all {
+		err := unusable
+		if err == nil {
+			err = s.start(one, now)
+		}
+		if err != nil {
+			s.ended = append(s.ended, func() { one.Done(nil, err) })
+		}
+	}
+}
+
+func (s *Sender) start(one Sending, now time.Time) error {
+	if one.Entry < 0 {
+		one.Entry = int(s.ledger.preferred.Load())
+	}
 	switch {
 	case s.ctx.Err() != nil:
 		return ErrClosed
 	case len(s.flights) >= s.options.MaxPending:
 		return ErrBusy
-	case s.flights[tx.ID] != nil:
+	case s.flights[one.Tx.ID] != nil:
 		return ErrDuplicate
 	}
 	s.sent++
-	f := &flight{tx: tx, done: done, order: s.sent, entry: s.lanes[entry%len(s.lanes)], started: time.Now()}
-	s.flights[tx.ID] = f
+	f := &flight{tx: one.Tx, done: one.Done, order: s.sent, entry: s.lanes[one.Entry%len(s.lanes)], started: now}
+	s.flights[one.Tx.ID] = f
 	s.launch(f)
 	return nil
 }

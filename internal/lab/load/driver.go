@@ -58,15 +58,24 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 	return d
 }
 
-func (d *driver) send(f *flight) {
-	d.inFlight.Add(1)
-	done := func(receipt *client.Receipt, err error) {
-		d.conclude(f, receipt, err)
-		d.inFlight.Add(-1)
+// send hands flights to the client, which are in the order of the plan.
+func (d *driver) send(due []*flight) {
+	if len(due) == 0 {
+		return
 	}
-	if err := d.sender.Send(f.tx, f.entry, done); err != nil {
-		done(nil, err)
+	d.inFlight.Add(int64(len(due)))
+	all := make([]client.Sending, len(due))
+	for i, f := range due {
+		all[i] = client.Sending{Tx: f.tx, Entry: f.entry, Done: func(receipt *client.Receipt, err error) {
+			d.conclude(f, receipt, err)
+			d.inFlight.Add(-1)
+		}}
 	}
+	d.sender.SendAll(all)
+	late := time.Since(due[0].planned)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.figures.LatestSendMs = max(d.figures.LatestSendMs, uint64(late.Milliseconds()))
 }
 
 func (d *driver) countRefusal(refusal *client.Refusal) {

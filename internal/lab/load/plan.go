@@ -98,21 +98,20 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 
 // dispatch sends each transaction at its planned time, or as soon after as it can.
 func (d *driver) dispatch(signed <-chan *flight) {
-	var latest time.Duration
-	defer func() {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.figures.LatestSendMs = max(d.figures.LatestSendMs, uint64(latest.Milliseconds()))
-	}()
+	var due []*flight
 	for f := range signed {
 		for early := time.Until(f.planned); early > 0 && f.planned.Before(d.run.endTime()); early = time.Until(f.planned) {
-			if !sleep.For(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
+			d.send(due)
+			if due = due[:0]; !sleep.For(d.run.ctx, min(max(early, shortestSleep), signAhead)) {
 				return
 			}
 		}
 		if f.planned.Before(d.run.endTime()) {
-			latest = max(latest, time.Since(f.planned))
-			d.send(f)
+			due = append(due, f)
+		}
+		if len(signed) == 0 || len(due) > cap(signed) {
+			d.send(due)
+			due = due[:0]
 		}
 	}
 }
