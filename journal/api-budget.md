@@ -77,11 +77,11 @@ load for two seconds is 6 MiB of awaited ids at an entry node.
 
 ## What it does not do
 
-- It does not bound processor time. With 500 connections that send only pings, the honest load's p99 rose from 1.05 s to 2.7 s, and in another run to 3.4 s. In those two runs no other flood took it past 1.4 s.
+- It did not bound processor time, which [a throttle now does](entry-cost.md#processor-time). With 500 connections that send only pings, the honest load's p99 rose from 1.05 s to 2.7 s, and in another run to 3.4 s. In those two runs no other flood took it past 1.4 s.
 - Within one host, many connections that are each small and busy can crowd out a larger one. Other hosts do not notice.
 - One later run, on the pipelined engine and with a load average of 154 on 32 cores, peaked at 212 MiB but had an honest caller's
-  connection closed between two calls, under quiet streams from its own host. The cause was not traced. The rule that a connection
-  which has been idle for a second goes first is the suspect.
+  connection closed between two calls, under quiet streams from its own host. The suspect was the rule that a connection which has been
+  idle for a second goes first, and [that has been changed](entry-cost.md#the-honest-connection-that-was-closed).
 - The kernel's socket buffers are not counted.
 
 ## The other hostile steps on the old code
