@@ -82,22 +82,24 @@ func (r *Run) Confirm(c *Context, count uint64) {
 const ArrivalWork = 1_000
 
 // Receive takes the next transfer from the provider, and calls react once the funds are in their
-// account. If react fails, a new transfer is sent back. One that has come back stays all the same.
-func (r *Run) Receive(c *Context, t chain.Transfer, react func() error) {
+// account, with the growth that putting them there caused. If react fails, a new transfer is sent back.
+// One that has come back stays all the same.
+func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
 	if t.Refusal != "" {
 		c.recordRefund(&t)
 		// The provider's books rule a failure out, and the application has no say.
 		_ = c.credit(&t, t.From, chain.EventReturned)
-		_, _ = r.Try(r.meter.left, react)
+		_, _ = r.Try(r.meter.left, func() error { return react(0) })
 		return
 	}
 	newestFrom.Set(c.bank(), t.Origin, t.Number)
+	before := r.growth
 	_, err := r.Try(r.meter.left, func() error {
 		if err := c.credit(&t, t.To, chain.EventArrived); err != nil {
 			return err
 		}
-		return react()
+		return react(r.growth - before)
 	})
 	if t.Refusal = FailureCode(err); err != nil {
 		refusals.Set(c.bank(), TransferID{t.Origin, t.Number}, t.Refusal)

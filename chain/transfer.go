@@ -32,6 +32,15 @@ type Transfer struct {
 	Refusal string `json:"refusal,omitempty" max:"32"`
 }
 
+// A Succession says that a first state goes on from a retired ledger's, and how far that had come.
+type Succession struct {
+	// Currency names the line of ledgers. It is 0 in a first state that succeeds none.
+	Currency Asset `json:"currency"`
+	// Sent and Received count the transfers to and from the provider that the state includes.
+	Sent     uint64 `json:"sent"`
+	Received uint64 `json:"received"`
+}
+
 // The kinds of event about other ledgers, from version 2 of the rules.
 const (
 	// EventAssetMoved is to another ledger's currency what EventTransfer is to the ledger's own: nothing

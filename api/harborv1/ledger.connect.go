@@ -76,6 +76,9 @@ const (
 	LedgerServiceStreamEventsProcedure = "/harbor.v1.LedgerService/StreamEvents"
 	// LedgerServiceGetLogProcedure is the fully-qualified name of the LedgerService's GetLog RPC.
 	LedgerServiceGetLogProcedure = "/harbor.v1.LedgerService/GetLog"
+	// LedgerServiceGetTransfersProcedure is the fully-qualified name of the LedgerService's
+	// GetTransfers RPC.
+	LedgerServiceGetTransfersProcedure = "/harbor.v1.LedgerService/GetTransfers"
 	// LedgerServiceGetInboxProcedure is the fully-qualified name of the LedgerService's GetInbox RPC.
 	LedgerServiceGetInboxProcedure = "/harbor.v1.LedgerService/GetInbox"
 	// LedgerServiceDeliverProcedure is the fully-qualified name of the LedgerService's Deliver RPC.
@@ -128,6 +131,8 @@ type LedgerServiceClient interface {
 	StreamEvents(context.Context, *StreamEventsRequest) (*connect.ServerStreamForClient[StreamEventsResponse], error)
 	// Entries of the provider's update log, or of a consumer's outbox.
 	GetLog(context.Context, *GetLogRequest) (*GetLogResponse, error)
+	// A proof of the transfers that wait here for another ledger.
+	GetTransfers(context.Context, *GetTransfersRequest) (*GetTransfersResponse, error)
 	// How far this ledger has read another's log.
 	GetInbox(context.Context, *GetInboxRequest) (*GetInboxResponse, error)
 	// Hands in a packet or evidence, which proves itself and pays no fee.
@@ -255,6 +260,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetLog")),
 			connect.WithClientOptions(opts...),
 		),
+		getTransfers: connect.NewClient[GetTransfersRequest, GetTransfersResponse](
+			httpClient,
+			baseURL+LedgerServiceGetTransfersProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetTransfers")),
+			connect.WithClientOptions(opts...),
+		),
 		getInbox: connect.NewClient[GetInboxRequest, GetInboxResponse](
 			httpClient,
 			baseURL+LedgerServiceGetInboxProcedure,
@@ -313,6 +324,7 @@ type ledgerServiceClient struct {
 	query          *connect.Client[QueryRequest, QueryResponse]
 	streamEvents   *connect.Client[StreamEventsRequest, StreamEventsResponse]
 	getLog         *connect.Client[GetLogRequest, GetLogResponse]
+	getTransfers   *connect.Client[GetTransfersRequest, GetTransfersResponse]
 	getInbox       *connect.Client[GetInboxRequest, GetInboxResponse]
 	deliver        *connect.Client[DeliverRequest, DeliverResponse]
 	waitTurn       *connect.Client[WaitTurnRequest, WaitTurnResponse]
@@ -458,6 +470,15 @@ func (c *ledgerServiceClient) GetLog(ctx context.Context, req *GetLogRequest) (*
 	return nil, err
 }
 
+// GetTransfers calls harbor.v1.LedgerService.GetTransfers.
+func (c *ledgerServiceClient) GetTransfers(ctx context.Context, req *GetTransfersRequest) (*GetTransfersResponse, error) {
+	response, err := c.getTransfers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetInbox calls harbor.v1.LedgerService.GetInbox.
 func (c *ledgerServiceClient) GetInbox(ctx context.Context, req *GetInboxRequest) (*GetInboxResponse, error) {
 	response, err := c.getInbox.CallUnary(ctx, connect.NewRequest(req))
@@ -536,6 +557,8 @@ type LedgerServiceHandler interface {
 	StreamEvents(context.Context, *StreamEventsRequest, *connect.ServerStream[StreamEventsResponse]) error
 	// Entries of the provider's update log, or of a consumer's outbox.
 	GetLog(context.Context, *GetLogRequest) (*GetLogResponse, error)
+	// A proof of the transfers that wait here for another ledger.
+	GetTransfers(context.Context, *GetTransfersRequest) (*GetTransfersResponse, error)
 	// How far this ledger has read another's log.
 	GetInbox(context.Context, *GetInboxRequest) (*GetInboxResponse, error)
 	// Hands in a packet or evidence, which proves itself and pays no fee.
@@ -659,6 +682,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetTransfersHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetTransfersProcedure,
+		svc.GetTransfers,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetTransfers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetInboxHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetInboxProcedure,
 		svc.GetInbox,
@@ -731,6 +760,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceStreamEventsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetLogProcedure:
 			ledgerServiceGetLogHandler.ServeHTTP(w, r)
+		case LedgerServiceGetTransfersProcedure:
+			ledgerServiceGetTransfersHandler.ServeHTTP(w, r)
 		case LedgerServiceGetInboxProcedure:
 			ledgerServiceGetInboxHandler.ServeHTTP(w, r)
 		case LedgerServiceDeliverProcedure:
@@ -818,6 +849,10 @@ func (UnimplementedLedgerServiceHandler) StreamEvents(context.Context, *StreamEv
 
 func (UnimplementedLedgerServiceHandler) GetLog(context.Context, *GetLogRequest) (*GetLogResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetLog is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetTransfers(context.Context, *GetTransfersRequest) (*GetTransfersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetTransfers is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetInbox(context.Context, *GetInboxRequest) (*GetInboxResponse, error) {

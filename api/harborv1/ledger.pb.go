@@ -2754,6 +2754,130 @@ func (x *GetLogResponse) GetHeight() uint64 {
 	return 0
 }
 
+type GetTransfersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger that is to take them, and how many it has taken.
+	ToLedgerId    uint32 `protobuf:"varint,1,opt,name=to_ledger_id,json=toLedgerId,proto3" json:"to_ledger_id,omitempty"`
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransfersRequest) Reset() {
+	*x = GetTransfersRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransfersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransfersRequest) ProtoMessage() {}
+
+func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
+func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *GetTransfersRequest) GetToLedgerId() uint32 {
+	if x != nil {
+		return x.ToLedgerId
+	}
+	return 0
+}
+
+func (x *GetTransfersRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type GetTransfersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many transfers this ledger has for the other in all, and how many it has taken from it.
+	Sent     uint64 `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
+	Received uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
+	// A proof of those numbers and of the next transfers, under the state of the header at height.
+	// It goes last among the entries of a packet with that header.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransfersResponse) Reset() {
+	*x = GetTransfersResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransfersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransfersResponse) ProtoMessage() {}
+
+func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
+func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GetTransfersResponse) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *GetTransfersResponse) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *GetTransfersResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetTransfersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type GetInboxRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FromLedgerId uint32                 `protobuf:"varint,1,opt,name=from_ledger_id,json=fromLedgerId,proto3" json:"from_ledger_id,omitempty"`
@@ -2765,7 +2889,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2901,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2914,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -2818,15 +2942,21 @@ type GetInboxResponse struct {
 	MaturedThrough uint64       `protobuf:"varint,4,opt,name=matured_through,json=maturedThrough,proto3" json:"matured_through,omitempty"`
 	Trusted        []*Validator `protobuf:"bytes,5,rep,name=trusted,proto3" json:"trusted,omitempty"`
 	// The time of this ledger's own newest block, and its settings.
-	OwnTimeMs     uint64    `protobuf:"varint,6,opt,name=own_time_ms,json=ownTimeMs,proto3" json:"own_time_ms,omitempty"`
-	Settings      *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnTimeMs uint64    `protobuf:"varint,6,opt,name=own_time_ms,json=ownTimeMs,proto3" json:"own_time_ms,omitempty"`
+	Settings  *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Whether this ledger's rules have transfers; how many it has taken from the other; and how many of
+	// its own it knows the other to have taken.
+	TakesTransfers     bool   `protobuf:"varint,8,opt,name=takes_transfers,json=takesTransfers,proto3" json:"takes_transfers,omitempty"`
+	TransfersReceived  uint64 `protobuf:"varint,9,opt,name=transfers_received,json=transfersReceived,proto3" json:"transfers_received,omitempty"`
+	TransfersConfirmed uint64 `protobuf:"varint,10,opt,name=transfers_confirmed,json=transfersConfirmed,proto3" json:"transfers_confirmed,omitempty"`
+	OwnLedgerId        uint32 `protobuf:"varint,11,opt,name=own_ledger_id,json=ownLedgerId,proto3" json:"own_ledger_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2968,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2981,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -2903,6 +3033,34 @@ func (x *GetInboxResponse) GetSettings() *Settings {
 	return nil
 }
 
+func (x *GetInboxResponse) GetTakesTransfers() bool {
+	if x != nil {
+		return x.TakesTransfers
+	}
+	return false
+}
+
+func (x *GetInboxResponse) GetTransfersReceived() uint64 {
+	if x != nil {
+		return x.TransfersReceived
+	}
+	return 0
+}
+
+func (x *GetInboxResponse) GetTransfersConfirmed() uint64 {
+	if x != nil {
+		return x.TransfersConfirmed
+	}
+	return 0
+}
+
+func (x *GetInboxResponse) GetOwnLedgerId() uint32 {
+	if x != nil {
+		return x.OwnLedgerId
+	}
+	return 0
+}
+
 type DeliverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A packet or evidence in the canonical encoding.
@@ -2913,7 +3071,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3083,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3096,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -2958,7 +3116,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3128,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3141,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -3007,7 +3165,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3177,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3190,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -3073,7 +3231,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3243,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3256,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -3148,7 +3306,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3318,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3331,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -3198,7 +3356,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3368,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3381,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 type GetFirstStateRequest struct {
@@ -3235,7 +3393,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3405,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3418,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -3280,7 +3438,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3450,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3463,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -3325,7 +3483,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3495,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3508,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -3372,7 +3530,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3542,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3555,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -3633,10 +3791,19 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06before\x18\x01 \x01(\v2\x11.harbor.v1.LogEndR\x06before\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12#\n" +
 	"\x03end\x18\x03 \x01(\v2\x11.harbor.v1.LogEndR\x03end\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"M\n" +
+	"\x13GetTransfersRequest\x12 \n" +
+	"\fto_ledger_id\x18\x01 \x01(\rR\n" +
+	"toLedgerId\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"t\n" +
+	"\x14GetTransfersResponse\x12\x12\n" +
+	"\x04sent\x18\x01 \x01(\x04R\x04sent\x12\x1a\n" +
+	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\"Z\n" +
 	"\x0fGetInboxRequest\x12$\n" +
 	"\x0efrom_ledger_id\x18\x01 \x01(\rR\ffromLedgerId\x12!\n" +
-	"\fwith_trusted\x18\x02 \x01(\bR\vwithTrusted\"\x92\x02\n" +
+	"\fwith_trusted\x18\x02 \x01(\bR\vwithTrusted\"\xbf\x03\n" +
 	"\x10GetInboxResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12#\n" +
@@ -3644,7 +3811,12 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x0fmatured_through\x18\x04 \x01(\x04R\x0ematuredThrough\x12.\n" +
 	"\atrusted\x18\x05 \x03(\v2\x14.harbor.v1.ValidatorR\atrusted\x12\x1e\n" +
 	"\vown_time_ms\x18\x06 \x01(\x04R\townTimeMs\x12/\n" +
-	"\bsettings\x18\a \x01(\v2\x13.harbor.v1.SettingsR\bsettings\",\n" +
+	"\bsettings\x18\a \x01(\v2\x13.harbor.v1.SettingsR\bsettings\x12'\n" +
+	"\x0ftakes_transfers\x18\b \x01(\bR\x0etakesTransfers\x12-\n" +
+	"\x12transfers_received\x18\t \x01(\x04R\x11transfersReceived\x12/\n" +
+	"\x13transfers_confirmed\x18\n" +
+	" \x01(\x04R\x12transfersConfirmed\x12\"\n" +
+	"\rown_ledger_id\x18\v \x01(\rR\vownLedgerId\",\n" +
 	"\x0eDeliverRequest\x12\x1a\n" +
 	"\bdelivery\x18\x01 \x01(\fR\bdelivery\"/\n" +
 	"\x0fDeliverResponse\x12\x1c\n" +
@@ -3672,7 +3844,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\xa5\r\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\xf6\r\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -3691,7 +3863,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rGetAttendance\x12\x1f.harbor.v1.GetAttendanceRequest\x1a .harbor.v1.GetAttendanceResponse\x12:\n" +
 	"\x05Query\x12\x17.harbor.v1.QueryRequest\x1a\x18.harbor.v1.QueryResponse\x12Q\n" +
 	"\fStreamEvents\x12\x1e.harbor.v1.StreamEventsRequest\x1a\x1f.harbor.v1.StreamEventsResponse0\x01\x12=\n" +
-	"\x06GetLog\x12\x18.harbor.v1.GetLogRequest\x1a\x19.harbor.v1.GetLogResponse\x12C\n" +
+	"\x06GetLog\x12\x18.harbor.v1.GetLogRequest\x1a\x19.harbor.v1.GetLogResponse\x12O\n" +
+	"\fGetTransfers\x12\x1e.harbor.v1.GetTransfersRequest\x1a\x1f.harbor.v1.GetTransfersResponse\x12C\n" +
 	"\bGetInbox\x12\x1a.harbor.v1.GetInboxRequest\x1a\x1b.harbor.v1.GetInboxResponse\x12@\n" +
 	"\aDeliver\x12\x19.harbor.v1.DeliverRequest\x1a\x1a.harbor.v1.DeliverResponse\x12C\n" +
 	"\bWaitTurn\x12\x1a.harbor.v1.WaitTurnRequest\x1a\x1b.harbor.v1.WaitTurnResponse\x12T\n" +
@@ -3711,7 +3884,7 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
@@ -3753,67 +3926,69 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*PlacedEvent)(nil),            // 37: harbor.v1.PlacedEvent
 	(*GetLogRequest)(nil),          // 38: harbor.v1.GetLogRequest
 	(*GetLogResponse)(nil),         // 39: harbor.v1.GetLogResponse
-	(*GetInboxRequest)(nil),        // 40: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 41: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 42: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 43: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 44: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 45: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 46: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 47: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 48: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 49: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 50: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 51: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 52: harbor.v1.Terms
-	(*Settings)(nil),               // 53: harbor.v1.Settings
-	(*Genesis)(nil),                // 54: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 55: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 56: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 57: harbor.v1.Validator
-	(*Result)(nil),                 // 58: harbor.v1.Result
-	(*Event)(nil),                  // 59: harbor.v1.Event
-	(*Certificate)(nil),            // 60: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 61: harbor.v1.LogEnd
+	(*GetTransfersRequest)(nil),    // 40: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 41: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 42: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 43: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 44: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 45: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 46: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 47: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 48: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 49: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 50: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 51: harbor.v1.GetFirstStateResponse
+	(*ExportRequest)(nil),          // 52: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 53: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 54: harbor.v1.Terms
+	(*Settings)(nil),               // 55: harbor.v1.Settings
+	(*Genesis)(nil),                // 56: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 57: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 58: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 59: harbor.v1.Validator
+	(*Result)(nil),                 // 60: harbor.v1.Result
+	(*Event)(nil),                  // 61: harbor.v1.Event
+	(*Certificate)(nil),            // 62: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 63: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	52, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	53, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	54, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	55, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
-	54, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	56, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
 	8,  // 4: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
 	9,  // 5: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	55, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	56, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	57, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	58, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
 	12, // 8: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	56, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	55, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	58, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	57, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
 	13, // 11: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	55, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	55, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	55, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	57, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	57, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	57, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
 	24, // 15: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	55, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	57, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	55, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	57, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	59, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	57, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
 	12, // 19: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	58, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	59, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	60, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	57, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	60, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	61, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	62, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	59, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
 	31, // 24: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	55, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	57, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
 	34, // 26: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
 	37, // 27: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
 	34, // 28: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
 	34, // 29: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	59, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	61, // 31: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	61, // 32: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	61, // 33: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	57, // 34: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	53, // 35: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	55, // 36: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	61, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	63, // 31: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	63, // 32: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	63, // 33: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	59, // 34: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	55, // 35: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	57, // 36: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
 	0,  // 37: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
 	3,  // 38: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
 	5,  // 39: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
@@ -3831,37 +4006,39 @@ var file_harbor_v1_ledger_proto_depIdxs = []int32{
 	32, // 51: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
 	35, // 52: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
 	38, // 53: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	40, // 54: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	42, // 55: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	44, // 56: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	46, // 57: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	48, // 58: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	50, // 59: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 60: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	4,  // 61: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	7,  // 62: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	7,  // 63: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	7,  // 64: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	11, // 65: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	15, // 66: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	17, // 67: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	19, // 68: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	21, // 69: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	23, // 70: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	26, // 71: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	28, // 72: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	30, // 73: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	33, // 74: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	36, // 75: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	39, // 76: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	41, // 77: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	43, // 78: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	45, // 79: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	47, // 80: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	49, // 81: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	51, // 82: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	60, // [60:83] is the sub-list for method output_type
-	37, // [37:60] is the sub-list for method input_type
+	40, // 54: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	42, // 55: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	44, // 56: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	46, // 57: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	48, // 58: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	50, // 59: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	52, // 60: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 61: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	4,  // 62: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	7,  // 63: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	7,  // 64: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	7,  // 65: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	11, // 66: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	15, // 67: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	17, // 68: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	19, // 69: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	21, // 70: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	23, // 71: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	26, // 72: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	28, // 73: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	30, // 74: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	33, // 75: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	36, // 76: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	39, // 77: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	41, // 78: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	43, // 79: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	45, // 80: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	47, // 81: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	49, // 82: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	51, // 83: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	53, // 84: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	61, // [61:85] is the sub-list for method output_type
+	37, // [37:61] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3879,7 +4056,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,6 +60,7 @@ type execution struct {
 
 	hasPacket     bool
 	deliveryBytes int
+	arrivals      arrivals
 	used          chain.BlockUse
 	ownEvents     []chain.Event
 	// What grows with the block is done as each transaction comes, since all wait for finish.
@@ -75,7 +76,7 @@ func (m *Machine) newExecution(time chain.Time) *execution {
 	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
 	x.run = app.NewRun(x.draft)
 	x.app = x.run.Context(app.Namespace, moment)
-	x.role = &Block{Context: x.run.Context(m.rules.Role.Namespace(), moment), Previous: &m.head.Outcome}
+	x.role = &Block{Context: x.run.Context(m.rules.Role.Namespace(), moment), Previous: &m.head.Outcome, execution: x}
 	return x
 }
 

@@ -46,6 +46,8 @@ type Block struct {
 	Previous *Outcome
 	// Attendance is who signed the parent. It is nil in the first block.
 	Attendance *Attendance
+
+	execution *execution
 }
 
 // Attendance is the verified record of who signed a block.

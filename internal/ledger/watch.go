@@ -35,6 +35,7 @@ const (
 	partHints
 	partEveryBlock
 	partQuery
+	partArrival
 	parts
 )
 
@@ -50,6 +51,9 @@ func (h Handler) String() string {
 	}
 	if h.IsEveryBlock() {
 		return "EveryBlock"
+	}
+	if h.part == partArrival {
+		return "OnArrival or OnReturn"
 	}
 	name := [...]string{partApply: "handler", partCheck: "Check", partHints: "Touching function"}[h.part]
 	if h.kind == nil {

@@ -6,11 +6,12 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/attendance"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 	"harbor/light"
 )
 
-// applyPacket checks a packet from the provider and applies its updates in order.
+// applyPacket checks a packet from the provider and applies its updates in order, and then its transfers.
 func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	header := &packet.Header
 	if header.Network != b.Network || header.Ledger != chain.ProviderID {
@@ -27,6 +28,10 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	if trusted.Hash() != p.Trusted {
 		trusted = trustedSet(b)
 	}
+	packet, batch, err := transfer.Unpack(&b.View, packet)
+	if err != nil {
+		return err
+	}
 	updates, set, err := light.VerifyUpdates(b.Network, p.Updates, trusted, packet)
 	if err != nil {
 		return err
@@ -39,6 +44,10 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	// An old packet's validators may have left since, and then could sign no block.
 	if p.isFresh(header, b.Time) {
 		p.moveP(b.Context, p.Newest, set)
+	}
+	// Past the lease no funds move, since the stake that signs the block may be leaving.
+	if batch != nil && b.Time <= b.Previous.LeaseEnd {
+		transfer.Receive(b, batch, p.Retiring)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/provider/validators"
 	"harbor/internal/crosschain/provider/votes"
+	"harbor/internal/crosschain/transfer"
 )
 
 // A NewLedger asks the validators to launch a consumer.
@@ -26,11 +27,13 @@ type NewLedger struct {
 	Deposit uint64 `json:"deposit,omitempty"`
 	// StateTerms bound and price the ledger's state.
 	StateTerms chain.StateTerms `json:"state_terms,omitzero" codec:"added"`
+	// Succession, unless it is zero, takes over a retired ledger's currency, holdings and transfers.
+	Succession chain.Succession `json:"succession,omitzero" codec:"added"`
 }
 
 // FirstRules is the version of Harbor's rules that the launch needs.
 func (n NewLedger) FirstRules() uint32 {
-	if n.StateTerms == (chain.StateTerms{}) {
+	if n.StateTerms == (chain.StateTerms{}) && n.Succession == (chain.Succession{}) {
 		return chain.FirstRules
 	}
 	return 2
@@ -62,7 +65,11 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 		return nil, err
 	}
 	r.SetStateTerms(c, n.StateTerms)
-	return r, nil
+	if n.Succession == (chain.Succession{}) {
+		return r, nil
+	}
+	r.Claim(c, n.Succession)
+	return r, transfer.CheckSuccession(c, n.Succession)
 }
 
 // An Approval says that a validator holds a launching ledger's application and first state.

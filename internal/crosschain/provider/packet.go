@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 	"harbor/light"
 )
@@ -15,7 +16,8 @@ import (
 // next block, and so does its acknowledgement.
 const lookupsPerBlock = 192
 
-// packet consumes a consumer's outbox in order, and then takes its acknowledgement.
+// packet consumes a consumer's outbox in order, and then takes its acknowledgement. Its transfers
+// wait for neither, and neither waits for them.
 func (q *inquiry) packet(packet *chain.Packet) error {
 	header := &packet.Header
 	if header.Ledger == chain.ProviderID {
@@ -29,7 +31,14 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 	if inbox.LookupsAt != q.c.Height {
 		inbox.Lookups, inbox.LookupsAt = 0, q.c.Height
 	}
-	if header.Height <= inbox.Height || header.Log.Length < inbox.Log.Length {
+	// A ledger that has stopped may have more transfers under its last header than one packet holds.
+	var batch *transfer.Batch
+	if header.Height >= inbox.Height {
+		if packet, batch, err = transfer.Unpack(&q.c.View, packet); err != nil {
+			return err
+		}
+	}
+	if header.Height <= inbox.Height && !transfer.IsNews(q.c, batch) || header.Log.Length < inbox.Log.Length {
 		return fmt.Errorf("%w: the provider has read %s past its height %d", ledger.ErrRedundant, from.Name, header.Height)
 	}
 	if inbox.Lookups >= lookupsPerBlock {
@@ -69,5 +78,8 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 		inbox.MaturedThrough = max(inbox.MaturedThrough, min(header.MaturedThrough, header.ProviderHeight))
 	}
 	from.Save(q.c)
+	if batch != nil {
+		transfer.Route(q.c, batch)
+	}
 	return nil
 }

@@ -6,6 +6,7 @@
 //  1. The parent's attendance is counted, which may prove downtime.
 //  2. Packets and evidence are taken. The first proof of an offence bans in this very block.
 //  3. Transactions change stake and validators, and bring launches, approvals and votes.
+//     Then the provider sends and takes its own transfers.
 //  4. Slashes that are due are fixed and collected.
 //  5. Motions and launches that have a quorum take effect, and overdue consumers get notice.
 //  6. The set is elected, and one update tells all consumers of everything that changed.
@@ -29,6 +30,7 @@ import (
 	"harbor/internal/crosschain/provider/penalty"
 	"harbor/internal/crosschain/provider/stake"
 	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/crosschain/transfer"
 )
 
 const stakingName = "staking"
@@ -45,6 +47,7 @@ var Application = &app.Application{
 	Queries: []app.AnyQuery{
 		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, WithdrawalsQuery, DelegatorsQuery,
+		transfer.LineQuery, transfer.PassageQuery,
 	},
 }
 

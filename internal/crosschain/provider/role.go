@@ -13,6 +13,7 @@ import (
 	"harbor/internal/crosschain/provider/penalty"
 	"harbor/internal/crosschain/provider/stake"
 	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 )
 
@@ -58,6 +59,7 @@ func (r *role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {
 }
 
 func (*role) End(b *ledger.Block) ledger.Outcome {
+	transfer.ServeProvider(b)
 	next, err := end(b.Context, b.Previous.NextSigners)
 	if err != nil {
 		// No input leads here, only a pool that holds less than its books say. Going on would

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/relay"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -56,6 +57,10 @@ func (n *node) Header(ctx context.Context, height uint64) (*chain.CertifiedHeade
 
 func (n *node) Entries(ctx context.Context, after uint64) ([]chain.Bytes, error) {
 	return serve(ctx, n, func() ([]chain.Bytes, error) { return n.ledger.Entries(ctx, after) })
+}
+
+func (n *node) Transfers(ctx context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error) {
+	return serve(ctx, n, func() (transfer.Offer, error) { return n.ledger.Transfers(ctx, to, after) })
 }
 
 func (n *node) Place(ctx context.Context, from chain.LedgerID) (relay.Place, error) {

@@ -7,6 +7,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 	"harbor/light"
 )
@@ -29,6 +30,8 @@ type Source interface {
 	Header(ctx context.Context, height uint64) (*chain.CertifiedHeader, error)
 	// Entries returns log entries in order, from the one that follows the first `after`.
 	Entries(ctx context.Context, after uint64) ([]chain.Bytes, error)
+	// Transfers proves the newest state's transfers for a ledger, from the one that follows the first `after`.
+	Transfers(ctx context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error)
 }
 
 // A Receiver is a ledger that reads the logs of others.
@@ -44,6 +47,8 @@ type Place struct {
 	// Now is the time of the receiver's newest block.
 	Now      chain.Time
 	Settings chain.Settings
+	// Transfers is nil unless the receiver's rules have them.
+	Transfers *transfer.Place
 }
 
 // Carry asks the receiver where it stands in the log of ledger from, and delivers the packet that
@@ -64,15 +69,24 @@ func Carry(ctx context.Context, from chain.LedgerID, source Source, receiver Rec
 }
 
 // NextPacket returns the packet that takes a receiver furthest, or nil if none is due. New entries
-// are always due; heartbeats and bare acknowledgements only now and then.
+// and transfers are always due; heartbeats and bare acknowledgements only now and then.
 func NextPacket(ctx context.Context, source Source, place *Place) (*chain.Packet, error) {
-	newest, err := source.Header(ctx, 0)
+	offer := offerFor(ctx, source, place.Transfers)
+	newest, err := source.Header(ctx, offer.Height)
 	if err != nil {
 		return nil, fmt.Errorf("reading the newest header: %w", err)
 	}
-	if !place.wants(newest) {
+	if !place.wants(newest) && !place.wantsTransfers(&offer, &newest.Header) {
 		return nil, nil
 	}
+	packet, err := packetToward(ctx, source, place, newest)
+	if packet != nil && packet.Header.Height == offer.Height {
+		attach(packet, offer.Proof)
+	}
+	return packet, err
+}
+
+func packetToward(ctx context.Context, source Source, place *Place, newest *chain.CertifiedHeader) (*chain.Packet, error) {
 	b := backlog{source: source, place: place}
 	if missing := newest.Header.Log.Length - place.Log.Length; missing > 0 {
 		entries, err := source.Entries(ctx, place.Log.Length)

@@ -12,6 +12,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 )
 
@@ -61,6 +62,11 @@ func (r *remote) Entries(ctx context.Context, after uint64) ([]chain.Bytes, erro
 	return entries, nil
 }
 
+func (r *remote) Transfers(ctx context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error) {
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetTransfers, &harborv1.GetTransfersRequest{ToLedgerId: uint32(to), After: after})
+	return transfer.Offer{Sent: response.GetSent(), Received: response.GetReceived(), Proof: response.GetProof(), Height: response.GetHeight()}, err
+}
+
 func (r *remote) Place(ctx context.Context, from chain.LedgerID) (Place, error) {
 	isConsumer := from == chain.ProviderID
 	request := &harborv1.GetInboxRequest{FromLedgerId: uint32(from), WithTrusted: isConsumer}
@@ -71,6 +77,11 @@ func (r *remote) Place(ctx context.Context, from chain.LedgerID) (Place, error) 
 	place := Place{Now: chain.Time(response.GetOwnTimeMs()), Inbox: ledger.Inbox{
 		Height: response.GetHeight(), Time: chain.Time(response.GetTimeMs()), MaturedThrough: response.GetMaturedThrough(),
 	}}
+	if response.GetTakesTransfers() {
+		place.Transfers = &transfer.Place{
+			Ledger: chain.LedgerID(response.GetOwnLedgerId()), Received: response.GetTransfersReceived(), Confirmed: response.GetTransfersConfirmed(),
+		}
+	}
 	var errLog, errSettings, errTrusted error
 	place.Log, errLog = api.ParseLogEnd(response.GetLog())
 	place.Settings, errSettings = api.ParseSettings(response.GetSettings())

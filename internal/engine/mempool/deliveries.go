@@ -44,7 +44,7 @@ func (p *Deliveries) Wants(d *chain.Delivery) error {
 	own, neighbours := slotOf(d), 0
 	for _, held := range p.held {
 		switch other := slotOf(held); {
-		case other == own && (own.evidence || d.Packet.Header.Height <= held.Packet.Header.Height):
+		case other == own && (own.evidence || !isBetter(d.Packet, held.Packet)):
 			return ledger.ErrRedundant
 		case other != own && other.ledger == own.ledger:
 			neighbours++
@@ -54,6 +54,13 @@ func (p *Deliveries) Wants(d *chain.Delivery) error {
 		return ErrFull
 	}
 	return nil
+}
+
+// isBetter lets no packet without transfers keep out one of the same header that has them.
+func isBetter(packet, held *chain.Packet) bool {
+	_, proof := packet.SplitTransfers()
+	_, heldProof := held.SplitTransfers()
+	return cmp.Or(cmp.Compare(packet.Header.Height, held.Header.Height), cmp.Compare(len(proof), len(heldProof))) > 0
 }
 
 // Add puts a delivery that has been tried in the pool, if the pool still wants it.

@@ -96,6 +96,7 @@ func sameMembers(set *chain.Set, members []chain.Validator) bool {
 // unread returns the entries of a packet that follow a reader's place in the log. They must lead
 // from exactly there to the end that the packet's header commits to.
 func unread(packet *chain.Packet, place chain.LogEnd) ([]chain.Bytes, error) {
+	packet, _ = packet.SplitTransfers()
 	if packet.After.Length > place.Length {
 		return nil, fmt.Errorf("it skips entries %d to %d", place.Length+1, packet.After.Length)
 	}

@@ -52,6 +52,7 @@ func (b *block) packets() (packets []*chain.Packet) {
 
 // checkPacket demands a true header of this ledger, and every entry from a reader's place up to it.
 func (c *chronicle) checkPacket(packet *chain.Packet, read uint64) error {
+	packet, _ = packet.SplitTransfers()
 	start, end := packet.After.Length, packet.Header.Log.Length
 	switch height := packet.Header.Height; {
 	case height > c.height() || packet.Header != c.blocks[height].Header:

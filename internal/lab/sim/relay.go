@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/relay"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
 )
 
 // relayPeriod is how often a real relay asks again for a node that is halted.
@@ -48,13 +51,19 @@ func (w *world) relayFor(v *validator) {
 type port struct{ *process }
 
 func (p port) read(do func(ledger.Role, *app.View)) error {
+	return p.pinned(func(head *ledger.Head, version *state.Version) {
+		role := p.rules().Role
+		do(role, app.NewUnmeteredView(version, role.Namespace(), head.Moment()))
+	})
+}
+
+func (p port) pinned(do func(*ledger.Head, *state.Version)) error {
 	if p.process.process != p.process || !p.engine.CaughtUp() {
 		return engine.ErrCatchingUp
 	}
 	head, version := p.engine.PinHead()
-	role := p.rules().Role
 	defer version.Release()
-	do(role, app.NewUnmeteredView(version, role.Namespace(), head.Moment()))
+	do(head, version)
 	return nil
 }
 
@@ -82,11 +91,19 @@ func entriesAfter(role ledger.Role, view *app.View, after uint64) (entries []cha
 	}
 }
 
+// Transfers implements relay.Source.
+func (p port) Transfers(_ context.Context, to chain.LedgerID, after uint64) (offer transfer.Offer, err error) {
+	err = p.pinned(func(head *ledger.Head, version *state.Version) { offer = transfer.Prove(version, head.Moment(), to, after) })
+	return offer, err
+}
+
 // Place implements relay.Receiver.
 func (p port) Place(_ context.Context, from chain.LedgerID) (relay.Place, error) {
 	place := relay.Place{Now: p.engine.Head().Time, Settings: p.engine.Head().Settings}
 	err := p.read(func(role ledger.Role, view *app.View) { place.Inbox, _ = role.Inbox(view, from) })
-	return place, err
+	return place, cmp.Or(err, p.pinned(func(head *ledger.Head, version *state.Version) {
+		place.Transfers = transfer.PlaceOf(version, head.Moment(), from)
+	}))
 }
 
 // Deliver implements relay.Receiver. It waits for no job, so it reports only what is refused at once.

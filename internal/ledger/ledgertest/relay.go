@@ -9,6 +9,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/relay"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 )
 
@@ -37,6 +38,13 @@ func (l *Ledger) Entries(_ context.Context, after uint64) (entries []chain.Bytes
 	return entries, nil
 }
 
+// Transfers implements relay.Source.
+func (l *Ledger) Transfers(_ context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error) {
+	version := l.machine.Pin()
+	defer version.Release()
+	return transfer.Prove(version, l.Head().Moment(), to, after), nil
+}
+
 // Inbox returns how far the ledger has read another's log, and whether it reads that log at all.
 func (l *Ledger) Inbox(from chain.LedgerID) (inbox ledger.Inbox, reads bool) {
 	l.Read(l.rules.Role.Namespace(), func(v *app.View) { inbox, reads = l.rules.Role.Inbox(v, from) })
@@ -49,7 +57,11 @@ func (l *Ledger) Place(_ context.Context, from chain.LedgerID) (relay.Place, err
 	if !reads {
 		return relay.Place{}, fmt.Errorf("%s takes nothing from ledger %d", l.Genesis.Name, from)
 	}
-	return relay.Place{Inbox: inbox, Now: l.Head().Time, Settings: l.Head().Settings}, nil
+	version := l.machine.Pin()
+	defer version.Release()
+	return relay.Place{
+		Inbox: inbox, Now: l.Head().Time, Settings: l.Head().Settings, Transfers: transfer.PlaceOf(version, l.Head().Moment(), from),
+	}, nil
 }
 
 // Deliver implements relay.Receiver. As a node does, it pools a delivery only if Try accepts it.

@@ -13,6 +13,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/state"
@@ -48,6 +49,16 @@ func (s *service) GetLog(ctx context.Context, request *harborv1.GetLogRequest) (
 	})
 }
 
+func (s *service) GetTransfers(ctx context.Context, request *harborv1.GetTransfersRequest) (*harborv1.GetTransfersResponse, error) {
+	var response *harborv1.GetTransfersResponse
+	err := s.withState(ctx, 0, s.relayWorkers, func(head *ledger.Head, version *state.Version) error {
+		offer := transfer.Prove(version, head.Moment(), chain.LedgerID(request.ToLedgerId), request.After)
+		response = &harborv1.GetTransfersResponse{Sent: offer.Sent, Received: offer.Received, Proof: offer.Proof, Height: offer.Height}
+		return nil
+	})
+	return response, err
+}
+
 func (s *service) GetInbox(ctx context.Context, request *harborv1.GetInboxRequest) (*harborv1.GetInboxResponse, error) {
 	var response *harborv1.GetInboxResponse
 	err := s.withState(ctx, 0, s.relayWorkers, func(head *ledger.Head, version *state.Version) error {
@@ -57,7 +68,10 @@ func (s *service) GetInbox(ctx context.Context, request *harborv1.GetInboxReques
 		}
 		response = &harborv1.GetInboxResponse{
 			Height: inbox.Height, TimeMs: uint64(inbox.Time), Log: api.LogEnd(inbox.Log), MaturedThrough: inbox.MaturedThrough,
-			OwnTimeMs: uint64(head.Time), Settings: api.Settings(&head.Settings),
+			OwnTimeMs: uint64(head.Time), Settings: api.Settings(&head.Settings), OwnLedgerId: uint32(head.Domain.Ledger),
+		}
+		if place := transfer.PlaceOf(version, head.Moment(), chain.LedgerID(request.FromLedgerId)); place != nil {
+			response.TakesTransfers, response.TransfersReceived, response.TransfersConfirmed = true, place.Received, place.Confirmed
 		}
 		if request.WithTrusted && inbox.Trusted != nil {
 			response.Trusted = api.Validators(inbox.Trusted.Members())

@@ -112,6 +112,7 @@ func (r *Record) lapse(c *app.Context) error {
 	byName.Delete(c, named{r.Name, ^r.ID})
 	if c.Rules >= 2 {
 		stateTerms.Delete(c, r.ID)
+		claims.Delete(c, r.ID)
 		lapsedNames.Set(c, r.Name, struct{}{})
 	}
 	c.Emit(chain.Event{Kind: EventLapsed, Subject: r.Name})
@@ -138,7 +139,9 @@ func Decide(c *app.Context, signers *chain.Set) (started []*Record, err error) {
 		if r.Bid.count(signers) {
 			r.Save(c)
 		}
-		if signers.IsQuorum(r.Bid.ApprovedPower) && len(slotLine.Get(c)) > 0 {
+		if r.isForestalled(c) {
+			err = r.lapse(c)
+		} else if signers.IsQuorum(r.Bid.ApprovedPower) && len(slotLine.Get(c)) > 0 {
 			started, err = append(started, r), r.Start(c)
 		} else if c.Time > r.Bid.LapsesAt {
 			err = r.lapse(c)
@@ -156,6 +159,7 @@ func (r *Record) Start(c *app.Context) error {
 	slotLine.Set(c, slots[1:])
 	r.Slot, r.Launched, r.Inbox.MaturedThrough = slots[0], Now(&c.View), c.Height
 	secured.Set(c, r.ID, struct{}{})
+	r.takeOver(c)
 	r.enter(c, Running)
 	return r.endWait(c)
 }

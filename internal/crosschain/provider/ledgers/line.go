@@ -1,0 +1,60 @@
+package ledgers
+
+import (
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A line is a ledger and its successors, which have one currency and one place in every transfer. It is
+// named by its first ledger, so only successors need a record.
+
+type claim struct {
+	chain.Succession
+	Predecessor chain.LedgerID
+}
+
+var (
+	claims = app.NewMap[chain.LedgerID, claim]("succession")
+	heirs  = app.NewMap[chain.Asset, chain.LedgerID]("heir")
+)
+
+// SuccessionOf returns what a ledger takes over, or asks to. It is zero for the first of a line.
+func SuccessionOf(s app.State, id chain.LedgerID) chain.Succession {
+	claimed, _ := claims.Get(s, id)
+	return claimed.Succession
+}
+
+// CurrencyOf returns the line of a ledger.
+func CurrencyOf(s app.State, id chain.LedgerID) chain.Asset {
+	if claimed, found := claims.Get(s, id); found {
+		return claimed.Currency
+	}
+	return id
+}
+
+// Heir returns the newest ledger of a line that has launched.
+func Heir(s app.State, line chain.Asset) (*Record, error) { return Get(s, heirID(s, line)) }
+
+func heirID(s app.State, line chain.Asset) chain.LedgerID {
+	if id, found := heirs.Get(s, line); found {
+		return id
+	}
+	return line
+}
+
+// Claim records that a launch is to succeed the newest ledger of a line.
+func (r *Record) Claim(c *app.Context, succession chain.Succession) {
+	claims.Set(c, r.ID, claim{succession, heirID(c, succession.Currency)})
+}
+
+// isForestalled reports whether another launch has taken over what this one claims.
+func (r *Record) isForestalled(s app.State) bool {
+	claimed, found := claims.Get(s, r.ID)
+	return found && heirID(s, claimed.Currency) != claimed.Predecessor
+}
+
+func (r *Record) takeOver(c *app.Context) {
+	if claimed, found := claims.Get(c, r.ID); found {
+		heirs.Set(c, claimed.Currency, r.ID)
+	}
+}

@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"context"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/transfer"
+)
+
+// confirmEvery is how many transfers may wait for their confirmation before that alone is worth a packet.
+const confirmEvery = 1024
+
+// offerFor returns what the source has for a receiver, or the zero Offer if that is nothing new. A source
+// that cannot say has nothing, since no trouble with transfers may hold up its log.
+func offerFor(ctx context.Context, source Source, place *transfer.Place) transfer.Offer {
+	if place == nil {
+		return transfer.Offer{}
+	}
+	offer, err := source.Transfers(ctx, place.Ledger, place.Received)
+	if err != nil || offer.Sent <= place.Received && offer.Received <= place.Confirmed {
+		return transfer.Offer{}
+	}
+	return offer
+}
+
+func (p *Place) wantsTransfers(offer *transfer.Offer, header *chain.Header) bool {
+	// Only the provider takes a header twice, for the sake of a consumer that has stopped.
+	isOld := header.Height < p.Height || header.Height == p.Height && header.Ledger == chain.ProviderID
+	if offer.Proof == nil || isOld || header.Log.Length < p.Log.Length {
+		return false
+	}
+	return offer.Sent > p.Transfers.Received || offer.Received >= p.Transfers.Confirmed+confirmEvery
+}
+
+// attach adds a proof of transfers to a packet, unless its log leaves no room.
+func attach(packet *chain.Packet, proof []byte) {
+	if entries := append(slices.Clip(packet.Entries), proof); len(proof) > 0 && len(fitPacket(entries)) == len(entries) {
+		packet.Entries = entries
+	}
+}

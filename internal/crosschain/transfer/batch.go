@@ -1,0 +1,172 @@
+// Package transfer carries funds between ledgers. Every transfer goes through the provider:
+//
+//	origin's outgoing queue ──▶ provider's books ──▶ its queue for the destination ──▶ account
+//
+// Each queue is numbered and lives in its sender's state. A packet brings a proof of the next entries under
+// its header's state root (batch.go), and the receiver counts what it has taken, so an entry is taken once
+// and in order whatever relays do. The same proof shows the sender's own count, which lets the receiver drop
+// what it had sent. Whoever takes a transfer and cannot pass it on sends it back through the same queues, so
+// there is no timeout, and no transfer is ever in two places.
+//
+// The provider's books (hub.go) say how much of each asset each ledger holds. Package app has a ledger's
+// own end, which the provider has too, since it also has accounts.
+package transfer
+
+import (
+	"fmt"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/ledger"
+	"harbor/internal/storage/state"
+)
+
+// A limit bounds a batch, in transfers and in bytes.
+type limit struct{ count, bytes int }
+
+// The batches of 31 consumers fit one provider block together, with their certificates.
+var (
+	toProvider = limit{512, 44 << 10}
+	toConsumer = limit{ledger.MaxArrivals, 176 << 10}
+)
+
+const (
+	// provenBytes is the most that a transfer takes in a proof, apart from its texts.
+	provenBytes = 88
+	// maxProofBytes leaves room for the paths to the queue, and for a batch that began earlier.
+	maxProofBytes = 256 << 10
+)
+
+// A Batch is what one ledger's state has for another.
+type Batch struct {
+	// Currency names the line at the other end from the provider.
+	Currency chain.Asset
+	// Supply is that line's, in a batch to the provider.
+	Supply uint64
+	// Sent and Received count all that the sender has for the receiver, and has taken from it.
+	Sent, Received uint64
+	// Transfers follow those that the receiver has taken.
+	Transfers []chain.Transfer
+}
+
+// readCounts and readTransfers are what a prover and a receiver both run, on a state and on its proof.
+func readCounts(v *app.View, to chain.LedgerID, fromQueue bool) *Batch {
+	if fromQueue {
+		currency := ledgers.CurrencyOf(v, to)
+		l, _ := links.Get(v, currency)
+		return &Batch{Currency: currency, Sent: l.Sent, Received: l.Received}
+	}
+	port := v.Port()
+	return &Batch{Currency: port.Currency, Supply: v.Supply(), Sent: port.Sent, Received: port.Received}
+}
+
+func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool) {
+	room, next := toProvider, v.Outgoing
+	if fromQueue {
+		room, next = toConsumer, func(after uint64) (chain.Transfer, bool) { return queues.Get(v, queueKey{b.Currency, after}) }
+	}
+	for ; after < b.Sent && len(b.Transfers) < room.count && room.bytes > 0; after++ {
+		t, found := next(after)
+		if !found {
+			return
+		}
+		b.Transfers = append(b.Transfers, t)
+		room.bytes -= provenBytes + len(t.Memo) + len(t.Refusal)
+	}
+}
+
+// A Place is where a receiver stands with one sender.
+type Place struct {
+	// Ledger is the receiver.
+	Ledger chain.LedgerID
+	// Received counts what it has taken, and Confirmed what it knows the sender to have taken of its own.
+	Received, Confirmed uint64
+}
+
+// PlaceOf returns where a state stands with a sender, or nil if its rules have no transfers.
+func PlaceOf(reader app.Reader, moment app.Moment, from chain.LedgerID) *Place {
+	if moment.Rules < app.AssetRules {
+		return nil
+	}
+	return new(placeOf(app.NewUnmeteredView(reader, app.Namespace, moment), from))
+}
+
+func placeOf(v *app.View, from chain.LedgerID) Place {
+	if v.Ledger == chain.ProviderID {
+		l, _ := links.Get(v, ledgers.CurrencyOf(v, from))
+		return Place{v.Ledger, l.Received, l.Confirmed}
+	}
+	port := v.Port()
+	return Place{v.Ledger, port.Received, port.Confirmed}
+}
+
+// An Offer is a proven batch, for a relay to put in a packet with the header at Height.
+type Offer struct {
+	Sent, Received uint64
+	Proof          []byte
+	Height         uint64
+}
+
+// Prove returns what a state has for a ledger that has taken so many transfers from it.
+func Prove(version *state.Version, moment app.Moment, to chain.LedgerID, after uint64) Offer {
+	if moment.Rules < app.AssetRules {
+		return Offer{}
+	}
+	recorder, fromQueue := version.Record(), moment.Ledger == chain.ProviderID
+	v := app.NewUnmeteredView(recorder, app.Namespace, moment)
+	batch := readCounts(v, to, fromQueue)
+	batch.readTransfers(v, after, fromQueue)
+	return Offer{Sent: batch.Sent, Received: batch.Received, Proof: recorder.Proof(), Height: moment.Height}
+}
+
+// Unpack returns a packet with only the entries of its log, and the batch that it proves for the ledger of
+// v, if any. The batch is as good as the packet's header, which the caller must still check.
+func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
+	log, proof := packet.SplitTransfers()
+	if proof == nil || v.Rules < app.AssetRules {
+		return packet, nil, nil
+	}
+	header := &packet.Header
+	if len(proof) > maxProofBytes {
+		return nil, nil, fmt.Errorf("the proof of transfers has %d bytes, over the limit of %d", len(proof), maxProofBytes)
+	}
+	proven, err := state.OpenProof(header.State, proof)
+	if err != nil {
+		return nil, nil, err
+	}
+	sender, fromQueue := app.NewUnmeteredView(proven, app.Namespace, app.Moment{Domain: header.Domain, Rules: v.Rules}), header.Ledger == chain.ProviderID
+	batch := readCounts(sender, v.Ledger, fromQueue)
+	if err := proven.Err(); err != nil {
+		return nil, nil, err
+	}
+	if fromQueue && batch.Currency != v.Currency() || !fromQueue && batch.Currency != ledgers.CurrencyOf(v, header.Ledger) {
+		// The first state claims a line that the provider did not give it. Its log must go on all the same.
+		return log, nil, nil
+	}
+	// A proof may end anywhere, since the receiver may have gone on while the relay fetched it.
+	batch.readTransfers(sender, placeOf(v, header.Ledger).Received, fromQueue)
+	return log, batch, nil
+}
+
+// The reasons for which a transfer is returned, besides the failures of the destination's application.
+var (
+	ErrNoSuchLedger = app.NewFailure("destination_not_running")
+	ErrQueueFull    = app.NewFailure("destination_queue_full")
+	ErrOverdrawn    = app.NewFailure("ledger_overdrawn")
+)
+
+// Receive takes as much of a batch from the provider as the block has room for. A ledger that is
+// retiring sends back all that is new.
+func Receive(b *ledger.Block, batch *Batch, retiring bool) {
+	b.Confirm(batch.Received)
+	var refusal error
+	if retiring {
+		refusal = ErrNoSuchLedger
+	}
+	for _, t := range batch.Transfers {
+		if !b.Receive(t, refusal) {
+			return
+		}
+	}
+}

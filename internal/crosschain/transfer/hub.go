@@ -1,0 +1,225 @@
+package transfer
+
+import (
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/ledger"
+)
+
+const (
+	// MaxQueued is how many transfers may wait for one ledger before new ones are returned.
+	MaxQueued = 8192
+	// maxWithReturns is where the provider stops reading a ledger that takes none of its returns. Nothing
+	// of that ledger's is then new, so what can still come back to it is bounded by the others' queues.
+	maxWithReturns = 2 * MaxQueued
+	// maxDropped bounds the work of one confirmation.
+	maxDropped = 2 * ledger.MaxArrivals
+)
+
+// A Link is the provider's record of one line of ledgers.
+type Link struct {
+	// Sent counts the transfers queued for it. The provider still holds those after Confirmed.
+	Sent      uint64 `json:"sent"`
+	Confirmed uint64 `json:"confirmed"`
+	// Received counts those that the provider has taken from it.
+	Received uint64 `json:"received"`
+	// Abroad is how much of its currency has left it and has not been queued for it again.
+	Abroad uint64 `json:"abroad"`
+}
+
+type queueKey struct {
+	Line  chain.Asset
+	After uint64
+}
+
+type stockKey struct{ Line, Asset chain.Asset }
+
+var (
+	links  = app.NewMap[chain.Asset, Link]("link")
+	queues = app.NewMap[queueKey, chain.Transfer]("q")
+	// stocks is how much of another line's currency has been queued for a line and has not left it again.
+	stocks = app.NewMap[stockKey, uint64]("stock")
+	// returning has the refusal of each transfer that is in a queue on its way back.
+	returning = app.NewMap[app.TransferID, string]("returning")
+)
+
+func (l *Link) isBlocked() bool { return l.Sent-l.Confirmed >= maxWithReturns }
+
+// IsNews reports whether Route would change anything. The batch may be nil.
+func IsNews(s app.State, batch *Batch) bool {
+	if batch == nil {
+		return false
+	}
+	l, _ := links.Get(s, batch.Currency)
+	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked()
+}
+
+// Route takes a ledger's batch on the provider, and queues each transfer for its destination or its origin.
+func Route(c *app.Context, batch *Batch) {
+	if !IsNews(c, batch) {
+		return
+	}
+	h := hub{c: c}
+	from := h.open(batch.Currency)
+	h.confirm(from, batch.Received)
+	for _, t := range batch.Transfers {
+		if from.isBlocked() {
+			break
+		}
+		from.Received++
+		h.route(from, t, batch.Supply)
+	}
+	for _, l := range h.lines {
+		if l.Link != l.stored {
+			links.Set(c, l.currency, l.Link)
+		}
+	}
+}
+
+// ServeProvider is the provider's own end: what a relay and two packets do for a consumer.
+func ServeProvider(b *ledger.Block) {
+	if b.Rules < app.AssetRules {
+		return
+	}
+	own, _ := links.Get(b, chain.ProviderID)
+	out := readCounts(&b.View, chain.ProviderID, false)
+	out.readTransfers(&b.View, own.Received, false)
+	Route(b.Context, out)
+	in := readCounts(&b.View, chain.ProviderID, true)
+	in.readTransfers(&b.View, out.Received, true)
+	Receive(b, in, false)
+}
+
+// A hub holds the lines that one batch touches, so that each is read and written once.
+type hub struct {
+	c     *app.Context
+	lines []*line
+}
+
+type line struct {
+	Link
+	stored   Link
+	currency chain.Asset
+	// state is that of its newest ledger, or empty if there is no such line.
+	state string
+}
+
+func (h *hub) open(currency chain.Asset) *line {
+	for _, l := range h.lines {
+		if l.currency == currency {
+			return l
+		}
+	}
+	l := &line{currency: currency}
+	heir, err := ledgers.Heir(h.c, currency)
+	if err != nil {
+		return l
+	}
+	l.Link, _ = links.Get(h.c, currency)
+	l.stored, l.state = l.Link, heir.State
+	h.lines = append(h.lines, l)
+	return l
+}
+
+func (h *hub) confirm(l *line, count uint64) {
+	for end := min(count, l.Sent, l.Confirmed+maxDropped); l.Confirmed < end; l.Confirmed++ {
+		key := queueKey{l.currency, l.Confirmed}
+		if t, _ := queues.Get(h.c, key); t.Refusal != "" {
+			returning.Delete(h.c, app.TransferID{Origin: t.Origin, Number: t.Number})
+		}
+		queues.Delete(h.c, key)
+	}
+}
+
+func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
+	covered := h.withdraw(from, &t, supply)
+	if t.Refusal != "" {
+		// Only a ledger whose code was tampered with sends back what it does not hold, or to nobody.
+		if origin := h.open(t.Origin); covered && origin.state != "" {
+			h.deposit(origin, &t)
+		}
+		return
+	}
+	t.Origin, t.Number = from.currency, from.Received
+	switch to := h.open(ledgers.CurrencyOf(h.c, t.Destination)); {
+	case !covered:
+		// The books never had these funds, so they do not get them back either.
+		t.Refusal = app.FailureCode(ErrOverdrawn)
+		h.enqueue(from, &t)
+	case to.state != ledgers.Running || to == from:
+		t.Refusal = app.FailureCode(ErrNoSuchLedger)
+		h.deposit(from, &t)
+	case to.Sent-to.Confirmed >= MaxQueued:
+		t.Refusal = app.FailureCode(ErrQueueFull)
+		h.deposit(from, &t)
+	default:
+		h.deposit(to, &t)
+	}
+}
+
+// withdraw is the guard: a line sends no more of an asset than it has received, or of its own than its supply.
+func (h *hub) withdraw(from *line, t *chain.Transfer, supply uint64) (covered bool) {
+	if chain.CheckAmount(t.Amount) != nil {
+		return false
+	}
+	if t.Asset == from.currency {
+		if covered = from.Abroad+t.Amount <= min(supply, chain.MaxAmount); covered {
+			from.Abroad += t.Amount
+		}
+		return covered
+	}
+	key := stockKey{from.currency, t.Asset}
+	switch stock, _ := stocks.Get(h.c, key); {
+	case stock < t.Amount:
+		return false
+	case stock == t.Amount:
+		stocks.Delete(h.c, key)
+	default:
+		stocks.Set(h.c, key, stock-t.Amount)
+	}
+	return true
+}
+
+func (h *hub) deposit(to *line, t *chain.Transfer) {
+	if t.Asset == to.currency {
+		to.Abroad -= t.Amount
+	} else {
+		key := stockKey{to.currency, t.Asset}
+		stock, _ := stocks.Get(h.c, key)
+		stocks.Set(h.c, key, stock+t.Amount)
+	}
+	h.enqueue(to, t)
+}
+
+func (h *hub) enqueue(to *line, t *chain.Transfer) {
+	queues.Set(h.c, queueKey{to.currency, to.Sent}, *t)
+	if to.Sent++; t.Refusal != "" {
+		returning.Set(h.c, app.TransferID{Origin: t.Origin, Number: t.Number}, t.Refusal)
+	}
+}
+
+// ErrStaleSuccession refuses a successor whose first state could spend again what its predecessor sent.
+var ErrStaleSuccession = app.NewFailure("stale_succession")
+
+// CheckSuccession refuses a claim unless its line's newest ledger is retired, and its first state is no
+// older than the newest state of that ledger whose transfers the provider has taken.
+func CheckSuccession(s app.State, claim chain.Succession) error {
+	heir, err := ledgers.Heir(s, claim.Currency)
+	switch {
+	case err != nil:
+		return err
+	case heir.State != ledgers.Retired || ledgers.CurrencyOf(s, heir.ID) != claim.Currency:
+		return app.ErrNotAllowed.Because("%s is %s, and only a retired ledger can have a successor", heir.Name, heir.State)
+	}
+	l, _ := links.Get(s, claim.Currency)
+	return l.Admits(claim)
+}
+
+// Admits refuses a successor that would not go on from where the link stands.
+func (l *Link) Admits(claim chain.Succession) error {
+	if claim.Sent < l.Received || claim.Received < l.Confirmed || claim.Received > l.Sent {
+		return ErrStaleSuccession.Because("the state lacks transfers that the provider has acted on; export the ledger again")
+	}
+	return nil
+}

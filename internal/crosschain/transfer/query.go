@@ -1,0 +1,77 @@
+package transfer
+
+import (
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/ledgers"
+)
+
+// A LineRequest names any ledger of a line.
+type LineRequest struct {
+	Ledger chain.LedgerID `json:"ledger_id"`
+}
+
+// A Stock is how much of another line's currency a line holds, with what is on its way there or has not
+// yet reached the provider from there.
+type Stock struct {
+	Asset  chain.Asset `json:"asset"`
+	Amount uint64      `json:"amount"`
+}
+
+// A Line is the provider's books of a ledger and its successors.
+type Line struct {
+	Currency chain.Asset `json:"currency"`
+	// Heir, Name and State are those of its newest ledger that has launched.
+	Heir  chain.LedgerID `json:"ledger_id"`
+	Name  string         `json:"name"`
+	State string         `json:"state"`
+	Link
+	// Stocks has the first app.AssetsPerPage.
+	Stocks []Stock `json:"stocks"`
+	// Succession is what the ledger that was asked about takes over, or asks to.
+	Succession chain.Succession `json:"succession,omitzero"`
+}
+
+// LineQuery is a query of the provider.
+var LineQuery = app.NewQuery("line", func(v *app.View, r LineRequest) (Line, error) {
+	found := Line{Currency: ledgers.CurrencyOf(v, r.Ledger), Succession: ledgers.SuccessionOf(v, r.Ledger), Stocks: []Stock{}}
+	heir, err := ledgers.Heir(v, found.Currency)
+	if err != nil {
+		return found, err
+	}
+	found.Heir, found.Name, found.State = heir.ID, heir.Name, heir.State
+	found.Link, _ = links.Get(v, found.Currency)
+	for key, amount := range stocks.Within(v, stockKey{Line: found.Currency}, 1) {
+		if found.Stocks = append(found.Stocks, Stock{key.Asset, amount}); len(found.Stocks) == app.AssetsPerPage {
+			break
+		}
+	}
+	return found, nil
+})
+
+// A PassageRequest names a transfer.
+type PassageRequest struct {
+	app.TransferID
+	Destination chain.LedgerID `json:"destination"`
+}
+
+// A Passage is what the provider's books know of a transfer.
+type Passage struct {
+	Origin      Link `json:"origin"`
+	Destination Link `json:"destination"`
+	// Refusal is set while the provider holds the transfer on its way back.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// PassageQuery is a query of the provider.
+var PassageQuery = app.NewQuery("passage", func(v *app.View, r PassageRequest) (p Passage, _ error) {
+	p.Origin, _ = links.Get(v, r.Origin)
+	p.Destination, _ = links.Get(v, ledgers.CurrencyOf(v, r.Destination))
+	p.Refusal, _ = returning.Get(v, r.TransferID)
+	return p, nil
+})
+
+// Queued returns the transfer for a line that follows the first `after`, unless it is confirmed.
+func Queued(s app.State, line chain.Asset, after uint64) (chain.Transfer, bool) {
+	return queues.Get(s, queueKey{line, after})
+}

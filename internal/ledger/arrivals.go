@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"harbor/app"
+	"harbor/chain"
+)
+
+const (
+	// MaxArrivals bounds the transfers that one block takes from the provider.
+	MaxArrivals = 2048
+	// maxReactionWork bounds what the application may do about them, but for the last.
+	maxReactionWork = 12_000
+)
+
+// arrivals is how much of those bounds a block has used.
+type arrivals struct {
+	count int
+	work  uint64
+}
+
+// Receive puts the next transfer from the provider in its account, or sends it back with refusal if that
+// is set. It does nothing and returns false once the block can take no more. A role calls it only when
+// nothing can make it fail any more.
+func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
+	x := b.execution
+	if x.arrivals.count == MaxArrivals || x.arrivals.work >= maxReactionWork {
+		return false
+	}
+	x.arrivals.count++
+	x.run.Receive(b.Context, t, func(credited int64) error {
+		before := x.run.Growth() - credited
+		if refusal != nil && t.Refusal == "" {
+			return refusal
+		}
+		if err := x.react(t); err != nil {
+			return err
+		}
+		return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
+	})
+	return true
+}
+
+// Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
+func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }
+
+func (x *execution) react(t chain.Transfer) error {
+	reaction := x.rules.Application.Reaction(&t)
+	if reaction == nil {
+		return nil
+	}
+	calls := x.rules.Watch.take()
+	defer calls.release()
+	calls.begin(partArrival, nil)
+	c := x.run.Context(app.Namespace, x.role.Moment)
+	work, err := x.run.Try(app.ArrivalWork, func() error { return reaction(c, t) })
+	x.arrivals.work += work
+	calls.report(err)
+	return err
+}
+
+// fitArrival keeps the last quarter of the room for the ledger's own users. A transfer pays its fee
+// elsewhere, so nothing else would stop a free ledger from filling this one with accounts.
+func (x *execution) fitArrival(growth int64, isRefund bool) error {
+	if isRefund || growth < app.EntryOverhead {
+		return x.fit(growth, true)
+	}
+	if limit := x.room.Limit(); int64(x.room.Size)+x.run.Growth() > int64(limit-limit/4) {
+		return app.ErrStateFull
+	}
+	return nil
+}
