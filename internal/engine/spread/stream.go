@@ -215,11 +215,21 @@ func (s *Stream) IsWhole(parts int) bool {
 	return parts <= len(s.parts) && !slices.ContainsFunc(s.parts[:parts], func(in *inbound) bool { return !in.isWhole() })
 }
 
+// mostPulled is how many parts are asked for at once, since one word can claim that hundreds exist.
+const mostPulled = 8
+
 // Pull asks for the shards that have not come. A nearby validator answers soonest, but only the
 // leader is sure to have them, so the two take turns.
 func (s *Stream) Pull(alarm *pace.Alarm) {
+	lacking := 0
 	for number, in := range s.parts {
-		if in.isWhole() || !alarm.Reached(in.pullAt) {
+		if in.isWhole() {
+			continue
+		}
+		if lacking++; lacking > mostPulled {
+			return
+		}
+		if !alarm.Reached(in.pullAt) {
 			continue
 		}
 		want := &wire.WantShards{Position: s.position, Part: uint8(number)}
