@@ -33,6 +33,8 @@ operations was rejected, since whoever filled it would then keep holders from le
 **A dead network seemed to have taken a payment.** The first guess was a race in the client's count of who may hold a
 transaction. But six processes that ran the test at once also got a refusal, which only a live node gives. The system had
 handed the dead node's port to another test's node. A test's port now stays reserved after its node is killed.
+That left 4 failures in 4,200 runs: a node killed before its server's goroutine had started still took connections, so the
+client was right to be unsure. The kill now closes the listener itself.
 
 **Unread blocks held over 160 MiB,** in 2 runs of 8 on a busy machine. The first guess was that finished pages waited for the
 budget without paying. Paying before the worker was released changed nothing, and was taken out. A heap profile showed

@@ -114,7 +114,7 @@ func fillLedger(sh shell) {
 	sh.await("the limit rises", func() bool { return sh.json("consumer show tight")["state_limit_bytes"] == float64(2<<20) })
 	sh.refuse("raise --max-fee", mint+" --max-fee 2")
 	sh.run(mint)
-	require.EqualValues(sh, 87, sh.balance("alice", "tight"))
+	require.EqualValues(sh, 100-10-3-3, sh.balance("alice", "tight"), "the mint that failed paid for its size too")
 }
 
 // approveInspected asks for more than the default limit, which no supervisor approves by itself.

@@ -85,6 +85,8 @@ func (p *Port) Thaw() { p.thaw() }
 func (p *Port) Kill() {
 	// The only error is that of a second call.
 	_ = p.http.Config.Close()
+	// The server does not know its listener until its goroutine has started.
+	_ = p.http.Listener.Close()
 	p.thaw()
 }
 
