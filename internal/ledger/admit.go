@@ -31,6 +31,7 @@ type Gate struct {
 	view    *app.View
 	latest  chain.Time
 	decoder decoder
+	hints   *app.Hints
 }
 
 // OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
@@ -40,6 +41,20 @@ func (m *Machine) OpenGate(clock chain.Time) *Gate {
 		Head: head, machine: m, version: version, view: app.NewUnmeteredView(version, app.Namespace, head.Moment()),
 		latest: max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
 	}
+}
+
+// Prefetch reads together what Admit will read of some senders, which then costs a fraction as much.
+func (g *Gate) Prefetch(senders []chain.Address) {
+	if len(senders) < 2 {
+		return
+	}
+	if g.hints == nil {
+		g.hints = app.NewHints(g.version, g.Head.Moment())
+	}
+	for _, sender := range senders {
+		g.hints.Collect(sender, nil)
+	}
+	g.version.Prefetch(g.hints.Take())
 }
 
 // Admit tells whether the next block could hold a transaction, leaving aside what it must follow.

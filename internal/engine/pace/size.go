@@ -15,8 +15,8 @@ type size struct {
 	// newest holds the sizes of the last blocks.
 	newest [7]int
 	count  int
-	// quick means that the last was as quick as distance allows.
-	quick bool
+	// late is how much longer the last took than distance explains.
+	late time.Duration
 	load  Load
 }
 
@@ -47,10 +47,13 @@ func (s *size) affordable(period time.Duration) int {
 	last := float64(max(s.newest[(s.count+len(sorted)-1)%len(sorted)], sorted[len(sorted)/2]))
 	spare := s.load.spare()
 	growth := max(spare/usualLedgers*coreRate*period.Seconds(), last*0.7*spare/max(s.load.Busy, 0.05))
-	if s.quick {
-		// The cores may be busy with something that gives way.
+	switch {
+	case spare <= 0 && s.late <= period/10:
+		// The cores are busy with something that gives way.
+		growth = last / 2
+	case s.late <= quickWithin(period):
 		growth = max(growth, last/8)
-	} else if spare <= 0 {
+	case spare <= 0:
 		growth = -last / 8
 	}
 	return max(int(last+growth), firstBlock)
@@ -74,6 +77,8 @@ func (s *size) limit(period time.Duration) int {
 	return min(max(s.shown, first/2), chain.MaxBlockTxBytes)
 }
 
+func quickWithin(period time.Duration) time.Duration { return max(150*time.Millisecond, period/4) }
+
 // observe takes a block that was late by so much more than distance explains.
 func (s *size) observe(late time.Duration, bytes int, period time.Duration) {
 	limit := s.limit(period)
@@ -81,8 +86,8 @@ func (s *size) observe(late time.Duration, bytes int, period time.Duration) {
 	s.count++
 	// A leader that ignored the limit proves no more than one that kept it.
 	bytes = min(bytes, limit)
-	switch s.quick = late <= max(150*time.Millisecond, period/4); {
-	case s.quick:
+	switch s.late = late; {
+	case late <= quickWithin(period):
 		// What was shown long ago may no longer hold, so the limit drifts back to the first.
 		s.shown = max(2*bytes, limit+(firstLimit(period)-limit)/16)
 	case late <= max(400*time.Millisecond, period/2):

@@ -28,23 +28,40 @@ func (c *Candidate) Stands() bool { return c.Err == nil && !c.Copy }
 func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
 	candidates := make([]Candidate, len(raw))
-	for i := range raw {
-		c := &candidates[i]
-		if c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[i])); c.Err != nil {
-			continue
+	senders := make([]chain.Address, 0, min(len(raw), screenedAtOnce))
+	for start := 0; start < len(raw); start += screenedAtOnce {
+		window := candidates[start:min(start+screenedAtOnce, len(raw))]
+		senders = senders[:0]
+		for i := range window {
+			c := &window[i]
+			if c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[start+i])); c.Err != nil {
+				continue
+			}
+			if c.Copy = gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); !c.Copy {
+				senders = append(senders, c.Tx.Sender)
+			}
 		}
-		if c.Copy = gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); c.Copy {
-			continue
-		}
-		c.Err = gate.Admit(c.Tx)
-		if errors.Is(c.Err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After) {
-			c.Err, c.Unfunded = nil, true
-		}
-		if c.Err == nil && !pool.Room(owner(c.Tx), c.Tx) {
-			c.Err = mempool.ErrNoRoom
+		gate.Prefetch(senders)
+		for i := range window {
+			if c := &window[i]; c.Stands() {
+				c.admit(gate, pool, owner(c.Tx))
+			}
 		}
 	}
 	return candidates
+}
+
+// screenedAtOnce is enough to keep memory busy, and few enough that what they read stays in the cache.
+const screenedAtOnce = 64
+
+func (c *Candidate) admit(gate *ledger.Gate, pool *mempool.Pool, owner mempool.Owner) {
+	c.Err = gate.Admit(c.Tx)
+	if errors.Is(c.Err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After) {
+		c.Err, c.Unfunded = nil, true
+	}
+	if c.Err == nil && !pool.Room(owner, c.Tx) {
+		c.Err = mempool.ErrNoRoom
+	}
 }
 
 // unchecked returns the transactions of candidates that stand and that no pool holds, with their places.

@@ -12,7 +12,7 @@ func (d *Draft) reshape() {
 		for i, number := range batch {
 			keys[i] = d.view.leaf(d.changes[number].newest).key()
 		}
-		d.view.prefetchPaths(keys[:len(batch)])
+		d.view.prefetchPaths(keys[:len(batch)], d.view.prefetchLeaves)
 		for i, number := range batch {
 			switch c := &d.changes[number]; {
 			case c.deleted && c.linked != none:

@@ -44,6 +44,14 @@ func (d *Draft) Prefetch(keys [][]byte) {
 	}
 }
 
+// Prefetch brings the ways to some keys into the processor's cache. A reader has no index, and walks.
+func (v *Version) Prefetch(keys [][]byte) {
+	for batch := range slices.Chunk(keys, batchWidth) {
+		view := &v.held().view
+		view.prefetchPaths(batch, view.prefetchLeafStarts)
+	}
+}
+
 // prefetchLeaves reads both ends of as much as a usual leaf takes, which may lie in two cache lines.
 func (p *pages) prefetchLeaves(leaves []ref) {
 	const usualBytes = 32
@@ -65,7 +73,7 @@ func (p *pages) prefetchLeafStarts(leaves []ref) {
 }
 
 // prefetchPaths walks towards at most batchWidth keys, one step of each in turn.
-func (v *view) prefetchPaths(keys [][]byte) {
+func (v *view) prefetchPaths(keys [][]byte, atEnds func(leaves []ref)) {
 	if len(keys) < 2 || !v.root.isBranch() {
 		return
 	}
@@ -90,7 +98,7 @@ func (v *view) prefetchPaths(keys [][]byte) {
 			}
 		}
 	}
-	v.prefetchLeaves(nodes[:len(keys)])
+	atEnds(nodes[:len(keys)])
 }
 
 func (p *pages) prefetchHashes(branches []ref) {
