@@ -44,15 +44,6 @@ type Keeper struct {
 	swept, sweeping bool
 }
 
-// A snapshot may be taken every step. It is taken once a restart would replay more than about half a
-// second of work. That depends only on the blocks, so all nodes hold the same snapshots, and a new
-// one can fetch chunks from many.
-const (
-	defaultSnapshotStep = 30
-	txsPerStep          = 3_000
-	mostStepsApart      = 20
-)
-
 // Step is the number of blocks from one chance of a snapshot to the next.
 func (k *Keeper) Step() uint64 { return cmp.Or(k.SnapshotStep, defaultSnapshotStep) }
 
@@ -90,7 +81,7 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 
 // AfterBlock takes the block that has just become a machine's head.
 func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, commit *chain.Certificate) {
-	header, step := &executed.Block.Header, k.Step()
+	header := &executed.Block.Header
 	k.noteHorizon(header)
 	for _, delivery := range executed.Body.Deliveries {
 		if delivery.Packet != nil {
@@ -98,9 +89,7 @@ func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, 
 		}
 	}
 	k.txs += uint64(header.TxCount)
-	// The offset keeps one machine's ledgers from all writing at once.
-	place := header.Height + 7*uint64(k.Genesis.Slot)
-	if place%step == 0 && (k.txs >= txsPerStep*step || place%(mostStepsApart*step) == 0 || k.SnapshotStep != 0) {
+	if isDue(header.Height, k.Genesis.Slot, k.txs, k.SnapshotStep) {
 		k.Snapshot(machine, commit)
 	}
 	// The first pruning does not wait for a snapshot. By then the node would have fetched much history
