@@ -4,4 +4,4 @@ package shorthash
 
 func pairsUsable() bool { return false }
 
-func sumPair(a, b *Message) { a.sum(); b.sum() }
+func sumPair(_, _ *Message) { panic("shorthash: this build has no code for pairs") }

@@ -42,9 +42,7 @@ func (m *Message) blocks() int { return 1 + (m.size+paddingBytes-1)/sha256.Block
 // SumAll hashes each message.
 func SumAll(messages []Message) {
 	if !pairsUsable() {
-		for i := range messages {
-			messages[i].sum()
-		}
+		sumEach(messages)
 		return
 	}
 	// The messages of a pair have the same number of blocks.
@@ -64,5 +62,3 @@ func SumAll(messages []Message) {
 		}
 	}
 }
-
-func (m *Message) sum() { m.Digest = sha256.Sum256(m.Bytes()) }

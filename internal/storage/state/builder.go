@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
 // A Builder makes a tree from entries in order of key, several times faster than a Draft does: it
@@ -45,6 +46,10 @@ func (b *Builder) Add(key, value []byte) error {
 		b.edge = append(b.edge, unfinished{at: fork, left: left})
 	}
 	b.last = b.tree.arena.newLeaf(key, value)
+	if len(b.slots) == cap(b.slots) {
+		// Left to itself, append would grow a large slice by a quarter, and so copy it five times over.
+		b.slots = slices.Grow(b.slots, len(b.slots))
+	}
 	if b.slots = append(b.slots, slot{tagOf(key), uint32(b.last)}); len(b.slots)%builtBetweenHashes == 0 {
 		for i := range b.edge {
 			b.edge[i].left = b.tree.rehasher.rehash(&b.tree.arena, b.edge[i].left, nil)
