@@ -80,7 +80,7 @@ func (c *Context) Burn(from chain.Address, amount uint64) error {
 	return c.move(chain.Event{Kind: chain.EventBurn, From: from, Amount: amount})
 }
 
-// PayFee moves a transaction's fee to the leader of its block.
+// PayFee moves a transaction's fee to the account that collects it.
 func (r *Run) PayFee(c *Context, from, to chain.Address, fee uint64) error {
 	return c.move(chain.Event{Kind: chain.EventFee, From: from, To: to, Amount: fee})
 }

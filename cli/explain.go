@@ -39,6 +39,7 @@ var failureAdvice = map[*app.Failure]string{
 	provider.ErrInsufficientStake: "the sender has less than that staked with the validator; see `harbor stake show`",
 	provider.ErrStillMoving:       "some of that stake was redelegated lately and cannot move again yet; see `harbor stake show`",
 	provider.ErrTooManyEntries:    "the sender has too many withdrawals or redelegations under way; wait for some to end",
+	provider.ErrNoRewards:         "the sender has not earned a whole unit since its last claim; see `harbor stake rewards`",
 	provider.ErrUnsettled:         "the validator's penalty is being collected; try again in a few blocks",
 	provider.ErrLastValidator:     "the last validator and its stake stay until another is eligible",
 	provider.ErrValidatorGone:     "that validator is banned or has left; see `harbor validator list`",

@@ -19,7 +19,7 @@ func (p *program) stakeCommand() *cobra.Command {
 	return console.Group("stake", "Back validators with funds on the provider",
 		p.stakeChange(&cobra.Command{
 			Use:     "delegate",
-			Short:   "Bond funds to a validator, whose penalties they then share",
+			Short:   "Bond funds to a validator, whose fees and penalties they then share",
 			Example: "  harbor stake delegate --from alice --validator v1 --amount 1000",
 		}, "Delegated %s to %s", provider.Delegate.With),
 		p.stakeChange(&cobra.Command{
@@ -36,6 +36,8 @@ func (p *program) stakeCommand() *cobra.Command {
 			RunE:    func(command *cobra.Command, args []string) error { return p.showStake(command.Context(), args[0]) },
 		},
 		p.slashesCommand(),
+		p.rewardsCommand(),
+		p.claimCommand(),
 	)
 }
 

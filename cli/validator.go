@@ -46,14 +46,26 @@ func (p *program) listValidators(ctx context.Context) error {
 			power += v.Stake
 		}
 	}
-	return p.Print(map[string]any{"validators": all}, func(w io.Writer) {
-		console.Row(w, "NAME", "STATUS", "STAKE", "POWER", "ADDRESS")
-		for _, v := range all {
+	commissions, err := p.commissions(ctx)
+	if err != nil {
+		return err
+	}
+	type row struct {
+		provider.Validator
+		*provider.Commission
+	}
+	rows := make([]row, len(all))
+	for i, v := range all {
+		rows[i] = row{v, commissions[v.Name]}
+	}
+	return p.Print(map[string]any{"validators": rows}, func(w io.Writer) {
+		console.Row(w, "NAME", "STATUS", "STAKE", "POWER", "ADDRESS", "COMMISSION")
+		for _, v := range rows {
 			share := "-"
 			if v.InSet {
 				share = percentage(v.Stake, power)
 			}
-			console.Row(w, v.Name, v.Status, console.Amount(v.Stake), share, v.Address)
+			console.Row(w, v.Name, v.Status, console.Amount(v.Stake), share, v.Address, describeCommission(v.Commission))
 		}
 	})
 }
@@ -67,10 +79,19 @@ func (p *program) showValidator(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return p.Print(v, func(w io.Writer) {
+	commissions, err := p.commissions(ctx)
+	if err != nil {
+		return err
+	}
+	report := struct {
+		provider.ValidatorDetail
+		*provider.Commission
+	}{v, commissions[name]}
+	return p.Print(report, func(w io.Writer) {
 		console.Row(w, "Name", v.Name)
 		console.Row(w, "Status", v.Status)
 		console.Row(w, "Stake", console.Amount(v.Stake))
+		console.Row(w, "Commission", describeCommission(report.Commission))
 		console.Row(w, "Holders", console.Amount(v.Holders))
 		console.Row(w, "Operator", v.Operator)
 		console.Row(w, "Signing key", v.Key)

@@ -30,25 +30,35 @@ func (p *program) validatorChangeCommands() []*cobra.Command {
 
 // changing completes a command that acts for a validator.
 func (p *program) changing(command *cobra.Command, run func(context.Context, *validatorChange) error) *cobra.Command {
+	p.newChange(command, run)
+	return command
+}
+
+func (p *program) newChange(command *cobra.Command, run func(context.Context, *validatorChange) error) *validatorChange {
 	c := &validatorChange{program: p, sender: p.operating(command)}
 	command.Flags().StringVar(&c.recordPath, "record", "", "act on the validator's public record in this `file`, away from its host")
 	command.Args = cobra.MaximumNArgs(1)
-	command.RunE = func(command *cobra.Command, args []string) (err error) {
-		name := cmp.Or(optional(args), c.sender.validator)
-		if c.recordPath != "" {
-			if c.record, err = readRecord(c.recordPath); err == nil && name != "" && name != c.record.Name {
-				err = fmt.Errorf("%s is the record of %s, not of %.40q; pass the right one", c.recordPath, c.record.Name, name)
-			}
-		} else if c.host, err = p.host(name); err != nil && name == "" && c.sender.from != "" {
-			// On a devnet, an operator's key has its validator's name.
-			c.host, err = p.host(c.sender.from)
-		}
-		if err != nil {
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if err := c.locate(args); err != nil {
 			return err
 		}
 		return run(command.Context(), c)
 	}
-	return command
+	return c
+}
+
+// locate reads the validator's record, or finds its host.
+func (c *validatorChange) locate(args []string) (err error) {
+	name := cmp.Or(optional(args), c.sender.validator)
+	if c.recordPath != "" {
+		if c.record, err = readRecord(c.recordPath); err == nil && name != "" && name != c.record.Name {
+			err = fmt.Errorf("%s is the record of %s, not of %.40q; pass the right one", c.recordPath, c.record.Name, name)
+		}
+	} else if c.host, err = c.program.host(name); err != nil && name == "" && c.sender.from != "" {
+		// On a devnet, an operator's key has its validator's name.
+		c.host, err = c.program.host(c.sender.from)
+	}
+	return err
 }
 
 // subject returns the validator's record as it is to be.
@@ -110,17 +120,23 @@ func (c *validatorChange) checkProof(record *provider.Founder) error {
 }
 
 func (p *program) updateCommand() *cobra.Command {
-	var address, api string
+	var address, api, commission string
 	command := &cobra.Command{
 		Use:   "update [NAME]",
-		Short: "Publish this validator's addresses, and move its nodes to them",
+		Short: "Publish this validator's addresses and move its nodes to them, or set its commission",
 		Long: `Publish this validator's addresses: the given ones, or else those in validator.toml.
-Given ones are written to that file, and running nodes then move to them one at a time.`,
-		Example: "  harbor validator update --address north.example.net:27000 --api north.example.net:27100",
+Given ones are written to that file, and running nodes then move to them one at a time.
+
+With --commission it sets the part of its stakers' rewards that the validator keeps. That needs only
+the operator's key. A lower rate applies at once, and a higher one is reached by one point a day.`,
+		Example: "  harbor validator update --address north.example.net:27000 --api north.example.net:27100\n  harbor validator update v1 --commission 5%",
 	}
 	command.Flags().StringVar(&address, "address", "", "the new `host:port` for peers")
 	command.Flags().StringVar(&api, "api", "", "the new `host:port` of the API")
-	return p.changing(command, func(ctx context.Context, c *validatorChange) error {
+	command.Flags().StringVar(&commission, "commission", "", "the new commission, as a `percentage`")
+	command.MarkFlagsMutuallyExclusive("commission", "address")
+	command.MarkFlagsMutuallyExclusive("commission", "api")
+	c := p.newChange(command, func(ctx context.Context, c *validatorChange) error {
 		moving := address != "" || api != ""
 		if moving {
 			if err := c.move(address, api); err != nil {
@@ -147,6 +163,41 @@ Given ones are written to that file, and running nodes then move to them one at 
 		}
 		return c.roll(ctx, func(control supervisor.Control, ctx context.Context) error { return control.Roll(ctx) })
 	})
+	publish := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if !command.Flags().Changed("commission") {
+			return publish(command, args)
+		}
+		return c.setCommission(command.Context(), args, commission)
+	}
+	return command
+}
+
+// setCommission works from the validator's files where there are any, and otherwise from the provider's record.
+func (c *validatorChange) setCommission(ctx context.Context, args []string, rate string) error {
+	if err := c.locate(args); err == nil {
+		record, err := c.subject()
+		if err == nil {
+			c.sender.validator, err = record.Name, c.findOperator(record.Operator)
+		}
+		if err != nil {
+			return err
+		}
+	} else if c.recordPath != "" {
+		return err
+	} else {
+		c.sender.validator = cmp.Or(optional(args), c.sender.validator)
+		v, err := c.sender.identify(ctx)
+		if err != nil {
+			return err
+		}
+		c.sender.validator = v.Name
+	}
+	change, summary, err := c.commissionChange(ctx, c.sender.sending, c.sender.validator, rate)
+	if err != nil {
+		return err
+	}
+	return c.sender.send(ctx, chain.ProviderName, summary, change)
 }
 
 // move changes the addresses in the configuration, in memory.

@@ -1,8 +1,11 @@
 package staking
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"harbor/chain"
 	"harbor/client"
 )
 
@@ -40,4 +43,37 @@ func Penalties(ctx context.Context, provider *client.Ledger) (all []Penalty, _ e
 		return nil, err
 	}
 	return all, nil
+}
+
+// Commissions returns every validator's commission, by its name.
+func Commissions(ctx context.Context, provider *client.Ledger) (map[string]*Commission, error) {
+	all := map[string]*Commission{}
+	err := client.QueryPages(ctx, provider, CommissionsQuery, ValidatorsRequest{}, func(page client.Answer[CommissionList]) *ValidatorsRequest {
+		for _, entry := range page.Value.Commissions {
+			all[entry.Validator] = &entry.Commission
+		}
+		return page.Value.Next
+	})
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// Rewards returns what an account can claim, in order of asset.
+func Rewards(ctx context.Context, provider *client.Ledger, account chain.Address) (client.Answer[[]Reward], error) {
+	all := client.Answer[[]Reward]{Value: []Reward{}}
+	err := client.QueryPages(ctx, provider, RewardsQuery, StakeRequest{Account: account}, func(page client.Answer[AccountRewards]) *StakeRequest {
+		for _, reward := range page.Value.Rewards {
+			i, listed := slices.BinarySearchFunc(all.Value, reward, func(a, b Reward) int { return cmp.Compare(a.AssetID, b.AssetID) })
+			if listed {
+				all.Value[i].Amount += reward.Amount
+			} else {
+				all.Value = slices.Insert(all.Value, i, reward)
+			}
+		}
+		all.Height, all.Time = page.Height, page.Time
+		return page.Value.Next
+	})
+	return all, err
 }

@@ -8,6 +8,9 @@ var (
 	OverviewQuery = provider.OverviewQuery
 	// StakeQuery gives one account's delegations and withdrawals.
 	StakeQuery = provider.StakeQuery
+	// RewardsQuery gives what an account can claim, and CommissionsQuery what each validator keeps.
+	RewardsQuery     = provider.RewardsQuery
+	CommissionsQuery = provider.CommissionsQuery
 	// WithdrawalsQuery lists everyone's withdrawals, and DelegatorsQuery one validator's holders.
 	WithdrawalsQuery = provider.WithdrawalsQuery
 	DelegatorsQuery  = provider.DelegatorsQuery
@@ -51,6 +54,10 @@ type (
 	Overview = provider.Overview
 	// An AccountStake is a page of one account's Delegations and Withdrawals.
 	AccountStake = provider.AccountStake
+	// AccountRewards is a page of one account's Rewards.
+	AccountRewards = provider.AccountRewards
+	// A CommissionList is a page of Commissions.
+	CommissionList = provider.CommissionList
 	// A WithdrawalList is a page of Withdrawals.
 	WithdrawalList = provider.WithdrawalList
 	// A DelegatorList is a page of Delegators.
@@ -75,6 +82,8 @@ type (
 type (
 	// A Delegation is an Amount that is bonded to a Validator.
 	Delegation = provider.Delegation
+	// A Reward is an Amount of an Asset.
+	Reward = provider.Reward
 	// A Withdrawal is an Amount that left a Validator, and its Wait.
 	Withdrawal = provider.Withdrawal
 	// An OwnedWithdrawal is a Withdrawal with its Account.
@@ -85,6 +94,10 @@ type (
 	Delegator = provider.Delegator
 	// A Validator is one that has registered, with its Stake and Status.
 	Validator = provider.Validator
+	// A Commission is a Rate, and what it is RisingTo.
+	Commission = provider.Commission
+	// A ValidatorCommission is a Commission with its Validator.
+	ValidatorCommission = provider.ValidatorCommission
 	// A Penalty is one validator's Offence, and the Amount that it costs.
 	Penalty = provider.Penalty
 	// A PenaltyStage is a penalty as it stood before a graver offence raised it.

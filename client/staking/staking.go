@@ -22,6 +22,8 @@ var (
 	Undelegate = provider.Undelegate
 	// Redelegate moves stake to another validator at once.
 	Redelegate = provider.Redelegate
+	// Claim moves the sender's rewards to its balances on the provider.
+	Claim = provider.Claim
 )
 
 type (
@@ -29,6 +31,8 @@ type (
 	StakeChange = provider.StakeChange
 	// A Redelegation is the two validators and the amount, for Redelegate.
 	Redelegation = provider.Redelegation
+	// A RewardClaim is for Claim. The zero value claims everything.
+	RewardClaim = provider.RewardClaim
 )
 
 // The reasons for which those operations fail, besides those of package app. A receipt shows the
@@ -40,6 +44,7 @@ var (
 	ErrUnsettled         = provider.ErrUnsettled
 	ErrLastValidator     = provider.ErrLastValidator
 	ErrValidatorGone     = provider.ErrValidatorGone
+	ErrNoRewards         = provider.ErrNoRewards
 )
 
 // The kinds of event about stake. Subject is the validator, and From the holder, except that a payout
@@ -52,3 +57,6 @@ const (
 	EventPayout         = provider.EventPayout
 	EventCharge         = provider.EventCharge
 )
+
+// EventClaim is a claim's Amount of one asset, whose id is its Subject, paid to the account in To.
+const EventClaim = provider.EventClaim

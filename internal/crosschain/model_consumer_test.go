@@ -31,6 +31,7 @@ func (m *model) launched(l *ledgertest.Ledger) {
 }
 
 func (m *model) takePacket(packet *chain.Packet) {
+	packet, _ = packet.SplitTransfers()
 	c := m.consumers[packet.Header.Ledger]
 	require.NotEqual(m.t, provider.StateRetired, c.state)
 	require.LessOrEqual(m.t, packet.After.Length, c.consumed, "block %d skips reports", m.height())

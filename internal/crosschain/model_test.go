@@ -114,7 +114,9 @@ func (m *model) providerBlock(block *ledgertest.Block) {
 	m.followLifecycles(block)
 	check(m.stake.Release(head.MaturedThrough, m.acknowledged(), block.Events()))
 	check(m.stake.Elect(head.NextSigners))
+	check(m.stake.Share(head.NextSigners, allEvents(block)))
 	m.checkStakeShown()
+	m.checkRewardsShown()
 	m.checkPenaltiesShown()
 	m.remember()
 }

@@ -26,6 +26,8 @@ type world struct {
 	launches  int
 	// lastOffender goes on double-signing, so that evidence also comes after its slash.
 	lastOffender string
+	// rewardsRandom chooses the fees, the claims and the commissions.
+	rewardsRandom *rand.Rand
 }
 
 type flight struct {
@@ -49,6 +51,8 @@ func newWorld(t require.TestingT, seed uint64) *world {
 	for i := range 10 {
 		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
 	}
+	w.rewardsRandom = rand.New(rand.NewPCG(seed, 1))
+	config.Fee = []uint64{1, 7, 100_003}[w.rewardsRandom.IntN(3)]
 	w.Network = ledgertest.New(t, config)
 	// The world's own relays take the place of the harness's.
 	w.Provider.Cut = true
@@ -85,6 +89,7 @@ func (w *world) run(steps int) {
 			w.stake()
 		}
 		w.govern()
+		w.earn()
 		if w.oneIn(45) {
 			w.offend()
 		}

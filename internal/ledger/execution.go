@@ -184,7 +184,7 @@ func (x *execution) apply(tx decodedTx) error {
 	if err := x.head.check(&x.role.View, tx, x.app.Time, x.app.Time); err != nil {
 		return err
 	}
-	if err := x.run.PayFee(x.role.Context, tx.Sender, x.leader.Operator, x.head.Terms.Fee); err != nil {
+	if err := x.run.PayFee(x.role.Context, tx.Sender, x.feeAccount(), x.head.Terms.Fee); err != nil {
 		return err
 	}
 	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
@@ -203,6 +203,13 @@ func (x *execution) apply(tx decodedTx) error {
 		x.saved.storeLastPart(x.own)
 	}
 	return nil
+}
+
+func (x *execution) feeAccount() chain.Address {
+	if x.role.Rules < 2 {
+		return x.leader.Operator
+	}
+	return chain.FeePool
 }
 
 func (x *execution) applySteps(tx decodedTx) error {

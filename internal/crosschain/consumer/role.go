@@ -114,6 +114,7 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 		p.report(b.Context, chain.Report{Downtime: &downtime})
 	}
 	p.mature(b)
+	p.sendFees(b)
 	if p.Outbox.Length > 0 {
 		p.dropConsumed(b.Context)
 	}

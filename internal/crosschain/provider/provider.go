@@ -10,15 +10,16 @@
 //  4. Slashes that are due are fixed and collected.
 //  5. Motions and launches that have a quorum take effect, and overdue consumers get notice.
 //  6. The set is elected, and one update tells all consumers of everything that changed.
-//  7. The horizon rises, and withdrawals at or below it are paid.
+//  7. The stake behind that set gets one block's part of the fees.
+//  8. The horizon rises, and withdrawals at or below it are paid.
 //
 // The horizon is the greatest height that is an unbonding period old in time and in blocks, that every
 // consumer has matured through, and that is not above the height of a penalty being settled. Stake that
 // left at or below it is paid, evidence is in time at or above it, and history below it is dropped.
 // Since one number decides all three, no stake is ever both paid and liable.
 //
-// Each sub-package owns one part of the state: validators, stake, penalty, ledgers, votes and
-// history. This package checks who may do what, and joins them.
+// Each sub-package owns one part of the state: validators, stake, rewards, penalty, ledgers, votes
+// and history. This package checks who may do what, and joins them.
 package provider
 
 import (
@@ -28,6 +29,7 @@ import (
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/provider/penalty"
+	"harbor/internal/crosschain/provider/rewards"
 	"harbor/internal/crosschain/provider/stake"
 	"harbor/internal/crosschain/provider/validators"
 	"harbor/internal/crosschain/transfer"
@@ -40,15 +42,17 @@ var Application = &app.Application{
 	Name:    stakingName,
 	Version: 1,
 	Operations: []app.AnyOperation{
-		payments.Pay, Delegate, Undelegate, Redelegate,
-		Register, Update, RotateKey, Leave, Unjail,
+		payments.Pay, Delegate, Undelegate, Redelegate, Claim,
+		Register, Update, RotateKey, Leave, Unjail, SetCommission,
 		Launch, Approve, Vote,
 	},
 	Queries: []app.AnyQuery{
 		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 		transfer.LineQuery, transfer.PassageQuery,
+		RewardsQuery, CommissionsQuery,
 	},
+	OnArrival: receiveFees,
 }
 
 // StakePool is the account that holds every unit that is bonded or unbonding, and DepositPool the
@@ -101,6 +105,22 @@ const (
 	EventVoid    = "motion_void"
 )
 
+// The kinds of event about rewards.
+const (
+	// EventFeesShared is what a block shares out, and EventClaim what the account in To has claimed. Their
+	// Subject is the asset's id.
+	EventFeesShared = rewards.EventShared
+	EventClaim      = rewards.EventClaim
+	// EventCommission has the rate that the validator in its Subject has asked for, in millionths.
+	EventCommission = rewards.EventCommission
+)
+
+// A commission starts at DefaultCommission, and rises by at most CommissionRisePerDay.
+const (
+	DefaultCommission    = rewards.DefaultCommission
+	CommissionRisePerDay = rewards.RisePerDay
+)
+
 // The offences.
 const (
 	OffenceDoubleSign = penalty.DoubleSign
@@ -122,6 +142,7 @@ var (
 	ErrInsufficientStake = stake.ErrInsufficientStake
 	ErrStillMoving       = stake.ErrStillMoving
 	ErrTooManyEntries    = stake.ErrTooManyEntries
+	ErrNoRewards         = rewards.ErrNothingEarned
 	ErrUnsettled         = penalty.ErrUnsettled
 	ErrNameInUse         = ledgers.ErrNameInUse
 	ErrNoRoom            = ledgers.ErrNoRoom

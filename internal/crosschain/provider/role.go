@@ -11,6 +11,7 @@ import (
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/provider/penalty"
+	"harbor/internal/crosschain/provider/rewards"
 	"harbor/internal/crosschain/provider/stake"
 	"harbor/internal/crosschain/provider/validators"
 	"harbor/internal/crosschain/transfer"
@@ -92,6 +93,7 @@ func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
 	for _, r := range launched {
 		r.RecordGenesis(c, next, history.LogEnd(c), settings)
 	}
+	rewards.Share(c, signers, next)
 
 	horizon := history.Advance(c, newGate(&c.View).limit(), settings)
 	return next, stake.PayOut(c, horizon)

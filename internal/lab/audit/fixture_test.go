@@ -127,7 +127,7 @@ func eventful(t *testing.T) *recording {
 		quill.Send("carol", payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: chain.MaxAmount}))
 		n.Step()
 	}
-	n.Do("alice", delegate("v6", 1003))
+	n.Do("alice", delegate("v6", 1003), payments.Pay.With(payments.Payment{To: chain.FeePool, Amount: 700}))
 	pay()
 	lighter := quill.DoubleSign("v6", quill.Head().Height+1)
 	n.Do("bob", delegate("v6", 2007))

@@ -19,6 +19,7 @@ const (
 	Stake        Invariant = "power equals stake"
 	OnePenalty   Invariant = "one exact penalty"
 	Innocence    Invariant = "nobody innocent is punished"
+	Rewards      Invariant = "fees go to the stakers, to the unit"
 	Supply       Invariant = "supply is conserved"
 )
 
@@ -36,6 +37,7 @@ var units = []Count{
 	{Invariant: Stake, Unit: "stake changes"},
 	{Invariant: OnePenalty, Unit: "holders charged"},
 	{Invariant: Innocence, Unit: "penalties"},
+	{Invariant: Rewards, Unit: "sharings and claims"},
 	{Invariant: Supply, Unit: "movements of funds"},
 }
 

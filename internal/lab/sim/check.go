@@ -44,6 +44,7 @@ func newCheckers(w *world) []checker {
 		{promisePenalty, onProvider(func(b *block) error { return w.stake.Settle(b.events) })},
 		{promiseRelease, (&releaseCheck{world: w, acknowledged: make([]uint64, len(w.ledgers))}).check},
 		{promiseUpdates, (&updateCheck{world: w, read: make([]uint64, len(w.ledgers))}).check},
+		{promiseSupply, onProvider(w.checkRewards)},
 		{promiseLease, w.checkLease},
 		{promiseSupply, w.checkSupply},
 	}

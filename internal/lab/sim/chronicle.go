@@ -47,6 +47,7 @@ type block struct {
 	events []chain.Event
 	// supply is what the state says there is, and balances what its accounts add up to.
 	supply, balances, staked uint64
+	feePool                  map[chain.Asset]uint64
 }
 
 func newChronicle(genesis *chain.Genesis, tree *state.Tree) *chronicle {
@@ -134,6 +135,7 @@ func (p *process) readHead() *block {
 	view := app.NewUnmeteredView(version, role.Namespace(), head.Moment())
 	c.entries = append(c.entries, entriesAfter(role, view, uint64(len(c.entries)))...)
 	b.count(view)
+	b.countFees(view)
 	return b
 }
 

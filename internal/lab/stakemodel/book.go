@@ -49,9 +49,15 @@ func newBook(bonded map[Position]uint64) book {
 }
 
 func (b *book) bond(p Position, amount uint64) {
-	if b.bonded[p] += amount; b.accounts[p.Holder] == nil {
-		b.accounts[p.Holder] = &account{losses: map[uint64]uint64{}}
+	b.bonded[p] += amount
+	b.accountOf(p.Holder)
+}
+
+func (b *book) accountOf(holder chain.Address) *account {
+	if b.accounts[holder] == nil {
+		b.accounts[holder] = &account{losses: map[uint64]uint64{}}
 	}
+	return b.accounts[holder]
 }
 
 // reduce takes an amount from a key, if it has that much.
@@ -112,7 +118,7 @@ func (b *book) Held() (held uint64) {
 // Burned returns what all slashes have taken.
 func (b *book) Burned() uint64 { return b.burned }
 
-// Balance returns what staking alone has made of an account's first balance.
+// Balance returns what staking and fees alone have made of an account's first balance.
 func (b *book) Balance(holder chain.Address, first uint64) uint64 {
 	if a := b.accounts[holder]; a != nil {
 		return first + a.paid - a.spent

@@ -6,7 +6,7 @@
 // that is due.
 //
 // Its caller takes it through each block in the provider's own order: Begin, Convict for each proof,
-// Transact for each transaction, Settle, Release, and Elect.
+// Transact for each transaction, Settle, Release, Elect, and Share.
 package stakemodel
 
 import (
@@ -19,7 +19,7 @@ import (
 	"harbor/internal/crosschain/provider"
 )
 
-// A Model is the provider's stake, validators and penalties.
+// A Model is the provider's stake, validators, penalties and rewards.
 type Model struct {
 	settings chain.Settings
 	saw      func(what string)
@@ -34,6 +34,10 @@ type Model struct {
 	penalties []*Penalty
 	// verdicts are the events that this block's proofs call for.
 	verdicts []chain.Event
+
+	purses map[chain.Asset]*purse
+	// claims are the events that this block's claims call for.
+	claims []chain.Event
 }
 
 type moment struct {
@@ -44,6 +48,7 @@ type moment struct {
 type standing struct {
 	banned, jailed bool
 	unjailedAt     uint64
+	commission     commission
 	// answered holds the one penalty of each offence.
 	answered map[string]*Penalty
 }
@@ -53,10 +58,10 @@ type standing struct {
 func New(genesis *chain.Genesis, bonded map[Position]uint64, saw func(what string)) *Model {
 	m := &Model{
 		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded)}},
-		book: newBook(bonded), standings: map[string]*standing{},
+		book: newBook(bonded), standings: map[string]*standing{}, purses: map[chain.Asset]*purse{},
 	}
 	for p := range bonded {
-		m.standings[p.Validator] = &standing{answered: map[string]*Penalty{}}
+		m.standings[p.Validator] = &standing{answered: map[string]*Penalty{}, commission: commission{rate: 10 * chain.Percent, target: 10 * chain.Percent}}
 	}
 	return m
 }

@@ -49,6 +49,10 @@ func (m *Model) stepOf(sender chain.Address, operation chain.Operation) (*step, 
 		return decoded(sender, operation, m.redelegate)
 	case provider.Unjail.Kind():
 		return decoded(sender, operation, m.unjail)
+	case provider.Claim.Kind():
+		return decoded(sender, operation, m.claim)
+	case provider.SetCommission.Kind():
+		return decoded(sender, operation, m.setCommission)
 	case provider.Register.Kind(), provider.Leave.Kind():
 		return nil, fmt.Errorf("the model does not know the operation %s", operation.Kind)
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	Delegations []provider.FoundingDelegation
 	// Consumers run payments from height 0.
 	Consumers []string
+	// Fee is what a transaction pays on every ledger.
+	Fee uint64
 	// Rules is the version of Harbor's rules at the founding; the newest unless set.
 	Rules uint32
 }
@@ -72,6 +74,7 @@ type Network struct {
 
 	t        require.TestingT
 	accounts []string
+	fee      uint64
 }
 
 // New founds a network. No ledger has a block yet.
@@ -85,7 +88,7 @@ func New(t require.TestingT, config Config) *Network {
 	if config.Accounts == nil {
 		config.Accounts = []string{"alice", "bob", "carol"}
 	}
-	n := &Network{Now: cmp.Or(config.Start, Epoch), t: t, accounts: slices.Clone(config.Accounts)}
+	n := &Network{Now: cmp.Or(config.Start, Epoch), t: t, accounts: slices.Clone(config.Accounts), fee: config.Fee}
 	for i := range config.Stakes {
 		n.accounts = append(n.accounts, Validator(i))
 	}
@@ -99,7 +102,7 @@ func New(t require.TestingT, config Config) *Network {
 func (n *Network) found(config *Config) {
 	tree := n.funded()
 	draft := tree.Draft()
-	founding := provider.Founding{Time: n.Now, Settings: config.Settings, Delegations: config.Delegations, Rules: config.Rules}
+	founding := provider.Founding{Time: n.Now, Settings: config.Settings, Delegations: config.Delegations, Rules: config.Rules, Fee: n.fee}
 	for i, stake := range config.Stakes {
 		name := Validator(i)
 		require.NoError(n.t, app.Fund(draft, Address(name), stake))
@@ -133,7 +136,7 @@ func (n *Network) funded() *state.Tree {
 func (n *Network) NewLedger(name string) provider.NewLedger {
 	tree := n.funded()
 	return provider.NewLedger{
-		Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1},
+		Name: name, Terms: chain.Terms{Application: payments.Application.Name, Version: 1, Fee: n.fee},
 		FirstState: tree.Root(), FirstStateBytes: uint64(len(n.save(tree.Pin()))),
 	}
 }

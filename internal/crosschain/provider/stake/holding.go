@@ -11,6 +11,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider/rewards"
 	"harbor/internal/crosschain/provider/validators"
 )
 
@@ -69,7 +70,9 @@ func Holders(s app.State, validator validators.Number) uint64 {
 
 // HintHolding names the sender's holding with a validator.
 func HintHolding(h *app.Hints, validator string) {
-	holdings.Hint(h, holdingKey{validators.Get(h, validator).Number, h.Sender})
+	number := validators.Get(h, validator).Number
+	holdings.Hint(h, holdingKey{number, h.Sender})
+	rewards.HintRestake(h, number)
 }
 
 func (h *holding) bonded() (sum uint64) {
@@ -142,6 +145,7 @@ func (e *edit) begin(horizon uint64) {
 func (e *edit) save(c *app.Context) {
 	e.Lots = merged(e.Lots)
 	if bonded := e.bonded(); bonded != e.bondedBefore {
+		rewards.Restake(c, e.key.Validator, e.key.Holder, e.bondedBefore, bonded)
 		// The founding has no past: no evidence can be about a time before it.
 		if last := len(e.Past) - 1; c.Height > 0 && (last < 0 || e.Past[last].Height < c.Height) {
 			e.Past = append(e.Past, change{c.Height, e.bondedBefore})

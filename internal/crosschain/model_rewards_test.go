@@ -1,0 +1,52 @@
+package crosschain
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+)
+
+// earn has holders claim, and operators change their commission. A day's jump lets one rise.
+func (w *world) earn() {
+	random := w.rewardsRandom
+	holder, validator := w.model.holders[random.IntN(len(w.model.holders))], w.validators[random.IntN(len(w.validators))]
+	switch draw := random.IntN(600); {
+	case draw < 100:
+		w.Provider.Send(holder, provider.Claim.With(provider.RewardClaim{}))
+	case draw < 150:
+		w.Provider.Send(holder, provider.Claim.With(provider.RewardClaim{Validators: []string{validator, "v0", validator}}))
+	case draw < 180:
+		rates := []chain.Fraction{0, 33_333, 10 * chain.Percent, 105_001, chain.Whole}
+		w.Provider.Send(validator, provider.SetCommission.With(provider.CommissionChange{Validator: validator, Rate: rates[random.IntN(len(rates))]}))
+	case draw == 180:
+		w.Now = w.Now.Add(chain.Day)
+	}
+}
+
+func allEvents(block *ledgertest.Block) (events []chain.Event) {
+	for _, result := range block.Results {
+		events = append(events, result.Events...)
+	}
+	return events
+}
+
+// checkRewardsShown holds what each holder can claim, and what the pool has to pay it with, to the model.
+func (m *model) checkRewardsShown() {
+	source := m.network.Provider
+	for _, holder := range m.holders {
+		account, shown := ledgertest.Address(holder), map[chain.Asset]uint64{}
+		for _, reward := range ledgertest.Ask(source, provider.RewardsQuery, provider.StakeRequest{Account: account}).Rewards {
+			shown[reward.AssetID] = reward.Amount
+		}
+		require.Equal(m.t, m.stake.Rewards(account), shown, "the rewards of %s after block %d", holder, m.height())
+	}
+	source.Read(app.Namespace, func(v *app.View) {
+		require.Equal(m.t, m.stake.Unclaimed(chain.ProviderID), v.Balance(chain.FeePool))
+		for id := range m.consumers {
+			require.Equal(m.t, m.stake.Unclaimed(id), v.AssetBalance(chain.FeePool, id))
+		}
+	})
+}
