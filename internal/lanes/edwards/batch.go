@@ -119,7 +119,12 @@ func (b *batch) holds(m method) bool {
 	if m.tables {
 		b.tables = resize(b.tables, most)
 	}
-	if !b.gather(m.cut.bias()) || !b.room.decode(b.points, b.encodings) {
+	return b.gather(m.cut.bias()) && b.vanishes(m)
+}
+
+// vanishes decodes the points of the terms, and judges their sum.
+func (b *batch) vanishes(m method) bool {
+	if !b.room.decode(b.points, b.encodings) {
 		return false
 	}
 	for first := 0; m.tables && first < len(b.encodings); first += 8 {

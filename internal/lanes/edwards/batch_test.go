@@ -231,12 +231,6 @@ func TestEveryBitOfAFactorIsDrawnAfresh(t *testing.T) {
 	require.Equal(t, digits{1<<64 - 1, 1<<64 - 1}, digits{ones[0] & zeros[0], ones[1] & zeros[1]})
 }
 
-func TestAllZerosIsNotTheNeutralPoint(t *testing.T) {
-	r := &begin(t).room.summer
-	require.True(t, r.isNeutral(&curve.neutralSpread))
-	require.False(t, r.isNeutral(new(spread)))
-}
-
 // The runtime must keep all 32 vector registers and the masks when it interrupts a goroutine.
 func TestBatchesHoldUnderPreemption(t *testing.T) {
 	begin(t)

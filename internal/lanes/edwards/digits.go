@@ -19,10 +19,8 @@ type cut []int
 // signed digit is its bits less that half, and no digit borrows from the next.
 type digits [2]uint64
 
-// shares gives each lane its sixteen bits.
-func (d *digits) shares() uints {
-	return archsimd.LoadUint16x8((*[8]uint16)(unsafe.Pointer(d))).ExtendToUint64()
-}
+// shares gives each lane its sixteen bits. It loads through a pointer, since Go 1.27 renames archsimd's loads.
+func (d *digits) shares() uints { return (*archsimd.Uint16x8)(unsafe.Pointer(d)).ExtendToUint64() }
 
 // A bias is one word of the bias of a cut. All its words are the same.
 type bias uint64

@@ -48,7 +48,7 @@ var bugs = []struct {
 	{"too little of the cofactor", "sum.go", "r.double(&r.folded, 3)", "r.double(&r.folded, 2)", []check{vectors}},
 	{"an S that is not reduced", "batch.go", "!reduced {", "!reduced && false {", []check{vectors}},
 	{"factors that are not random", "batch.go", "rand.Read(seed[:])", "rand.Read(seed[:0])", []check{only("Afresh")}},
-	{"all zeros is neutral", "point.go", "zero&0b111 == 0b011", "zero&0b011 == 0b011", []check{only("AllZeros")}},
+	{"all zeros is neutral", "point.go", "zero&0b111 == 0b011", "zero&0b011 == 0b011", []check{only("OnlyTheNeutral")}},
 	{"a point off the curve", "decode.go", "r.fits(p) != 0xff", "r.fits(p) == 0", []check{only("Decod")}},
 	{"every batch holds", "sum.go", "return r.isNeutral(&r.folded)", "return true", []check{selfTest}},
 }
