@@ -1,10 +1,6 @@
 package chain
 
-import (
-	"iter"
-	"slices"
-	"sync"
-)
+import "sync"
 
 // A Signed is one signature with what is needed to check it.
 type Signed struct {
@@ -15,10 +11,12 @@ type Signed struct {
 
 // VerifyAll checks signatures in batches and returns the indexes of the bad ones, in order. It
 // accepts exactly what PublicKey.Verify does, which has the last word on every refusal.
-func VerifyAll(all []Signed) (bad []int) { return slices.Collect(forgeries(all, anyKeys)) }
+func VerifyAll(all []Signed) (bad []int) { return forgeries(all, anyKeys, theNext) }
 
 // VerifyVotes is VerifyAll for validators' keys. They come again at every block, so it keeps them decoded.
-func VerifyVotes(all []Signed) (bad []int) { return slices.Collect(forgeries(all, votingKeys)) }
+func VerifyVotes(all []Signed) (bad []int) { return forgeries(all, votingKeys, theNext) }
+
+func theNext(bad int) int { return bad + 1 }
 
 // An equation reports whether all signatures of a batch are good, but not which are bad.
 type equation func([]Signed) bool
@@ -34,85 +32,81 @@ var (
 // batchSize bounds a batch's memory, and the work that one bad signature wastes. Larger ones are hardly cheaper.
 const batchSize = 2048
 
-// forgeries yields the indexes of the signatures that PublicKey.Verify refuses, in order.
-func forgeries(all []Signed, keys kindOfKeys) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for start := 0; start < len(all); start += batchSize {
-			end := min(start+batchSize, len(all))
-			s := search{all: all, holds: keys.inLibrary, credit: end - start, yield: yield}
-			inLanes := end-start > 1 && VectorSignaturesOff() == nil
-			if inLanes {
-				s.holds = keys.inLanes
-			}
-			if end-start > 1 && s.holds(all[start:end]) {
-				continue
-			}
-			if !s.within(start, end) {
-				return
-			}
-			if inLanes && s.found == 0 {
-				lanesErred.Store(true)
-			}
+// forgeries returns the indexes of the signatures that PublicKey.Verify refuses, in order. After each,
+// it skips to the index that resume gives.
+func forgeries(all []Signed, keys kindOfKeys, resume func(bad int) int) []int {
+	s := search{all: all, resume: resume}
+	for start := 0; start < len(all); start = max(start+batchSize, s.next) {
+		end, before := min(start+batchSize, len(all)), len(s.bad)
+		s.holds, s.credit = keys.inLibrary, end-start
+		inLanes := end-start > 1 && VectorSignaturesOff() == nil
+		if inLanes {
+			s.holds = keys.inLanes
+		}
+		if end-start > 1 && s.holds(all[start:end]) {
+			continue
+		}
+		if s.within(start, end); inLanes && len(s.bad) == before {
+			lanesErred.Store(true)
 		}
 	}
+	return s.bad
 }
 
 // A search finds the bad signatures of a batch that failed, by halving it.
 //
 // Halving alone would let a batch full of forgeries cost its equation once more for each level. So a
-// part that fails is paid from a credit, a part that holds earns some, and without credit the rest is
-// checked one by one. One forgery then costs at most twice the batch again, and no placing of
+// part that fails is paid from a credit, a part that holds or is skipped earns some, and without credit
+// the rest is checked one by one. One forgery then costs at most twice the batch again, and no placing of
 // forgeries costs more than one more batch and a single check of each signature.
 type search struct {
-	all   []Signed
-	holds equation
+	all    []Signed
+	resume func(bad int) int
+	holds  equation
 	// credit counts signatures.
 	credit int
-	yield  func(int) bool
-	found  int
+	bad    []int
+	// next is where resume has said to go on.
+	next int
 }
 
 // fewestToHalve is the size below which single checks are as quick as equations.
 const fewestToHalve = 8
 
-// within searches a part that has failed or is taken to, and reports whether the caller wants more.
-func (s *search) within(start, end int) bool {
+// within searches a part that has failed or is taken to.
+func (s *search) within(start, end int) {
 	if end-start < fewestToHalve {
-		return s.oneByOne(start, end)
+		s.oneByOne(start, end)
+		return
 	}
-	middle, before := (start+end)/2, s.found
-	if !s.suspect(start, middle) {
-		return false
+	middle, before := (start+end)/2, len(s.bad)
+	if s.suspect(start, middle); len(s.bad) == before {
+		s.within(middle, end)
+	} else if s.next < end {
+		s.suspect(max(middle, s.next), end)
 	}
-	if s.found == before {
-		return s.within(middle, end)
-	}
-	return s.suspect(middle, end)
 }
 
 // suspect searches a part that may hold.
-func (s *search) suspect(start, end int) bool {
+func (s *search) suspect(start, end int) {
 	switch size := end - start; {
 	case s.credit < size:
-		return s.oneByOne(start, end)
+		s.oneByOne(start, end)
 	case s.holds(s.all[start:end]):
 		s.credit += size
-		return true
 	default:
 		s.credit -= size
-		return s.within(start, end)
+		s.within(start, end)
 	}
 }
 
-func (s *search) oneByOne(start, end int) bool {
-	for i := start; i < end; i++ {
+func (s *search) oneByOne(start, end int) {
+	for i := start; i < end; i = max(i+1, s.next) {
 		if signed := &s.all[i]; !signed.Key.Verify(signed.Digest, signed.Signature) {
-			if s.found++; !s.yield(i) {
-				return false
-			}
+			s.bad, s.next = append(s.bad, i), s.resume(i)
+			s.credit += s.next - (i + 1)
 		}
 	}
-	return true
 }
 
 // A keyCache keeps validators' keys in the form that one arithmetic likes. It serves the whole process,

@@ -37,6 +37,18 @@ func TestVectorCodeRunsWhereverItMay(t *testing.T) {
 	require.Equal(t, lanes.Unusable(), VectorSignaturesOff())
 }
 
+// A countingEquation takes a digest of zeros for a forgery, and counts the signatures that it is given.
+type countingEquation struct{ failed, held int }
+
+func (c *countingEquation) holds(part []Signed) bool {
+	if slices.ContainsFunc(part, func(s Signed) bool { return s.Digest == Hash{} }) {
+		c.failed += len(part)
+		return false
+	}
+	c.held += len(part)
+	return true
+}
+
 func TestASearchFindsEveryForgeryWithinItsCredit(t *testing.T) {
 	good := signedByEach(200)
 	rapid.Check(t, func(t *rapid.T) {
@@ -46,21 +58,49 @@ func TestASearchFindsEveryForgeryWithinItsCredit(t *testing.T) {
 		for _, i := range want {
 			all[i].Digest = Hash{}
 		}
-		var failed, held int
-		counting := func(part []Signed) bool {
-			if slices.ContainsFunc(part, func(s Signed) bool { return s.Digest == Hash{} }) {
-				failed += len(part)
-				return false
-			}
-			held += len(part)
-			return true
-		}
-		require.Equal(t, want, slices.Collect(forgeries(all, kindOfKeys{counting, counting})))
-		require.LessOrEqual(t, failed, 2*len(all)+held)
+		var c countingEquation
+		require.Equal(t, want, forgeries(all, kindOfKeys{c.holds, c.holds}, theNext))
+		require.LessOrEqual(t, c.failed, 2*len(all)+c.held)
 		if len(want) == 1 {
-			require.Less(t, len(all)-held, 2*fewestToHalve, "signatures that were checked one by one")
+			require.Less(t, len(all)-c.held, 2*fewestToHalve, "signatures that were checked one by one")
 		}
 	})
+}
+
+func TestASearchThatSkipsFindsTheFirstForgeryOfEachGroupWithinItsCredit(t *testing.T) {
+	good := signedByEach(200)
+	rapid.Check(t, func(t *rapid.T) {
+		all, size := slices.Clone(good), rapid.IntRange(1, len(good)).Draw(t, "size of a group")
+		forged := rapid.SliceOfN(rapid.IntRange(0, len(all)-1), 1, len(all)).Draw(t, "forgeries")
+		for _, i := range forged {
+			all[i].Digest = Hash{}
+		}
+		slices.Sort(forged)
+		want, skipped := slices.CompactFunc(forged, func(a, b int) bool { return a/size == b/size }), 0
+		var c countingEquation
+		require.Equal(t, want, forgeries(all, kindOfKeys{c.holds, c.holds}, func(bad int) int {
+			end := min((bad/size+1)*size, len(all))
+			skipped += end - bad - 1
+			return end
+		}))
+		require.LessOrEqual(t, c.failed, 2*len(all)+c.held+skipped)
+		if len(want) == 1 {
+			require.LessOrEqual(t, c.failed+c.held, 3*len(all))
+			require.Less(t, len(all)-c.held-skipped, 2*fewestToHalve, "signatures that were checked one by one")
+		}
+	})
+}
+
+func TestNoSignatureIsLeftOutAtTheEdgeOfABatch(t *testing.T) {
+	all := signedByEach(2*batchSize + 1)
+	for _, at := range []int{0, batchSize - 1, batchSize, 2*batchSize - 1, 2 * batchSize} {
+		all[at].Digest[1]++
+		require.Equal(t, []int{at}, VerifyAll(all))
+		all[at].Digest[1]--
+	}
+	// A skip may end in a later batch.
+	all[5].Digest, all[batchSize+8].Digest, all[batchSize+9].Digest = Hash{}, Hash{}, Hash{}
+	require.Equal(t, []int{5, batchSize + 9}, forgeries(all, anyKeys, func(bad int) int { return bad + batchSize + 4 }))
 }
 
 func TestTheLibraryOverrulesAnEquationAndEndsTheUseOfVectorCode(t *testing.T) {
@@ -72,7 +112,7 @@ func TestTheLibraryOverrulesAnEquationAndEndsTheUseOfVectorCode(t *testing.T) {
 	require.Equal(t, []int{7}, VerifyAll(all))
 	require.Equal(t, before, VectorSignaturesOff(), "a true refusal changes nothing")
 
-	require.Empty(t, slices.Collect(forgeries(all[8:], kindOfKeys{never, never})))
+	require.Empty(t, forgeries(all[8:], kindOfKeys{never, never}, theNext))
 	if before == nil {
 		require.ErrorIs(t, VectorSignaturesOff(), errLanesErred)
 	}

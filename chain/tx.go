@@ -176,12 +176,10 @@ func (tx *Tx) Signed() Signed {
 // VerifyTxs checks the signatures of txs and returns the indexes of the bad ones, in order.
 func VerifyTxs(txs []*Tx) (bad []int) { return VerifyAll(signaturesOf(txs)) }
 
-// AllTxsHold reports whether every signature of txs is good. It looks no further than the first bad one.
-func AllTxsHold(txs []*Tx) bool {
-	for range forgeries(signaturesOf(txs), anyKeys) {
-		return false
-	}
-	return true
+// VerifyTxsSkipping is VerifyTxs for a caller to whom one bad signature condemns those that follow it,
+// such as the rest of a message. After each bad one it goes on from the later index that resume gives.
+func VerifyTxsSkipping(txs []*Tx, resume func(bad int) int) (bad []int) {
+	return forgeries(signaturesOf(txs), anyKeys, resume)
 }
 
 func signaturesOf(txs []*Tx) []Signed {

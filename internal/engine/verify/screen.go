@@ -85,20 +85,3 @@ func (v *Verifier) Each(candidates []Candidate) {
 		candidates[places[bad]].Err = ErrSignature
 	}
 }
-
-// blame returns the indexes of the groups that hold a bad signature. It halves what fails, and never
-// looks inside a group, so one forger costs about three times the batch.
-func (v *Verifier) blame(groups [][]*chain.Tx) (bad []int) {
-	switch {
-	case v.allHold(slices.Concat(groups...)):
-		return nil
-	case len(groups) == 1:
-		return []int{0}
-	}
-	half := len(groups) / 2
-	bad = v.blame(groups[:half])
-	for _, index := range v.blame(groups[half:]) {
-		bad = append(bad, half+index)
-	}
-	return bad
-}

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"harbor/chain"
 	"harbor/internal/engine/mempool"
@@ -41,28 +40,38 @@ func (v *Verifier) count(txs int) {
 // smallestShare keeps each processor's batch large enough to be cheap.
 const smallestShare = 1024
 
-// allHold checks transactions, on several processors if they are many.
-func (v *Verifier) allHold(txs []*chain.Tx) bool {
+// blame returns the indexes of the groups that hold a bad signature, and looks no further into a group
+// than that. It uses several processors if the transactions are many.
+func (v *Verifier) blame(groups [][]*chain.Tx) (bad []int) {
+	var txs []*chain.Tx
+	ends := make([]int, len(groups))
+	for i, group := range groups {
+		txs = append(txs, group...)
+		ends[i] = len(txs)
+	}
 	if len(txs) == 0 {
-		return true
+		return nil
 	}
 	v.count(len(txs))
-	shares := min(runtime.GOMAXPROCS(0), len(txs)/smallestShare)
-	if shares <= 1 {
-		return chain.AllTxsHold(txs)
-	}
-	var workers sync.WaitGroup
-	var bad atomic.Bool
-	for share := range slices.Chunk(txs, len(txs)/shares+1) {
-		workers.Go(func() {
-			if !chain.AllTxsHold(share) {
-				bad.Store(true)
-			}
+	blamed := make([][]int, max(1, min(runtime.GOMAXPROCS(0), len(txs)/smallestShare)))
+	check := func(share int) {
+		start, end := share*len(txs)/len(blamed), (share+1)*len(txs)/len(blamed)
+		chain.VerifyTxsSkipping(txs[start:end], func(forgery int) int {
+			group, _ := slices.BinarySearch(ends, start+forgery+1)
+			blamed[share] = append(blamed[share], group)
+			return ends[group] - start
 		})
 	}
+	var workers sync.WaitGroup
+	for share := 1; share < len(blamed); share++ {
+		workers.Go(func() { check(share) })
+	}
+	check(0)
 	workers.Wait()
-	return !bad.Load()
+	return slices.Compact(slices.Concat(blamed...))
 }
+
+func (v *Verifier) allHold(txs []*chain.Tx) bool { return len(v.blame([][]*chain.Tx{txs})) == 0 }
 
 // Votes returns the indexes of the bad ones among validators' signatures.
 func (v *Verifier) Votes(votes []chain.Signed) (bad []int) {

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,21 +32,34 @@ func spoil(tx *chain.Tx) (restore func()) {
 func TestAForgeryIsFoundAnywhereInABatchThatProcessorsShare(t *testing.T) {
 	v, txs := &Verifier{Work: new(trace.Work)}, signed(t, 2*smallestShare+1)
 	require.True(t, v.allHold(txs))
-	for _, at := range []int{0, smallestShare, smallestShare + 1, len(txs) - 1} {
+	for _, at := range []int{0, smallestShare - 1, smallestShare, smallestShare + 1, len(txs) - 1} {
 		restore := spoil(txs[at])
 		require.False(t, v.allHold(txs), at)
 		restore()
 	}
 }
 
-func TestBlamingOneForgerCostsAFewTimesTheBatch(t *testing.T) {
-	txs := signed(t, 128)
-	groups := slices.Collect(slices.Chunk(txs, 8))
-	for forger, group := range groups {
-		v, restore := &Verifier{Work: new(trace.Work)}, spoil(group[3])
-		require.Equal(t, []int{forger}, v.blame(groups))
-		require.LessOrEqual(t, v.Work.TxSignatures.Load(), uint64(3*len(txs)))
-		restore()
+func TestExactlyTheForgersAreBlamedInOneSearch(t *testing.T) {
+	txs := signed(t, 2*smallestShare)
+	// The fourth group lies across two processors' shares.
+	groups := [][]*chain.Tx{nil, txs[:8], nil, txs[8:1500], txs[1500:1501], nil, txs[1501:]}
+	for _, c := range []struct{ forged, want []int }{
+		{[]int{0}, []int{1}},
+		{[]int{7, 8}, []int{1, 3}},
+		{[]int{9, 1499}, []int{3}},
+		{[]int{1499, 1501}, []int{3, 6}},
+		{[]int{1, 1500, len(txs) - 1}, []int{1, 4, 6}},
+	} {
+		var restores []func()
+		for _, at := range c.forged {
+			restores = append(restores, spoil(txs[at]))
+		}
+		v := &Verifier{Work: new(trace.Work)}
+		require.Equal(t, c.want, v.blame(groups), c.forged)
+		require.EqualValues(t, len(txs), v.Work.TxSignatures.Load())
+		for _, restore := range restores {
+			restore()
+		}
 	}
 }
 

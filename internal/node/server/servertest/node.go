@@ -186,7 +186,7 @@ func (n *Node) admit(tx *chain.Tx) *engine.Refusal {
 	gate := n.ledger.Machine().OpenGate(chain.TimeOf(time.Now()))
 	defer gate.Close()
 	switch {
-	case !chain.AllTxsHold([]*chain.Tx{tx}):
+	case len(chain.VerifyTxs([]*chain.Tx{tx})) > 0:
 		return &engine.Refusal{Code: engine.RefusedSignature, Detail: "the signature is bad"}
 	case n.pool[tx.ID] != nil:
 		return nil
