@@ -1,7 +1,8 @@
 # build, demo and test need only Go and make; test also uses curl, ps and tar.
 
 # This lets in the code that works in vector lanes. A program still starts on a processor without them.
-VECTOR    := GOEXPERIMENT=simd
+# The experiment's names change with each Go, so one that has not been tried builds the library's path.
+VECTOR    := $(if $(filter go1.26% go1.27%,$(shell go env GOVERSION)),GOEXPERIMENT=simd)
 GO_BUILD  := $(VECTOR) CGO_ENABLED=0 go build -trimpath
 BUF       := go tool -modfile=tools/go.mod buf
 LINT_TAG  := v2.15.0

@@ -90,6 +90,20 @@ func TestTwoErrorsOfOneKeyDoNotCancel(t *testing.T) {
 	require.Equal(t, []int{0, 1}, VerifyVotes(all))
 }
 
+func TestTheLibrarysFactorsHave128RandomBits(t *testing.T) {
+	s, ones := sums.New().(*sum), make([]byte, 32)
+	all := signedByEach(100)
+	require.True(t, s.gather(all, challengeOf))
+	for _, factor := range s.factors[:len(all)] {
+		var z [32]byte
+		require.NoError(t, factor.ToBytes(z[:]))
+		for i := range ones {
+			ones[i] |= z[i]
+		}
+	}
+	require.Equal(t, slices.Repeat([]byte{0xff}, 16), ones[:16])
+}
+
 func signedByEach(count int) []Signed {
 	all := make([]Signed, count)
 	for i := range all {

@@ -197,15 +197,6 @@ func TestDecodingRefusesAPointOffTheCurveInAnyLane(t *testing.T) {
 	}
 }
 
-func TestAnSPlusTheOrderIsRefused(t *testing.T) {
-	b, s := begin(t), signedBy(1, 1)[0]
-	unreduced := scalarOf((*[32]byte)(s.Signature[32:]))
-	for i, word := range unreduced.plus(&order) {
-		binary.LittleEndian.PutUint64(s.Signature[32+8*i:], word)
-	}
-	require.False(t, b.judge(methods[0], s))
-}
-
 func TestErrorsThatCancelInAPlainSumDoNotCancelHere(t *testing.T) {
 	b := begin(t)
 	for range enough(50) {
@@ -216,19 +207,6 @@ func TestErrorsThatCancelInAPlainSumDoNotCancelHere(t *testing.T) {
 		}
 		require.False(t, b.judge(methods[0], all...))
 	}
-}
-
-func TestEveryBitOfAFactorIsDrawnAfresh(t *testing.T) {
-	b, s := begin(t), signedBy(1, 1)[0]
-	var ones, zeros digits
-	for range 64 {
-		require.True(t, b.judge(methods[0], s, s))
-		require.NotEqual(t, b.low[0].digits, b.low[1].digits)
-		for i, word := range b.low[1].digits {
-			ones[i], zeros[i] = ones[i]|word, zeros[i]|^word
-		}
-	}
-	require.Equal(t, digits{1<<64 - 1, 1<<64 - 1}, digits{ones[0] & zeros[0], ones[1] & zeros[1]})
 }
 
 // The runtime must keep all 32 vector registers and the masks when it interrupts a goroutine.

@@ -50,6 +50,10 @@ var bugs = []struct {
 	{"factors that are not random", "batch.go", "rand.Read(seed[:])", "rand.Read(seed[:0])", []check{only("Afresh")}},
 	{"all zeros is neutral", "point.go", "zero&0b111 == 0b011", "zero&0b011 == 0b011", []check{only("OnlyTheNeutral")}},
 	{"a point off the curve", "decode.go", "r.fits(p) != 0xff", "r.fits(p) == 0", []check{only("Decod")}},
+	{"the point of order two is neutral", "point.go", "zero&0b111 == 0b011", "zero&0b101 == 0b001", []check{only("OnlyTheNeutral")}},
+	{"an S that equals the order", "batch.go", "s.minus(&order)", "s.minus(&scalar{order[0] + 1, order[1], 0, order[3]})", []check{only("FromTheOrder")}},
+	{"a short seed", "batch.go", "rand.Read(seed[:])", "rand.Read(seed[:8])", []check{only("Afresh")}},
+	{"a bucket that is not emptied", "buckets.go", "range half + 1", "range half", []check{only("KindredPoints")}},
 	{"every batch holds", "sum.go", "return r.isNeutral(&r.folded)", "return true", []check{selfTest}},
 }
 

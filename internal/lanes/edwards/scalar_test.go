@@ -50,7 +50,9 @@ func TestScalarsAgreeWithBigIntegers(t *testing.T) {
 		}
 		requireReducesTo(t, number(hash[:]), &hash)
 
-		want := new(big.Int)
+		// A sum that started from zero would hardly ever carry out of its sixth word.
+		copy(sum[:6], hash[:])
+		want := number(sum[:])
 		for range 8 {
 			a, z := edgyScalar(), blinder{[2]uint64{edgyWord(), edgyWord()}, rand.IntN(2) == 0}
 			sum.add(&z, a)

@@ -3,10 +3,12 @@
 package edwards
 
 import (
+	cryptorand "crypto/rand"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 
 	library "github.com/oasisprotocol/curve25519-voi/curve"
 	residue "github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -118,27 +120,32 @@ func TestOnlyTheNeutralPointIsNeutral(t *testing.T) {
 	}
 }
 
-// Were all factors of a batch alike in some way, errors could be made to cancel under them.
-func TestNoTwoFactorsAndNoTwoHalvesOfOneAreAlike(t *testing.T) {
-	b, all, seen := begin(t), signedBy(1, 20), map[uint64]bool{}
-	for range 3 {
+// Factors from a short seed, or with bits in common, would look random and still let errors be made to cancel.
+func TestFactorsAreDrawnAfreshFromAWholeSeed(t *testing.T) {
+	b, all := begin(t), signedBy(1, 20)
+	cryptotest.SetGlobalRandom(t, 1)
+	var seeds [3][32]byte
+	for i := range seeds {
+		cryptorand.Read(seeds[i][:])
+	}
+	cryptotest.SetGlobalRandom(t, 1)
+	for _, seed := range seeds {
 		require.True(t, b.judge(methods[0], all...))
+		stream := rand.NewChaCha8(seed)
 		for _, r := range b.low[:len(all)] {
-			seen[r.digits[0]], seen[r.digits[1]] = true, true
+			require.Equal(t, digits{stream.Uint64(), stream.Uint64()}, r.digits)
 		}
 	}
-	require.Len(t, seen, 3*2*len(all))
 }
 
 // Keys are grouped by their bytes, so a key must never take the term of one that is nearly the same.
 func TestASignatureIsNotCheckedUnderAKindredKey(t *testing.T) {
 	b := begin(t)
 	for bit := range 256 {
-		// The forgery is signed with the first key's secret, and hashed with the second key.
+		// The forgery is what the first key's owner could sign in the name of the second.
 		good := sign([32]byte{8}, anyBytes(), anyBytes())
-		forged := Signed{Key: good.Key}
+		forged := good
 		forged.Key[bit/8] ^= 1 << (bit % 8)
-		forged.Signature = good.Signature
 		b.all = []Signed{good, forged}
 		b.hash()
 		b.challenges[1] = b.challenges[0]
