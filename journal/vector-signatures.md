@@ -65,7 +65,7 @@ for up to 64 more bytes a transaction.
 | The compiler or the processor errs | Tests at the bounds against big integers, and a self-test of 2.6 ms before first use |
 | The paths differ on odd points | RFC 8032's, ZIP-215's and ed25519-speccheck's vectors on every path, 27,000 pairs of odd encodings, and fuzzing against the library |
 | A good signature is refused | The library's single check decides every refusal. If it clears a batch that the lanes refused, the process stops using them |
-| The checks themselves are blind | Fifteen planted bugs, each with the checks that must find it |
+| The checks themselves are blind | Nineteen planted bugs, each with the checks that must find it |
 
 The proof covers the field's products and carries. The scalars, the curve's formulas, `Judge` and the moves between lanes are only tested.
 
@@ -82,5 +82,52 @@ forgeries and far worse for many, so the halves are paid from a credit, which pa
 | One | 80; 18 | 66; 51 |
 | All | 83; 72 | 66; **87** |
 
-So on the library's path the worst case is a third worse, and needs many forgeries where one was enough. `AllTxsHold` stops at the
+So on the library's path the worst case is a third worse, and needs many forgeries where one was enough. A block's check stops at the
 first forgery. It used to stop at the failed batch, so a refusal can now cost it two batches more; that is the price of leaving every refusal to the single check.
+
+## The review
+
+A reader who had not written the code went through `internal/lanes`, `internal/shorthash` and their callers line by line, and
+derived the bounds of `scalar.go`, `digits.go` and `Judge` again by hand. This was a model's review, not an audit by a cryptographer.
+**It found no input on which the vector code and the library disagree.** It found four other faults.
+
+**Blaming a peer cost up to sixteen batches, where a comment promised three.** The engine halved the peers' groups, and `chain`
+halved each failed half again. The test counted only the outer halving. Now there is one search, which skips the rest of a group
+at its first forgery. These are the worst of 150 placings among 64 groups of 32, in batches' worth of work. They are
+counted in a model and not timed, with 41 µs for a single check and 5 or 19 for a signature in a batch.
+
+| Forgers | Lanes: before; now | The library's path: before; now |
+| --- | --- | --- |
+| 1 | 5.1; 3.0 | 5.0; 3.0 |
+| 2 | 7.1; **10.0** | 6.9; 4.1 |
+| 8 | 11.2; 10.0 | 10.7; 4.1 |
+| 64 | 15.8; 10.0 | 14.3; 4.1 |
+
+Two forgers can now spend the credit, and the rest is checked one by one. No number of them can do more, and each is
+dropped for it. Letting good single checks earn credit seemed the cure, but left every 10.0 as it was.
+
+**`make build` failed under Go 1.27,** which renames a load that `digits.go` used. `shorthash/go127.go`, which nobody had compiled, was
+right. The vector code's tests now pass under 1.26.8 and 1.27.3, and `make` gives any later Go the library's path.
+
+**Eleven of 29 new planted bugs passed every earlier test of their packages.**
+
+| Bug | Why no test saw it |
+| --- | --- |
+| The test for the neutral point without x = 0, or without y = z | After the cofactor, only a fault in the arithmetic leaves a point that meets just one |
+| A seed of two bytes; a factor with equal halves; factors of 16 bits on the library's path | Weak factors look random, and refuse every forgery that was not made for them |
+| A signature left out at the edge of a batch, in two ways, or past the 1,024th | No forgery stood there |
+| Two keys that differ in the sign bit share a term | A flipped bit also changes the hash, so the batch failed anyway |
+| S compared with the order plus one, or with 2^252 | No vector has an S so near the order |
+
+Tests now find all of them. `sum_test.go` also chooses digits, which no signature can, and makes equal, opposite and small points meet in a bucket.
+One of the first fifteen planted bugs, a lost carry of a sum of scalars, had been found only by luck, and now always is.
+
+**Nothing showed that `shorthash` runs without AVX-512.** The emulated processors lack the SHA instructions, so they never reach it, and a
+compiler that chose one AVX-512 form would have killed every node on a Zen 3. Neither Go does, and a test now reads the compiler's listing.
+
+What held:
+
+- In the built program, vector instructions occur only in functions behind the check of the processor, and in no initialiser.
+- The proof compiles the `arithmetic.go` that runs. All other code only moves or negates limbs, or sets them from bytes or small constants.
+- The floats are whole numbers, and nothing multiplies them but the fused operation. The proof assumes rounding to nearest, which Go never changes.
+- Spare lanes repeat a real point or are never read, and a pooled batch carries nothing over, even from a refusal halfway.

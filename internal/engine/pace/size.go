@@ -17,7 +17,7 @@ type size struct {
 	count  int
 	// late is how much longer the last took than distance explains.
 	late time.Duration
-	load  Load
+	load Load
 }
 
 // A Load is how many of a machine's cores are idle and how many busy. The zero Load is unknown.
