@@ -18,6 +18,8 @@ export const stake = {
     operation("undelegate", (out) => out.string(validator).uint(amount)),
   redelegate: (from: string, to: string, amount: number) =>
     operation("redelegate", (out) => out.string(from).string(to).uint(amount)),
+  /** Moves the sender's rewards to its balances: all of them, or those earned with some validators. */
+  claim: (validators: string[] = []) => operation("claim", (out) => out.list(validators, (name) => out.string(name))),
 };
 
 /** The operations of a ledger of game items. */

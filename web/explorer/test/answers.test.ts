@@ -4,11 +4,12 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { Client, Key, pay } from "@harbor/client";
+import { Client, Key, pay, stake } from "@harbor/client";
 import type { Browser, Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
 import { launchChromium, search } from "./chromium.js";
 
+const feePool = "hb1lxgctd6x6zqg4jda4q6g2r844wsetzz0v0e4sz";
 const devnet = new Devnet();
 let browser: Browser;
 let page: Page;
@@ -111,4 +112,21 @@ test("the rows of a slash add up to the loss, in its block and in its holder's a
   await page.goto(`${origin}/#/ledger/provider/block/${penalties[0]?.slash_height}`);
   const rows = await card("The block's own events").innerText();
   assert.equal(await total("The block's own events"), penalties[0]?.burned, rows);
+});
+
+test("an account's page shows the rewards that its claim then pays, and a validator's its commission", async () => {
+  const provider = await new Client(JSON.parse(devnet.read("profile.json"))).ledger("provider");
+  await devnet.run("harbor validator update v1 --commission 12%");
+  await devnet.run("harbor stake delegate --from carol --validator v1 --amount 1000000");
+  await devnet.run(`harbor pay --ledger provider --from alice --to ${feePool} --amount 100000`);
+  const carol = new Key(devnet.read("keys", "carol.key"));
+  await page.goto(`${origin}/#/account/${carol.address}`);
+  const shown = await amountsIn("Rewards");
+  const { events } = await provider.send(await provider.sign(carol, { operations: [stake.claim()] }));
+  assert.deepEqual(
+    events.filter(({ kind }) => kind === "claim").map(({ amount }) => amount),
+    shown,
+  );
+  await page.goto(`${origin}/#/validator/v1`);
+  await card("Record").getByText("10%, rising to 12%").waitFor();
 });

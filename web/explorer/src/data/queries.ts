@@ -85,6 +85,13 @@ export interface Withdrawal extends Wait {
   height: number;
 }
 
+/** The part of its stakers' rewards that a validator keeps. */
+export interface Commission {
+  validator: string;
+  commission: string;
+  commission_rising_to?: string;
+}
+
 /** An answer that may be one page of several. `next` is the request for the following one. */
 export interface Paged {
   next?: object;
@@ -97,6 +104,8 @@ interface Answers {
   validator: ValidatorRecord & { holders: number; penalties: Penalty[] };
   delegators: Paged & { delegators: { account: string; amount: number; unbonding: number }[] };
   stake: Paged & { delegations: { validator: string; amount: number }[]; withdrawals: Withdrawal[] };
+  rewards: Paged & { rewards: { asset: string; asset_id: number; amount: number }[] };
+  commissions: Paged & { commissions: Commission[] };
   withdrawals: Paged & { withdrawals: Withdrawal[] };
   penalties: Paged & { penalties: Penalty[] };
   balance: number;
@@ -119,7 +128,7 @@ export async function query<Name extends keyof Answers>(
 const maxPages = 16;
 
 /** Runs a paged query to its end, which must come within 16 pages. */
-export async function queryAll<Name extends "ledgers" | "validators" | "stake">(
+export async function queryAll<Name extends "ledgers" | "validators" | "stake" | "rewards" | "commissions">(
   service: Service,
   name: Name,
   first: object,

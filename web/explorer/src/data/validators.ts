@@ -37,3 +37,20 @@ export function useAttendance(): AttendanceOf {
     return problem ? { problem } : { value };
   };
 }
+
+/** Keeps reading every validator's commission, and gives each in words. */
+export function useCommissions(): (validator: string) => string | undefined {
+  const { service } = useNetwork().provider;
+  const { value } = useReading(
+    "commissions",
+    async (call) => {
+      const all = (await queryAll(service, "commissions", {}, call)).flatMap((page) => page.commissions);
+      return new Map(all.map((entry) => [entry.validator, entry]));
+    },
+    slowPeriodMs,
+  );
+  return (validator) => {
+    const { commission, commission_rising_to: target } = value?.get(validator) ?? {};
+    return target ? `${commission}, rising to ${target}` : commission;
+  };
+}

@@ -75,6 +75,7 @@ export function AccountPage({ account }: { account: string }) {
           </Loaded>
         </Card>
       </div>
+      <Rewards account={account} />
       {!!stake.value?.withdrawals.length && (
         <Card title="Withdrawals">
           <Withdrawals withdrawals={stake.value.withdrawals} />
@@ -93,6 +94,37 @@ export function AccountPage({ account }: { account: string }) {
         <Activity ledger={ledger} account={account} />
       </div>
     </>
+  );
+}
+
+function Rewards({ account }: { account: string }) {
+  const { service } = useNetwork().provider;
+  const { value: rewards } = useReading(
+    account,
+    async (call) => {
+      const byAsset = new Map<number, { asset: string; amount: number }>();
+      for (const reward of (await queryAll(service, "rewards", { account }, call)).flatMap((page) => page.rewards)) {
+        byAsset.set(reward.asset_id, {
+          ...reward,
+          amount: reward.amount + (byAsset.get(reward.asset_id)?.amount ?? 0),
+        });
+      }
+      return [...byAsset.values()];
+    },
+    slowPeriodMs,
+  );
+  if (!rewards?.length) return null;
+  return (
+    <Card title="Rewards" note="earned and not yet claimed">
+      <Table
+        rows={rewards}
+        empty=""
+        columns={[
+          ["Asset", ({ asset }) => asset],
+          ["Amount", ({ amount }) => exact(amount), "number"],
+        ]}
+      />
+    </Card>
   );
 }
 

@@ -3,7 +3,7 @@ import { Marks } from "../charts/small.js";
 import { type Ledger, type Node, useNetwork } from "../data/network.js";
 import { slowPeriodMs, useReading, useReadings } from "../data/poll.js";
 import { query } from "../data/queries.js";
-import { attendanceWindow, useAttendance } from "../data/validators.js";
+import { attendanceWindow, useAttendance, useCommissions } from "../data/validators.js";
 import { counted, exact, percent, sum } from "../format.js";
 import { Badge, Card, Facts, Heading, Loaded, Table, usePages } from "../parts/layout.js";
 import { AccountLink, LedgerLink, UserText } from "../parts/links.js";
@@ -14,6 +14,7 @@ const mostDelegators = 25;
 /** One validator: its record, its power and attendance on every ledger, its penalties and who backs it. */
 export function ValidatorPage({ name }: { name: string }) {
   const { provider } = useNetwork();
+  const commissionOf = useCommissions();
   const reading = useReading(
     name,
     (call) => query(provider.service, "validator", { validator: name }, call),
@@ -31,6 +32,7 @@ export function ValidatorPage({ name }: { name: string }) {
               <Facts
                 of={{
                   Stake: `${exact(v.stake)} from ${counted(v.holders, "account")}`,
+                  Commission: commissionOf(name),
                   Operator: <AccountLink address={v.operator} whole />,
                   "Signing key": <code>{v.key}</code>,
                   "Peer address": <UserText text={v.address} />,

@@ -4,7 +4,7 @@ import { Meter } from "../charts/small.js";
 import { StakeChart } from "../charts/stake.js";
 import { useNetwork } from "../data/network.js";
 import type { ValidatorRecord } from "../data/queries.js";
-import { attendanceWindow, useAttendance, useValidators } from "../data/validators.js";
+import { attendanceWindow, useAttendance, useCommissions, useValidators } from "../data/validators.js";
 import { exact, percent, sum } from "../format.js";
 import { Badge, Card, type Column, Heading, Loaded, Table } from "../parts/layout.js";
 import { ValidatorLink } from "../parts/links.js";
@@ -14,7 +14,7 @@ const mostRows = 300;
 /** Every validator, with its stake and its attendance on each ledger. */
 export function ValidatorsPage() {
   const { live } = useNetwork();
-  const [reading, attendanceOf] = [useValidators(), useAttendance()];
+  const [reading, attendanceOf, commissionOf] = [useValidators(), useAttendance(), useCommissions()];
   const [filter, setFilter] = useState("");
   const attendanceColumns = live.map(
     (ledger): Column<ValidatorRecord> => [
@@ -87,6 +87,7 @@ export function ValidatorsPage() {
                           ),
                         "minor",
                       ],
+                      ["Commission", ({ name }) => commissionOf(name), "minor"],
                       ...attendanceColumns,
                     ]}
                   />
