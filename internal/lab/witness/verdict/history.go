@@ -114,7 +114,8 @@ func (b *block) events() (all []chain.Event) {
 func (b *block) packets() (all []*chain.Packet) {
 	for _, delivery := range b.deliveries {
 		if delivery.Packet != nil {
-			all = append(all, delivery.Packet)
+			log, _ := delivery.Packet.SplitTransfers()
+			all = append(all, log)
 		}
 	}
 	return all
