@@ -204,15 +204,19 @@ func BenchmarkABlockOf5000StakeChanges(b *testing.B) {
 // Payments among the same accounts show how much of a block's cost is the state's, not the stake's.
 func BenchmarkABlockOf5000Payments(b *testing.B) {
 	l, rng := newLarge(b, 21*chain.Day), rand.New(rand.NewPCG(1, 2))
-	txs := make([]*chain.Tx, 5000)
 	for b.Loop() {
-		for i := range txs {
-			to := delegatorKey(rng.IntN(largeDelegators)).Address()
-			txs[i] = l.tx(rng.IntN(largeDelegators), payments.Pay.With(payments.Payment{To: to, Amount: 1}))
-		}
-		l.block(txs)
+		l.pay(rng)
 	}
 	l.report()
+}
+
+func (l *large) pay(rng *rand.Rand) {
+	txs := make([]*chain.Tx, 5000)
+	for i := range txs {
+		to := delegatorKey(rng.IntN(largeDelegators)).Address()
+		txs[i] = l.tx(rng.IntN(largeDelegators), payments.Pay.With(payments.Payment{To: to, Amount: 1}))
+	}
+	l.block(txs)
 }
 
 func BenchmarkAnIdleBlockWithTwelveConsumers(b *testing.B) {
