@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"harbor/api"
 	v1 "harbor/api/harborv1"
@@ -139,6 +140,31 @@ func TestPauseBetweenTwoCallsDoesNotCostAConnectionUnderAFloodFromItsHost(t *tes
 		require.NoError(t, answer.Body.Close())
 		require.Equal(t, http.StatusOK, answer.StatusCode)
 	}
+}
+
+func TestPingsAreAnsweredNoFasterThanTheCallersShareOfTheProcessorAllows(t *testing.T) {
+	// Two cores pay for 67,000 pings a second.
+	const connections, each, mostPerSecond = 8, 20_000, 80_000
+	const start = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+	pings := strings.Repeat("\x00\x00\x08\x06\x00\x00\x00\x00\x00 a ping ", 1000)
+	s, began := serve(t, "quill"), time.Now()
+	var pinging errgroup.Group
+	for range connections {
+		socket, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, socket.Close()) })
+		pinging.Go(func() error {
+			_, err := io.WriteString(socket, start)
+			for sent := 0; sent < each && err == nil; sent += 1000 {
+				if _, err = io.WriteString(socket, pings); err == nil {
+					_, err = io.CopyN(io.Discard, socket, int64(len(pings)))
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(t, pinging.Wait())
+	require.Less(t, connections*each/time.Since(began).Seconds(), float64(mostPerSecond))
 }
 
 func TestIdleConnectionsLeaveTheNodeItsFilesAndShutOutNoCaller(t *testing.T) {
