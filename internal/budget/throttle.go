@@ -17,6 +17,9 @@ const (
 	burstFor, longestDebt = 100 * time.Millisecond, 20 * time.Millisecond
 	// halfLife is how soon it forgets who used what.
 	halfLife = time.Second
+	// Callers who have used up to lightUse go in the order in which they came. Otherwise a crowd that
+	// keeps connecting afresh would pass everyone who is on a second step.
+	lightUse = 2 * time.Millisecond
 	// mostCredit bounds what one caller can earn ahead.
 	mostCredit = 200 * time.Millisecond
 )
@@ -138,13 +141,13 @@ func (t *Throttle) release() {
 	t.refill()
 	t.waiting = slices.DeleteFunc(t.waiting, func(w *waiter) bool { return w.caller.isCut() || isClosed(w.gone) })
 	for _, w := range t.waiting {
-		w.hostUsed, w.used = t.hosts[w.caller.host], t.callers[w.caller]
+		w.hostUsed, w.used = t.hosts[w.caller.host], max(t.callers[w.caller], lightUse)
 		// As in a Budget, a quarter is not held against the process's own machine.
 		if w.caller.host.IsLoopback() {
 			w.hostUsed -= t.share(halfLife / 4)
 		}
 	}
-	slices.SortFunc(t.waiting, func(a, b *waiter) int {
+	slices.SortStableFunc(t.waiting, func(a, b *waiter) int {
 		return cmp.Or(cmp.Compare(a.hostUsed, b.hostUsed), cmp.Compare(a.used, b.used))
 	})
 	var served int

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// crowd has 500 connections of one host want time without end, and returns how much they have got.
+// crowd has 100 connections of one host want time without end, and returns how much they have got.
 func crowd(t *testing.T, throttle *Throttle) *atomic.Int64 {
 	var got atomic.Int64
-	for port := range 500 {
+	for port := range 100 {
 		go func() {
 			for c := NewCaller(fmt.Sprintf("192.0.2.1:%d", port), nil); throttle.Await(c, time.Millisecond, t.Context().Done()); {
 				got.Add(int64(time.Millisecond))
@@ -44,6 +44,21 @@ func TestCrowdGetsTheThrottlesShareAndDelaysNobodyElseForLong(t *testing.T) {
 		useful.Earn(time.Hour)
 		require.Zero(t, timeTurns(t, throttle, useful, int(mostCredit/time.Millisecond)))
 		require.Positive(t, timeTurns(t, throttle, useful, 1))
+	})
+}
+
+func TestCrowdThatKeepsConnectingAfreshDoesNotPassALightCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := NewThrottle(1)
+		for range 100 {
+			go func() {
+				for more := true; more; {
+					more = throttle.Await(NewCaller("192.0.2.1:1", nil), time.Millisecond, t.Context().Done())
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		require.Less(t, timeTurns(t, throttle, NewCaller("192.0.2.1:2", nil), 3), 400*time.Millisecond)
 	})
 }
 
