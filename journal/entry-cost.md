@@ -13,7 +13,7 @@ The roofline is about 15 µs: 8 for a signature in a batch, 5 to parse a transac
 2 to await it and copy out its result. In packets it is one each way for a request, and a few for each block.
 
 The first guess was that receipts were the cost. They were 7 µs of 95. Most of the rest was paid for each request, not for each
-transaction: system calls, and goroutines waking one another inside HTTP/2. Profiles of the three ends showed why there were so many:
+transaction: system calls, and goroutines waking one another inside HTTP/2. The profiles and the code showed why there were so many:
 
 - Connect writes a message's five bytes of prefix apart, and HTTP/2 flushes after each write, so a request was two packets.
 - The server read each frame's header and payload with a system call each, and set three deadlines for a request. Each deadline is a message to the connection's goroutine.
@@ -61,14 +61,15 @@ Options that were not built:
 At 25,000 transactions a second the generator fell 59 s behind its plan, on less than one core. Half of its time went to the
 `Sender`'s review, which ten times a second went through every flight and sorted the late ones, under the one lock. The review now rests
 4 µs for each flight. A run at 50,000 then still fell 39 s behind at a load average of 200: the lock is fair, so `Send` got one transaction through
-for each 4,096 receipts of another goroutine. With `SendAll` it fell 1.7 s behind, at a load average of about 120.
+for each 4,096 receipts of another goroutine. With `SendAll` it fell 1.7 s behind, at a load average of about 120. Another run, at 170, fell 28 s
+behind: it used 1.4 cores of the 2.9 that it needs, probably because the machine gave it no more.
 
 | Load, with a million accounts | The generator | The ledger |
 | --- | --- | --- |
 | 13 ledgers at 667 a second, on two threads | 0.9 cores, never 100 ms behind | All saved. This had 52 streams, where a wide run has 1,950 |
 | 17,000 a second and 12 ledgers at 67, for 40 s | 1.3 cores, at most 146 ms behind | All saved, p99 1,543 ms with the first seconds |
 | The same for 60 s, while the load average rose to 180 | 1.4 cores, up to 4.2 s behind | All saved, p99 20 s. The audit of 1,068,240 receipts took 39 s |
-| 50,000 a second | 2.9 cores, of which signing is half | Not sustained: 20,000 to 35,000 a second were saved, with waits of many seconds |
+| 50,000 a second | 2.9 cores, of which signing is half | Not sustained. Four runs saved about 35,000, 15,000, 29,000 and 4,000 a second, with waits of many seconds |
 
 The last three rows ran without the engine's rule that sizes blocks by the machine's idle time. With it, a machine that has none saved about 2,500 a second.
 Under a backlog an entry node also spent 30% of its time in `mempool.Queue`'s `Take` and `PutBack`, which sort it under the engine's lock.
