@@ -15,7 +15,7 @@ type compressor struct {
 	saved []byte
 }
 
-// digestAt is where a saved state has the digest, after a mark. The library keeps that form from release to release.
+// digestAt is where a saved state has the digest, after a mark.
 const digestAt = 4
 
 var compressors = sync.Pool{New: func() any {
@@ -23,7 +23,25 @@ var compressors = sync.Pool{New: func() any {
 	return &compressor{hash: h, saver: h.(encoding.BinaryAppender)}
 }}
 
+// stateHoldsDigest guards against a library that saves its state in another form, which would make every hash wrong.
+var stateHoldsDigest = sync.OnceValue(func() bool {
+	var probe [1]Message
+	probe[0].Reset(MaxBytes)
+	compressEach(probe[:])
+	return probe[0].Digest == sha256.Sum256(probe[0].Bytes())
+})
+
 func sumEach(messages []Message) {
+	if stateHoldsDigest() {
+		compressEach(messages)
+		return
+	}
+	for i := range messages {
+		messages[i].Digest = sha256.Sum256(messages[i].Bytes())
+	}
+}
+
+func compressEach(messages []Message) {
 	c := compressors.Get().(*compressor)
 	defer compressors.Put(c)
 	for i := range messages {

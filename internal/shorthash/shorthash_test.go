@@ -25,6 +25,9 @@ func TestEverySizeAndMixGivesTheLibrarysDigests(t *testing.T) {
 	}
 }
 
+// Every other test would accept the slower way.
+func TestTheLibrarysSavedStateHoldsTheDigest(t *testing.T) { require.True(t, stateHoldsDigest()) }
+
 func BenchmarkBranches(b *testing.B) {
 	messages := make([]Message, 64)
 	for i := range messages {
