@@ -74,6 +74,7 @@ const (
 	// small ones can be late.
 	shortestPause = 6 * time.Millisecond
 	longestPause  = 250 * time.Millisecond
+	pausePerByte  = 10 * time.Nanosecond
 	// A message counts only once it is whole, so it should fit the first window of a connection.
 	messageBytes = 12 << 10
 	// stuckAfter is the age at which a transaction shows that nearby validators do not pass it on.
@@ -163,7 +164,10 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) {
 }
 
 func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
-	if f.notBefore = alarm.Now + min(max(left/2, shortestPause), longestPause); f.unsent.Bytes() > 0 {
+	f.notBefore = alarm.Now + min(max(left/2, shortestPause), longestPause)
+	if f.unsent.Bytes() > 0 {
+		// Choosing from a backlog takes a pass over it, which must not fill the engine's time.
+		f.notBefore = max(f.notBefore, alarm.Now+min(time.Duration(f.unsent.Bytes())*pausePerByte, longestPause))
 		alarm.Set(f.notBefore)
 	}
 }

@@ -70,7 +70,7 @@ type lane struct {
 // If not all fit, the shortest lanes go whole, within three quarters of the room, and the others share
 // the rest evenly. So a backlog, whose lane is long, drains without holding up fresh traffic.
 func (q *Queue) Take(room int) []*Entry {
-	lanes := q.lanes()
+	lanes, laneOf := q.lanes()
 	if q.bytes > room {
 		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(a.bytes, b.bytes) })
 	}
@@ -80,25 +80,33 @@ func (q *Queue) Take(room int) []*Entry {
 	}
 	taken, room := inTurns(nil, slices.Clone(lanes[:whole]), room)
 	taken, _ = inTurns(taken, slices.Clone(lanes[whole:]), room)
-	q.entries = q.entries[:0]
-	for _, l := range lanes[whole:] {
-		q.entries = append(q.entries, l.entries[l.taken:]...)
+	// Each lane lost its first entries, so one pass keeps the rest in order.
+	kept := q.entries[:0]
+	for i, e := range q.entries {
+		if l := laneOf[i]; l.taken > 0 {
+			l.taken--
+		} else {
+			kept = append(kept, e)
+		}
 	}
-	q.PutBack(nil)
+	clear(q.entries[len(kept):])
+	q.entries, q.bytes = kept, q.bytes-BytesOf(taken)
 	return taken
 }
 
-func (q *Queue) lanes() (lanes []*lane) {
+// lanes also returns the lane of each entry.
+func (q *Queue) lanes() (lanes, laneOf []*lane) {
 	byOwner := map[Owner]*lane{}
-	for _, e := range q.entries {
+	laneOf = make([]*lane, len(q.entries))
+	for i, e := range q.entries {
 		l := byOwner[e.lane]
 		if l == nil {
 			l = &lane{}
 			byOwner[e.lane], lanes = l, append(lanes, l)
 		}
-		l.entries, l.bytes = append(l.entries, e), l.bytes+len(e.Raw)
+		l.entries, l.bytes, laneOf[i] = append(l.entries, e), l.bytes+len(e.Raw), l
 	}
-	return lanes
+	return lanes, laneOf
 }
 
 // inTurns appends entries from each lane in turn, until the lanes are empty or their next do not fit.

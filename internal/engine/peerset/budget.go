@@ -48,10 +48,11 @@ func (s *Set) strangersBudget(now time.Duration) *budget {
 }
 
 func (s *Set) keepBudgets() {
-	kept := make(map[chain.PublicKey]*budget, s.members.Len())
+	kept := make(map[chain.PublicKey]*[2]budget, s.members.Len())
 	for _, member := range s.members.Members() {
 		if kept[member.Key] = s.budgets[member.Key]; kept[member.Key] == nil {
-			kept[member.Key] = &budget{balance: mostCredit, allowance: mostCredit, income: s.income}
+			full := budget{balance: mostCredit, allowance: mostCredit, income: s.income}
+			kept[member.Key] = &[2]budget{full, full}
 		}
 	}
 	s.budgets = kept
@@ -100,7 +101,8 @@ const longestPause = 10 * time.Second
 // ChargeWaste charges a member for work that came to nothing, which an overload makes honest ones
 // cause too. So it never takes the debt to where the member's votes would wait.
 func (s *Set) ChargeWaste(member chain.PublicKey, cost, now time.Duration) {
-	if b := s.budgets[member]; b != nil {
+	if both := s.budgets[member]; both != nil {
+		b := &both[0]
 		s.settle(b, now)
 		b.balance = max(b.balance-cost, min(b.balance, -deepDebt/4))
 	}

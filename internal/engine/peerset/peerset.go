@@ -78,8 +78,9 @@ type Set struct {
 	self    int
 	byPower []int
 
-	// budgets outlive a member's links, or a new link would buy a new one.
-	budgets    map[chain.PublicKey]*budget
+	// budgets outlive a member's links, or a new link would buy a new one. The second is for another
+	// process with the same key, which must not get the first one's votes held back.
+	budgets    map[chain.PublicKey]*[2]budget
 	income     time.Duration
 	earlyBytes int
 	// turn rotates choices of a peer.
@@ -113,8 +114,16 @@ func (s *Set) Seat(members *chain.Set, self int) {
 }
 
 func (s *Set) seat(p *Peer) {
-	if p.Seat = p.SeatIn(s.members); p.Seat >= 0 {
-		p.budget = s.budgets[s.members.Members()[p.Seat].Key]
+	if p.Seat = p.SeatIn(s.members); p.Seat < 0 {
+		return
+	}
+	both := s.budgets[s.members.Members()[p.Seat].Key]
+	if p.budget == &both[0] || p.budget == &both[1] {
+		return
+	}
+	taken := slices.ContainsFunc(s.At(p.Seat), func(other *Peer) bool { return other.budget == &both[0] })
+	if p.budget = &both[0]; taken {
+		p.budget = &both[1]
 	}
 }
 

@@ -89,3 +89,12 @@ func TestOneWhoKeepsSilentThroughASkipIsQuietUntilItSpeaks(t *testing.T) {
 	silent.Heard(7)
 	require.True(t, s.IsPresent(1))
 }
+
+func TestAFloodUnderAValidatorsKeyHoldsBackOnlyItsOwnLink(t *testing.T) {
+	s, _ := newSet(t)
+	genuine, flooder := s.Add(peer.ID{1}, keyOf(1), 0), s.Add(peer.ID{2}, keyOf(1), 0)
+	s.Charge(flooder, time.Second, 0)
+	require.False(t, s.InDebt(genuine, 0))
+	s.Remove(flooder)
+	require.True(t, s.InDebt(s.Add(peer.ID{3}, keyOf(1), 0), 0), "a new link must not buy a new budget")
+}
