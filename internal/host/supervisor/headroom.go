@@ -4,21 +4,23 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 )
 
 // A node with little state would collect every other second, and scan every link's stack each time.
-// So a small heap may grow by headroomBytes between collections, or triple if that is less.
+// So a heap may triple between collections until that is smallHeadroom, and grow by half until that is
+// largeHeadroom. Above that it is nearly all state, which is no garbage and takes no time to scan.
 const (
-	headroomBytes = 10 << 20
-	mostGCPercent = 200
+	smallHeadroom = 10 << 20
+	largeHeadroom = 40 << 20
 )
 
 // keepHeadroom adjusts this process's collector after each collection, never below its first setting.
-func keepHeadroom() {
+var keepHeadroom = sync.OnceFunc(func() {
 	if least := int(readMetric("/gc/gogc:percent")); least > 0 {
 		adjustCollector(least)
 	}
-}
+})
 
 func adjustCollector(least int) {
 	debug.SetGCPercent(gcPercent(least, readMetric("/gc/heap/live:bytes")))
@@ -27,7 +29,8 @@ func adjustCollector(least int) {
 }
 
 func gcPercent(least int, liveBytes uint64) int {
-	return max(least, int(min(100*headroomBytes/max(liveBytes, 1), mostGCPercent)))
+	upTo := func(percent, headroom uint64) int { return int(min(percent, 100*headroom/max(liveBytes, 1))) }
+	return max(least, upTo(200, smallHeadroom), upTo(50, largeHeadroom))
 }
 
 func readMetric(name string) uint64 {

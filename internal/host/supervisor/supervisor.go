@@ -72,6 +72,7 @@ type supervisor struct {
 
 // Run supervises the validator of a home until ctx ends, and then stops its nodes.
 func Run(ctx context.Context, options Options) (err error) {
+	keepHeadroom()
 	config, err := LoadConfig(options.Home)
 	if err != nil {
 		return err
