@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"harbor/internal/engine/pace"
 )
@@ -11,9 +13,12 @@ import (
 // A loadMeter tells how busy the whole machine is. Off Linux it knows nothing.
 type loadMeter struct {
 	readAt time.Time
-	last   procfs.CPUStat
+	last   coreTime
 	load   pace.Load
 }
+
+// A coreTime is the seconds that all cores together have spent since the machine started.
+type coreTime struct{ idle, busy float64 }
 
 // shortestReading is many times the kernel's tick.
 const shortestReading = 400 * time.Millisecond
@@ -23,20 +28,31 @@ func (m *loadMeter) read() pace.Load {
 	if seconds < shortestReading.Seconds() {
 		return m.load
 	}
-	fs, err := procfs.NewDefaultFS()
+	file, err := os.Open("/proc/stat")
 	if err != nil {
 		return m.load
 	}
-	stat, err := fs.Stat()
+	defer file.Close()
+	now, err := readCoreTime(file)
 	if err != nil {
 		return m.load
 	}
-	// Work that was made nice gives way to a node, so it counts as idle time.
-	idle := func(c procfs.CPUStat) float64 { return c.Idle + c.Iowait + c.Nice }
-	busy := func(c procfs.CPUStat) float64 { return c.User + c.System + c.IRQ + c.SoftIRQ + c.Steal }
-	if now := stat.CPUTotal; !m.readAt.IsZero() {
-		m.load = pace.Load{Idle: (idle(now) - idle(m.last)) / seconds, Busy: (busy(now) - busy(m.last)) / seconds}
+	if !m.readAt.IsZero() {
+		m.load = pace.Load{Idle: (now.idle - m.last.idle) / seconds, Busy: (now.busy - m.last.busy) / seconds}
 	}
-	m.readAt, m.last = time.Now(), stat.CPUTotal
+	m.readAt, m.last = time.Now(), now
 	return m.load
+}
+
+// readCoreTime reads only the first line. The rest, for each core and interrupt, costs more to parse than to make.
+func readCoreTime(stat io.Reader) (coreTime, error) {
+	const ticksPerSecond, longestLine = 100, 256
+	var user, nice, system, idle, waiting, interrupts, softInterrupts, stolen float64
+	_, err := fmt.Fscanf(bufio.NewReaderSize(stat, longestLine), "cpu %f %f %f %f %f %f %f %f",
+		&user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts, &stolen)
+	// Work that was made nice gives way to a node, so it counts as idle time.
+	return coreTime{
+		idle: (idle + waiting + nice) / ticksPerSecond,
+		busy: (user + system + interrupts + softInterrupts + stolen) / ticksPerSecond,
+	}, err
 }
