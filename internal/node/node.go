@@ -72,10 +72,10 @@ type Node struct {
 
 	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
 	// which spares a hand-over to another for each message.
-	mutex      sync.Mutex
-	engine     *engine.Engine
-	timer      *time.Timer
-	background sync.WaitGroup
+	mutex  sync.Mutex
+	engine *engine.Engine
+	timer  *time.Timer
+	jobs   jobs
 
 	work trace.Work
 	// longestHold is the longest that one event has held the engine, in nanoseconds.
@@ -147,13 +147,14 @@ func Start(config Config) (_ *Node, err error) {
 func (n *Node) startEngine() (err error) {
 	n.mutex.Lock()
 	defer n.unlock()
-	n.timer = time.AfterFunc(0, func() { n.with((*engine.Engine).Tick) })
+	n.jobs.hold = func(event func()) { n.with(func(*engine.Engine) { event() }) }
+	n.timer = time.AfterFunc(0, func() { n.jobs.follow(func() { n.engine.Tick() }) })
 	// The mesh starts last, so that peers do not count on a node that is still loading its state.
 	network := &lateMesh{}
 	opened, err := engine.Open(engine.Config{
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
-		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.inBackground, Chore: n.inBackground, Rest: rest, Load: new(loadMeter).read, Log: n.config.Log,
+		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Load: new(loadMeter).read, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,
 	})
 	if err != nil {
@@ -207,19 +208,14 @@ func (n *Node) stop(err error) {
 	})
 }
 
-func (n *Node) inBackground(work, done func()) {
-	n.background.Go(func() {
-		work()
-		n.with(func(*engine.Engine) { done() })
-	})
-}
-
+// everySecond counts from the node's start, so that all duties share one wake-up of the process.
 func (n *Node) everySecond(do func()) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
+	timer := time.NewTimer(time.Second)
+	defer timer.Stop()
 	for {
+		timer.Reset(time.Second - time.Since(n.started)%time.Second)
 		select {
-		case <-ticker.C:
+		case <-timer.C:
 			do()
 		case <-n.done:
 			return
@@ -275,7 +271,7 @@ func (n *Node) Close() error {
 		n.mesh.Close()
 	}
 	n.timer.Stop()
-	n.background.Wait()
+	n.jobs.running.Wait()
 	n.with(func(e *engine.Engine) { errs = append(errs, e.Close()) })
 	return errors.Join(append(errs, n.dir.Close())...)
 }
