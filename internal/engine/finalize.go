@@ -100,7 +100,7 @@ func (e *Engine) announce() {
 	}
 	var outside []*peerset.Peer
 	for _, p := range e.peers.All() {
-		if p.Seat < 0 || p.SeatIn(e.head.Signers) < 0 {
+		if p.Seat < 0 || e.head.Signers != e.height.set && p.SeatIn(e.head.Signers) < 0 {
 			outside = append(outside, p)
 		}
 	}

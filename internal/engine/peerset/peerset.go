@@ -77,6 +77,8 @@ type Set struct {
 	members *chain.Set
 	self    int
 	byPower []int
+	// bySeat repeats byKey for the members, since many duties go through every seat.
+	bySeat [][]*Peer
 
 	// budgets outlive a member's links, or a new link would buy a new one. The second is for another
 	// process with the same key, which must not get the first one's votes held back.
@@ -107,6 +109,10 @@ func (s *Set) Seat(members *chain.Set, self int) {
 	slices.SortStableFunc(s.byPower, func(a, b int) int {
 		return cmp.Compare(members.Members()[b].Power, members.Members()[a].Power)
 	})
+	s.bySeat = make([][]*Peer, members.Len())
+	for seat, member := range members.Members() {
+		s.bySeat[seat] = s.byKey[member.Key]
+	}
 	s.keepBudgets()
 	for _, p := range s.all {
 		s.seat(p)
@@ -132,7 +138,7 @@ func (s *Set) Add(id peer.ID, keys []chain.PublicKey, now time.Duration) *Peer {
 	p := &Peer{ID: id, Keys: keys, HeardAt: now, budget: s.strangersBudget(now)}
 	s.all, s.byID[id] = append(s.all, p), p
 	for _, key := range keys {
-		s.byKey[key] = append(s.byKey[key], p)
+		s.setHolders(key, append(s.byKey[key], p))
 	}
 	s.seat(p)
 	return p
@@ -145,12 +151,19 @@ func (s *Set) Remove(p *Peer) (unheld []chain.PublicKey) {
 	s.all = slices.DeleteFunc(s.all, isPeer)
 	s.TakeEarly(p)
 	for _, key := range p.Keys {
-		if s.byKey[key] = slices.DeleteFunc(s.byKey[key], isPeer); len(s.byKey[key]) == 0 {
+		if s.setHolders(key, slices.DeleteFunc(s.byKey[key], isPeer)); len(s.byKey[key]) == 0 {
 			delete(s.byKey, key)
 			unheld = append(unheld, key)
 		}
 	}
 	return unheld
+}
+
+func (s *Set) setHolders(key chain.PublicKey, holders []*Peer) {
+	s.byKey[key] = holders
+	if seat, isMember := s.members.ByKey(key); isMember {
+		s.bySeat[seat] = holders
+	}
 }
 
 // All returns every peer.
@@ -160,7 +173,7 @@ func (s *Set) All() []*Peer { return s.all }
 func (s *Set) ByID(id peer.ID) *Peer { return s.byID[id] }
 
 // At returns the peers in a seat. There are two if its key runs twice.
-func (s *Set) At(seat int) []*Peer { return s.byKey[s.members.Members()[seat].Key] }
+func (s *Set) At(seat int) []*Peer { return s.bySeat[seat] }
 
 // Members returns the current validators.
 func (s *Set) Members() *chain.Set { return s.members }
