@@ -146,10 +146,3 @@ var TraceTransfer = NewQuery("harbor-transfer", func(v *View, id TransferID) (Tr
 	trace.Refusal, _ = refusals.Get(v.bank(), id)
 	return trace, nil
 })
-
-// TakeOver makes a copy of a ledger's bank the first state of its successor, which goes on with the same
-// currency. It needs the Store itself, which no running application has.
-func TakeOver(store Store, predecessor chain.LedgerID) {
-	c := NewRun(store).Context(Namespace, Moment{Domain: chain.Domain{Ledger: predecessor}})
-	c.changePort(func(*Context, *Port) {})
-}

@@ -13,6 +13,7 @@ type addressBook map[chain.Address]string
 func (p *program) addressBook() addressBook {
 	book := addressBook{
 		{}: "-", provider.StakePool: "(stake pool)", provider.DepositPool: "(launch deposits)", lending.Pool: "(lending pool)",
+		chain.Abroad: "(other ledgers)",
 	}
 	names, _ := p.Home.KeyNames()
 	for _, name := range names {

@@ -33,6 +33,7 @@ ever passed from one launch to another, the approval needs the --id of the one t
 	o := p.operating(command)
 	id := numberFlag(command, "id", "the id of the launch that you inspected, from harbor consumer show or validator status")
 	force := command.Flags().Bool("force", false, forceUsage)
+	takesOver := command.Flags().String("takes-over", "", "the `name` of the retired ledger whose holdings the launch takes over, if it is a successor")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
 		launch, err := p.ledgerDetail(ctx, args[0])
@@ -47,7 +48,7 @@ ever passed from one launch to another, the approval needs the --id of the one t
 			return err
 		}
 		if launch.State == provider.StateLaunching {
-			if err := p.checkLaunch(ctx, v.Name, &launch, *force); err != nil {
+			if err := p.checkLaunch(ctx, v.Name, &launch, *force, *takesOver); err != nil {
 				return err
 			}
 		}
@@ -68,7 +69,7 @@ func checkInspected(launch *provider.LedgerDetail, id uint64) error {
 	return nil
 }
 
-func (p *program) checkLaunch(ctx context.Context, validator string, launch *provider.LedgerDetail, force bool) error {
+func (p *program) checkLaunch(ctx context.Context, validator string, launch *provider.LedgerDetail, force bool, takesOver string) error {
 	if !force {
 		if err := p.checkInstalled(ctx, validator, supervisor.NeedOf(launch)); err != nil {
 			return fmt.Errorf("%s could not run %s: %w", validator, launch.Name, err)
@@ -78,17 +79,18 @@ func (p *program) checkLaunch(ctx context.Context, validator string, launch *pro
 	if err != nil {
 		return err
 	}
-	err = withScratchFile(func(path string) error {
+	var found firststate.Summary
+	err = withScratchFile(func(path string) (err error) {
 		if err := ledger.GetFirstStateWithin(ctx, launch.FirstState, path, int64(min(launch.FirstStateBytes, firststate.MaxBytes))); err != nil {
 			return err
 		}
-		_, err := disk.Read(path, firststate.Load)
+		found, err = disk.Read(path, firststate.Inspect)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", launch.Name, err)
 	}
-	return nil
+	return p.checkTakeOver(ctx, launch, found.Succession, takesOver)
 }
 
 // checkInstalled asks the validator's host, if this is it. Elsewhere, all that shows what the operator

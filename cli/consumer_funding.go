@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -24,7 +25,10 @@ type funding struct {
 	grants      []string
 	files       []string
 	predecessor string
+	isCopy      bool
 	terms       lending.Terms
+	// succession is what build found that the first state takes over.
+	succession chain.Succession
 }
 
 func (p *program) funding(command *cobra.Command) *funding {
@@ -32,6 +36,7 @@ func (p *program) funding(command *cobra.Command) *funding {
 	flags.StringArrayVar(&f.grants, "fund", nil, "an `account=amount` to start with; may be repeated")
 	flags.StringArrayVar(&f.files, "fund-file", nil, "a `CSV` file of accounts and amounts to start with")
 	flags.StringVar(&f.predecessor, "state", "", "start from this `file` of harbor consumer export")
+	flags.BoolVar(&f.isCopy, "copy", false, "with --state: start a currency of its own, and take over nothing that the exported ledger held or owed")
 	flags.TextVar(&f.terms.Rate, "interest-rate", terms.Rate, "lending: the yearly interest, a `percentage`, which is paid to --from")
 	flags.TextVar(&f.terms.Limit, "loan-limit", terms.Limit, "lending: the `percentage` of a deposit that may be owed")
 	flags.TextVar(&f.terms.Bonus, "liquidation-bonus", terms.Bonus, "lending: the `percentage` that a liquidator gains")
@@ -39,7 +44,7 @@ func (p *program) funding(command *cobra.Command) *funding {
 }
 
 // build returns the first state's file and its root.
-func (f *funding) build(application *app.Application, launcher chain.Address) (file []byte, root chain.Hash, err error) {
+func (f *funding) build(ctx context.Context, application *app.Application, launcher chain.Address) (file []byte, root chain.Hash, err error) {
 	granted, err := f.readGrants()
 	if err != nil {
 		return nil, root, err
@@ -54,11 +59,11 @@ func (f *funding) build(application *app.Application, launcher chain.Address) (f
 		f.terms.Treasury = launcher
 		prepare = append(prepare, func(store app.Store) error { return lending.SetTerms(store, f.terms) })
 	case f.predecessor != "":
-		tree, err := disk.Read(f.predecessor, firststate.Load)
+		inherit, err := f.inherit(ctx)
 		if err != nil {
-			return nil, root, fmt.Errorf("--state: %w; make the file with `harbor consumer export`", err)
+			return nil, root, fmt.Errorf("--state: %w", err)
 		}
-		prepare = append(prepare, firststate.Inherit(tree.Pin()))
+		prepare = append(prepare, inherit)
 	}
 	if len(granted) == 0 && f.predecessor == "" {
 		f.p.Progress("Without --fund the ledger has no funds, and only the launcher has an account.")
@@ -73,6 +78,23 @@ func (f *funding) build(application *app.Application, launcher chain.Address) (f
 		err = fmt.Errorf("the first state is over the limit of %d MiB; fund fewer accounts, and pay the rest later", firststate.MaxBytes>>20)
 	}
 	return written.Bytes(), root, err
+}
+
+func (f *funding) inherit(ctx context.Context) (func(app.Store) error, error) {
+	tree, err := disk.Read(f.predecessor, firststate.Load)
+	if err != nil {
+		return nil, fmt.Errorf("%w; make the file with `harbor consumer export`", err)
+	}
+	exported := tree.Pin()
+	claim := app.SuccessionOf(exported)
+	if f.isCopy || claim == (chain.Succession{}) {
+		return firststate.Copy(exported), nil
+	}
+	if takesOver, err := f.p.mayTakeOver(ctx, claim); !takesOver {
+		return firststate.Copy(exported), err
+	}
+	f.succession = claim
+	return firststate.Inherit(exported), nil
 }
 
 func (f *funding) isEmpty() bool { return len(f.grants)+len(f.files) == 0 && f.predecessor == "" }

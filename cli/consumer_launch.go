@@ -61,7 +61,7 @@ nothing on the provider. If the command is cut short, run it again: it carries o
 }
 
 func (l *launch) run(ctx context.Context, name string) error {
-	request, firstState, err := l.prepare(name)
+	request, firstState, err := l.prepare(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -88,8 +88,8 @@ func (l *launch) run(ctx context.Context, name string) error {
 	return l.p.printReceipt(receipt, summary)
 }
 
-// prepare checks all that needs no network, and builds the first state's file.
-func (l *launch) prepare(name string) (request provider.NewLedger, firstState []byte, err error) {
+// prepare checks the flags, and builds the first state's file.
+func (l *launch) prepare(ctx context.Context, name string) (request provider.NewLedger, firstState []byte, err error) {
 	key, err := l.key()
 	if err != nil {
 		return request, nil, err
@@ -109,8 +109,8 @@ func (l *launch) prepare(name string) (request provider.NewLedger, firstState []
 	if err := request.Check(); err != nil {
 		return request, nil, fmt.Errorf("the ledger cannot launch: %w", err)
 	}
-	firstState, request.FirstState, err = l.funding.build(application, key.Address())
-	request.FirstStateBytes = uint64(len(firstState))
+	firstState, request.FirstState, err = l.funding.build(ctx, application, key.Address())
+	request.FirstStateBytes, request.Succession = uint64(len(firstState)), l.funding.succession
 	return request, firstState, err
 }
 

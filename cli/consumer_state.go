@@ -47,7 +47,8 @@ func (p *program) exportCommand() *cobra.Command {
 		Short: "Save a consumer's last certified state, to launch a successor from",
 		Long: `Save a consumer's newest balances and application data, verified against its certified header,
 as a file for harbor consumer launch --state. Wait until the ledger is retired, and takes no more transactions.
-A successor has what was saved up to the height that is printed.`,
+A successor has what was saved up to the height that is printed, and takes over the ledger's currency,
+its holdings of other currencies and its transfers in flight.`,
 		Example: "  harbor consumer export quill --out quill.state",
 		Args:    console.Arguments("NAME"),
 	}
@@ -90,7 +91,7 @@ func (e *export) write(ctx context.Context, ledger *client.Ledger, scratch strin
 	if err != nil {
 		return err
 	}
-	successor, err := firststate.Build(nil, firststate.Inherit(whole.Pin()))
+	successor, err := firststate.Build(nil, firststate.Export(whole.Pin(), header.Header.Ledger))
 	if err != nil {
 		return err
 	}

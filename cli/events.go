@@ -81,7 +81,16 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 
 func describeEvent(event chain.Event, book addressBook) string {
 	text := event.Kind
-	if event.Subject != "" {
+	switch t, isTransfer := chain.TransferOf(event); {
+	case isTransfer:
+		text += fmt.Sprintf(" [transfer %d from ledger %d to ledger %d, asset %d", t.Number, t.Origin, t.Destination, t.Asset)
+		if note := t.Memo + t.Refusal; note != "" {
+			text += fmt.Sprintf(", %q", note)
+		}
+		text += "]"
+	case event.Kind == chain.EventAssetMoved:
+		text += " [asset " + event.Subject + "]"
+	case event.Subject != "":
 		text += " [" + event.Subject + "]"
 	}
 	if event.Amount > 0 {

@@ -17,7 +17,7 @@ func builtInApplications() []*app.Application {
 // userCommands are the commands that use the ledgers.
 func (p *program) userCommands() []*cobra.Command {
 	return []*cobra.Command{
-		p.statusCommand(), p.payCommand(), p.balanceCommand(), p.txCommand(), p.queryCommand(),
+		p.statusCommand(), p.payCommand(), p.balanceCommand(), p.transferCommand(), p.txCommand(), p.queryCommand(),
 		p.eventsCommand(), p.receiptCommand(), p.itemCommand(), p.loanCommand(),
 		p.stakeCommand(), p.consumerCommand(), p.settingsCommand(), p.evidenceCommand(),
 	}

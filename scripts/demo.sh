@@ -34,6 +34,10 @@ show "harbor pay --ledger quill --from alice --to bob --amount 25 --json > recei
 show "harbor receipt verify receipt.json"
 show "harbor balance bob --ledger quill"
 
+say "Send Quill's currency to Tessel. With --wait, the command returns once it has arrived."
+show "harbor transfer send --ledger quill --to-ledger tessel --from alice --to bob --amount 25 --wait"
+show "harbor balance bob --ledger tessel --asset quill"
+
 say "Move stake on the provider."
 show "harbor stake delegate --from alice --validator v1 --amount 250000"
 tries=0

@@ -43,12 +43,15 @@ type Ledger struct {
 	application *app.Application
 	tree        *state.Tree
 	moment      app.Moment
+	// arriving is the transfer that the block under way takes, if any.
+	arriving *chain.Transfer
 }
 
 // New starts a ledger on the application's newest version. Each prepare adds to its first state.
 func New(t T, application *app.Application, funds Funds, prepare ...func(app.Store) error) *Ledger {
 	t.Helper()
-	l := &Ledger{t, application, state.New(), app.Moment{Time: Start, Version: application.Version, Rules: chain.NewestRules}}
+	l := &Ledger{t: t, application: application, tree: state.New()}
+	l.moment = app.Moment{Domain: chain.Domain{Ledger: Own}, Time: Start, Version: application.Version, Rules: chain.NewestRules}
 	first := l.tree.Draft()
 	problems := []error{application.Check()}
 	for name, amount := range funds {

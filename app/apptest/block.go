@@ -54,8 +54,8 @@ func (l *Ledger) advance(span chain.Duration, txs []Tx) []Result {
 		}
 	}
 	// Few tests look at this result, and they would only see that something did not happen.
-	if test, logs := l.t.(interface{ Log(...any) }); logs && final.results[len(txs)].Err != nil {
-		test.Log(l.everyBlockFailed(final.results[len(txs)].Err))
+	if test, logs := l.t.(interface{ Log(...any) }); logs && final.results[len(final.results)-1].Err != nil {
+		test.Log(l.everyBlockFailed(final.results[len(final.results)-1].Err))
 	}
 	return final.results
 }
@@ -75,6 +75,9 @@ func (l *Ledger) run(draft *state.Draft, senders []chain.Address, txs []Tx) outc
 		c.Sender = sender
 		_, err := run.Try(budget, func() error { return do(c) })
 		results = append(results, Result{append([]chain.Event(nil), run.TakeEvents()...), err})
+	}
+	if l.arriving != nil {
+		results = append(results, l.runArrival(run))
 	}
 	for i, tx := range txs {
 		try(app.TxWork, senders[i], func(c *app.Context) error { return l.apply(c, tx.Operations) })

@@ -40,6 +40,7 @@ func (l lab) loadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Float64Var(&f.rate, "rate", 100, "transactions a second on each ledger, over all shares")
 	flags.StringToStringVar(&f.rates, "rate-of", nil, "another rate for one ledger, as `name=rate`")
+	flags.TextVar(&f.Transfers, "transfers", f.Transfers, "the `percentage` of transactions that send funds to another loaded ledger")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "how long to send for")
 	flags.StringSliceVar(&f.ledgers, "ledger", nil, "the ledgers to load, by `name` (default all)")
 	flags.StringVar(&f.history, "history", "", "record every outcome in this `file`, for audit")

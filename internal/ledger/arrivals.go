@@ -19,8 +19,8 @@ type arrivals struct {
 }
 
 // Receive puts the next transfer from the provider in its account, or sends it back with refusal if that
-// is set. It does nothing and returns false once the block can take no more. A role calls it only when
-// nothing can make it fail any more.
+// is set. It does nothing and returns false once the block can take no more. A role calls it in End: its
+// events are in the block's last result, so no transaction of the block may have spent the funds.
 func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 	x := b.execution
 	if x.arrivals.count == MaxArrivals || x.arrivals.work >= maxReactionWork {

@@ -46,6 +46,8 @@ type Block struct {
 	Previous *Outcome
 	// Attendance is who signed the parent. It is nil in the first block.
 	Attendance *Attendance
+	// Arriving is where Deliver leaves the transfers that End is to take.
+	Arriving []chain.Transfer
 
 	execution *execution
 }

@@ -11,7 +11,7 @@ import (
 	"harbor/light"
 )
 
-// applyPacket checks a packet from the provider and applies its updates in order, and then its transfers.
+// applyPacket checks a packet from the provider and applies its updates in order, and keeps its transfers for the block's end.
 func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	header := &packet.Header
 	if header.Network != b.Network || header.Ledger != chain.ProviderID {
@@ -47,7 +47,7 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	}
 	// Past the lease no funds move, since the stake that signs the block may be leaving.
 	if batch != nil && b.Time <= b.Previous.LeaseEnd {
-		transfer.Receive(b, batch, p.Retiring)
+		transfer.Accept(b, batch)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/attendance"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 )
 
@@ -109,6 +110,7 @@ func (role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {
 func (role) End(b *ledger.Block) ledger.Outcome {
 	before := progressCell.Get(b)
 	p := before
+	transfer.Receive(b, p.Retiring)
 	graceEnd := p.LaunchTime.Add(p.Settings.LaunchGrace)
 	for _, downtime := range attendance.Observe(b.Context, b.Attendance, p.Settings.DowntimeWindow, graceEnd) {
 		p.report(b.Context, chain.Report{Downtime: &downtime})

@@ -157,6 +157,8 @@ type LedgerDetail struct {
 	// Contested means that the ledger is launching, and that another launch may have waited under its
 	// name before. Only its id then says which of them is meant.
 	Contested bool `json:"contested,omitempty"`
+	// Succession is what the ledger takes over from a retired one, or asks to.
+	Succession chain.Succession `json:"succession,omitzero"`
 }
 
 // LedgerDetailQuery is LedgerQuery with more. That one stays as it is, since every client finds its
@@ -169,6 +171,7 @@ var LedgerDetailQuery = app.NewQuery("ledger-detail", func(v *app.View, request 
 	return LedgerDetail{
 		Ledger:     describeLedger(v, r, ledgers.DeadlinesUnder(v, settingsOf(v))),
 		StateTerms: r.StateTerms(v), ProviderRules: v.Rules, Contested: r.State == StateLaunching && r.IsContested(v),
+		Succession: ledgers.SuccessionOf(v, r.ID),
 	}, nil
 })
 

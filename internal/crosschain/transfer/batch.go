@@ -156,15 +156,21 @@ var (
 	ErrOverdrawn    = app.NewFailure("ledger_overdrawn")
 )
 
-// Receive takes as much of a batch from the provider as the block has room for. A ledger that is
+// Accept takes a verified batch from the provider into a block. All of a block's batches start at the same transfer.
+func Accept(b *ledger.Block, batch *Batch) {
+	if b.Confirm(batch.Received); len(batch.Transfers) > len(b.Arriving) {
+		b.Arriving = batch.Transfers
+	}
+}
+
+// Receive ends a block with as many of the accepted transfers as it has room for. A ledger that is
 // retiring sends back all that is new.
-func Receive(b *ledger.Block, batch *Batch, retiring bool) {
-	b.Confirm(batch.Received)
+func Receive(b *ledger.Block, retiring bool) {
 	var refusal error
 	if retiring {
 		refusal = ErrNoSuchLedger
 	}
-	for _, t := range batch.Transfers {
+	for _, t := range b.Arriving {
 		if !b.Receive(t, refusal) {
 			return
 		}

@@ -33,13 +33,15 @@ type queueKey struct {
 	After uint64
 }
 
-type stockKey struct{ Line, Asset chain.Asset }
+type pair struct{ Line, Other chain.Asset }
 
 var (
 	links  = app.NewMap[chain.Asset, Link]("link")
 	queues = app.NewMap[queueKey, chain.Transfer]("q")
 	// stocks is how much of another line's currency has been queued for a line and has not left it again.
-	stocks = app.NewMap[stockKey, uint64]("stock")
+	stocks = app.NewMap[pair, uint64]("stock")
+	// taken is the number of the last transfer from each origin that a line has confirmed.
+	taken = app.NewMap[pair, uint64]("taken")
 	// returning has the refusal of each transfer that is in a queue on its way back.
 	returning = app.NewMap[app.TransferID, string]("returning")
 )
@@ -88,7 +90,8 @@ func ServeProvider(b *ledger.Block) {
 	Route(b.Context, out)
 	in := readCounts(&b.View, chain.ProviderID, true)
 	in.readTransfers(&b.View, out.Received, true)
-	Receive(b, in, false)
+	Accept(b, in)
+	Receive(b, false)
 }
 
 // A hub holds the lines that one batch touches, so that each is read and written once.
@@ -127,6 +130,8 @@ func (h *hub) confirm(l *line, count uint64) {
 		key := queueKey{l.currency, l.Confirmed}
 		if t, _ := queues.Get(h.c, key); t.Refusal != "" {
 			returning.Delete(h.c, app.TransferID{Origin: t.Origin, Number: t.Number})
+		} else {
+			taken.Set(h.c, pair{l.currency, t.Origin}, t.Number)
 		}
 		queues.Delete(h.c, key)
 	}
@@ -169,7 +174,7 @@ func (h *hub) withdraw(from *line, t *chain.Transfer, supply uint64) (covered bo
 		}
 		return covered
 	}
-	key := stockKey{from.currency, t.Asset}
+	key := pair{from.currency, t.Asset}
 	switch stock, _ := stocks.Get(h.c, key); {
 	case stock < t.Amount:
 		return false
@@ -185,7 +190,7 @@ func (h *hub) deposit(to *line, t *chain.Transfer) {
 	if t.Asset == to.currency {
 		to.Abroad -= t.Amount
 	} else {
-		key := stockKey{to.currency, t.Asset}
+		key := pair{to.currency, t.Asset}
 		stock, _ := stocks.Get(h.c, key)
 		stocks.Set(h.c, key, stock+t.Amount)
 	}

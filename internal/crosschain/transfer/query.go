@@ -25,6 +25,8 @@ type Line struct {
 	Heir  chain.LedgerID `json:"ledger_id"`
 	Name  string         `json:"name"`
 	State string         `json:"state"`
+	// NameLost means that a ledger of another line has taken that name since.
+	NameLost bool `json:"name_lost,omitempty"`
 	Link
 	// Stocks has the first app.AssetsPerPage.
 	Stocks []Stock `json:"stocks"`
@@ -40,9 +42,12 @@ var LineQuery = app.NewQuery("line", func(v *app.View, r LineRequest) (Line, err
 		return found, err
 	}
 	found.Heir, found.Name, found.State = heir.ID, heir.Name, heir.State
+	if newest, err := ledgers.Named(v, heir.Name); err == nil {
+		found.NameLost = ledgers.CurrencyOf(v, newest.ID) != found.Currency
+	}
 	found.Link, _ = links.Get(v, found.Currency)
-	for key, amount := range stocks.Within(v, stockKey{Line: found.Currency}, 1) {
-		if found.Stocks = append(found.Stocks, Stock{key.Asset, amount}); len(found.Stocks) == app.AssetsPerPage {
+	for key, amount := range stocks.Within(v, pair{Line: found.Currency}, 1) {
+		if found.Stocks = append(found.Stocks, Stock{key.Other, amount}); len(found.Stocks) == app.AssetsPerPage {
 			break
 		}
 	}
@@ -59,6 +64,8 @@ type PassageRequest struct {
 type Passage struct {
 	Origin      Link `json:"origin"`
 	Destination Link `json:"destination"`
+	// Taken is the number of the origin's last transfer that the destination has confirmed.
+	Taken uint64 `json:"taken"`
 	// Refusal is set while the provider holds the transfer on its way back.
 	Refusal string `json:"refusal,omitempty"`
 }
@@ -66,7 +73,9 @@ type Passage struct {
 // PassageQuery is a query of the provider.
 var PassageQuery = app.NewQuery("passage", func(v *app.View, r PassageRequest) (p Passage, _ error) {
 	p.Origin, _ = links.Get(v, r.Origin)
-	p.Destination, _ = links.Get(v, ledgers.CurrencyOf(v, r.Destination))
+	destination := ledgers.CurrencyOf(v, r.Destination)
+	p.Destination, _ = links.Get(v, destination)
+	p.Taken, _ = taken.Get(v, pair{destination, r.Origin})
 	p.Refusal, _ = returning.Get(v, r.TransferID)
 	return p, nil
 })

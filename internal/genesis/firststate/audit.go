@@ -16,10 +16,11 @@ const (
 	supplyKey     = app.BankNamespace + "supply"
 )
 
-// An audit refuses a state with anything but an application's data and well-formed balances that add
-// up to the supply. The bank relies on that sum to rule out overflow.
+// An audit refuses a state with anything but an application's data, well-formed balances that add
+// up to the supply, and a successor's inheritance. The bank relies on that sum to rule out overflow.
 type audit struct {
 	supply, sum uint64
+	inheritance app.Inheritance
 	// flaw is the first entry that is not valid.
 	flaw error
 }
@@ -39,6 +40,8 @@ func (a *audit) add(key, value []byte) {
 		if a.sum += balance; a.sum > chain.MaxAmount {
 			err = fmt.Errorf("it takes the sum of the balances past %d", chain.MaxAmount)
 		}
+	case app.IsInheritance(key):
+		err = a.inheritance.Add(key, value)
 	default:
 		err = errors.New("it is neither a balance nor an application's")
 	}
@@ -47,11 +50,14 @@ func (a *audit) add(key, value []byte) {
 	}
 }
 
-func (a *audit) verdict() error {
-	if a.flaw == nil && a.sum != a.supply {
-		return fmt.Errorf("its balances add up to %d, but its supply is %d", a.sum, a.supply)
+func (a *audit) verdict() (chain.Succession, error) {
+	switch {
+	case a.flaw != nil:
+		return chain.Succession{}, a.flaw
+	case a.sum != a.supply:
+		return chain.Succession{}, fmt.Errorf("its balances add up to %d, but its supply is %d", a.sum, a.supply)
 	}
-	return a.flaw
+	return a.inheritance.Succession()
 }
 
 func readAmount(value []byte) (uint64, error) {

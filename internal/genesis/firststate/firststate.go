@@ -1,6 +1,7 @@
 // Package firststate makes and checks the state that a consumer ledger starts from.
 //
-// A first state is a snapshot that holds balances and an application's data, and nothing else.
+// A first state is a snapshot that holds balances and an application's data, and nothing else,
+// except that a successor's also has its predecessor's dealings with other ledgers.
 // Anyone may propose one, so a validator checks it with Verify before it approves the launch.
 package firststate
 
@@ -47,10 +48,31 @@ func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error
 // Inherit is a prepare for Build that copies the balances and the application's data of a
 // consumer's state, and leaves behind what tied it to its validators and its transactions.
 func Inherit(predecessor app.Reader) func(app.Store) error {
-	return func(successor app.Store) error {
+	return copyOf(predecessor, func([]byte) bool { return false })
+}
+
+// Export is Inherit from a ledger's own state, and names the line that a successor may take over. Even a
+// ledger that has never dealt with another may have transfers waiting for it.
+func Export(state app.Reader, id chain.LedgerID) func(app.Store) error {
+	return func(store app.Store) error {
+		err := Inherit(state)(store)
+		if app.RulesOf(state) >= app.AssetRules {
+			app.TakeOver(store, id)
+		}
+		return err
+	}
+}
+
+// Copy is Inherit for a ledger with a currency of its own, which holds nothing of other ledgers.
+func Copy(original app.Reader) func(app.Store) error { return copyOf(original, app.IsInheritance) }
+
+func copyOf(original app.Reader, isLeftOut func(key []byte) bool) func(app.Store) error {
+	return func(store app.Store) error {
 		for _, namespace := range []string{app.Namespace, app.BankNamespace} {
-			for key, value := range entries(predecessor, namespace) {
-				successor.Set(key, value, nil)
+			for key, value := range entries(original, namespace) {
+				if !isLeftOut(key) {
+					store.Set(key, value, nil)
+				}
 			}
 		}
 		return nil
@@ -67,25 +89,37 @@ func Write(w io.Writer, tree *state.Tree) (chain.Hash, error) {
 // Verify checks all of a first state's file that anyone may have made, without holding the state in
 // memory. The caller compares the root with the one that it expects.
 func Verify(file io.ReaderAt, size int64) (chain.Hash, error) {
-	opened, err := openVerified(file, size)
+	found, err := Inspect(file, size)
+	return found.Root, err
+}
+
+// A Summary is what a launch must say of its first state.
+type Summary struct {
+	Root       chain.Hash
+	Succession chain.Succession
+}
+
+// Inspect is Verify for one who is to approve the launch.
+func Inspect(file io.ReaderAt, size int64) (Summary, error) {
+	opened, succession, err := openVerified(file, size)
 	if err != nil {
-		return chain.Hash{}, err
+		return Summary{}, err
 	}
-	return opened.Root(), nil
+	return Summary{opened.Root(), succession}, nil
 }
 
 // Load is Verify, and also builds the state.
 func Load(file io.ReaderAt, size int64) (*state.Tree, error) {
-	opened, err := openVerified(file, size)
+	opened, _, err := openVerified(file, size)
 	if err != nil {
 		return nil, err
 	}
 	return opened.Load()
 }
 
-func openVerified(file io.ReaderAt, size int64) (*snapshot.File, error) {
+func openVerified(file io.ReaderAt, size int64) (_ *snapshot.File, succession chain.Succession, _ error) {
 	if size > MaxBytes {
-		return nil, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
+		return nil, succession, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
 	}
 	var books audit
 	opened, err := snapshot.Open(file, size)
@@ -93,12 +127,12 @@ func openVerified(file io.ReaderAt, size int64) (*snapshot.File, error) {
 		err = opened.Verify(books.add)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the first state cannot be read: %w", err)
+		return nil, succession, fmt.Errorf("the first state cannot be read: %w", err)
 	}
-	if err := books.verdict(); err != nil {
-		return nil, fmt.Errorf("the first state is not valid: %w", err)
+	if succession, err = books.verdict(); err != nil {
+		return nil, succession, fmt.Errorf("the first state is not valid: %w", err)
 	}
-	return opened, nil
+	return opened, succession, nil
 }
 
 func entries(reader app.Reader, prefix string) iter.Seq2[[]byte, []byte] {

@@ -35,6 +35,8 @@ type launcher struct {
 	name    string
 	checked bool
 	verdict error
+	// succession is what that first state takes over.
+	succession chain.Succession
 }
 
 func (l *launcher) run(ctx context.Context) {
@@ -99,8 +101,8 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
 	}
 	config := l.config.Load()
-	// Nobody has agreed to hold more than the default.
-	automatic := config.AutoApprove && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB
+	// Nobody has agreed to hold more than the default, or to hand a retired ledger's holdings to the first who asks.
+	automatic := config.AutoApprove && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB && listed.Succession == chain.Succession{}
 	byHand := fmt.Sprintf("see `harbor consumer show %s`, and approve it with `harbor consumer approve %[1]s --id %d`", listed.Name, l.id)
 	place := l.room.Load().Places[listed.FirstState]
 	if place.Bytes < int64(listed.FirstStateBytes) || place.Large && !place.Approved && !automatic && !l.Home.HasState(listed.FirstState) {
@@ -109,6 +111,9 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 	}
 	if err := l.checkState(ctx, c, &listed.Ledger); err != nil {
 		return err
+	}
+	if l.succession != listed.Succession {
+		return errors.New("its first state holds other ledgers' funds that its launch does not account for")
 	}
 	switch self, err := l.self(ctx, c); {
 	case err != nil:
@@ -138,12 +143,12 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 		return err
 	}
 	path := l.Home.StatePath(listed.FirstState)
-	root, err := disk.Read(path, func(file io.ReaderAt, size int64) (chain.Hash, error) {
+	found, err := disk.Read(path, func(file io.ReaderAt, size int64) (firststate.Summary, error) {
 		// A file that could not be opened has no verdict yet, and is tried again.
 		l.checked = true
-		return firststate.Verify(file, size)
+		return firststate.Inspect(file, size)
 	})
-	if l.verdict = err; err == nil && root != listed.FirstState {
+	if l.verdict, l.succession = err, found.Succession; err == nil && found.Root != listed.FirstState {
 		l.verdict = fmt.Errorf("%s is not the first state that it names", path)
 	}
 	return l.verdict

@@ -80,7 +80,16 @@ func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report,
 			return nil, err
 		}
 	}
-	return reportOn(subjects), nil
+	// A ledger that launched meanwhile may have sent funds to those that were read.
+	ledgers, err := net.Ledgers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report := reportOn(subjects)
+	if report.Transfers, err = reconcile(subjects, len(ledgers) == len(subjects)); err != nil {
+		return nil, err
+	}
+	return report, nil
 }
 
 // each runs on a few ledgers at once, since every one holds two whole states meanwhile.
@@ -138,6 +147,7 @@ func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, err
 	}
 	checkers, t, err := providerCheckers(r, launches, claims)
 	if err == nil {
+		s.account = r.account
 		s.counts, err = inspect(r, checkers)
 	}
 	return t, err
@@ -153,6 +163,7 @@ func (a *auditor) checkConsumer(ctx context.Context, s *subject, t *timeline) er
 	}
 	checkers, err := consumerCheckers(r, t)
 	if err == nil {
+		s.account = r.account
 		s.counts, err = inspect(r, checkers)
 	}
 	return err

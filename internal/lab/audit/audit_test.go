@@ -218,7 +218,7 @@ var penaltyForgeries = []forgery{
 func TestEachCheckerCatchesADoctoredRecord(t *testing.T) {
 	r := eventful(t)
 	caught := map[Invariant]int{}
-	for _, f := range slices.Concat(blockForgeries, crossChainForgeries, penaltyForgeries, feeForgeries) {
+	for _, f := range slices.Concat(blockForgeries, crossChainForgeries, penaltyForgeries, feeForgeries, assetForgeries) {
 		t.Run(f.name, func(t *testing.T) {
 			r.take(t)
 			r.certified = f.invariant != Quorum

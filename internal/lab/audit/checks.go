@@ -7,6 +7,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/lab/history"
 )
 
@@ -18,6 +19,8 @@ type record struct {
 	history     *history.Batch
 	sightings   map[uint64][]sighting
 	blocks      iter.Seq2[*block, error]
+	// account is set by its checkers.
+	account *assetmodel.Account
 }
 
 // A launch is a consumer and the provider block that started it.
@@ -34,9 +37,11 @@ func commonCheckers(r *record, t *timeline) ([]checker, *funds) {
 		r.sightings[seen.Height] = append(r.sightings[seen.Height], sighting{seen.Hash, "the load's history"})
 	}
 	money := newFunds(r.first, r.late)
+	r.account = assetmodel.NewAccount(r.genesis.Ledger, r.first.assets)
 	return []checker{
 		newAgreement(r.genesis, r.sightings), newQuorums(r.genesis, t),
 		newReceipts(r.history), newOnce(r.history), money, newReads(r.history, money),
+		&assets{counter: counter{invariant: Transfers}, account: r.account, late: r.late},
 	}, money
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/codec"
@@ -109,6 +110,13 @@ func (r *recording) audit() (map[Invariant]uint64, error) {
 			err = run(r.ledgers[l.name], checkers)
 		}
 	}
+	subjects := []*subject{{account: own.account, survey: new(survey)}}
+	for _, l := range launches {
+		subjects = append(subjects, &subject{account: r.ledgers[l.name].account})
+	}
+	if err == nil {
+		_, err = reconcile(subjects, true)
+	}
 	return checked, err
 }
 
@@ -137,6 +145,7 @@ func eventful(t *testing.T) *recording {
 	n.Do("bob", redelegate("v6", "v1", 2007), undelegate("v1", 1000))
 	n.Do("carol", delegate("v6", 900), delegate("v2", 40))
 	n.Provider.Offer(lighter)
+	quill.Send("alice", app.SendTransfer.With(app.Remittance{Ledger: n.Consumer("tessel").ID(), To: ledgertest.Address("bob"), Asset: quill.ID(), Amount: 40}))
 	n.Step()
 	quill.Offer(heavier)
 	n.Run(8 * chain.Second)

@@ -1,6 +1,10 @@
 package audit
 
-import "fmt"
+import (
+	"fmt"
+
+	"harbor/internal/lab/assetmodel"
+)
 
 // An Invariant is one thing that the audit checks. Each has one checker.
 type Invariant string
@@ -21,6 +25,7 @@ const (
 	Innocence    Invariant = "nobody innocent is punished"
 	Rewards      Invariant = "fees go to the stakers, to the unit"
 	Supply       Invariant = "supply is conserved"
+	Transfers    Invariant = "a transfer ends at most once, and each asset is conserved"
 )
 
 // units says what each invariant's count counts, and fixes the order of a report.
@@ -39,6 +44,7 @@ var units = []Count{
 	{Invariant: Innocence, Unit: "penalties"},
 	{Invariant: Rewards, Unit: "sharings and claims"},
 	{Invariant: Supply, Unit: "movements of funds"},
+	{Invariant: Transfers, Unit: "movements of assets"},
 }
 
 // A Violation is a broken promise. Any other error of the audit means that it could not finish.
@@ -77,6 +83,8 @@ type Report struct {
 	Blocks  uint64         `json:"blocks"`
 	Ledgers []LedgerReport `json:"ledgers"`
 	Counts  []Count        `json:"checks"`
+	// Transfers counts those between the ledgers that were read.
+	Transfers *assetmodel.Balance `json:"transfers"`
 }
 
 // Checked returns the count of one invariant.

@@ -4,6 +4,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 )
@@ -15,6 +16,7 @@ type statement struct {
 	root     chain.Hash
 	supply   uint64
 	balances map[chain.Address]uint64
+	assets   *assetmodel.State
 	// Only the provider has these. Delegators are by validator.
 	validators []provider.Validator
 	delegators map[string][]provider.Delegator
@@ -24,6 +26,7 @@ type statement struct {
 func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement, error) {
 	view := app.NewUnmeteredView(state, app.Namespace, at)
 	s := &statement{height: at.Height, root: root, supply: view.Supply(), balances: map[chain.Address]uint64{}}
+	s.assets = assetmodel.Read(view)
 	for account, balance := range view.Balances(chain.Address{}) {
 		s.balances[account] = balance
 	}

@@ -10,6 +10,7 @@ import (
 	"harbor/app"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/lab/history"
 	"harbor/internal/lab/netview"
 )
@@ -28,6 +29,7 @@ type subject struct {
 	latePath   string
 	lateHeader *client.Header
 	counts     []Count
+	account    *assetmodel.Account
 }
 
 // fixEnd hears every node, and then takes the state that the audit will end with.

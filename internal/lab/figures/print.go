@@ -40,6 +40,10 @@ func (r *Report) Describe(table io.Writer) {
 		fmt.Fprintf(table, "%d stake changes were in force on every consumer after: p50 %s, p99 %s, max %s ms\n",
 			lag.Changes, Milliseconds(lag.P50Ms), Milliseconds(lag.P99Ms), Milliseconds(lag.MaxMs))
 	}
+	if t := r.Transfers; t != nil {
+		fmt.Fprintf(table, "%d timed transfers reached their destination after: p50 %s, p99 %s, max %s ms\n",
+			t.Timed, Milliseconds(t.P50Ms), Milliseconds(t.P99Ms), Milliseconds(t.MaxMs))
+	}
 	if r.Merged != r.Shares {
 		fmt.Fprintf(table, "These figures count %d shares of a load that has %d.\n", r.Merged, r.Shares)
 	}

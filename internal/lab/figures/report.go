@@ -67,6 +67,12 @@ type StakeLag struct {
 	Waits
 }
 
+// Transfers is the time from a sample of transfers being due until their destination proved that it had them.
+type Transfers struct {
+	Timed uint64 `json:"timed"`
+	Waits
+}
+
 // A Report is a summary read over a window. Ledgers are never pooled.
 type Report struct {
 	Seed uint64 `json:"seed"`
@@ -74,8 +80,9 @@ type Report struct {
 	Merged uint64 `json:"shares_merged"`
 	Shares uint64 `json:"shares"`
 	Window
-	Ledgers  []LedgerReport `json:"ledgers"`
-	StakeLag *StakeLag      `json:"stake_lag,omitempty"`
+	Ledgers   []LedgerReport `json:"ledgers"`
+	StakeLag  *StakeLag      `json:"stake_lag,omitempty"`
+	Transfers *Transfers     `json:"transfers,omitempty"`
 }
 
 // Whole returns the window of the whole load.
@@ -85,6 +92,9 @@ func (s *Summary) Whole() Window { return Window{s.Start, s.End} }
 func (s *Summary) Report(window Window, timeline bool) *Report {
 	window = Window{max(window.From, s.Start), min(window.To, s.End)}
 	report := &Report{Seed: s.Seed, Merged: s.Merged, Shares: s.Shares, Window: window, Ledgers: []LedgerReport{}, StakeLag: s.stakeLag(window)}
+	if timed := s.span(&Ledger{Seconds: s.Transfers}, nil, window); timed.Sent > 0 {
+		report.Transfers = &Transfers{timed.Sent, timed.Waits}
+	}
 	for _, ledger := range s.Ledgers {
 		sightings := ledger.sightings()
 		line := LedgerReport{

@@ -25,6 +25,8 @@ type Summary struct {
 	// Start and End bound the planned send times.
 	Start, End chain.Time
 	Ledgers    []*Ledger `max:"1024"`
+	// Transfers has the waits of a sample of transfers, until they were certified at their destination.
+	Transfers []Second `codec:"added"`
 }
 
 // A Ledger is the measurements of one ledger. It is not safe for concurrent use.
@@ -120,6 +122,21 @@ func (s *Summary) Ledger(name string) *Ledger {
 	return s.Ledgers[len(s.Ledgers)-1]
 }
 
+func (l *Ledger) addSeconds(seconds []Second) {
+	for _, second := range seconds {
+		held := l.second(second.Unix)
+		held.Waits.Merge(&second.Waits)
+		held.Failed += second.Failed
+	}
+}
+
+// AddTransfers adds the waits of transfers.
+func (s *Summary) AddTransfers(seconds []Second) {
+	all := Ledger{Seconds: s.Transfers}
+	all.addSeconds(seconds)
+	s.Transfers = all.Seconds
+}
+
 // Merge adds another share's measurements.
 func (s *Summary) Merge(other *Summary) {
 	if len(s.Ledgers) == 0 {
@@ -127,14 +144,11 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	s.Merged, s.Shares = s.Merged+other.Merged, max(s.Shares, other.Shares)
 	s.Start, s.End = min(s.Start, other.Start), max(s.End, other.End)
+	s.AddTransfers(other.Transfers)
 	for _, from := range other.Ledgers {
 		into := s.Ledger(from.Name)
 		into.LatestSendMs = max(into.LatestSendMs, from.LatestSendMs)
-		for _, second := range from.Seconds {
-			held := into.second(second.Unix)
-			held.Waits.Merge(&second.Waits)
-			held.Failed += second.Failed
-		}
+		into.addSeconds(from.Seconds)
 		for _, block := range from.Blocks {
 			into.AddBlock(block)
 		}

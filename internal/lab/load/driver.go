@@ -12,6 +12,7 @@ import (
 	"harbor/client"
 	"harbor/internal/lab/figures"
 	"harbor/internal/lab/history"
+	"harbor/internal/sleep"
 )
 
 // maxStories bounds the stories that wait for their next act. Beyond it, one just ends.
@@ -36,6 +37,11 @@ type driver struct {
 	// signedWith is the highest P that was seen to sign.
 	signedWith uint64
 	sampledAt  time.Time
+	// timedSlot is that of the last transfer from this ledger to be timed. awaited and arrivals are those to it.
+	timedSlot int64
+	awaited   []timed
+	arrivals  figures.Ledger
+	newBlock  sleep.Bell
 }
 
 func startDriver(r *Run, target Target, http *http.Client) *driver {
@@ -43,7 +49,7 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 	d := &driver{
 		run: r, target: target, stories: make(chan story, maxStories), samples: make(chan chain.TxID, maxSamples),
 		entries: newPopularity(len(target.Ledger.Nodes()), rand.New(rand.NewPCG(config.Seed, ^uint64(target.Ledger.Domain().Ledger)))),
-		figures: r.summary.Ledger(target.Ledger.Name()), seen: map[chain.Header]bool{},
+		figures: r.summary.Ledger(target.Ledger.Name()), seen: map[chain.Header]bool{}, newBlock: sleep.NewBell(),
 	}
 	d.sender = target.Ledger.NewSender(client.SenderOptions{Persist: !config.Impatient, Refused: d.countRefusal})
 	for _, l := range lanesOf(target.Rate, config.Share, config.Shares) {
@@ -52,6 +58,7 @@ func startDriver(r *Run, target Target, http *http.Client) *driver {
 		r.planning.Go(func() { d.dispatch(signed) })
 	}
 	r.watching.Go(d.followHeaders)
+	r.watching.Go(d.lookForArrivals)
 	if config.History != nil {
 		r.watching.Go(func() { d.askAround(http) })
 	}
@@ -100,6 +107,9 @@ func (d *driver) conclude(f *flight, receipt *client.Receipt, err error) {
 	}
 	d.figures.AddWait(chain.TimeOf(f.planned), wait, failure)
 	d.mutex.Unlock()
+	if receipt != nil {
+		d.timeTransfer(f, receipt)
+	}
 	d.run.config.History.Tx(d.target.Ledger.Domain(), record)
 }
 
@@ -128,6 +138,7 @@ func (d *driver) see(header *chain.Header, at time.Time) {
 		return
 	}
 	d.last, d.seen[*header] = header, true
+	d.newBlock.Ring()
 	d.signedWith = max(d.signedWith, header.ProviderHeight)
 	d.figures.AddBlock(figures.Block{Height: header.Height, Seen: chain.TimeOf(at), ProviderHeight: header.ProviderHeight})
 	d.run.config.History.Block(header.Domain, history.Block{Height: header.Height, Hash: header.Hash()})

@@ -39,7 +39,9 @@ type Config struct {
 	Targets []Target
 	// Validators take the provider's stake changes. Without any, it is sent payments alone.
 	Validators []string
-	Seed       uint64
+	// Transfers is the share of each ledger's transactions that send funds to another target.
+	Transfers chain.Fraction
+	Seed      uint64
 	// Start is the first planned send time. If it is zero, that is at once.
 	Start    time.Time
 	Duration time.Duration
@@ -89,8 +91,10 @@ type Run struct {
 	staked atomic.Uint64
 	// planning holds the goroutines that send, and watching those that only look on.
 	planning, watching sync.WaitGroup
-	ctx                context.Context
-	cancel             context.CancelFunc
+	// started is closed once drivers is complete.
+	started chan struct{}
+	ctx     context.Context
+	cancel  context.CancelFunc
 }
 
 const (
@@ -109,7 +113,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	if config.Start.IsZero() {
 		config.Start = time.Now().Add(headStart)
 	}
-	r := &Run{config: config, summary: figures.Summary{
+	r := &Run{config: config, started: make(chan struct{}), summary: figures.Summary{
 		Seed: config.Seed, Merged: 1, Shares: uint64(config.Shares), Start: chain.TimeOf(config.Start),
 	}}
 	r.end.Store(config.Start.Add(config.Duration).UnixNano())
@@ -119,6 +123,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	for _, target := range config.Targets {
 		r.drivers = append(r.drivers, startDriver(r, target, http))
 	}
+	close(r.started)
 	return r, nil
 }
 
@@ -134,11 +139,15 @@ func (r *Run) Wait() *figures.Summary {
 	r.Stop()
 	r.await(r.endTime().Add(r.config.Drain), func(d *driver) bool { return d.inFlight.Load() == 0 })
 	r.await(time.Now().Add(min(stakeGrace, r.config.Drain)), func(d *driver) bool { return d.signsWith(r.staked.Load()) })
+	r.await(r.endTime().Add(r.config.Drain), (*driver).awaitsNoTransfer)
 	r.cancel()
 	for _, d := range r.drivers {
 		d.sender.Close()
 	}
 	r.watching.Wait()
+	for _, d := range r.drivers {
+		d.sumTransfers(&r.summary)
+	}
 	r.summary.End = max(chain.TimeOf(r.endTime()), r.summary.Start)
 	return &r.summary
 }

@@ -76,11 +76,14 @@ func (d *driver) sign(l lane, signed chan<- *flight) {
 		if !planned.Before(d.run.endTime()) {
 			return
 		}
-		select {
-		case next = <-d.stories:
-		default:
+		act, isTransfer := d.drawTransfer(choices)
+		if !isTransfer {
+			select {
+			case next = <-d.stories:
+			default:
+			}
+			act = next(choices)
 		}
-		act := next(choices)
 		tx, err := chain.SignTx(domain.Network, act.sender.Key, chain.TxBody{
 			Ledger: domain.Ledger, MaxFee: d.target.Terms.Fee, Operations: []chain.Operation{act.operation},
 			Guard: chain.Guard{Expiry: chain.TimeOf(planned.Add(config.Lifetime)), Salt: rng.Uint32()},

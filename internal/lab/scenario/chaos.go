@@ -98,7 +98,7 @@ func (b *blow) first(count int) fault.Selection {
 
 func playChaos(s *stage) error {
 	// A short lifetime makes transactions expire in the longer outages.
-	s.traffic.Lifetime = 15 * time.Second
+	s.traffic.Lifetime, s.traffic.Transfers = 15*time.Second, 10*chain.Percent
 	if err := s.startLoad(); err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ func (s *stage) perform(scenario *Scenario) error {
 	}
 	if err == nil {
 		s.result.Blocks = s.result.Audit.Blocks
+		s.expectTransfersEnded()
 	}
 	return cmp.Or(played, err, s.expectNoCrash())
 }
@@ -172,6 +173,14 @@ func (s *stage) expectSteady(what string, ledgers []netview.Ledger, from, to tim
 	}
 	s.expectPace(float64(fewest+1) >= 0.95*seconds && longest <= 2000 && unsaved == 0,
 		"%s: at least %d blocks in %.0f s, no gap over %d ms, %d transactions unsaved (bounds: 95%%, 2000 ms, 0)", what, fewest, seconds, longest, unsaved)
+}
+
+// expectTransfersEnded allows for fees, which are sent also after the load.
+func (s *stage) expectTransfersEnded() {
+	if t := s.result.Audit.Transfers; s.traffic.Transfers > 0 && s.summary != nil {
+		s.expectPace(t.Delivered > 0 && (t.InFlight == 0 || t.OldestInFlight > s.summary.End),
+			"%d transfers were delivered and %d returned; %d are in flight, of which none may be the load's", t.Delivered, t.Returned, t.InFlight)
+	}
 }
 
 func (s *stage) expectNoCrash() error {

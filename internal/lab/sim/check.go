@@ -22,6 +22,7 @@ const (
 	promiseRelease  = "no early release"
 	promisePenalty  = "one exact penalty, and only for the guilty"
 	promiseSupply   = "supply is conserved"
+	promiseAssets   = "a transfer ends exactly once, and each asset is conserved"
 	promiseNoDrop   = "no honest peer is dropped"
 	promiseNoStop   = "no node stops without cause"
 	promiseProgress = "the network recovers"
@@ -47,6 +48,7 @@ func newCheckers(w *world) []checker {
 		{promiseSupply, onProvider(w.checkRewards)},
 		{promiseLease, w.checkLease},
 		{promiseSupply, w.checkSupply},
+		{promiseAssets, w.checkAssets},
 	}
 }
 

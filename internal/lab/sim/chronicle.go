@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/engine"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
@@ -26,6 +27,11 @@ type chronicle struct {
 	sent    map[chain.TxID]bool
 	savedAt map[chain.TxID]uint64
 	ballots ballots
+
+	// assets and, on the provider, hubs are from the newest state, and account from the events.
+	assets  *assetmodel.State
+	hubs    []*assetmodel.Hub
+	account *assetmodel.Account
 
 	// relayCuts counts the faults that keep every honest relay from this consumer.
 	relayCuts int
@@ -61,6 +67,8 @@ func newChronicle(genesis *chain.Genesis, tree *state.Tree) *chronicle {
 	first.Header.Time, first.Certificate.Block = genesis.Time, genesis.Hash()
 	first.count(app.NewUnmeteredView(version, app.Namespace, app.Moment{}))
 	c.blocks = append(c.blocks, first)
+	c.readAssets(app.NewUnmeteredView(version, app.Namespace, app.Moment{Domain: genesis.Domain}), nil)
+	c.account = assetmodel.NewAccount(genesis.Ledger, c.assets)
 	return c
 }
 
@@ -136,6 +144,7 @@ func (p *process) readHead() *block {
 	c.entries = append(c.entries, entriesAfter(role, view, uint64(len(c.entries)))...)
 	b.count(view)
 	b.countFees(view)
+	c.readAssets(view, p.world.ledgers)
 	return b
 }
 

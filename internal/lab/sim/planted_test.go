@@ -51,6 +51,11 @@ var bugs = []bug{
 	{"ignored lease", "internal/crosschain/consumer/role.go", "p.P.Time.Add(p.Settings.TrustPeriod)", "chain.EndOfTime"},
 	{"lease from arrival time", "internal/crosschain/consumer/packet.go", "p.moveP(b.Context, p.Newest, set)", "p.moveP(b.Context, providerBlock{header.Height, b.Time}, set)"},
 
+	// A transfer ends exactly once.
+	{"double delivery", "internal/crosschain/transfer/batch.go", "placeOf(v, header.Ledger).Received, fromQueue)", "placeOf(v, header.Ledger).Received-min(1, placeOf(v, header.Ledger).Received), fromQueue)"},
+	{"refund after delivery", "app/port.go", "t.Refusal = FailureCode(err); err != nil {", "t.Refusal = FailureCode(ErrFailed); err != nil || t.Amount%8 == 0 {"},
+	{"transfer lost at the provider", "internal/crosschain/transfer/hub.go", "\tdefault:\n\t\th.deposit(to, &t)", "\tcase t.Amount%8 > 0:\n\t\th.deposit(to, &t)"},
+
 	// No early release.
 	{"release one block early", "internal/crosschain/provider/role.go", "stake.PayOut(c, horizon)", "stake.PayOut(c, horizon+1)"},
 	{"first consumer not awaited", "internal/crosschain/provider/gate.go", "for _, r := range g.consumers {", "for _, r := range g.consumers[1:] {"},

@@ -54,6 +54,8 @@ func (w *world) demandRecovery() {
 		}
 		return w.unsettled(horizon)
 	})
+	settled := w.trueTime()
+	w.demand(func() error { return w.stranded(settled) })
 	w.demand(func() error { return w.eachHonest((*process).lacksBlocks) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 )
@@ -18,6 +19,8 @@ type traffic struct {
 	orders []*order
 	// raises are the orders that may yet add to a validator's stake.
 	raises []*order
+	// transfers is how those between ledgers stand.
+	transfers *assetmodel.Balance
 }
 
 // An order is a signed transaction, which its user may send any number of times.
@@ -41,6 +44,7 @@ func (w *world) startTraffic() {
 			w.submit(pick(w.rng, w.traffic.orders...))
 		}
 	})
+	w.startTransfers()
 	w.inStorm(time.Second/time.Duration(w.plan.churn), w.changeStake)
 	if w.plan.settings.MaxValidators >= 5 || w.chance(0.3) {
 		w.inStorm(8*time.Second, func() {

@@ -8,6 +8,7 @@
 package ledgertest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/state"
 )
@@ -46,6 +48,8 @@ type Config struct {
 	Consumers []string
 	// Fee is what a transaction pays on every ledger.
 	Fee uint64
+	// Application, if set, is what every consumer runs in place of payments.
+	Application *app.Application
 	// Rules is the version of Harbor's rules at the founding; the newest unless set.
 	Rules uint32
 }
@@ -72,9 +76,12 @@ type Network struct {
 	// Consumers are all that have launched, retired ones too, in that order.
 	Consumers []*Ledger
 
-	t        require.TestingT
-	accounts []string
-	fee      uint64
+	t           require.TestingT
+	accounts    []string
+	fee         uint64
+	application *app.Application
+	// inherited has the first states of successors, by root.
+	inherited map[chain.Hash][]byte
 }
 
 // New founds a network. No ledger has a block yet.
@@ -89,6 +96,7 @@ func New(t require.TestingT, config Config) *Network {
 		config.Accounts = []string{"alice", "bob", "carol"}
 	}
 	n := &Network{Now: cmp.Or(config.Start, Epoch), t: t, accounts: slices.Clone(config.Accounts), fee: config.Fee}
+	n.application, n.inherited = cmp.Or(config.Application, payments.Application), map[chain.Hash][]byte{}
 	for i := range config.Stakes {
 		n.accounts = append(n.accounts, Validator(i))
 	}
@@ -141,10 +149,29 @@ func (n *Network) NewLedger(name string) provider.NewLedger {
 	}
 }
 
+// NewSuccessor describes a launch that takes over from a consumer's state as it is now.
+func (n *Network) NewSuccessor(name string, predecessor *Ledger) provider.NewLedger {
+	last := predecessor.machine.Pin()
+	defer last.Release()
+	tree, err := firststate.Build(nil, firststate.Export(last, predecessor.ID()))
+	require.NoError(n.t, err)
+	file := n.save(tree.Pin())
+	found, err := firststate.Inspect(bytes.NewReader(file), int64(len(file)))
+	require.NoError(n.t, err)
+	launch := n.NewLedger(name)
+	launch.FirstState, launch.FirstStateBytes, launch.Succession = found.Root, uint64(len(file)), found.Succession
+	n.inherited[found.Root] = file
+	return launch
+}
+
 func (n *Network) startConsumer(name string) {
 	genesis := Ask(n.Provider, provider.GenesisQuery, provider.LedgerRequest{Name: name})
-	rules := ledger.Rules{Role: consumer.NewRole(), Application: payments.Application}
-	n.Consumers = append(n.Consumers, n.start(rules, genesis, n.funded()))
+	rules := ledger.Rules{Role: consumer.NewRole(), Application: n.application}
+	first := n.funded()
+	if file, inherits := n.inherited[genesis.FirstState]; inherits {
+		first = n.load(file)
+	}
+	n.Consumers = append(n.Consumers, n.start(rules, genesis, first))
 }
 
 // Consumer returns the newest consumer of a name.
@@ -246,8 +273,12 @@ func (n *Network) Pass(motion provider.Motion) {
 }
 
 // Launch proposes a consumer in one step, and has every validator approve it in the next.
-func (n *Network) Launch(name string) *Ledger {
-	n.Do(n.accounts[0], provider.Launch.With(n.NewLedger(name)))
+func (n *Network) Launch(name string) *Ledger { return n.LaunchAs(n.NewLedger(name)) }
+
+// LaunchAs is Launch for a result of NewLedger or NewSuccessor.
+func (n *Network) LaunchAs(launch provider.NewLedger) *Ledger {
+	name := launch.Name
+	n.Do(n.accounts[0], provider.Launch.With(launch))
 	id := Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{Name: name}).ID
 	n.SendFromEach(func(validator string) chain.Operation {
 		return provider.Approve.With(provider.Approval{Validator: validator, Ledger: id})

@@ -41,3 +41,10 @@ func Ask[Request, Answer any](l *Ledger, query *app.Query[Request, Answer], requ
 	require.NoError(l.network.t, err, "query %s", query.Name())
 	return answer
 }
+
+// Rehearse calls do with the application's namespace of a copy of the newest state, which is then thrown away.
+func (l *Ledger) Rehearse(do func(*app.Context)) {
+	draft := l.network.load(l.network.save(l.machine.Pin())).Draft()
+	defer draft.Discard()
+	do(app.NewRun(draft).Context(app.Namespace, l.Head().Moment()))
+}

@@ -25,3 +25,4 @@ export function shiftPort(url: string, slots: number): string | undefined {
   shifted.port = String(port);
   return shifted.origin;
 }
+export * from "./transfers.js";

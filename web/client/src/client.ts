@@ -6,6 +6,7 @@ import type { Checkpoint } from "./light.js";
 import { hashGenesis, required } from "./messages.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { openReceipt, type Receipt } from "./receipt.js";
+import { locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
 import { Trust } from "./trust.js";
 
 const providerName = "provider";
@@ -87,6 +88,14 @@ export class Client {
     const nodes = this.#nodesOf(receipt.ledger, entry.slot);
     await this.#trust.verify(id, signed, (read) => nodes.askOnce(read, options.signal), options.signal);
     return receipt;
+  }
+
+  /** Says where a transfer stands, on the word of one node of each ledger on its way. Its events there are the proof. */
+  transferUnverified(transfer: Transfer, options: Cancellable = {}): Promise<TransferStatus> {
+    return locateTransfer(transfer, async (id, name, request) => {
+      const ledger = this.#entries.get(id)?.ledger ?? (await this.#discover({ id }, options));
+      return ledger.queryUnverified(name, request, options);
+    });
   }
 
   // The provider's answer only says where to look. The ledger's genesis holds its name, and its first header proves that.

@@ -15,3 +15,4 @@ export type { Checkpoint } from "./light.js";
 export type { NodeOptions } from "./nodes.js";
 export * from "./operations.js";
 export type { Receipt } from "./receipt.js";
+export { type Transfer, type TransferStatus, transferOf } from "./transfers.js";

@@ -11,6 +11,22 @@ function operation(kind: string, write: (out: Writer) => Writer): Operation {
 /** Pays an account, on any ledger. */
 export const pay = (to: string, amount: number) => operation("pay", (out) => out.raw(parseAddress(to)).uint(amount));
 
+/** The operations on any ledger's currency, which every ledger has. An asset is the id of the ledger that issued it. */
+export const assets = {
+  pay: (to: string, asset: number, amount: number) =>
+    operation("harbor-pay", (out) => out.raw(parseAddress(to)).uint(asset).uint(amount)),
+  /** Sends funds to an account on the ledger with an id. The memo, of up to 64 bytes, travels with them. */
+  send: (funds: { ledger: number; to: string; asset: number; amount: number; memo?: string }) =>
+    operation("harbor-send", (out) =>
+      out
+        .uint(funds.ledger)
+        .raw(parseAddress(funds.to))
+        .uint(funds.asset)
+        .uint(funds.amount)
+        .string(funds.memo ?? ""),
+    ),
+};
+
 /** The provider's operations on stake. */
 export const stake = {
   delegate: (validator: string, amount: number) => operation("delegate", (out) => out.string(validator).uint(amount)),

@@ -9,6 +9,7 @@ import { create, type DescMessage, fromBinary, type MessageShape, toBinary } fro
 import { GetBlocksResponseSchema, GetGenesisResponseSchema, ProgressSchema, RefusalSchema } from "../src/api.js";
 import {
   AfterFailedError,
+  assets,
   Client,
   ExpiredError,
   items,
@@ -21,6 +22,7 @@ import {
   type Profile,
   pay,
   stake,
+  transferOf,
   UndecidedError,
   UnreachableError,
 } from "../src/index.js";
@@ -97,6 +99,26 @@ test("a payment is saved once however often it is sent, and harbor verifies its 
   const file = join(devnet.home, "receipt.json");
   writeFileSync(file, JSON.stringify(receipt));
   await devnet.run("harbor receipt verify", file);
+});
+
+test("a transfer is delivered or returned, and what arrived can be spent", async () => {
+  const client = new Client(profile);
+  const [quill, tessel, bob] = [await client.ledger("quill"), await client.ledger("tessel"), Key.generate()];
+  const asset = quill.domain.ledger_id;
+  const funds = { to: bob.address, asset, amount: 25, memo: "order:7" };
+  const { events } = await send(
+    quill,
+    assets.send({ ...funds, ledger: tessel.domain.ledger_id }),
+    assets.send({ ...funds, ledger: 99 }),
+  );
+  const [good, lost] = events.flatMap((event) => transferOf(event) ?? []);
+  assert.ok(good && lost);
+  await eventually("it arrives", async () => (await client.transferUnverified(good)).status === "delivered");
+  await eventually("it is back", async () => (await client.transferUnverified(lost)).status === "returned");
+  assert.deepEqual((await eventsOf(tessel, bob.address)).map(transferOf), [undefined, good]);
+  assert.equal(await balance(tessel, bob), 0);
+  const paid = await tessel.send(await tessel.sign(bob, { operations: [assets.pay(alice.address, asset, 25)] }));
+  assert.equal(paid.status, "succeeded");
 });
 
 test("the manual's example runs on the built package, and prints what it says", async () => {

@@ -69,6 +69,18 @@ test("activity pages show every payment once, also when a page ends inside a blo
   );
 });
 
+test("a transfer is followed to its delivery, and its funds are shown apart from the ledger's own", async () => {
+  const payee = Key.generate().address;
+  const { id } = await devnet.run<{ id: string }>(
+    `harbor transfer send --ledger quill --to-ledger brightwater --from alice --to ${payee} --amount 25`,
+  );
+  await search(page, id);
+  await card("Transfer 1").getByText("delivered").waitFor();
+  await page.goto(`${origin}/#/account/${payee}`);
+  assert.deepEqual(await amountsIn("Other ledgers' currencies"), [25]);
+  assert.ok((await amountsIn("Balances")).every((amount) => amount === 0));
+});
+
 test("a search that is repeated finds what has been saved since", async () => {
   const signed = await devnet.run<{ id: string }>(
     "harbor pay --ledger quill --from alice --to bob --amount 7 --sign-only",

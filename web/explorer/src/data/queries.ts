@@ -109,6 +109,8 @@ interface Answers {
   withdrawals: Paged & { withdrawals: Withdrawal[] };
   penalties: Paged & { penalties: Penalty[] };
   balance: number;
+  "harbor-assets": { holdings: { asset: number; amount: number }[] };
+  passage: unknown;
   loan: { deposit: number; debt: number; limit: number };
   items: { items: { item: number; price?: number; attributes: Record<string, string> }[]; next?: number };
 }

@@ -8,6 +8,7 @@ import { exact, sum } from "../format.js";
 import { eventColumns } from "../parts/events.js";
 import { Card, Facts, Heading, Loaded, Table, usePages } from "../parts/layout.js";
 import { BlockLink, LedgerLink, Moment, TransactionLink, UserText, ValidatorLink } from "../parts/links.js";
+import { LedgerById } from "../parts/transfers.js";
 import { Withdrawals } from "../parts/withdrawals.js";
 
 type Holding = { ledger: Ledger; account: string };
@@ -22,6 +23,12 @@ export function AccountPage({ account }: { account: string }) {
     ({ service }, call) => query(service, "balance", { account }, call),
     slowPeriodMs,
   );
+  const assetsOf = useReadings<Node, { holdings: { asset: number; amount: number }[] }>(
+    live,
+    ({ service }, call) => query(service, "harbor-assets", { account }, call),
+    slowPeriodMs,
+  );
+  const foreign = live.flatMap((on) => assetsOf(on).value?.holdings.map((held) => ({ on, ...held })) ?? []);
   const stake = useReading(
     account,
     async (call) => {
@@ -76,6 +83,19 @@ export function AccountPage({ account }: { account: string }) {
         </Card>
       </div>
       <Rewards account={account} />
+      {foreign.length > 0 && (
+        <Card title="Other ledgers' currencies">
+          <Table
+            rows={foreign}
+            empty=""
+            columns={[
+              ["Held on", ({ on }) => <LedgerLink ledger={on} />],
+              ["Issued by", ({ asset }) => <LedgerById id={asset} />],
+              ["Balance", ({ amount }) => exact(amount), "number"],
+            ]}
+          />
+        </Card>
+      )}
       {!!stake.value?.withdrawals.length && (
         <Card title="Withdrawals">
           <Withdrawals withdrawals={stake.value.withdrawals} />

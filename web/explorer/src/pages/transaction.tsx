@@ -1,10 +1,11 @@
-import type { GetTransactionResponse } from "@harbor/client/api";
+import { type GetTransactionResponse, transferOf } from "@harbor/client/api";
 import type { Ledger } from "../data/network.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
 import { exact, worded } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
 import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { AccountLink, BlockLink, LedgerLink, Moment, TransactionLink, UserText } from "../parts/links.js";
+import { TransferCard } from "../parts/transfers.js";
 
 const meanings: Record<string, string> = {
   pending: "It is in this node's pool, and in no block yet.",
@@ -55,6 +56,11 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
             </Card>
             {tx && (
               <>
+                {result?.result?.events
+                  .flatMap((event) => transferOf(event) ?? [])
+                  .map((transfer) => (
+                    <TransferCard key={transfer.number} transfer={transfer} />
+                  ))}
                 <Card title="Operations">
                   <Table
                     rows={tx.operations}

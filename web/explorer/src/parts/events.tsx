@@ -1,8 +1,9 @@
-import type { Event, Operation } from "@harbor/client/api";
+import { type Event, type Operation, transferOf } from "@harbor/client/api";
 import type { Node } from "../data/network.js";
 import { exact, worded } from "../format.js";
 import { type Column, Table } from "./layout.js";
 import { AccountLink, UserText } from "./links.js";
+import { Subject } from "./transfers.js";
 
 /** The provider's events that only give the total of others: a slash is its holders' charges, and each of those its parts. */
 const totals = new Set(["slash", "charge"]);
@@ -20,16 +21,28 @@ export function eventColumns<Row>(
       "Event",
       (row) => (
         <>
-          <UserText text={worded(eventOf(row)?.kind ?? "")} />
+          <UserText text={worded(eventOf(row)?.kind.replace("asset:", "asset ") ?? "")} />
           {isTotal(row) && <span class="muted"> of {amountOf(row)} in all, taken in the “charged” rows</span>}
         </>
       ),
     ],
-    ["Subject", (row) => <UserText text={eventOf(row)?.subject ?? ""} />, "minor"],
-    ["Amount", (row) => (eventOf(row)?.amount && !isTotal(row) ? amountOf(row) : ""), "number"],
+    ["Subject", (row) => <Subject event={eventOf(row)} />, "minor"],
+    ["Amount", (row) => <Amount event={isTotal(row) ? undefined : eventOf(row)} />, "number"],
     ["From", (row) => <AccountLink address={eventOf(row)?.from ?? ""} />],
     ["To", (row) => <AccountLink address={eventOf(row)?.to ?? ""} />],
   ];
+}
+
+/** The amount that an event moved. That of a transfer is in the row before it, and a foreign one always has its name. */
+function Amount({ event }: { event: Event | undefined }) {
+  if (!event?.amount || transferOf(event)) return null;
+  return (
+    <>
+      {exact(event.amount)}
+      {event.kind === "asset:moved" && " "}
+      {event.kind === "asset:moved" && <Subject event={event} />}
+    </>
+  );
 }
 
 /** A list of events. */

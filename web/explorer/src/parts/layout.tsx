@@ -102,6 +102,8 @@ const tones: Record<string, string> = {
   running: "good",
   active: "good",
   succeeded: "good",
+  delivered: "good",
+  returned: "warn",
   settled: "good",
   stalled: "warn",
   retiring: "warn",

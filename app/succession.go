@@ -1,0 +1,70 @@
+package app
+
+import (
+	"bytes"
+	"errors"
+
+	"harbor/chain"
+	"harbor/codec"
+)
+
+// TakeOver makes a copy of a ledger's bank the first state of its successor, which goes on with the same
+// currency. It needs the Store itself, which no running application has.
+func TakeOver(store Store, predecessor chain.LedgerID) {
+	c := NewRun(store).Context(Namespace, Moment{Domain: chain.Domain{Ledger: predecessor}})
+	c.changePort(func(*Context, *Port) {})
+}
+
+// SuccessionOf returns what a first state takes over, which is zero if it starts a line of its own.
+func SuccessionOf(firstState Reader) chain.Succession {
+	return NewUnmeteredView(firstState, Namespace, Moment{}).Port().succession()
+}
+
+func (p Port) succession() chain.Succession {
+	return chain.Succession{Currency: p.Currency, Sent: p.Sent, Received: p.Received}
+}
+
+// IsInheritance reports whether a key belongs to a ledger's dealings with others, which only a successor keeps.
+func IsInheritance(key []byte) bool {
+	return bytes.HasPrefix(key, []byte(BankNamespace)) && !bytes.HasPrefix(key, []byte(balancePrefix)) && string(key) != supplyKey
+}
+
+// An Inheritance checks those entries of a first state, which anyone may have made. It is for programs
+// that run applications, and its zero value is ready.
+type Inheritance struct {
+	port              Port
+	entries, outgoing uint64
+}
+
+var errNotInheritance = errors.New("it is nothing that the bank would write")
+
+// Add refuses an entry that the bank could not read.
+func (in *Inheritance) Add(key, value []byte) (err error) {
+	in.entries++
+	is := func(space *keySpace, keyBytes int) bool {
+		rest, within := bytes.CutPrefix(key, []byte(BankNamespace+space.prefix))
+		return within && len(rest) == keyBytes
+	}
+	switch {
+	case is(portCell.entries.keySpace, 0):
+		in.port, err = codec.Decode[Port](value)
+	case is(outgoing.keySpace, 8):
+		in.outgoing++
+		_, err = codec.Decode[chain.Transfer](value)
+	case is(refusals.keySpace, 4+8):
+		_, err = codec.Decode[string](value)
+	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4):
+		_, err = codec.Decode[uint64](value)
+	default:
+		err = errNotInheritance
+	}
+	return err
+}
+
+// Succession returns what the entries claim.
+func (in *Inheritance) Succession() (chain.Succession, error) {
+	if in.entries > 0 && in.port.Currency == chain.ProviderID || in.port.Sent-in.port.Confirmed != in.outgoing {
+		return chain.Succession{}, errors.New("it holds other ledgers' funds or transfers, but no whole record of a predecessor")
+	}
+	return in.port.succession(), nil
+}

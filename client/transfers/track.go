@@ -1,0 +1,157 @@
+package transfers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/transfer"
+	"harbor/internal/sleep"
+)
+
+// The statuses of a transfer. The last two are final.
+const (
+	InFlight  = transfer.InFlight
+	Delivered = transfer.Delivered
+	Returned  = transfer.Returned
+)
+
+// A Progress is where a transfer stands.
+type Progress struct {
+	Status string `json:"status"`
+	// WaitingFor names the ledger that must take it next, while it is in flight. If Successor is set,
+	// that ledger or the one that holds the transfer is retired, and only a successor can go on.
+	WaitingFor string `json:"waiting_for,omitempty"`
+	Successor  bool   `json:"needs_successor,omitempty"`
+	// Refusal is why it is back with its sender, or on its way there.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// ErrForgotten means that a transfer is over, and that only the ledgers' events still say how it ended.
+var ErrForgotten = errors.New("the transfer is over, but its ledger has forgotten whether it came back; look for it in the events")
+
+const (
+	pollEvery = 150 * time.Millisecond
+	// destinationWithin keeps a destination that is down from holding up what the provider can tell.
+	destinationWithin = 3 * time.Second
+)
+
+// Track finds out where a transfer stands. From is the ledger that sent it.
+func Track(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer) (Progress, error) {
+	return follow(ctx, c, from, t, false)
+}
+
+// Await is Track once the transfer is delivered or returned. If ctx ends first, it also returns the last progress.
+func Await(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer) (Progress, error) {
+	return follow(ctx, c, from, t, true)
+}
+
+func follow(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer, toEnd bool) (last Progress, _ error) {
+	r, err := routeOf(ctx, c, from, t)
+	for err == nil {
+		var progress Progress
+		if progress, err = r.look(ctx); progress.Status != "" {
+			if last = progress; !toEnd || last.Status != InFlight {
+				break
+			}
+		}
+		if err == nil && !sleep.For(ctx, pollEvery) {
+			err = ctx.Err()
+		}
+	}
+	return last, err
+}
+
+// A stop is the newest ledger of a line. Its Ledger is nil if none has launched.
+type stop struct {
+	*client.Ledger
+	line Line
+}
+
+// A route is the ledgers that a transfer passes, apart from the provider.
+type route struct {
+	client              *client.Client
+	transfer            chain.Transfer
+	origin, destination stop
+}
+
+func routeOf(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer) (r route, err error) {
+	r = route{client: c, transfer: t}
+	if r.origin, err = stopAt(ctx, c, t.Origin); err != nil {
+		return r, err
+	}
+	if heir := r.origin.line.Heir; heir != from.Domain().Ledger {
+		line, err := LineOf(ctx, c, heir)
+		if err != nil {
+			return r, err
+		}
+		if t.Number > line.Succession.Sent {
+			return r, fmt.Errorf("the transfer never left: %s is retired, and its successor started from before it, with the funds still in the sender's account", from.Name())
+		}
+	}
+	if r.destination, err = stopAt(ctx, c, t.Destination); errors.Is(err, app.ErrNotFound) {
+		err = nil
+	}
+	return r, err
+}
+
+func stopAt(ctx context.Context, c *client.Client, id chain.LedgerID) (s stop, err error) {
+	if s.line, err = LineOf(ctx, c, id); err != nil || s.line.State == provider.StateLaunching {
+		return s, err
+	}
+	if s.Ledger = c.Provider(); s.line.Heir == chain.ProviderID {
+		return s, nil
+	}
+	record, err := client.Query(ctx, c.Provider(), provider.LedgerQuery, provider.LedgerRequest{ID: s.line.Heir})
+	if err == nil {
+		s.Ledger = c.Open(record.Value.Name, record.Value.ID, record.Value.Slot)
+	}
+	return s, err
+}
+
+// look asks in the order in which a return travels, so that none slips between two answers. It has no
+// status if one of them lags behind another.
+func (r *route) look(ctx context.Context) (Progress, error) {
+	id := app.TransferID{Origin: r.transfer.Origin, Number: r.transfer.Number}
+	sightings := transfer.Sightings{Number: id.Number}
+	var silence error
+	if r.destination.Ledger != nil {
+		brief, cancel := context.WithTimeout(ctx, destinationWithin)
+		defer cancel()
+		there, err := client.Query(brief, r.destination.Ledger, app.TraceTransfer, id)
+		sightings.Destination, silence = there.Value, err
+	}
+	passage, err := client.Query(ctx, r.client.Provider(), transfer.PassageQuery, transfer.PassageRequest{TransferID: id, Destination: r.transfer.Destination})
+	if err != nil {
+		return Progress{}, err
+	}
+	home, err := client.Query(ctx, r.origin.Ledger, app.TraceTransfer, id)
+	if err != nil {
+		return Progress{}, err
+	}
+	sightings.Provider, sightings.Origin = passage.Value, home.Value
+	at := sightings.Locate()
+	switch {
+	case at.Status == transfer.Forgotten:
+		return Progress{}, ErrForgotten
+	case at.Leg == transfer.ToDestination && silence != nil && passage.Value.Taken >= id.Number:
+		return Progress{}, fmt.Errorf("%s has taken the transfer, but does not say what became of it: %w", r.destination.Name(), silence)
+	}
+	progress := Progress{Status: at.Status, Refusal: at.Refusal}
+	if at.Status == InFlight {
+		end := r.destination
+		if at.Leg == transfer.FromOrigin || at.Leg == transfer.ToOrigin {
+			end = r.origin
+		}
+		progress.WaitingFor, progress.Successor = end.line.Name, end.line.State == provider.StateRetired
+		if at.Leg == transfer.FromOrigin || at.Leg == transfer.FromDestination {
+			progress.WaitingFor = chain.ProviderName
+		}
+	}
+	return progress, nil
+}
