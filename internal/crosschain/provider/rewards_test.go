@@ -188,3 +188,12 @@ func TestStakeFromBeforeTheMoveEarnsFromTheMoveOn(t *testing.T) {
 	w.requireEarned(map[string]uint64{"alice": 900, "v0": 1100})
 	w.Provider.Replay(func(uint64) bool { return true })
 }
+
+func TestWhatADivisionLeavesOverGoesWithTheNextFee(t *testing.T) {
+	// A unit is 10^16 steps, which leaves 4 × 10^15 over.
+	w := newWorld(t, stakes(6e15), consumers())
+	for range 30 {
+		w.Do("bob", give(1))
+	}
+	w.requireEarned(map[string]uint64{"v0": 30})
+}
