@@ -25,7 +25,8 @@
 // positions, keeps the lowest answer of each, and counts its own disk as one answer.
 //
 //	R1  It may sign at (h, r ≥ 1) if a quorum of h's set answered with a position before (h, r−1).
-//	R2  It may sign anywhere in h if a quorum of the set of h−1 answered with a height below h−1.
+//	R2  It may sign anywhere in h if a quorum of the set of h−1 answered with a height below h−1,
+//	    and a quorum of h's set with none above h.
 //	R3  Otherwise it signs only a skip, without waiting. Skips are never evidence.
 //
 // Its former self could reach a position only through a certificate from the position before, and

@@ -32,8 +32,12 @@ func (r *Recovery) Forget(key chain.PublicKey) { delete(r.answers, key) }
 // MaySign applies R1 and R2. set is that of the position's height, and previous that of the height
 // before, or nil at height 1.
 func (r *Recovery) MaySign(at chain.Position, set, previous *chain.Set) bool {
-	if at == r.cleared ||
-		previous != nil && r.QuorumBefore(previous, chain.Position{Height: at.Height - 1}) || // R2
+	// A set that handed over at this height may have wiped its disks since, so its heirs must not be past it.
+	r2 := func() bool {
+		return previous != nil && r.QuorumBefore(previous, chain.Position{Height: at.Height - 1}) &&
+			r.QuorumBefore(set, chain.Position{Height: at.Height + 1})
+	}
+	if at == r.cleared || r2() ||
 		at.Round >= 1 && r.QuorumBefore(set, chain.Position{Height: at.Height, Round: at.Round - 1}) { // R1
 		r.cleared = at
 	}

@@ -54,3 +54,11 @@ func TestAnOldSetThatWipedItsDisksClearsNoLaterHeight(t *testing.T) {
 	require.True(t, r.MaySign(at(3, 0), old, old))
 	require.False(t, r.MaySign(at(50, 0), today, today))
 }
+
+func TestAnOldSetThatWipedItsDisksDoesNotClearTheHeightAtWhichItHandedOver(t *testing.T) {
+	old, heirs := testSet(t, equalPowers(4)...), testSet(t, 1, 1, 1, 1, 100)
+	r := answered(at(1, 0), at(1, 0), at(1, 0), at(1, 0), at(50, 0))
+	require.False(t, r.MaySign(at(5, 0), heirs, old))
+	r.OnAnswer(testKey(4).Public(), at(5, 3))
+	require.True(t, r.MaySign(at(5, 0), heirs, old), "heirs that are still at that height need not skip a round")
+}
