@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -37,13 +36,17 @@ func confess(w *world, v *validator) cheat {
 			if evidence == nil || !n.isAwake() || n.process.engine.Head().Height != c.height() {
 				continue
 			}
-			err := port{n.process}.Deliver(context.Background(), evidence)
-			// No block shows evidence that is turned away. Until one node has taken it, no pool has a copy.
-			if evidence == graver && !revealed && errors.Is(err, ledger.ErrRedundant) &&
-				w.stake.IsGraver(v.name, provider.OffenceDoubleSign, graver.Evidence.Anchor.Header.ProviderHeight) {
-				w.violate(promisePenalty, "%v calls evidence of a graver offence by %v a duplicate", n.process, v)
+			p, height, isGraver := n.process, c.height(), evidence == graver
+			// The engine answers only once it has tried the evidence on its state, which is after the call.
+			answer := func(err error) {
+				// No block shows evidence that is turned away. Until one node has taken it, no pool has a copy.
+				if isGraver && !revealed && errors.Is(err, ledger.ErrRedundant) && c.height() == height &&
+					w.stake.IsGraver(v.name, provider.OffenceDoubleSign, evidence.Evidence.Anchor.Header.ProviderHeight) {
+					w.violate(promisePenalty, "%v calls evidence of a graver offence by %v a duplicate", p, v)
+				}
+				revealed = revealed || isGraver && err == nil
 			}
-			revealed = revealed || evidence == graver && err == nil
+			p.call(func() { p.engine.Deliver(evidence, answer) })
 		}
 	})
 	return func(*end, *wire.Message) bool { return false }
