@@ -30,7 +30,8 @@ type Options struct {
 	// retirement, or the date of a checkpoint that no recent transaction gives.
 	Node string
 	// Save is given the profile whenever its checkpoint, ledgers or heights have moved forward. Calls
-	// do not overlap, and each ends before the answer that caused it is returned.
+	// do not overlap, and each ends before the answer that caused it is returned. A slow provider's
+	// renewal of the checkpoint may come between answers, but not after Close.
 	Save func(Profile)
 	// Patience is how long a call goes on while no node serves it.
 	Patience time.Duration
@@ -52,6 +53,8 @@ type Client struct {
 	seen    map[chain.LedgerID]*seen
 	// renewedAt is when the provider was last asked for a header only to date the checkpoint.
 	renewedAt time.Time
+	// endRenewal is nil unless that request is under way.
+	endRenewal func()
 }
 
 // New returns a client. It makes no connection until the first call.
@@ -83,8 +86,16 @@ func New(profile Profile, options Options) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the connections that are not in use.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+// Close ends the connections that are not in use, and any renewal of the checkpoint.
+func (c *Client) Close() {
+	c.mu.Lock()
+	endRenewal := c.endRenewal
+	c.mu.Unlock()
+	if endRenewal != nil {
+		endRenewal()
+	}
+	c.http.CloseIdleConnections()
+}
 
 // Provider returns the provider's ledger.
 func (c *Client) Provider() *Ledger { return c.provider }

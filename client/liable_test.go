@@ -209,6 +209,9 @@ func TestReadingAQuietConsumerKeepsTheCheckpointYoung(t *testing.T) {
 	profile := w.profile()
 	profile.TrustFor = chain.Hour
 	c := w.connect(profile, client.Options{})
+	// The provider answers only after the read has stopped waiting for it.
+	w.provider.Freeze()
 	w.paid(c.Open("quill", 1, 1))
-	require.WithinDuration(t, time.Now(), c.Profile().Checkpoint.Time.Std(), 10*time.Minute)
+	w.provider.Thaw()
+	require.Eventually(t, func() bool { return time.Since(c.Profile().Checkpoint.Time.Std()) < 10*time.Minute }, time.Minute, 10*time.Millisecond)
 }

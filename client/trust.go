@@ -181,17 +181,29 @@ func (c *Client) withProvider(ctx context.Context, prove func(light.Fetch) error
 func (l *Ledger) renewCheckpoint(ctx context.Context) {
 	c := l.client
 	c.mu.Lock()
-	due := l.domain.Ledger != chain.ProviderID && c.profile.isOlderThan(c.profile.TrustFor/2) &&
+	due := l.domain.Ledger != chain.ProviderID && c.endRenewal == nil && c.profile.isOlderThan(c.profile.TrustFor/2) &&
 		chain.DurationOf(time.Since(c.renewedAt)) > min(chain.Minute, c.profile.TrustFor/8)
-	if due {
-		c.renewedAt = time.Now()
+	if !due {
+		c.mu.Unlock()
+		return
 	}
+	renewal, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.options.Patience)
+	ended := make(chan struct{})
+	c.renewedAt, c.endRenewal = time.Now(), func() { cancel(); <-ended }
 	c.mu.Unlock()
-	if due {
-		ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	go func() {
+		defer close(ended)
 		defer cancel()
-		// The checkpoint is still good, and this is tried again.
-		_, _ = c.anyProvider.Header(ctx, 0)
+		_, _ = c.anyProvider.Header(renewal, 0) // It is tried again.
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.endRenewal = nil
+	}()
+	// The checkpoint is still good, so the call waits only briefly, and a slower provider is heard out behind it.
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	case <-time.After(refreshWithin):
 	}
 }
 
