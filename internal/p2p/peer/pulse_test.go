@@ -8,7 +8,7 @@ import (
 )
 
 // rested returns a pulse whose first pings, which come sooner, have been answered.
-func rested(t *testing.T) *pulse {
+func rested() *pulse {
 	p := new(pulse)
 	for pings := 0; pings < roundTripSamples; {
 		if ping, _ := p.sweep(); ping {
@@ -35,7 +35,7 @@ func untilDead(p *pulse) (elapsed time.Duration, pings int) {
 }
 
 func TestSilenceAfterASendEndsTheLinkWithinTenSeconds(t *testing.T) {
-	p := rested(t)
+	p := rested()
 	p.expectAnswer()
 	elapsed, pings := untilDead(p)
 	require.Equal(t, 10*time.Second, elapsed)
@@ -43,13 +43,13 @@ func TestSilenceAfterASendEndsTheLinkWithinTenSeconds(t *testing.T) {
 }
 
 func TestUnusedLinkIsCheckedEveryOneToThreeMinutes(t *testing.T) {
-	elapsed, pings := untilDead(rested(t))
+	elapsed, pings := untilDead(rested())
 	require.InDelta(t, 125, elapsed.Seconds(), 65)
 	require.Equal(t, 1, pings)
 }
 
 func TestConversationNeedsNoPings(t *testing.T) {
-	p := rested(t)
+	p := rested()
 	for range restSweeps/2 - 2 {
 		p.hear()
 		p.expectAnswer()
