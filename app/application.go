@@ -66,9 +66,9 @@ func (a *Application) Operation(kind string) AnyOperation {
 			return operation
 		}
 	}
-	common := []AnyOperation{sendForeign, payForeign}
+	common := foreignOperations
 	if slices.ContainsFunc(a.Operations, freesFunds) {
-		common = []AnyOperation{SendTransfer, PayAsset}
+		common = freeOperations
 	}
 	for _, operation := range common {
 		if operation.Kind() == kind {

@@ -82,31 +82,41 @@ type AssetPayment struct {
 // Check refuses a payment that could never succeed.
 func (p AssetPayment) Check() error { return Remittance{To: p.To, Amount: p.Amount}.Check() }
 
-// SendTransfer and PayAsset are operations of every ledger. They move the ledger's own currency only if
-// its application has an operation that is marked FreeingFunds, as payments.Pay is.
-var SendTransfer, PayAsset = assetOperations(func(*Context, chain.Asset) error { return nil })
+// The operations of every ledger. They move the ledger's own currency only if its application has an
+// operation that is marked FreeingFunds, as payments.Pay is.
+var (
+	SendTransfer = sendOperation(anyAsset)
+	PayAsset     = payOperation(anyAsset)
 
-var sendForeign, payForeign = assetOperations(func(c *Context, asset chain.Asset) error {
+	freeOperations    = []AnyOperation{SendTransfer, PayAsset}
+	foreignOperations = []AnyOperation{sendOperation(foreignAsset), payOperation(foreignAsset)}
+)
+
+func anyAsset(*Context, chain.Asset) error { return nil }
+
+func foreignAsset(c *Context, asset chain.Asset) error {
 	if c.isOwn(asset) {
 		return ErrNotAllowed.Because("only this ledger's application moves its own currency")
 	}
 	return nil
-})
+}
 
-func assetOperations(allow func(*Context, chain.Asset) error) (*Operation[Remittance], *Operation[AssetPayment]) {
-	send := NewOperation("harbor-send", func(c *Context, r Remittance) error {
+// sendOperation is vital, since it takes funds out, and MaxWaiting bounds what it adds.
+func sendOperation(allow func(*Context, chain.Asset) error) *Operation[Remittance] {
+	return NewOperation("harbor-send", func(c *Context, r Remittance) error {
 		if err := allow(c, r.Asset); err != nil {
 			return err
 		}
 		_, err := c.Send(c.Sender, r)
 		return err
-	})
-	pay := NewOperation("harbor-pay", func(c *Context, p AssetPayment) error {
+	}).SinceRules(AssetRules).Vital()
+}
+
+func payOperation(allow func(*Context, chain.Asset) error) *Operation[AssetPayment] {
+	return NewOperation("harbor-pay", func(c *Context, p AssetPayment) error {
 		if err := allow(c, p.Asset); err != nil {
 			return err
 		}
 		return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
-	})
-	// MaxWaiting bounds what a transfer adds.
-	return send.SinceRules(AssetRules).Vital(), pay.SinceRules(AssetRules)
+	}).SinceRules(AssetRules)
 }

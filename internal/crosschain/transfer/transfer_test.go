@@ -1,12 +1,14 @@
 package transfer_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
@@ -158,6 +160,32 @@ func TestALedgerThatHasStoppedIsReadToItsEnd(t *testing.T) {
 	w.quill.Stopped = true
 	w.Run(5 * chain.Second)
 	require.EqualValues(t, 2048, holds(w.tessel, "bob", w.quill.ID()))
+}
+
+func TestAFullLedgerLetsFundsOutAndTakesNoNewBalance(t *testing.T) {
+	w := newWorld(t, 0)
+	launch := w.NewLedger("small")
+	launch.StateTerms.LimitMiB = 1
+	small := w.LaunchAs(launch)
+	w.send(w.quill, "alice", remit(small, w.quill.ID(), 10, ""))
+	var last *ledgertest.Sent
+	for i := range 12_000 {
+		last = small.Send("alice", payments.Pay.With(payments.Payment{To: chain.ReservedAddress(strconv.Itoa(i)), Amount: 1}))
+		if i == 0 {
+			w.Step()
+		}
+	}
+	w.Step()
+	require.Equal(t, "state_full", last.Failure)
+
+	known, unknown := w.send(w.quill, "alice", remit(small, w.quill.ID(), 5, "")), w.send(w.tessel, "alice", remit(small, w.tessel.ID(), 5, ""))
+	out := w.send(small, "bob", remit(w.tessel, w.quill.ID(), 15, ""))
+	back := w.send(small, "bob", remit(w.tessel, small.ID(), 1, "refuse"))
+	w.Run(3 * chain.Second)
+	require.Equal(t, transfer.Delivered, w.locate(known).Status)
+	require.Equal(t, transfer.Location{Status: transfer.Returned, Refusal: "state_full"}, w.locate(unknown))
+	require.Equal(t, transfer.Delivered, w.locate(out).Status)
+	require.Equal(t, transfer.Returned, w.locate(back).Status)
 }
 
 func TestLedgersMoveToTransfersOneByOne(t *testing.T) {

@@ -56,3 +56,13 @@ func TestAFloodFromOneLedgerDelaysNoOther(t *testing.T) {
 	require.NoError(t, p.Add(packet(3, 3)))
 	require.Subset(t, p.Fairest(0)[:4], []*chain.Delivery{evidence(2, 7), packet(1, 3), packet(3, 3)})
 }
+
+func TestAPacketWithoutTransfersDoesNotKeepOutOneWithThem(t *testing.T) {
+	var p Deliveries
+	laden := packet(1, 9)
+	laden.Packet.Entries = []chain.Bytes{[]byte("a proof")}
+	require.NoError(t, p.Add(packet(1, 9)))
+	require.NoError(t, p.Add(laden))
+	require.ErrorIs(t, p.Wants(packet(1, 9)), ledger.ErrRedundant)
+	require.Equal(t, []*chain.Delivery{laden}, p.All())
+}

@@ -52,7 +52,7 @@ var bugs = []bug{
 	{"lease from arrival time", "internal/crosschain/consumer/packet.go", "p.moveP(b.Context, p.Newest, set)", "p.moveP(b.Context, providerBlock{header.Height, b.Time}, set)"},
 
 	// A transfer ends exactly once.
-	{"double delivery", "internal/crosschain/transfer/batch.go", "placeOf(v, header.Ledger).Received, fromQueue)", "placeOf(v, header.Ledger).Received-min(1, placeOf(v, header.Ledger).Received), fromQueue)"},
+	{"double delivery", "app/port.go", "{ port.Received++ }", "{ port.Received += min(1, t.Amount%8) }"},
 	{"refund after delivery", "app/port.go", "t.Refusal = FailureCode(err); err != nil {", "t.Refusal = FailureCode(ErrFailed); err != nil || t.Amount%8 == 0 {"},
 	{"transfer lost at the provider", "internal/crosschain/transfer/hub.go", "\tdefault:\n\t\th.deposit(to, &t)", "\tcase t.Amount%8 > 0:\n\t\th.deposit(to, &t)"},
 

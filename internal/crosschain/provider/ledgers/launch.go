@@ -139,11 +139,12 @@ func Decide(c *app.Context, signers *chain.Set) (started []*Record, err error) {
 		if r.Bid.count(signers) {
 			r.Save(c)
 		}
-		if r.isForestalled(c) {
+		switch {
+		case r.isForestalled(c):
 			err = r.lapse(c)
-		} else if signers.IsQuorum(r.Bid.ApprovedPower) && len(slotLine.Get(c)) > 0 {
+		case signers.IsQuorum(r.Bid.ApprovedPower) && len(slotLine.Get(c)) > 0:
 			started, err = append(started, r), r.Start(c)
-		} else if c.Time > r.Bid.LapsesAt {
+		case c.Time > r.Bid.LapsesAt:
 			err = r.lapse(c)
 		}
 		if err != nil {
