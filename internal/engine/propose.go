@@ -146,8 +146,9 @@ func (e *Engine) propose(statement chain.Statement) {
 	proposal := &wire.Proposal{Vote: chain.Vote{Statement: statement}, Header: h.blocks[statement.Block].Header, Lock: h.rules.Lock()}
 	if proposal.Lock == nil {
 		proposal.Parts = uint8(round.stream.Len())
-	} else {
-		round.helpers = e.peers.Helpers(h.rules.Schedule.Attending(round.Round), e.now())
+	}
+	if proposal.Lock != nil || e.pace.IsShort() {
+		round.helpers = e.peers.Helpers(append(h.rules.Schedule.Attending(round.Round), e.latelyAbsent()...), e.now())
 	}
 	proposal.Collectors = voting.Collectors(round.helpers)
 	e.sign(statement, func(vote chain.Vote) {
@@ -160,4 +161,15 @@ func (e *Engine) propose(statement chain.Statement) {
 	})
 	// The leader's own prepare then shares the flush.
 	e.takeProposal(proposal, e.config.Clock.Now())
+}
+
+// latelyAbsent returns the seats that have missed only a few blocks. When blocks are short a distant region
+// misses most, and without collectors of its own it would miss all.
+func (e *Engine) latelyAbsent() (seats []int) {
+	for _, name := range e.head.Absent {
+		if seat, isMember := e.height.set.ByName(name); isMember && e.tallies.Missed(name) <= 4*patientHeights {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
 }

@@ -99,7 +99,7 @@ func (f *Forwarder) OnFinal(height uint64, bytes, saved int, recovering bool) {
 	if f.via, f.quota, f.lastLimit = nil, 0, limit; full {
 		f.quota = saved*3/2 + max(limit/f.Peers.Members().Len(), 2*chain.MaxTxBytes)
 	} else if recovering {
-		f.quota = saved*3/2 + limit/8
+		f.quota = 2*saved + limit/4
 	}
 }
 
@@ -191,7 +191,7 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 		}
 	}
 	if len(copies) > 0 {
-		return aim, copies, 0
+		return aim, copies, margin / 3
 	}
 	return aim, nil, left - margin
 }
