@@ -45,7 +45,7 @@ func TimerSlack(processes int) time.Duration {
 	case isCrowded(processes):
 		return 2 * time.Millisecond
 	case processes > runtime.GOMAXPROCS(0):
-		return 500 * time.Microsecond
+		return time.Millisecond
 	default:
 		return 0
 	}
