@@ -15,7 +15,7 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of several parts"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "reward claimed", "restart with a candidate in the log", "part in shards", "block of several parts"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 	require.Zero(t, counts.Reached["honest peer held back"])

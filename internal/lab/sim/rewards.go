@@ -2,10 +2,25 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 )
+
+// startClaims has users and operators claim their rewards, and operators change their commission.
+func (w *world) startClaims() {
+	w.inStorm(3*time.Second, func() {
+		v := pick(w.rng, w.validators...)
+		sender, operation := pick(w.rng, pick(w.rng, users...), v.name), provider.Claim.With(provider.RewardClaim{})
+		if w.chance(0.2) {
+			rate := chain.Fraction(w.rng.Uint64N(uint64(20 * chain.Percent)))
+			sender, operation = v.name, provider.SetCommission.With(provider.CommissionChange{Validator: v.name, Rate: rate})
+		}
+		w.submit(w.sign(w.provider(), sender, "", 20*chain.Second, operation))
+	})
+}
 
 // countFees reads what the fee pool holds of each asset.
 func (b *block) countFees(view *app.View) {
