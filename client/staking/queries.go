@@ -1,6 +1,9 @@
 package staking
 
-import "harbor/internal/crosschain/provider"
+import (
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/transfer"
+)
 
 // The provider's queries, for client.Query. An answer that has a Next is one page, for client.QueryPages.
 var (
@@ -26,6 +29,9 @@ var (
 	LedgerDetailQuery = provider.LedgerDetailQuery
 	// VotesQuery gives the motions under way.
 	VotesQuery = provider.VotesQuery
+	// LineQuery gives the books of a ledger's transfers, and PassageQuery those of one. Package transfers reads both for you.
+	LineQuery    = transfer.LineQuery
+	PassageQuery = transfer.PassageQuery
 )
 
 // What the queries take.
@@ -46,6 +52,10 @@ type (
 	LedgerRequest = provider.LedgerRequest
 	// A LedgersRequest is empty for the first page.
 	LedgersRequest = provider.LedgersRequest
+	// A LineRequest names a Ledger.
+	LineRequest = transfer.LineRequest
+	// A PassageRequest names a transfer and its Destination.
+	PassageRequest = transfer.PassageRequest
 )
 
 // What the queries give.
@@ -76,6 +86,10 @@ type (
 	LedgerList = provider.LedgerList
 	// Votes are the motions that are Open, and those that have passed and are Scheduled.
 	Votes = provider.Votes
+	// A Line is the provider's books of a ledger and its successors.
+	Line = transfer.Line
+	// A Passage is what those books know of one transfer.
+	Passage = transfer.Passage
 )
 
 // The parts of those answers.
@@ -112,6 +126,10 @@ type (
 	SettingChange = provider.SettingChange
 	// A TermsChange is a ledger's new version or fee.
 	TermsChange = provider.TermsChange
+	// A Link counts the transfers between the provider and a Line.
+	Link = transfer.Link
+	// A Stock is an Amount of another's Asset that a Line holds.
+	Stock = transfer.Stock
 )
 
 // The values of Validator.Status, Ledger.State, Wait.Reason and Penalty.Offence.
