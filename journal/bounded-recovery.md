@@ -41,6 +41,9 @@ now counts as slow only if its leader was alive.
 A late leader is benched by each validator for itself. A bench in the ledger's state would need a proof of lateness, and there is none. Skipping two dead leaders in one step was rejected: it
 saves 170 ms in about one freeze of ten, and rule R1 rests on a validator signing only at the position that a certificate opened.
 
+A leader whose block is invalid or badly stamped first kept its round for a timeout, and the bench covered round 0 alone. With 30% of the power cheating so, p99 reached 3.7 and 4.3 s
+when several led in a row. Skipping those at once gave 1.8 and 1.6 s.
+
 ## Helpers that withhold
 
 With 7 of 15 validators withholding (30% of the power), the old engine's p99 was 27 s and the first stream's had no end. The waits before asking another helper were a share of the patience, so
@@ -51,6 +54,8 @@ nobody was left to choose. A score, twice the spare shards while many are doubte
 
 A budget that only drops messages still pays to decrypt them, and one that only stops reading would delay an honest peer's votes in an overload. So there are two levels of debt. Charging
 after the fact let a peer queue 5 MiB of copies first; a forward is now charged when it arrives and refunded for what proves useful.
+
+One budget for each key let a second process with a validator's key get the real node held back: its clients' p99 went from 1.1 to 6 s in the hostile scenario. A key now has two.
 
 ## The returning region
 

@@ -174,6 +174,8 @@ const (
 	Quiet
 	// Gone means that there is no link to it, or that it has itself skipped this round.
 	Gone
+	// Faulty means that its block is not valid, or that this validator has benched it.
+	Faulty
 )
 
 // An Action is the one thing to do next. After doing it, tell the rules and ask again.

@@ -37,6 +37,9 @@ func (r *Rules) deadline(s Situation) time.Duration {
 	// A block that keeps this validator busy keeps its leader and the others busy too.
 	proposalAt = min(max(proposalAt, s.WorkedAt), proposalAt+2*r.wait())
 	switch {
+	case s.Leader == Faulty || r.current.proposal != nil && !r.current.proposal.fresh && r.lock == nil:
+		// No waiting would earn it this validator's vote.
+		return 0
 	case r.current.proposal != nil && s.Leader == Gone:
 		// Collectors can still finish the round, but what the leader had not sent will never come.
 		return proposalAt + r.timeout()/2

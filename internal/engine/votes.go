@@ -74,7 +74,13 @@ func (e *Engine) othersSkip() bool {
 func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duration) {
 	h := e.height
 	leader := h.rules.Leader()
-	if _, skipped := h.tally.Vote(h.skip(), leader); skipped && leader != h.rules.Self || h.round.invalid || h.benched && h.round.Round == 0 {
+	// Validators bench different leaders, so past a few rounds every leader gets its chance.
+	const benchedRounds = 4
+	if h.round.invalid || h.round.Round == 0 && h.benched ||
+		h.round.Round > 0 && h.round.Round < benchedRounds && leader != h.rules.Self && e.bench.Holds(h.set.Members()[leader].Name, e.now()) {
+		return consensus.Faulty, 0
+	}
+	if _, skipped := h.tally.Vote(h.skip(), leader); skipped && leader != h.rules.Self {
 		return consensus.Gone, 0
 	}
 	return e.peers.Presence(leader)
