@@ -82,6 +82,9 @@ load for two seconds is 6 MiB of awaited ids at an entry node.
 - One later run, on the pipelined engine and with a load average of 154 on 32 cores, peaked at 212 MiB but had an honest caller's
   connection closed between two calls, under quiet streams from its own host. The suspect was the rule that a connection which has been
   idle for a second goes first, and [that has been changed](entry-cost.md#the-honest-connection-that-was-closed).
+- On two busy cores, `idle-connections` once closed an honest connection before it had written its request: a burst of 256 newcomers
+  replaced every idle one. A full listener now takes 250 ms to turn over. The price is that such a flood also delays other hosts in the
+  kernel's queue: by arithmetic, up to 0.5 s for a queue of 4,096, or 4 s under a limit of 1,024 files.
 - The kernel's socket buffers are not counted.
 
 ## The other hostile steps on the old code

@@ -164,3 +164,41 @@ func TestConnectionPastTheLimitTakesAnIdleOnesPlaceOrIsToldSo(t *testing.T) {
 	<-accepted
 	require.Empty(t, lastWords(first))
 }
+
+// A burst is a listener that always has another silent connection waiting.
+type burst struct{ net.Listener }
+
+func (burst) Accept() (net.Conn, error) {
+	socket, _ := net.Pipe()
+	return socket, nil
+}
+
+func TestABurstOfConnectionsLeavesANewcomerTimeForItsFirstRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 250
+		listener, lives := Limit(burst{}, places), make(chan time.Duration, 4*places)
+		var all []net.Conn
+		for i := range cap(lives) {
+			c, err := listener.Accept()
+			require.NoError(t, err)
+			all = append(all, c)
+			came := time.Now()
+			go func() {
+				_, _ = io.Copy(io.Discard, c)
+				// The first ones came at one instant, so any of them may be the first to go.
+				if i >= 2*places {
+					lives <- time.Since(came)
+				}
+				_ = c.Close()
+			}()
+		}
+		synctest.Wait()
+		require.Len(t, lives, places)
+		for range places {
+			require.InDelta(t, fastestTurnover, <-lives, float64(3*widestGap))
+		}
+		for _, c := range all {
+			require.NoError(t, c.Close())
+		}
+	})
+}

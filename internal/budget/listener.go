@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 )
 
 // FileShare returns how many connections one listener may hold: most, or a quarter of the files that
@@ -21,22 +22,35 @@ func FileShare(most int) int {
 type Listener struct {
 	net.Listener
 	places *Budget
+	// While all places are taken, connections come in a gap apart, and the next no sooner than due.
+	gap time.Duration
+	due time.Time
 }
+
+const (
+	// fastestTurnover is the least time in which a full listener replaces all of its connections. A newcomer
+	// is idle until its first request has been read, and a burst of others would push it out before that.
+	fastestTurnover = 250 * time.Millisecond
+	// widestGap bounds the wait in the system's queue where the places are few.
+	widestGap = time.Millisecond
+)
 
 // Limit bounds a listener to its FileShare of most.
 func Limit(listener net.Listener, most int) *Listener {
-	return &Listener{listener, New(FileShare(most))}
+	places := FileShare(most)
+	return &Listener{Listener: listener, places: New(places), gap: min(fastestTurnover/time.Duration(max(places, 1)), widestGap)}
 }
 
 const tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\ntoo many connections; try again, or ask another node\n"
 
-// Accept returns a *Conn.
+// Accept returns a *Conn. It is for one goroutine at a time.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
+		l.pace()
 		// A socket that fails to close is gone all the same.
 		c := &Conn{Conn: socket, Caller: NewCaller(socket.RemoteAddr().String(), func() { _ = socket.Close() }), places: l.places}
 		if l.places.Take(c.Caller, 1) {
@@ -44,6 +58,18 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		c.Refuse()
 	}
+}
+
+func (l *Listener) pace() {
+	if l.places.Free() > 0 {
+		return
+	}
+	// A sleep overruns a short gap, and the next connections may make up for that.
+	if earliest := time.Now().Add(-2 * widestGap); l.due.Before(earliest) {
+		l.due = earliest
+	}
+	l.due = l.due.Add(l.gap)
+	time.Sleep(time.Until(l.due))
 }
 
 // A Conn is a connection that a Listener has let in.
