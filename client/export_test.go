@@ -2,3 +2,10 @@ package client
 
 // Prefer makes the next call start at a node, in place of a random one.
 func (l *Ledger) Prefer(index int) { l.preferred.Store(int64(index)) }
+
+// HoldUp stops the sender, as a busy machine would, for as long as meanwhile runs.
+func (s *Sender) HoldUp(meanwhile func()) {
+	s.mu.Lock()
+	defer s.unlock()
+	meanwhile()
+}

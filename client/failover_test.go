@@ -195,6 +195,23 @@ func TestNodeThatReturnsIsNotSentWhatItHolds(t *testing.T) {
 	require.Empty(t, w.good.HandedIn())
 }
 
+func TestASendersOwnPauseCostsItNoConnection(t *testing.T) {
+	w := stalledWorld(t)
+	b := w.newBatch(w.bad.URL)
+	b.sendMany(100)
+	eventually(t, func() bool { return pooled(w.bad) == 100 })
+	w.bad.Freeze()
+	b.sendMany(1)
+	for range 8 {
+		b.sender.HoldUp(func() { time.Sleep(500 * time.Millisecond) })
+		time.Sleep(5 * time.Millisecond)
+	}
+	w.bad.Thaw()
+	w.Run()
+	b.requireAllSaved()
+	require.Equal(t, b.ids, w.bad.HandedIn())
+}
+
 // cutRelay relays to a node. After cut, the connections that are open stay so and carry nothing, for good.
 func cutRelay(t *testing.T, to string) (url string, cut func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

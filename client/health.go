@@ -53,6 +53,8 @@ type health struct {
 	// probeAt is when it may next be tried, and probes and redials count the tries since its last receipt.
 	probeAt         time.Time
 	probes, redials int
+	// heldUp is how long this process itself stood still while the node owed it a word.
+	heldUp time.Duration
 }
 
 func (h *health) measure(roundTrip time.Duration) {
@@ -87,6 +89,15 @@ func (l *lane) nextWord() (from, by time.Time, owed bool) {
 	}
 }
 
+// discount keeps a pause of this process from ending a connection, which would send all its flights again.
+func (s *Sender) discount(pause time.Duration) {
+	for _, lane := range s.lanes {
+		if lane.oldestRequest() != nil {
+			lane.heldUp += pause
+		}
+	}
+}
+
 // judgeLanes benches the nodes that have fallen silent.
 func (s *Sender) judgeLanes(now time.Time) {
 	for _, lane := range s.lanes {
@@ -111,6 +122,7 @@ func (s *Sender) hasProvenAlive(alarm, now time.Time) bool {
 // hear takes in what a message says of its node.
 func (s *Sender) hear(lane *lane, progress *harborv1.Progress, now time.Time) {
 	lane.heard, lane.height, lane.diedAt, lane.greeted = now, progress.Height, time.Time{}, true
+	lane.heldUp = 0
 	var fault error
 	switch newest := s.ledger.seen.newest.Load(); {
 	case progress.CatchingUp || slices.ContainsFunc(progress.Refusals, func(r *harborv1.Refusal) bool { return r.Code == api.RefusedCatchingUp }):
@@ -174,7 +186,7 @@ func (s *Sender) revive(lane *lane, now time.Time) {
 	if mayBeSlow {
 		patience <<= min(lane.redials, maxRedialDoublings)
 	}
-	if min(now.Sub(asked.since), now.Sub(lane.heard)) > patience {
+	if min(now.Sub(asked.since), now.Sub(lane.heard))-lane.heldUp > patience {
 		// After a long cut, TCP would not try the old connection again for many seconds.
 		if lane.hangUp(errRedial); mayBeSlow {
 			lane.redials++

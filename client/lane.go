@@ -174,7 +174,7 @@ func (s *Sender) closed(lane *lane, err error) {
 		}
 	}
 	lane.hangUp, lane.greeted, lane.queued, lane.unanswered = nil, false, request{}, nil
-	lane.streams++
+	lane.streams, lane.heldUp = lane.streams+1, 0
 	switch {
 	case s.ctx.Err() != nil:
 	case errors.Is(err, errRedial):

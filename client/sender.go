@@ -174,7 +174,11 @@ func (s *Sender) watch() {
 		s.mu.Lock()
 		now := time.Now()
 		// If this process was held up, its streams get a tick to read what came meanwhile.
-		if excused = !excused && now.Sub(asleep) > 3*tickEvery; !excused {
+		heldUp := now.Sub(asleep) > 3*tickEvery
+		if heldUp {
+			s.discount(now.Sub(asleep) - tickEvery)
+		}
+		if excused = !excused && heldUp; !excused {
 			s.judgeLanes(now)
 		}
 		if now.Sub(reviewed) >= max(reviewEvery, time.Duration(len(s.flights))*restPerFlight) {
