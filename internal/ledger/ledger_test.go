@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -198,6 +200,9 @@ func TestAFaultyHintChangesNoResult(t *testing.T) {
 }
 
 func TestABuildersOperationRunsWithoutAllocating(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector makes sync.Pool drop what it is given")
+	}
 	type seat struct {
 		Row    string
 		Number uint16
