@@ -69,7 +69,7 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	if head.Outcome, err = rules.Role.Start(run.Context(rules.Role.Namespace(), moment), genesis); err != nil {
 		return nil, err
 	}
-	if head.Room = measure(draft).after(0, head.StateTerms); head.Rules > chain.FirstRules {
+	if head.Room = measure(draft.Entries).after(0, head.StateTerms); head.Rules > chain.FirstRules {
 		head.Room.setDefaultLimit(genesis.Ledger)
 	}
 	head.store(run.Context(namespace, moment), &Head{})
@@ -94,7 +94,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	stored := headCell.Get(view)
 	head.NextProviderHeight, head.Standing, head.Absent = stored.NextProviderHeight, stored.Standing, stored.Absent
 	if head.Room = roomCell.Get(view); head.Rules == chain.FirstRules {
-		head.Room = measure(version)
+		head.Room = measure(version.Entries)
 	}
 	head.StateTerms = head.Room.Terms
 	var errSigners, errNext error

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"harbor/app"
@@ -28,19 +29,15 @@ var roomCell = app.NewCell[Room]("room")
 // providerLimitMiB is the provider's default. Its own history of an unbonding period shares the room.
 const providerLimitMiB = 8 * chain.DefaultStateLimitMiB
 
-// measure sizes a whole state, which takes under a second for a million entries. The first rules store
-// no size, so a node measures it as it starts and then keeps count. The block that moves needs no scan.
-func measure(state app.Reader) (room Room) {
-	for from := []byte{}; ; {
-		key, value, found := state.Seek(nil, from)
-		if !found {
-			return room
-		}
+// measure sizes a whole state. The first rules store no size, so a node measures it as it starts and
+// then keeps count. The block that moves needs no scan.
+func measure(entries iter.Seq2[[]byte, []byte]) (room Room) {
+	for key, value := range entries {
 		if !bytes.HasPrefix(key, []byte(namespace)) {
 			room.Size += uint64(app.EntrySize(len(key), len(value)))
 		}
-		from = append(append(from[:0], key...), 0)
 	}
+	return room
 }
 
 // setDefaultLimit is for a ledger's start, or for when it leaves the first rules.

@@ -112,6 +112,12 @@ func (d *Draft) Seek(prefix, from []byte) (key, value []byte, found bool) {
 	return leaf.key(), v.value(leaf), true
 }
 
+// Entries yields every entry in order of key. The draft must not change meanwhile.
+func (d *Draft) Entries(yield func(key, value []byte) bool) {
+	d.Root()
+	d.view.walk(d.view.root, yield)
+}
+
 // Set stores a copy of an entry, and appends the value that the key had, if any, to old. It panics
 // on a key over app.MaxKeyBytes or a value over app.MaxValueBytes.
 func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {

@@ -80,6 +80,14 @@ func (v *view) successor(key []byte, fork position) ref {
 	return after
 }
 
+// walk yields the entries below a node in order of key, and reports whether more are wanted.
+func (v *view) walk(node ref, yield func(key, value []byte) bool) bool {
+	if node.isBranch() {
+		return v.walk(v.branch(node).child[0], yield) && v.walk(v.branch(node).child[1], yield)
+	}
+	return node == none || yield(v.leaf(node).key(), v.value(v.leaf(node)))
+}
+
 // entry returns what Seek returns for a lookup.
 func (v *view) entry(l lookup) (key, value []byte, found bool) {
 	if !l.found {

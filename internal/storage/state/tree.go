@@ -156,6 +156,12 @@ func (v *Version) Seek(prefix, from []byte) (key, value []byte, found bool) {
 	return g.entry(g.seek(prefix, from))
 }
 
+// Entries yields every entry in order of key.
+func (v *Version) Entries(yield func(key, value []byte) bool) {
+	g := v.held()
+	g.walk(g.root, yield)
+}
+
 // Root returns the hash of the state.
 func (v *Version) Root() chain.Hash { return v.generation.hash }
 

@@ -243,3 +243,30 @@ func TestVersionsAreReadWhileCommitsGoOn(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestEntriesComeInOrderWithADraftsChanges(t *testing.T) {
+	listed := func(entries func(func(key, value []byte) bool)) (all []string) {
+		for key, value := range entries {
+			all = append(all, string(key)+"="+string(value))
+		}
+		return all
+	}
+	tree := state.New()
+	draft := tree.Draft()
+	require.Empty(t, listed(draft.Entries))
+	for _, key := range []string{"b", "ab", "", "a"} {
+		draft.Set([]byte(key), []byte("1"), nil)
+	}
+	draft.Commit()
+	version := tree.Pin()
+	defer version.Release()
+	draft = tree.Draft()
+	draft.Set([]byte("a"), []byte("2"), nil)
+	draft.Set([]byte("c"), []byte("3"), nil)
+	draft.Delete([]byte("ab"), nil)
+	require.Equal(t, []string{"=1", "a=2", "b=1", "c=3"}, listed(draft.Entries))
+	require.Equal(t, []string{"=1", "a=1", "ab=1", "b=1"}, listed(version.Entries))
+	for range version.Entries {
+		break
+	}
+}
