@@ -90,7 +90,7 @@ chunks that it can check. So the format stays, and a load hashes in batches. For
 
 Without pairs a load is a fifth slower, since it also builds the index. But replay is most of a restart. A ledger at 2,000 tx/s
 now takes a snapshot every 60 blocks and not every 90, which writes 49 GB a day for a million accounts, against 33. Every 30
-blocks would write 98.
+blocks would write 98. [The second profile](second-profile.md#snapshots) later moved that to every 120.
 
 One validator ran 13 ledgers of a million accounts at 2,000 tx/s each, and took all the load itself. After three minutes every
 process was killed, and started again on four cores of a crowded machine, with the files still in the page cache. These are single runs.
