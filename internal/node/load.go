@@ -2,6 +2,7 @@ package node
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,9 +33,8 @@ func (m *loadMeter) read() pace.Load {
 	if err != nil {
 		return m.load
 	}
-	defer file.Close()
 	now, err := readCoreTime(file)
-	if err != nil {
+	if errors.Join(err, file.Close()) != nil {
 		return m.load
 	}
 	if !m.readAt.IsZero() {
