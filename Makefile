@@ -26,8 +26,10 @@ test:
 
 # The race detector needs a C compiler. -short leaves out the tests that start processes, and one of them follows.
 # It makes vector code forty times slower, so all but the last line run as a plain `go install` would.
+# SERIAL packages start no goroutine, and their tests would take a quarter of the time.
+SERIAL := /crosschain/(consumer|provider|transfer)$$|/witness/verdict$$
 race:
-	go test -timeout 20m -race -short ./...
+	go test -timeout 20m -race -short $$(go list ./... | grep -Ev '$(SERIAL)')
 	go test -count=1 -timeout 20m -race -run Sharded ./cmd/harbor-lab
 	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
