@@ -46,6 +46,8 @@ All 28 are caught. *Seeds* is the first seed, counting from 1, that fails. The f
   blocks seldom met, since most faults are shorter than a round. I added a fault that hides each step of
   each round from another few nodes, for up to 20 s; they then took 206 and 4. The first is still among the
   hardest, so the 16 seeds of `go test` would miss it. The lessons in `internal/consensus` do catch it.
+- The reader that jumps a gap drifted to seed 1,141 as the engine changed, since the rogue relay seldom came while an outbox
+  had an unread entry. A packet with a gap now goes ahead of every honest one in the storm, and seed 34 caught it.
 - I expected the reader that jumps a gap to show on a consumer. It showed on the provider both times. A
   consumer that skips updates mostly ends with another set than the header names, and refuses the packet
   for that. The second bug of that group was added to get past both guards.

@@ -132,6 +132,18 @@ func (w *world) relayRoguishly() any {
 	return receiver
 }
 
+// offerGap gets in ahead of an honest relay, during the storm, with a packet that leaves out the unread
+// entries. An outbox has some so seldom that a rogue who came at random would hardly ever find one.
+func (w *world) offerGap(from *chronicle, to port) {
+	if w.now >= w.calmAt || len(from.entries) == 0 {
+		return
+	}
+	ctx, last := context.Background(), from.newest()
+	if place, err := to.Place(ctx, from.genesis.Ledger); err == nil && place.Inbox.Log.Length < last.Header.Log.Length {
+		_ = to.Deliver(ctx, &chain.Delivery{Packet: &chain.Packet{CertifiedHeader: last.CertifiedHeader, After: last.Header.Log}})
+	}
+}
+
 func (w *world) recentBlock(c *chronicle) *block {
 	return c.blocks[c.height()-w.rng.Uint64N(min(c.height(), pick[uint64](w.rng, 1, 4, 20)))]
 }

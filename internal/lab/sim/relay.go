@@ -42,6 +42,7 @@ func (w *world) relayFor(v *validator) {
 			for _, evidence := range consumer.engine.Evidence() {
 				_ = source.Deliver(ctx, &chain.Delivery{Evidence: evidence})
 			}
+			w.offerGap(n.ledger, source)
 			_ = relay.Carry(ctx, n.ledger.genesis.Ledger, consumer, source)
 		}
 	}

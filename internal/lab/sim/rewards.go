@@ -20,6 +20,19 @@ func (w *world) startClaims() {
 		}
 		w.submit(w.sign(w.provider(), sender, "", 20*chain.Second, operation))
 	})
+	// The first fees arrive late in a storm, and few claims come after them. So all claim once there is a payment to have.
+	claimed := false
+	w.every(time.Second, func() {
+		if claimed || w.plan.storm == 0 || w.provider().newest().feePool[w.ledgers[1].genesis.Ledger] == 0 {
+			return
+		}
+		claimed = true
+		w.after(3*time.Second, func() {
+			for _, v := range w.validators {
+				w.submit(w.sign(w.provider(), v.name, "", 20*chain.Second, provider.Claim.With(provider.RewardClaim{})))
+			}
+		})
+	})
 }
 
 // countFees reads what the fee pool holds of each asset.
