@@ -139,7 +139,7 @@ func (w *world) offerGap(from *chronicle, to port) {
 		return
 	}
 	ctx, last := context.Background(), from.newest()
-	if place, err := to.Place(ctx, from.genesis.Ledger); err == nil && place.Inbox.Log.Length < last.Header.Log.Length {
+	if place, err := to.Place(ctx, from.genesis.Ledger); err == nil && place.Log.Length < last.Header.Log.Length {
 		_ = to.Deliver(ctx, &chain.Delivery{Packet: &chain.Packet{CertifiedHeader: last.CertifiedHeader, After: last.Header.Log}})
 	}
 }
