@@ -94,12 +94,20 @@ starts on 463, 478 and 503 ms of processor time, where it took 888, 965 and 990.
 
 ## Memory
 
-Nothing leaked. The replay guard fills for two minutes, and the collector's headroom multiplies whatever grows. Of a loaded
+No leak showed. The replay guard fills for two minutes, and the collector's headroom multiplies whatever grows. Of a loaded
 node's 150 MB of live heap, the state is 115, the history of bodies 13 and the guard 8. Half as much again was headroom, though
 the state makes no garbage and takes no time to scan. Bounding the headroom saves 40 MiB a node for about 1% of its time.
 
 **No full hour has been run.** One at 2,000 tx/s, with four validators and a million accounts, ended in its sixteenth minute when other work
 filled the disk. Until then, at `cd61191`, the largest node took 213 MiB after one minute, 240 after four and 243 after fifteen.
+A second had the bounded headroom and the new turns, and kept its data in memory. It ran for 27 minutes, and saved all 3,240,000
+transactions with a p99 of 1,039 ms.
+
+| Minute | 1 | 2 | 3 | 5 | 10 | 15 | 20 | 27 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The largest node, MiB | 179 | 191 | 199 | 201 | 202 | 202 | 202 | 203 |
+| p99 of the median second, ms | 1,039 | 1,039 | 1,039 | 1,039 | 1,031 | 1,031 | 1,039 | 1,039 |
+| p99 of the worst second, ms | 1,079 | 1,063 | 1,071 | 1,055 | 1,055 | 1,071 | 1,095 | 1,079 |
 
 ## What is left
 
