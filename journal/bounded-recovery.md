@@ -20,7 +20,7 @@ These are one seed each, at the costs of `5d3b21d`, where a validator is 2.0 cor
 
 **Feedback from lateness alone was worse than nothing.** It is how TCP finds its rate, and we expected it to be enough. But all 13 ledgers get their backlog in the same
 second, each takes its first 1 MiB, and the machine is asked for 3.5 times its load before any has seen a slow block. No ledger can tell from inside whether it is alone.
-So a leader reads the machine's idle time, and a block outgrows the last by an equal share of that, or one in proportion to what it uses. A ledger that is alone still doubles.
+So a leader reads the machine's idle time, and a block outgrows the last by an equal share of that, or one in proportion to what it uses. A ledger that is alone still grows threefold with each block.
 A low fixed start would also have worked, but would spread an idle ledger's burst of 5,000 over three blocks.
 
 The last row was a plain bug, found because the p99 stayed at 3 s while no gap passed 1.6: a backlog took all the room before the due time, so the last eighth of each second missed its block.

@@ -37,7 +37,7 @@ func (r *Rules) deadline(s Situation) time.Duration {
 	// A block that keeps this validator busy keeps its leader and the others busy too.
 	proposalAt = min(max(proposalAt, s.WorkedAt), proposalAt+2*r.wait())
 	switch {
-	case s.Leader == Faulty || r.current.proposal != nil && !r.current.proposal.fresh && r.lock == nil:
+	case s.Leader == Faulty || r.current.proposal != nil && r.refuses(r.current.proposal):
 		// No waiting would earn it this validator's vote.
 		return 0
 	case r.current.proposal != nil && s.Leader == Gone:
@@ -53,6 +53,14 @@ func (r *Rules) deadline(s Situation) time.Duration {
 	default:
 		return min(proposalAt, max(begun, s.HeardAt)+r.Beat) + r.wait()
 	}
+}
+
+// refuses reports whether a proposal fails C2 for a reason that time does not cure.
+func (r *Rules) refuses(p *proposal) bool {
+	if r.lock != nil {
+		return r.lock.Block != p.block
+	}
+	return !p.fresh
 }
 
 // pace is how long the current round lasts at least. Some skips wait for no timeout, and with a third

@@ -237,8 +237,14 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 			}
 		}
 	}
+	lock := h.rules.Lock()
 	h.rules.OnCertificate(certificate, e.now())
-	if h.rules.Position() != h.round.Position {
+	moves := h.rules.Position() != h.round.Position
+	if moves {
 		e.enterRound()
+	}
+	// A lock may come after this validator's skip. A leader that lacks it would waste its round on a new block.
+	if now := h.rules.Lock(); now != nil && now.Round < h.round.Round && (moves || now != lock) && e.takesPart() {
+		e.peers.SendTo(h.rules.Leader(), &wire.Message{Certificate: now})
 	}
 }

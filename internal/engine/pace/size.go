@@ -89,7 +89,7 @@ func (s *size) observe(late time.Duration, bytes int, period time.Duration) {
 	switch s.late = late; {
 	case late <= quickWithin(period):
 		// What was shown long ago may no longer hold, so the limit drifts back to the first.
-		s.shown = max(2*bytes, limit+(firstLimit(period)-limit)/16)
+		s.shown = max(3*bytes, limit+(firstLimit(period)-limit)/16)
 	case late <= max(400*time.Millisecond, period/2):
 		s.shown = max(bytes+bytes/8, limit)
 	case bytes > limit/2:
