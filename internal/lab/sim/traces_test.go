@@ -101,6 +101,43 @@ func TestAnOldPrepareCertificateRevealedLateUnseatsNoNewerLock(t *testing.T) {
 	require.Equal(t, second.Block, c.blocks[first.Height].hash())
 }
 
+func TestALockThatComesAfterTheSkipGoesToTheNextLeader(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, calmPlan(4, 0))
+	c := s.provider()
+	leader, first := s.nextVote(c, chain.KindProposal)
+	var hidden *wire.Message
+	hide := s.mesh.sieves.add(func(_, to *node, m *wire.Message) bool {
+		if certifies(m, chain.KindPrepare) {
+			hidden = m
+			return true
+		}
+		return to != leader && castsVote(m, chain.KindPrepare)
+	})
+	s.await("the leader alone is locked", func() bool { return hidden != nil })
+	leader.kill()
+	next, second := s.nextVote(c, chain.KindProposal)
+	require.Equal(t, first.Round+1, second.Round)
+	hide()
+
+	// Otherwise a lock travels only with its holder's next skip, to everyone.
+	var told []string
+	stop := s.mesh.sieves.add(func(_, to *node, m *wire.Message) bool {
+		if certifies(m, chain.KindPrepare) && m != hidden {
+			told = append(told, to.name)
+		}
+		return m.Status != nil || m.Proposal != nil || castsVote(m, chain.KindSkip)
+	})
+	for _, e := range next.process.ends {
+		e.post(hidden)
+	}
+	s.await("the lock is passed on", func() bool { return len(told) > 1 })
+	require.Equal(t, []string{next.name, next.name}, told[:2])
+	stop()
+	leader.start()
+	s.recovers()
+}
+
 func TestACrashBetweenASkipCertificateAndItsFlushLosesNoRound(t *testing.T) {
 	t.Parallel()
 	for survivors := range 3 {
