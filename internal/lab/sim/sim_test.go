@@ -15,7 +15,7 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "reward claimed", "restart with a candidate in the log", "part in shards", "block of several parts"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of several parts"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 	require.Zero(t, counts.Reached["honest peer held back"])
@@ -33,6 +33,20 @@ func TestEveryPromiseHoldsWithLargeBlocks(t *testing.T) {
 		}
 	}
 	require.Positive(t, large)
+}
+
+// Fees travel every 15 s, so most storms end or halt the ledgers before there is anything to claim.
+func TestEveryPromiseHoldsWhileRewardsAreClaimed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		p := calmPlan(4, 2)
+		p.seed, p.storm, p.faultGap, p.churn, p.faults = seed, 70*time.Second, 15*time.Second, 1, allFaults
+		w := newWorld(p, nil)
+		w.storm()
+		w.demandRecovery()
+		require.Nil(t, w.violation)
+		require.Positive(t, w.counts.Reached["reward claimed"], "seed %d", seed)
+	}
 }
 
 const quickSeeds = 16
