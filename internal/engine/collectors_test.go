@@ -3,6 +3,7 @@ package engine_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,6 +66,18 @@ func TestWithoutCollectorsOneWhoHasNotPreparedGetsTheCommitCertificateFromTheLea
 	require.Equal(t, map[chain.Kind][]int{chain.KindCommit: {leader.index}}, senders)
 }
 
+func TestWithCollectorsOneWhoHasNotPreparedHasTheBlockWithinItsPatience(t *testing.T) {
+	c, leader := newWideCluster(t, allFar)
+	deaf := c.anyBut(leader)
+	c.loses = func(l letter, m *wire.Message) bool {
+		return l.to == deaf.index && (m.Proposal != nil || m.Part != nil || m.Vote != nil)
+	}
+	_, _, proposal := c.nextProposal()
+	since := c.now
+	c.until(func() bool { return deaf.Head().Hash == proposal.Vote.Block })
+	require.Less(t, c.now-since, pace.New().Patience())
+}
+
 func TestAValidatorAsksOthersInTurnUntilOneAnswers(t *testing.T) {
 	for answers := range 7 {
 		c, leader := newWideCluster(t, allFar)
@@ -82,7 +95,7 @@ func TestAValidatorAsksOthersInTurnUntilOneAnswers(t *testing.T) {
 		c.nextProposal()
 		since := c.now
 		c.until(func() bool { return asker.Head().Height == 5 })
-		require.Less(t, c.now-since, 4*pace.New().Patience(), "member %d answers", answers)
+		require.LessOrEqual(t, c.now-since, 1050*time.Millisecond, "member %d answers", answers)
 	}
 }
 

@@ -173,7 +173,7 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	orders := s.bulk(c, blocks*chain.MaxBlockTxBytes/len(s.bulk(c, 1)[0].Raw)+500)
 	first := c.height() + 1
 	// The pools do not hold them all, so the rest come as blocks make room.
-	waiting := 3 * chain.MaxBlockTxBytes / 2 / len(orders[0].Raw)
+	waiting := 2 * chain.MaxBlockTxBytes / len(orders[0].Raw)
 	for i, batch := range slices.Collect(slices.Chunk(orders, 500)) {
 		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting })
 		require.True(t, c.nodes[i%len(c.nodes)].take(batch...))

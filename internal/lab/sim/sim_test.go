@@ -15,7 +15,7 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of several parts"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of several parts", "block of 100 KiB or more"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 	require.Zero(t, counts.Reached["honest peer held back"])
@@ -29,6 +29,7 @@ func TestEveryPromiseHoldsWithLargeBlocks(t *testing.T) {
 		if drawPlan(seed).heavy {
 			counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
 			require.Nil(t, violation)
+			require.Zero(t, counts.Reached["honest peer held back"])
 			runs, large = runs+1, large+counts.Reached["block of 100 KiB or more"]
 		}
 	}
@@ -47,6 +48,19 @@ func TestEveryPromiseHoldsWhileRewardsAreClaimed(t *testing.T) {
 		require.Nil(t, w.violation)
 		require.Positive(t, w.counts.Reached["reward claimed"], "seed %d", seed)
 	}
+}
+
+// Calm plans have no cheats and move no stake, so drawn ones must reach a claim too.
+func TestEveryPromiseHoldsOnFurtherSeedsUntilARewardIsClaimed(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(quickSeeds + 1); seed <= 10*quickSeeds; seed++ {
+		counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
+		require.Nil(t, violation)
+		if counts.Reached["reward claimed"] > 0 {
+			return
+		}
+	}
+	require.Fail(t, "no run claimed a reward")
 }
 
 const quickSeeds = 16
@@ -81,6 +95,9 @@ func TestCheatsAndLostDisksStayUnderAThird(t *testing.T) {
 	require.False(t, other.loseData(other.disk.Clone()), "three of seven would be faulty")
 	first.start()
 	s.awaitLevel(first)
+	// A node that is level may be one block behind, and no more.
+	level := s.provider().height()
 	s.await("it has flushed a new block", func() bool { return first.saved >= first.recoversAt })
+	require.LessOrEqual(t, s.provider().height(), level+1)
 	require.True(t, other.loseData(other.disk.Clone()), "the first has recovered")
 }

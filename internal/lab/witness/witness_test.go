@@ -2,7 +2,6 @@ package witness
 
 import (
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,8 +10,7 @@ import (
 
 // A second opinion is worth nothing if it calls the code that it judges.
 func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
-	// What chain imports is left out, since its faster signatures and hashes lie in packages of their own.
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{join .Imports " "}}`, "./...").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./...").Output()
 	require.NoError(t, err)
 	var shared []string
 	for path := range strings.FieldsSeq(string(output)) {
@@ -20,6 +18,8 @@ func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
 			shared = append(shared, path)
 		}
 	}
-	slices.Sort(shared)
-	require.Equal(t, []string{"harbor/chain", "harbor/codec"}, slices.Compact(shared))
+	// The last three are chain's own signatures and hashes.
+	require.ElementsMatch(t, []string{
+		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/shorthash",
+	}, shared)
 }
