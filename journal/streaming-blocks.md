@@ -24,6 +24,10 @@ leader is one crossing from everyone, and the leader knows its own round trips, 
 **The leader names the collectors,** at even steps through its peers sorted by distance. Eight at random leave a region of 27% without one in 8% of
 rounds. It also removed a special case, in which validators disagreed about whether the leader collects alone.
 
+A leader once also sent the commit certificate to everyone whose prepare it had not seen. Across continents that is the whole far region, about 300 KB a block by
+arithmetic, to validators that are about to get it from next door. It now does so only without collectors or with short blocks. The price is that a validator that missed
+the block altogether learns of its end 250 to 550 ms later, and the test of that case was relaxed to match. The two were not timed against each other on machines.
+
 **The leader sends almost nothing.** This was the wrong guess. In `2f905f4` the leader announced each part to everyone, since 149 small writes take 2 ms on
 loopback and the link then proves who spoke. The simulator agreed, with a p99 of 1,303 ms. On 150 one-core machines it was 1,599, worse than before
 the rewrite. The leader's own trace showed why: a write through those machines' tunnels costs about 0.2 ms, so each announcement held its only thread for 30 ms,
@@ -53,6 +57,17 @@ An entry node now aims at the first of three coming blocks that it can reach. Th
 found out only when the block is final, which costs two more blocks, so near a cutoff a transaction now goes to both leaders, and the margin widens when a block
 takes most of the interval. And every fourth leader waited a full 200 ms for the far region's commits; it now stops when they are in. In the simulator the two
 took that region from 903 ms to 611.
+
+**On machines the goal of 700 ms is missed by a factor of two,** and those changes did not help.
+
+| 150 one-core machines, 250 ms blocks | Worst region's p99, near; far | Blocks a second |
+| --- | --- | --- |
+| With both changes (`736432b`) | 1,471; 1,311 | 3.1 |
+| With collectors in the far region, and longer pauses between parts (`9057024`) | 1,551; 1,687 | 3.4 |
+
+The trace shows why. At this pace a block has no lead: its first part arrives 56 ms *after* its stamp, where with one-second blocks it arrives 440 ms before. So a block
+is final 249 ms after its stamp at the median, which is the whole interval, and any delay passes to the next. The slowest blocks were mostly the largest validator's, whose one core
+also serves the most users: it stamped up to 200 ms late and took up to 280 more to reach a quorum. The simulator does not show this. Four cores were not tried.
 
 Letting a leader keep its turn for a second was not built. A block cannot be proposed before its parent is final, and that alone takes a leader in the far
 region 280 ms, so one such leader would hold the ledger under four blocks a second for its whole turn.

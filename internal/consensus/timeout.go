@@ -58,7 +58,7 @@ func (r *Rules) deadline(s Situation) time.Duration {
 // refuses reports whether a proposal fails C2 for a reason that time does not cure.
 func (r *Rules) refuses(p *proposal) bool {
 	if r.lock != nil {
-		return r.lock.Block != p.block
+		return r.lock.Block != p.block && !r.Signed(chain.KindPrepare)
 	}
 	return !p.fresh
 }
