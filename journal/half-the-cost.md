@@ -10,7 +10,7 @@ changes nothing while blocks are final within 700 ms. Shared figures are of `ac5
 | | Target | Measured | |
 | --- | --- | --- | --- |
 | Signatures of a block; of a certificate | 3.5; 2.3 times as fast | 3.9; 3.3 to 4.7, [vector against library](vector-signatures.md) | Met |
-| Running a block | 2.5 times as fast | See [its entry](running-without-reflection.md) and [the flat state](flat-state.md) | |
+| Running a block | 2.5 times as fast | [1.8 to 2.1](running-without-reflection.md), and [2.2 later](second-profile.md) | **Missed** |
 | A loaded node, vector code | 2.2 times cheaper | 1.5 for payments and 1.6 for items, shared | **Missed** |
 | A loaded node, the library | 1.4 times cheaper | 1.08, quiet; 1.15 and 1.2, shared | **Missed** |
 | Against CometBFT | 5.5 times cheaper | 2.9 with the library; not measured with vector code | **Missed** |
@@ -68,4 +68,4 @@ of the machine's time spent waiting for the disk. One run shows too little, so t
 ## Scenarios
 
 Quiet, once, side by side on cores of their own or in groups. `hostile`, `update-storm`, `evidence-flood`, `slow-consumer`, `downtime` and `power-cut` held
-every bound and passed their audits. `overload` held its first bound, and was cut off after 255 s, before its end.
+every bound and passed their audits. `overload` held its first bound, and was cut off after four of its six minutes.
