@@ -133,3 +133,47 @@ commands name a retirement at once. Its `unknown` stays, since no certificate sa
   arrives, and counts blocks from there.
 - It takes a standby's founding stake from the first answer that names it, and the places that a slash was
   taken from out of the events. It checks their sums, and that each names a real validator or withdrawal.
+
+## The new engine, transfers and rewards
+
+A model that wrote none of the code checked `93ce8be` on real node processes, on one busy machine. It ran the witness
+again at `8de60aa`, after one more change to consensus. No run failed, and none was repeated.
+
+| Promise | Looked at | Found |
+| --- | --- | --- |
+| 1. One block at each height, and saved stays saved | 215,243 receipts in the witness's runs | Held |
+| 2. Updates in order, or a halt | 2,946 updates, and 42 hand-overs past a lease | Held |
+| 3. No early release | 10,314 payouts | Held |
+| 4. One exact slash and ban | 6 double-signers, with 25 proofs | Held. Downtime was not checked |
+| 5. A transfer is delivered once, in order, or returned once | 1,290 recorded transfers, and the events of all 30,954 that left | Held |
+| 6. Each asset is conserved | 96 balances, 4 supplies, and the provider's books against what each ledger holds | Held |
+| 7. Every fee goes to the stakers, once and by stake | 2,193,506 in fees, 975 stakers, 52 claims | Held |
+
+Each run of the witness dealt all 13 kinds of fault and passed all 16 checks. Its tests still catch the 61 doctored records.
+
+| Commit | `harbor-lab witness` | Calls | Blocks | Transactions | Receipts |
+| --- | --- | --- | --- | --- | --- |
+| `93ce8be` | `--seed 3199640` | 97,504 | 919 | 171,808 | 35,207 |
+| `93ce8be` | `--seed 4507256` | 93,724 | 773 | 165,948 | 34,530 |
+| `93ce8be` | `--seed 7891714` | 92,171 | 870 | 167,679 | 34,662 |
+| `8de60aa` | `--seed 4326318 --validators 4` | 91,043 | 782 | 166,868 | 38,228 |
+| `8de60aa` | `--seed 9690268` | 90,119 | 766 | 164,818 | 35,873 |
+| `8de60aa` | `--seed 7050674 --validators 7` | 93,292 | 796 | 167,155 | 36,743 |
+
+The witness knows nothing of transfers or rewards, so a throw-away script checked 5 to 7 through the commands alone, at
+`93ce8be`. Four validators ran four ledgers with a fee of 7, under `harbor-lab load --rate 200 --transfers 10%`, for 190 s
+and then 200 s. One validator and then all were killed, paused and restarted. The provider and a consumer were each killed
+whole, the validators were split in halves, one was wiped and one rolled back, and Quill's relays were cut until it halted.
+
+- **Transfers.** Each had its own amount, and about three in ten were sent twice. 1,109 were delivered, 113 to a ledger that
+  does not exist were returned, 49 failed for lack of funds, and 19 expired. Every receipt stood, and every balance was what
+  the record gave.
+- **Fees.** In each asset, fees charged equalled fees shared, and also claims plus the pool. The script worked out each
+  staker's earnings from each block's stake and shared fees. Claimed plus unclaimed was always that, rounded down.
+- **The audit** found no violation in 2,775 blocks and 312,000 receipts.
+- **The script** first reported changed receipts, because it looked for their fields at the top of `tx show`'s answer, and
+  not under `receipt`. Corrected, it judged the same record. It does complain of a record with one amount off by one and one
+  transfer left out.
+
+These runs did not check downtime, retirement and takeover, full queues, a change of commission, rewards across a slash, how
+soon fees are shared, a checkpoint's expiry, the loss of unflushed writes, or the full size.
