@@ -36,12 +36,36 @@ was skipped just as its lock formed. The next leader had not seen the lock and b
 waited out their timeout before saying so. The rules were safe, and the simulator's seeds pass through this case, but none of them times it.
 Now a validator sends its lock to the next leader, and skips at once a block that its lock forbids. Without that one block the calm p99 was 1,319 to 1,415 ms.
 
+`ce84e69` has that fix. It ran in the far placement, calm for 180 s; [the manual](../docs/performance.md#three-regions) has every phase. The near placement was not run again.
+
+| Worst ledger | Goal | `5d3b21d` | `ce84e69` | What the trace shows |
+| --- | --- | --- | --- | --- |
+| Calm p99, ms | 1,350 | 1,423 to 1,767 | **1,623** | A block is final after 250 ms at the median, and 201 with Quill alone. In six of the eight slowest of 2,340 the time was lost before a quorum had the proposal, mostly under v0 or v4 |
+| 30% frozen | 2,000 | 7,455 or more | **2,223** | Three frozen leaders in a row, at the moment of the freeze |
+| A region's return | 2,000 | 13,759 | **4,031** | Not explained. No block took over 1.2 s from its due time, so the transactions waited for a place, or at their entry nodes. The cut also ran 3.6 s into this phase |
+| The other five phases | 2,000 | | 1,511 to 1,879 | |
+| Longest gap, s | 1.8 | 12.8 | **2.1** | The same three leaders |
+| The region's users are back after, s | 10 | 26 | **20.4**; 9.4 on the median ledger | Not traced |
+| Cores: median; most | 0.6; 0.9 | 1.28; 1.85 | **0.83**; **1.20** | See [the second profile](second-profile.md) |
+| Mbit/s, median | 40 | 59 | 34 | |
+| Stake change, p99, s | 2.6 | 2.6 to 3.2 | **3.2** | Not traced |
+
+None of the slowest blocks of the calm, the freeze or the return stalled for 2 s again, but the case was rare before, so that shows little. The larger step of growth came in the same commit, and
+the region's users came back later than in the near run. Whether the step or the placement did that is not known.
+
+Two-core machines, the three scenarios at full size, and power loss on separate machines have not been run on this engine.
+
 ## One ledger at 50,000 tx/s
 
 `2404c0b`, with the other twelve at 200 tx/s. All were saved at a block a second, where the first engine fell behind for good at 20,000. A block was final
 190 ms after its stamp at the median, and the other ledgers' median p99 was 1,303 ms. But Quill's was **6,783 ms** against a goal of 2,000: 8,255 in the first 20 s and 4,255
 in the next 30. The load starts at once at six times the first limit on a block's size, and the backlog from those seconds was still draining at the end.
 A quick block now allows three times its size, where it allowed two. That has not been timed at this rate.
+
+## Safety on the same code
+
+At `ee8dd69`, 20,164 fresh seeds of the simulator held every promise, with hundreds of blocks of several parts in each batch of 142. Ten seeds of `chaos` passed
+their audits and bounds, each for 150 s at 1,000 tx/s a ledger with a tenth transfers. An eleventh could not start, because one of its ports was in use.
 
 ## A limit of the pacing
 

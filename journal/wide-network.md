@@ -140,7 +140,7 @@ a stake change took 3.1 to 3.3 s to reach every consumer. Running early costs ab
 version 2 of the peer links. We chose the wait over the core, since the core was out of reach either way.
 
 The two runs of five minutes came after this, on two new placements, and **both were worse than the short runs**: 1,647 and
-1,767 ms, at 1.30 and 1.37 cores. [The manual](../docs/performance.md#three-regions) has them. The first had its two largest
+1,767 ms, at 1.30 and 1.37 cores. `docs/performance.md` at `5d3b21d` has them in full. The first had its two largest
 validators in the far region. We also found only afterwards that the machines had no NTP, and that in 75 minutes their clocks
 had drifted from within 10 ms to between −113 and +111. A leader proposes by its own clock, so that goes straight into the
 wait. For the second we set the clocks, and its median was about 50 ms lower. But one of its machines lost a fifth of its time to its host, and the tail grew.
