@@ -40,9 +40,9 @@ Now a validator sends its lock to the next leader, and skips at once a block tha
 
 | Worst ledger | Goal | `5d3b21d` | `ce84e69` | What the trace shows |
 | --- | --- | --- | --- | --- |
-| Calm p99, ms | 1,350 | 1,423 to 1,767 | **1,623** | A block is final after 250 ms at the median, and 201 with Quill alone. In six of the eight slowest of 2,340 the time was lost before a quorum had the proposal, mostly under v0 or v4 |
+| Calm p99, ms | 1,350 | 1,423 to 1,767 | **1,623** | A block is final after 250 ms at the median, and 201 with Quill alone. Seven of the eight slowest of 2,340 lost their time before a quorum had the proposal, and two validators led six of them |
 | 30% frozen | 2,000 | 7,455 or more | **2,223** | Three frozen leaders in a row, at the moment of the freeze |
-| A region's return | 2,000 | 13,759 | **4,031** | Not explained. No block took over 1.2 s from its due time, so the transactions waited for a place, or at their entry nodes. The cut also ran 3.6 s into this phase |
+| A region's return | 2,000 | 13,759 | **4,031** | No block was slow. Pacing held nine blocks to between 2,300 and 5,800 transactions while the region's backlog drained, and others' competed with it: in region A the median stayed at 1.1 s and p99 reached 5.6. The likely losers are the busiest entry nodes, whose queues are not the shortest |
 | The other five phases | 2,000 | | 1,511 to 1,879 | |
 | Longest gap, s | 1.8 | 12.8 | **2.1** | The same three leaders |
 | The region's users are back after, s | 10 | 26 | **20.4**; 9.4 on the median ledger | Not traced |
