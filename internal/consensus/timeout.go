@@ -78,9 +78,10 @@ func (r *Rules) skip(s Situation) Action {
 	case !current.signed[chain.KindSkip]:
 		return r.sign(chain.KindSkip, chain.Hash{})
 	case current.repeatAfter == 0:
-		current.repeatAfter, current.repeatAt = firstRepeat, s.Now+firstRepeat
+		current.repeatAfter = max(firstRepeat, r.Patience/3)
+		current.repeatAt = s.Now + current.repeatAfter
 	case s.Now >= current.repeatAt:
-		current.repeatAfter = min(2*current.repeatAfter, slowestRepeat)
+		current.repeatAfter = min(2*current.repeatAfter, max(slowestRepeat, r.Patience))
 		current.repeatAt = s.Now + current.repeatAfter
 		return Action{Repeat: true}
 	}

@@ -83,6 +83,8 @@ type Config struct {
 	Background, Chore job.Runner
 	// Load, if set, tells how busy the machine has been since it was last called.
 	Load func() pace.Load
+	// Crowding, if not nil, tells how long messages may lie unread for want of cores.
+	Crowding func() time.Duration
 	// Rest, if set, is called between the steps of a long chore, with the time that the last one took.
 	Rest func(worked time.Duration)
 	Log  *slog.Logger
@@ -299,6 +301,10 @@ func (e *Engine) Tick() {
 // advance does everything that is due. Each duty looks at the state, not at the event that led
 // here, so none can be missed by an event that comes in an odd order.
 func (e *Engine) advance() {
+	if e.config.Crowding != nil {
+		e.pace.Crowding = e.config.Crowding()
+		e.height.rules.Patience = max(e.height.rules.Patience, e.pace.Crowding)
+	}
 	var alarm pace.Alarm
 	for steps := 0; !e.stopped(); steps++ {
 		if alarm = pace.NewAlarm(e.now()); steps == stepsPerCall {

@@ -33,7 +33,9 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		return
 	}
 	if status.Position.Height == e.height.rules.Number && p.Seat >= 0 {
-		e.sendCertificates(p, status)
+		if e.takesTurnToAnswer(p) {
+			e.sendCertificates(p, status)
+		}
 		if status.Ask {
 			e.sendVotes(p)
 		}
@@ -41,6 +43,15 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	if status.Ask {
 		e.sendStatus(p, false)
 	}
+}
+
+// takesTurnToAnswer lets about 16 validators answer one status with certificates. When a block is overdue
+// everyone asks everyone, and a copy from each would swamp a network that is only slow.
+func (e *Engine) takesTurnToAnswer(p *peerset.Peer) bool {
+	const answerers = 16
+	turns := (e.height.set.Len() + answerers - 1) / answerers
+	p.Statuses++
+	return (p.Statuses+p.Seat+e.height.rules.Self)%turns == 0
 }
 
 func (e *Engine) sendCertificates(p *peerset.Peer, status *wire.Status) {

@@ -154,7 +154,7 @@ func (n *Node) startEngine() (err error) {
 	opened, err := engine.Open(engine.Config{
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
-		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Load: new(loadMeter).read, Log: n.config.Log,
+		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Load: new(loadMeter).read, Crowding: new(crowdMeter).read, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,
 	})
 	if err != nil {

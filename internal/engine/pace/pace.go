@@ -46,6 +46,10 @@ const (
 
 // Pace is what one node has learnt from the blocks that it voted on.
 type Pace struct {
+	// Crowding is how long messages may lie unread on an overfull machine. Skips and questions go from
+	// everyone to everyone, so sending them sooner would keep it overfull.
+	Crowding time.Duration
+
 	interval time.Duration
 	// took holds how long the newest blocks needed, from due to final. Their median is out of the
 	// reach of leaders with under a third of the turns.
@@ -100,7 +104,9 @@ func (p *Pace) IsShort() bool { return p.usual > p.Period()/2 }
 
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
-func (p *Pace) Patience() time.Duration { return min(max(leastPatience, p.usual*5/4), mostPatience) }
+func (p *Pace) Patience() time.Duration {
+	return max(min(max(leastPatience, p.usual*5/4), mostPatience), p.Crowding)
+}
 
 // Retry is how long to wait for a helper before turning to another. It hardly grows with the patience,
 // or helpers that withhold would make blocks slow, and slow blocks make their withholding dearer.

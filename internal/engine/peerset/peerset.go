@@ -46,6 +46,8 @@ type Peer struct {
 	budget     *budget
 	early      []Early
 	earlyBytes int
+	// Statuses counts those that it sent at this node's height.
+	Statuses int
 }
 
 // Heard takes a sign of life.

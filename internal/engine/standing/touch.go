@@ -68,10 +68,11 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
 	if alarm.Now > t.askAt+longestStall {
 		t.heardFrom, t.lost = alarm.Now, t.askAt != 0
 	}
-	t.askedAt, t.askAt = alarm.Now, alarm.Now+askEvery
+	gap := max(askEvery, t.Pace.Crowding)
+	t.askedAt, t.askAt = alarm.Now, alarm.Now+gap
 	if !t.lost {
 		t.judgeAt = alarm.Now + t.farthest() + t.Pace.Patience()/2
-		t.askAt = max(alarm.Now+askEvery*time.Duration(min(t.rounds, mostAskGaps)), t.judgeAt)
+		t.askAt = max(alarm.Now+gap*time.Duration(min(t.rounds, mostAskGaps)), t.judgeAt)
 		alarm.Set(t.judgeAt)
 	}
 	alarm.Set(t.askAt)

@@ -53,7 +53,12 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes), limitRetries(raw)); err != nil {
+	err = setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
+	// Loopback is never cut. Its acknowledgements fail only on an overloaded machine, which new handshakes would swamp.
+	if address, _ := conn.RemoteAddr().(*net.TCPAddr); err == nil && address != nil && !address.IP.IsLoopback() {
+		err = limitRetries(raw)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("limiting the socket's unsent bytes and retries: %w", err)
 	}
 	s := &socket{TCPConn: conn, raw: raw, counters: counters}
