@@ -1,7 +1,7 @@
 # Half the cost: what one machine shows
 
 The aim was a loaded node at under half of what it cost at `5d3b21d`. The stages got faster, and the whole node did not
-get there. On a machine that is over-full, the new engine does worse than the old one.
+get there. On a machine that is over-full, the new engine at first [collapsed](overfull-machine.md).
 
 The quiet machine is a 32-core Zen 3 without AVX-512, and the shared one a Zen 5 at a load average of 110 to 260.
 **No quiet machine with AVX-512 was to be had.** Quiet figures are of `fd0e149` with the trial patience below, which
@@ -16,7 +16,7 @@ changes nothing while blocks are final within 700 ms. Shared figures are of `ac5
 | Against CometBFT | 5.5 times cheaper | 2.9 with the library; not measured with vector code | **Missed** |
 | A payment on the wire | 90 bytes | [87.6](compact-wire.md) | Met |
 | A validator's memory | 3.5 GiB | About 180 MB a loaded node, so 2.2 GiB for 13, by arithmetic | Likely met |
-| 1,950 nodes | 1.0 blocks a second | 0.6, and one collapse, with the library; `5d3b21d` made 0.8 | **Missed, and worse** |
+| 1,950 nodes | 1.0 blocks a second | 0.6, and one collapse, with the library; `5d3b21d` made 0.8. [After a fix](overfull-machine.md), 0.97 with vector code on the other machine | **Missed** |
 | Restart | No slower | Worst of seven: 2.5 s against 2.6, quiet; 3.1 to 3.8 against 4.0 to 4.6, shared | Met |
 | A wiped node | No slower | 1.8 s against 2.7, quiet; 4.7, 14.6, 15.0 against 5.4, 5.5, 6.1, shared | **Missed** when busy; not traced |
 | Queries and proofs, from the command line | No slower | 27 to 47 ms against 19 to 28, one quiet try each; about level when shared | Not shown |
@@ -68,4 +68,4 @@ of the machine's time spent waiting for the disk. One run shows too little, so t
 ## Scenarios
 
 Quiet, once, side by side on cores of their own or in groups. `hostile`, `update-storm`, `evidence-flood`, `slow-consumer`, `downtime` and `power-cut` held
-every bound and passed their audits. `overload` held its first bound, and was cut off after four of its six minutes.
+every bound and passed their audits. `overload` held every bound in a later run on eight cores, at `ee8dd69`.
