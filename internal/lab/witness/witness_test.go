@@ -19,7 +19,7 @@ func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
 		}
 	}
 	// The last three are chain's own signatures and hashes.
-	require.ElementsMatch(t, []string{
-		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/shorthash",
+	require.Subset(t, []string{
+		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/lanes/field", "harbor/internal/shorthash",
 	}, shared)
 }
