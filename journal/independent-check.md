@@ -177,3 +177,6 @@ whole, the validators were split in halves, one was wiped and one rolled back, a
 
 These runs did not check downtime, retirement and takeover, full queues, a change of commission, rewards across a slash, how
 soon fees are shared, a checkpoint's expiry, the loss of unflushed writes, or the full size.
+
+After [the last change to the engine](overfull-machine.md), another reader ran two fresh seeds of the witness for 130 s each, and one of `chaos` for 90 s. All passed, with
+128,652 receipts, 3,085 payouts, one slash and 7,079 transfers. They reached no returned transfer and no sharing of fees.

@@ -18,7 +18,7 @@ func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
 			shared = append(shared, path)
 		}
 	}
-	// The last three are chain's own signatures and hashes.
+	// The last four are chain's own signatures and hashes. Only the vector build has the field.
 	require.Subset(t, []string{
 		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/lanes/field", "harbor/internal/shorthash",
 	}, shared)
