@@ -2,6 +2,7 @@ package witness
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,8 +19,10 @@ func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
 			shared = append(shared, path)
 		}
 	}
-	// The last four are chain's own signatures and hashes. Only the vector build has the field.
-	require.Subset(t, []string{
-		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/lanes/field", "harbor/internal/shorthash",
+	// Only the vector build has the field.
+	shared = slices.DeleteFunc(shared, func(path string) bool { return path == "harbor/internal/lanes/field" })
+	// The last three are chain's own signatures and hashes.
+	require.ElementsMatch(t, []string{
+		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/shorthash",
 	}, shared)
 }
