@@ -1,7 +1,7 @@
 # 1,950 nodes on one machine: a collapse that fed itself
 
 `5d3b21d` ran `scripts/one-machine.sh full` at 0.8 to 1.0 blocks a second. The new engine [sometimes stopped for good](half-the-cost.md#1950-nodes), and with vector
-code on an idle 32-core Zen 5 it did so in three runs of three. The simulator and 150 separate machines never showed it.
+code on an idle 32-core Zen 5 it did so in the one run that it had, and in two more with part of the cure. The simulator and 150 separate machines never showed it.
 
 | One run each, every row with the changes above it | Up in, s | Under load |
 | --- | --- | --- |
