@@ -27,7 +27,7 @@ type BlockUse struct {
 
 // HasRoom reports whether the block may take one more transaction, of so many bytes, under a version of the rules.
 func (u *BlockUse) HasRoom(rules uint32, txBytes int) bool {
-	if rules < 2 {
+	if rules < AssetRules {
 		return u.Txs < 32_768 && u.TxBytes+txBytes <= 5<<20 && u.Work < baseWork && u.ResultBytes < baseResultBytes
 	}
 	return u.Txs < MaxBlockTxs && u.TxBytes+txBytes <= MaxBlockTxBytes &&

@@ -4,8 +4,13 @@ package chain
 // program runs every version up to its newest, so that old blocks replay.
 const (
 	// FirstRules are those of release 0.1.0.
-	FirstRules  uint32 = 1
-	NewestRules uint32 = 2
+	FirstRules uint32 = 1
+	// AssetRules brought transfers between ledgers, rewards, terms for a ledger's state and larger blocks.
+	AssetRules uint32 = 2
+	// FairRules brought turns that no minority can take, a penalty that every backer pays once, and an
+	// owner for every unit.
+	FairRules   uint32 = 3
+	NewestRules        = FairRules
 )
 
 // EventRules is the kind of the event in a block that moves its ledger to newer rules. Its Subject

@@ -206,7 +206,7 @@ func (x *execution) apply(tx decodedTx) error {
 }
 
 func (x *execution) feeAccount() chain.Address {
-	if x.role.Rules < 2 {
+	if x.role.Rules < chain.AssetRules {
 		return x.leader.Operator
 	}
 	return chain.FeePool
@@ -237,7 +237,7 @@ func (x *execution) runEveryBlock() string {
 	defer x.watched.release()
 	x.watched.begin(partEveryBlock, nil)
 	failure := x.runApplication(chain.Address{}, app.QueryWork, x.everyBlockWithinRoom)
-	if x.watched.report(failure); x.role.Rules < 2 {
+	if x.watched.report(failure); x.role.Rules < chain.AssetRules {
 		return ""
 	}
 	return app.FailureCode(failure)

@@ -11,7 +11,7 @@ import (
 var milestones = app.NewMap[uint64, chain.Hash]("milestones")
 
 func markMilestone(c *app.Context, parent *Head) {
-	if c.Rules >= 2 && parent.Height > 0 && parent.Height%light.MilestoneEvery == 0 {
+	if c.Rules >= chain.AssetRules && parent.Height > 0 && parent.Height%light.MilestoneEvery == 0 {
 		milestones.Set(c, parent.Height, parent.Hash)
 	}
 }

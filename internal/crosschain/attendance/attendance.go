@@ -41,7 +41,7 @@ var longerWindows = app.NewMap[string, longerWindow]("longer-window")
 
 // ChangeWindow lets the open windows keep their length across a change of the setting.
 func ChangeWindow(c *app.Context, before, after uint64) {
-	if c.Rules < 2 || after >= before {
+	if c.Rules < chain.AssetRules || after >= before {
 		return
 	}
 	for _, w := range watches.Get(c) {

@@ -50,7 +50,7 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < p.MaturedThrough })
 	stake := charge.Offender.Power
 	largest, _ := gravest.Get(b, offender)
-	graver := b.Rules >= 2 && stake > largest+largest/100
+	graver := b.Rules >= chain.AssetRules && stake > largest+largest/100
 	if len(heights) >= evidencePerOffender && !graver || slices.Contains(heights, charge.ProviderHeight) {
 		return fmt.Errorf("evidence against %s is %w", offender, ledger.ErrRedundant)
 	}

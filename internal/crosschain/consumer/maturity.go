@@ -36,7 +36,7 @@ var longerPeriods = app.NewCell[[]longerPeriod]("longer-periods")
 
 // keepPeriod comes before the settings change in a provider block.
 func (p *progress) keepPeriod(c *app.Context, providerHeight uint64, after *chain.Settings) {
-	if period := p.Settings.MaturityPeriod; c.Rules >= 2 && after.MaturityPeriod < period {
+	if period := p.Settings.MaturityPeriod; c.Rules >= chain.AssetRules && after.MaturityPeriod < period {
 		longerPeriods.Set(c, append(longerPeriods.Get(c), longerPeriod{providerHeight, period}))
 	}
 }

@@ -79,7 +79,7 @@ func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 				p.Terms = *notice.Terms
 			}
 		case chain.NoticeStateTerms:
-			if terms, carried := notice.StateTerms(); carried && c.Rules >= 2 {
+			if terms, carried := notice.StateTerms(); carried && c.Rules >= chain.AssetRules {
 				stateTermsCell.Set(c, terms)
 			}
 		}

@@ -85,7 +85,7 @@ func (role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, error
 	p.trust(c, set)
 	p.moveP(c, launch, set)
 	progressCell.Set(c, p)
-	if c.Rules >= 2 {
+	if c.Rules >= chain.AssetRules {
 		stateTermsCell.Set(c, genesis.StateTerms)
 	}
 	return p.outcome(c, set), nil

@@ -152,7 +152,7 @@ var RotateKey = app.NewOperation("rotate-key", func(c *app.Context, r KeyRotatio
 		return err
 	}
 	// Every key is kept for ever, so only a seat's first rotation since the horizon is vital.
-	if c.Rules >= 2 && (!v.Seated || v.KeySince > history.Horizon(c)) {
+	if c.Rules >= chain.AssetRules && (!v.Seated || v.KeySince > history.Horizon(c)) {
 		c.WaiveVital()
 	}
 	if err := v.RotateKey(c, r.Key); err != nil {

@@ -35,7 +35,7 @@ func (*role) Start(c *app.Context, genesis *chain.Genesis) (ledger.Outcome, erro
 }
 
 func (*role) Migrate(b *ledger.Block) {
-	if b.Rules == 2 {
+	if b.Rules == chain.AssetRules {
 		ledgers.NoteUnnamedLapses(b.Context, settingsOf(b))
 	}
 }

@@ -218,7 +218,7 @@ func (e *earnings) share(event chain.Event, set *chain.Set, now chain.Time) erro
 // checkNoneWaits allows for the first rules, and for a last validator with no stake to pay.
 func (e *earnings) checkNoneWaits(b *block, set *chain.Set) error {
 	for asset, p := range e.pots {
-		if b.rules < 2 || e.book.validators[set.Members()[0].Name].Power == 0 {
+		if b.rules < chain.AssetRules || e.book.validators[set.Members()[0].Name].Power == 0 {
 			p.dueBy++
 		} else if p.waiting > 0 && b.Height > p.dueBy {
 			return fmt.Errorf("%d of asset %d has not been shared out", p.waiting, asset)

@@ -68,7 +68,7 @@ func newMaturity(genesis *chain.Genesis, provider *timeline) *maturity {
 }
 
 func (m *maturity) check(b *block) error {
-	if packets := b.packets(); b.rules < 2 && len(packets) > 0 {
+	if packets := b.packets(); b.rules < chain.AssetRules && len(packets) > 0 {
 		m.oldRulesRead = packets[len(packets)-1].Header.Height
 	}
 	if len(m.firsts) == 0 || m.firsts[len(m.firsts)-1].providerHeight < b.ProviderHeight {

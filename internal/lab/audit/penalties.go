@@ -48,7 +48,7 @@ type penalty struct {
 
 // isRaisedBy reports whether a proof in a block is a graver offence than the slash was fixed on.
 func (o *penalty) isRaisedBy(f *proof, b *block, horizon uint64) bool {
-	if b.rules < 2 || o.collection == nil || o.oldRules && o.raises == 0 && len(o.paid) > 0 && o.providerHeight < horizon {
+	if b.rules < chain.AssetRules || o.collection == nil || o.oldRules && o.raises == 0 && len(o.paid) > 0 && o.providerHeight < horizon {
 		return false
 	}
 	return f.stake > o.stake && f.stake-o.stake > o.stake/10
@@ -172,7 +172,7 @@ func (p *penalties) fix(b *block, event chain.Event) error {
 	if exact := floorOf(due.fraction, claim.Stake); slashed != exact || claim.Amount != exact {
 		return fmt.Errorf("%s is slashed %d, recorded as %d, where %v of %d is %d", due.validator, slashed, claim.Amount, due.fraction, claim.Stake, exact)
 	}
-	due.stake, due.oldRules = claim.Stake, due.oldRules || b.rules < 2
+	due.stake, due.oldRules = claim.Stake, due.oldRules || b.rules < chain.AssetRules
 	due.collection = p.newCollection(due, claim.ProviderHeight)
 	due.deadline = b.Height + slashDelay
 	for _, o := range p.open {

@@ -22,7 +22,7 @@ type release struct {
 
 func (r *release) check(b *block) error {
 	r.ran = append(r.ran, r.ran[b.Height-1]+r.timeline.moments[b.Height-1].settings.BlockInterval)
-	if b.rules >= 2 && *r.timeline.newest().settings != *r.timeline.moments[b.Height-1].settings {
+	if b.rules >= chain.AssetRules && *r.timeline.newest().settings != *r.timeline.moments[b.Height-1].settings {
 		r.timeline.changes = append(r.timeline.changes, b.Height)
 	}
 	if err := r.checkRetirements(b); err != nil {
@@ -57,7 +57,7 @@ func (r *release) checkHorizon(b *block) error {
 	case horizon > r.penalties.lowestOpen():
 		return fmt.Errorf("a penalty on the stake of block %d is not settled", r.penalties.lowestOpen())
 	}
-	for height := r.book.horizon + 1; b.rules >= 2 && height <= horizon; height++ {
+	for height := r.book.horizon + 1; b.rules >= chain.AssetRules && height <= horizon; height++ {
 		period := r.timeline.longest(height, b.Height, func(s *chain.Settings) chain.Duration { return s.UnbondingPeriod })
 		if age := min(b.Time.Since(r.timeline.moments[height].time), r.ran[b.Height]-r.ran[height]); age < period {
 			return fmt.Errorf("block %d has had only %v of its %v, in time and in blocks", height, age, period)

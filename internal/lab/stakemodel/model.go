@@ -112,7 +112,7 @@ func (m *Model) mayRelease(height uint64) bool {
 		return false
 	}
 	age := m.now.Since(m.past[height].time)
-	if m.rules >= 2 {
+	if m.rules >= chain.AssetRules {
 		age = min(age, chain.Duration(m.height()-height)*m.settings.BlockInterval)
 	}
 	return age >= m.settings.UnbondingPeriod && !slices.ContainsFunc(m.penalties, func(p *Penalty) bool {

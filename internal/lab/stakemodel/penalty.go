@@ -51,7 +51,7 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 	case p != nil:
 		return m.weigh(p, providerHeight, stake)
 	case offence == provider.OffenceDowntime && s.banned:
-		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < 2 || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
+		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
 			return false
 		}
 	}
@@ -85,7 +85,7 @@ func (m *Model) pronounce(kind, validator string) {
 func (m *Model) IsGraver(validator, offence string, providerHeight uint64) bool {
 	p := m.standings[validator].answered[offence]
 	switch {
-	case p == nil || m.rules < 2 || m.height() <= p.SlashHeight || providerHeight < m.horizon:
+	case p == nil || m.rules < chain.AssetRules || m.height() <= p.SlashHeight || providerHeight < m.horizon:
 		return false
 	case p.unrecorded != nil && *p.unrecorded < m.horizon:
 		return false

@@ -73,13 +73,13 @@ func (m *Model) slash(p *Penalty, events *queue) error {
 		if err := m.take(p, d.holder, charge.Amount, events); err != nil {
 			return err
 		}
-		if p.burned += charge.Amount; m.rules >= 2 {
+		if p.burned += charge.Amount; m.rules >= chain.AssetRules {
 			p.credit[d.holder] += charge.Amount
 		} else {
 			p.credit[d.holder] += d.amount
 		}
 	}
-	if m.rules < 2 && p.burned > 0 {
+	if m.rules < chain.AssetRules && p.burned > 0 {
 		p.unrecorded = new(p.ProviderHeight)
 	} else if p.burned == 0 {
 		clear(p.credit)

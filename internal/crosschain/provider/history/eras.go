@@ -18,7 +18,7 @@ var eras = app.NewMap[uint64, chain.Settings]("era")
 
 // EndEra records the settings that this block has run under, before a vote changes them.
 func EndEra(c *app.Context, settings *chain.Settings) {
-	if c.Rules >= 2 && !eras.Has(c, c.Height) {
+	if c.Rules >= chain.AssetRules && !eras.Has(c, c.Height) {
 		eras.Set(c, c.Height, *settings)
 	}
 }

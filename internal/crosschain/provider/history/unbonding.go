@@ -56,7 +56,7 @@ func (s *span) ranSince(height uint64) chain.Duration {
 func (s *span) restOf(v *app.View, height uint64) rest {
 	block := At(v, height)
 	r := rest{end: max(block.Unbonded, block.Time.Add(s.period), s.before.end)}
-	if v.Rules >= 2 {
+	if v.Rules >= chain.AssetRules {
 		r.lacking = max(s.period-min(s.period, s.ranSince(height)), s.before.lacking)
 	}
 	return r

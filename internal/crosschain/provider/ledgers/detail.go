@@ -23,7 +23,7 @@ func (r *Record) StateTerms(s app.State) chain.StateTerms {
 
 // SetStateTerms records them.
 func (r *Record) SetStateTerms(c *app.Context, terms chain.StateTerms) {
-	if c.Rules >= 2 {
+	if c.Rules >= chain.AssetRules {
 		stateTerms.Set(c, r.ID, terms)
 	}
 }

@@ -15,7 +15,7 @@ func (r *Record) GraceEnd(s app.State, settings *chain.Settings) chain.Time {
 }
 
 func keepGrace(c *app.Context, before, after *chain.Settings) {
-	if c.Rules < 2 || after.LaunchGrace >= before.LaunchGrace {
+	if c.Rules < chain.AssetRules || after.LaunchGrace >= before.LaunchGrace {
 		return
 	}
 	own, _ := records.Get(c, chain.ProviderID)

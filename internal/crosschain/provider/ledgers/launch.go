@@ -69,7 +69,7 @@ func Propose(c *app.Context, r *Record, settings *chain.Settings) error {
 	}
 	r.ID = lastID.Get(c) + 1
 	r.Bid.LapsesAt = lapseOf(c, settings)
-	if c.Rules >= 2 && c.Time <= unnamedUntil.Get(c) {
+	if c.Rules >= chain.AssetRules && c.Time <= unnamedUntil.Get(c) {
 		lapsedNames.Set(c, r.Name, struct{}{})
 	}
 	lastID.Set(c, r.ID)
@@ -110,7 +110,7 @@ func makeRoom(c *app.Context, r *Record) error {
 func (r *Record) lapse(c *app.Context) error {
 	records.Delete(c, r.ID)
 	byName.Delete(c, named{r.Name, ^r.ID})
-	if c.Rules >= 2 {
+	if c.Rules >= chain.AssetRules {
 		stateTerms.Delete(c, r.ID)
 		claims.Delete(c, r.ID)
 		lapsedNames.Set(c, r.Name, struct{}{})

@@ -141,7 +141,7 @@ func Weigh(c *app.Context, v *validators.Record, proof *Proof, settings *chain.S
 // outweighsBan reports whether a slash for downtime is larger than the one that came with v's ban. A
 // banned validator may stop its nodes, but not buy off an outage by double-signing on a trifle.
 func outweighsBan(c *app.Context, v *validators.Record, slash uint64) bool {
-	if c.Rules < 2 {
+	if c.Rules < chain.AssetRules {
 		return false
 	}
 	ban := get(c, v.DoubleSignPenalty)

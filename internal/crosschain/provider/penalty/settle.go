@@ -45,7 +45,7 @@ func Settle(c *app.Context) error {
 
 func (r *Record) fix(c *app.Context) {
 	event := chain.Event{Kind: EventSlash, Amount: r.Amount(), Subject: r.Validator}
-	if c.Rules >= 2 {
+	if c.Rules >= chain.AssetRules {
 		rest := r.openSequel(c)
 		sequels.Set(c, r.Number, rest)
 		if last := len(rest.Earlier) - 1; last >= 0 {

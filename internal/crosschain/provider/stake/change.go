@@ -72,7 +72,7 @@ func Undelegate(c *app.Context, v *validators.Record, amount uint64) error {
 	enqueue(c, e.key)
 	v.Change(c, func() { v.Stake -= amount })
 	emit(c, EventUndelegate, v, amount)
-	if c.Rules < 2 {
+	if c.Rules < chain.AssetRules {
 		return e.saveWithinCap(c)
 	}
 	// Only withdrawals count against a withdrawal, and the last place is kept for all that is left.
@@ -101,7 +101,7 @@ func Redelegate(c *app.Context, from, to *validators.Record, amount uint64) erro
 	to.Change(c, func() { to.Stake += amount })
 	emit(c, EventRedelegateFrom, from, amount)
 	emit(c, EventRedelegateTo, to, amount)
-	if c.Rules >= 2 && source.bonded() == 0 {
+	if c.Rules >= chain.AssetRules && source.bonded() == 0 {
 		source.saveAtCost(c)
 	} else if err := source.saveWithinCap(c); err != nil {
 		return err

@@ -98,7 +98,7 @@ func (e *Evidence) release(f *finding) {
 		}
 		for settings := provider.genesis.Settings; unbonded < b.Height; unbonded++ {
 			age := b.Time.Since(provider.timeAt(unbonded + 1))
-			if b.rules >= 2 {
+			if b.rules >= chain.AssetRules {
 				age = min(age, chain.Duration(b.Height-unbonded-1)*settings.BlockInterval)
 			}
 			if age < settings.UnbondingPeriod {

@@ -117,7 +117,7 @@ func (e *Evidence) stagesOf(book *stakeBook, name string, offences []offence) []
 			if stake > charged || stake == charged && o.p < last.p {
 				last.p = o.p
 			}
-		case e.provider().at(o.carried).rules >= 2 && stake-charged > charged/10:
+		case e.provider().at(o.carried).rules >= chain.AssetRules && stake-charged > charged/10:
 			stages = append(stages, o)
 		}
 	}
