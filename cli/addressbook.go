@@ -17,8 +17,8 @@ func (p *program) addressBook() addressBook {
 	}
 	names, _ := p.Home.KeyNames()
 	for _, name := range names {
-		if key, err := p.Home.Key(name); err == nil {
-			book[key.Address()] = name
+		if account, err := p.Home.Account(name); err == nil {
+			book[account] = name
 		}
 	}
 	return book

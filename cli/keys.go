@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -19,16 +20,28 @@ type keyEntry struct {
 	Address   chain.Address   `json:"address"`
 	PublicKey chain.PublicKey `json:"public_key"`
 	File      string          `json:"file"`
+	Encrypted bool            `json:"encrypted"`
 }
 
 func (p *program) keysCommand() *cobra.Command {
 	return console.Group("keys", "Keep the keys of your accounts",
 		&cobra.Command{
-			Use:     "new NAME",
-			Short:   "Make a key",
+			Use:   "new NAME",
+			Short: "Make a key",
+			Long: `Make a key. It is encrypted if it is given a passphrase, in HARBOR_PASSPHRASE or at the prompt on a
+terminal. Every command that signs with it then needs that passphrase, which cannot be recovered.`,
 			Example: "  harbor keys new dave",
 			Args:    console.Arguments("NAME"),
 			RunE:    func(_ *cobra.Command, args []string) error { return p.addKey(args[0], chain.NewPrivateKey()) },
+		},
+		&cobra.Command{
+			Use:   "encrypt NAME",
+			Short: "Encrypt a key, or change its passphrase",
+			Long: `Encrypt a key with the passphrase from HARBOR_PASSPHRASE or the terminal. If the key is encrypted
+already, that one opens it, and the new one is asked for on the terminal. Backups stay as they were.`,
+			Example: "  harbor keys encrypt dave",
+			Args:    console.Arguments("NAME"),
+			RunE:    func(_ *cobra.Command, args []string) error { return p.encryptKey(args[0]) },
 		},
 		&cobra.Command{
 			Use:     "list",
@@ -47,7 +60,8 @@ func (p *program) keysCommand() *cobra.Command {
 			Use:   "import NAME [FILE]",
 			Short: "Add a key from a file, or from standard input",
 			Long: `Add a key from a file, or from standard input if FILE is - or left out.
-A key file holds an Ed25519 seed as 64 hexadecimal digits.`,
+A key file holds an Ed25519 seed as 64 hexadecimal digits, and is encrypted as by ` + "`harbor keys new`" + `.
+A file that is encrypted already keeps its passphrase.`,
 			Example: "  harbor keys import dave /backup/dave.key",
 			Args:    cobra.RangeArgs(1, 2),
 			RunE:    func(_ *cobra.Command, args []string) error { return p.importKey(args[0], append(args, "-")[1]) },
@@ -56,15 +70,58 @@ A key file holds an Ed25519 seed as 64 hexadecimal digits.`,
 }
 
 func (p *program) keyEntry(name string) (keyEntry, error) {
-	key, err := p.Home.Key(name)
+	file, err := p.Home.KeyFile(name)
 	if err != nil {
 		return keyEntry{}, err
 	}
-	return keyEntry{name, key.Address(), key.Public(), p.Home.KeyPath(name)}, nil
+	return keyEntry{name, file.Public.Address(), file.Public, p.Home.KeyPath(name), file.Encrypted()}, nil
+}
+
+// storeKey asks for no passphrase that it could not use.
+func (p *program) storeKey(name string, key chain.PrivateKey) error {
+	if _, err := p.Home.KeyFile(name); !errors.Is(err, fs.ErrNotExist) {
+		return p.Home.AddKey(name, key)
+	}
+	file, err := p.Seal(name, key)
+	if err != nil {
+		return err
+	}
+	return p.Home.AddKeyFile(name, file)
+}
+
+func (p *program) encryptKey(name string) error {
+	old, err := p.Home.KeyFile(name)
+	if err != nil {
+		return err
+	}
+	key, err := p.Unlock(name, old)
+	if err != nil {
+		return err
+	}
+	passphrase := os.Getenv(home.PassphraseVariable)
+	if passphrase == "" || old.Encrypted() {
+		passphrase, err = p.ChoosePassphrase(fmt.Sprintf("New passphrase for %s: ", name))
+	}
+	switch {
+	case errors.Is(err, console.ErrNoTerminal) && old.Encrypted():
+		return fmt.Errorf("the key %q is encrypted already; to change its passphrase, run this on a terminal", name)
+	case errors.Is(err, console.ErrNoTerminal), err == nil && passphrase == "":
+		return fmt.Errorf("a passphrase is needed; put it in %s, or type it on a terminal", home.PassphraseVariable)
+	case err != nil:
+		return err
+	}
+	file, err := home.NewKeyFile(key, passphrase)
+	if err == nil {
+		err = p.Home.ReplaceKeyFile(name, file)
+	}
+	if err != nil {
+		return err
+	}
+	return p.showKey(name)
 }
 
 func (p *program) addKey(name string, key chain.PrivateKey) error {
-	if err := p.Home.AddKey(name, key); err != nil {
+	if err := p.storeKey(name, key); err != nil {
 		return err
 	}
 	return p.showKey(name)
@@ -80,6 +137,7 @@ func (p *program) showKey(name string) error {
 		console.Row(w, "Address", entry.Address)
 		console.Row(w, "Public key", entry.PublicKey)
 		console.Row(w, "File", entry.File)
+		console.Row(w, "Encrypted", map[bool]string{true: "yes", false: "no"}[entry.Encrypted])
 	})
 }
 
@@ -106,9 +164,6 @@ func (p *program) listKeys() error {
 	})
 }
 
-// maxKeyFileBytes leaves room for white space around a key.
-const maxKeyFileBytes = 1 << 10
-
 func (p *program) importKey(name, path string) error {
 	source := io.NopCloser(p.In)
 	if path != "-" {
@@ -119,13 +174,24 @@ func (p *program) importKey(name, path string) error {
 		}
 		source = file
 	}
-	text, err := io.ReadAll(io.LimitReader(source, maxKeyFileBytes))
+	text, err := io.ReadAll(io.LimitReader(source, home.MaxKeyFileBytes))
 	if err = errors.Join(err, source.Close()); err != nil {
 		return err
 	}
-	key, err := home.ParseKey(text)
+	file, err := home.ParseKeyFile(text)
 	if err != nil {
 		return fmt.Errorf("%w; pass the file that `harbor keys show` names", err)
 	}
-	return p.addKey(name, key)
+	// Opening an encrypted file shows that it is whole, and that the address on it is the key's.
+	key, err := p.Unlock(name, file)
+	if err != nil {
+		return err
+	}
+	if !file.Encrypted() {
+		return p.addKey(name, key)
+	}
+	if err := p.Home.AddKeyFile(name, file); err != nil {
+		return err
+	}
+	return p.showKey(name)
 }

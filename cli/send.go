@@ -43,13 +43,13 @@ func (s *sending) key() (chain.PrivateKey, error) {
 	}
 	address, err := chain.ParseAddress(s.from)
 	if err != nil {
-		return s.p.Home.Key(s.from)
+		return s.p.Key(s.from)
 	}
-	key, err := s.p.Home.Key(s.p.addressBook().name(address))
+	name, err := s.p.Home.KeyName(address)
 	if err != nil {
-		return key, fmt.Errorf("no key in %s signs for %v; add it with `harbor keys import`", s.p.Home, address)
+		return chain.PrivateKey{}, fmt.Errorf("no key in %s signs for %v; add it with `harbor keys import`", s.p.Home, address)
 	}
-	return key, nil
+	return s.p.Key(name)
 }
 
 // send signs the operations, waits for their verified receipt and prints it. Summary says what they

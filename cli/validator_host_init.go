@@ -33,7 +33,8 @@ func (p *program) validatorInitCommand() *cobra.Command {
 		Short: "Make a validator's keys, configuration and public record",
 		Long: `Make a validator's signing key and validator.toml in the home, and its public record.
 The operator's key, which controls the validator and its stake, is made here under the validator's
-name. To keep that key off this host, make it elsewhere and pass its address to --operator.`,
+name, and is encrypted as by ` + "`harbor keys new`" + `. To keep that key off this host, make it elsewhere
+and pass its address to --operator.`,
 		Example: "  harbor validator init north --address north.example.org:26000",
 		Args:    console.Arguments("NAME"),
 		RunE:    func(_ *cobra.Command, args []string) error { return p.initValidator(args[0], flags) },
@@ -70,7 +71,7 @@ func (p *program) initValidator(name string, flags initFlags) error {
 
 	// The configuration comes last, so that a command which was cut short can be run again.
 	if newOperator != nil {
-		if err := p.Home.AddKey(name, *newOperator); err != nil {
+		if err := p.storeKey(name, *newOperator); err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,10 @@ The validator still answers for what the old key signed.`,
 				if err := c.findOperator(c.host.Operator); err != nil {
 					return err
 				}
+				// A wrong passphrase should show before any node is restarted.
+				if _, err := c.sender.key(); err != nil {
+					return err
+				}
 			}
 			if err := c.prepareKey(ctx); err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"unicode"
 
@@ -27,6 +28,8 @@ type Console struct {
 	Home home.Home
 
 	connection *home.Connection
+	// unlocked holds private keys by public key, since opening one takes a second and may ask a person.
+	unlocked sync.Map
 }
 
 // Connect returns the run's one client, for the home's network and the --node flag. What it learns

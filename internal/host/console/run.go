@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"harbor/internal/genesis/network"
 	"harbor/internal/host/home"
@@ -44,6 +45,9 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 		if err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups()); err != nil {
 			return misuse(command, err)
 		}
+		if err := expandPaths(command.Flags()); err != nil {
+			return err
+		}
 		c.Home, err = home.Find(homePath)
 		return err
 	}
@@ -74,6 +78,17 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	}
 	fmt.Fprintf(c.Err, "%s: %s\n", root.Name(), Text(strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; ")))
 	return 1
+}
+
+// expandPaths reads a leading ~ in each flag whose help calls its value a file or a folder.
+func expandPaths(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if kind, _ := pflag.UnquoteUsage(flag); flag.Value.Type() == "string" && (kind == "file" || kind == "folder") {
+			path, failure := home.Expand(flag.Value.String())
+			err = errors.Join(err, failure, flag.Value.Set(path))
+		}
+	})
+	return err
 }
 
 // addCompletion adds cobra's own completion commands, with the example that every command has.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -32,11 +33,30 @@ func Find(path string) (Home, error) {
 		}
 		path = filepath.Join(user, ".harbor")
 	}
+	path, err := Expand(path)
+	if err != nil {
+		return "", err
+	}
 	if info, err := os.Stat(path); err == nil && !info.IsDir() {
 		return "", fmt.Errorf("the home %s is a file; pass a folder to --home", path)
 	}
-	path, err := filepath.Abs(path)
+	path, err = filepath.Abs(path)
 	return Home(path), err
+}
+
+// Expand reads a leading ~ as a shell does. A shell leaves it alone in --home=~/x and between quotes.
+func Expand(path string) (string, error) {
+	if !strings.HasPrefix(path, "~") {
+		return path, nil
+	}
+	if path != "~" && !strings.HasPrefix(path, "~/") {
+		return "", fmt.Errorf("only ~/ is understood at the start of %q; write the path in full, or put ./ before it", path)
+	}
+	user, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("the ~ of %q stands for nothing (%w); write the path in full", path, err)
+	}
+	return filepath.Join(user, path[1:]), nil
 }
 
 // Path returns the path of something in the home.

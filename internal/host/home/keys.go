@@ -1,18 +1,14 @@
 package home
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"harbor/chain"
-	"harbor/internal/storage/disk"
 )
 
 const keySuffix = ".key"
@@ -20,16 +16,30 @@ const keySuffix = ".key"
 // KeyPath returns the file that holds the key of a name.
 func (h Home) KeyPath(name string) string { return h.Path("keys", name+keySuffix) }
 
-// Key returns the key of a name.
-func (h Home) Key(name string) (chain.PrivateKey, error) {
+// KeyFile returns the key of a name as it is stored, which needs no passphrase.
+func (h Home) KeyFile(name string) (KeyFile, error) {
 	if err := chain.CheckName(name); err != nil {
-		return chain.PrivateKey{}, fmt.Errorf("key %w; `harbor keys list` shows the names", err)
+		return KeyFile{}, fmt.Errorf("key %w; `harbor keys list` shows the names", err)
 	}
-	key, err := ReadKey(h.KeyPath(name))
+	file, err := readKeyFile(h.KeyPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return key, missingKey{name, h}
+		return file, missingKey{name, h}
 	}
-	return key, err
+	return file, err
+}
+
+// Key returns the key of a name, for a program that runs unattended. An encrypted one takes its
+// passphrase from the environment.
+func (h Home) Key(name string) (chain.PrivateKey, error) {
+	file, err := h.KeyFile(name)
+	if err != nil {
+		return chain.PrivateKey{}, err
+	}
+	key, err := file.Open(os.Getenv(PassphraseVariable))
+	if err != nil {
+		return key, fmt.Errorf("the key %q cannot be opened: %w", name, err)
+	}
+	return key, nil
 }
 
 type missingKey struct {
@@ -46,16 +56,33 @@ func (e missingKey) Error() string {
 
 func (missingKey) Unwrap() error { return fs.ErrNotExist }
 
-// AddKey stores a key under a name. It never replaces a different key.
+// AddKey is AddKeyFile without a passphrase.
 func (h Home) AddKey(name string, key chain.PrivateKey) error {
+	return h.AddKeyFile(name, plainKeyFile(key))
+}
+
+// AddKeyFile stores a key under a name. It never replaces a different key.
+func (h Home) AddKeyFile(name string, file KeyFile) error {
 	if err := chain.CheckName(name); err != nil {
 		return fmt.Errorf("key %w", err)
 	}
-	err := WriteKey(h.KeyPath(name), key)
+	err := file.create(h.KeyPath(name))
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("a key named %q is already in %s; choose another name", name, h)
 	}
 	return err
+}
+
+// ReplaceKeyFile stores the key of a name in another form.
+func (h Home) ReplaceKeyFile(name string, file KeyFile) error {
+	old, err := h.KeyFile(name)
+	if err != nil {
+		return err
+	}
+	if old.Public != file.Public {
+		return fmt.Errorf("%s holds another key, and was left as it is", h.KeyPath(name))
+	}
+	return file.replace(h.KeyPath(name))
 }
 
 // KeyNames lists the keys in order of name.
@@ -81,8 +108,8 @@ func (h Home) KeyName(account chain.Address) (string, error) {
 	}
 	var unread error
 	for _, name := range names {
-		key, err := h.Key(name)
-		if err == nil && key.Address() == account {
+		file, err := h.KeyFile(name)
+		if err == nil && file.Public.Address() == account {
 			return name, nil
 		}
 		unread = cmp.Or(unread, err)
@@ -95,64 +122,9 @@ func (h Home) Account(text string) (chain.Address, error) {
 	if chain.CheckName(text) != nil {
 		return chain.ParseAddress(text)
 	}
-	key, err := h.Key(text)
+	file, err := h.KeyFile(text)
 	if err != nil {
 		return chain.Address{}, err
 	}
-	return key.Address(), nil
-}
-
-// ParseKey reads the content of a key file: an Ed25519 seed as 64 hexadecimal digits.
-func ParseKey(text []byte) (chain.PrivateKey, error) {
-	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
-	if err != nil || len(seed) != 32 {
-		// The text may be most of a secret, so the error does not repeat any of it.
-		return chain.PrivateKey{}, errors.New("a private key is 64 hexadecimal digits")
-	}
-	return chain.KeyFromSeed([32]byte(seed)), nil
-}
-
-// ReadKey reads a key file, and refuses one that other users can read.
-func ReadKey(path string) (chain.PrivateKey, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return chain.PrivateKey{}, err
-	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return chain.PrivateKey{}, fmt.Errorf("other users can read the key %s; run `chmod 600` on it", path)
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return chain.PrivateKey{}, err
-	}
-	key, err := ParseKey(text)
-	if err != nil {
-		return key, fmt.Errorf("%s is damaged (%w); restore it from a backup", path, err)
-	}
-	return key, nil
-}
-
-// WriteKey creates a key file that only its owner can read. If the file holds another key, the
-// error is fs.ErrExist.
-func WriteKey(path string, key chain.PrivateKey) error {
-	if old, err := ReadKey(path); err == nil && old.Public() == key.Public() {
-		return nil
-	}
-	folder := filepath.Dir(path)
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return err
-	}
-	draft, err := os.CreateTemp(folder, ".new-*")
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(draft, "%x\n", key.Seed())
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-		// Unlike a rename, a link fails if the name is taken, even in a race.
-		err = os.Link(draft.Name(), path)
-	}
-	if err = errors.Join(err, os.Remove(draft.Name())); err != nil {
-		return err
-	}
-	return disk.SyncDir(folder)
+	return file.Public.Address(), nil
 }

@@ -99,6 +99,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("address %q must name a host that peers can reach, as in node.example.org:26000", c.Address)
 	case !c.API.IsZero() && !c.API.reachable():
 		return fmt.Errorf("api %q must name a host that users can reach, as in node.example.org:26100", c.API)
+	case strings.HasPrefix(c.Data, "~"):
+		return fmt.Errorf("data %q must be an absolute path, or one relative to the home", c.Data)
 	case api.IsZero():
 		return errors.New("api_listen is needed when no api is published, as in 127.0.0.1:26100")
 	case max(peer.Port, api.Port)-min(peer.Port, api.Port) < chain.MaxLedgers:
