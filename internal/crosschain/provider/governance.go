@@ -29,14 +29,20 @@ type NewLedger struct {
 	StateTerms chain.StateTerms `json:"state_terms,omitzero" codec:"added"`
 	// Succession, unless it is zero, takes over a retired ledger's currency, holdings and transfers.
 	Succession chain.Succession `json:"succession,omitzero" codec:"added"`
+	// HandoverHeight is the retired ledger's last block that the first state includes. Readers of events go on
+	// with the successor from there. The provider cannot check it, so each validator does before it approves.
+	HandoverHeight uint64 `json:"handover_height,omitempty" codec:"added"`
 }
 
 // FirstRules is the version of Harbor's rules that the launch needs.
 func (n NewLedger) FirstRules() uint32 {
-	if n.StateTerms == (chain.StateTerms{}) && n.Succession == (chain.Succession{}) {
-		return chain.FirstRules
+	switch {
+	case n.HandoverHeight > 0:
+		return chain.FairRules
+	case n.StateTerms != chain.StateTerms{} || n.Succession != chain.Succession{}:
+		return chain.AssetRules
 	}
-	return 2
+	return chain.FirstRules
 }
 
 // Check refuses a launch that could never succeed.
@@ -51,8 +57,8 @@ func (n NewLedger) Check() error {
 		return fmt.Errorf("only the provider runs the application %s", stakingName)
 	case n.Terms.Version == 0:
 		return errors.New("the application's version must be 1 or more")
-	case max(n.Terms.Fee, n.FirstStateBytes, n.Deposit) > chain.MaxAmount:
-		return fmt.Errorf("the fee, the first state's size or the deposit is over the limit of %d", chain.MaxAmount)
+	case max(n.Terms.Fee, n.FirstStateBytes, n.Deposit, n.HandoverHeight) > chain.MaxAmount:
+		return fmt.Errorf("the fee, the first state's size, the deposit or the handover height is over the limit of %d", chain.MaxAmount)
 	}
 	return nil
 }
@@ -68,7 +74,7 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 	if n.Succession == (chain.Succession{}) {
 		return r, nil
 	}
-	r.Claim(c, n.Succession)
+	r.Claim(c, n.Succession, n.HandoverHeight)
 	return r, transfer.CheckSuccession(c, n.Succession)
 }
 

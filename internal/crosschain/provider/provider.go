@@ -47,7 +47,7 @@ var Application = &app.Application{
 		Launch, Approve, Vote,
 	},
 	Queries: []app.AnyQuery{
-		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, GenesisQuery, VotesQuery,
+		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 		transfer.LineQuery, transfer.PassageQuery,
 		RewardsQuery, CommissionsQuery,

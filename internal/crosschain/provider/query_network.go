@@ -1,6 +1,9 @@
 package provider
 
 import (
+	"fmt"
+	"strconv"
+
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider/history"
@@ -126,22 +129,39 @@ var LedgersQuery = app.NewQuery("ledgers", func(v *app.View, request LedgersRequ
 	return list, nil
 })
 
-// A LedgerRequest means the newest ledger of a name, or without a name the one with that id.
+// A LedgerRequest means the newest ledger that has launched under a name, or without a name the one with
+// that id. A launch that waits answers to its name only if no ledger has had it.
 type LedgerRequest struct {
 	Name string         `json:"name,omitempty"`
 	ID   chain.LedgerID `json:"id,omitempty"`
 }
 
-func (r LedgerRequest) find(v *app.View) (*ledgers.Record, error) {
+// ParseLedger reads a ledger's name or its id, as a user writes either. No name starts with a digit.
+func ParseLedger(text string) (LedgerRequest, error) {
+	if id, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return LedgerRequest{ID: chain.LedgerID(id)}, nil
+	}
+	if err := chain.CheckName(text); err != nil {
+		return LedgerRequest{}, fmt.Errorf("a ledger is given by its id or its name, and %w", err)
+	}
+	return LedgerRequest{Name: text}, nil
+}
+
+// Matches reports whether the request could mean the ledger of that name and id.
+func (r LedgerRequest) Matches(name string, id chain.LedgerID) bool {
+	return r.Name == name || r.Name == "" && r.ID == id
+}
+
+func (r LedgerRequest) find(v *app.View, byName func(app.State, string) (*ledgers.Record, error)) (*ledgers.Record, error) {
 	if r.Name == "" {
 		return ledgers.Get(v, r.ID)
 	}
-	return ledgers.Named(v, r.Name)
+	return byName(v, r.Name)
 }
 
 // LedgerQuery gives one ledger.
 var LedgerQuery = app.NewQuery("ledger", func(v *app.View, request LedgerRequest) (Ledger, error) {
-	r, err := request.find(v)
+	r, err := request.find(v, ledgers.Named)
 	if err != nil {
 		return Ledger{}, err
 	}
@@ -162,9 +182,10 @@ type LedgerDetail struct {
 }
 
 // LedgerDetailQuery is LedgerQuery with more. That one stays as it is, since every client finds its
-// ledgers by it, and a node of another release must be able to prove it.
+// ledgers by it, and a node of another release must be able to prove it. Here a name means the launch that
+// waits under it, if one does.
 var LedgerDetailQuery = app.NewQuery("ledger-detail", func(v *app.View, request LedgerRequest) (LedgerDetail, error) {
-	r, err := request.find(v)
+	r, err := request.find(v, ledgers.Newest)
 	if err != nil {
 		return LedgerDetail{}, err
 	}
@@ -177,7 +198,7 @@ var LedgerDetailQuery = app.NewQuery("ledger-detail", func(v *app.View, request 
 
 // GenesisQuery gives the genesis of a consumer that has launched, for ever. Its network is the view's.
 var GenesisQuery = app.NewQuery("genesis", func(v *app.View, request LedgerRequest) (*chain.Genesis, error) {
-	r, err := request.find(v)
+	r, err := request.find(v, ledgers.Named)
 	if err != nil {
 		return nil, err
 	}

@@ -160,6 +160,9 @@ func (n *Network) NewSuccessor(name string, predecessor *Ledger) provider.NewLed
 	require.NoError(n.t, err)
 	launch := n.NewLedger(name)
 	launch.FirstState, launch.FirstStateBytes, launch.Succession = found.Root, uint64(len(file)), found.Succession
+	if n.Provider.Head().Rules >= chain.FairRules && found.Succession != (chain.Succession{}) {
+		launch.HandoverHeight = predecessor.Head().Height
+	}
 	n.inherited[found.Root] = file
 	return launch
 }
@@ -279,7 +282,7 @@ func (n *Network) Launch(name string) *Ledger { return n.LaunchAs(n.NewLedger(na
 func (n *Network) LaunchAs(launch provider.NewLedger) *Ledger {
 	name := launch.Name
 	n.Do(n.accounts[0], provider.Launch.With(launch))
-	id := Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{Name: name}).ID
+	id := Ask(n.Provider, provider.LedgerDetailQuery, provider.LedgerRequest{Name: name}).ID
 	n.SendFromEach(func(validator string) chain.Operation {
 		return provider.Approve.With(provider.Approval{Validator: validator, Ledger: id})
 	})

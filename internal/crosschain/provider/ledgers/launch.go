@@ -85,7 +85,7 @@ func lapseOf(c *app.Context, settings *chain.Settings) chain.Time {
 }
 
 func makeRoom(c *app.Context, r *Record) error {
-	if rival, err := Named(c, r.Name); err == nil && rival.State != Retired {
+	if rival, err := Newest(c, r.Name); err == nil && rival.State != Retired {
 		if rival.State != Launching || !rival.Bid.yieldsTo(&r.Bid) {
 			return ErrNameInUse.Because("a ledger named %s is %s; choose another name", r.Name, rival.State)
 		}
@@ -114,6 +114,9 @@ func (r *Record) lapse(c *app.Context) error {
 		stateTerms.Delete(c, r.ID)
 		claims.Delete(c, r.ID)
 		lapsedNames.Set(c, r.Name, struct{}{})
+	}
+	if c.Rules >= chain.FairRules {
+		handovers.Delete(c, r.ID)
 	}
 	c.Emit(chain.Event{Kind: EventLapsed, Subject: r.Name})
 	return r.endWait(c)

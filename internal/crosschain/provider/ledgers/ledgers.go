@@ -102,12 +102,34 @@ func Get(s app.State, id chain.LedgerID) (*Record, error) {
 	return &r, nil
 }
 
-// Named finds the newest ledger of a name.
+// Named finds the ledger that a name means: the newest that has launched under it. Anyone may enter a
+// launch, so one that waits gets the name only if no ledger has had it.
 func Named(s app.State, name string) (*Record, error) {
-	for key := range byName.Within(s, named{Name: name}, 1) {
-		return Get(s, ^key.InvertedID)
+	for r := range Namesakes(s, name) {
+		if r.State != Launching {
+			return r, nil
+		}
+	}
+	return Newest(s, name)
+}
+
+// Newest is Named, except that a launch that waits under the name comes first.
+func Newest(s app.State, name string) (*Record, error) {
+	for r := range Namesakes(s, name) {
+		return r, nil
 	}
 	return nil, app.ErrNotFound.Because("there is no ledger named %q", name)
+}
+
+// Namesakes yields the ledgers of a name, newest first. Only the first can be launching.
+func Namesakes(s app.State, name string) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for key := range byName.Within(s, named{Name: name}, 1) {
+			if r, _ := records.Get(s, ^key.InvertedID); !yield(&r) {
+				return
+			}
+		}
+	}
 }
 
 // From yields every ledger in order of id, starting at first.

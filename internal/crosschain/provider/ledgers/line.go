@@ -16,6 +16,8 @@ type claim struct {
 var (
 	claims = app.NewMap[chain.LedgerID, claim]("succession")
 	heirs  = app.NewMap[chain.Asset, chain.LedgerID]("heir")
+	// handovers has the predecessor's last block that a successor's first state includes, from version 3 of the rules.
+	handovers = app.NewMap[chain.LedgerID, uint64]("handover")
 )
 
 // SuccessionOf returns what a ledger takes over, or asks to. It is zero for the first of a line.
@@ -42,9 +44,36 @@ func heirID(s app.State, line chain.Asset) chain.LedgerID {
 	return line
 }
 
-// Claim records that a launch is to succeed the newest ledger of a line.
-func (r *Record) Claim(c *app.Context, succession chain.Succession) {
+// Predecessor returns the ledger that this one has succeeded, or asks to.
+func (r *Record) Predecessor(s app.State) (id chain.LedgerID, found bool) {
+	claimed, found := claims.Get(s, r.ID)
+	return claimed.Predecessor, found
+}
+
+// Successor returns the ledger that has succeeded this one.
+func (r *Record) Successor(s app.State) (id chain.LedgerID, found bool) {
+	for id = heirID(s, CurrencyOf(s, r.ID)); id > r.ID; {
+		claimed, _ := claims.Get(s, id)
+		if claimed.Predecessor == r.ID {
+			return id, true
+		}
+		id = claimed.Predecessor
+	}
+	return 0, false
+}
+
+// HandoverTo returns the height at which a successor's first state was exported, or 0 if its launch did not say.
+func HandoverTo(s app.State, successor chain.LedgerID) uint64 {
+	height, _ := handovers.Get(s, successor)
+	return height
+}
+
+// Claim records that a launch is to succeed the newest ledger of a line, from that one's state at a height.
+func (r *Record) Claim(c *app.Context, succession chain.Succession, height uint64) {
 	claims.Set(c, r.ID, claim{succession, heirID(c, succession.Currency)})
+	if height > 0 {
+		handovers.Set(c, r.ID, height)
+	}
 }
 
 // isForestalled reports whether another launch has taken over what this one claims.

@@ -1,0 +1,68 @@
+package provider
+
+import (
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider/ledgers"
+)
+
+// A Relative is what it takes to name a ledger and to find its nodes.
+type Relative struct {
+	ID          chain.LedgerID `json:"id"`
+	Name        string         `json:"name"`
+	State       string         `json:"state"`
+	Application string         `json:"application"`
+	Slot        uint8          `json:"slot"`
+}
+
+func relativeOf(r *ledgers.Record) Relative {
+	return Relative{r.ID, r.Name, r.State, r.Terms.Application, r.Slot}
+}
+
+// A Handover is the other ledger of a takeover.
+type Handover struct {
+	Relative
+	// Height is the predecessor's last block that the successor's first state includes. A takeover under
+	// version 2 of the rules has none.
+	Height uint64 `json:"handover_height,omitempty"`
+}
+
+// A Lineage says whom a ledger succeeded, who succeeded it, and which ledgers only share its name.
+type Lineage struct {
+	Relative
+	Currency chain.Asset `json:"currency"`
+	// A launch that waits has its Predecessor already, but is nobody's Successor until it runs.
+	Predecessor *Handover `json:"predecessor,omitempty"`
+	Successor   *Handover `json:"successor,omitempty"`
+	// Namesakes are the other ledgers that have launched under its name, newest first.
+	Namesakes []Relative `json:"namesakes"`
+}
+
+// LineageQuery gives one ledger's lineage.
+var LineageQuery = app.NewQuery("lineage", func(v *app.View, request LedgerRequest) (Lineage, error) {
+	r, err := request.find(v, ledgers.Named)
+	if err != nil {
+		return Lineage{}, err
+	}
+	found := Lineage{Relative: relativeOf(r), Currency: ledgers.CurrencyOf(v, r.ID), Namesakes: []Relative{}}
+	if id, has := r.Predecessor(v); has {
+		found.Predecessor, err = handoverWith(v, id, r.ID)
+	}
+	if id, has := r.Successor(v); has && err == nil {
+		found.Successor, err = handoverWith(v, id, id)
+	}
+	for other := range ledgers.Namesakes(v, r.Name) {
+		if other.ID != r.ID && other.State != StateLaunching && len(found.Namesakes) < ledgersPerPage {
+			found.Namesakes = append(found.Namesakes, relativeOf(other))
+		}
+	}
+	return found, err
+})
+
+func handoverWith(v *app.View, other, successor chain.LedgerID) (*Handover, error) {
+	r, err := ledgers.Get(v, other)
+	if err != nil {
+		return nil, err
+	}
+	return &Handover{relativeOf(r), ledgers.HandoverTo(v, successor)}, nil
+}
