@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbor/api/harborv1"
+	"harbor/internal/sockopt"
 )
 
 // NewHTTPClient returns a client that keeps one HTTP/2 connection to each node, with or without
@@ -22,7 +23,7 @@ func NewHTTPClient() *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
 			Protocols:           &protocols,
-			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second, Control: sockopt.SharePort}).DialContext,
 			TLSHandshakeTimeout: 5 * time.Second,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,

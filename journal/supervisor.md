@@ -66,6 +66,13 @@ therefore avoid blocks that a stopped one has claimed, through links in the temp
 version linked to the devnet's folder. Reusing one path kept 110 dead claims alive, the 352 blocks ran
 out, and a stopped devnet lost its ports. A claim now points at a mark that goes with that devnet's files.
 
+The blocks were placed below 32768, where Linux starts its outbound ports by default. Where that range is wider, `devnet up` failed with
+"address already in use": between the check of a port and its node's start, the kernel had given it to a relay's connection, or to a
+supervisor's control listener. Only peer links shared their ports, and no sharing helps against a listener. Choosing blocks outside the
+range is not enough, since `1024 65535` is a common setting. So an exposed port is held by a socket that is bound and does not listen.
+The kernel's own choices pass over it, and a node can listen beside it. Handing listeners down from the keeper would do as well, but
+a stopped node's port would then accept connections, and the laboratory's faults would no longer look like a dead host.
+
 ## Controls
 
 A Unix socket's path is limited to about 100 bytes, which a home in a test's folder passes. The controls

@@ -78,7 +78,7 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 	defer runtime.KeepAlive(lock)
 	var ports Reservation
 	defer ports.Release()
-	plan, err := k.plan(options, &ports)
+	plan, err := k.plan(ctx, options, &ports)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 }
 
 // plan returns the home's devnet, which it makes if there is none, with its ports reserved.
-func (k *keeper) plan(options Options, ports *Reservation) (*Plan, error) {
+func (k *keeper) plan(ctx context.Context, options Options, ports *Reservation) (*Plan, error) {
 	plan, err := Load(k.home)
 	switch {
 	case err == nil && plan.Spread:
@@ -112,7 +112,13 @@ func (k *keeper) plan(options Options, ports *Reservation) (*Plan, error) {
 		if err := plan.checkCapacity(); err != nil {
 			return nil, err
 		}
-		return plan, ports.retake(plan.Hosts)
+		ledgers, err := ValidatorHome(k.home, Name(0)).Ledgers()
+		if err != nil {
+			return nil, err
+		}
+		return plan, ports.retake(ctx, plan.Hosts, ledgers, func(cause error) {
+			k.progress("Waiting up to a minute for another program's connection to end (%v)", cause)
+		})
 	case !errors.Is(err, ErrNoDevnet):
 		return nil, err
 	}

@@ -14,3 +14,6 @@ func spareResources() (resources, error) {
 	err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_NPROC, &processes))
 	return resources{memoryBytes: memory, threads: min(processes.Cur, 1<<32) * processThreads}, err
 }
+
+// outboundPorts returns the range that macOS chooses ports from, which lies above every block.
+var outboundPorts = func() (low, high int) { return 49152, 65535 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,3 +61,14 @@ func readText(path, pattern string) string {
 	}
 	return ""
 }
+
+// outboundPorts returns the range that the kernel chooses ports from. If it does not say, any may be chosen.
+var outboundPorts = sync.OnceValues(func() (low, high int) {
+	const path = "/proc/sys/net/ipv4/ip_local_port_range"
+	first, _ := readNumber(path, `(\d+)`)
+	last, known := readNumber(path, `\d+\s+(\d+)`)
+	if !known {
+		return 0, math.MaxUint16
+	}
+	return int(first), int(last)
+})

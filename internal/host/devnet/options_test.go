@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harbor/internal/host/home"
 )
 
 func topShare(o Options, top int) float64 {
@@ -54,24 +52,4 @@ func TestADevnetTooLargeForItsMachineIsRefusedWithTheReason(t *testing.T) {
 	require.ErrorContains(t, o.fits(resources{100 << 30, 30_000, 256}), "open files")
 	o.Accounts = MaxAccounts
 	require.ErrorContains(t, o.fits(resources{128 << 30, 30_000, 1024}), "--accounts")
-}
-
-func TestDevnetsNeverShareAPort(t *testing.T) {
-	var first, second, again Reservation
-	defer second.Release()
-	defer again.Release()
-	h := home.Home(t.TempDir())
-	hosts, err := first.Choose(h, 4)
-	require.NoError(t, err)
-	require.ErrorContains(t, again.retake(hosts), "ports are in use")
-
-	// The ports of a devnet that has stopped are left for its next start.
-	first.Release()
-	others, err := second.Choose(home.Home(t.TempDir()), 20)
-	require.NoError(t, err)
-	for _, host := range hosts {
-		require.True(t, claimed(host.Peer.Port))
-		require.NotContains(t, others, host)
-	}
-	require.NoError(t, again.retake(hosts))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/sockopt"
 )
 
 const (
@@ -144,7 +145,7 @@ func (m *Mesh) arrivalFrom(t *target) *arrival {
 
 func (m *Mesh) dial(t *target) error {
 	m.counters.dials.Add(1)
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: sharePort}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: sockopt.SharePort}
 	conn, err := dialer.DialContext(t.ctx, "tcp", t.Address)
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"harbor/internal/sockopt"
 )
 
 // kernelUnsentBytes bounds what the kernel holds and has not begun to send. By default that is
@@ -53,7 +55,7 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
+	err = sockopt.Set(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
 	// Loopback is never cut. Its acknowledgements fail only on an overloaded machine, which new handshakes would swamp.
 	if address, _ := conn.RemoteAddr().(*net.TCPAddr); err == nil && address != nil && !address.IP.IsLoopback() {
 		err = limitRetries(raw)
@@ -64,18 +66,6 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 	s := &socket{TCPConn: conn, raw: raw, counters: counters}
 	s.tryRead, s.tryFlush = s.readFrom, s.flushTo
 	return s, nil
-}
-
-// sharePort lets a node listen on a port that the kernel has meanwhile given to an outbound link.
-// Where many nodes share a machine, every port that it hands out is soon in use.
-func sharePort(_, _ string, raw syscall.RawConn) error {
-	return setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
-}
-
-func setOption(raw syscall.RawConn, level, option, value int) error {
-	var refusal error
-	err := raw.Control(func(fd uintptr) { refusal = unix.SetsockoptInt(int(fd), level, option, value) })
-	return errors.Join(err, refusal)
 }
 
 // open ends the handshake. It is called before any other goroutine reads or writes.

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harbor/internal/sockopt"
 )
 
 // These calls never sleep, since the socket does not block. They are made without telling the Go
@@ -33,5 +35,5 @@ func transfer(call, fd uintptr, data []byte) (int, error) {
 const unacknowledgedFor = 5 * time.Second
 
 func limitRetries(raw syscall.RawConn) error {
-	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedFor.Milliseconds()))
+	return sockopt.Set(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedFor.Milliseconds()))
 }
