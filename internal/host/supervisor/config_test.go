@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -76,6 +77,12 @@ func TestTheEnvironmentOverridesTheTuning(t *testing.T) {
 	require.Greater(t, slices.Index(environment, "GOGC=400"), slices.IndexFunc(environment, func(entry string) bool {
 		return strings.HasPrefix(entry, "GOGC=")
 	}))
+}
+
+func TestAValidatorsNodeHasTwoThreadsOnOneCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	require.Equal(t, "GOMAXPROCS=2", validatorTuning()[0])
+	require.Equal(t, "GOMAXPROCS=1", Tuning(1950)[0], "a devnet knows that it is a crowd")
 }
 
 func TestQuickCrashesBackOffAndASteadyRunForgivesThem(t *testing.T) {

@@ -80,7 +80,7 @@ func (s *supervisor) spawn(genesis *chain.Genesis, blocked []chain.PublicKey) (*
 	}
 	config := s.config.Load()
 	p := &process{domain: genesis.Domain, api: api.Dial(s.http, config.Node(s.Home, genesis).API), changed: s.changed}
-	command := child.Command{Program: program, Args: args, Env: Tuning(usualNodes), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
+	command := child.Command{Program: program, Args: args, Env: validatorTuning(), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
 	return p, p.start(command, order{Config: config, Ledger: genesis.Ledger, Blocked: blocked})
 }
 

@@ -14,17 +14,25 @@ const usualNodes = 13
 // Tuning returns the environment for a process that shares this machine with others like it, so
 // many in all. Whatever the operator has set in the environment wins.
 func Tuning(processes int) []string {
-	// A cap keeps an overloaded ledger off the other ledgers' cores. It also bounds the threads
-	// that each process starts, and the idle ones that spin.
-	cores := runtime.GOMAXPROCS(0)
-	// Even on one core there are two, or a vote would wait for whatever job is running.
-	threads := max(min(cores, 4), 2)
-	if processes > cores {
-		threads = 2
-	}
 	if isCrowded(processes) {
-		threads = 1
+		return environment(1)
 	}
+	return environment(threadsFor(processes))
+}
+
+// validatorTuning is Tuning for a validator's nodes. Their number is only a guess, so it never counts as a crowd.
+func validatorTuning() []string { return environment(threadsFor(usualNodes)) }
+
+// threadsFor caps a process's threads. That keeps an overloaded ledger off the other ledgers' cores, and
+// bounds the idle threads that spin. Even on one core there are two, or a vote would wait for whatever job is running.
+func threadsFor(processes int) int {
+	if cores := runtime.GOMAXPROCS(0); processes <= cores {
+		return max(min(cores, 4), 2)
+	}
+	return 2
+}
+
+func environment(threads int) []string {
 	defaults := []string{
 		"GOMAXPROCS=" + strconv.Itoa(threads),
 		// Most of a node's heap is its state, which is not garbage, so doubling it would be waste. See keepHeadroom.
