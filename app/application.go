@@ -48,7 +48,7 @@ func (a *Application) Check() error {
 			return fmt.Errorf("application %s has two queries named %q", a.Name, query.Name())
 		}
 	}
-	return nil
+	return a.checkCollections()
 }
 
 // Reaction returns OnReturn for a transfer that has come back, and otherwise OnArrival.

@@ -24,9 +24,16 @@ type keySpace struct {
 	layout keyLayout
 }
 
-// NewMap declares a collection. Its name must be unique within the application, and is part of
-// every key, so a short one saves memory.
+// NewMap declares a collection. Its name is part of every key, so a short one saves memory. An
+// application that has two collections with one name does not start.
 func NewMap[K, V any](name string) Map[K, V] {
+	declareCollection(name)
+	return NewFormerMap[K, V](name)
+}
+
+// NewFormerMap declares a collection as earlier versions had it, under a name that another may have too.
+// It is for replaying their blocks, and for moving its entries to a name of its own.
+func NewFormerMap[K, V any](name string) Map[K, V] {
 	mustBeName(name)
 	return Map[K, V]{&keySpace{name + "/", layOutKey(reflect.TypeFor[K]())}, codec.For[V]()}
 }
@@ -103,8 +110,13 @@ func (m Map[K, V]) Within(s State, key K, shared int) iter.Seq2[K, V] {
 
 // Keys yields every key in order. It is charged as All is, but decodes no value.
 func (m Map[K, V]) Keys(s State) iter.Seq[K] {
+	var first K
+	return m.KeysFrom(s, first)
+}
+
+// KeysFrom is Keys from one key on.
+func (m Map[K, V]) KeysFrom(s State, first K) iter.Seq[K] {
 	return func(yield func(K) bool) {
-		var first K
 		for key := range m.encoded(s.view(), first, 0) {
 			if !yield(key) {
 				return
@@ -151,7 +163,10 @@ func (v *View) scan(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 type Cell[V any] struct{ entries Map[struct{}, V] }
 
 // NewCell declares a cell. Its name must be unique among the application's cells and maps.
-func NewCell[V any](name string) Cell[V] { return Cell[V]{NewMap[struct{}, V](name)} }
+func NewCell[V any](name string) Cell[V] {
+	declareCollection(name)
+	return Cell[V]{NewFormerMap[struct{}, V](name)}
+}
 
 // Get returns the value, which is the zero value until it is set.
 func (c Cell[V]) Get(s State) V {

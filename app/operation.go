@@ -34,6 +34,7 @@ type Step interface {
 // An Operation is one kind of change, whose arguments are a T. If T has a method Check() error, a
 // node calls it first and refuses the transaction at once if it fails.
 type Operation[T any] struct {
+	home
 	kind  string
 	codec codec.Codec[T]
 	apply func(*Context, T) error
@@ -48,7 +49,7 @@ type Operation[T any] struct {
 // saved as failed and changes nothing but the fee.
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
-	return &Operation[T]{kind: kind, codec: codec.For[T](), apply: apply, since: 1}
+	return &Operation[T]{home: home(declareHandler()), kind: kind, codec: codec.For[T](), apply: apply, since: 1}
 }
 
 // Touching gives the operation a function that names the entries that it will probably touch, which

@@ -14,6 +14,7 @@ type AnyQuery interface {
 // A Query reads state. A node sends a proof of all that the query read, and a client runs the same
 // function over that proof, so every answer is verified without more code.
 type Query[Request, Answer any] struct {
+	home
 	name   string
 	answer func(*View, Request) (Answer, error)
 }
@@ -21,7 +22,7 @@ type Query[Request, Answer any] struct {
 // NewQuery declares a query. Its request and its answer travel as JSON.
 func NewQuery[Request, Answer any](name string, answer func(*View, Request) (Answer, error)) *Query[Request, Answer] {
 	mustBeName(name)
-	return &Query[Request, Answer]{name, answer}
+	return &Query[Request, Answer]{home(declareHandler()), name, answer}
 }
 
 // Name returns the query's name.

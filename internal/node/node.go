@@ -96,7 +96,7 @@ type Node struct {
 // RulesFor returns the rules of the provider, or of a consumer that runs application.
 func RulesFor(genesis *chain.Genesis, application *app.Application) (ledger.Rules, error) {
 	if genesis.Ledger == chain.ProviderID {
-		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, nil
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, provider.Application.Check()
 	}
 	if application == nil || application.Name != genesis.Terms.Application {
 		return ledger.Rules{}, fmt.Errorf("%s runs the application %q, which this program lacks", genesis.Name, genesis.Terms.Application)

@@ -38,6 +38,9 @@ func (*role) Migrate(b *ledger.Block) {
 	if b.Rules == chain.AssetRules {
 		ledgers.NoteUnnamedLapses(b.Context, settingsOf(b))
 	}
+	if b.Rules == chain.FairRules {
+		stake.LeaveSharedQueue(b.Context)
+	}
 }
 
 func (r *role) Begin(b *ledger.Block) {

@@ -19,12 +19,19 @@ type visit struct {
 }
 
 var (
-	queue       = app.NewMap[visit, struct{}]("q")
+	ownQueue    = app.NewMap[visit, struct{}]("w")
 	queueLength = app.NewCell[uint64]("queue-length")
 )
 
+func queueOf(rules uint32) app.Map[visit, struct{}] {
+	if rules < chain.FairRules {
+		return sharedQueue
+	}
+	return ownQueue
+}
+
 func enqueue(c *app.Context, key holdingKey) {
-	if v := (visit{c.Height, key}); !queue.Has(c, v) {
+	if v, queue := (visit{c.Height, key}), queueOf(c.Rules); !queue.Has(c, v) {
 		queue.Set(c, v, struct{}{})
 		queueLength.Set(c, queueLength.Get(c)+1)
 	}
@@ -43,9 +50,9 @@ type Queued struct {
 }
 
 // Queue yields the payout queue from first on, in the order in which it will be paid.
-func Queue(s app.State, first Queued) iter.Seq[Queued] {
+func Queue(view *app.View, first Queued) iter.Seq[Queued] {
 	return func(yield func(Queued) bool) {
-		for v := range queue.From(s, visit{first.Height, holdingKey{first.Validator, first.Holder}}) {
+		for v := range visitsFrom(view, visit{first.Height, holdingKey{first.Validator, first.Holder}}) {
 			if !yield(Queued{v.Height, v.Holding.Validator, v.Holding.Holder}) {
 				return
 			}
@@ -55,6 +62,8 @@ func Queue(s app.State, first Queued) iter.Seq[Queued] {
 
 // PayOut pays the oldest withdrawals that left at or below the horizon.
 func PayOut(c *app.Context, horizon uint64) error {
+	moveVisits(c)
+	queue := queueOf(c.Rules)
 	// The queue is read before it changes, since a search after each change would rebuild the tree each time.
 	var visits []visit
 	for due := range queue.Keys(c) {
