@@ -287,7 +287,10 @@ type NodeStatus struct {
 	WindowMissed   uint64 `protobuf:"varint,11,opt,name=window_missed,json=windowMissed,proto3" json:"window_missed,omitempty"`
 	WindowAttended uint64 `protobuf:"varint,12,opt,name=window_attended,json=windowAttended,proto3" json:"window_attended,omitempty"`
 	// The node lacks the signing key that the ledger has under its validator's name.
-	WrongKey      bool `protobuf:"varint,13,opt,name=wrong_key,json=wrongKey,proto3" json:"wrong_key,omitempty"`
+	WrongKey bool `protobuf:"varint,13,opt,name=wrong_key,json=wrongKey,proto3" json:"wrong_key,omitempty"`
+	// The validators that seem to be down: the last 5 s of blocks left them out, or the ledger has stopped and they do
+	// not answer this node. A node without a signing key cannot tell the second.
+	Absent        []string `protobuf:"bytes,14,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +414,13 @@ func (x *NodeStatus) GetWrongKey() bool {
 		return x.WrongKey
 	}
 	return false
+}
+
+func (x *NodeStatus) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
 }
 
 type GetGenesisRequest struct {
@@ -3603,7 +3613,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"stateBytes\x12*\n" +
 	"\x11state_limit_bytes\x18\x13 \x01(\x04R\x0fstateLimitBytes\x12\x1f\n" +
 	"\vstate_price\x18\x14 \x01(\x04R\n" +
-	"statePrice\"\x8b\x03\n" +
+	"statePrice\"\xa3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -3620,7 +3630,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	" \x01(\tR\aproblem\x12#\n" +
 	"\rwindow_missed\x18\v \x01(\x04R\fwindowMissed\x12'\n" +
 	"\x0fwindow_attended\x18\f \x01(\x04R\x0ewindowAttended\x12\x1b\n" +
-	"\twrong_key\x18\r \x01(\bR\bwrongKey\"\x13\n" +
+	"\twrong_key\x18\r \x01(\bR\bwrongKey\x12\x16\n" +
+	"\x06absent\x18\x0e \x03(\tR\x06absent\"\x13\n" +
 	"\x11GetGenesisRequest\"B\n" +
 	"\x12GetGenesisResponse\x12,\n" +
 	"\agenesis\x18\x01 \x01(\v2\x12.harbor.v1.GenesisR\agenesis\"w\n" +

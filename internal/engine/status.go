@@ -30,6 +30,8 @@ type Status struct {
 	Peers     int
 	PoolTxs   int
 	PoolBytes int
+	// Absent names the validators that seem to be down.
+	Absent []string
 	// Problem is something that the operator should see, or empty.
 	Problem string
 }
@@ -59,7 +61,7 @@ func (e *Engine) Status() Status {
 		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.halted(), Signing: !e.stopped() && e.takesPart() && e.maySign(),
 		Peers: len(e.peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.health.twin,
 	}
-	status.Stalled = !status.Halted && e.stalled()
+	status.Stalled, status.Absent = !status.Halted && e.stalled(), e.absent()
 	if h.rules.Self >= 0 {
 		status.Validator = h.set.Members()[h.rules.Self].Name
 		status.Missed = uint64(e.tallies.Missed(status.Validator))

@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"slices"
 	"time"
 
 	"harbor/internal/engine/pace"
@@ -100,6 +101,15 @@ func (t *Touch) hearsEnough(height uint64) bool {
 		}
 	}
 	return set.IsOverThird(power)
+}
+
+// IsSilent reports whether a validator has no link to this node, or has said nothing for longer than Watch
+// leaves a live one unasked. A follower links to few validators, so it calls none silent.
+func (t *Touch) IsSilent(seat int, now time.Duration) bool {
+	// A peer that answered is asked again in the round after the next. One more gap lets the answer arrive.
+	longest := (2*mostAskGaps + 1) * max(askEvery, t.Pace.Crowding)
+	isHeard := func(p *peerset.Peer) bool { return now-p.HeardAt <= longest }
+	return t.WholeSet && seat != t.Peers.Self() && !slices.ContainsFunc(t.Peers.At(seat), isHeard)
 }
 
 // Until returns the uptime up to which the node is current if nothing more happens, or 0 if it is not.

@@ -25,7 +25,7 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 			Round: status.Round, NetworkHeight: status.NetworkHeight, CaughtUp: status.CaughtUp,
 			Validator: status.Validator, Signing: status.Signing, Missed: status.Missed, Peers: uint32(status.Peers),
 			PoolTxs: uint32(status.PoolTxs), PoolBytes: uint32(status.PoolBytes), Problem: status.Problem,
-			WindowMissed: status.Window.Missed, WindowAttended: status.Window.Attended, WrongKey: status.WrongKey,
+			WindowMissed: status.Window.Missed, WindowAttended: status.Window.Attended, WrongKey: status.WrongKey, Absent: status.Absent,
 		},
 	}
 	if genesis.Ledger != chain.ProviderID {
