@@ -15,6 +15,7 @@ import (
 	"harbor/internal/host/console"
 	"harbor/internal/host/devnet"
 	"harbor/internal/lab/exam"
+	"harbor/internal/lab/schedule"
 	"harbor/internal/sleep"
 )
 
@@ -37,7 +38,7 @@ func newExamFlags(command *cobra.Command) *examFlags {
 	f.Network.Uneven = true
 	flags := command.Flags()
 	flags.StringVar(&f.hosts, "hosts", "", "a `file` with a line for each host: its region (A, B or C), its name, and \"load\" for one in each region")
-	flags.StringVar(&f.Placement, "placement", exam.Near, "near, or far to have the largest validator in region C")
+	flags.StringVar(&f.Placement, "placement", schedule.Near, "near, or far to have the largest validator in region C")
 	flags.IntVar(&f.Network.Consumers, "consumers", 1, "how many consumers run")
 	flags.IntVar(&f.Network.Accounts, "accounts", 100_000, "how many accounts are funded on every ledger")
 	flags.IntVar(&f.Network.Delegations, "delegations", 0, "how many delegations exist from the start")

@@ -21,18 +21,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/devnet"
 	"harbor/internal/lab/load"
-)
-
-// Regions are in order of size. The last is the far one, which is cut off.
-var Regions = []string{"A", "B", "C"}
-
-// pattern gives the region of validator i, by i mod 15. It is fixed so that runs compare.
-const pattern = "ABCABACBACABABC"
-
-// The placements. Near has the largest validator in the largest region, and Far swaps it with v2, in the far one.
-const (
-	Near = "near"
-	Far  = "far"
+	"harbor/internal/lab/schedule"
 )
 
 // A Host is one machine, which either runs a validator or sends its region's load.
@@ -44,19 +33,14 @@ type Host struct {
 
 // ParseHosts reads lines of a region, a host and perhaps the word "load". A # begins a comment.
 func ParseHosts(text string) (hosts []Host, _ error) {
-	for number, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		words := strings.Fields(line)
-		if len(words) == 0 {
-			continue
-		}
+	for number, words := range schedule.Lines(text) {
 		region, sends := strings.ToUpper(words[0]), len(words) == 3 && words[2] == "load"
 		switch {
-		case len(words) != 2 && !sends || !slices.Contains(Regions, region):
-			return nil, fmt.Errorf("line %d of the hosts must be like \"A a1.example\" or \"C c9.example load\", with a region from A to C", number+1)
+		case len(words) != 2 && !sends || !slices.Contains(schedule.Regions, region):
+			return nil, fmt.Errorf("line %d of the hosts must be like \"A a1.example\" or \"C c9.example load\", with a region from A to C", number)
 		case slices.ContainsFunc(hosts, func(h Host) bool { return h.Name == words[1] }):
-			return nil, fmt.Errorf("line %d of the hosts repeats %.40q", number+1, words[1])
-		case len(hosts) == chain.MaxValidators+len(Regions):
+			return nil, fmt.Errorf("line %d of the hosts repeats %.40q", number, words[1])
+		case len(hosts) == chain.MaxValidators+len(schedule.Regions):
 			return nil, fmt.Errorf("there are more hosts than %d validators need", chain.MaxValidators)
 		}
 		hosts = append(hosts, Host{words[1], region, sends})
@@ -131,23 +115,14 @@ func (e *Exam) Settle() error {
 	return e.checkSchedule()
 }
 
-// Place returns the letter of each validator's region.
-func Place(validators int, placement string) []byte {
-	regions := []byte(strings.Repeat(pattern, validators/len(pattern)+1)[:validators])
-	if placement == Far {
-		regions[0], regions[2] = regions[2], regions[0]
-	}
-	return regions
-}
-
 // place gives each validator the next unused host of its region.
 func (e *Exam) place() error {
-	if e.Placement != Near && e.Placement != Far {
+	if e.Placement != schedule.Near && e.Placement != schedule.Far {
 		return fmt.Errorf("--placement is near or far, not %.40q", e.Placement)
 	}
 	e.validators, e.senders = nil, nil
 	free := map[string][]Host{}
-	for _, region := range Regions {
+	for _, region := range schedule.Regions {
 		all := slices.DeleteFunc(slices.Clone(e.Hosts), func(h Host) bool { return h.Region != region })
 		free[region] = slices.DeleteFunc(slices.Clone(all), func(h Host) bool { return h.Load })
 		if len(all) != len(free[region])+1 {
@@ -155,11 +130,11 @@ func (e *Exam) place() error {
 		}
 		e.senders = append(e.senders, all[slices.IndexFunc(all, func(h Host) bool { return h.Load })])
 	}
-	e.Network.Validators, e.Network.Standby = len(e.Hosts)-len(Regions), 0
+	e.Network.Validators, e.Network.Standby = len(e.Hosts)-len(schedule.Regions), 0
 	if e.Network.Validators < 4 {
 		return errors.New("the exam needs hosts for 4 validators or more")
 	}
-	regions := Place(e.Network.Validators, e.Placement)
+	regions := schedule.Place(e.Network.Validators, e.Placement)
 	for _, letter := range regions {
 		region, count := string(letter), func(r string) int { return strings.Count(string(regions), r) }
 		if len(free[region]) == 0 {

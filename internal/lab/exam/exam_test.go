@@ -11,12 +11,13 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/devnet"
 	"harbor/internal/lab/figures"
+	"harbor/internal/lab/schedule"
 )
 
 // examOf has the hosts a0, a1, ... for the validators of region A, and a for its load.
 func examOf(t *testing.T, placement string, counts ...int) *Exam {
 	var text strings.Builder
-	for i, region := range Regions {
+	for i, region := range schedule.Regions {
 		fmt.Fprintf(&text, "%s %s load\n", region, strings.ToLower(region))
 		for j := range counts[i] {
 			fmt.Fprintf(&text, "%s %s%d\n", region, strings.ToLower(region), j)
@@ -36,7 +37,7 @@ func TestTheScheduleOf150ValidatorsIsFixed(t *testing.T) {
 	for placement, want := range map[string]struct {
 		largest string
 		farCut  float64
-	}{Near: {"a0 b0 c0 a1 b1 a2 c1 b2", 0.23}, Far: {"c0 b0 a0 a1 b1 a2 c1 b2", 0.31}} {
+	}{schedule.Near: {"a0 b0 c0 a1 b1 a2 c1 b2", 0.23}, schedule.Far: {"c0 b0 a0 a1 b1 a2 c1 b2", 0.31}} {
 		e := examOf(t, placement, 60, 50, 40)
 		require.NoError(t, e.Settle())
 		largest, phases := strings.Fields(want.largest), e.Phases()
@@ -54,8 +55,8 @@ func TestTheScheduleOf150ValidatorsIsFixed(t *testing.T) {
 }
 
 func TestAnExamThatCannotBeHeldIsRefused(t *testing.T) {
-	require.ErrorContains(t, examOf(t, Near, 5, 5, 5).Settle(), "need 6 hosts in region A, 5 in B and 4 in C")
-	require.ErrorContains(t, examOf(t, Far, 6, 5, 4).Settle(), "region-cut would take out 34% of the power")
+	require.ErrorContains(t, examOf(t, schedule.Near, 5, 5, 5).Settle(), "need 6 hosts in region A, 5 in B and 4 in C")
+	require.ErrorContains(t, examOf(t, schedule.Far, 6, 5, 4).Settle(), "region-cut would take out 34% of the power")
 	for cause, spoil := range map[string]func(*Exam){
 		"near or far":             func(e *Exam) { e.Placement = "middle" },
 		"needs one host for the":  func(e *Exam) { e.Hosts = e.Hosts[1:] },
@@ -66,7 +67,7 @@ func TestAnExamThatCannotBeHeldIsRefused(t *testing.T) {
 		`no phase "loss"`:         func(e *Exam) { e.Faults, e.ProfilePhase = nil, "loss" },
 		"--calm must be from 1s ": func(e *Exam) { e.Calm = 0 },
 	} {
-		e := examOf(t, Near, 6, 5, 4)
+		e := examOf(t, schedule.Near, 6, 5, 4)
 		spoil(e)
 		require.ErrorContains(t, e.Settle(), cause)
 	}
@@ -94,7 +95,7 @@ func TestAClockIsJudgedByTheShortestRoundTrip(t *testing.T) {
 
 func TestTheReportKeepsLedgersAndRegionsApart(t *testing.T) {
 	const start = chain.Time(1_800_000_000_000)
-	e := examOf(t, Near, 6, 5, 4)
+	e := examOf(t, schedule.Near, 6, 5, 4)
 	e.Faults = []string{Region}
 	require.NoError(t, e.Settle())
 	// Region C is to be cut off from 47 s to 67 s, but comes back 2 s late.
@@ -109,7 +110,7 @@ func TestTheReportKeepsLedgersAndRegionsApart(t *testing.T) {
 		}
 	}
 	papers := &Papers{exam: e, start: start, results: map[string]*Result{}, summaries: map[string]*figures.Summary{}}
-	for _, region := range Regions {
+	for _, region := range schedule.Regions {
 		summary := &figures.Summary{Start: start, End: second(start, e.length())}
 		for _, ledger := range []string{"quill", "tessel", "brightwater"} {
 			for at := range e.length() {

@@ -9,6 +9,7 @@ import (
 
 	"harbor/internal/host/console"
 	"harbor/internal/lab/figures"
+	"harbor/internal/lab/schedule"
 	"harbor/internal/lab/stages"
 )
 
@@ -44,7 +45,7 @@ func (r *Report) Describe(w io.Writer, traced []string) {
 	fmt.Fprintf(w, "Clocks were set by up to %d ms, and were off by up to %d ms at the start and %d ms at the end.\n", r.SteppedMs, r.OffMs, r.OffAtEndMs)
 	fmt.Fprintf(w, "%s of %s transactions were saved. The generators fell up to %d ms behind their plan.\n",
 		console.Amount(r.Saved), console.Amount(r.Sent), r.LatestSendMs)
-	fmt.Fprintf(w, "%d of %d audits passed, over %s blocks.\n", r.Audits, len(Regions), console.Amount(r.AuditedBlocks))
+	fmt.Fprintf(w, "%d of %d audits passed, over %s blocks.\n", r.Audits, len(schedule.Regions), console.Amount(r.AuditedBlocks))
 	for _, problem := range r.Problems[:min(len(r.Problems), maxProblems)] {
 		fmt.Fprintln(w, "Problem:", console.Text(problem))
 	}

@@ -12,6 +12,7 @@ import (
 	"harbor/internal/lab/history"
 	"harbor/internal/lab/load"
 	"harbor/internal/lab/netview"
+	"harbor/internal/lab/schedule"
 	"harbor/internal/sleep"
 )
 
@@ -47,7 +48,7 @@ func (s *sender) prepare(ctx context.Context) (err error) {
 func (s *sender) sit(ctx context.Context) (err error) {
 	config, path := &s.config, s.Home.Path("history")
 	config.Seed, config.Start, config.Duration = s.Exam.Seed, s.start.Std(), time.Duration(s.Exam.length())*time.Second
-	config.Share, config.Shares = slices.Index(Regions, s.result.Host.Region), len(Regions)
+	config.Share, config.Shares = slices.Index(schedule.Regions, s.result.Host.Region), len(schedule.Regions)
 	for i, target := range config.Targets {
 		config.Targets[i].Rate = s.Exam.Rates[target.Ledger.Name()]
 	}
@@ -75,7 +76,7 @@ func (s *sender) audit(ctx context.Context, path string) (*audit.Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	net, err := netview.Open(s.Home, append(s.near(), names(s.Exam.validators[:len(Regions)])...)...)
+	net, err := netview.Open(s.Home, append(s.near(), names(s.Exam.validators[:len(schedule.Regions)])...)...)
 	if err != nil {
 		return nil, err
 	}

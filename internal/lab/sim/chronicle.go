@@ -47,6 +47,8 @@ type block struct {
 	signers, next *chain.Set
 	txs           []*chain.Tx
 	rules         uint32
+	// nextLeader returns who leads a round of the next height. It is nil for the genesis.
+	nextLeader func(round uint32) *validator
 	// failures has each transaction's code, and last the block's own, which is empty.
 	failures []string
 	// events are the transactions' and then the block's own.
@@ -129,6 +131,10 @@ func (p *process) readHead() *block {
 	b := &block{
 		CertifiedHeader: record.CertifiedHeader, ledger: c, body: must(chain.DecodeBody(record.Body)),
 		signers: c.newest().next, next: head.NextSigners, rules: head.Rules,
+	}
+	leaders := p.schedule()
+	b.nextLeader = func(round uint32) *validator {
+		return p.world.validatorNamed(b.next.Members()[leaders.Leader(round)].Name)
 	}
 	for _, raw := range b.body.Txs {
 		b.txs = append(b.txs, must(chain.ParseTx(c.genesis.Network, raw)))

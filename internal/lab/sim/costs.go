@@ -8,40 +8,48 @@ import (
 
 // What things cost one core of a live node. journal/simulated-costs.md derives each figure.
 const (
-	txSignatureCost   = 13_500 * time.Nanosecond
-	voteSignatureCost = 13_500 * time.Nanosecond
+	txSignatureCost   = 6 * time.Microsecond
+	voteSignatureCost = 6 * time.Microsecond
 	// batchCost is what a lone signature takes beyond one in a batch.
 	batchCost = 25 * time.Microsecond
-	parseCost = 1_900 * time.Nanosecond
+	parseCost = time.Microsecond
 	// runCost has execution, the Merkle update, the replay guard, results, allocation, the logs and snapshots.
-	runCost = 18_650 * time.Nanosecond
+	runCost = 9 * time.Microsecond
 	// entryCost is what the API spends on a transaction that a client hands in.
-	entryCost = 90 * time.Microsecond
-	// A message costs these at each end, in the kernel, TLS, hashing and wake-ups.
-	messageCost = 35 * time.Microsecond
-	byteCost    = 36 * time.Nanosecond
-	callCost    = 2 * time.Microsecond
-	// flushWait holds up its caller, but takes no core.
-	flushWait = time.Millisecond
+	entryCost = 20 * time.Microsecond
+	// A message costs these at each end, in the kernel, TLS, hashing and wake-ups. Within one machine,
+	// bytes need no packets.
+	messageCost   = 35 * time.Microsecond
+	byteCost      = 36 * time.Nanosecond
+	localByteCost = 8 * time.Nanosecond
+	callCost      = 2 * time.Microsecond
+	// A flush holds up its caller for flushWait, but takes no core. A disk does parallelFlushes at a
+	// time, and counts each as flushOperations.
+	flushWait       = time.Millisecond
+	parallelFlushes = 16
+	flushOperations = 3
 
 	paymentBytes = 143
-	// fullSize is the number of validators that a run with costs stands for.
+	// fullSize is the number of validators that a run with costs stands for, unless it is a small one.
 	fullSize = 150
 )
 
 // costs make a small network pay what a full one would.
 type costs struct {
-	// scale is how many real transactions a simulated one stands for.
-	scale      int
-	validators int
-	cores      int
+	// scale is how many real transactions a simulated one stands for, and standsFor how many validators all do.
+	scale, validators, standsFor int
+	// A machine has hostCores, of which its nodes may use cores.
+	cores, hostCores int
+	// oneMachine means that all validators share it.
+	oneMachine bool
 	// uplinkMbit is what all of a validator's nodes can send together, each second.
 	uplinkMbit int
+	message    time.Duration
 }
 
 // perPeer raises a cost that a node pays for each of its peers.
 func (c *costs) perPeer(cost time.Duration) time.Duration {
-	return cost * fullSize / time.Duration(c.validators)
+	return cost * time.Duration(c.standsFor) / time.Duration(c.validators)
 }
 
 func (c *costs) ofWork(work *trace.Work) time.Duration {
@@ -52,12 +60,16 @@ func (c *costs) ofWork(work *trace.Work) time.Duration {
 }
 
 func (c *costs) ofMessage(bytes int) time.Duration {
-	return c.perPeer(messageCost) + time.Duration(bytes)*byteCost
+	perByte := byteCost
+	if c.oneMachine {
+		perByte = localByteCost
+	}
+	return c.perPeer(c.message) + time.Duration(bytes)*perByte
 }
 
 // ofEntry is lowered, since a full network has more nodes to share the clients.
 func (c *costs) ofEntry(txs int) time.Duration {
-	return entryCost * time.Duration(txs*c.scale*c.validators) / fullSize
+	return entryCost * time.Duration(txs*c.scale*c.validators) / time.Duration(c.standsFor)
 }
 
 func (c *costs) onUplink(bytes int) time.Duration {

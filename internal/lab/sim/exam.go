@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,64 +11,57 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/lab/exam"
+	"harbor/internal/lab/schedule"
 )
 
-// An Exam is a run with costs: a loaded network in three regions, through a fixed series of faults.
+// OneMachine is the placement in which all validators share one machine's cores, with no distance between them.
+const OneMachine = "one-machine"
+
+// An Exam is a run with costs: a loaded network in three regions, through a schedule of faults.
 type Exam struct {
 	Seed       uint64 `json:"seed"`
 	Validators int    `json:"validators"`
 	// Ledgers is how many carry load. The last of them to be added is the provider, which runs in any case.
-	Ledgers    int `json:"ledgers"`
+	Ledgers int `json:"ledgers"`
+	// Cores is what a validator may use. If HostCores is more, that is a container's limit.
 	Cores      int `json:"cores"`
+	HostCores  int `json:"host_cores"`
 	UplinkMbit int `json:"uplink_mbit"`
+	// MessageCost is what a message costs the processor at each end, beside its bytes.
+	MessageCost time.Duration `json:"message_cost_ns"`
 	// Rate is the real transactions a second on each ledger, of which a simulated one stands for Scale.
-	Rate          int           `json:"rate"`
-	Scale         int           `json:"scale"`
+	Rate  int `json:"rate"`
+	Scale int `json:"scale"`
+	// Burst is the rate in the phase of that name.
+	Burst int `json:"burst"`
+	// EvenEntries has users choose all nodes alike, and not with weights 1, 1/2, 1/3 and so on.
+	EvenEntries bool `json:"even_entries"`
+	// Impatient users give up on a transaction that two nodes have refused.
+	Impatient     bool          `json:"impatient"`
 	BlockInterval time.Duration `json:"block_interval_ns"`
 	// LinkTimeout is the longest that a link survives in silence. Until then its messages are held.
 	LinkTimeout time.Duration `json:"link_timeout_ns"`
 	Placement   string        `json:"placement"`
-	// Phases may repeat. With none given it is all in order, or calm three times against an adversary.
+	// Regions and Stakes, if set, have each validator's letter and weight in place of the placement's.
+	Regions string `json:"regions,omitempty"`
+	Stakes  []int  `json:"stakes,omitempty"`
+	// RoundTripsMs are from A to B, from B to C and from A to C.
+	RoundTripsMs []int `json:"round_trips_ms"`
+	// Phases are named ones. With none given it is the usual series, or calm three times against an adversary.
 	Phases []string `json:"phases"`
-	// Adversary, if set, names how the validators that would otherwise freeze cheat.
+	// Schedule, if set, is played in place of Phases.
+	Schedule *schedule.Schedule `json:"schedule"`
+	// Adversary, if set, names how the group Cheats does that.
 	Adversary string `json:"adversary"`
+	Cheats    string `json:"cheats"`
 }
 
 // DefaultExam is one consumer at full load.
 func DefaultExam() Exam {
 	return Exam{
-		Validators: 15, Ledgers: 1, Cores: 4, UplinkMbit: 500, Rate: 2000, Scale: 40,
-		BlockInterval: time.Second, LinkTimeout: linkPatience, Placement: exam.Near,
+		Validators: fewestForFull, Ledgers: 1, Cores: 4, UplinkMbit: 500, MessageCost: messageCost, Rate: 2000, Scale: 40, Burst: schedule.DefaultBurst,
+		BlockInterval: time.Second, LinkTimeout: linkPatience, Placement: schedule.Near, RoundTripsMs: []int{80, 150, 200}, Cheats: schedule.Minority,
 	}
-}
-
-// A phase is a part of the exam. Its fault lasts as long as it does.
-type phase struct {
-	name string
-	span time.Duration
-	// cuts and freezes choose validators, and either may be nil.
-	cuts, freezes func(*validator) bool
-}
-
-func (p *phase) isFault() bool { return p.cuts != nil || p.freezes != nil }
-
-var allPhases = []phase{
-	{name: "calm", span: 30 * time.Second},
-	{name: "cut", span: 30 * time.Second, cuts: func(v *validator) bool { return v.index == 0 }},
-	{name: "return", span: 15 * time.Second},
-	{name: "freeze", span: 30 * time.Second, freezes: func(v *validator) bool { return isInMinority(v.index) }},
-	{name: "thaw", span: 15 * time.Second},
-	{name: "region-cut", span: 20 * time.Second, cuts: func(v *validator) bool { return v.region == regionC }},
-	{name: "region-return", span: 32 * time.Second},
-}
-
-// PhaseNames returns the phases of a whole exam.
-func PhaseNames() (names []string) {
-	for _, p := range allPhases {
-		names = append(names, p.name)
-	}
-	return names
 }
 
 // AdversaryNames returns the ways of cheating, as an Exam takes them.
@@ -88,33 +82,62 @@ const (
 )
 
 func (x *Exam) check() error {
-	for _, number := range []struct {
+	type number struct {
 		flag               string
 		value, least, most int
-	}{
-		{"validators", x.Validators, fewestValidators, fullSize}, {"ledgers", x.Ledgers, 1, chain.MaxLedgers - 1},
-		{"cores", x.Cores, 1, 256}, {"uplink", x.UplinkMbit, 1, 100_000}, {"rate", x.Rate, 1, 100_000},
-		{"scale", x.Scale, 1, chain.MaxTxBytes/paymentBytes - 1},
-	} {
+	}
+	numbers := []number{
+		{"validators", x.Validators, 4, fullSize}, {"ledgers", x.Ledgers, 1, chain.MaxLedgers - 1},
+		{"cores", x.Cores, 1, 256}, {"host-cores", cmp.Or(x.HostCores, x.Cores), x.Cores, 256}, {"uplink", x.UplinkMbit, 1, 100_000},
+		{"rate", x.Rate, 1, 100_000}, {"scale", x.Scale, 1, chain.MaxTxBytes/paymentBytes - 1},
+	}
+	for _, trip := range x.RoundTripsMs {
+		numbers = append(numbers, number{"round-trips", trip, 0, 1000})
+	}
+	for _, stake := range x.Stakes {
+		numbers = append(numbers, number{"stakes", stake, 1, 1000})
+	}
+	for _, number := range numbers {
 		if number.value < number.least || number.value > number.most {
 			return fmt.Errorf("--%s is from %d to %d, not %d", number.flag, number.least, number.most, number.value)
 		}
 	}
-	for _, name := range x.Phases {
-		if !slices.Contains(PhaseNames(), name) {
-			return fmt.Errorf("there is no phase %.40q; the phases are %s", name, strings.Join(PhaseNames(), ", "))
-		}
-	}
 	switch {
-	case x.Placement != exam.Near && x.Placement != exam.Far:
-		return fmt.Errorf("--placement is near or far, not %.40q", x.Placement)
+	case !slices.Contains([]string{schedule.Near, schedule.Far, OneMachine}, x.Placement):
+		return fmt.Errorf("--placement is near, far or %s, not %.40q", OneMachine, x.Placement)
 	case x.Adversary != "" && !slices.Contains(AdversaryNames(), x.Adversary):
 		return fmt.Errorf("there is no adversary %.40q; they are %s", x.Adversary, strings.Join(AdversaryNames(), ", "))
 	case x.LinkTimeout < time.Second:
 		return errors.New("--link-timeout is a second or more")
+	case x.MessageCost < 0 || x.MessageCost > 10*time.Millisecond:
+		return errors.New("--message-cost is from 0s to 10ms")
+	case len(x.RoundTripsMs) != int(regions):
+		return errors.New("--round-trips takes the milliseconds from A to B, from B to C and from A to C, as in 80,150,200")
+	case x.Regions != "" && (len(x.Regions) != x.Validators || strings.Trim(x.Regions, "ABC") != ""):
+		return fmt.Errorf("--regions takes a letter from A to C for each of the %d validators", x.Validators)
+	case x.Stakes != nil && len(x.Stakes) != x.Validators:
+		return fmt.Errorf("--stakes takes a number for each of the %d validators", x.Validators)
 	}
 	settings := x.settings()
-	return settings.Check()
+	return cmp.Or(settings.Check(), x.checkCheats())
+}
+
+func (x *Exam) checkCheats() error {
+	layout := x.layout()
+	cheats, err := layout.Members(x.Cheats)
+	if err != nil {
+		return fmt.Errorf("--cheats: %w", err)
+	}
+	isCheat := func(i int) bool { return x.Adversary != "" && cheats[i] }
+	if 3*layout.Power(isCheat) >= 1 {
+		return errors.New("--cheats must hold under a third of the power")
+	}
+	for _, region := range schedule.Regions {
+		if layout.Power(func(i int) bool { return !isCheat(i) && string(layout.Regions[i]) == region }) == 0 {
+			return fmt.Errorf("region %s needs an honest validator, for its users", region)
+		}
+	}
+	return nil
 }
 
 func (x *Exam) settings() chain.Settings {
@@ -123,79 +146,106 @@ func (x *Exam) settings() chain.Settings {
 	return settings
 }
 
+func (x *Exam) layout() *schedule.Layout {
+	l := &schedule.Layout{Seed: x.Seed, Loaded: consumerNames(max(x.Ledgers-1, 1))}
+	if l.Regions, l.Stakes = place(x.Validators, x.Placement); x.Regions != "" {
+		l.Regions = []byte(x.Regions)
+	}
+	for i, stake := range x.Stakes {
+		l.Stakes[i] = uint64(stake) * ownStake
+	}
+	if x.Ledgers > 1 {
+		l.Loaded = append(l.Loaded, chain.ProviderName)
+	}
+	return l
+}
+
 func (x *Exam) plan() plan {
 	p := plan{
-		seed: x.Seed, settings: x.settings(), validators: place(x.Validators, x.Placement), consumers: max(x.Ledgers-1, 1),
-		latency: 2 * time.Millisecond, skew: 5 * time.Millisecond,
-		costs: &costs{scale: x.Scale, validators: x.Validators, cores: x.Cores, uplinkMbit: x.UplinkMbit},
+		seed: x.Seed, settings: x.settings(), consumers: max(x.Ledgers-1, 1), latency: 2 * time.Millisecond, skew: 5 * time.Millisecond,
+		costs: &costs{
+			scale: x.Scale, validators: x.Validators, standsFor: fullSize, cores: x.Cores, hostCores: cmp.Or(x.HostCores, x.Cores),
+			oneMachine: x.Placement == OneMachine, uplinkMbit: x.UplinkMbit, message: x.MessageCost,
+		},
+	}
+	if x.Validators < fewestForFull {
+		p.costs.standsFor = x.Validators
+	}
+	if !p.costs.oneMachine {
+		p.distances = distancesOf(x.RoundTripsMs)
 	}
 	p.linkTimeout.least, p.linkTimeout.most = x.LinkTimeout*2/3, x.LinkTimeout
 	for i := range examSenders {
 		p.senders = append(p.senders, fmt.Sprint("sender", i))
 	}
-	for i := range p.validators {
-		if x.Adversary != "" && isInMinority(i) {
-			p.validators[i].adversary = allAdversaries[slices.Index(AdversaryNames(), x.Adversary)].name
+	layout := x.layout()
+	cheats := must(layout.Members(x.Cheats))
+	for i, stake := range layout.Stakes {
+		v := validatorPlan{region: region(layout.Regions[i] - 'A'), ceiling: stake, delegated: stake - ownStake}
+		if x.Adversary != "" && cheats[i] {
+			v.adversary = allAdversaries[slices.Index(AdversaryNames(), x.Adversary)].name
 		}
+		p.validators = append(p.validators, v)
 	}
 	return p
+}
+
+// A sitting is an exam as it was played.
+type sitting struct {
+	*load
+	*dealer
+	world   *world
+	periods []period
 }
 
 // Run plays the exam, with every checker at work. If trace is not nil, it gets a line for each fault,
 // block and log entry. The error is a wrong option, the end of ctx, or a *Violation.
 func (x Exam) Run(ctx context.Context, trace io.Writer) (*ExamReport, error) {
+	s, err := x.play(ctx, trace)
+	if err != nil {
+		return nil, err
+	}
+	return s.report(x), nil
+}
+
+func (x *Exam) play(ctx context.Context, trace io.Writer) (_ *sitting, err error) {
 	x.Adversary = strings.ReplaceAll(x.Adversary, " ", "-")
-	if len(x.Phases) == 0 {
-		if x.Phases = PhaseNames(); x.Adversary != "" {
-			x.Phases = slices.Repeat(x.Phases[:1], 3)
+	if err := x.check(); err != nil {
+		return nil, err
+	}
+	if x.Schedule == nil {
+		if len(x.Phases) == 0 {
+			if x.Phases = schedule.Usual; x.Adversary != "" {
+				x.Phases = slices.Repeat(x.Phases[:1], 3)
+			}
+		}
+		if x.Schedule, err = schedule.Named(x.Phases, schedule.Options{Rate: float64(x.Rate), Burst: float64(x.Burst)}); err != nil {
+			return nil, err
 		}
 	}
-	if err := x.check(); err != nil {
+	d := &dealer{layout: x.layout(), start: measuringStart}
+	if d.blows, err = d.layout.Aim(x.Schedule); err != nil {
 		return nil, err
 	}
 	w := newWorld(x.plan(), trace)
 	isOver := func() bool { return ctx.Err() != nil }
 	w.runUntil(loadStart, isOver)
-	load := w.startLoad(w.ledgers[len(w.ledgers)-x.Ledgers:], x.Rate)
+	d.world, w.weather = w, weatherOf(d.layout, nil)
+	s := &sitting{load: w.startLoad(w.ledgers[len(w.ledgers)-x.Ledgers:], x), dealer: d, world: w}
+	d.begin(s.load)
 	w.runUntil(measuringStart-loadStart, isOver)
-	var periods []period
-	for _, name := range x.Phases {
-		p := period{phase: allPhases[slices.Index(PhaseNames(), name)], start: w.takeStock()}
-		end := w.begin(p.phase)
-		w.runUntil(p.span, isOver)
-		end()
+	for _, phase := range x.Schedule.Phases {
+		w.note("PHASE %s", phase.Name)
+		p := period{Phase: phase, start: w.takeStock()}
+		w.runUntil(phase.For, isOver)
 		p.end = w.takeStock()
-		periods = append(periods, p)
+		p.opensWithFault, p.beforeFault = d.strikesAt(p.start.at), d.strikesAt(p.end.at)
+		s.periods = append(s.periods, p)
 	}
-	load.stopped = true
-	w.runUntil(drainLimit, func() bool { return isOver() || load.open == 0 })
+	s.stopped = true
+	w.runUntil(drainLimit, func() bool { return isOver() || s.open == 0 })
 	if w.violation != nil {
 		return nil, w.violation
 	}
-	return load.report(x, periods), ctx.Err()
-}
-
-// begin starts a phase's fault.
-func (w *world) begin(p phase) (end func()) {
-	w.note("PHASE %s", p.name)
-	switch {
-	case p.cuts != nil:
-		return w.mesh.cuts.add(func(from, to *node) bool { return p.cuts(from.validator) != p.cuts(to.validator) })
-	case p.freezes != nil:
-		var frozen []*process
-		for _, n := range w.nodes {
-			if p.freezes(n.validator) && n.process != nil {
-				frozen, n.validator.machine.frozen = append(frozen, n.process), true
-				n.process.pause()
-			}
-		}
-		return func() {
-			for _, process := range frozen {
-				process.validator.machine.frozen = false
-				process.resume()
-			}
-		}
-	default:
-		return func() {}
-	}
+	return s, ctx.Err()
 }

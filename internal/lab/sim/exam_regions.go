@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harbor/internal/host/devnet"
-	"harbor/internal/lab/exam"
+	"harbor/internal/lab/schedule"
 )
 
 // A region is where a validator and its users are. Outside an exam all are in the first.
@@ -17,7 +17,7 @@ const (
 	regions
 )
 
-func (r region) String() string { return exam.Regions[r] }
+func (r region) String() string { return schedule.Regions[r] }
 
 func (n *node) region() region {
 	if n.validator == nil {
@@ -26,40 +26,45 @@ func (n *node) region() region {
 	return n.validator.region
 }
 
-var roundTrips = [regions][regions]time.Duration{
-	{0, 80 * time.Millisecond, 200 * time.Millisecond},
-	{80 * time.Millisecond, 0, 150 * time.Millisecond},
-	{200 * time.Millisecond, 150 * time.Millisecond, 0},
+// distances has the round trip between each two regions.
+type distances [regions][regions]time.Duration
+
+// distancesOf takes the milliseconds from A to B, from B to C and from A to C.
+func distancesOf(roundTrips []int) (d distances) {
+	for i, pair := range [][2]region{{regionA, regionB}, {regionB, regionC}, {regionA, regionC}} {
+		trip := time.Duration(roundTrips[i]) * time.Millisecond
+		d[pair[0]][pair[1]], d[pair[1]][pair[0]] = trip, trip
+	}
+	return d
 }
 
 const (
 	// largest is how many validators have the same power as in the full network.
 	largest = 8
-	// fewestValidators leaves each region some others, to take over the rest of its power.
-	fewestValidators = 15
+	// fewestForFull leaves each region some others, to take over the rest of its power.
+	fewestForFull = 15
 )
 
-// isInMinority chooses v01 to v07, who hold 30%.
-func isInMinority(index int) bool { return index >= 1 && index < largest }
-
 // place shrinks the full network with uneven stake. The largest stay as they are, and the others of each
-// region are merged, so every fault of the exam hits the same share of the power.
-func place(count int, placement string) []validatorPlan {
-	full, validators := devnet.Options{Validators: fullSize, Uneven: true}, make([]validatorPlan, count)
-	letters := exam.Place(fullSize, placement)
-	for i := range fullSize {
+// region are merged, so every fault of the exam hits the same share of the power. A network that is too
+// small for that stands for itself, with even stake.
+func place(count int, placement string) (letters []byte, stakes []uint64) {
+	full := devnet.Options{Validators: fullSize, Uneven: true}
+	if count < fewestForFull {
+		full = devnet.Options{Validators: count}
+	}
+	letters, stakes = schedule.Place(full.Validators, placement), make([]uint64, count)
+	for i := range full.Validators {
 		heir := i
 		if i >= count {
 			heir = -1
 			for j := largest; j < count; j++ {
-				if letters[j] == letters[i] && (heir < 0 || validators[j].ceiling < validators[heir].ceiling) {
+				if letters[j] == letters[i] && (heir < 0 || stakes[j] < stakes[heir]) {
 					heir = j
 				}
 			}
 		}
-		v := &validators[heir]
-		v.ceiling += full.Stake(i) * ownStake / devnet.EvenStake
-		v.region, v.delegated = region(letters[i]-'A'), v.ceiling-ownStake
+		stakes[heir] += full.Stake(i) * ownStake / devnet.EvenStake
 	}
-	return validators
+	return letters[:count], stakes
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor/internal/lab/figures"
+	"harbor/internal/lab/schedule"
 )
 
 // promptWait is the wait within which users count as served.
@@ -29,6 +30,12 @@ type PhaseReport struct {
 	LaterRounds   int     `json:"later_rounds"`
 	// LargestBlock is in real transactions.
 	LargestBlock int `json:"largest_block"`
+	// These are real transactions a second on all loaded ledgers: those sent in the phase, those in its blocks,
+	// and those sent in it that a node refused. RefusedP99Ms is from the signing until the first refusal.
+	Offered      int    `json:"offered"`
+	Saved        int    `json:"saved"`
+	Refused      int    `json:"refused"`
+	RefusedP99Ms uint64 `json:"refused_p99_ms"`
 	// These are of the honest validators.
 	MedianCores float64 `json:"median_cores"`
 	MostCores   float64 `json:"most_cores"`
@@ -39,6 +46,7 @@ type PhaseReport struct {
 }
 
 // A RegionReport is what one region's users saw in a phase. A wait without end is figures.Endless.
+// What impatient users gave up on is left out.
 type RegionReport struct {
 	Region string `json:"region"`
 	// These two are over all ledgers.
@@ -46,6 +54,10 @@ type RegionReport struct {
 	P99Ms       uint64 `json:"p99_ms"`
 	WorstP99Ms  uint64 `json:"worst_p99_ms"`
 	WorstLedger string `json:"worst_ledger"`
+	// WorstSecondMs is the p99 of what was sent in one second on one ledger, where that is highest.
+	WorstSecondMs uint64 `json:"worst_second_p99_ms"`
+	// OthersP99Ms is that of the worst ledger without a burst, in a phase that has one.
+	OthersP99Ms uint64 `json:"others_p99_ms"`
 	// LongestGapMs is the longest without a new block, of the gaps that reach into the phase.
 	LongestGapMs int64 `json:"longest_gap_ms"`
 	// FinalMs is the median time from a block's stamp until a node showed it.
@@ -56,10 +68,10 @@ type RegionReport struct {
 
 // A period is a phase as it was played.
 type period struct {
-	phase
+	schedule.Phase
 	start, end stock
-	// beforeFault means that the next phase starts a fault, whose victims this one is not blamed for.
-	beforeFault bool
+	// beforeFault means that the next phase opens with a fault, whose victims this one is not blamed for.
+	opensWithFault, beforeFault bool
 }
 
 func (p *period) holds(at time.Duration) bool { return at >= p.start.at && at < p.end.at }
@@ -70,7 +82,7 @@ func (p *period) covers(o *errand) bool {
 	isCaughtAt := func(at time.Duration) bool {
 		return o.sentAt < at && o.sentAt >= at-promptWait && (o.receiptAt == 0 || o.receiptAt > at)
 	}
-	return p.holds(o.sentAt) && (!p.beforeFault || !isCaughtAt(p.end.at)) || p.isFault() && isCaughtAt(p.start.at)
+	return p.holds(o.sentAt) && (!p.beforeFault || !isCaughtAt(p.end.at)) || p.opensWithFault && isCaughtAt(p.start.at)
 }
 
 // A stock is what had been done by some time.
@@ -93,6 +105,7 @@ func (w *world) takeStock() stock {
 		}
 		s.computed, s.sent = append(s.computed, v.machine.cores.used), append(s.sent, v.machine.uplink.used)
 		for _, n := range v.nodes {
+			s.signatures, s.runs = s.signatures+n.pastSignatures, s.runs+n.pastRuns
 			if p := n.process; p != nil {
 				s.signatures, s.runs = s.signatures+p.meter.work.TxSignatures.Load(), s.runs+p.meter.work.TxsRun.Load()
 			}
@@ -101,29 +114,34 @@ func (w *world) takeStock() stock {
 	return s
 }
 
-func (l *load) report(x Exam, periods []period) *ExamReport {
-	report := &ExamReport{Exam: x, Unanswered: l.open, Fingerprint: l.world.fingerprint}
-	for i := range periods {
-		periods[i].beforeFault = i+1 < len(periods) && periods[i+1].isFault()
-		report.Phases = append(report.Phases, l.reportPhase(&periods[i]))
+func (s *sitting) report(x Exam) *ExamReport {
+	report := &ExamReport{Exam: x, Fingerprint: s.world.fingerprint}
+	for o := range s.allErrands {
+		if o.receiptAt == 0 {
+			report.Unanswered++
+		}
+	}
+	for i := range s.periods {
+		report.Phases = append(report.Phases, s.reportPhase(&s.periods[i]))
 	}
 	return report
 }
 
-func (l *load) reportPhase(p *period) PhaseReport {
-	r, costs, saved := PhaseReport{Name: p.name}, l.world.plan.costs, 0
+func (s *sitting) reportPhase(p *period) PhaseReport {
+	r, costs, saved := PhaseReport{Name: p.Name}, s.world.plan.costs, 0
 	for region := range regions {
-		r.Regions = append(r.Regions, l.reportRegion(p, region))
+		r.Regions = append(r.Regions, s.reportRegion(p, region))
 	}
-	for _, c := range l.ledgers {
+	for _, c := range s.ledgers {
 		id := c.genesis.Ledger
 		for _, b := range c.blocks[p.start.heights[id]+1 : p.end.heights[id]+1] {
 			saved += len(b.txs)
-			r.BlocksASecond += 1 / p.span.Seconds() / float64(len(l.ledgers))
+			r.BlocksASecond += 1 / p.For.Seconds() / float64(len(s.ledgers))
 			r.LaterRounds += int(min(b.Certificate.Round, 1))
 			r.LargestBlock = max(r.LargestBlock, len(b.txs)*costs.scale)
 		}
 	}
+	s.countFlow(p, saved, &r)
 	cores, uplinks := p.shares(p.start.computed, p.end.computed), p.shares(p.start.sent, p.end.sent)
 	r.MedianCores, r.MostCores, r.MostMbit = cores[len(cores)/2], slices.Max(cores), slices.Max(uplinks)*float64(costs.uplinkMbit)
 	each := float64(max(saved, 1) * len(cores))
@@ -131,29 +149,63 @@ func (l *load) reportPhase(p *period) PhaseReport {
 	return r
 }
 
+func (s *sitting) countFlow(p *period, saved int, r *PhaseReport) {
+	var offered, refused int
+	var waits figures.Histogram
+	for o := range s.allErrands {
+		if !p.holds(o.sentAt) {
+			continue
+		}
+		if offered++; o.refusedAt > 0 {
+			refused++
+			waits.Add(uint64((o.refusedAt - o.sentAt).Milliseconds()))
+		}
+	}
+	perSecond := func(count int) int { return int(float64(count*s.world.plan.costs.scale) / p.For.Seconds()) }
+	r.Offered, r.Saved, r.Refused, r.RefusedP99Ms = perSecond(offered), perSecond(saved), perSecond(refused), waits.Quantile(0.99)
+}
+
+func (l *load) allErrands(yield func(*errand) bool) {
+	for _, ledger := range l.ledgers {
+		for _, c := range ledger.crowds {
+			for _, o := range c.errands {
+				if !yield(o) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (o *errand) waitMs() uint64 {
+	if o.receiptAt == 0 {
+		return figures.Endless
+	}
+	return uint64((o.receiptAt - o.sentAt).Milliseconds())
+}
+
 // shares returns how many units of a resource each validator used on average, in rising order.
 func (p *period) shares(before, after []time.Duration) (shares []float64) {
 	for i := range before {
-		shares = append(shares, (after[i]-before[i]).Seconds()/p.span.Seconds())
+		shares = append(shares, (after[i]-before[i]).Seconds()/p.For.Seconds())
 	}
 	slices.Sort(shares)
 	return shares
 }
 
-func (l *load) reportRegion(p *period, region region) RegionReport {
+func (s *sitting) reportRegion(p *period, region region) RegionReport {
 	r := RegionReport{Region: region.String()}
 	var all, finality figures.Histogram
-	for _, ledger := range l.ledgers {
-		c := ledger.crowds[region]
+	bursts := slices.DeleteFunc(s.during(p.start.at, p.end.at-1), func(b *schedule.Blow) bool { return b.Kind != schedule.Burst })
+	for _, ledger := range s.ledgers {
+		c, bySecond := ledger.crowds[region], make([]figures.Histogram, p.For/time.Second+1)
 		var waits figures.Histogram
 		for _, o := range c.errands {
-			if !p.covers(o) {
+			if !p.covers(o) || s.impatient && o.refusedAt > 0 && o.receiptAt == 0 {
 				continue
 			}
-			wait := figures.Endless
-			if o.receiptAt > 0 {
-				wait = uint64((o.receiptAt - o.sentAt).Milliseconds())
-			}
+			wait := o.waitMs()
+			bySecond[max(o.sentAt-p.start.at, 0)/time.Second].Add(wait)
 			if waits.Add(wait); wait > uint64(promptWait.Milliseconds()) {
 				r.SlowUntilMs = max(r.SlowUntilMs, (o.sentAt - p.start.at).Milliseconds())
 			}
@@ -161,9 +213,15 @@ func (l *load) reportRegion(p *period, region region) RegionReport {
 		if all.Merge(&waits); waits.Quantile(0.99) > r.WorstP99Ms {
 			r.WorstP99Ms, r.WorstLedger = waits.Quantile(0.99), ledger.String()
 		}
-		for _, s := range c.finality {
-			if p.holds(s.at) {
-				finality.Add(uint64(max(s.took.Milliseconds(), 0)))
+		for i := range bySecond {
+			r.WorstSecondMs = max(r.WorstSecondMs, bySecond[i].Quantile(0.99))
+		}
+		if len(bursts) > 0 && rate(ledger.chronicle, 0, bursts) == 0 {
+			r.OthersP99Ms = max(r.OthersP99Ms, waits.Quantile(0.99))
+		}
+		for _, block := range c.finality {
+			if p.holds(block.at) {
+				finality.Add(uint64(max(block.took.Milliseconds(), 0)))
 			}
 		}
 		r.LongestGapMs = max(r.LongestGapMs, c.longestGap(p).Milliseconds())

@@ -22,7 +22,7 @@ func TestAnExamServesEveryRegionThatCanReachAQuorum(t *testing.T) {
 	cut, back := report.Phases[0], report.Phases[1]
 	for _, r := range cut.Regions[:regionC] {
 		require.InDelta(t, 750, r.P50Ms, 350, "half a block, and the crossings between A and B")
-		require.Greater(t, r.FinalMs, uint64(roundTrips[regionA][regionB].Milliseconds()))
+		require.Greater(t, r.FinalMs, uint64(report.Exam.RoundTripsMs[0]))
 	}
 	require.Greater(t, cut.Regions[regionC].LongestGapMs, int64(19_000))
 	require.Less(t, back.Regions[regionC].P50Ms, uint64(2000))
@@ -40,10 +40,12 @@ func TestASmallNetworkKeepsTheFullOnesShares(t *testing.T) {
 	for _, count := range []int{15, 23, 30, fullSize} {
 		var total, minority float64
 		var byRegion [regions]float64
-		validators := place(count, DefaultExam().Placement)
-		for i, v := range validators {
+		x := DefaultExam()
+		x.Validators, x.Adversary = count, mute
+		validators := x.plan().validators
+		for _, v := range validators {
 			total += float64(v.ceiling)
-			if byRegion[v.region] += float64(v.ceiling); isInMinority(i) {
+			if byRegion[v.region] += float64(v.ceiling); v.adversary != "" {
 				minority += float64(v.ceiling)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/trace"
-	"harbor/internal/lab/exam"
 	"harbor/internal/p2p/wire"
 )
 
@@ -140,7 +139,9 @@ func TestFastPathALateLeaderLosesItsTurns(t *testing.T) {
 
 func TestFastPathTheLastPartCrossesTheWorldOnce(t *testing.T) {
 	p := calmPlan(24, 0)
-	p.validators, p.latency = place(24, exam.Near), 2*time.Millisecond
+	wide := DefaultExam()
+	wide.Validators = 24
+	p.validators, p.distances, p.latency = wide.plan().validators, wide.plan().distances, 2*time.Millisecond
 	s, c := newSteadyScript(t, p)
 	near, far := 0, 0
 	defer s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {

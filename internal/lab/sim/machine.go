@@ -3,22 +3,29 @@ package sim
 import (
 	"time"
 
-	"harbor/internal/engine/pace"
 	"harbor/internal/engine/trace"
 )
 
 // A machine is what a validator's nodes share in a run with costs.
 type machine struct {
-	cores, uplink *shared
+	cores, uplink, downlink, disk *shared
 	// frozen means that it answers no ping either, so its peers give up their links.
 	frozen bool
 }
 
 func (w *world) newMachine() machine {
-	if w.plan.costs == nil {
+	costs := w.plan.costs
+	if costs == nil {
 		return machine{}
 	}
-	return machine{cores: &shared{world: w, units: w.plan.costs.cores}, uplink: &shared{world: w, units: 1}}
+	m := machine{
+		cores:  &shared{world: w, units: costs.hostCores, limit: float64(costs.cores)},
+		uplink: &shared{world: w, units: 1}, downlink: &shared{world: w, units: 1}, disk: &shared{world: w, units: parallelFlushes},
+	}
+	if costs.oneMachine && len(w.validators) > 0 {
+		m.cores = w.validators[0].machine.cores
+	}
+	return m
 }
 
 func (n *node) isFrozen() bool { return n.validator != nil && n.validator.machine.frozen }
@@ -32,37 +39,21 @@ type meter struct {
 	thread *line
 	// extra is all that was charged beside work.
 	extra time.Duration
-	// begun is the reading when the call or job began, and billed that up to which thread has its steps.
-	begun, billed reading
-	// load is the newest, taken at loadAt, when the cores had been used for so long.
-	load         pace.Load
-	loadAt, used time.Duration
+	// begun is what had been computed when the call or job began, and billed that up to which thread has its steps.
+	begun, billed time.Duration
+	// flushes counts those of the running call or job.
+	flushes time.Duration
 }
 
-// load tells how busy the validator's cores have been since the last call.
-func (p *process) load() pace.Load {
-	if p.world.plan.costs == nil {
-		return pace.Load{}
-	}
-	m, cores := &p.meter, p.validator.machine.cores
-	if span := p.world.now - m.loadAt; span >= 400*time.Millisecond {
-		busy := float64(cores.usedByNow()-m.used) / float64(span)
-		m.load, m.loadAt, m.used = pace.Load{Idle: float64(cores.units) - busy, Busy: busy}, p.world.now, cores.usedByNow()
-	}
-	return m.load
-}
-
-// A reading is how long a process has computed, and waited for its disk.
-type reading struct{ computed, waited time.Duration }
-
-func (p *process) readMeter() reading {
-	return reading{p.world.plan.costs.ofWork(&p.meter.work) + p.meter.extra, time.Duration(p.disk.Flushes()) * flushWait}
+// computed is the processor time that the process has been charged since its start.
+func (p *process) computed() time.Duration {
+	return p.world.plan.costs.ofWork(&p.meter.work) + p.meter.extra
 }
 
 // runAtCost runs a call or a job on a thread of its own, and calls served once the machine has done it.
 func (p *process) runAtCost(do, served func()) {
-	m, now := &p.meter, p.readMeter()
-	m.thread, m.begun, m.billed = new(line), now, now
+	m, now := &p.meter, p.computed()
+	m.thread, m.begun, m.billed, m.flushes = new(line), now, now, 0
 	m.extra += callCost
 	do()
 	p.afterWork(served)
@@ -76,8 +67,8 @@ func (p *process) afterWork(effect func()) {
 		effect()
 		return
 	}
-	now := p.readMeter()
-	m.thread.add(p.validator.machine.cores, step{now.computed - m.billed.computed, now.waited - m.billed.waited, func() {
+	now := p.computed()
+	m.thread.add(step{p.validator.machine.cores, now - m.billed, func() {
 		if p.process == p {
 			effect()
 		}
@@ -90,8 +81,16 @@ func (p *process) spent() time.Duration {
 	if p.meter.thread == nil {
 		return 0
 	}
-	now := p.readMeter()
-	return now.computed - p.meter.begun.computed + now.waited - p.meter.begun.waited
+	return p.computed() - p.meter.begun + p.meter.flushes*flushWait
+}
+
+// chargeFlush has the running call or job wait for the disk, after the work that came before.
+func (p *process) chargeFlush() {
+	if m := &p.meter; m.thread != nil {
+		p.afterWork(func() {})
+		m.thread.add(step{p.validator.machine.disk, flushWait, func() {}})
+		m.flushes++
+	}
 }
 
 func (p *process) chargeMessage(raw []byte) {
@@ -106,7 +105,7 @@ func (e *end) transmit(raw []byte, lane int, sent func()) {
 	p.chargeMessage(raw)
 	e.unsent += len(raw)
 	p.afterWork(func() {
-		e.outbox[lane].add(p.validator.machine.uplink, step{use: p.world.plan.costs.onUplink(len(raw)), effect: func() {
+		e.outbox[lane].add(step{p.validator.machine.uplink, p.world.plan.costs.onUplink(len(raw)), func() {
 			e.unsent -= len(raw)
 			sent()
 		}})

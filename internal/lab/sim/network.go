@@ -62,6 +62,11 @@ type end struct {
 	// outbox is what waits for the validator's uplink in a run with costs, and unsent its bytes.
 	outbox [2]line
 	unsent int
+	// inbox is what waits for a thin link into this end's machine, and unreceived its bytes.
+	inbox      line
+	unreceived int
+	// stall is nil while what this end sends is acknowledged.
+	stall *stall
 }
 
 const (
@@ -95,7 +100,7 @@ func (p *process) dial() {
 			// A link to a process that has died serves its target until it is found out.
 			if other.address == target.Address && other != p.node && p.process == p && p.isAwake() && other.isAwake() &&
 				!slices.ContainsFunc(p.ends, func(e *end) bool { return e.far.owner.address == target.Address }) &&
-				other.process.endTo(p.id) == nil && !mesh.isCut(p.node, other) && !mesh.isCut(other, p.node) {
+				other.process.endTo(p.id) == nil && !mesh.isCut(p.node, other) && !mesh.isCut(other, p.node) && p.connects(other) {
 				link(p, other.process)
 			}
 		}
@@ -117,7 +122,7 @@ func (e *end) close() {
 	}
 	p, w := e.owner, e.owner.world
 	e.closed, e.held = true, nil
-	w.after(w.upTo(2*w.plan.latency), e.far.close)
+	w.after(w.upTo(2*w.plan.latency), e.far.hearClose)
 	w.after(0, func() {
 		p.call(func() {
 			p.ends = slices.DeleteFunc(slices.Clone(p.ends), func(other *end) bool { return other == e })
@@ -148,10 +153,15 @@ func (e *end) tend() {
 			e.arrive(raw)
 		}
 	case e.givesUpAt == 0:
-		e.givesUpAt = w.now + w.plan.linkTimeout.least + w.upTo(w.plan.linkTimeout.most-w.plan.linkTimeout.least)
+		e.givesUpAt = w.linkDeadline()
 	case w.now >= e.givesUpAt:
 		e.close()
 	}
+}
+
+// linkDeadline returns when a link that falls silent now is given up.
+func (w *world) linkDeadline() time.Duration {
+	return w.now + w.plan.linkTimeout.least + w.upTo(w.plan.linkTimeout.most-w.plan.linkTimeout.least)
 }
 
 // Send implements peerset.Network.
@@ -215,14 +225,17 @@ func (e *end) carry(raw []byte, lane int) {
 
 // oneWay is the least time that a message takes.
 func oneWay(from, to *node) time.Duration {
-	return 50*time.Microsecond + from.distance + to.distance + roundTrips[from.region()][to.region()]/2
+	return 50*time.Microsecond + from.distance + to.distance + from.world.plan.distances[from.region()][to.region()]/2
 }
 
 // travel takes a message that has left its machine to the far end.
 func (e *end) travel(raw []byte, lane int, delay time.Duration) {
 	from, to, w := e.owner.node, e.far.owner.node, e.owner.world
-	delay += oneWay(from, to) + w.upTo(w.plan.latency/10)
-	arrive := func() { e.far.arrive(raw) }
+	if e.stalls(len(raw), func() { e.travel(raw, lane, 0) }) {
+		return
+	}
+	delay += oneWay(from, to) + w.upTo(w.plan.latency/10) + e.repair(len(raw))
+	arrive := func() { e.far.squeeze(raw) }
 	for _, detour := range w.mesh.detours {
 		if extras := (*detour)(from, to); extras != nil {
 			for _, extra := range extras {
@@ -298,7 +311,9 @@ func (e *end) drop(cause string) {
 // Queued implements peerset.Network.
 func (p *process) Queued(id peer.ID) (bytes int) {
 	if e := p.endTo(id); e != nil {
-		bytes = e.unsent
+		if bytes = e.unsent + e.far.unreceived; e.stall != nil {
+			bytes += e.stall.bytes
+		}
 		for _, raw := range e.far.held {
 			bytes += len(raw)
 		}

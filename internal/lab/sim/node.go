@@ -48,6 +48,8 @@ type node struct {
 
 	// saved is the highest block for which the present disk could have given a receipt.
 	saved uint64
+	// pastSignatures and pastRuns are the work of its earlier processes on transactions.
+	pastSignatures, pastRuns uint64
 	// votedAt is when a prepare or commit last left it.
 	votedAt time.Duration
 	// mayStop lets the engine stop for a cause other than its disk, which is then kept in stopped.
@@ -72,10 +74,15 @@ type process struct {
 	ends    []*end
 	// pauses counts the faults that hold the process still, and busy means that its loop is in a call.
 	// backlog is what came for it meanwhile.
-	pauses  int
-	busy    bool
-	backlog []func()
-	meter   meter
+	pauses   int
+	busy     bool
+	backlog  []func()
+	meter    meter
+	readings readings
+	// shownBeforeJob is nil unless a job is running.
+	shownBeforeJob *uint64
+	// redialAt is when each node that did not answer a dial is tried next.
+	redialAt map[*node]time.Duration
 	// lastDealt is the newest large part that it has sent.
 	lastDealt *wire.BlockPart
 }
@@ -104,12 +111,13 @@ func (n *node) start() {
 	if n.process != nil || w.now < n.heldUntil {
 		return
 	}
-	p := &process{node: n, startedAt: w.now, finalAtStart: n.ledger.height()}
+	p := &process{node: n, startedAt: w.now, finalAtStart: n.ledger.height(), redialAt: map[*node]time.Duration{}}
 	binary.BigEndian.PutUint64(p.id[:], w.rng.Uint64())
 	config := engine.Config{
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: w.plan.segments(),
-		Disk: n.disk, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Load: p.load, Log: slog.New(slog.DiscardHandler),
+		Disk: watchedDisk{n.disk, p}, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Log: slog.New(slog.DiscardHandler),
+		Load: p.load, Crowding: p.crowding,
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
 	if v := n.validator; v != nil {
@@ -158,9 +166,10 @@ func (n *node) cutPower() {
 func (n *node) halt(noticedWithin time.Duration) {
 	if p := n.process; p != nil {
 		n.process = nil
+		n.pastSignatures, n.pastRuns = n.pastSignatures+p.meter.work.TxSignatures.Load(), n.pastRuns+p.meter.work.TxsRun.Load()
 		for _, e := range p.ends {
 			e.closed = true
-			n.world.after(n.world.upTo(noticedWithin), e.far.close)
+			n.world.after(n.world.upTo(noticedWithin), e.far.hearClose)
 		}
 	}
 }
@@ -234,7 +243,7 @@ func (p *process) inBackground(work, done func()) {
 }
 
 func (p *process) runJob(usual time.Duration, work, done func()) {
-	w := p.world
+	w, work := p.world, p.watchingFlushes(work)
 	if w.plan.costs != nil {
 		p.afterWork(func() { p.runAtCost(work, func() { p.call(done) }) })
 		return

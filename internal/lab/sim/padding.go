@@ -23,7 +23,11 @@ func withPad(application app.Application) *app.Application {
 
 // padded returns a payment of about that many bytes.
 func (w *world) padded(c *chronicle, user string, bytes int) *order {
+	return w.sign(c, user, "", 100*chain.Second, w.pay(), filler(bytes))
+}
+
+// filler brings a payment to about that many bytes.
+func filler(bytes int) chain.Operation {
 	const emptyPadBytes = 9
-	filler := pad.With(padding{make([]byte, max(bytes-paymentBytes-emptyPadBytes, 0))})
-	return w.sign(c, user, "", 100*chain.Second, w.pay(), filler)
+	return pad.With(padding{make([]byte, max(bytes-paymentBytes-emptyPadBytes, 0))})
 }

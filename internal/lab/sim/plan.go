@@ -35,6 +35,8 @@ type plan struct {
 	skew time.Duration
 	// linkTimeout bounds how long a link survives in silence.
 	linkTimeout struct{ least, most time.Duration }
+	// distances are zero outside an exam.
+	distances distances
 	// costs is nil in a run in which computing takes no time.
 	costs *costs
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -10,12 +11,16 @@ import (
 type shared struct {
 	world *world
 	units int
+	// limit, unless 0, is the most units that the tasks get together, as in a container.
+	limit float64
+	// others counts the threads of other work, which never end and are outside the limit.
+	others float64
 	// tasks are in the order in which they will end.
 	tasks []task
 	// served is what a task would have had by the time servedAt, had it been there from the start.
 	served, servedAt time.Duration
-	// used adds up what all tasks have had.
-	used time.Duration
+	// used adds up what all tasks have had, and usedByOthers what the other work has.
+	used, usedByOthers time.Duration
 	// alarms counts the events set for the next task's end, of which only the last stands.
 	alarms int
 }
@@ -36,18 +41,35 @@ func (s *shared) serve(amount time.Duration, done func()) {
 	s.setAlarm()
 }
 
-func (s *shared) usedByNow() time.Duration {
+// restrict changes limit and others from now on.
+func (s *shared) restrict(limit, others float64) {
 	s.catchUp()
-	return s.used
+	s.limit, s.others = limit, others
+	s.setAlarm()
 }
 
-// claims is the number of shares into which the units are cut.
-func (s *shared) claims() int { return max(len(s.tasks), s.units) }
+// threads counts all that want to run.
+func (s *shared) threads() float64 { return float64(len(s.tasks)) + s.others }
+
+// speed is the part of a unit that each task gets.
+func (s *shared) speed() float64 {
+	speed := min(1, float64(s.units)/s.threads())
+	if s.limit > 0 {
+		speed = min(speed, s.limit/float64(len(s.tasks)))
+	}
+	return speed
+}
+
+func times(span time.Duration, factor float64) time.Duration {
+	return time.Duration(math.Round(float64(span) * factor))
+}
 
 func (s *shared) catchUp() {
-	each := (s.world.now - s.servedAt) * time.Duration(s.units) / time.Duration(s.claims())
+	span, speed := s.world.now-s.servedAt, s.speed()
+	each := times(span, speed)
 	s.served, s.servedAt = s.served+each, s.world.now
 	s.used += each * time.Duration(len(s.tasks))
+	s.usedByOthers += times(span, min(s.others, float64(s.units)-speed*float64(len(s.tasks))))
 }
 
 func (s *shared) setAlarm() {
@@ -56,7 +78,7 @@ func (s *shared) setAlarm() {
 		return
 	}
 	alarm := s.alarms
-	s.world.after((s.tasks[0].endsAt-s.served)*time.Duration(s.claims())/time.Duration(s.units), func() {
+	s.world.after(times(s.tasks[0].endsAt-s.served, 1/s.speed()), func() {
 		if s.alarms == alarm {
 			s.catchUp()
 			done := s.tasks[0].done
@@ -67,35 +89,29 @@ func (s *shared) setAlarm() {
 	})
 }
 
-// A line takes its steps through a shared resource one after another, as a thread or a connection does.
+// A line takes its steps one after another, as a thread or a connection does.
 type line struct{ steps []step }
 
-// A step uses the resource, then waits without it, and then has its effect.
+// A step uses a resource, and then has its effect.
 type step struct {
-	use, wait time.Duration
-	effect    func()
+	on     *shared
+	use    time.Duration
+	effect func()
 }
 
-func (l *line) add(on *shared, s step) {
+func (l *line) add(s step) {
 	if l.steps = append(l.steps, s); len(l.steps) == 1 {
-		l.takeStep(on)
+		l.takeStep()
 	}
 }
 
-func (l *line) takeStep(on *shared) {
+func (l *line) takeStep() {
 	s := l.steps[0]
-	finish := func() {
+	s.on.serve(s.use, func() {
 		l.steps[0] = step{}
 		if l.steps = l.steps[1:]; len(l.steps) > 0 {
-			l.takeStep(on)
+			l.takeStep()
 		}
 		s.effect()
-	}
-	on.serve(s.use, func() {
-		if s.wait > 0 {
-			on.world.after(s.wait, finish)
-		} else {
-			finish()
-		}
 	})
 }

@@ -32,6 +32,8 @@ type world struct {
 	ledgers []*chronicle
 	nodes   []*node
 	mesh    mesh
+	// weather is nil outside an exam.
+	weather *weather
 	traffic traffic
 	// calmAt is when the storm ends, and every fault with it.
 	calmAt time.Duration
