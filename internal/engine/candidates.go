@@ -39,7 +39,8 @@ func (h *height) certified(hash chain.Hash) *chain.Certificate {
 // wanted returns the block that the node needs and has only a certificate for: the final one, or the
 // lock's if that is to be proposed again.
 func (h *height) wanted() (hash chain.Hash, lacks bool) {
-	certificate, again := h.rules.Final(), h.round.proposal != nil && h.round.proposal.Lock != nil
+	proposal := h.round.block.Proposal()
+	certificate, again := h.rules.Final(), proposal != nil && proposal.Lock != nil
 	if certificate == nil && (again || h.round.leader != nil) {
 		certificate = h.rules.Lock()
 	}
@@ -54,11 +55,11 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 	h := e.height
 	hash, lacks := h.wanted()
 	// A block whose parts are all here only needs time.
-	if p := h.round.proposal; !lacks || h.round.streams(hash) && p != nil && h.round.stream.IsWhole(int(p.Parts)) {
+	if !lacks || h.round.block.MayBecome(hash) && h.round.block.IsWhole() {
 		return
 	}
 	if h.fetch.hash != hash {
-		if h.fetch = (fetch{hash: hash}); h.round.streams(hash) {
+		if h.fetch = (fetch{hash: hash}); h.round.block.MayBecome(hash) {
 			h.fetch.at = alarm.Now + e.pace.Patience()
 		}
 	}
@@ -75,7 +76,7 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 	h.fetch.tries++
 	h.fetch.at = alarm.Now + e.pace.Patience()/2*time.Duration(min(h.fetch.tries, 16))
 	if p != nil {
-		e.peers.Send(p, &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.rules.Number, Hash: hash}})
+		e.send(p, &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.rules.Number, Hash: hash}})
 		h.fetch.at += 2 * e.peers.Trip(p)
 	}
 	alarm.Set(h.fetch.at)
@@ -87,8 +88,8 @@ func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
 		e.server.Take(p.ID, p.Seat >= 0, m)
 	} else if e.peers.Queued(p) <= catchup.MaxBacklog {
 		e.serve(p, func() int {
-			asker := e.peers.To([]*peerset.Peer{p})
-			e.config.Background(func() { asker.SendBulk(wire.NewCandidate(&block.Header, block.Body)) }, func() {})
+			asker := peerset.To(p)
+			e.config.Background(func() { e.post.Send(asker.Bulk(wire.NewCandidate(&block.Header, block.Body))) }, func() {})
 			return len(block.Body)
 		})
 	}

@@ -56,7 +56,7 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 	h, machine := e.height, e.machine.Load()
 	e.head, e.commit, e.exhausted = machine.Head(), commit, executed.IsExhausted()
 	final := Final{Head: e.head, Round: commit.Round, Trace: e.traceOf(&executed.Block.Header, commit.Round)}
-	if h.round.proposal != nil && commit.Round == h.round.Round && !e.claims.Behind {
+	if h.round.block.Proposal() != nil && commit.Round == h.round.Round && !e.claims.Behind {
 		final.Took = max(e.now()-h.rules.Due, 1)
 	}
 	saved := e.sweepClients(&final.LongestWait)
@@ -68,10 +68,10 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 		if late := e.pace.IsLate(final.Took); !h.benched && (late || commit.Round == 0) {
 			e.bench.Observe(h.set, h.rules.Schedule.Leader(0), late, e.now())
 		}
-		e.pace.Observe(e.now()-h.rules.RoundStart(), txBytes, h.round.run.Took)
+		e.pace.Observe(e.now()-h.rules.RoundStart(), txBytes, h.round.block.Run().Took)
 	}
-	e.history = e.history.With(executed.Block.Body)
-	e.peers.Judge(append(h.round.stream.Chores(), h.round.route.Chores()...), e.now())
+	e.past.Add(executed.Block.Body)
+	e.peers.Judge(append(h.round.block.Stream().Chores(), h.round.route.Chores()...), e.now())
 	e.peers.PayForBlock(len(executed.Block.Body))
 	e.sweepOffers()
 	e.sweepDeliveries(executed.Body.Relayed())
@@ -85,8 +85,9 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 func (e *Engine) traceOf(header *chain.Header, round uint32) (t trace.Block) {
 	h := e.height
 	if round == h.round.Round {
-		t = h.round.trace
-		t.Parts, t.Pulls = h.round.stream.Len(), h.round.stream.Pulls
+		stream := h.round.block.Stream()
+		t = h.round.block.Trace
+		t.Parts, t.Pulls = stream.Len(), stream.Pulls
 	}
 	t.Height, t.Round, t.Leader = header.Height, round, h.set.Members()[h.rules.Schedule.Leader(round)].Name
 	t.Txs, t.Stamp, t.Entered, t.Due, t.Final = int(header.TxCount), header.Time, h.entered, h.due, e.config.Clock.Now()
@@ -105,7 +106,7 @@ func (e *Engine) announce() {
 		}
 	}
 	if len(outside) > 0 {
-		e.peers.To(outside).Send(&wire.Message{Status: e.ownStatus(false)})
+		e.post.Send(peerset.To(outside...).Urgent(&wire.Message{Status: e.ownStatus(false)}))
 	}
 }
 
@@ -125,7 +126,7 @@ func (e *Engine) catchUp(alarm *pace.Alarm) bool {
 			return true
 		}
 	}
-	found, at, err := e.sync.Advance(e.head, h.round.proposal != nil || h.round.stream.Len() > 0, alarm.Now)
+	found, at, err := e.sync.Advance(e.head, h.round.block.IsBegun(), alarm.Now)
 	alarm.Set(at)
 	switch {
 	case err != nil:

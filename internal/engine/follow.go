@@ -5,45 +5,37 @@ import (
 	"fmt"
 
 	"harbor/chain"
+	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/roundblock"
 	"harbor/internal/engine/spread"
-	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
-	"harbor/internal/p2p/compact"
 	"harbor/internal/p2p/wire"
 )
 
 // onPart takes the leader's word on a part, which comes alone or with a shard.
 func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart, shard *wire.Shard) error {
 	ok, err := e.atPosition(p, word.Position)
-	round := e.height.round
-	if !ok || round.leader != nil || p.Seat < 0 {
+	if !ok || p.Seat < 0 {
 		return err
 	}
-	if shard != nil {
-		err = round.stream.OnShard(shard, p, e.now())
-	} else {
-		err = round.stream.OnPart(word, p, e.now())
-	}
-	if round.stream.HeardAt != 0 {
-		e.stamp(&round.trace.FirstPart)
+	block := e.height.round.block
+	onward, err := block.OnPart(word, shard, p, e.now())
+	if e.post.Send(onward...); block.Stream().HeardAt != 0 {
 		e.peers.Vouch(e.height.rules.Leader())
 	}
 	return err
 }
 
-// stamp records the first time that a stage is reached.
-func (e *Engine) stamp(stage *chain.Time) {
-	if *stage == 0 {
-		*stage = e.config.Clock.Now()
-	}
-}
-
 func (e *Engine) onWantShards(p *peerset.Peer, want *wire.WantShards) {
-	for _, stream := range []*spread.Stream{e.height.round.stream, e.height.parent} {
+	for _, stream := range []*spread.Stream{e.height.round.block.Stream(), e.height.parent} {
 		if stream != nil && stream.Position() == want.Position {
-			e.serve(p, func() int { return stream.Serve(want, p) })
+			e.serve(p, func() int {
+				answer, bytes := stream.Serve(want, p)
+				e.post.Send(answer...)
+				return bytes
+			})
 		}
 	}
 }
@@ -81,109 +73,44 @@ func (e *Engine) onProposal(p *peerset.Peer, proposal *wire.Proposal, arrived ch
 }
 
 func (e *Engine) takeProposal(proposal *wire.Proposal, arrived chain.Time) {
-	h := e.height
-	if !h.rules.OnProposal(&proposal.Header, arrived) {
-		return
-	}
-	round := h.round
-	round.proposal, round.trace.Proposed = proposal, arrived
-	round.route.Use(proposal.Collectors, e.now())
-	if proposal.Parts > 0 && round.leader == nil {
-		round.stream.Expect(int(proposal.Parts), e.now())
-		round.run.End(int(proposal.Parts))
-		round.trace.LateTxs = max(int(proposal.Header.TxCount)-round.run.TxsRun, 0)
-		e.config.Work.LateTxs.Add(uint64(round.trace.LateTxs))
+	if h := e.height; h.rules.OnProposal(&proposal.Header, arrived) {
+		h.round.route.Use(proposal.Collectors, e.now())
+		h.round.block.Propose(proposal, arrived, e.now())
 	}
 }
 
-// streams reports whether the round's parts are still on their way to being the block with a hash.
-func (r *round) streams(hash chain.Hash) bool {
-	return !r.run.IsOver() && (r.proposal == nil && r.stream.Len() > 0 || r.proposal != nil && r.proposal.Parts > 0 && r.proposal.Vote.Block == hash)
-}
-
-// mostChecking lets a small part pass a large one, and leaves the other threads to the links.
-const mostChecking = 2
-
-// follow gathers and checks the parts of another's block.
+// follow gathers and checks the parts of another's block, unless that has come whole.
 func (e *Engine) follow(alarm *pace.Alarm) {
 	h := e.height
-	round := h.round
 	if h.rules.Final() == nil {
-		round.route.AskOthers(alarm)
+		e.post.Send(h.round.route.AskOthers(alarm)...)
 	}
-	if round.leader != nil || round.run.IsOver() || h.saving || round.proposal != nil && h.blocks[round.proposal.Vote.Block] != nil {
-		return
-	}
-	round.stream.Pull(alarm)
-	if round.proposal != nil && round.stream.IsWhole(int(round.proposal.Parts)) {
-		e.stamp(&round.trace.Whole)
-	}
-	for round.checking < mostChecking {
-		number, join := round.stream.TakeWhole()
-		if number < 0 {
-			return
-		}
-		if join == nil {
-			round.run.Put(number, &verify.Part{})
-		} else {
-			e.checkPart(number, join)
-		}
+	if proposal := h.round.block.Proposal(); !h.saving && (proposal == nil || h.blocks[proposal.Vote.Block] == nil) {
+		certified := proposal != nil && h.certified(proposal.Vote.Block) != nil
+		e.post.Send(h.round.block.Follow(certified, alarm)...)
 	}
 }
 
-func (e *Engine) checkPart(number int, join func() ([]byte, error)) {
-	round, parent := e.height.round, verify.Parent{Head: e.head, Commit: e.commit}
-	certified := round.proposal != nil && e.height.certified(round.proposal.Vote.Block) != nil
-	history := e.history
-	var part *verify.Part
-	var err error
-	round.checking++
-	e.config.Background(func() {
-		var raw []byte
-		if raw, err = join(); err != nil {
-			return
-		}
-		past := compact.Recall{History: history, Read: e.savedBody}
-		var contents *wire.Contents
-		if contents, err = wire.DecodeContents(raw, &past, &round.tab); err == nil {
-			e.config.Work.PartBytes.Add(uint64(len(raw)))
-			e.config.Work.PartTxs.Add(uint64(len(contents.Txs)))
-			part, err = e.verifier.Part(contents, parent, certified)
-		}
-		history = past.History
-	}, func() {
-		e.history = e.history.OrLonger(history)
-		if round.checking--; err != nil {
-			round.run.Fail(fmt.Errorf("part %d: %w", number, err))
-		} else {
-			round.run.Put(number, part)
-		}
-	})
-}
-
-// takeRun takes the outcome of running the round's block, and reports whether there was one.
-func (e *Engine) takeRun() bool {
+// judgeBlock takes the verdict on the round's block, and reports whether one has just been reached.
+func (e *Engine) judgeBlock() bool {
 	h := e.height
-	round := h.round
-	if round.ran || !round.run.IsOver() {
+	judged, block, cause := h.round.block.Judge()
+	if !judged {
 		return false
 	}
-	round.ran = true
-	e.stamp(&round.trace.Executed)
-	switch result, err := round.run.Result, round.run.Err; {
-	case round.leader != nil:
-		e.takeBuilt(result, err)
-	case err == nil && result.Hash == round.proposal.Vote.Block:
-		e.addCandidate(result.Block)
-	case errors.Is(err, compact.ErrUnknown):
-		// The leader may be honest. The block is fetched whole once it has a certificate.
-		e.config.Work.Unread.Add(1)
+	switch state := h.round.block.State(); {
+	case state == roundblock.Valid:
+		e.addCandidate(block)
+	case state == roundblock.Unread:
+		// It is fetched whole once it has a certificate.
+	case state == roundblock.Invalid:
+		e.log.Warn("the leader proposed an invalid block", "height", h.round.Height, "round", h.round.Round,
+			"leader", h.set.Members()[h.rules.Leader()].Name, "cause", cause)
+	case errors.Is(cause, ledger.ErrHalted) || errors.Is(cause, ledger.ErrRetired):
+		// The lease ended, or the packet went stale, since this leader began its block.
+		e.deliveries = mempool.Deliveries{}
 	default:
-		if round.invalid = true; err == nil {
-			err = ledger.ErrDiverged
-		}
-		e.log.Warn("the leader proposed an invalid block", "height", round.Height, "round", round.Round,
-			"leader", h.set.Members()[h.rules.Leader()].Name, "cause", err)
+		e.fail(fmt.Errorf("building block %d: %w", h.rules.Number, cause))
 	}
 	return true
 }

@@ -67,6 +67,12 @@ func (e *Engine) Receive(id peer.ID, raw []byte) error {
 	return err
 }
 
+func (e *Engine) send(p *peerset.Peer, m *wire.Message) { e.post.Send(peerset.To(p).Urgent(m)) }
+
+func (e *Engine) sendTo(seat int, m *wire.Message) { e.post.Send(e.peers.ToSeat(seat).Urgent(m)) }
+
+func (e *Engine) broadcast(m *wire.Message) { e.post.Send(e.peers.Everyone().Urgent(m)) }
+
 func costOfBytes(bytes int) time.Duration { return peerset.CostOfKiB * time.Duration(bytes>>10) }
 
 func (e *Engine) charge(p *peerset.Peer, cost time.Duration) { e.peers.Charge(p, cost, e.now()) }

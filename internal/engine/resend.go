@@ -18,7 +18,7 @@ func (e *Engine) ownStatus(ask bool) *wire.Status {
 }
 
 func (e *Engine) sendStatus(p *peerset.Peer, ask bool) {
-	e.peers.Send(p, &wire.Message{Status: e.ownStatus(ask)})
+	e.send(p, &wire.Message{Status: e.ownStatus(ask)})
 }
 
 // onStatus records a peer's answer, and sends it whatever it turns out to lack.
@@ -57,13 +57,13 @@ func (e *Engine) takesTurnToAnswer(p *peerset.Peer) bool {
 func (e *Engine) sendCertificates(p *peerset.Peer, status *wire.Status) {
 	rules := e.height.rules
 	if lock := rules.Lock(); lock != nil && status.Locked <= lock.Round {
-		e.peers.Send(p, &wire.Message{Certificate: lock})
+		e.send(p, &wire.Message{Certificate: lock})
 	}
 	if opening := rules.Opening(); opening != nil && status.Position.Round <= opening.Round {
-		e.peers.Send(p, &wire.Message{Certificate: opening})
+		e.send(p, &wire.Message{Certificate: opening})
 	}
 	if final := rules.Final(); final != nil {
-		e.peers.Send(p, &wire.Message{Certificate: final})
+		e.send(p, &wire.Message{Certificate: final})
 	}
 }
 
@@ -77,11 +77,11 @@ func (e *Engine) sendVotes(p *peerset.Peer) {
 		switch vote, flushed := h.tally.Vote(statement, h.rules.Self); {
 		case !flushed:
 		case statement.Kind == chain.KindProposal:
-			if h.round.proposal != nil {
-				e.peers.Send(p, &wire.Message{Proposal: h.round.proposal})
+			if proposal := h.round.block.Proposal(); proposal != nil {
+				e.send(p, &wire.Message{Proposal: proposal})
 			}
 		case statement.Kind == chain.KindSkip || h.round.route.Collects(p.Seat):
-			e.peers.Send(p, h.round.route.MessageFor(p.Seat, vote))
+			e.send(p, h.round.route.MessageFor(p.Seat, vote))
 		}
 	}
 }
@@ -93,10 +93,10 @@ func (e *Engine) repeat() {
 	if e.halted() {
 		for _, delivery := range e.deliveries.Fairest(h.rules.Number) {
 			if delivery.Packet != nil {
-				e.peers.Everyone().SendBulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}})
+				e.post.Send(e.peers.Everyone().Bulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}}))
 			}
 		}
 	}
-	e.peers.Everyone().Send(&wire.Message{Status: e.ownStatus(true)})
+	e.broadcast(&wire.Message{Status: e.ownStatus(true)})
 	e.sign(h.skip(), e.tellEveryone)
 }

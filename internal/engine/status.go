@@ -98,7 +98,7 @@ func (e *Engine) weighClaims() {
 	}
 	// Peers sent no lock or vote while this node stood at an older height.
 	if e.claims.Weigh(view) && number > e.health.startHeight {
-		e.peers.Everyone().Send(&wire.Message{Status: e.ownStatus(true)})
+		e.broadcast(&wire.Message{Status: e.ownStatus(true)})
 	}
 }
 
@@ -140,6 +140,6 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 		}
 	}
 	if len(ask) > 0 {
-		e.peers.To(ask).Send(&wire.Message{Status: e.ownStatus(true)})
+		e.post.Send(peerset.To(ask...).Urgent(&wire.Message{Status: e.ownStatus(true)}))
 	}
 }

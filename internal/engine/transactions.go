@@ -53,10 +53,6 @@ func (e *Engine) offer(txs []*chain.Tx, member chain.PublicKey) {
 	e.pool(e.offers, candidates, func(*chain.Tx) mempool.Owner { return member })
 }
 
-func (e *Engine) offerOwn(txs []*chain.Tx) {
-	e.offer(txs, e.height.set.Members()[e.height.rules.Self].Key)
-}
-
 func (e *Engine) onForward(p *peerset.Peer, m *wire.Forward) {
 	if m.Delivery != nil && e.deliveries.Wants(m.Delivery) == nil && e.affords(p, peerset.CostOfDelivery) {
 		// The sender's state may differ by a block, so a refusal blames nobody.
@@ -132,9 +128,11 @@ func (e *Engine) forward(alarm *pace.Alarm) {
 	switch h := e.height; {
 	case !e.forwarder.HasWork() || !e.CaughtUp():
 	case h.rules.Self < 0:
-		e.forwarder.AdvanceOutside(h.rules.Number, alarm)
+		e.post.Send(e.forwarder.AdvanceOutside(h.rules.Number, alarm)...)
 	default:
-		e.forwarder.Advance(e.turns(alarm), alarm)
+		letters, own := e.forwarder.Advance(e.turns(alarm), alarm)
+		e.post.Send(letters...)
+		e.offer(mempool.TxsOf(own), h.set.Members()[h.rules.Self].Key)
 	}
 }
 
@@ -150,8 +148,8 @@ func (e *Engine) turns(alarm *pace.Alarm) []forward.Turn {
 	case doubted:
 		from = max(alarm.Now, h.rules.Due)
 		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{e.nextLeader()}, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
-	case round.proposal == nil && (round.leader == nil || !round.leader.Ended()):
-		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{h.rules.Leader()}, Cutoff: from, Open: round.run.IsOpen()})
+	case round.block.Proposal() == nil && (round.leader == nil || !round.leader.Ended()):
+		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{h.rules.Leader()}, Cutoff: from, Open: round.block.IsOpen()})
 	}
 	return h.forecast.Turns(turns, round.Height, h.rules.Due, from, e.head.Settings.BlockInterval.Std(), e.pace.Usual())
 }

@@ -10,6 +10,7 @@ import (
 	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/roundblock"
 	"harbor/internal/p2p/wire"
 )
 
@@ -22,8 +23,8 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	presence, quietSince := e.leaderPresence()
 	action := h.rules.Next(consensus.Situation{
 		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(), OthersSkip: e.othersSkip(),
-		Leader: presence, QuietSince: quietSince, RoundTrip: e.peers.TripTo(h.rules.Leader()), HeardAt: h.round.stream.HeardAt,
-		WorkedAt: h.round.workedAt(alarm.Now), Building: e.builds(), Built: h.round.built,
+		Leader: presence, QuietSince: quietSince, RoundTrip: e.peers.TripTo(h.rules.Leader()), HeardAt: h.round.block.Stream().HeardAt,
+		WorkedAt: h.round.block.WorkedAt(alarm.Now), Building: e.builds(), Built: h.round.block.Built(),
 	})
 	switch h.round.givesUpAt = 0; {
 	case action.Sign.Kind == chain.KindProposal:
@@ -76,7 +77,7 @@ func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duratio
 	leader := h.rules.Leader()
 	// Validators bench different leaders, so past a few rounds every leader gets its chance.
 	const benchedRounds = 4
-	if h.round.invalid || h.round.Round == 0 && h.benched ||
+	if h.round.block.State() == roundblock.Invalid || h.round.Round == 0 && h.benched ||
 		h.round.Round > 0 && h.round.Round < benchedRounds && leader != h.rules.Self && e.bench.Holds(h.set.Members()[leader].Name, e.now()) {
 		return consensus.Faulty, 0
 	}
@@ -91,7 +92,7 @@ func (e *Engine) sign(statement chain.Statement, then func(chain.Vote)) {
 	h := e.height
 	grounds := signer.Grounds{Opening: h.rules.Opening(), Lock: h.rules.Lock()}
 	if statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare {
-		grounds.Block, grounds.Draft = h.blocks[statement.Block], h.round.run.Draft
+		grounds.Block, grounds.Draft = h.blocks[statement.Block], h.round.block.Draft()
 	}
 	h.rules.OnSigned(statement)
 	e.pen.Sign(h.set, statement, grounds, func(vote chain.Vote) {
@@ -110,15 +111,15 @@ func (e *Engine) cast(statement chain.Statement) {
 			e.attend(e.height.rules.Leader())
 			return
 		}
-		round.route.Send(vote, e.now())
+		e.post.Send(round.route.Cast(vote, e.now())...)
 		if vote.Kind == chain.KindPrepare {
-			e.stamp(&round.trace.Prepared)
+			round.block.Stamp(&round.block.Trace.Prepared)
 			return
 		}
 		// The next leader needs it for the attendance, and with it learns soonest that the block is final.
 		for _, seat := range h.forecast[0] {
 			if h.attended = append(h.attended, h.set.Members()[seat].Key); !round.route.Collects(seat) {
-				e.peers.SendTo(seat, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+				e.sendTo(seat, &wire.Message{Vote: &wire.Vote{Vote: vote}})
 			}
 		}
 	})
@@ -129,14 +130,14 @@ func (e *Engine) skip() {
 	// The next leader starts as soon as the skips add up, so what it needs goes ahead of them.
 	e.attend(h.rules.Schedule.Leader(h.round.Round + 1))
 	if lock := h.rules.Lock(); lock != nil {
-		e.peers.Everyone().Send(&wire.Message{Certificate: lock})
+		e.broadcast(&wire.Message{Certificate: lock})
 	}
 	e.touch.Skipped(e.now())
 	e.sign(h.skip(), e.tellEveryone)
 }
 
 func (e *Engine) tellEveryone(vote chain.Vote) {
-	e.peers.Everyone().Send(&wire.Message{Vote: &wire.Vote{Vote: vote}})
+	e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
 }
 
 // attend sends a leader this validator's commit of the parent, for the attendance record.
@@ -147,7 +148,7 @@ func (e *Engine) attend(leader int) {
 	tally := e.tallies.At(e.commit.Height)
 	if self := e.pen.Signer.Seat(tally.Set()); self >= 0 {
 		if vote, signed := tally.Vote(e.commit.Statement, self); signed {
-			e.peers.SendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+			e.sendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote}})
 		}
 	}
 }
@@ -168,17 +169,19 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 		return errEarly
 	case !m.Subscribe:
 	case vote.Position == round.Position:
-		round.route.Subscribe(p, vote, e.height.rules)
+		if ready := round.route.Subscribe(p, vote, e.height.rules); ready != nil {
+			e.send(p, &wire.Message{Certificate: ready})
+		}
 	case e.commit != nil && vote.Position == e.commit.Position && vote.Kind == chain.KindPrepare && e.affords(p, peerset.CostOfAnswer):
 		// Whoever sends a commit has most likely asked with its prepare, and been answered.
-		e.peers.Send(p, &wire.Message{Certificate: e.commit})
+		e.send(p, &wire.Message{Certificate: e.commit})
 	}
 	_, repeated := tally.Vote(vote.Statement, int(vote.Signer))
 	if tally.Add(vote); !current {
 		return nil
 	}
 	if repeated && vote.Kind == chain.KindSkip && vote.Round < round.Round && e.affords(p, peerset.CostOfAnswer) {
-		e.peers.Send(p, &wire.Message{Certificate: e.height.rules.Opening()})
+		e.send(p, &wire.Message{Certificate: e.height.rules.Opening()})
 	}
 	if vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
 		round.firstSkip = p.HeardAt
@@ -229,11 +232,11 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 			e.sawTwin("a certificate holds a vote that this one did not cast")
 		}
 		if certificate.Kind != chain.KindSkip && h.rules.Needs(certificate.Statement) && !e.claims.Behind {
-			round.route.Publish(certificate, h.tally)
+			e.post.Send(round.route.Publish(certificate, h.tally))
 			if certificate.Kind == chain.KindPrepare {
-				e.stamp(&round.trace.Locked)
+				round.block.Stamp(&round.block.Trace.Locked)
 			} else {
-				e.stamp(&round.trace.Certified)
+				round.block.Stamp(&round.block.Trace.Certified)
 			}
 		}
 	}
@@ -245,6 +248,6 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 	}
 	// A lock may come after this validator's skip. A leader that lacks it would waste its round on a new block.
 	if now := h.rules.Lock(); now != nil && now.Round < h.round.Round && (moves || now != lock) && e.takesPart() {
-		e.peers.SendTo(h.rules.Leader(), &wire.Message{Certificate: now})
+		e.sendTo(h.rules.Leader(), &wire.Message{Certificate: now})
 	}
 }

@@ -57,9 +57,6 @@ func (r *Run) Fail(err error) {
 // IsOver reports whether the run has a result or has failed.
 func (r *Run) IsOver() bool { return r.Result != nil || r.Err != nil }
 
-// IsEnding reports whether the run knows its end and has yet to reach it.
-func (r *Run) IsEnding() bool { return r.end >= 0 && !r.IsOver() }
-
 // IsOpen reports whether the block's opening is here.
 func (r *Run) IsOpen() bool { return r.opening() != nil }
 

@@ -34,8 +34,6 @@ type Config struct {
 	Pool       *mempool.Pool
 	Deliveries *mempool.Deliveries
 	Work       *trace.Work
-	// Keep takes what is meant for this node as a leader.
-	Keep func([]*chain.Tx)
 }
 
 // A Forwarder holds the one record of what was sent where.
@@ -131,8 +129,9 @@ func (f *Forwarder) takeBack(lost func(*batch) bool) {
 // HasWork reports whether anything waits for a block.
 func (f *Forwarder) HasWork() bool { return f.Pool.Len()+f.Deliveries.Len() > 0 }
 
-// Advance sends what is due, given the coming blocks in order.
-func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) {
+// Advance returns what is due to be sent, given the coming blocks in order, and what is meant for this
+// node as a leader.
+func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.Letter, own []*mempool.Entry) {
 	f.unsent.Fill(f.Pool)
 	for _, turn := range turns {
 		misses := func(b *batch) bool { return b.height == turn.Height && !f.covers(b, turn) }
@@ -143,24 +142,25 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) {
 	for i, turn := range turns {
 		if !turn.Open || i == len(turns)-1 {
 			for _, seat := range turn.Leaders {
-				f.deliver(f.keyOf(seat), f.Peers.At(seat), turn.Height)
+				letters = f.deliver(letters, f.keyOf(seat), f.Peers.ToSeat(seat), turn.Height)
 			}
 			break
 		}
 	}
 	if f.unsent.Bytes() == 0 || !alarm.Reached(f.notBefore) {
-		return
+		return letters, nil
 	}
 	aim, copies, left := f.aim(turns, alarm.Now)
 	entries := f.take(aim.Height, f.keysOf(aim.Leaders))
 	for _, seat := range slices.Compact(slices.Concat(copies, aim.Leaders)) {
 		if seat == f.Peers.Self() {
-			f.Keep(mempool.TxsOf(entries))
+			own = entries
 		} else {
-			f.send(f.Peers.At(seat), entries, false)
+			letters = f.pack(letters, f.Peers.ToSeat(seat), entries, false)
 		}
 	}
 	f.pause(left, alarm)
+	return letters, own
 }
 
 func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
@@ -228,8 +228,7 @@ func (f *Forwarder) covers(b *batch, turn Turn) bool {
 	return !slices.ContainsFunc(turn.Leaders, func(seat int) bool { return !slices.Contains(b.to, f.keyOf(seat)) })
 }
 
-func (f *Forwarder) send(to []*peerset.Peer, entries []*mempool.Entry, adopt bool) {
-	audience := f.Peers.To(to)
+func (f *Forwarder) pack(letters []peerset.Letter, to peerset.Audience, entries []*mempool.Entry, adopt bool) []peerset.Letter {
 	for len(entries) > 0 {
 		m := &wire.Forward{Adopt: adopt}
 		for bytes := 0; len(entries) > 0 && bytes < messageBytes && len(m.Txs) < wire.MaxForwardTxs; entries = entries[1:] {
@@ -237,18 +236,20 @@ func (f *Forwarder) send(to []*peerset.Peer, entries []*mempool.Entry, adopt boo
 		}
 		f.Work.Forwards.Add(1)
 		f.Work.TxsForwarded.Add(uint64(len(m.Txs)))
-		audience.SendBulk(&wire.Message{Forward: m})
+		letters = append(letters, to.Bulk(&wire.Message{Forward: m}))
 	}
+	return letters
 }
 
-func (f *Forwarder) deliver(key chain.PublicKey, to []*peerset.Peer, height uint64) {
+func (f *Forwarder) deliver(letters []peerset.Letter, key chain.PublicKey, to peerset.Audience, height uint64) []peerset.Letter {
 	if f.Deliveries.Len() == 0 || len(to) == 0 {
-		return
+		return letters
 	}
 	for _, delivery := range f.Deliveries.Fairest(height) {
 		if each := (delivered{delivery, key}); !f.delivered[each] {
 			f.delivered[each] = true
-			f.Peers.To(to).SendBulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}})
+			letters = append(letters, to.Bulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}}))
 		}
 	}
+	return letters
 }

@@ -7,7 +7,7 @@ import (
 
 // AdvanceOutside is Advance for a node outside the set, at some height. It sees no rounds, so it asks a
 // validator to adopt what it holds, and another after each block that lacks it.
-func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) {
+func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []peerset.Letter {
 	f.unsent.Fill(f.Pool)
 	if f.via != nil && f.Peers.ByID(f.via.ID) != f.via {
 		f.via = nil
@@ -15,15 +15,16 @@ func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) {
 	}
 	if f.via == nil {
 		if f.via = f.chooseVia(alarm); f.via == nil {
-			return
+			return nil
 		}
 	}
-	via := []*peerset.Peer{f.via}
-	f.deliver(f.via.Keys[0], via, height)
+	via := peerset.To(f.via)
+	letters := f.deliver(nil, f.via.Keys[0], via, height)
 	if f.unsent.Bytes() > 0 && alarm.Reached(f.notBefore) {
-		f.send(via, f.take(height, f.via.Keys), true)
+		letters = f.pack(letters, via, f.take(height, f.via.Keys), true)
 		f.pause(4*shortestPause, alarm)
 	}
+	return letters
 }
 
 // chooseVia takes the nearby validators in turn, or all of them once a transaction is stuck. A delivery

@@ -9,7 +9,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/p2p/peer"
-	"harbor/internal/p2p/wire"
 )
 
 // A Network is the part of a peer.Mesh that a node's logic uses. Jobs may send on it too.
@@ -197,78 +196,8 @@ func (s *Set) Next(suits func(*Peer) bool) *Peer {
 	return nil
 }
 
-// Send sends a peer an urgent message.
-func (s *Set) Send(p *Peer, m *wire.Message) { s.network.Send(p.ID, wire.Encode(m)) }
-
-// SendBulk sends a peer a message that urgent ones may overtake.
-func (s *Set) SendBulk(p *Peer, m *wire.Message) { s.network.SendBulk(p.ID, wire.Encode(m)) }
-
-// SendTo sends a seat an urgent message.
-func (s *Set) SendTo(seat int, m *wire.Message) { s.To(s.At(seat)).Send(m) }
-
 // Drop ends the link to a peer that misbehaved.
 func (s *Set) Drop(p *Peer) { s.network.Drop(p.ID) }
 
 // Queued returns how many bytes wait to be sent to a peer.
 func (s *Set) Queued(p *Peer) int { return s.network.Queued(p.ID) }
-
-// An Audience is a list of peers that never changes, so a job may send to it.
-type Audience struct {
-	network Network
-	ids     []peer.ID
-}
-
-// To returns some peers as an audience.
-func (s *Set) To(peers []*Peer) Audience {
-	a := Audience{s.network, make([]peer.ID, len(peers))}
-	for i, p := range peers {
-		a.ids[i] = p.ID
-	}
-	return a
-}
-
-// Seats returns the members for which wanted is true, the largest first.
-func (s *Set) Seats(wanted func(seat int) bool) Audience {
-	a := Audience{s.network, make([]peer.ID, 0, len(s.all))}
-	for _, seat := range s.byPower {
-		if wanted(seat) {
-			for _, p := range s.At(seat) {
-				a.ids = append(a.ids, p.ID)
-			}
-		}
-	}
-	return a
-}
-
-// fewSends take no time worth saving.
-const fewSends = 32
-
-// Largest returns the members that hold four fifths of the power, or fewSends at least, and then the others.
-func (s *Set) Largest() (largest, others Audience) {
-	var power uint64
-	among := make([]bool, s.members.Len())
-	for rank, seat := range s.byPower {
-		among[seat] = rank < fewSends || power < s.members.Power()/5*4
-		power += s.members.Members()[seat].Power
-	}
-	return s.Seats(func(seat int) bool { return among[seat] }), s.Seats(func(seat int) bool { return !among[seat] })
-}
-
-// Everyone returns all members, the largest first.
-func (s *Set) Everyone() Audience { return s.Seats(func(int) bool { return true }) }
-
-// Send sends each an urgent message.
-func (a Audience) Send(m *wire.Message) { a.each(a.network.Send, m) }
-
-// SendBulk sends each a message that urgent ones may overtake.
-func (a Audience) SendBulk(m *wire.Message) { a.each(a.network.SendBulk, m) }
-
-func (a Audience) each(send func(peer.ID, []byte), m *wire.Message) {
-	if len(a.ids) == 0 {
-		return
-	}
-	raw := wire.Encode(m)
-	for _, id := range a.ids {
-		send(id, raw)
-	}
-}

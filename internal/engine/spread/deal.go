@@ -74,25 +74,24 @@ func (d *dealer) choose(helpers peerset.Helpers, count int, haste Haste) []int {
 	return seats
 }
 
-// Deal sends the leader's next part to everyone, and returns its number. Without data, it is only a
-// sign of life.
-func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration) (number int, err error) {
-	number = len(s.parts)
+// Deal returns the letters that take the leader's next part to everyone. Without data, it is only a sign
+// of life.
+func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration) (letters []peerset.Letter, _ error) {
 	shape := shapeOf(len(data), s.Peers.Members().Len(), helpers, haste)
 	seats := s.dealer.choose(helpers, shape.total, haste)
-	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(number)}, data, shape, seats)
+	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}, data, shape, seats)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	p.word.Signature = s.Sign(p.word.Unsigned())
 	s.put(p, now).taken = true
-	for index, seat := range seats {
-		shard := &wire.Shard{Of: *p.word, Index: uint8(index), PassOn: true, Data: p.shards[index]}
-		s.Peers.To(s.Peers.At(seat)).SendBulk(&wire.Message{Shard: shard})
-	}
 	if len(seats) == 0 {
-		everyone := s.Peers.Everyone()
-		s.Background(func() { everyone.SendBulk(&wire.Message{Part: p.word}) }, func() {})
+		return []peerset.Letter{s.Peers.Everyone().Bulk(&wire.Message{Part: p.word}).Beside()}, nil
 	}
-	return number, nil
+	for index, seat := range seats {
+		m := p.shard(index)
+		m.Shard.PassOn = true
+		letters = append(letters, s.Peers.ToSeat(seat).Bulk(m))
+	}
+	return letters, nil
 }

@@ -15,11 +15,10 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// A sink is a network that loses everything.
+// A sink is a network that is never sent on.
 type sink struct{ peerset.Network }
 
 func (sink) Queued(peer.ID) int              { return 0 }
-func (sink) SendBulk(peer.ID, []byte)        {}
 func (sink) RoundTrip(peer.ID) time.Duration { return 0 }
 
 func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
@@ -41,5 +40,6 @@ func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
 	word.Signature = ledgertest.SigningKey(members[2].Name).Sign(chain.PartDigest(s.Domain, word.Unsigned()))
 	require.NoError(t, s.OnPart(word, leader, 0))
 	seat(2)
-	require.Positive(t, s.Serve(new(wire.WantShards), asker))
+	answer, _ := s.Serve(new(wire.WantShards), asker)
+	require.Equal(t, []peerset.Letter{peerset.To(asker).Bulk(&wire.Message{Part: word})}, answer)
 }

@@ -36,10 +36,10 @@ var bugs = []bug{
 	{"cache trusted after a failed flush", "internal/storage/disk/disk.go", "io.NewOffsetWriter(file, 0)", "io.Discard"},
 	{"synced block not verified", "internal/engine/catchup/sync.go", "block.Header.Verify(head.Domain, head.NextSigners) != nil", "false"},
 	{"transactions not verified", "internal/engine/verify/verify.go", "if !v.allHold(slices.DeleteFunc(slices.Clone(part.Txs), v.isKnown)) {", "if false {"},
-	{"every part taken as certified", "internal/engine/follow.go", "e.verifier.Part(contents, parent, certified)", "e.verifier.Part(contents, parent, certified || true)"},
+	{"every part taken as certified", "internal/engine/roundblock/follow.go", "b.parent, certified)", "b.parent, certified || true)"},
 	{"attendance not verified", "internal/engine/verify/verify.go", "attendance == nil || parent.Commit == nil", "true"},
-	{"rebuilt header not compared", "internal/engine/follow.go", "case err == nil && result.Hash == round.proposal.Vote.Block:\n\t\te.addCandidate(result.Block)",
-		"case err == nil:\n\t\te.addCandidate(&chain.Block{Header: round.proposal.Header, Body: result.Block.Body})"},
+	{"rebuilt header not compared", "internal/engine/roundblock/block.go", "\tcase b.isOwn:\n",
+		"\tcase err == nil:\n\t\tb.state = Valid\n\t\treturn true, &chain.Block{Header: b.proposal.Header, Body: result.Block.Body}, nil\n\tcase b.isOwn:\n"},
 	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
 
 	// Updates in order, and the lease.
@@ -96,10 +96,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // Each of these switches a fast path off. No promise breaks, but a test in fastpaths_test.go must fail.
 var slowdowns = []bug{
 	{"parts run only after the proposal", "internal/engine/execute/run.go", "\tparts := r.inOrder()\n", "\tif r.end < 0 {\n\t\treturn s, false\n\t}\n\tparts := r.inOrder()\n"},
-	{"parts checked only after the proposal", "internal/engine/follow.go", "round.checking < mostChecking", "round.checking < mostChecking && round.proposal != nil"},
+	{"parts checked only after the proposal", "internal/engine/roundblock/follow.go", "b.checking < mostChecking", "b.checking < mostChecking && b.proposal != nil"},
 	{"a final block is run again", "internal/engine/execute/pipeline.go", "executed.Hash == commit.Block", "false"},
 	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
-	{"a block goes to the vote journal too", "internal/engine/votes.go", "h.round.run.Draft", "nil"},
+	{"a block goes to the vote journal too", "internal/engine/votes.go", "h.round.block.Draft()", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
 	{"no forward quota", "internal/engine/forward/forward.go", "if f.quota > 0 {", "if false {"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
