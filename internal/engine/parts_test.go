@@ -293,3 +293,12 @@ func TestLongWordsOnTinyShardsCountTowardAHelpersDuty(t *testing.T) {
 	require.Positive(t, passed)
 	require.Less(t, passed, 256<<10)
 }
+
+func TestACandidateWithoutACertificateIsNotPrepared(t *testing.T) {
+	f := newForgery(t)
+	f.misstate = func(h *chain.Header, _ *[2]wire.Contents) { h.State[0]++ }
+	block, _ := f.build()
+	require.NoError(t, f.listener.hear(f.leader.index, wire.NewCandidate(&block.Header, block.Body)))
+	require.NoError(t, f.listener.hear(f.leader.index, f.messages(block.Header)[0]))
+	require.False(t, f.isPrepared())
+}

@@ -56,7 +56,7 @@ type Pace struct {
 	took  [7]time.Duration
 	count int
 	usual time.Duration
-	// quickest is about the least of them, and so what distance alone costs.
+	// quickest is the least of them but one, and so what distance alone costs.
 	quickest time.Duration
 
 	size size
@@ -79,11 +79,13 @@ func (p *Pace) SetInterval(interval time.Duration) { p.interval = interval }
 
 // Observe takes a block of so many bytes that was final so long after it was due, and took so long to run.
 func (p *Pace) Observe(took time.Duration, bytes int, ran time.Duration) {
+	// A leader whose clock is ahead has its block final before it is due here.
+	took = max(took, 0)
 	p.took[p.count%len(p.took)] = took
 	p.count++
 	sorted := p.took
 	slices.Sort(sorted[:])
-	p.usual, p.quickest = sorted[len(sorted)/2], min(took, p.quickest+p.quickest/64+time.Millisecond)
+	p.usual, p.quickest = sorted[len(sorted)/2], min(sorted[1], p.quickest+p.quickest/64+time.Millisecond)
 	p.size.observe(took-p.quickest, bytes, p.Period())
 	if p.lastBytes = bytes; bytes >= measurableBytes && ran > 0 {
 		p.runPerKiB += (ran/time.Duration(bytes>>10) - p.runPerKiB) / 4

@@ -90,3 +90,15 @@ func TestTheBenchHoldsUnderAThirdAndNobodyForEver(t *testing.T) {
 	require.Equal(t, 2, held(0))
 	require.Zero(t, held(longestBench))
 }
+
+func TestABlockThatComesEarlyLeavesNoMark(t *testing.T) {
+	const quick = 100 * time.Millisecond
+	calm, p := newSteady(quick), newSteady(quick)
+	p.Observe(-700*time.Millisecond, 0, 0)
+	for range 20 {
+		calm.Observe(quick, calm.BlockBytes(0), 0)
+		p.Observe(quick, p.BlockBytes(0), 0)
+	}
+	require.Equal(t, calm.BlockBytes(0), p.BlockBytes(0))
+	require.Equal(t, calm.Patience(), p.Patience())
+}
