@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/consensus/schedule"
 )
 
 // TestLessons plays each file of testdata to one validator's rules. A line is an event, and the lines
@@ -121,16 +122,16 @@ func (l *lesson) play(words []string) {
 
 // start takes "voter", "restarted", or the round that this validator leads.
 func (l *lesson) start(role string) {
-	schedule := NewSchedule(1, 7, testSet(l.t, equalPowers(100)...), nil)
-	self := schedule.Leader(50)
+	turns := schedule.ByAttendance(1, 7, testSet(l.t, equalPowers(100)...), nil)
+	self := turns.Leader(50)
 	if role != "voter" && role != "restarted" {
-		self = schedule.Leader(l.round(role))
+		self = turns.Leader(l.round(role))
 	}
 	*l = lesson{
 		t: l.t, headers: map[string]*chain.Header{}, names: map[chain.Hash]string{},
 		situation: Situation{MaySign: role != "restarted", CanBuild: true},
 		rules: New(Height{
-			Number: 7, Schedule: schedule, Self: self, Due: time.Second, Patience: 700 * time.Millisecond, Beat: time.Second,
+			Number: 7, Schedule: turns, Self: self, Due: time.Second, Patience: 700 * time.Millisecond, Beat: time.Second,
 			ClockAllowance: 2 * chain.Second, LeaseEnd: epoch.Add(chain.Minute),
 		}, 0),
 	}

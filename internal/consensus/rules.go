@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/consensus/schedule"
 )
 
 // A Height is what is fixed before voting on a height begins.
 type Height struct {
 	Number   uint64
-	Schedule *Schedule
+	Schedule *schedule.Schedule
 	// Self is this validator's index in the set, or −1 if it is not a member.
 	Self int
 	// Due is when the block should be proposed. Like all instants here, it is on a clock that

@@ -13,7 +13,6 @@ import (
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
-	"harbor/internal/consensus"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/engine/trace"
@@ -315,9 +314,10 @@ func (c *cluster) txsIn(height uint64) int {
 	return int(must(c.members[0].Blocks().Header(height)).Header.TxCount)
 }
 
-// leaderAt expects the set and its attendance to stay as they are.
+// leaderAt takes one of the next schedule.Horizon heights.
 func (c *cluster) leaderAt(height uint64) *member {
-	return c.members[consensus.NewSchedule(c.genesis.Ledger, height, c.set, nil).Leader(0)]
+	head := c.members[0].Head()
+	return c.members[head.Schedule(int(height-head.Height-1)).Leader(0)]
 }
 
 // anyBut returns the first member that is none of those.
@@ -342,8 +342,7 @@ var firstRound, secondRound = chain.Position{Height: 4}, chain.Position{Height: 
 func (c *cluster) comingLeader() *member { return c.leaderOf(0) }
 
 func (c *cluster) leaderOf(round uint32) *member {
-	head := c.members[0].Head()
-	return c.members[consensus.NewSchedule(c.genesis.Ledger, head.Height+1, head.NextSigners, head.Absent).Leader(round)]
+	return c.members[c.members[0].Head().Schedule(0).Leader(round)]
 }
 
 func (c *cluster) payments(count int) (txs []*chain.Tx) {

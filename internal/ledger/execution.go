@@ -102,7 +102,7 @@ func (x *execution) begin(leader string, attendance *chain.Certificate, moves in
 		if attendance.Kind != chain.KindCommit || attendance.Height != head.Height || attendance.Block != head.Hash {
 			return errors.New("the attendance is not a commit certificate of the parent")
 		}
-		x.role.Attendance = &Attendance{head.Height, head.Time, head.Header.ProviderHeight, head.Signers, attendance}
+		x.role.Attendance = &Attendance{head.Height, head.Time, head.Header.ProviderHeight, head.Signers, attendance, leader}
 	}
 	x.leader, x.body.Attendance = head.NextSigners.Members()[index], attendance
 	for range moves {
@@ -286,6 +286,7 @@ func (x *execution) finish() (*Executed, error) {
 		}
 	}
 	head.store(x.own, parent)
+	head.turnRota(x.own, parent, x.leader.Name)
 	markMilestone(x.own, parent)
 	if len(x.body.Txs)%savedPerPart > 0 {
 		x.saved.storeLastPart(x.own)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/consensus/schedule"
 )
 
 // Rules are all that differs from one ledger to another.
@@ -31,6 +32,18 @@ type Head struct {
 	Outcome
 	// Absent names the validators that the block's attendance record leaves out, in order.
 	Absent []string
+	// Rota decides who leads. It is nil before chain.FairRules.
+	Rota *schedule.Rota
+}
+
+// Schedule returns who leads the next height or, if the set stays, one that comes so many after it.
+// ahead is below schedule.Horizon.
+func (h *Head) Schedule(ahead int) *schedule.Schedule {
+	height := h.Height + 1 + uint64(ahead)
+	if h.Rota == nil {
+		return schedule.ByAttendance(h.Domain.Ledger, height, h.NextSigners, h.Absent)
+	}
+	return h.Rota.Schedule(height, ahead, h.NextSigners)
 }
 
 // Moment describes the head's state to a query.

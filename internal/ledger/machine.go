@@ -72,7 +72,9 @@ func Start(rules Rules, genesis *chain.Genesis, tree *state.Tree) (*Machine, err
 	if head.Room = measure(draft.Entries).after(0, head.StateTerms); head.Rules > chain.FirstRules {
 		head.Room.setDefaultLimit(genesis.Ledger)
 	}
-	head.store(run.Context(namespace, moment), &Head{})
+	own, before := run.Context(namespace, moment), &Head{Hash: head.Hash}
+	head.store(own, before)
+	head.turnRota(own, before, "")
 	draft.Commit()
 	return &Machine{rules: rules, tree: tree, head: head}, nil
 }
@@ -96,7 +98,7 @@ func Resume(rules Rules, genesis *chain.Genesis, tree *state.Tree, header *chain
 	if head.Room = roomCell.Get(view); head.Rules == chain.FirstRules {
 		head.Room = measure(version.Entries)
 	}
-	head.StateTerms = head.Room.Terms
+	head.StateTerms, head.Rota = head.Room.Terms, loadRota(view)
 	var errSigners, errNext error
 	head.Signers, errSigners = chain.NewSet(signersCell.Get(view))
 	head.NextSigners, errNext = chain.NewSet(nextSignersCell.Get(view))

@@ -59,6 +59,8 @@ type Attendance struct {
 	ProviderHeight uint64
 	Signers        *chain.Set
 	Certificate    *chain.Certificate
+	// Recorder is the leader of the block that holds the record. It may have left signatures out.
+	Recorder string
 }
 
 // An Outcome is what a block fixes for the next one.

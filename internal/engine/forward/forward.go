@@ -19,7 +19,7 @@ import (
 // A Turn is a coming block.
 type Turn struct {
 	Height uint64
-	// Leaders are the seats that may lead it. There are two while that depends on who attends.
+	// Leaders are the seats that may lead it. There are two while the first may be dead.
 	Leaders []int
 	// Cutoff is when its last transactions must be there.
 	Cutoff time.Duration

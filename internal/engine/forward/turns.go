@@ -4,58 +4,29 @@ import (
 	"slices"
 	"time"
 
-	"harbor/internal/consensus"
+	"harbor/internal/consensus/schedule"
 	"harbor/internal/ledger"
 )
 
-// lookAhead is how many heights past the current one a transaction may be aimed at. Two are enough
-// where a forward takes about as long as a block.
-const lookAhead = 2
-
 // A Forecast is who will lead the heights after the current one.
-type Forecast [lookAhead][]int
+type Forecast [schedule.Horizon - 1][]int
 
-// unsteadyFor is how many heights a validator's absence is expected to come back.
-const unsteadyFor = 8
-
-// A Forecaster expects the set to stay as it is. But the schedule passes over the absent, and when
-// blocks are short a distant validator is absent from some and not from others. So it forecasts both
-// with everyone present and with all absent who lately were.
-type Forecaster struct {
-	lastAbsent map[string]uint64
-}
-
-// Observe takes a new head.
-func (f *Forecaster) Observe(head *ledger.Head) {
-	if f.lastAbsent == nil {
-		f.lastAbsent = map[string]uint64{}
-	}
-	for _, name := range head.Absent {
-		f.lastAbsent[name] = head.Height
-	}
-	for name, height := range f.lastAbsent {
-		if height+unsteadyFor <= head.Height {
-			delete(f.lastAbsent, name)
-		}
-	}
-}
-
-// Forecast returns the likely leaders after the height that follows head, apart from those not present.
-func (f *Forecaster) Forecast(head *ledger.Head, isPresent func(seat int) bool) (forecast Forecast) {
-	var absent []string
-	for _, member := range head.NextSigners.Members() {
-		if _, was := f.lastAbsent[member.Name]; was {
-			absent = append(absent, member.Name)
-		}
-	}
+// ForecastAfter returns the leaders of the heights after the one that follows head. Each first leader is
+// certain. But one that is not present will be skipped, and one that head leaves out may be, so the next
+// round's is named too.
+func ForecastAfter(head *ledger.Head, isPresent func(seat int) bool) (forecast Forecast) {
+	const mostRounds = 4
 	for ahead := range forecast {
-		height := head.Height + 2 + uint64(ahead)
-		leader := consensus.NewSchedule(head.Domain.Ledger, height, head.NextSigners, nil).Leader(0)
-		if isPresent(leader) {
-			forecast[ahead] = append(forecast[ahead], leader)
-		}
-		if slices.Contains(absent, head.NextSigners.Members()[leader].Name) {
-			forecast[ahead] = append(forecast[ahead], consensus.NewSchedule(head.Domain.Ledger, height, head.NextSigners, absent).Leader(0))
+		rounds := head.Schedule(ahead + 1)
+		for round := range uint32(mostRounds) {
+			seat := rounds.Leader(round)
+			if !isPresent(seat) || slices.Contains(forecast[ahead], seat) {
+				continue
+			}
+			forecast[ahead] = append(forecast[ahead], seat)
+			if len(forecast[ahead]) == 2 || !slices.Contains(head.Absent, rounds.Set().Members()[seat].Name) {
+				break
+			}
 		}
 	}
 	return forecast

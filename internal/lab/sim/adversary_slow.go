@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/consensus"
+	"harbor/internal/consensus/schedule"
 	"harbor/internal/p2p/wire"
 )
 
@@ -98,7 +98,4 @@ func (c *chronicle) lastSaved(count int) (txs [][]byte) {
 }
 
 // schedule returns that of the height which the process is deciding.
-func (p *process) schedule() *consensus.Schedule {
-	head := p.engine.Head()
-	return consensus.NewSchedule(head.Domain.Ledger, head.Height+1, head.NextSigners, head.Absent)
-}
+func (p *process) schedule() *schedule.Schedule { return p.engine.Head().Schedule(0) }
