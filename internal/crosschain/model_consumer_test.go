@@ -52,16 +52,21 @@ func (m *model) takePacket(packet *chain.Packet) {
 
 // checkDowntime reads a report's window from the certificates themselves.
 func (m *model) checkDowntime(c *consumer, report *chain.Downtime) {
-	window := c.ledger.Blocks[report.Height-m.settings.DowntimeWindow : report.Height]
-	attended := 0
+	window := c.ledger.Blocks[:report.Height]
+	window = window[slices.IndexFunc(window, func(b *ledgertest.Block) bool { return b.Header.Time == report.FirstTime }):]
+	var served, attended uint64
 	for _, block := range window {
-		index, seated := block.Signers.ByName(report.Validator)
-		require.True(m.t, seated, "%+v covers a block without duty", report)
-		if block.Certificate.Has(index) {
-			attended++
+		if index, seated := block.Signers.ByName(report.Validator); seated {
+			if served++; block.Certificate.Has(index) {
+				attended++
+			}
 		}
 	}
-	require.Less(m.t, 100*attended, 5*len(window))
+	require.GreaterOrEqual(m.t, served, m.settings.DowntimeWindow, "%+v covers too few blocks of duty", report)
+	require.Less(m.t, 100*attended, 5*m.settings.DowntimeWindow)
+	if c.ledger.Head().Rules < chain.FairRules {
+		require.Len(m.t, window, int(m.settings.DowntimeWindow))
+	}
 	require.Equal(m.t, chain.Downtime{
 		Validator: report.Validator, FirstProviderHeight: window[0].Header.ProviderHeight, FirstTime: window[0].Header.Time,
 		Height: report.Height, ProviderHeight: c.signedBy[report.Height-1],

@@ -1,10 +1,13 @@
-// Package attendance finds validators that were in the set for a whole downtime window and attended
-// under 5% of it. The provider and every consumer use it on their own blocks.
+// Package attendance finds validators that had a seat for a whole downtime window of blocks, and attended
+// under 5% of them. The provider and every consumer use it on their own blocks.
 //
 // A sliding window would need a bit for every validator and block. Here a validator's window opens
-// at a block that it misses, and closes as soon as it has attended 5% of a window or left the set.
-// One that stays open to its end is reported. So every report is of a true window, a validator that
-// stops is reported within one window, and the state changes only when someone comes or goes.
+// at a block that it misses, and closes as soon as it has attended 5% of a window. One that stays open
+// to its end is reported. So every report is of a true window, a validator that stops is reported
+// within one window, and the state seldom changes unless someone comes or goes.
+//
+// Since chain.FairRules, a window pauses while its validator is outside the set, and ends only on the
+// word of leaders with over a third of the power. Before, leaving the set closed it.
 package attendance
 
 import (
@@ -89,35 +92,50 @@ func WindowOf(v *app.View, validator string) Window {
 	return Window{}
 }
 
-func advance(s app.State, open []watch, record *ledger.Attendance, window uint64) (kept []watch, reports []chain.Downtime) {
-	members := record.Signers.Members()
-	for i := range members {
-		name, present := members[i].Name, record.Certificate.Has(i)
-		for len(open) > 0 && open[0].Validator < name {
-			open = open[1:]
+func advance(c *app.Context, open []watch, record *ledger.Attendance, window uint64) (kept []watch, reports []chain.Downtime) {
+	for seat, member := range record.Signers.Members() {
+		for ; len(open) > 0 && open[0].Validator < member.Name; open = open[1:] {
+			open[0].pause(c, record.Height, window)
 		}
 		var w watch
-		switch {
-		case len(open) > 0 && open[0].Validator == name:
-			w = open[0]
-		case present:
-			continue
-		default:
-			w = watch{Validator: name, FirstHeight: record.Height, FirstProviderHeight: record.ProviderHeight, FirstTime: record.Time}
+		var isOpen bool
+		if isOpen = len(open) > 0 && open[0].Validator == member.Name; isOpen {
+			w, open = open[0], open[1:]
+		} else {
+			w, isOpen = resume(c, member.Name, record.Height, window)
+		}
+		present := record.Certificate.Has(seat)
+		if !isOpen {
+			if present {
+				continue
+			}
+			w = watch{Validator: member.Name, FirstHeight: record.Height, FirstProviderHeight: record.ProviderHeight, FirstTime: record.Time}
 		}
 		switch attended := w.count(record.Height, present); {
 		case attended*dutyDivisor >= window:
 			// It has done its duty, whatever the rest of the window holds.
-		case record.Height-w.FirstHeight+1 >= w.length(s, window):
+		case w.ends(c, record, present, window):
 			reports = append(reports, chain.Downtime{
-				Validator: name, FirstProviderHeight: w.FirstProviderHeight, FirstTime: w.FirstTime,
+				Validator: member.Name, FirstProviderHeight: w.FirstProviderHeight, FirstTime: w.FirstTime,
 				Height: record.Height, ProviderHeight: record.ProviderHeight,
 			})
 		default:
 			kept = append(kept, w)
 		}
 	}
+	for _, w := range open {
+		w.pause(c, record.Height, window)
+	}
 	return kept, reports
+}
+
+// ends reports whether a window in which the duty is not done ends with this block.
+func (w *watch) ends(c *app.Context, record *ledger.Attendance, present bool, window uint64) bool {
+	served, length := record.Height-w.FirstHeight+1, w.length(c, window)
+	if c.Rules < chain.FairRules {
+		return served >= length
+	}
+	return !present && served+hearingBlocks >= length && w.hear(c, record) && served >= length
 }
 
 // count takes in one more block, and returns how many of the window's were attended.

@@ -29,10 +29,16 @@ type counter struct {
 	with, without *chain.Set
 	start         chain.Time
 	height        uint64
-	reports       []chain.Downtime
+	// recorders is how many validators, from v1 on, lead in turn.
+	recorders uint64
+	reports   []chain.Downtime
 }
 
 func newCounter(t require.TestingT, validators int) *counter {
+	return newCounterOn(t, validators, chain.NewestRules)
+}
+
+func newCounterOn(t require.TestingT, validators int, rules uint32) *counter {
 	members := make([]chain.Validator, validators)
 	for i := range members {
 		members[i] = chain.Validator{Name: fmt.Sprintf("v%d", i), Power: 1, Key: chain.PublicKey{byte(i)}}
@@ -42,7 +48,7 @@ func newCounter(t require.TestingT, validators int) *counter {
 	without, err := chain.NewSet(members[1:])
 	require.NoError(t, err)
 	draft := state.New().Draft()
-	return &counter{draft: draft, context: app.NewRun(draft).Context("c/", app.Moment{}), with: with, without: without}
+	return &counter{draft: draft, context: app.NewRun(draft).Context("c/", app.Moment{Rules: rules}), with: with, without: without, recorders: uint64(validators - 1)}
 }
 
 // run observes blocks in which v0 does one thing and the others attend.
@@ -61,6 +67,7 @@ func (c *counter) run(blocks, deed int) {
 	for range blocks {
 		c.height++
 		record := &ledger.Attendance{Height: c.height, Time: chain.Time(c.height), ProviderHeight: 2 * c.height, Signers: set, Certificate: certificate}
+		record.Recorder = fmt.Sprintf("v%d", 1+c.height%c.recorders)
 		c.reports = append(c.reports, attendance.Observe(c.context, record, window, c.start)...)
 	}
 }
@@ -77,8 +84,9 @@ func TestNoReportComesBeforeAWholeWindowOfDuty(t *testing.T) {
 func TestFivePercentIsEnoughAndLessIsNot(t *testing.T) {
 	for attended, reports := range map[int]int{4: 1, 5: 0} {
 		c := newCounter(t, 4)
-		c.run(window-attended, absent)
+		c.run(window-attended-2, absent)
 		c.run(attended, present)
+		c.run(2, absent)
 		require.Len(t, c.reports, reports)
 	}
 }
@@ -100,8 +108,59 @@ func TestAWindowShowsWhatThePenaltyCounts(t *testing.T) {
 	require.Zero(t, open())
 }
 
-func TestLeavingTheSetEndsAWindow(t *testing.T) {
+func TestLeavingTheSetOnlyPausesAWindow(t *testing.T) {
+	for _, stint := range []int{1, 7, window - 1} {
+		for _, away := range []int{1, 3 * window} {
+			c, served := newCounter(t, 150), 0
+			for ; len(c.reports) == 0 && served <= window; served++ {
+				if served%stint == 0 {
+					c.run(away, outside)
+				}
+				c.run(1, absent)
+			}
+			require.Equal(t, window, served)
+			require.Equal(t, chain.Time(away+1), c.reports[0].FirstTime)
+		}
+	}
+}
+
+func TestAValidatorThatComesBackMendedIsNotReported(t *testing.T) {
 	c := newCounter(t, 4)
+	c.run(window-1, absent)
+	c.run(50, outside)
+	c.run(5, present)
+	c.run(window-1, absent)
+	require.Empty(t, c.reports)
+}
+
+func TestAPausedWindowKeepsItsLengthWhenTheSettingFalls(t *testing.T) {
+	c := newCounter(t, 4)
+	c.run(10, absent)
+	attendance.ChangeWindow(c.context, 2*window, window)
+	c.run(5, outside)
+	c.run(2*window-11, absent)
+	require.Empty(t, c.reports)
+	c.run(1, absent)
+	require.Len(t, c.reports, 1)
+}
+
+func TestTheWordOfAThirdReportsNobody(t *testing.T) {
+	c := newCounter(t, 9)
+	c.run(10, absent)
+	c.run(1, present)
+	c.recorders = 3
+	for range 10 {
+		c.run(window, absent)
+		c.run(1, outside)
+	}
+	require.Empty(t, c.reports)
+	c.recorders = 4
+	c.run(4, absent)
+	require.Len(t, c.reports, 1)
+}
+
+func TestBeforeFairRulesLeavingTheSetEndsAWindow(t *testing.T) {
+	c := newCounterOn(t, 4, chain.AssetRules)
 	c.run(window-1, absent)
 	c.run(1, outside)
 	c.run(window-1, absent)
@@ -121,15 +180,16 @@ func TestTheStateChangesOnlyWhenSomeoneComesOrGoes(t *testing.T) {
 	empty := c.draft.Root()
 	c.run(10, present)
 	require.Equal(t, empty, c.draft.Root())
-	c.run(1, absent)
+	c.run(60, absent)
 	watching := c.draft.Root()
-	c.run(50, absent)
+	c.run(30, absent)
 	require.Equal(t, watching, c.draft.Root())
 }
 
 func TestEveryReportIsTrueAndNoWholeOutageIsMissed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c, deeds := newCounter(t, 4), []int{outside}
+		rules := rapid.SampledFrom([]uint32{chain.AssetRules, chain.FairRules}).Draw(t, "rules")
+		c, deeds := newCounterOn(t, 4, rules), []int{outside}
 		for range rapid.IntRange(1, 30).Draw(t, "runs") {
 			deed := rapid.SampledFrom([]int{present, present, absent, absent, absent, outside}).Draw(t, "deed")
 			blocks := rapid.IntRange(1, map[int]int{present: 6, absent: 130, outside: 2}[deed]).Draw(t, "blocks")
@@ -143,13 +203,16 @@ func TestEveryReportIsTrueAndNoWholeOutageIsMissed(t *testing.T) {
 			}
 		}
 		for _, report := range c.reports {
-			require.Equal(t, chain.Time(report.Height-window+1), report.FirstTime)
 			count := map[int]int{}
 			for _, deed := range deeds[report.FirstTime : report.Height+1] {
 				count[deed]++
 			}
-			require.Zero(t, count[outside])
 			require.Less(t, count[present], 5)
+			require.GreaterOrEqual(t, count[present]+count[absent], window)
+			if rules < chain.FairRules {
+				require.Equal(t, chain.Time(report.Height-window+1), report.FirstTime)
+				require.Zero(t, count[outside])
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,16 +21,19 @@ type attendance struct {
 type attended struct {
 	providerHeight uint64
 	signers        chain.Certificate
+	// recorder led the block that lists the signers.
+	recorder string
 }
 
 func (a *attendance) check(b *block) error {
 	if b.Height > 1 {
 		a.records[b.Height-2].signers.Signers = slices.Clone(b.attendance.Signers)
+		a.records[b.Height-2].recorder = b.Leader
 	}
 	a.records = append(a.records, attended{providerHeight: b.ProviderHeight})
 	for i := range a.reports {
 		if report := &a.reports[i]; report.Height+1 == b.Height {
-			if err := a.confirm(report); err != nil {
+			if err := a.confirm(report, b.rules); err != nil {
 				return fmt.Errorf("%s was reported as down, but %w", report.Validator, err)
 			}
 		}
@@ -37,8 +41,9 @@ func (a *attendance) check(b *block) error {
 	return nil
 }
 
-// confirm checks that a validator was in the set for a whole window, and attended under 5% of it.
-func (a *attendance) confirm(report *chain.Downtime) error {
+// confirm checks that a validator had a seat for a window of blocks, and attended under 5% of them. Before
+// chain.FairRules those had to be in a row.
+func (a *attendance) confirm(report *chain.Downtime, rules uint32) error {
 	if a.records[report.Height-1].providerHeight != report.ProviderHeight {
 		return fmt.Errorf("block %d was not signed by the stake of provider block %d", report.Height, report.ProviderHeight)
 	}
@@ -46,18 +51,40 @@ func (a *attendance) confirm(report *chain.Downtime) error {
 	if window > report.Height {
 		return fmt.Errorf("a window of %d blocks does not fit in %d", window, report.Height)
 	}
-	var present uint64
-	for _, record := range a.records[report.Height-window : report.Height] {
+	var served, present uint64
+	for _, record := range slices.Backward(a.records[:report.Height]) {
 		index, seated := a.timeline.moments[record.providerHeight].set.ByName(report.Validator)
-		if !seated {
-			return fmt.Errorf("it was not in the set for all of the %d blocks up to %d", window, report.Height)
+		if served == window || !seated && rules < chain.FairRules {
+			break
 		}
-		if record.signers.Has(index) {
-			present++
+		if seated {
+			if served++; record.signers.Has(index) {
+				present++
+			}
 		}
 	}
-	if 100*present >= 5*window {
+	switch {
+	case served < window:
+		return fmt.Errorf("it was not in the set for all of the %d blocks up to %d", window, report.Height)
+	case 100*present >= 5*window:
 		return fmt.Errorf("it attended %d of the %d blocks up to %d", present, window, report.Height)
+	case rules >= chain.FairRules && !a.isWitnessed(report):
+		return errors.New("the leaders that left it out since it last attended hold no more than a third of the power")
 	}
 	return nil
+}
+
+func (a *attendance) isWitnessed(report *chain.Downtime) bool {
+	set, heard := a.timeline.moments[report.ProviderHeight].set, map[string]bool{}
+	var power uint64
+	for _, record := range slices.Backward(a.records[:report.Height]) {
+		index, seated := a.timeline.moments[record.providerHeight].set.ByName(report.Validator)
+		if seated && record.signers.Has(index) || set.IsOverThird(power) {
+			break
+		}
+		if seat, isMember := set.ByName(record.recorder); seated && isMember && !heard[record.recorder] {
+			heard[record.recorder], power = true, power+set.Members()[seat].Power
+		}
+	}
+	return set.IsOverThird(power)
 }

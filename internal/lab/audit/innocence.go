@@ -30,7 +30,7 @@ func (n *innocence) check(b *block) error {
 		}
 		if b.Height > 1 && slices.ContainsFunc(claim.Stages(), isOpen) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
-			if n.attendance.confirm(&report) == nil {
+			if n.attendance.confirm(&report, b.rules) == nil {
 				n.inbox.offer(b, timeline.downtime(chain.ProviderID, &report), nil, false)
 			}
 		}

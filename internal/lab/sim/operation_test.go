@@ -175,8 +175,9 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	// The pools do not hold them all, so the rest come as blocks make room.
 	waiting := 2 * chain.MaxBlockTxBytes / len(orders[0].Raw)
 	for i, batch := range slices.Collect(slices.Chunk(orders, 500)) {
-		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting })
-		require.True(t, c.nodes[i%len(c.nodes)].take(batch...))
+		entry := c.nodes[i%len(c.nodes)]
+		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting && entry.process.head == c.height() })
+		require.True(t, entry.take(batch...))
 	}
 	s.await("all are saved", func() bool { return len(c.savedAt) == len(orders) })
 	full := 0

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -121,18 +122,18 @@ func TestALockThatComesAfterTheSkipGoesToTheNextLeader(t *testing.T) {
 	hide()
 
 	// Otherwise a lock travels only with its holder's next skip, to everyone.
-	var told []string
-	stop := s.mesh.sieves.add(func(_, to *node, m *wire.Message) bool {
-		if certifies(m, chain.KindPrepare) && m != hidden {
-			told = append(told, to.name)
+	firstTold := map[string]string{}
+	stop := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
+		if certifies(m, chain.KindPrepare) && m != hidden && firstTold[from.name] == "" {
+			firstTold[from.name] = to.name
 		}
 		return m.Status != nil || m.Proposal != nil || castsVote(m, chain.KindSkip)
 	})
 	for _, e := range next.process.ends {
 		e.post(hidden)
 	}
-	s.await("the lock is passed on", func() bool { return len(told) > 1 })
-	require.Equal(t, []string{next.name, next.name}, told[:2])
+	s.await("the lock is passed on", func() bool { return len(firstTold) > 1 })
+	require.Equal(t, []string{next.name, next.name}, slices.Collect(maps.Values(firstTold)))
 	stop()
 	leader.start()
 	s.recovers()

@@ -1,0 +1,39 @@
+package attendance
+
+import (
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A pause is the open window of a validator that is outside the set. It has no end, or a validator that
+// signs nothing could wait it out.
+type pause struct {
+	Watch watch
+	// Served is how many of the window's blocks have passed, and Length how many it has.
+	Served, Length uint64
+}
+
+var pauses = app.NewMap[string, pause]("paused-window")
+
+// pause puts a window aside, from the first block that its validator has no seat for.
+func (w watch) pause(c *app.Context, height, window uint64) {
+	if c.Rules >= chain.FairRules {
+		w.count(height, false)
+		pauses.Set(c, w.Validator, pause{Watch: w, Served: height - w.FirstHeight, Length: w.length(c, window)})
+	}
+}
+
+// resume returns a validator's paused window, moved so that it goes on with the block at height.
+func resume(c *app.Context, validator string, height, window uint64) (_ watch, found bool) {
+	if c.Rules < chain.FairRules {
+		return watch{}, false
+	}
+	p, found := pauses.Get(c, validator)
+	if found {
+		pauses.Delete(c, validator)
+		if p.Watch.FirstHeight = height - p.Served; p.Length > window {
+			longerWindows.Set(c, validator, longerWindow{p.Watch.FirstHeight, p.Length})
+		}
+	}
+	return p.Watch, found
+}
