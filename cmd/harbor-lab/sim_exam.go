@@ -1,57 +1,148 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"harbor/internal/host/console"
-	"harbor/internal/lab/figures"
 	"harbor/internal/lab/schedule"
 	"harbor/internal/lab/sim"
 )
 
+// simExamFlags say what to do with an exam. Those of bindSimExam describe it.
+type simExamFlags struct {
+	file                 string
+	random, show, traced bool
+	runs, workers        int
+}
+
 func (l lab) simExamCommand() *cobra.Command {
-	exam, file, traced := sim.DefaultExam(), "", false
+	exam, f := sim.DefaultExam(), new(simExamFlags)
 	command := &cobra.Command{
 		Use:   "exam",
 		Short: "Play the wide exam in the simulator, charging for processor time and bandwidth",
-		Long: "Validators in three regions carry a steady load while some of them are cut off or frozen, and return.\n" +
-			"A small network pays what one of 150 validators would. The same flags and seed give the same figures.",
+		Long: "Validators in three regions carry a steady load through named phases, a schedule from a file, or a random mixture\n" +
+			"of faults. A small network pays what one of 150 validators would. The same flags and seed give the same figures.",
 		Example: `  harbor-lab sim exam
-  harbor-lab sim exam --ledgers 13 --cores 3 --phases region-cut,region-return
-  harbor-lab sim exam --adversary late-leader`,
+  harbor-lab sim exam --ledgers 13 --cores 3 --phases cable-cut,healed
+  harbor-lab sim exam --adversary late-leader
+  harbor-lab sim exam --random --seed 7
+  harbor-lab sim exam --random --runs 500`,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// With 13 ledgers the nodes hold gigabytes, and the collector has other cores to itself.
-			debug.SetGCPercent(40)
-			var trace io.Writer
-			if traced {
-				trace = l.Err
-			}
-			if file != "" {
-				var err error
-				if exam.Schedule, err = schedule.Load(file); err != nil {
-					return err
-				}
-			}
-			report, err := exam.Run(command.Context(), trace)
-			if err != nil {
+			if err := f.settle(&exam); err != nil {
 				return err
 			}
-			return l.Print(report, func(w io.Writer) { describeSimExam(w, report) })
+			// With 13 ledgers the nodes hold gigabytes, and the collector has other cores to itself.
+			if debug.SetGCPercent(200); exam.Ledgers > 2 {
+				debug.SetGCPercent(40)
+			}
+			switch {
+			case f.show:
+				return l.Print(exam, func(w io.Writer) { describeSchedule(w, &exam) })
+			case f.runs > 1:
+				return l.searchExams(command.Context(), exam.Seed, f)
+			default:
+				return l.runSimExam(command.Context(), &exam, f)
+			}
 		},
 	}
 	flags := command.Flags()
 	bindSimExam(flags, &exam)
-	flags.StringVar(&file, "schedule", "", "a `file` of phases and faults to play in place of --phases")
-	flags.BoolVar(&traced, "trace", false, "write each phase, block and log line to standard error")
+	flags.BoolVar(&f.random, "random", false, "draw the network and the faults from the seed, and judge the run")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "random" {
+			command.MarkFlagsMutuallyExclusive("random", flag.Name)
+		}
+	})
+	flags.StringVar(&f.file, "schedule", "", "a `file` of phases and faults to play in place of --phases, or of those drawn")
+	flags.BoolVar(&f.show, "show", false, "print the schedule as --schedule reads it, and play nothing")
+	flags.IntVar(&f.runs, "runs", 1, "with --random, how many seeds to play, counting up from --seed")
+	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "how many to play at a time")
+	flags.BoolVar(&f.traced, "trace", false, "write each phase, block and log line to standard error")
 	seedFlag(command, &exam.Seed)
 	command.MarkFlagsMutuallyExclusive("phases", "schedule")
 	return command
+}
+
+func (f *simExamFlags) settle(exam *sim.Exam) (err error) {
+	if f.runs < 1 || f.workers < 1 || f.runs > 1 && (!f.random || f.traced || f.show || f.file != "") {
+		return errors.New("--runs and --workers must be 1 or more; several runs need --random, and take no --trace, --show or --schedule")
+	}
+	if f.random {
+		*exam = sim.DrawExam(exam.Seed)
+	}
+	if f.file != "" {
+		if exam.Schedule, err = schedule.Load(f.file); err != nil {
+			return err
+		}
+	}
+	return exam.Settle()
+}
+
+func (l lab) runSimExam(ctx context.Context, exam *sim.Exam, f *simExamFlags) error {
+	var trace io.Writer
+	if f.traced {
+		trace = l.Err
+	}
+	report, err := exam.Run(ctx, trace)
+	if _, broke := errors.AsType[*sim.Violation](err); broke && f.random {
+		describeSchedule(l.Err, exam)
+	}
+	if err != nil {
+		return err
+	}
+	err = l.Print(report, func(w io.Writer) {
+		if f.random {
+			describeSchedule(w, exam)
+			fmt.Fprintln(w)
+		}
+		describeSimExam(w, report)
+	})
+	if report.Verdict != nil {
+		for _, breach := range report.Verdict.Broken {
+			err = errors.Join(err, fmt.Errorf("seed %d breaks the rule %q: %s", exam.Seed, breach.Rule, breach.Detail))
+		}
+	}
+	return err
+}
+
+func (l lab) searchExams(ctx context.Context, first uint64, f *simExamFlags) error {
+	started := time.Now()
+	search := sim.SearchExams(ctx, first, f.runs, f.workers, func(done *sim.Search) {
+		if done.Runs%25 == 0 {
+			l.Progress("%d of %d exams; %d failed", done.Runs, f.runs, len(done.Failures))
+		}
+	})
+	err := ctx.Err()
+	if len(search.Failures) > 0 {
+		failure := search.Failures[0]
+		err = fmt.Errorf("seed %d breaks %q; see it again with --random --seed %[1]d", failure.Seed, failure.Broken[0].Rule)
+	}
+	return cmp.Or(l.Print(search, func(w io.Writer) { describeSearch(w, search, time.Since(started).Seconds()) }), err)
+}
+
+// describeSchedule writes a file for --schedule, under a comment with the command that plays it.
+func describeSchedule(w io.Writer, exam *sim.Exam) {
+	own, usual := pflag.NewFlagSet("", pflag.ContinueOnError), pflag.NewFlagSet("", pflag.ContinueOnError)
+	bindSimExam(own, exam)
+	bindSimExam(usual, new(sim.DefaultExam()))
+	fmt.Fprintf(w, "# harbor-lab sim exam --schedule FILE --seed %d", exam.Seed)
+	own.VisitAll(func(flag *pflag.Flag) {
+		if !slices.Contains([]string{"phases", "burst"}, flag.Name) && flag.DefValue != usual.Lookup(flag.Name).DefValue {
+			fmt.Fprintf(w, " --%s=%s", flag.Name, strings.Trim(flag.DefValue, "[]"))
+		}
+	})
+	fmt.Fprintf(w, "\n%v", exam.Schedule)
 }
 
 // bindSimExam makes the flags that describe an exam's network and load.
@@ -76,33 +167,6 @@ func bindSimExam(flags *pflag.FlagSet, x *sim.Exam) {
 	flags.StringSliceVar(&x.Phases, "phases", x.Phases, "any series of "+strings.Join(schedule.PhaseNames(), ", ")+
 		"; one like calm:60s has another length (default the first seven, or calm three times with --adversary)")
 	flags.StringVar(&x.Adversary, "adversary", x.Adversary, "how some validators cheat: "+strings.Join(sim.AdversaryNames(), ", "))
+	flags.BoolVar(&x.Judged, "judge", x.Judged, "add an ending without faults, and fail if a rule of the random exam is broken")
 	flags.StringVar(&x.Cheats, "cheats", x.Cheats, "the `group` that cheats, like v1,v4; minority is 30% of the power")
-}
-
-func describeSimExam(w io.Writer, r *sim.ExamReport) {
-	wait := func(ms uint64) any {
-		switch ms {
-		case 0:
-			return "-"
-		case figures.Endless:
-			return "never"
-		default:
-			return ms
-		}
-	}
-	console.Row(w, "PHASE", "REGION", "P50 MS", "P99", "WORST P99", "ON", "WORST SECOND", "OTHER LEDGERS", "LONGEST GAP", "STAMP TO FINAL", "OVER 2 S UNTIL")
-	for _, phase := range r.Phases {
-		for _, region := range phase.Regions {
-			console.Row(w, phase.Name, region.Region, wait(region.P50Ms), wait(region.P99Ms), wait(region.WorstP99Ms),
-				region.WorstLedger, wait(region.WorstSecondMs), wait(region.OthersP99Ms), region.LongestGapMs, region.FinalMs, region.SlowUntilMs)
-		}
-	}
-	fmt.Fprintln(w)
-	console.Row(w, "PHASE", "OFFERED/S", "SAVED/S", "REFUSED/S", "REFUSED P99", "BLOCKS/S", "LATER ROUNDS", "LARGEST BLOCK", "MEDIAN CORES", "MOST CORES", "MOST MBIT/S", "SIGNATURES/TX", "RUNS/TX")
-	short := func(number float64) string { return fmt.Sprintf("%.2f", number) }
-	for _, p := range r.Phases {
-		console.Row(w, p.Name, p.Offered, p.Saved, p.Refused, wait(p.RefusedP99Ms), short(p.BlocksASecond), p.LaterRounds, p.LargestBlock,
-			short(p.MedianCores), short(p.MostCores), int(p.MostMbit), short(p.SignaturesPerTx), short(p.RunsPerTx))
-	}
-	fmt.Fprintf(w, "\nSeed %d: every promise held; %d simulated transactions got no receipt.\n", r.Exam.Seed, r.Unanswered)
 }

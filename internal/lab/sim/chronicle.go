@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"harbor/app"
 	"harbor/chain"
@@ -47,6 +48,8 @@ type block struct {
 	signers, next *chain.Set
 	txs           []*chain.Tx
 	rules         uint32
+	// finalAt is when the first node saved it.
+	finalAt time.Duration
 	// nextLeader returns who leads a round of the next height. It is nil for the genesis.
 	nextLeader func(round uint32) *validator
 	// failures has each transaction's code, and last the block's own, which is empty.
@@ -155,7 +158,7 @@ func (p *process) readHead() *block {
 }
 
 func (w *world) record(b *block) {
-	b.ledger.blocks = append(b.ledger.blocks, b)
+	b.ledger.blocks, b.finalAt = append(b.ledger.blocks, b), w.now
 	w.counts.Blocks++
 	w.counts.Transactions += len(b.txs)
 	w.note("%v block %d: round %d, leader %s, P %d, %d transactions, %d deliveries, next %v", b.ledger, b.Header.Height,

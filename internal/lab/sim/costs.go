@@ -59,12 +59,27 @@ func (c *costs) ofWork(work *trace.Work) time.Duration {
 		time.Duration(work.SignatureBatches.Load())*batchCost
 }
 
-func (c *costs) ofMessage(bytes int) time.Duration {
-	perByte := byteCost
+func (c *costs) ofBytes(bytes int) time.Duration {
 	if c.oneMachine {
-		perByte = localByteCost
+		return time.Duration(bytes) * localByteCost
 	}
-	return c.perPeer(c.message) + time.Duration(bytes)*perByte
+	return time.Duration(bytes) * byteCost
+}
+
+func (c *costs) ofMessage(bytes int) time.Duration { return c.perPeer(c.message) + c.ofBytes(bytes) }
+
+// ofPayment is what a validator must spend on one real payment. It receives it and passes it on, with spare shards.
+func (c *costs) ofPayment() time.Duration {
+	return txSignatureCost + parseCost + runCost + c.ofBytes(3*paymentBytes)
+}
+
+// capacity is the real payments a second that would fill a validator's cores.
+func (c *costs) capacity() float64 {
+	cores := float64(c.cores)
+	if c.oneMachine {
+		cores /= float64(c.validators)
+	}
+	return cores / c.ofPayment().Seconds()
 }
 
 // ofEntry is lowered, since a full network has more nodes to share the clients.

@@ -54,6 +54,8 @@ type Exam struct {
 	// Adversary, if set, names how the group Cheats does that.
 	Adversary string `json:"adversary"`
 	Cheats    string `json:"cheats"`
+	// Judged adds an ending without faults, and holds the run to the rules.
+	Judged bool `json:"judged"`
 }
 
 // DefaultExam is one consumer at full load.
@@ -198,33 +200,46 @@ type sitting struct {
 	periods []period
 }
 
+// Settle refuses an exam that cannot be held, and gives it a schedule if it has none.
+func (x *Exam) Settle() (err error) {
+	x.Adversary = strings.ReplaceAll(x.Adversary, " ", "-")
+	if err := x.check(); err != nil || x.Schedule != nil {
+		return err
+	}
+	if len(x.Phases) == 0 {
+		if x.Phases = schedule.Usual; x.Adversary != "" {
+			x.Phases = slices.Repeat(x.Phases[:1], 3)
+		}
+	}
+	x.Schedule, err = schedule.Named(x.Phases, schedule.Options{Rate: float64(x.Rate), Burst: float64(x.Burst)})
+	return err
+}
+
 // Run plays the exam, with every checker at work. If trace is not nil, it gets a line for each fault,
-// block and log entry. The error is a wrong option, the end of ctx, or a *Violation.
+// block and log entry. The error is a wrong option, the end of ctx, or a *Violation. A broken rule is no
+// error, but part of the report.
 func (x Exam) Run(ctx context.Context, trace io.Writer) (*ExamReport, error) {
-	s, err := x.play(ctx, trace)
+	if err := x.Settle(); err != nil {
+		return nil, err
+	}
+	played := x.Schedule
+	if x.Judged {
+		played = x.withEnding(played)
+	}
+	s, err := x.play(ctx, played, trace)
 	if err != nil {
 		return nil, err
 	}
-	return s.report(x), nil
+	report := s.report(x)
+	if x.Judged {
+		report.Verdict, err = x.verdict(ctx, s)
+	}
+	return report, err
 }
 
-func (x *Exam) play(ctx context.Context, trace io.Writer) (_ *sitting, err error) {
-	x.Adversary = strings.ReplaceAll(x.Adversary, " ", "-")
-	if err := x.check(); err != nil {
-		return nil, err
-	}
-	if x.Schedule == nil {
-		if len(x.Phases) == 0 {
-			if x.Phases = schedule.Usual; x.Adversary != "" {
-				x.Phases = slices.Repeat(x.Phases[:1], 3)
-			}
-		}
-		if x.Schedule, err = schedule.Named(x.Phases, schedule.Options{Rate: float64(x.Rate), Burst: float64(x.Burst)}); err != nil {
-			return nil, err
-		}
-	}
+func (x *Exam) play(ctx context.Context, played *schedule.Schedule, trace io.Writer) (_ *sitting, err error) {
 	d := &dealer{layout: x.layout(), start: measuringStart}
-	if d.blows, err = d.layout.Aim(x.Schedule); err != nil {
+	if d.blows, err = d.layout.Aim(played); err != nil {
 		return nil, err
 	}
 	w := newWorld(x.plan(), trace)
@@ -234,7 +249,7 @@ func (x *Exam) play(ctx context.Context, trace io.Writer) (_ *sitting, err error
 	s := &sitting{load: w.startLoad(w.ledgers[len(w.ledgers)-x.Ledgers:], x), dealer: d, world: w}
 	d.begin(s.load)
 	w.runUntil(measuringStart-loadStart, isOver)
-	for _, phase := range x.Schedule.Phases {
+	for _, phase := range played.Phases {
 		w.note("PHASE %s", phase.Name)
 		p := period{Phase: phase, start: w.takeStock()}
 		w.runUntil(phase.For, isOver)

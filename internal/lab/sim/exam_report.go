@@ -15,6 +15,8 @@ const promptWait = 2 * time.Second
 type ExamReport struct {
 	Exam   Exam          `json:"exam"`
 	Phases []PhaseReport `json:"phases"`
+	// Verdict is nil unless the exam was judged.
+	Verdict *Verdict `json:"verdict,omitempty"`
 	// Unanswered counts the simulated transactions that never got a receipt.
 	Unanswered int `json:"unanswered"`
 	// Fingerprint sums up every message and its time. Equal exams give equal ones.
@@ -177,11 +179,19 @@ func (l *load) allErrands(yield func(*errand) bool) {
 	}
 }
 
+// waited is longer than any run for a transaction without a receipt.
+func (o *errand) waited() time.Duration {
+	if o.receiptAt == 0 {
+		return 24 * time.Hour
+	}
+	return o.receiptAt - o.sentAt
+}
+
 func (o *errand) waitMs() uint64 {
 	if o.receiptAt == 0 {
 		return figures.Endless
 	}
-	return uint64((o.receiptAt - o.sentAt).Milliseconds())
+	return uint64(o.waited().Milliseconds())
 }
 
 // shares returns how many units of a resource each validator used on average, in rising order.
@@ -216,7 +226,7 @@ func (s *sitting) reportRegion(p *period, region region) RegionReport {
 		for i := range bySecond {
 			r.WorstSecondMs = max(r.WorstSecondMs, bySecond[i].Quantile(0.99))
 		}
-		if len(bursts) > 0 && rate(ledger.chronicle, 0, bursts) == 0 {
+		if len(bursts) > 0 && rate(ledger.String(), 0, bursts) == 0 {
 			r.OthersP99Ms = max(r.OthersP99Ms, waits.Quantile(0.99))
 		}
 		for _, block := range c.finality {

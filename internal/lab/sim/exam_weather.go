@@ -90,9 +90,9 @@ func (d *dealer) during(from, to time.Duration) []*schedule.Blow {
 }
 
 // rate returns the real transactions a second that a ledger is offered while some blows are in force.
-func rate(ledger *chronicle, usual float64, blows []*schedule.Blow) float64 {
+func rate(ledger string, usual float64, blows []*schedule.Blow) float64 {
 	for _, b := range blows {
-		if b.Loads(ledger.String()) {
+		if b.Loads(ledger) {
 			usual = max(usual, b.Amount)
 		}
 	}
@@ -105,7 +105,7 @@ func (d *dealer) begin(l *load) {
 		blows := d.during(w.now, w.now)
 		w.setWeather(weatherOf(d.layout, blows))
 		for _, ledger := range l.ledgers {
-			ledger.rate = rate(ledger.chronicle, l.rate, blows)
+			ledger.rate = rate(ledger.String(), l.rate, blows)
 		}
 	}
 	for _, b := range d.blows {

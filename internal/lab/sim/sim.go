@@ -7,8 +7,9 @@
 // (recovery.go). Throughout, each promise has a checker (check_*.go) that sees every vote as it
 // leaves a node and every block as it becomes final.
 //
-// An exam (exam*.go) is the other kind of run: a steady load and a fixed series of faults, in which
-// computing and sending take time (costs.go, machine.go), so that it measures how long users wait.
+// An exam (exam*.go) is the other kind of run: a steady load and a schedule of faults, in which
+// computing and sending take time (costs.go, machine.go, tcp.go), so that it measures how long users wait.
+// A seed can draw one (exam_draw.go), which is then held to three rules (exam_judge.go).
 package sim
 
 import (
@@ -82,31 +83,41 @@ func Run(seed uint64, trace io.Writer) Outcome {
 // RunMany simulates that many seeds from first on, several at a time. It starts no more once one has
 // failed or ctx has ended, and returns the violation with the lowest seed, if any.
 func RunMany(ctx context.Context, first uint64, runs, workers int, progress func(Counts)) (Counts, *Violation) {
-	var (
-		mutex     sync.Mutex
-		running   sync.WaitGroup
-		started   int
-		violation *Violation
-	)
+	var violation *Violation
 	total := newCounts()
+	eachSeed(ctx, first, runs, workers, func(seed uint64) Outcome { return Run(seed, nil) }, func(seed uint64, outcome Outcome) bool {
+		total.add(outcome.Counts)
+		progress(total)
+		if outcome.Violation != nil && (violation == nil || seed < violation.Seed) {
+			violation = outcome.Violation
+		}
+		return violation == nil
+	})
+	return total, violation
+}
+
+// eachSeed plays seeds several at a time, and takes their outcomes one at a time. It starts no more once
+// take has returned false or ctx has ended.
+func eachSeed[T any](ctx context.Context, first uint64, runs, workers int, play func(seed uint64) T, take func(seed uint64, outcome T) bool) {
+	var (
+		mutex   sync.Mutex
+		running sync.WaitGroup
+		started int
+		stopped bool
+	)
 	for range min(workers, runs) {
 		running.Go(func() {
 			mutex.Lock()
 			defer mutex.Unlock()
-			for started < runs && violation == nil && ctx.Err() == nil {
+			for started < runs && !stopped && ctx.Err() == nil {
 				seed := first + uint64(started)
 				started++
 				mutex.Unlock()
-				outcome := Run(seed, nil)
+				outcome := play(seed)
 				mutex.Lock()
-				total.add(outcome.Counts)
-				progress(total)
-				if outcome.Violation != nil && (violation == nil || seed < violation.Seed) {
-					violation = outcome.Violation
-				}
+				stopped = !take(seed, outcome) || stopped
 			}
 		})
 	}
 	running.Wait()
-	return total, violation
 }
