@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"harbor/app"
@@ -14,7 +15,7 @@ import (
 	"harbor/internal/sleep"
 )
 
-// ledger returns the ledger of a name.
+// ledger returns the ledger of a name or an id.
 func (p *program) ledger(ctx context.Context, name string) (*client.Ledger, error) {
 	c, err := p.Connect()
 	if err != nil {
@@ -30,13 +31,23 @@ func (p *program) ledger(ctx context.Context, name string) (*client.Ledger, erro
 	return ledger, err
 }
 
-// ask runs a verified query on the ledger of a name.
-func ask[Request, Value any](ctx context.Context, p *program, name string, query *app.Query[Request, Value], request Request) (client.Answer[Value], error) {
+// byID writes an id as commands take it, in place of a name.
+func byID(id chain.LedgerID) string { return strconv.FormatUint(uint64(id), 10) }
+
+// An answered is a query's value, and where it was read.
+type answered[Value any] struct {
+	Value Value
+	reading
+}
+
+// ask runs a verified query on the ledger of a name or an id.
+func ask[Request, Value any](ctx context.Context, p *program, name string, query *app.Query[Request, Value], request Request) (none answered[Value], _ error) {
 	ledger, err := p.ledger(ctx, name)
 	if err != nil {
-		return client.Answer[Value]{}, err
+		return none, err
 	}
-	return client.Query(ctx, ledger, query, request)
+	answer, err := client.Query(ctx, ledger, query, request)
+	return answered[Value]{answer.Value, readingOf(ledger, answer)}, err
 }
 
 func askProvider[Request, Value any](ctx context.Context, p *program, query *app.Query[Request, Value], request Request) (Value, error) {
@@ -44,13 +55,17 @@ func askProvider[Request, Value any](ctx context.Context, p *program, query *app
 	return answer.Value, err
 }
 
-// askAll is ask for a paged query.
-func askAll[Request, Page any](ctx context.Context, p *program, name string, query *app.Query[Request, Page], first Request, take func(client.Answer[Page]) *Request) error {
+// askAll is ask for a paged query. It returns where the last page was read.
+func askAll[Request, Page any](ctx context.Context, p *program, name string, query *app.Query[Request, Page], first Request, take func(Page) *Request) (last reading, _ error) {
 	ledger, err := p.ledger(ctx, name)
 	if err != nil {
-		return err
+		return last, err
 	}
-	return client.QueryPages(ctx, ledger, query, first, take)
+	err = client.QueryPages(ctx, ledger, query, first, func(page client.Answer[Page]) *Request {
+		last = readingOf(ledger, page)
+		return take(page.Value)
+	})
+	return last, err
 }
 
 // ledgerRecords returns every ledger that the provider knows, the provider itself first.
@@ -62,20 +77,26 @@ func (p *program) ledgerRecords(ctx context.Context) ([]provider.Ledger, error) 
 	return staking.Ledgers(ctx, ledger)
 }
 
-// ledgerRecord returns what the provider knows of the newest ledger of a name.
+// ledgerRecord returns what the provider knows of the ledger of a name or an id.
 func (p *program) ledgerRecord(ctx context.Context, name string) (provider.Ledger, error) {
 	return askOfLedger(ctx, p, provider.LedgerQuery, name)
 }
 
+func (p *program) lineage(ctx context.Context, name string) (provider.Lineage, error) {
+	return askOfLedger(ctx, p, provider.LineageQuery, name)
+}
+
+// ledgerDetail differs in that a name means the launch that waits under it, if one does.
 func (p *program) ledgerDetail(ctx context.Context, name string) (provider.LedgerDetail, error) {
 	return askOfLedger(ctx, p, provider.LedgerDetailQuery, name)
 }
 
 func askOfLedger[Value any](ctx context.Context, p *program, query *app.Query[provider.LedgerRequest, Value], name string) (record Value, _ error) {
-	if err := chain.CheckName(name); err != nil {
-		return record, fmt.Errorf("ledger %w", err)
+	request, err := provider.ParseLedger(name)
+	if err != nil {
+		return record, err
 	}
-	record, err := askProvider(ctx, p, query, provider.LedgerRequest{Name: name})
+	record, err = askProvider(ctx, p, query, request)
 	if errors.Is(err, app.ErrNotFound) {
 		err = unknownLedger(name, err)
 	}
@@ -132,7 +153,12 @@ func poll(ctx context.Context, isDone func() (bool, error)) error {
 
 // A reading names the block whose state gave an answer.
 type reading struct {
-	Ledger string     `json:"ledger"`
-	Height uint64     `json:"height"`
-	Time   chain.Time `json:"time"`
+	Ledger   string         `json:"ledger"`
+	LedgerID chain.LedgerID `json:"ledger_id"`
+	Height   uint64         `json:"height"`
+	Time     chain.Time     `json:"time"`
+}
+
+func readingOf[Value any](ledger *client.Ledger, answer client.Answer[Value]) reading {
+	return reading{ledger.Name(), ledger.Domain().Ledger, answer.Height, answer.Time}
 }

@@ -54,7 +54,7 @@ Several go in one transaction, and succeed or fail together.`,
 	}
 	s, name := p.sending(command), ledgerFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		_, application, err := p.ledgerWithApplication(command.Context(), *name)
+		ledger, application, err := p.ledgerWithApplication(command.Context(), *name)
 		if err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ Several go in one transaction, and succeed or fail together.`,
 			}
 			operations = append(operations, operation)
 		}
-		return s.send(command.Context(), *name, "The transaction succeeded", operations...)
+		return s.send(command.Context(), byID(ledger.Domain().Ledger), "The transaction succeeded", operations...)
 	}
 	return command
 }
@@ -130,7 +130,7 @@ func (p *program) queryCommand() *cobra.Command {
 		return p.Print(struct {
 			Answer json.RawMessage `json:"answer"`
 			reading
-		}{answer.Value, reading{*name, answer.Height, answer.Time}}, func(w io.Writer) {
+		}{answer.Value, readingOf(ledger, answer)}, func(w io.Writer) {
 			var indented bytes.Buffer
 			_ = json.Indent(&indented, answer.Value, "", "  ") // This program wrote the JSON.
 			fmt.Fprintln(w, &indented)

@@ -27,7 +27,7 @@ func (p *program) consumerCommand() *cobra.Command {
 		},
 		&cobra.Command{
 			Use:     "show NAME",
-			Short:   "Show a consumer's state, terms, approvals and acknowledgements",
+			Short:   "Show a consumer's state, terms, approvals, predecessor and successor",
 			Example: "  harbor consumer show quill",
 			Args:    console.Arguments("NAME"),
 			RunE:    func(command *cobra.Command, args []string) error { return p.showConsumer(command.Context(), args[0]) },
@@ -58,16 +58,40 @@ func (p *program) proposeRetirement(ctx context.Context, args []string) (provide
 	return provider.Motion{Retire: &record.ID}, err
 }
 
+// A listedConsumer has the ids of the other ledgers of its takeovers.
+type listedConsumer struct {
+	provider.Ledger
+	Predecessor chain.LedgerID `json:"predecessor_id,omitempty"`
+	Successor   chain.LedgerID `json:"successor_id,omitempty"`
+}
+
 func (p *program) listConsumers(ctx context.Context) error {
 	records, err := p.ledgerRecords(ctx)
 	if err != nil {
 		return err
 	}
-	consumers := records[1:]
+	consumers, predecessors := []listedConsumer{}, map[chain.LedgerID]chain.LedgerID{}
+	for _, record := range records[1:] {
+		listed := listedConsumer{Ledger: record, Predecessor: predecessors[record.ID]}
+		if record.State == provider.StateRetired {
+			lineage, err := p.lineage(ctx, byID(record.ID))
+			if err != nil {
+				return err
+			}
+			if next := lineage.Successor; next != nil {
+				listed.Successor, predecessors[next.ID] = next.ID, record.ID
+			}
+		}
+		consumers = append(consumers, listed)
+	}
 	return p.Print(map[string]any{"consumers": consumers}, func(w io.Writer) {
-		console.Row(w, "NAME", "ID", "STATE", "APPLICATION", "VERSION", "FEE", "MATURED THROUGH")
+		console.Row(w, "NAME", "ID", "STATE", "APPLICATION", "VERSION", "FEE", "MATURED THROUGH", "SUCCESSOR")
 		for _, c := range consumers {
-			console.Row(w, c.Name, c.ID, c.State, c.Terms.Application, c.Terms.Version, console.Amount(c.Terms.Fee), c.MaturedThrough)
+			successor := "-"
+			if c.Successor != 0 {
+				successor = byID(c.Successor)
+			}
+			console.Row(w, c.Name, c.ID, c.State, c.Terms.Application, c.Terms.Version, console.Amount(c.Terms.Fee), c.MaturedThrough, successor)
 		}
 	})
 }
@@ -75,6 +99,10 @@ func (p *program) listConsumers(ctx context.Context) error {
 // A consumerReport is the provider's record, with the state that the consumer's own nodes show.
 type consumerReport struct {
 	provider.LedgerDetail
+	Currency    chain.Asset         `json:"asset_id"`
+	Predecessor *provider.Handover  `json:"predecessor,omitempty"`
+	Successor   *provider.Handover  `json:"successor,omitempty"`
+	Namesakes   []provider.Relative `json:"namesakes,omitempty"`
 	// StateBytes and StateLimit are as the consumer's nodes give them.
 	StateBytes     uint64     `json:"state_bytes,omitempty"`
 	StateLimit     uint64     `json:"state_limit_bytes,omitempty"`
@@ -85,17 +113,23 @@ type consumerReport struct {
 }
 
 func (p *program) showConsumer(ctx context.Context, name string) error {
-	if name == chain.ProviderName {
-		return errNotConsumer
-	}
 	detail, err := p.ledgerDetail(ctx, name)
 	if err != nil {
 		return err
 	}
-	record, report := detail.Ledger, consumerReport{LedgerDetail: detail}
+	if detail.ID == chain.ProviderID {
+		return errNotConsumer
+	}
+	lineage, err := p.lineage(ctx, byID(detail.ID))
+	if err != nil {
+		return err
+	}
+	record, report := detail.Ledger, consumerReport{
+		LedgerDetail: detail, Currency: lineage.Currency, Predecessor: lineage.Predecessor, Successor: lineage.Successor, Namesakes: lineage.Namesakes,
+	}
 	// With --node only the provider's node may be asked.
 	if record.State != provider.StateLaunching && p.Node == "" {
-		ledger, err := p.ledger(ctx, name)
+		ledger, err := p.ledger(ctx, byID(record.ID))
 		if err != nil {
 			return err
 		}
@@ -120,6 +154,7 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	console.Row(w, "Name", fmt.Sprintf("%s (id %d)", r.Name, r.ID))
 	console.Row(w, "State", r.State)
 	console.Row(w, "Application", fmt.Sprintf("%s, version %d", r.Terms.Application, r.Terms.Version))
+	r.describeLineage(w)
 	console.Row(w, "Fee", console.Amount(r.Terms.Fee))
 	console.Row(w, "Price of state", console.Amount(r.StateTerms.Price)+" for each KiB")
 	console.Row(w, "Size of state", r.describeSize())
@@ -146,6 +181,33 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	if r.Problem != "" {
 		console.Row(w, "Problem", r.Problem)
 	}
+}
+
+func (r *consumerReport) describeLineage(w io.Writer) {
+	if before := r.Predecessor; before != nil {
+		title := "Took over"
+		if r.State == provider.StateLaunching {
+			title = "Takes over"
+		}
+		console.Row(w, title, fmt.Sprintf("%s, with its currency (asset %d) and all that it held", describeHandover(before), r.Currency))
+		if before.Application != r.Terms.Application {
+			console.Row(w, "Beware", fmt.Sprintf("%s ran %s, so another application now decides who holds those funds", before.Name, before.Application))
+		}
+	}
+	if r.Successor != nil {
+		console.Row(w, "Taken over by", describeHandover(r.Successor))
+	}
+	for _, other := range r.Namesakes {
+		console.Row(w, "Same name", fmt.Sprintf("ledger %d, which is %s; see `harbor consumer show %[1]d`", other.ID, other.State))
+	}
+}
+
+func describeHandover(h *provider.Handover) string {
+	text := fmt.Sprintf("%s (id %d)", h.Name, h.ID)
+	if h.Height > 0 {
+		text += fmt.Sprintf(" as of block %d", h.Height)
+	}
+	return text
 }
 
 func (r *consumerReport) describeSize() string {

@@ -26,19 +26,27 @@ func (p *program) approveCommand() *cobra.Command {
 its application first: once over two thirds of the power approve, every validator must run it.
 
 Another launch can outbid a waiting one and take its name, but never its id. If that name has
-ever passed from one launch to another, the approval needs the --id of the one that you inspected.`,
+ever passed from one launch to another, the approval needs the --id of the one that you inspected, or that id
+in place of the name.
+
+For a takeover, this exports the retired ledger and refuses any first state but its last.`,
 		Example: "  harbor consumer approve mint --from v0\n  harbor consumer approve mint --id 7 --from v0",
 		Args:    console.Arguments("NAME"),
 	}
 	o := p.operating(command)
 	id := numberFlag(command, "id", "the id of the launch that you inspected, from harbor consumer show or validator status")
-	force := command.Flags().Bool("force", false, forceUsage)
-	takesOver := command.Flags().String("takes-over", "", "the `name` of the retired ledger whose holdings the launch takes over, if it is a successor")
+	var s scrutiny
+	command.Flags().BoolVar(&s.force, "force", false, forceUsage+", or though a takeover changes the application")
+	command.Flags().StringVar(&s.ownExport, "state", "", "for a takeover: compare with this `file` of your own harbor consumer export, in place of the retired ledger's nodes")
+	command.Flags().StringVar(&s.takesOver, "takes-over", "", "the `name` or id of the retired ledger whose holdings the launch takes over, if it is a successor")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
 		launch, err := p.ledgerDetail(ctx, args[0])
 		if err != nil {
 			return err
+		}
+		if *id == 0 && args[0] != launch.Name {
+			*id = uint64(launch.ID)
 		}
 		if err := checkInspected(&launch, *id); err != nil {
 			return err
@@ -48,7 +56,7 @@ ever passed from one launch to another, the approval needs the --id of the one t
 			return err
 		}
 		if launch.State == provider.StateLaunching {
-			if err := p.checkLaunch(ctx, v.Name, &launch, *force, *takesOver); err != nil {
+			if err := p.checkLaunch(ctx, v.Name, &launch, s); err != nil {
 				return err
 			}
 		}
@@ -69,8 +77,8 @@ func checkInspected(launch *provider.LedgerDetail, id uint64) error {
 	return nil
 }
 
-func (p *program) checkLaunch(ctx context.Context, validator string, launch *provider.LedgerDetail, force bool, takesOver string) error {
-	if !force {
+func (p *program) checkLaunch(ctx context.Context, validator string, launch *provider.LedgerDetail, s scrutiny) error {
+	if !s.force {
 		if err := p.checkInstalled(ctx, validator, supervisor.NeedOf(launch)); err != nil {
 			return fmt.Errorf("%s could not run %s: %w", validator, launch.Name, err)
 		}
@@ -90,7 +98,7 @@ func (p *program) checkLaunch(ctx context.Context, validator string, launch *pro
 	if err != nil {
 		return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", launch.Name, err)
 	}
-	return p.checkTakeOver(ctx, launch, found.Succession, takesOver)
+	return p.checkTakeOver(ctx, launch, found.Succession, s)
 }
 
 // checkInstalled asks the validator's host, if this is it. Elsewhere, all that shows what the operator

@@ -27,8 +27,9 @@ type funding struct {
 	predecessor string
 	isCopy      bool
 	terms       lending.Terms
-	// succession is what build found that the first state takes over.
-	succession chain.Succession
+	// succession is what build found that the first state takes over, and handoverHeight as of which block.
+	succession     chain.Succession
+	handoverHeight uint64
 }
 
 func (p *program) funding(command *cobra.Command) *funding {
@@ -90,10 +91,9 @@ func (f *funding) inherit(ctx context.Context) (func(app.Store) error, error) {
 	if f.isCopy || claim == (chain.Succession{}) {
 		return firststate.Copy(exported), nil
 	}
-	if takesOver, err := f.p.mayTakeOver(ctx, claim); !takesOver {
+	if takesOver, err := f.mayTakeOver(ctx, claim); !takesOver {
 		return firststate.Copy(exported), err
 	}
-	f.succession = claim
 	return firststate.Inherit(exported), nil
 }
 

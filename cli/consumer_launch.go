@@ -110,7 +110,7 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 		return request, nil, fmt.Errorf("the ledger cannot launch: %w", err)
 	}
 	firstState, request.FirstState, err = l.funding.build(ctx, application, key.Address())
-	request.FirstStateBytes, request.Succession = uint64(len(firstState)), l.funding.succession
+	request.FirstStateBytes, request.Succession, request.HandoverHeight = uint64(len(firstState)), l.funding.succession, l.funding.handoverHeight
 	return request, firstState, err
 }
 
@@ -174,8 +174,8 @@ func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client
 	if receipt == nil {
 		return nil, record, err
 	}
-	record, err = l.p.ledgerRecord(ctx, request.Name)
-	return receipt, record, err
+	entered, err := l.p.ledgerDetail(ctx, request.Name)
+	return receipt, entered.Ledger, err
 }
 
 // await returns once the ledger takes transactions, and keeps its record up to date meanwhile.
@@ -196,7 +196,7 @@ func (l *launch) await(ctx context.Context, record *provider.Ledger) error {
 	// With --node, the new ledger's nodes may not be asked.
 	if err == nil && l.p.Node == "" {
 		l.p.Progress("Approved at provider height %d. Waiting for its first block.", record.LaunchHeight)
-		err = l.awaitFirstBlock(patient, record.Name)
+		err = l.awaitFirstBlock(patient, byID(record.ID))
 	}
 	switch {
 	case err == nil || ctx.Err() != nil || patient.Err() == nil:

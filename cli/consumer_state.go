@@ -21,6 +21,7 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
 )
 
 func withScratchFile(use func(path string) error) error {
@@ -48,68 +49,115 @@ func (p *program) exportCommand() *cobra.Command {
 		Long: `Save a consumer's newest balances and application data, verified against its certified header,
 as a file for harbor consumer launch --state. Wait until the ledger is retired, and takes no more transactions.
 A successor has what was saved up to the height that is printed, and takes over the ledger's currency,
-its holdings of other currencies and its transfers in flight.`,
+its holdings of other currencies and its transfers in flight. One node with the ledger's last block is enough.`,
 		Example: "  harbor consumer export quill --out quill.state",
 		Args:    console.Arguments("NAME"),
 	}
 	out := command.Flags().String("out", "", "the `file` to write (default NAME.state)")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx, name := command.Context(), args[0]
-		e := export{File: cmp.Or(*out, name+".state")}
-		if name == chain.ProviderName {
+		ledger, err := p.ledger(ctx, name)
+		if err != nil {
+			return err
+		}
+		if ledger.Domain().Ledger == chain.ProviderID {
 			return errNotConsumer
 		}
 		// The state comes from the consumer alone, which may outlive the provider's nodes.
 		brief, cancel := context.WithTimeout(ctx, statusWithin)
 		defer cancel()
-		record, _ := p.ledgerRecord(brief, name)
-		e.Final = record.State == provider.StateRetired
-		ledger, err := p.ledger(ctx, name)
+		record, _ := p.ledgerRecord(brief, byID(ledger.Domain().Ledger))
+		e, successor, err := fetchExport(ctx, ledger)
 		if err != nil {
 			return err
 		}
-		if err := withScratchFile(func(path string) error { return e.write(ctx, ledger, path) }); err != nil {
+		defer successor.Release()
+		e.File, e.Final = cmp.Or(*out, ledger.Name()+".state"), record.State == provider.StateRetired
+		if err := writeExport(e.File, successor, exportNote{ledger.Domain(), e.Height}); err != nil {
 			return err
 		}
 		return p.Print(e, func(w io.Writer) {
-			fmt.Fprintf(w, "Wrote the state of %s at height %d to %s.\n", name, e.Height, console.Text(e.File))
+			fmt.Fprintf(w, "Wrote the state of %s at height %d to %s.\n", e.Ledger, e.Height, console.Text(e.File))
 			if !e.Final {
-				fmt.Fprintf(w, "%s is not known to be retired, so later blocks may change what it holds.\n", name)
+				fmt.Fprintf(w, "%s is not known to be retired, so later blocks may change what it holds.\n", e.Ledger)
 			}
 		})
 	}
 	return command
 }
 
-func (e *export) write(ctx context.Context, ledger *client.Ledger, scratch string) error {
-	header, err := ledger.Export(ctx, scratch)
+// fetchExport returns a successor's first state, which the caller releases.
+func fetchExport(ctx context.Context, ledger *client.Ledger) (e export, first *state.Version, _ error) {
+	err := withScratchFile(func(scratch string) error {
+		newest, err := ledger.Export(ctx, scratch)
+		if err != nil {
+			return err
+		}
+		whole, err := disk.Read(scratch, snapshot.Load)
+		if err != nil {
+			return err
+		}
+		header := &newest.Header
+		successor, err := firststate.Build(nil, firststate.Export(whole.Pin(), header.Ledger))
+		if err != nil {
+			return err
+		}
+		first = successor.Pin()
+		e = export{FirstState: first.Root(), reading: reading{ledger.Name(), header.Ledger, header.Height, header.Time}}
+		return nil
+	})
+	return e, first, err
+}
+
+// lastExport returns what `consumer export` would print now.
+func (p *program) lastExport(ctx context.Context, id chain.LedgerID) (export, error) {
+	ledger, err := p.ledger(ctx, byID(id))
 	if err != nil {
-		return err
+		return export{}, err
 	}
-	e.reading = reading{ledger.Name(), header.Header.Height, header.Header.Time}
-	whole, err := disk.Read(scratch, snapshot.Load)
+	e, first, err := fetchExport(ctx, ledger)
+	if err == nil {
+		first.Release()
+	}
+	return e, err
+}
+
+// An exportNote says what a file was exported from. Files of earlier releases have no Height.
+type exportNote struct {
+	chain.Domain
+	Height uint64 `codec:"added"`
+}
+
+func openExport(file io.ReaderAt, size int64) (chain.Hash, exportNote, error) {
+	opened, err := snapshot.Open(file, size)
 	if err != nil {
-		return err
+		return chain.Hash{}, exportNote{}, err
 	}
-	successor, err := firststate.Build(nil, firststate.Export(whole.Pin(), header.Header.Ledger))
-	if err != nil {
-		return err
-	}
-	version := successor.Pin()
-	defer version.Release()
-	e.FirstState = version.Root()
-	// The note names the ledger. Another's export may be all that is left of that one.
-	note := codec.Encode(&header.Header.Domain)
+	// A first state that was not exported has no note.
+	note, _ := codec.Decode[exportNote](opened.Note())
+	return opened.Root(), note, nil
+}
+
+// readExport returns the root and the height that a file gives.
+func readExport(path string) (export, error) {
+	return disk.Read(path, func(file io.ReaderAt, size int64) (export, error) {
+		root, note, err := openExport(file, size)
+		return export{File: path, FirstState: root, reading: reading{LedgerID: note.Ledger, Height: note.Height}}, err
+	})
+}
+
+// writeExport replaces no export of another ledger, which may be all that is left of that one.
+func writeExport(path string, first *state.Version, note exportNote) error {
 	var file bytes.Buffer
-	if err := snapshot.Write(&file, version, note); err != nil {
+	if err := snapshot.Write(&file, first, codec.Encode(&note)); err != nil {
 		return err
 	}
-	err = disk.CheckOutput(e.File, "an export of this ledger", func(old *io.SectionReader) bool {
-		opened, err := snapshot.Open(old, old.Size())
-		return err == nil && bytes.Equal(opened.Note(), note)
+	err := disk.CheckOutput(path, "an export of this ledger", func(old *io.SectionReader) bool {
+		_, oldNote, err := openExport(old, old.Size())
+		return err == nil && oldNote.Domain == note.Domain
 	})
 	if err != nil {
 		return err
 	}
-	return home.WriteFile(e.File, file.Bytes())
+	return home.WriteFile(path, file.Bytes())
 }

@@ -42,7 +42,7 @@ func (p *program) upgradeCommand() *cobra.Command {
 		if _, err := motion.Terms.Amend(record.Terms); err != nil {
 			return motion, fmt.Errorf("%w; see `harbor consumer show %s`", err, record.Name)
 		}
-		if motion.Settings = state.changes(); motion.ChangesState() && p.isOnFirstRules(ctx, record.Name) {
+		if motion.Settings = state.changes(); motion.ChangesState() && p.isOnFirstRules(ctx, byID(record.ID)) {
 			return motion, fmt.Errorf("%s is on the first version of Harbor's rules, and would pass over the change; vote once its validators have upgraded", record.Name)
 		}
 		return motion, nil

@@ -18,9 +18,10 @@ func (p *program) eventsCommand() *cobra.Command {
 		Short: "List what has happened on a ledger, or follow it",
 		Long: `List a ledger's events in order. Each is verified, and none can be left out.
 Store an event's cursor together with its effect and resume with --after, and each
-event takes effect exactly once.`,
+event takes effect exactly once. With --after or --follow, the events of a ledger
+that has been taken over go on with those of its successor.`,
 		Example: `  harbor events --ledger quill --account bob
-  harbor events --ledger quill --account bob --after 12:3 --follow --json`,
+  harbor events --ledger quill --account bob --after 12:3@1 --follow --json`,
 	}
 	var filter client.EventFilter
 	name := ledgerFlag(command)
@@ -28,7 +29,7 @@ event takes effect exactly once.`,
 	after := command.Flags().String("after", "", "start after the event with this `cursor` (default the ledger's start)")
 	command.Flags().BoolVar(&filter.Follow, "follow", false, "go on with new blocks until interrupted")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if *after != "" {
+		if filter.OneLedger = *after == "" && !filter.Follow; *after != "" {
 			if err := filter.After.UnmarshalText([]byte(*after)); err != nil {
 				return err
 			}
@@ -63,18 +64,18 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 		}
 		count += len(page.Events)
 		err = console.PrintLines(p.Console, page.Events, func(event client.Event) string {
-			return fmt.Sprintf("%-10v %v  %s", event.Cursor, event.Time, describeEvent(event.Event, book))
+			text := fmt.Sprintf("%-12v %v  %s", event.Cursor, event.Time, describeEvent(event.Event, book))
+			if event.Deposit != nil && event.Memo != "" {
+				text += fmt.Sprintf(", memo %q", event.Memo)
+			}
+			return text
 		})
 		if err != nil {
 			return err
 		}
 	}
-	// Saying nothing would let an exchange with another ledger's cursor miss every deposit.
-	if filter.After.Height > ledger.Seen()+1 {
-		return fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", filter.After, name, ledger.Seen())
-	}
 	if count == 0 {
-		p.Progress("There are no such events on %s yet.", name)
+		p.Progress("There are no such events on %s yet.", ledger.Name())
 	}
 	return nil
 }

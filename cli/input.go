@@ -67,7 +67,7 @@ func requiredFlag(command *cobra.Command, name, usage string) *string {
 }
 
 func ledgerFlag(command *cobra.Command) *string {
-	return requiredFlag(command, "ledger", "the ledger's `name`, as harbor status lists it")
+	return requiredFlag(command, "ledger", "the ledger's `name` or id, as harbor status lists them")
 }
 
 // accountFlags lets a command that reads an account take it as its argument or as --from.

@@ -11,7 +11,6 @@ import (
 
 	"harbor/apps/items"
 	"harbor/chain"
-	"harbor/client"
 	"harbor/internal/host/console"
 )
 
@@ -125,7 +124,7 @@ func (p *program) itemShowCommand() *cobra.Command {
 		return p.Print(struct {
 			items.Item
 			reading
-		}{answer.Value, reading{*ledger, answer.Height, answer.Time}}, func(w io.Writer) { describeItems(w, p.addressBook(), answer.Value) })
+		}{answer.Value, answer.reading}, func(w io.Writer) { describeItems(w, p.addressBook(), answer.Value) })
 	}
 	return command
 }
@@ -148,19 +147,19 @@ func (p *program) itemListCommand() *cobra.Command {
 			Items []items.Item  `json:"items"`
 			reading
 		}{Owner: owner, Items: []items.Item{}}
-		err = askAll(command.Context(), p, *ledger, items.List, items.ListRequest{Owner: owner}, func(page client.Answer[items.Page]) *items.ListRequest {
-			list.Items, list.reading = append(list.Items, page.Value.Items...), reading{*ledger, page.Height, page.Time}
-			if page.Value.Next == 0 {
+		list.reading, err = askAll(command.Context(), p, *ledger, items.List, items.ListRequest{Owner: owner}, func(page items.Page) *items.ListRequest {
+			list.Items = append(list.Items, page.Items...)
+			if page.Next == 0 {
 				return nil
 			}
-			return &items.ListRequest{Owner: owner, From: page.Value.Next}
+			return &items.ListRequest{Owner: owner, From: page.Next}
 		})
 		if err != nil {
 			return err
 		}
 		book := p.addressBook()
 		if len(list.Items) == 0 {
-			return p.Printf(list, "%s has no items on %s.", book.name(owner), *ledger)
+			return p.Printf(list, "%s has no items on %s.", book.name(owner), list.Ledger)
 		}
 		return p.Print(list, func(w io.Writer) { describeItems(w, book, list.Items...) })
 	}

@@ -101,7 +101,7 @@ func (p *program) loanShowCommand() *cobra.Command {
 			Account chain.Address `json:"account"`
 			lending.Loan
 			reading
-		}{account, loan, reading{*ledger, answer.Height, answer.Time}}, func(w io.Writer) {
+		}{account, loan, answer.reading}, func(w io.Writer) {
 			console.Row(w, "Deposit", console.Amount(loan.Deposit))
 			console.Row(w, "Debt", console.Amount(loan.Debt))
 			console.Row(w, "Interest in the debt", console.Amount(loan.Interest))

@@ -65,47 +65,65 @@ func (p *program) balanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx := command.Context()
-		answer, err := p.balance(ctx, *ledger, account, *asset)
+		report, err := p.balance(command.Context(), *ledger, account, *asset)
 		if err != nil {
 			return err
 		}
-		return p.Print(struct {
-			Account chain.Address `json:"account"`
-			Asset   string        `json:"asset,omitempty"`
-			Balance uint64        `json:"balance"`
-			reading
-		}{account, *asset, answer.Value, reading{*ledger, answer.Height, answer.Time}}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s holds %s on %s, at height %d.\n", args[0], describeFunds(answer.Value, *asset), *ledger, answer.Height)
-			if *asset == "" {
-				p.describeHoldings(ctx, w, *ledger, account)
+		return p.Print(report, func(w io.Writer) {
+			fmt.Fprintf(w, "%s holds %s on %s, at height %d.\n", args[0], describeFunds(report.Balance, *asset), report.Ledger, report.Height)
+			for _, held := range report.Holdings {
+				fmt.Fprintf(w, "It also holds %s there.\n", describeFunds(held.Amount, held.Asset))
 			}
 		})
 	}
 	return command
 }
 
-func (p *program) balance(ctx context.Context, name string, account chain.Address, assetName string) (none client.Answer[uint64], _ error) {
-	if assetName == "" || assetName == name {
-		return ask(ctx, p, name, app.Balance, app.BalanceRequest{Account: account})
-	}
-	asset, err := p.asset(ctx, assetName)
-	if err != nil {
-		return none, err
-	}
-	ledger, err := p.ledger(ctx, name)
-	if err != nil {
-		return none, err
-	}
-	return transfers.Balance(ctx, ledger, account, asset)
+type balanceReport struct {
+	Account chain.Address `json:"account"`
+	Asset   string        `json:"asset,omitempty"`
+	AssetID chain.Asset   `json:"asset_id"`
+	Balance uint64        `json:"balance"`
+	// Holdings are the other ledgers' currencies. They are left out if one asset was asked for.
+	Holdings []funds `json:"holdings,omitzero"`
+	reading
 }
 
-// describeHoldings is a courtesy, so it says nothing if the ledger or the provider is slow to answer.
-func (p *program) describeHoldings(ctx context.Context, w io.Writer, ledger string, account chain.Address) {
-	brief, cancel := context.WithTimeout(ctx, statusWithin)
-	defer cancel()
-	page, _ := ask(brief, p, ledger, app.Assets, app.AssetsRequest{Account: account})
-	for _, held := range page.Value.Holdings {
-		fmt.Fprintf(w, "It also holds %s there.\n", describeFunds(held.Amount, p.lineName(brief, held.Asset)))
+func (p *program) balance(ctx context.Context, name string, account chain.Address, asset string) (report balanceReport, _ error) {
+	ledger, err := p.ledger(ctx, name)
+	if err != nil {
+		return report, err
 	}
+	report = balanceReport{Account: account, Asset: asset}
+	var answer client.Answer[uint64]
+	if asset != "" && asset != name {
+		if report.AssetID, err = p.asset(ctx, asset); err == nil {
+			answer, err = transfers.Balance(ctx, ledger, account, report.AssetID)
+		}
+	} else if answer, err = client.Query(ctx, ledger, app.Balance, app.BalanceRequest{Account: account}); err == nil {
+		report.AssetID, report.Holdings, err = p.holdings(ctx, ledger, account, asset == "")
+	}
+	report.Balance, report.reading = answer.Value, readingOf(ledger, answer)
+	return report, err
+}
+
+// holdings returns the ledger's own currency and, if wanted, all that an account holds of others.
+func (p *program) holdings(ctx context.Context, ledger *client.Ledger, account chain.Address, wanted bool) (own chain.Asset, held []funds, err error) {
+	if wanted {
+		held = []funds{}
+	}
+	err = client.QueryPages(ctx, ledger, app.Assets, app.AssetsRequest{Account: account}, func(page client.Answer[app.AssetsPage]) *app.AssetsRequest {
+		if own = page.Value.Currency; !wanted {
+			return nil
+		}
+		for _, holding := range page.Value.Holdings {
+			held = append(held, funds{AssetID: holding.Asset, Amount: holding.Amount})
+		}
+		if len(page.Value.Holdings) < app.AssetsPerPage {
+			return nil
+		}
+		return &app.AssetsRequest{Account: account, From: held[len(held)-1].AssetID + 1}
+	})
+	p.nameAssets(ctx, held)
+	return own, held, err
 }

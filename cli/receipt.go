@@ -46,9 +46,13 @@ func (p *program) verifyReceipt(ctx context.Context, path string) error {
 		Valid  bool       `json:"valid"`
 		ID     chain.TxID `json:"id"`
 		Status string     `json:"status"`
+		Memo   string     `json:"memo,omitempty"`
 		reading
-	}{true, receipt.ID, receipt.Status, reading{receipt.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
+	}{true, receipt.ID, receipt.Status, receipt.Memo, reading{receipt.Ledger, receipt.Header.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
 		fmt.Fprintf(w, "The receipt is valid: transaction %v %s in block %d of %s.\n", receipt.ID, receipt.Status, receipt.Height, receipt.Ledger)
+		if receipt.Memo != "" {
+			fmt.Fprintf(w, "  memo %q\n", receipt.Memo)
+		}
 		book := p.addressBook()
 		for _, event := range receipt.Events {
 			fmt.Fprintln(w, "  "+describeEvent(event, book))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -29,8 +28,8 @@ func (p *program) rewardsCommand() *cobra.Command {
 }
 
 type rewardsReport struct {
-	Account chain.Address     `json:"account"`
-	Rewards []provider.Reward `json:"rewards"`
+	Account chain.Address `json:"account"`
+	Rewards []funds       `json:"rewards"`
 	reading
 }
 
@@ -47,14 +46,19 @@ func (p *program) showRewards(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return p.Print(rewardsReport{account, earned.Value, reading{chain.ProviderName, earned.Height, earned.Time}}, func(w io.Writer) {
+	report := rewardsReport{account, []funds{}, readingOf(ledger, earned)}
+	for _, reward := range earned.Value {
+		report.Rewards = append(report.Rewards, funds{AssetID: reward.AssetID, Amount: reward.Amount})
+	}
+	p.nameAssets(ctx, report.Rewards)
+	return p.Print(report, func(w io.Writer) {
 		if len(earned.Value) == 0 {
 			fmt.Fprintf(w, "%s has no rewards to claim.\n", name)
 			return
 		}
-		console.Row(w, "ASSET", "AMOUNT")
-		for _, reward := range earned.Value {
-			console.Row(w, reward.Asset, console.Amount(reward.Amount))
+		console.Row(w, "ASSET", "ID", "AMOUNT")
+		for _, reward := range report.Rewards {
+			console.Row(w, reward.Asset, reward.AssetID, console.Amount(reward.Amount))
 		}
 	})
 }
@@ -86,17 +90,19 @@ func (p *program) claimCommand() *cobra.Command {
 
 // describeClaim names an asset by its id if no node answers, since the claim is saved all the same.
 func (p *program) describeClaim(ctx context.Context, receipt *client.Receipt) string {
-	ledgers, _ := p.ledgerRecords(ctx)
-	var parts []string
+	var claimed []funds
 	for _, event := range receipt.Events {
-		if event.Kind != provider.EventClaim {
-			continue
+		if asset, err := strconv.ParseUint(event.Subject, 10, 32); event.Kind == provider.EventClaim && err == nil {
+			claimed = append(claimed, funds{AssetID: chain.Asset(asset), Amount: event.Amount})
 		}
-		asset := "asset " + event.Subject
-		if i := slices.IndexFunc(ledgers, func(l provider.Ledger) bool { return strconv.FormatUint(uint64(l.ID), 10) == event.Subject }); i >= 0 {
-			asset = ledgers[i].Name
+	}
+	p.nameAssets(ctx, claimed)
+	var parts []string
+	for _, part := range claimed {
+		if part.Asset == byID(part.AssetID) {
+			part.Asset = "asset " + part.Asset
 		}
-		parts = append(parts, console.Amount(event.Amount)+" of "+asset)
+		parts = append(parts, console.Amount(part.Amount)+" of "+part.Asset)
 	}
 	return strings.Join(parts, ", ")
 }

@@ -81,7 +81,7 @@ func (s *sending) submit(ctx context.Context, ledgerName string, operations ...c
 		return nil, err
 	}
 	if s.signOnly {
-		return nil, s.p.printSigned(ledgerName, tx)
+		return nil, s.p.printSigned(ledger.Name(), tx)
 	}
 	return s.p.transact(ctx, ledger, tx)
 }

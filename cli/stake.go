@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 )
@@ -104,12 +103,11 @@ func (p *program) showStake(ctx context.Context, name string) error {
 		return err
 	}
 	report := stakeReport{Account: account, Delegations: []provider.Delegation{}, Withdrawals: []provider.Withdrawal{}}
-	err = askAll(ctx, p, chain.ProviderName, provider.StakeQuery, provider.StakeRequest{Account: account},
-		func(page client.Answer[provider.AccountStake]) *provider.StakeRequest {
-			report.Delegations = append(report.Delegations, page.Value.Delegations...)
-			report.Withdrawals = append(report.Withdrawals, page.Value.Withdrawals...)
-			report.reading = reading{chain.ProviderName, page.Height, page.Time}
-			return page.Value.Next
+	report.reading, err = askAll(ctx, p, chain.ProviderName, provider.StakeQuery, provider.StakeRequest{Account: account},
+		func(page provider.AccountStake) *provider.StakeRequest {
+			report.Delegations = append(report.Delegations, page.Delegations...)
+			report.Withdrawals = append(report.Withdrawals, page.Withdrawals...)
+			return page.Next
 		})
 	if err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -122,25 +121,31 @@ func (p *program) surveyNetwork(ctx context.Context) ([]*ledgerStatus, error) {
 		return nil, err
 	}
 	newest := map[string]provider.Ledger{}
+	var ledgers []*ledgerStatus
 	for _, record := range records {
-		newest[record.Name] = record
+		if record.State != provider.StateLaunching {
+			newest[record.Name] = record
+			continue
+		}
+		// A launch that waits has a row of its own, since its name still means any retired ledger that had it.
+		waiting := newLedgerStatus(record.Name, record.ID)
+		waiting.add(record)
+		ledgers = append(ledgers, waiting)
 	}
 	for name, record := range newest {
-		if started, known := byName[name]; record.State == provider.StateLaunching {
-			byName[name] = inspection{record.ID, func() *ledgerStatus { return newLedgerStatus(name, record.ID) }}
-		} else if !known || started.id != record.ID {
+		if started, known := byName[name]; !known || started.id != record.ID {
 			start(c.Open(name, record.ID, record.Slot))
 		}
 	}
 
-	var ledgers []*ledgerStatus
-	for _, started := range slices.SortedFunc(maps.Values(byName), func(a, b inspection) int { return cmp.Compare(a.id, b.id) }) {
+	for _, started := range byName {
 		status := started.result()
 		if record, listed := newest[status.Name]; listed {
 			status.add(record)
 		}
 		ledgers = append(ledgers, status)
 	}
+	slices.SortFunc(ledgers, func(a, b *ledgerStatus) int { return cmp.Compare(a.ID, b.ID) })
 	return ledgers, ctx.Err()
 }
 
@@ -221,7 +226,7 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 		}
 		return *n
 	}
-	console.Row(w, "LEDGER", "APPLICATION", "STATE", "HEIGHT", "VALIDATORS", "POWER", "PROVIDER HEIGHT", "MATURED THROUGH", "RULES")
+	console.Row(w, "LEDGER", "ID", "APPLICATION", "STATE", "HEIGHT", "VALIDATORS", "POWER", "PROVIDER HEIGHT", "MATURED THROUGH", "RULES")
 	for _, l := range ledgers {
 		var power uint64
 		for _, validator := range l.Validators {
@@ -231,7 +236,7 @@ func describeLedgers(w io.Writer, ledgers []*ledgerStatus) {
 		if l.Rules == 0 {
 			rules = "-"
 		}
-		console.Row(w, l.Name, cmp.Or(l.Application, "-"), l.State, l.Height, len(l.Validators), console.Amount(power),
+		console.Row(w, l.Name, l.ID, cmp.Or(l.Application, "-"), l.State, l.Height, len(l.Validators), console.Amount(power),
 			optional(l.ProviderHeight), optional(cmp.Or(l.MaturedThrough, l.Horizon)), rules)
 	}
 	for _, l := range ledgers {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"time"
 
@@ -28,31 +27,6 @@ func (p *program) transferCommand() *cobra.Command {
 	return console.Group("transfer", "Send funds to another ledger, and follow them", p.transferSendCommand(), p.transferShowCommand())
 }
 
-func assetFlag(command *cobra.Command) *string {
-	return command.Flags().String("asset", "", "the currency, by the `name` of the ledger that issued it (default the ledger's own)")
-}
-
-// lineOf returns the provider's books of the newest ledger of a name.
-func (p *program) lineOf(ctx context.Context, name string) (transfers.Line, error) {
-	record, err := p.ledgerRecord(ctx, name)
-	if err != nil {
-		return transfers.Line{}, err
-	}
-	return askProvider(ctx, p, transfer.LineQuery, transfer.LineRequest{Ledger: record.ID})
-}
-
-// asset returns the currency of the ledger that --asset names. Its number serves once the name has passed to another.
-func (p *program) asset(ctx context.Context, name string) (chain.Asset, error) {
-	if number, err := strconv.ParseUint(name, 10, 32); err == nil {
-		return chain.Asset(number), nil
-	}
-	line, err := p.lineOf(ctx, name)
-	if err != nil {
-		err = fmt.Errorf("--asset: %w", err)
-	}
-	return line.Currency, err
-}
-
 func (p *program) transferSendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "send",
@@ -63,7 +37,7 @@ returned, exactly once. The memo travels with them, and may have 64 bytes.`,
   harbor transfer send --ledger tessel --to-ledger quill --asset quill --from bob --to bob --amount 5 --wait`,
 	}
 	s, ledger, asset := p.sending(command), ledgerFlag(command), assetFlag(command)
-	destination := requiredFlag(command, "to-ledger", "the `name` of the ledger to send to")
+	destination := requiredFlag(command, "to-ledger", "the `name` or id of the ledger to send to")
 	to := requiredFlag(command, "to", "the `account` to pay there: a key's name or an address")
 	amount := amountFlag(command, "amount", "how much to send")
 	wait := command.Flags().Bool("wait", false, "also wait for the delivery, and fail if the transfer is returned")
@@ -79,7 +53,18 @@ returned, exactly once. The memo travels with them, and may have 64 bytes.`,
 		if receipt == nil {
 			return err
 		}
+		stall := p.stallOf(ctx, remittance.Ledger)
 		what := fmt.Sprintf("%s from %s to %s on %s", describeFunds(*amount, *asset), s.from, *to, *destination)
+		switch {
+		case stall == "":
+		case *wait:
+			p.Progress("%s", stall)
+		case p.JSON:
+			// A receipt has no room for what it cannot prove.
+			fmt.Fprintln(p.Err, stall)
+		default:
+			what += ", but " + strings.TrimSuffix(stall, ".")
+		}
 		if !*wait {
 			return p.printReceipt(receipt, fmt.Sprintf("Sent %s. `harbor transfer show` follows it", what))
 		}
@@ -95,33 +80,47 @@ returned, exactly once. The memo travels with them, and may have 64 bytes.`,
 	return command
 }
 
-func describeFunds(amount uint64, asset string) string {
-	if asset != "" && chain.CheckName(asset) != nil {
-		asset = "of asset " + asset
-	}
-	return strings.TrimSpace(console.Amount(amount) + " " + asset)
-}
-
 // address fills in the ids of a remittance, and refuses one that would only come back.
 func (p *program) address(ctx context.Context, r *app.Remittance, from, to, asset string) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
-	if from == to {
-		return fmt.Errorf("the funds are on %s already; use `harbor pay`", to)
+	origin, err := p.lineOf(ctx, from)
+	if err != nil {
+		return err
 	}
-	record, err := p.ledgerRecord(ctx, to)
+	line, err := p.lineOf(ctx, to)
 	switch {
 	case err != nil:
 		return fmt.Errorf("--to-ledger: %w", err)
-	case record.State != provider.StateRunning:
-		return fmt.Errorf("%s is %s, so it takes no transfers; `harbor status` lists the ledgers that run", to, record.State)
+	case line.Currency == origin.Currency:
+		return fmt.Errorf("the funds are on %s already; use `harbor pay`", line.Name)
+	case line.State != provider.StateRunning:
+		return fmt.Errorf("%s is %s, so it takes no transfers; `harbor status` lists the ledgers that run", line.Name, line.State)
+	case to != line.Name && chain.CheckName(to) == nil:
+		// An id, as in a deposit, means the line. A name that is out of date may be a slip.
+		return fmt.Errorf("%s is retired, so it takes no transfers; its successor does, with --to-ledger %d", to, line.Heir)
 	}
-	if r.Ledger = record.ID; asset == "" {
-		asset = from
+	if r.Ledger, r.Asset = line.Heir, origin.Currency; asset != "" {
+		r.Asset, err = p.asset(ctx, asset)
 	}
-	r.Asset, err = p.asset(ctx, asset)
 	return err
+}
+
+// stallOf says why a transfer to a ledger will wait, or nothing if that ledger is making blocks.
+func (p *program) stallOf(ctx context.Context, id chain.LedgerID) string {
+	if p.Node != "" {
+		return ""
+	}
+	ledger, err := p.ledger(ctx, byID(id))
+	if err != nil {
+		return ""
+	}
+	live := inspect(ctx, ledger)
+	if live.State != api.StateStalled && live.State != api.StateHalted {
+		return ""
+	}
+	return fmt.Sprintf("%s has %s, so the transfer waits until it resumes, and cannot be called back. Do not send it again.", live.Name, live.State)
 }
 
 func (p *program) awaitDelivery(ctx context.Context, receipt *client.Receipt) error {
@@ -130,7 +129,7 @@ func (p *program) awaitDelivery(ctx context.Context, receipt *client.Receipt) er
 	reports, err := p.trackTransfers(patient, receipt, transfers.Await)
 	switch {
 	case err != nil:
-		return fmt.Errorf("the transfer was sent, but is not known to have arrived (%w); do not send it again, and see `harbor transfer show %v --ledger %s`", err, receipt.ID, receipt.Ledger)
+		return fmt.Errorf("the transfer was sent, but is not known to have arrived (%w); do not send it again, and see `harbor transfer show %v --ledger %d`", err, receipt.ID, receipt.Header.Ledger)
 	case reports[0].Status == transfers.Returned:
 		return fmt.Errorf("the transfer was returned (%s): %s", reports[0].Refusal, describeRefusal(reports[0].Refusal))
 	}
@@ -140,15 +139,18 @@ func (p *program) awaitDelivery(ctx context.Context, receipt *client.Receipt) er
 // A transferReport is a transfer, with names for its ids, and where it stands.
 type transferReport struct {
 	transfers.Progress
-	ID       chain.TxID    `json:"id"`
-	Ledger   string        `json:"ledger"`
-	ToLedger string        `json:"to_ledger"`
-	Number   uint64        `json:"number"`
-	From     chain.Address `json:"from"`
-	To       chain.Address `json:"to"`
-	Asset    string        `json:"asset"`
-	Amount   uint64        `json:"amount"`
-	Memo     string        `json:"memo,omitempty"`
+	ID         chain.TxID     `json:"id"`
+	Ledger     string         `json:"ledger"`
+	LedgerID   chain.LedgerID `json:"ledger_id"`
+	ToLedger   string         `json:"to_ledger"`
+	ToLedgerID chain.LedgerID `json:"to_ledger_id"`
+	Number     uint64         `json:"number"`
+	From       chain.Address  `json:"from"`
+	To         chain.Address  `json:"to"`
+	Asset      string         `json:"asset"`
+	AssetID    chain.Asset    `json:"asset_id"`
+	Amount     uint64         `json:"amount"`
+	Memo       string         `json:"memo,omitempty"`
 }
 
 type tracker func(context.Context, *client.Client, *client.Ledger, chain.Transfer) (transfers.Progress, error)
@@ -159,7 +161,7 @@ func (p *program) trackTransfers(ctx context.Context, receipt *client.Receipt, t
 	if err != nil {
 		return nil, err
 	}
-	ledger, err := p.ledger(ctx, receipt.Ledger)
+	ledger, err := c.LedgerByID(ctx, receipt.Header.Ledger)
 	if err != nil {
 		return nil, err
 	}
@@ -169,22 +171,15 @@ func (p *program) trackTransfers(ctx context.Context, receipt *client.Receipt, t
 			return nil, err
 		}
 		reports = append(reports, transferReport{
-			progress, receipt.ID, receipt.Ledger, p.lineName(ctx, t.Destination), t.Number, t.From, t.To, p.lineName(ctx, t.Asset), t.Amount, t.Memo,
+			Progress: progress, ID: receipt.ID, Ledger: receipt.Ledger, LedgerID: receipt.Header.Ledger,
+			ToLedger: p.lineName(ctx, t.Destination), ToLedgerID: t.Destination, Number: t.Number, From: t.From, To: t.To,
+			Asset: p.lineName(ctx, t.Asset), AssetID: t.Asset, Amount: t.Amount, Memo: t.Memo,
 		})
 	}
 	if len(reports) == 0 {
 		return nil, fmt.Errorf("transaction %v sent nothing to another ledger; see `harbor tx show`", receipt.ID)
 	}
 	return reports, nil
-}
-
-// lineName returns the name that the line of a ledger has now. If that has passed to a ledger of another
-// line, which must not pass for it, it returns the number.
-func (p *program) lineName(ctx context.Context, id chain.LedgerID) string {
-	if line, err := askProvider(ctx, p, transfer.LineQuery, transfer.LineRequest{Ledger: id}); err == nil && !line.NameLost {
-		return line.Name
-	}
-	return strconv.FormatUint(uint64(id), 10)
 }
 
 func (p *program) transferShowCommand() *cobra.Command {
@@ -228,12 +223,12 @@ func (p *program) receiptOf(ctx context.Context, ledgerName, idText string) (*cl
 	if err != nil {
 		return nil, err
 	}
-	found, err := ledger.Transaction(ctx, id, 0)
+	found, err := p.transaction(ctx, ledger, id, 0)
 	switch {
 	case err != nil:
 		return nil, err
 	case found.Receipt == nil:
-		return nil, fmt.Errorf("transaction %v is %s on %s, so no transfer has left; check --ledger, and see `harbor tx show`", id, found.Status, ledgerName)
+		return nil, fmt.Errorf("transaction %v is %s on %v, so no transfer has left; check --ledger, and see `harbor tx show`", id, found.Status, ledger)
 	case !found.Receipt.Succeeded():
 		return nil, explainFailure(found.Receipt)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +61,7 @@ Sending the same file again is safe: it applies once, and gives the same receipt
   harbor pay --ledger quill --from alice --to bob --amount 25 --sign-only | harbor tx send -`,
 		Args: console.Arguments("FILE"),
 	}
-	expected := command.Flags().String("ledger", "", "refuse a transaction that is not for the ledger of this `name`")
+	expected := command.Flags().String("ledger", "", "refuse a transaction that is not for the ledger of this `name` or id")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		text, err := p.readDocument(args[0])
 		if err != nil {
@@ -70,16 +71,21 @@ Sending the same file again is safe: it applies once, and gives the same receipt
 		if err != nil || len(signed.Bytes) == 0 {
 			return fmt.Errorf("%s is not a signed transaction (%w); write one with --sign-only", args[0], cmp.Or(err, errors.New("it holds none")))
 		}
-		ledger, err := p.ledger(command.Context(), cmp.Or(*expected, signed.Ledger))
+		c, err := p.Connect()
 		if err != nil {
 			return err
 		}
-		tx, err := signed.parse(ledger.Domain().Network)
+		tx, err := signed.parse(c.Provider().Domain().Network)
 		if err != nil {
 			return fmt.Errorf("%s cannot be sent: %w; sign it again", args[0], err)
 		}
-		if tx.Ledger != ledger.Domain().Ledger {
-			return fmt.Errorf("%s was signed for another ledger than %s; send it there, or sign it again", args[0], ledger.Name())
+		// The signed id counts, since the name may have passed to another ledger.
+		ledger, err := p.ledger(command.Context(), cmp.Or(*expected, byID(tx.Ledger)))
+		if err != nil {
+			return err
+		}
+		if tx.Ledger != ledger.Domain().Ledger || ledger.Name() != signed.Ledger {
+			return fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, or sign it again", args[0], cmp.Or(*expected, signed.Ledger), tx.Ledger)
 		}
 		receipt, err := p.transact(command.Context(), ledger, tx)
 		if err != nil {
@@ -94,6 +100,7 @@ Sending the same file again is safe: it applies once, and gives the same receipt
 type txReport struct {
 	ID         chain.TxID      `json:"id"`
 	Ledger     string          `json:"ledger"`
+	LedgerID   chain.LedgerID  `json:"ledger_id"`
 	Status     string          `json:"status"`
 	Expiry     chain.Time      `json:"expiry"`
 	Height     uint64          `json:"height,omitempty"`
@@ -135,16 +142,11 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		if err != nil {
 			return err
 		}
-		found, err := ledger.Transaction(ctx, id, max(*wait, 0))
+		found, err := p.transaction(ctx, ledger, id, max(*wait, 0))
 		if err != nil {
 			return err
 		}
-		if (found.Status == api.StatusExpired || found.Retired != nil) && p.Node == "" {
-			if err := p.checkElsewhere(ctx, id, ledger); err != nil {
-				return err
-			}
-		}
-		report := txReport{ID: id, Ledger: *name, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt}
+		report := txReport{ID: id, Ledger: ledger.Name(), LedgerID: ledger.Domain().Ledger, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt}
 		if found.Retired != nil {
 			report.RetiredAt, report.AbsentThrough = found.Retired.At, found.Retired.Searched
 		}
@@ -166,10 +168,19 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 	return command
 }
 
-// checkElsewhere fails if another ledger holds a transaction, of those that answer soon. An id does not
-// name its ledger, so a slip of --ledger, or a successor under the same name, would otherwise call a
-// saved payment expired.
-func (p *program) checkElsewhere(ctx context.Context, id chain.TxID, asked *client.Ledger) error {
+// transaction finds out where a transaction stands. An id does not name its ledger, so a slip of --ledger,
+// or a successor under the same name, must not make a saved payment look as if it never was.
+func (p *program) transaction(ctx context.Context, ledger *client.Ledger, id chain.TxID, wait time.Duration) (*client.Transaction, error) {
+	found, err := ledger.Transaction(ctx, id, wait)
+	if err != nil || found.Receipt != nil || found.Status == api.StatusPending || p.Node != "" {
+		return found, err
+	}
+	return found, p.checkElsewhere(ctx, id, ledger, found.Status == api.StatusUnknown && found.Retired == nil)
+}
+
+// checkElsewhere fails if another ledger holds a transaction, of those that answer soon, or if an earlier
+// one of the same name could. For one that is still open, it asks only those.
+func (p *program) checkElsewhere(ctx context.Context, id chain.TxID, asked *client.Ledger, isOpen bool) error {
 	c, err := p.Connect()
 	if err != nil {
 		return err
@@ -177,28 +188,33 @@ func (p *program) checkElsewhere(ctx context.Context, id chain.TxID, asked *clie
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	records, _ := p.ledgerRecords(ctx)
-	newest := map[string]chain.LedgerID{}
-	for _, record := range records {
-		newest[record.Name] = record.ID
+	var launched chain.Time
+	if i := slices.IndexFunc(records, func(r provider.Ledger) bool { return r.ID == asked.Domain().Ledger }); i >= 0 {
+		launched = records[i].LaunchTime
 	}
 	holders := make([]error, len(records))
+	var doubt error
 	var lookUps sync.WaitGroup
 	for i, record := range records {
-		if record.ID == asked.Domain().Ledger || record.State == provider.StateLaunching {
+		isNamesake := record.Name == asked.Name()
+		if record.ID == asked.Domain().Ledger || record.State == provider.StateLaunching || isOpen && !isNamesake {
 			continue
 		}
+		if isNamesake && record.LaunchTime <= id.Expiry() && id.Expiry() < launched {
+			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had that name; ask with --ledger %[2]d, and do not sign it afresh yet", asked, record.ID)
+		}
 		lookUps.Go(func() {
-			switch {
-			case !c.Open(record.Name, record.ID, record.Slot).Holds(ctx, id):
-			case newest[record.Name] == record.ID:
-				holders[i] = fmt.Errorf("the transaction is saved on %s, not on %s; ask with --ledger %[1]s, and do not sign it afresh", record.Name, asked.Name())
+			switch other := c.Open(record.Name, record.ID, record.Slot); {
+			case !other.Holds(ctx, id):
+			case record.State == provider.StateRetired:
+				holders[i] = fmt.Errorf("the transaction is saved on the retired ledger %v, not on %v; ask with --ledger %d, and do not sign it afresh", other, asked, record.ID)
 			default:
-				holders[i] = fmt.Errorf("the transaction is saved on the retired ledger that had the name %s before; do not sign it afresh", record.Name)
+				holders[i] = fmt.Errorf("the transaction is saved on %s, not on %s; ask with --ledger %[1]s, and do not sign it afresh", record.Name, asked.Name())
 			}
 		})
 	}
 	lookUps.Wait()
-	return cmp.Or(holders...)
+	return cmp.Or(append(holders, doubt)...)
 }
 
 func (r *txReport) describe(w io.Writer, book addressBook) {

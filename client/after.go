@@ -14,8 +14,19 @@ import (
 
 // ErrAfterFailed is a proven and final no: the transaction's predecessor did not succeed, so none of
 // its operations can ever take effect. A block may still record it as failed, and charge the fee.
+// If the predecessor expired, no block can, and the error matches ErrExpired too.
 var ErrAfterFailed = errors.New("the transaction can never take effect, because the one that it comes after failed or expired; " +
 	"it is safe to send a new one")
+
+var errAfterExpired error = afterExpired{}
+
+type afterExpired struct{}
+
+func (afterExpired) Error() string {
+	return "the transaction can never be saved, because the one that it comes after expired; it is safe to send a new one"
+}
+
+func (afterExpired) Unwrap() []error { return []error{ErrAfterFailed, ErrExpired} }
 
 const (
 	// rememberedFailures bounds the failures that a Sender recalls for transactions sent later.
@@ -29,8 +40,8 @@ const (
 type chains struct {
 	// followers holds the flights that name an id as their predecessor, in the order of Send.
 	followers map[chain.TxID][]*flight
-	// failed holds ids that are proven never to succeed.
-	failed *lru.Cache[chain.TxID, struct{}]
+	// failed holds ids that are proven never to succeed, each with the error for those that depend on it.
+	failed *lru.Cache[chain.TxID, error]
 	// inquiring holds the predecessors that are being looked up, or wait for a place in inquiries.
 	inquiring map[chain.TxID]bool
 	inquiries chan struct{}
@@ -38,7 +49,7 @@ type chains struct {
 
 func newChains() chains {
 	// Only a size below one is an error.
-	failed, _ := lru.New[chain.TxID, struct{}](rememberedFailures)
+	failed, _ := lru.New[chain.TxID, error](rememberedFailures)
 	return chains{map[chain.TxID][]*flight{}, failed, map[chain.TxID]bool{}, make(chan struct{}, maxInquiries)}
 }
 
@@ -53,12 +64,14 @@ func (s *Sender) predecessorOf(f *flight) *flight {
 // launch starts a new flight.
 func (s *Sender) launch(f *flight) {
 	after := f.tx.After
+	var fate error
 	if after != nil {
 		s.followers[*after] = append(s.followers[*after], f)
+		fate, _ = s.failed.Peek(*after)
 	}
 	switch predecessor := s.predecessorOf(f); {
-	case after != nil && s.failed.Contains(*after):
-		s.doom(*after)
+	case fate != nil:
+		s.doom(*after, fate)
 	case predecessor == nil && f.entry.fault == nil:
 		s.board(f, f.entry, f.started)
 	case predecessor == nil:
@@ -105,8 +118,10 @@ func (s *Sender) conclude(all []conclusion, now time.Time) {
 		}
 	}
 	for _, c := range all {
-		if c.receipt != nil && !c.receipt.Succeeded() || errors.Is(c.err, ErrExpired) {
-			s.doom(c.flight.tx.ID)
+		if c.receipt != nil && !c.receipt.Succeeded() {
+			s.doom(c.flight.tx.ID, ErrAfterFailed)
+		} else if errors.Is(c.err, ErrExpired) {
+			s.doom(c.flight.tx.ID, errAfterExpired)
 		}
 		for _, follower := range s.followers[c.flight.tx.ID] {
 			if follower.lane == nil {
@@ -119,11 +134,11 @@ func (s *Sender) conclude(all []conclusion, now time.Time) {
 }
 
 // doom ends all that depends on an id which is proven never to succeed.
-func (s *Sender) doom(id chain.TxID) {
-	s.failed.Add(id, struct{}{})
+func (s *Sender) doom(id chain.TxID, fate error) {
+	s.failed.Add(id, fate)
 	for _, f := range s.behind(id) {
-		s.failed.Add(f.tx.ID, struct{}{})
-		s.finish(f, nil, ErrAfterFailed)
+		s.failed.Add(f.tx.ID, fate)
+		s.finish(f, nil, fate)
 	}
 }
 
@@ -157,8 +172,10 @@ func (s *Sender) inquire(f *flight) {
 		s.mu.Lock()
 		defer s.unlock()
 		delete(s.inquiring, id)
-		if err == nil && (found.Status == api.StatusFailed || found.Status == api.StatusExpired) {
-			s.doom(id)
+		if err == nil && found.Status == api.StatusFailed {
+			s.doom(id, ErrAfterFailed)
+		} else if err == nil && found.Status == api.StatusExpired {
+			s.doom(id, errAfterExpired)
 		}
 		for _, follower := range s.followers[id] {
 			if follower.lane == nil {

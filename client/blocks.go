@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor/api"
@@ -30,6 +31,29 @@ func (l *Ledger) Header(ctx context.Context, height uint64) (*Header, error) {
 	}, func(header *Header) (uint64, bool) {
 		return header.Header.Height, height != 0 || isRecent(header.Header.Time)
 	})
+}
+
+// surveyWithin is how long Newest waits for nodes that are frozen or cut off.
+const surveyWithin = 3 * time.Second
+
+// Newest is Header of the newest block, for a caller to whom a ledger's very last one matters. If the
+// ledger has stopped, a single node may hold that, so it asks them all.
+func (l *Ledger) Newest(ctx context.Context) (*Header, error) {
+	if err := l.checkUsable(); err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, surveyWithin)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, n := range l.nodes {
+		// Each header that verifies raises Seen, which Header does not go below.
+		asking.Go(func() { _, _ = l.askHeader(brief, n, &harborv1.GetHeaderRequest{}) })
+	}
+	asking.Wait()
+	if newest := l.seen.newest.Load(); newest != nil && newest.Header.Height == l.Seen() {
+		return newest, nil
+	}
+	return l.Header(ctx, 0)
 }
 
 func (l *Ledger) askHeader(ctx context.Context, n *node, request *harborv1.GetHeaderRequest) (*Header, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 )
@@ -20,34 +22,59 @@ const refreshWithin = 2 * hedgeAfter
 // ErrLaunching means that a ledger has no nodes yet, because validators have not approved it.
 var ErrLaunching = errors.New("the ledger is still launching")
 
-// Ledger returns the newest ledger of a name. The provider proves which that is; while it is down,
-// what the profile remembers serves. With Options.Node, it is the one that the node serves.
-func (c *Client) Ledger(ctx context.Context, name string) (*Ledger, error) {
-	if err := chain.CheckName(name); err != nil {
-		return nil, fmt.Errorf("ledger %w", err)
-	}
-	if c.options.Node != "" {
-		return c.pinnedLedger(ctx, name)
-	}
-	if name == chain.ProviderName {
+// Ledger returns a ledger by its name, or by its id in decimal. A name means the newest ledger that has
+// launched under it. The provider proves which that is; while it is down, what the profile remembers
+// serves. With Options.Node, it is the one that the node serves.
+func (c *Client) Ledger(ctx context.Context, nameOrID string) (*Ledger, error) {
+	request, err := provider.ParseLedger(nameOrID)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.options.Node != "":
+		return c.pinnedLedger(ctx, request, nameOrID)
+	case request.Name == "":
+		return c.LedgerByID(ctx, request.ID)
+	case request.Name == chain.ProviderName:
 		return c.provider, nil
 	}
-	known, remembered := c.Profile().Ledgers[name]
+	known, remembered := c.Profile().Ledgers[request.Name]
 	if remembered {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, refreshWithin)
 		defer cancel()
 	}
-	record, err := c.lookUp(ctx, provider.LedgerRequest{Name: name})
+	record, err := c.lookUp(ctx, request)
 	switch {
-	case err == nil && record.State != provider.StateLaunching:
-		known = Known{ID: record.ID, Slot: record.Slot}
 	case err == nil:
-		return nil, fmt.Errorf("%w: %s awaits its validators' approval", ErrLaunching, name)
+		known = Known{ID: record.ID, Slot: record.Slot}
 	case !remembered:
 		return nil, err
 	}
-	return c.Open(name, known.ID, known.Slot), nil
+	ledger := c.Open(request.Name, known.ID, known.Slot)
+	ledger.byName = true
+	return ledger, nil
+}
+
+// LedgerByID returns the ledger with an id, even if its name has passed to another.
+func (c *Client) LedgerByID(ctx context.Context, id chain.LedgerID) (*Ledger, error) {
+	if id == chain.ProviderID {
+		return c.provider, nil
+	}
+	for name, known := range c.Profile().Ledgers {
+		if known.ID == id {
+			return c.Open(name, id, known.Slot), nil
+		}
+	}
+	if c.options.Node != "" {
+		if genesis, err := c.newLedger("", Known{ID: id}, []string{c.options.Node}).Genesis(ctx); err == nil {
+			return c.Open(genesis.Name, id, genesis.Slot), nil
+		}
+	}
+	record, err := c.lookUp(ctx, provider.LedgerRequest{ID: id})
+	if err != nil {
+		return nil, fmt.Errorf("the provider is needed to prove the name of ledger %d: %w", id, err)
+	}
+	return c.Open(record.Name, id, record.Slot), nil
 }
 
 // Open returns a ledger whose name, id and slot the caller has proven, as with a provider's query.
@@ -63,68 +90,79 @@ func (c *Client) Open(name string, id chain.LedgerID, slot uint8) *Ledger {
 	return c.newLedger(name, Known{ID: id, Slot: slot}, urls)
 }
 
+// lookUp returns the provider's record of a ledger that has launched.
 func (c *Client) lookUp(ctx context.Context, request provider.LedgerRequest) (provider.Ledger, error) {
 	answer, err := Query(ctx, c.anyProvider, provider.LedgerQuery, request)
+	if err == nil && answer.Value.State == provider.StateLaunching {
+		err = fmt.Errorf("%w: %s awaits its validators' approval", ErrLaunching, answer.Value.Name)
+	}
 	return answer.Value, err
 }
 
-// pinnedLedger returns the ledger that Options.Node serves, if it has that name.
-func (c *Client) pinnedLedger(ctx context.Context, name string) (*Ledger, error) {
-	claimed, err := ask(ctx, c.newLedger(name, Known{}, []string{c.options.Node}), 0, askGenesis)
+// pinnedLedger returns the ledger that Options.Node serves, if it is the one that was asked for.
+func (c *Client) pinnedLedger(ctx context.Context, request provider.LedgerRequest, asked string) (*Ledger, error) {
+	claimed, err := ask(ctx, c.newLedger(asked, Known{}, []string{c.options.Node}), 0, askGenesis)
 	switch {
 	case err != nil:
 		return nil, err
 	case claimed.Network != c.network:
 		return nil, fmt.Errorf("the node at %s belongs to another network than the profile", c.options.Node)
-	case claimed.Name != name:
-		return nil, fmt.Errorf("the node at %s serves ledger %q, not %s; name that ledger, or another node", c.options.Node, claimed.Name, name)
+	case !request.Matches(claimed.Name, claimed.Ledger):
+		return nil, fmt.Errorf("the node at %s serves ledger %q, not %s; name that ledger, whose id is %d, or another node", c.options.Node, claimed.Name, asked, claimed.Ledger)
 	}
-	proven, err := c.nameOf(ctx, claimed.Ledger)
+	proven, err := c.LedgerByID(ctx, claimed.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	if proven != name {
-		return nil, fmt.Errorf("the node at %s claims to serve %s, but serves %s; ask another", c.options.Node, name, proven)
+	if proven.name != claimed.Name {
+		return nil, fmt.Errorf("the node at %s claims to serve %s, but serves %s; ask another", c.options.Node, claimed.Name, proven.name)
 	}
-	known := c.Profile().Ledgers[name]
-	return c.newLedger(name, Known{ID: claimed.Ledger, Slot: known.Slot}, []string{c.options.Node}), nil
+	pinned := proven.At(c.options.Node)
+	pinned.byName = request.Name != ""
+	return pinned, nil
 }
 
-// nameOf returns the proven name of a ledger, which never changes.
-func (c *Client) nameOf(ctx context.Context, id chain.LedgerID) (string, error) {
-	if id == chain.ProviderID {
-		return chain.ProviderName, nil
-	}
-	for name, known := range c.Profile().Ledgers {
-		if known.ID == id {
-			return name, nil
-		}
-	}
-	if c.options.Node != "" {
-		if genesis, err := c.newLedger("", Known{ID: id}, []string{c.options.Node}).Genesis(ctx); err == nil {
-			return c.Open(genesis.Name, id, genesis.Slot).name, nil
-		}
-	}
-	record, err := c.lookUp(ctx, provider.LedgerRequest{ID: id})
-	if err != nil {
-		return "", fmt.Errorf("the provider is needed to prove the name of ledger %d: %w", id, err)
-	}
-	if record.State != provider.StateLaunching {
-		c.Open(record.Name, id, record.Slot)
-	}
-	return record.Name, nil
-}
-
-// nodesOf returns every URL at which a ledger whose name is proven may be served.
-func (c *Client) nodesOf(name string, id chain.LedgerID) (urls []string) {
-	profile := c.Profile()
-	if known := profile.Ledgers[name]; known.ID == id {
-		urls = profile.urlsOf(name, known.Slot)
-	}
-	if node := c.options.Node; node != "" && !slices.Contains(urls, node) {
+// everywhere returns the ledger at every URL at which it may be served, whatever Options.Node says.
+func (l *Ledger) everywhere() *Ledger {
+	profile := l.client.Profile()
+	urls := profile.urlsOf(l.name, l.slot)
+	if node := l.client.options.Node; node != "" && !slices.Contains(urls, node) {
 		urls = append(slices.Clip(urls), node)
 	}
-	return urls
+	return l.At(urls...)
+}
+
+// A Lineage says whom a ledger succeeded, who succeeded it, and which ledgers only share its name.
+type Lineage = provider.Lineage
+
+// Lineage asks the provider.
+func (l *Ledger) Lineage(ctx context.Context) (Lineage, error) {
+	answer, err := Query(ctx, l.client.anyProvider, provider.LineageQuery, provider.LedgerRequest{ID: l.domain.Ledger})
+	return answer.Value, err
+}
+
+// Currency returns the ledger's own asset. That is its id, unless it is a successor. Either the provider
+// or the ledger can prove it.
+func (l *Ledger) Currency(ctx context.Context) (chain.Asset, error) {
+	if l.domain.Ledger == chain.ProviderID {
+		return chain.ProviderID, nil
+	}
+	if known := l.seen.currency.Load(); known != nil {
+		return *known, nil
+	}
+	brief, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	detail, err := Query(brief, l.client.anyProvider, provider.LedgerDetailQuery, provider.LedgerRequest{ID: l.domain.Ledger})
+	currency := cmp.Or(detail.Value.Succession.Currency, l.domain.Ledger)
+	if err != nil {
+		own, err := Query(ctx, l, app.Assets, app.AssetsRequest{Account: chain.Abroad})
+		if err != nil {
+			return 0, err
+		}
+		currency = own.Value.Currency
+	}
+	l.seen.currency.Store(&currency)
+	return currency, nil
 }
 
 // Genesis returns what the ledger started from. The network's id proves the provider's, and the

@@ -5,57 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
-	"strconv"
-	"strings"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"harbor/chain"
-	"harbor/internal/sleep"
 )
-
-// followWait is how long one node is given to bring the next block, before another is asked.
-const followWait = 2 * time.Second
-
-// ErrPruned means that the nodes that were asked do not hold the blocks at a cursor.
-var ErrPruned = errors.New("the events at that cursor are gone from the nodes that were asked")
-
-// A Cursor is a place in a ledger's events: after every earlier block, and after the first Index
-// events of the block at Height. The zero Cursor is before all. Its text form is like "12:3".
-type Cursor struct {
-	Height uint64
-	Index  uint32
-}
-
-func (c Cursor) String() string { return fmt.Sprintf("%d:%d", c.Height, c.Index) }
-
-// MarshalText writes the cursor as "height:index".
-func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
-
-// UnmarshalText reads "height:index".
-func (c *Cursor) UnmarshalText(text []byte) error {
-	left, right, _ := strings.Cut(string(text), ":")
-	height, heightErr := strconv.ParseUint(left, 10, 64)
-	index, indexErr := strconv.ParseUint(right, 10, 32)
-	if heightErr != nil || indexErr != nil {
-		return fmt.Errorf("%.40q is not a cursor such as 12:3; copy one from an event", text)
-	}
-	*c = Cursor{height, uint32(index)}
-	return nil
-}
 
 // An Event is a proven event and its place.
 type Event struct {
 	// Cursor resumes after this event.
-	Cursor Cursor     `json:"cursor"`
-	Height uint64     `json:"height"`
-	Time   chain.Time `json:"time"`
+	Cursor Cursor         `json:"cursor"`
+	Ledger chain.LedgerID `json:"ledger_id"`
+	Height uint64         `json:"height"`
+	Time   chain.Time     `json:"time"`
 	// Tx is zero if no transaction caused the event, as with a payout.
 	Tx chain.TxID `json:"id,omitzero"`
 	chain.Event
+	// Memo is the transaction's, or that of the transfer which arrived.
+	Memo string `json:"memo"`
+	// Deposit is set if the event raises a balance of To.
+	Deposit *Deposit `json:"deposit,omitempty"`
 }
 
 // An EventPage is the next events, and how far the reader has got even if there were none.
@@ -73,73 +41,104 @@ type EventFilter struct {
 	Account chain.Address
 	// Follow goes on with new blocks, through any outage, until the context ends.
 	Follow bool
+	// OneLedger ends with a retired ledger's last block, and leaves out its successors.
+	OneLedger bool
 }
 
-// Events yields a page for each block, in order, and ends after any error. It reads all of each
-// block's results and filters them here, since only that proves that none was left out.
-func (l *Ledger) Events(ctx context.Context, filter EventFilter) iter.Seq2[EventPage, error] {
-	return func(yield func(EventPage, error) bool) {
-		newest, err := l.Header(ctx, 0)
-		if err != nil {
-			yield(EventPage{}, err)
-			return
-		}
-		for height := max(filter.After.Height, 1); filter.Follow || height <= newest.Header.Height; {
-			blocks, err := l.eventBlocks(ctx, height, filter.Follow)
-			if err != nil {
-				yield(EventPage{}, err)
-				return
-			}
-			for _, block := range blocks {
-				page, err := filter.apply(block)
-				if !yield(page, err) || err != nil {
-					return
-				}
-				height++
-			}
-		}
-	}
+// A match is an event that a filter keeps, with the place of its result and what follows it there.
+type match struct {
+	Event
+	result    int
+	following []chain.Event
 }
 
-// eventBlocks returns the next blocks. For a follower, an outage is only an empty page.
-func (l *Ledger) eventBlocks(ctx context.Context, height uint64, follow bool) (blocks []*Block, err error) {
-	span := BlockRange{From: height, Results: true, Wait: followWait}
-	if follow && height > l.Seen() {
-		blocks, err = l.Blocks(ctx, span)
-	} else {
-		blocks, err = l.finalBlocks(ctx, span)
-	}
-	switch {
-	case connect.CodeOf(err) == connect.CodeOutOfRange:
-		return nil, fmt.Errorf("%w: %w", ErrPruned, err)
-	case !follow || len(blocks) > 0 || errors.Is(err, ErrCheckpointTooOld):
-		return blocks, err
-	case !sleep.For(ctx, retryAfter):
-		return nil, context.Cause(ctx)
-	}
-	return nil, nil
-}
-
-func (f *EventFilter) apply(block *Block) (EventPage, error) {
+func (f *EventFilter) apply(block *Block) (matches []match, _ error) {
 	header := &block.Header
-	page, place := EventPage{Cursor: Cursor{Height: header.Height + 1}}, Cursor{Height: header.Height}
-	// Most blocks do not mention the account, and need no decoding.
-	mentions := func(result []byte) bool { return bytes.Contains(result, f.Account[:]) }
-	if !f.Account.IsZero() && !slices.ContainsFunc(block.Results, mentions) {
-		return page, nil
-	}
-	for index := range block.Results {
+	place := Cursor{Height: header.Height, Ledger: header.Ledger}
+	// Most results do not mention the account, and need no decoding.
+	for index, encoded := range block.Results {
+		if !f.Account.IsZero() && !bytes.Contains(encoded, f.Account[:]) {
+			place.Index += chain.CountEvents(encoded)
+			continue
+		}
 		result, err := block.Result(index)
 		if err != nil {
-			return EventPage{}, err
+			return nil, err
 		}
-		for _, event := range result.Events {
+		for i, event := range result.Events {
 			place.Index++
 			isNew := place.Height > f.After.Height || place.Index > f.After.Index
 			if isNew && (f.Account.IsZero() || event.From == f.Account || event.To == f.Account) {
-				page.Events = append(page.Events, Event{place, header.Height, header.Time, result.Tx, event})
+				placed := Event{Cursor: place, Ledger: header.Ledger, Height: header.Height, Time: header.Time, Tx: result.Tx, Event: event}
+				matches = append(matches, match{placed, index, result.Events[i+1:]})
 			}
 		}
 	}
-	return page, nil
+	return matches, nil
+}
+
+// pagesOf returns a page for each of some consecutive blocks, which have their results.
+func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilter) (_ []EventPage, err error) {
+	matches, needsBody := make([][]match, len(blocks)), make([]bool, len(blocks))
+	for i, block := range blocks {
+		if matches[i], err = filter.apply(block); err != nil {
+			return nil, err
+		}
+		needsBody[i] = block.Body == nil && len(matches[i]) > 0 && matches[i][0].Tx != chain.TxID{}
+	}
+	if err := l.addBodies(ctx, blocks, needsBody); err != nil {
+		return nil, err
+	}
+	pages := make([]EventPage, len(blocks))
+	for i, block := range blocks {
+		pages[i].Cursor = Cursor{Height: block.Header.Height + 1, Ledger: l.domain.Ledger}
+		if pages[i].Events, err = l.complete(ctx, block, matches[i]); err != nil {
+			return nil, err
+		}
+	}
+	return pages, nil
+}
+
+// addBodies fetches those that are needed, each run of neighbours together. Only a body has the memos.
+func (l *Ledger) addBodies(ctx context.Context, blocks []*Block, needed []bool) error {
+	for first := slices.Index(needed, true); first >= 0; first = slices.Index(needed, true) {
+		count := slices.Index(append(slices.Clip(needed[first:]), false), false)
+		fetched, err := l.finalBlocks(ctx, BlockRange{From: blocks[first].Header.Height, Count: count, Body: true})
+		if err != nil {
+			return err
+		}
+		for i, block := range fetched {
+			blocks[first+i].Body, needed[first+i] = block.Body, false
+		}
+	}
+	return nil
+}
+
+// complete gives each match its memo and its deposit.
+func (l *Ledger) complete(ctx context.Context, block *Block, matches []match) (events []Event, _ error) {
+	if len(matches) == 0 {
+		return nil, nil
+	}
+	currency, err := l.Currency(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the currency of %v cannot be proven: %w", l, err)
+	}
+	var tx *chain.Tx
+	for _, m := range matches {
+		if m.Tx != (chain.TxID{}) {
+			if tx == nil || tx.ID != m.Tx {
+				if tx, err = chain.ParseTx(l.domain.Network, block.Body.Txs[m.result]); err != nil || tx.ID != m.Tx {
+					return nil, errors.Join(fmt.Errorf("block %d has a result without its transaction", m.Height), err)
+				}
+			}
+			m.Memo = tx.Memo
+		} else if t, described := chain.TransferOf(m.Event.Event); described {
+			m.Memo = t.Memo
+		}
+		if m.Deposit = depositOf(&m.Event, m.following, currency); m.Deposit != nil {
+			m.Memo = m.Deposit.Memo
+		}
+		events = append(events, m.Event)
+	}
+	return events, nil
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -281,6 +282,7 @@ func TestChainBehindAFailureEndsAtOnceAndForGood(t *testing.T) {
 				b.done.Wait()
 				for _, id := range b.ids {
 					require.ErrorIs(t, b.errs[id], client.ErrAfterFailed)
+					require.Equal(t, name == "expired", errors.Is(b.errs[id], client.ErrExpired))
 				}
 			}
 		})
@@ -295,6 +297,7 @@ func TestTransactionThatTheNodeDropsForItsPredecessorIsReported(t *testing.T) {
 	b.done.Wait()
 	for _, id := range b.ids {
 		require.ErrorIs(t, b.errs[id], client.ErrAfterFailed)
+		require.ErrorIs(t, b.errs[id], client.ErrExpired)
 	}
 }
 

@@ -105,9 +105,9 @@ func (l *Ledger) GetFirstStateWithin(ctx context.Context, root chain.Hash, path 
 }
 
 // Export fetches the ledger's newest state as a snapshot file, and returns the header that proves it.
-// The file appears at path only once it is verified.
+// The file appears at path only once it is verified. One node that holds the last block is enough.
 func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err error) {
-	if header, err = l.Header(ctx, 0); err != nil {
+	if header, err = l.Newest(ctx); err != nil {
 		return nil, err
 	}
 	floor := header.Header.Height

@@ -15,6 +15,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 	"harbor/internal/storage/snapshot"
 )
 
@@ -86,6 +87,25 @@ func TestExportIsTheCertifiedState(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, header.Header.State, tree.Root())
 	require.Equal(t, uint64(ledgertest.Funds+25), app.NewView(tree.Pin(), app.Namespace, app.Moment{}).Balance(bob))
+}
+
+func TestADeadLedgerIsExportedFromTheOneNodeWithItsLastBlock(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Step()
+	profile := w.profile()
+	for range 5 {
+		behind := w.Serve("quill")
+		behind.Behave(servertest.Conduct{Lagging: true})
+		profile.URLs["quill"] = append(profile.URLs["quill"], behind.URL)
+	}
+	w.bad.Kill()
+	w.Step()
+	w.good.Behave(servertest.Conduct{CatchingUp: true})
+	quill := w.connect(profile, client.Options{}).Open("quill", 1, 1)
+	quill.Prefer(2)
+	header, err := quill.Export(t.Context(), filepath.Join(t.TempDir(), "state"))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, header.Header.Height)
 }
 
 func TestEvidenceIsDeliveredAndThenRedundant(t *testing.T) {

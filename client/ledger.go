@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ type Ledger struct {
 	// preferred is the node that answered last, where the next call starts.
 	preferred atomic.Int64
 	seen      *seen
+	// byName means that the caller asked for a name, which can pass to another ledger.
+	byName bool
 }
 
 // seen is the newest block that has been verified on a ledger, through any of its nodes.
@@ -28,6 +31,8 @@ type seen struct {
 	verifying sync.Mutex
 	height    atomic.Uint64
 	newest    atomic.Pointer[Header]
+	// currency never changes, so it is proven once.
+	currency atomic.Pointer[chain.Asset]
 }
 
 type node struct {
@@ -58,7 +63,7 @@ func (c *Client) seenOn(id chain.LedgerID) *seen {
 
 // At returns the same ledger, served by those nodes alone.
 func (l *Ledger) At(urls ...string) *Ledger {
-	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen}
+	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen, byName: l.byName}
 	for _, url := range urls {
 		dial := func() harborv1.LedgerServiceClient { return api.Dial(l.client.http, url) }
 		other.nodes = append(other.nodes, &node{url, sync.OnceValue(dial)})
@@ -70,6 +75,9 @@ func (l *Ledger) At(urls ...string) *Ledger {
 
 // Name returns the ledger's name.
 func (l *Ledger) Name() string { return l.name }
+
+// String returns the name with the id, since a name can pass to another ledger.
+func (l *Ledger) String() string { return fmt.Sprintf("%s (id %d)", l.name, l.domain.Ledger) }
 
 // Domain returns the network's id and the ledger's.
 func (l *Ledger) Domain() chain.Domain { return l.domain }

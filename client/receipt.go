@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/codec"
 )
 
 // A Receipt proves that a transaction is saved, and what it did. Its JSON form holds all that
@@ -24,6 +26,9 @@ type Receipt struct {
 	Status  string        `json:"status"`
 	Failure string        `json:"failure,omitempty"`
 	Events  []chain.Event `json:"events"`
+	// Memo is the transaction's. If it has one, TxBody proves it: the signed bytes, which hash to ID.
+	Memo   string      `json:"memo,omitempty"`
+	TxBody chain.Bytes `json:"transaction_body,omitempty"`
 	// Index and Proof place the result under the header's results root.
 	Index uint32       `json:"index"`
 	Proof []chain.Hash `json:"proof"`
@@ -43,6 +48,24 @@ func (l *Ledger) newReceipt(header *Header, result *chain.ProvenResult) *Receipt
 		Index: result.Index, Proof: result.Proof,
 		Header: &header.Header, Certificate: &header.Certificate, Signers: header.Signers,
 	}
+}
+
+// withMemoOf returns the receipt with its transaction's memo. A nil receipt stays nil.
+func (r *Receipt) withMemoOf(tx *chain.Tx) *Receipt {
+	if r == nil || tx.Memo == "" {
+		return r
+	}
+	full := *r
+	full.Memo, full.TxBody = tx.Memo, slices.Clone(tx.Raw[:len(tx.Raw)-len(chain.Signature{})])
+	return &full
+}
+
+func (r *Receipt) provesMemo() bool {
+	if r.Memo == "" {
+		return len(r.TxBody) == 0
+	}
+	body, err := codec.Decode[chain.TxBody](r.TxBody)
+	return err == nil && body.Memo == r.Memo && chain.TxIDOf(r.Header.Network, r.TxBody, body.Guard.Expiry) == r.ID
 }
 
 // believeResult verifies a result that a node sent under a verified header.
@@ -137,21 +160,23 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 		return errors.New("the receipt's height or time is not its header's")
 	case r.Status != api.SavedStatus(r.Failure):
 		return errors.New("the receipt's status is not its result's")
+	case !r.provesMemo():
+		return errors.New("the receipt's memo is not its transaction's")
 	}
 	result := chain.ProvenResult{Result: chain.Result{Tx: r.ID, Failure: r.Failure, Events: r.Events}, Index: r.Index, Proof: r.Proof}
 	if err := verifyResult(&result, r.Header); err != nil {
 		return fmt.Errorf("the receipt's id, events or proof are false: %w", err)
 	}
-	name, err := c.nameOf(ctx, r.Header.Ledger)
+	ledger, err := c.LedgerByID(ctx, r.Header.Ledger)
 	if err != nil {
 		return err
 	}
-	if name != r.Ledger {
-		return fmt.Errorf("the receipt is from ledger %s, not %.40q", name, r.Ledger)
+	if ledger.name != r.Ledger {
+		return fmt.Errorf("the receipt is from ledger %s, not %.40q", ledger.name, r.Ledger)
 	}
 	// This passes by the cache, because the receipt's own certificate must be good.
 	header := &Header{chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, r.Signers}
-	if err := c.newLedger("", Known{ID: r.Header.Ledger}, c.nodesOf(name, r.Header.Ledger)).verifyFar(ctx, header); err != nil {
+	if err := c.newLedger("", Known{ID: r.Header.Ledger}, ledger.everywhere().Nodes()).verifyFar(ctx, header); err != nil {
 		return fmt.Errorf("the receipt's block does not verify: %w", err)
 	}
 	return nil

@@ -63,7 +63,16 @@ func TestEveryFieldOfAReceiptIsChecked(t *testing.T) {
 		}
 		return c.VerifyReceipt(t.Context(), receipt)
 	}
-	text, err := json.MarshalIndent(w.mustPay(c.Open("quill", 1, 1), 25), "", " ")
+	quill := c.Open("quill", 1, 1)
+	tx, err := client.Sign(quill.Domain(), alice, client.Draft{Operations: pay(bob, 25), Memo: "order 7"})
+	require.NoError(t, err)
+	sent, err := quill.Send(t.Context(), tx)
+	require.NoError(t, err)
+	require.Equal(t, "order 7", sent.Memo)
+	found, err := quill.Transaction(t.Context(), tx.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, sent, found.Receipt)
+	text, err := json.MarshalIndent(sent, "", " ")
 	require.NoError(t, err)
 	require.NoError(t, verify(text))
 

@@ -46,7 +46,7 @@ type retirement struct {
 // retirement returns nil unless the provider soon proves one. A consumer is usable without the
 // provider, so silence is no error.
 func (l *Ledger) retirement(ctx context.Context) *retirement {
-	if newest := l.seen.newest.Load(); l.domain.Ledger == chain.ProviderID || newest != nil && isRecent(newest.Header.Time) {
+	if l.domain.Ledger == chain.ProviderID || l.isLive() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
@@ -56,6 +56,12 @@ func (l *Ledger) retirement(ctx context.Context) *retirement {
 		return nil
 	}
 	return &retirement{Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, answer.Time}
+}
+
+// isLive reports whether a recent block has been seen.
+func (l *Ledger) isLive() bool {
+	newest := l.seen.newest.Load()
+	return newest != nil && isRecent(newest.Header.Time)
 }
 
 // rulesOut reports whether a transaction became valid only after every lease had ended. It must have

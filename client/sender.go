@@ -163,7 +163,7 @@ func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
 	s.ground(f)
 	delete(s.flights, f.tx.ID)
 	s.unlink(f)
-	s.ended = append(s.ended, func() { f.done(receipt, err) })
+	s.ended = append(s.ended, func() { f.done(receipt.withMemoOf(f.tx), err) })
 }
 
 // watch keeps the sender's time until it closes.

@@ -102,7 +102,7 @@ func (l *Ledger) believeTransaction(ctx context.Context, n *node, id chain.TxID,
 	if err != nil || tx.ID != id || receipt.ID != id || len(chain.VerifyTxs([]*chain.Tx{tx})) > 0 {
 		return nil, errors.New("it sent another transaction than the one asked for")
 	}
-	found := &Transaction{Status: receipt.Status, Receipt: receipt, Tx: tx, Arguments: make([]json.RawMessage, len(tx.Operations))}
+	found := &Transaction{Status: receipt.Status, Receipt: receipt.withMemoOf(tx), Tx: tx, Arguments: make([]json.RawMessage, len(tx.Operations))}
 	for i, operation := range response.Transaction.Operations {
 		if text := []byte(operation.ArgumentsJson); i < len(found.Arguments) && json.Valid(text) {
 			found.Arguments[i] = text
@@ -121,5 +121,5 @@ func (l *Ledger) savedTransaction(ctx context.Context, receipt *Receipt) (*Trans
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{Status: receipt.Status, Receipt: receipt, Tx: tx, Arguments: make([]json.RawMessage, len(tx.Operations))}, nil
+	return &Transaction{Status: receipt.Status, Receipt: receipt.withMemoOf(tx), Tx: tx, Arguments: make([]json.RawMessage, len(tx.Operations))}, nil
 }

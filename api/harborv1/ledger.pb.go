@@ -2403,9 +2403,12 @@ func (x *QueryResponse) GetBlock() *CertifiedHeader {
 // A place in the stream of events: after every earlier block, and after the first `index` events
 // of the block at `height`. The zero cursor is before all.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Index  uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The consumer that the place is on. A node of any other ledger refuses the cursor. With 0, it
+	// is whichever ledger is asked.
+	LedgerId      uint32 `protobuf:"varint,3,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2450,6 +2453,13 @@ func (x *Cursor) GetHeight() uint64 {
 func (x *Cursor) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Cursor) GetLedgerId() uint32 {
+	if x != nil {
+		return x.LedgerId
 	}
 	return 0
 }
@@ -2575,8 +2585,10 @@ type PlacedEvent struct {
 	Cursor *Cursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	TimeMs uint64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Empty if no transaction caused the event.
-	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Event         *Event `protobuf:"bytes,4,opt,name=event,proto3" json:"event,omitempty"`
+	Id    string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Event *Event `protobuf:"bytes,4,opt,name=event,proto3" json:"event,omitempty"`
+	// The memo of that transaction.
+	Memo          string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2637,6 +2649,13 @@ func (x *PlacedEvent) GetEvent() *Event {
 		return x.Event
 	}
 	return nil
+}
+
+func (x *PlacedEvent) GetMemo() string {
+	if x != nil {
+		return x.Memo
+	}
+	return ""
 }
 
 type GetLogRequest struct {
@@ -3483,6 +3502,7 @@ func (x *GetFirstStateResponse) GetData() []byte {
 	return nil
 }
 
+// A node answers with the state after the last block that it holds, whether or not it is current.
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state is never from a lower height.
@@ -3779,22 +3799,24 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x120\n" +
-	"\x05block\x18\a \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"6\n" +
+	"\x05block\x18\a \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"S\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"p\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1b\n" +
+	"\tledger_id\x18\x03 \x01(\rR\bledgerId\"p\n" +
 	"\x13StreamEventsRequest\x12'\n" +
 	"\x05after\x18\x01 \x01(\v2\x11.harbor.v1.CursorR\x05after\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\"q\n" +
 	"\x14StreamEventsResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.harbor.v1.PlacedEventR\x06events\x12)\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x11.harbor.v1.CursorR\x06cursor\"\x89\x01\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x11.harbor.v1.CursorR\x06cursor\"\x9d\x01\n" +
 	"\vPlacedEvent\x12)\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x11.harbor.v1.CursorR\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12&\n" +
-	"\x05event\x18\x04 \x01(\v2\x10.harbor.v1.EventR\x05event\";\n" +
+	"\x05event\x18\x04 \x01(\v2\x10.harbor.v1.EventR\x05event\x12\x12\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\";\n" +
 	"\rGetLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\x92\x01\n" +

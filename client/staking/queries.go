@@ -27,6 +27,8 @@ var (
 	GenesisQuery = provider.GenesisQuery
 	// LedgerDetailQuery is LedgerQuery with the limit and the price of the ledger's state.
 	LedgerDetailQuery = provider.LedgerDetailQuery
+	// LineageQuery says whom a ledger succeeded, and who succeeded it.
+	LineageQuery = provider.LineageQuery
 	// VotesQuery gives the motions under way.
 	VotesQuery = provider.VotesQuery
 	// LineQuery gives the books of a ledger's transfers, and PassageQuery those of one. Package transfers reads both for you.
@@ -84,6 +86,8 @@ type (
 	Ledger = provider.Ledger
 	// A LedgerList is a page of Ledgers.
 	LedgerList = provider.LedgerList
+	// A Lineage is a ledger with its Predecessor, its Successor and its Namesakes.
+	Lineage = provider.Lineage
 	// Votes are the motions that are Open, and those that have passed and are Scheduled.
 	Votes = provider.Votes
 	// A Line is the provider's books of a ledger and its successors.
@@ -118,6 +122,9 @@ type (
 	PenaltyStage = provider.PenaltyStage
 	// A Deadline is the time and the provider height at which a ledger's state changes.
 	Deadline = provider.Deadline
+	// A Relative is a ledger's ID, Name and State, and a Handover one with the Height of a takeover.
+	Relative = provider.Relative
+	Handover = provider.Handover
 	// A Tally is a Motion with its Voters and their Power.
 	Tally = provider.Tally
 	// A Motion retires a consumer, changes settings or changes a ledger's terms.

@@ -33,6 +33,8 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 	return head, version, nil
 }
 
+func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinHead() }
+
 func (s service) Status() (status server.Status) {
 	s.with(func(e *engine.Engine) { status.Status = e.Status() })
 	if err := s.handlers.stuck(); err != nil {

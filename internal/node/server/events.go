@@ -32,9 +32,12 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 	if !request.Follow && !s.node.Status().CaughtUp {
 		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 	}
-	after := request.After
-	if after.GetHeight() == 0 {
-		after = &harborv1.Cursor{Height: 1}
+	after := s.cursorAt(1, 0)
+	if other := request.After.GetLedgerId(); other != 0 && other != after.LedgerId {
+		return refuse(connect.CodeFailedPrecondition, `the cursor is from ledger %d, and this is ledger %d; the provider's query "lineage" says which follows which`, other, after.LedgerId)
+	}
+	if request.After.GetHeight() > 0 {
+		after = s.cursorAt(request.After.Height, request.After.Index)
 	}
 	head, _ := s.node.Head()
 	if after.Height > head.Height {
@@ -42,7 +45,7 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 			return err
 		}
 	}
-	for ; request.Follow || after.Height <= head.Height; after = (&harborv1.Cursor{Height: after.Height + 1}) {
+	for ; request.Follow || after.Height <= head.Height; after = s.cursorAt(after.Height+1, 0) {
 		if request.Follow {
 			head = s.awaitHeight(ctx, after.Height)
 		}
@@ -54,6 +57,10 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 		}
 	}
 	return nil
+}
+
+func (s *service) cursorAt(height uint64, index uint32) *harborv1.Cursor {
+	return &harborv1.Cursor{Height: height, Index: index, LedgerId: uint32(s.node.Genesis().Ledger)}
 }
 
 // sendBlock sends the matching events of the cursor's block. If there are none, it sends only when it must.
@@ -82,7 +89,7 @@ func (s *service) sendShare(ctx context.Context, send func(*harborv1.StreamEvent
 	}
 	defer callOf(ctx).release(cost)
 	// Only the cursor of the block's last message is past the block.
-	end := &harborv1.Cursor{Height: after.Height + 1}
+	end := s.cursorAt(after.Height+1, 0)
 	if len(events) == maxHeldEvents {
 		rest = events[len(events)-1].Cursor
 		end = rest
@@ -116,7 +123,8 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 		return nil, err
 	}
 	var index uint32
-	for _, encoded := range results {
+	var body *chain.Body
+	for place, encoded := range results {
 		if count := chain.CountEvents(encoded); index+count <= after.Index || !mayMatch(encoded) {
 			index += count
 			continue
@@ -125,12 +133,25 @@ func (s *service) eventsAfter(after *harborv1.Cursor, account chain.Address) (ev
 		if err != nil {
 			return nil, err
 		}
+		var memo string
+		if result.Tx != (chain.TxID{}) {
+			if body == nil {
+				if _, body, err = s.block(after.Height); err != nil {
+					return nil, err
+				}
+			}
+			tx, err := chain.ParseTx(header.Header.Network, body.Txs[place])
+			if err != nil {
+				return nil, err
+			}
+			memo = tx.Memo
+		}
 		for _, event := range result.Events {
 			if index++; index <= after.Index || !account.IsZero() && event.From != account && event.To != account {
 				continue
 			}
 			placed := &harborv1.PlacedEvent{
-				Cursor: &harborv1.Cursor{Height: after.Height, Index: index}, TimeMs: uint64(header.Header.Time), Event: api.Event(&event),
+				Cursor: s.cursorAt(after.Height, index), TimeMs: uint64(header.Header.Time), Event: api.Event(&event), Memo: memo,
 			}
 			if result.Tx != (chain.TxID{}) {
 				placed.Id = result.Tx.String()

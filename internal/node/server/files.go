@@ -28,6 +28,9 @@ import (
 // uploadWithin bounds a whole upload, so that a trickle cannot hold one of the few places.
 const uploadWithin = 10 * time.Minute
 
+// replayWait is how long an export waits for a restarted node to replay its blocks.
+const replayWait = 30 * time.Second
+
 // firstStatePath returns where the first state of a root belongs.
 func (s *service) firstStatePath(text string) (root chain.Hash, path string, err error) {
 	if s.options.FirstStates == "" || s.node.Genesis().Ledger != chain.ProviderID {
@@ -164,12 +167,7 @@ func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, s
 	var header *chain.CertifiedHeader
 	// Once unlinked, the file goes when it is closed, even by a crash.
 	if err = s.diskError(os.Remove(file.Name())); err == nil {
-		err = s.withState(ctx, max(request.MinHeight, 1), s.loader, func(head *ledger.Head, version *state.Version) (err error) {
-			if header, err = s.header(head.Height); err != nil {
-				return err
-			}
-			return s.diskError(snapshot.Write(file, version, codec.Encode(header)))
-		})
+		header, err = s.writeLastState(ctx, file, request.MinHeight)
 	}
 	if err == nil {
 		err = stream.Send(&harborv1.ExportResponse{Block: api.CertifiedHeader(header)})
@@ -179,6 +177,27 @@ func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, s
 		return err
 	}
 	return s.sendFile(file, func(data []byte) error { return stream.Send(&harborv1.ExportResponse{Data: data}) })
+}
+
+// writeLastState writes the state after the last block that the node holds. It asks for no sign that the
+// node is current, since a dead ledger gives none, and the header says how old the state is.
+func (s *service) writeLastState(ctx context.Context, file io.Writer, minHeight uint64) (header *chain.CertifiedHeader, _ error) {
+	// A node that has restarted first replays its own blocks.
+	held := max(s.node.Blocks().Last(), 1)
+	s.awaitHeightFor(ctx, held, replayWait)
+	s.awaitHeightFor(ctx, minHeight, behindWait)
+	err := s.loader.read(ctx, func() (err error) {
+		head, version := s.node.PinLast()
+		defer version.Release()
+		if err := checkHeight(head, max(held, minHeight)); err != nil {
+			return err
+		}
+		if header, err = s.header(head.Height); err != nil {
+			return err
+		}
+		return s.diskError(snapshot.Write(file, version, codec.Encode(header)))
+	})
+	return header, err
 }
 
 // sendFile sends a whole file in parts, and closes it.

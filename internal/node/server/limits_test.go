@@ -137,7 +137,6 @@ func TestNodeThatIsCatchingUpSaysSoInPlaceOfAnyOldAnswer(t *testing.T) {
 		errorOf(s.GetLog(ctx, &v1.GetLogRequest{})),
 		errorOf(s.GetInbox(ctx, &v1.GetInboxRequest{})),
 		ending(s.StreamEvents(ctx, &v1.StreamEventsRequest{})),
-		ending(s.Export(ctx, &v1.ExportRequest{})),
 	} {
 		requireRefusal(t, err, connect.CodeUnavailable, engine.ErrCatchingUp.Error())
 	}
@@ -145,6 +144,8 @@ func TestNodeThatIsCatchingUpSaysSoInPlaceOfAnyOldAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, status.Node.CaughtUp)
 	require.NoError(t, errorOf(s.GetHeader(ctx, &v1.GetHeaderRequest{Height: 1})), "a final block stays true")
+	require.NoError(t, ending(s.Export(ctx, &v1.ExportRequest{MinHeight: 1})), "and so does its state")
+	requireRefusal(t, ending(s.Export(ctx, &v1.ExportRequest{MinHeight: 2})), connect.CodeUnavailable, "must be from 2")
 }
 
 func TestRequestIsCountedBeforeItIsDecoded(t *testing.T) {

@@ -30,6 +30,8 @@ type Node interface {
 	Head() (head *ledger.Head, next <-chan struct{})
 	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
 	Pin() (*ledger.Head, *state.Version, error)
+	// PinLast is Pin whether or not the node is current. The state is certified, but may be old.
+	PinLast() (*ledger.Head, *state.Version)
 	Status() Status
 	// Changed returns a channel that closes when Status().CaughtUp may have changed.
 	Changed() <-chan struct{}

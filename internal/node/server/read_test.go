@@ -12,6 +12,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
@@ -77,6 +78,22 @@ func TestEventStreamResumesAndReportsProgressWithoutMatches(t *testing.T) {
 	page = next(t, stream)
 	require.Empty(t, page.Events)
 	require.Equal(t, uint64(4), page.Cursor.Height)
+}
+
+func TestEventsHaveTheirMemosAndACursorServesOnlyItsLedger(t *testing.T) {
+	s := serve(t, "quill")
+	draft := client.Draft{Operations: []chain.Operation{payments.Pay.With(payments.Payment{To: bob, Amount: 1})}, Memo: "order 7"}
+	tx, err := client.Sign(s.node.Genesis().Domain, ledgertest.Key("alice"), draft)
+	require.NoError(t, err)
+	s.save(s.payment(ledgertest.Address("carol"), 2, 0), tx)
+	stream, err := s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{Account: bob.String()})
+	require.NoError(t, err)
+	page := next(t, stream)
+	require.Equal(t, "order 7", page.Events[0].Memo)
+	require.Equal(t, []uint32{1, 1}, []uint32{page.Events[0].Cursor.LedgerId, page.Cursor.LedgerId})
+
+	page.Cursor.LedgerId = 2
+	requireRefusal(t, ending(s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{After: page.Cursor})), connect.CodeFailedPrecondition, "from ledger 2")
 }
 
 func TestLargeBlocksEventsComeInPartsWhoseCursorsResume(t *testing.T) {

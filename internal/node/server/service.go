@@ -121,11 +121,18 @@ func (s *service) withState(ctx context.Context, minHeight uint64, slots workers
 			return connect.NewError(connect.CodeUnavailable, err)
 		}
 		defer version.Release()
-		if head.Height < minHeight {
-			return refuse(connect.CodeUnavailable, "this node is at height %d, and the answer must be from %d or later", head.Height, minHeight)
+		if err := checkHeight(head, minHeight); err != nil {
+			return err
 		}
 		return read(head, version)
 	})
+}
+
+func checkHeight(head *ledger.Head, minHeight uint64) error {
+	if head.Height < minHeight {
+		return refuse(connect.CodeUnavailable, "this node is at height %d, and the answer must be from %d or later", head.Height, minHeight)
+	}
+	return nil
 }
 
 // storeError explains why the block store did not give a final block.

@@ -1,4 +1,4 @@
-// This is harbor with one more application, whose second version counts double and can reset.
+// This is harbor with one more application, whose second version counts double and can reset. It can also hang.
 package main
 
 import (
@@ -19,9 +19,10 @@ var (
 		total.Set(c, 0)
 		return nil
 	}).Since(2)
+	hang = app.NewOperation("hang", func(*app.Context, struct{}) error { select {} })
 	show = app.NewQuery("total", func(v *app.View, _ struct{}) (uint64, error) { return total.Get(v), nil })
 )
 
 func main() {
-	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset}, Queries: []app.AnyQuery{show}})
+	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang}, Queries: []app.AnyQuery{show}})
 }

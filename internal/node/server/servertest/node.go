@@ -140,6 +140,13 @@ func (n *Node) Head() (*ledger.Head, <-chan struct{}) {
 	return n.head, n.next
 }
 
+// PinLast implements server.Node.
+func (n *Node) PinLast() (*ledger.Head, *state.Version) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.head, n.version.Pin()
+}
+
 // Pin implements server.Node.
 func (n *Node) Pin() (*ledger.Head, *state.Version, error) {
 	n.mu.Lock()

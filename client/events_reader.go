@@ -1,0 +1,226 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/sleep"
+)
+
+// followWait is how long one node is given to bring the next block, before another is asked.
+const followWait = 2 * time.Second
+
+// ErrPruned means that the nodes that were asked do not hold the blocks at a cursor.
+var ErrPruned = errors.New("the events at that cursor are gone from the nodes that were asked")
+
+// Events yields a page for each block, in order, and ends after any error. It reads all of each
+// block's results and filters them here, since only that proves that none was left out.
+//
+// After the last block of a ledger that has been taken over, it goes on with the successor's first. So the
+// cursor may be that of any ledger of the line.
+func (l *Ledger) Events(ctx context.Context, filter EventFilter) iter.Seq2[EventPage, error] {
+	return func(yield func(EventPage, error) bool) {
+		r := eventReader{filter: filter}
+		err := r.start(ctx, l)
+		for more := true; err == nil && more; {
+			var pages []EventPage
+			pages, more, err = r.next(ctx)
+			for _, page := range pages {
+				if !yield(page, nil) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(EventPage{}, err)
+		}
+	}
+}
+
+// An eventReader stands at filter.After on one ledger of a line.
+type eventReader struct {
+	filter EventFilter
+	ledger *Ledger
+	// name is what the caller asked for, unless that was an id.
+	name string
+	// last is the ledger's newest block, or once it has a successor the last that counts.
+	last      uint64
+	successor *provider.Handover
+}
+
+func (r *eventReader) start(ctx context.Context, l *Ledger) (err error) {
+	if l.byName {
+		r.name = l.name
+	}
+	after := r.filter.After
+	switch {
+	case l.domain.Ledger == chain.ProviderID && after.Ledger == chain.ProviderID:
+	case after.Ledger == 0 && after != Cursor{} && l.byName:
+		err = l.checkNameIsItsOwn(ctx, after)
+	case after.Ledger != 0 && after.Ledger != l.domain.Ledger:
+		l, err = l.relative(ctx, after)
+	}
+	if err != nil {
+		return err
+	}
+	return r.enter(ctx, l, after)
+}
+
+// checkNameIsItsOwn refuses a cursor without an id if it could be that of another ledger of the name.
+func (l *Ledger) checkNameIsItsOwn(ctx context.Context, cursor Cursor) error {
+	brief, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	lineage, err := l.Lineage(brief)
+	if err != nil {
+		if genesis, _ := l.Genesis(ctx); genesis != nil && genesis.ProviderHeight == 0 {
+			return nil
+		}
+		if lineage, err = l.Lineage(ctx); err != nil {
+			return fmt.Errorf("cursor %v has no ledger's id, so the provider must say whether another had the name %s: %w", cursor, l.name, err)
+		}
+	}
+	if len(lineage.Namesakes) > 0 {
+		return fmt.Errorf("cursor %v has no ledger's id, and ledgers %d and %d have both had the name %s; add the id of the one that it is from, as in %[1]v@%[2]d",
+			cursor, lineage.Namesakes[0].ID, lineage.ID, l.name)
+	}
+	return nil
+}
+
+// relative returns the ledger of a cursor, if it is of the same line.
+func (l *Ledger) relative(ctx context.Context, cursor Cursor) (*Ledger, error) {
+	other, err := l.client.LedgerByID(ctx, cursor.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	own, ownErr := l.Currency(ctx)
+	others, otherErr := other.Currency(ctx)
+	switch {
+	case ownErr != nil || otherErr != nil:
+		return nil, cmp.Or(ownErr, otherErr)
+	case own != others:
+		return nil, fmt.Errorf("cursor %v is from %v, and %v has another currency; ask for ledger %d, or start afresh from 0:0", cursor, other, l, cursor.Ledger)
+	}
+	return other, l.client.checkUnpinned(other)
+}
+
+func (c *Client) checkUnpinned(next *Ledger) error {
+	if c.options.Node == "" {
+		return nil
+	}
+	return fmt.Errorf("the next events are on %v, which the node at %s does not serve; ask without naming a node", next, c.options.Node)
+}
+
+// enter moves to a place on a ledger. A successor's nodes may still be starting, which a follower waits for.
+func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error {
+	isFirst := r.ledger == nil
+	r.ledger, r.successor, r.last = l, nil, 0
+	r.filter.After = Cursor{max(after.Height, 1), after.Index, l.domain.Ledger}
+	newest, silence := l.Header(ctx, 0)
+	if silence == nil {
+		r.last = newest.Header.Height
+	}
+	switch err := r.askForSuccessor(ctx); {
+	case err != nil || r.successor != nil:
+		return err
+	case silence != nil && (isFirst || !r.filter.Follow):
+		return silence
+	case !r.filter.Follow && after.Height > r.last+1:
+		// Saying nothing would let an exchange with another ledger's cursor miss every deposit.
+		return fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", after, l.name, r.last)
+	}
+	return nil
+}
+
+// askForSuccessor asks the provider about a ledger that has fallen silent. If the provider is silent too,
+// the reader stays where it is and loses nothing, since its cursor names the ledger.
+func (r *eventReader) askForSuccessor(ctx context.Context) error {
+	l := r.ledger
+	if r.filter.OneLedger || l.domain.Ledger == chain.ProviderID || l.isLive() {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	lineage, _ := l.Lineage(brief)
+	if r.successor = lineage.Successor; r.successor == nil {
+		if others := lineage.Namesakes; r.name == l.name && r.filter.Follow && len(others) > 0 && others[0].ID > lineage.ID {
+			return fmt.Errorf("%v is retired, and its name has passed to ledger %d, which has another currency; to read that one, start afresh from 0:0", l, others[0].ID)
+		}
+		return nil
+	}
+	if r.last = r.successor.Height; r.last == 0 {
+		newest, err := l.Newest(ctx)
+		if err != nil {
+			return r.unreadable(err)
+		}
+		r.last = newest.Header.Height
+	}
+	if r.filter.After.Height > r.last+1 || r.filter.After.Height > r.last && r.filter.After.Index > 0 {
+		return fmt.Errorf("cursor %v is past block %d, from which ledger %d took over %v, so what followed was undone; settle that, and go on from 0:0@%[3]d",
+			r.filter.After, r.last, r.successor.ID, l)
+	}
+	return nil
+}
+
+func (r *eventReader) unreadable(cause error) error {
+	return fmt.Errorf("%v has been taken over, and its last events, from %v, cannot be read: %w; its successor's start at 0:0@%d",
+		r.ledger, r.filter.After, cause, r.successor.ID)
+}
+
+// next returns the next pages, which may be none, and whether any can follow.
+func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, err error) {
+	isFinal := r.filter.After.Height <= r.last
+	switch {
+	case !isFinal && r.successor != nil:
+		next := r.ledger.client.Open(r.successor.Name, r.successor.ID, r.successor.Slot)
+		if err := next.client.checkUnpinned(next); err != nil {
+			return nil, false, err
+		}
+		// This page lets the caller store that the predecessor is done with, whose nodes will not run for ever.
+		start := Cursor{Height: 1, Ledger: r.successor.ID}
+		return []EventPage{{Cursor: start}}, true, r.enter(ctx, next, start)
+	case !isFinal && !r.filter.Follow:
+		return nil, false, nil
+	}
+	switch pages, err = r.read(ctx, isFinal); {
+	case len(pages) > 0:
+		r.filter.After = pages[len(pages)-1].Cursor
+		return pages, true, nil
+	case ctx.Err() != nil:
+		return nil, false, context.Cause(ctx)
+	case connect.CodeOf(err) == connect.CodeOutOfRange:
+		return nil, false, fmt.Errorf("%w: %w", ErrPruned, err)
+	case r.successor != nil:
+		return nil, false, r.unreadable(err)
+	case !r.filter.Follow || errors.Is(err, ErrCheckpointTooOld):
+		return nil, false, err
+	case !sleep.For(ctx, retryAfter):
+		return nil, false, context.Cause(ctx)
+	}
+	// For a follower, an outage is only a wait.
+	return nil, true, r.askForSuccessor(ctx)
+}
+
+func (r *eventReader) read(ctx context.Context, isFinal bool) ([]EventPage, error) {
+	// Without an account every transaction matches, so every memo is needed.
+	span := BlockRange{From: r.filter.After.Height, Results: true, Body: r.filter.Account.IsZero(), Wait: followWait}
+	if r.successor != nil {
+		span.Count = int(r.last - span.From + 1)
+	}
+	fetch := r.ledger.Blocks
+	if isFinal || span.From <= r.ledger.Seen() {
+		fetch = r.ledger.finalBlocks
+	}
+	blocks, err := fetch(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	return r.ledger.pagesOf(ctx, blocks, &r.filter)
+}

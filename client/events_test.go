@@ -1,0 +1,116 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+func readEvents(t *testing.T, l *client.Ledger, filter client.EventFilter) (deposits []client.Deposit, end client.Cursor, _ error) {
+	for page, err := range l.Events(t.Context(), filter) {
+		if err != nil {
+			return deposits, end, err
+		}
+		for _, event := range page.Events {
+			if event.Deposit != nil && event.Deposit.To == bob {
+				require.Equal(t, event.Memo, event.Deposit.Memo)
+				deposits = append(deposits, *event.Deposit)
+			}
+		}
+		end = page.Cursor
+	}
+	return deposits, end, nil
+}
+
+func TestEachDepositHasOneRecord(t *testing.T) {
+	w := newWorld(t, time.Minute)
+	remit := func(to chain.LedgerID, account chain.Address, asset chain.Asset, amount uint64, memo string) chain.Operation {
+		return app.SendTransfer.With(app.Remittance{Ledger: to, To: account, Asset: asset, Amount: amount, Memo: memo})
+	}
+	w.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		tx, err := chain.SignTx(quill.Genesis.Network, alice, chain.TxBody{
+			Ledger: 1, Guard: chain.Guard{Expiry: n.Now.Add(chain.Minute)}, Operations: pay(bob, 1), Memo: "near",
+		})
+		require.NoError(t, err)
+		quill.Send("alice", pay(carol, 9)...)
+		quill.Send("bob", pay(bob, 9)...)
+		quill.Pool(tx)
+		n.Step()
+		n.Do("carol", remit(1, bob, chain.ProviderID, 2, "far: away"))
+		n.Run(5 * chain.Second)
+		quill.Send("bob", remit(99, carol, 1, 3, "withdrawal"))
+		n.Run(5 * chain.Second)
+	})
+	for _, account := range []chain.Address{bob, {}} {
+		deposits, _, err := readEvents(t, w.quill(), client.EventFilter{Account: account})
+		require.NoError(t, err)
+		require.Equal(t, []client.Deposit{
+			{Ledger: 1, Asset: 1, Amount: 1, To: bob, From: alice.Address(), FromLedger: 1, Memo: "near"},
+			{Ledger: 1, Asset: 0, Amount: 2, To: bob, From: carol, FromLedger: 0, Memo: "far: away", Transfer: 1},
+			{Ledger: 1, Asset: 1, Amount: 3, To: bob, From: bob, FromLedger: 1, Memo: "", Returned: true, Refusal: "destination_not_running", Transfer: 1},
+		}, deposits)
+	}
+}
+
+func TestAReaderPassesATakeoverOnlyAtItsHeight(t *testing.T) {
+	t.Parallel()
+	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}))
+	w.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Send("alice", pay(bob, 1)...)
+		n.Step()
+	})
+	w.bad.Behave(servertest.Conduct{Lagging: true})
+	var handover uint64
+	w.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		quill.Send("alice", pay(bob, 2)...)
+		n.Step()
+		launch := n.NewSuccessor("heir", quill)
+		handover = launch.HandoverHeight
+		quill.Send("alice", pay(bob, 100)...)
+		n.Pass(provider.Motion{Retire: new(quill.ID())})
+		n.RunUntil(chain.Day, func() bool {
+			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+		})
+		n.LaunchAs(launch).Send("alice", pay(bob, 3)...)
+		n.Step()
+	})
+	profile := w.profile()
+	profile.URLs["heir"] = []string{w.Serve("heir").URL}
+	read := func(after client.Cursor) (amounts []uint64, _ client.Cursor, _ error) {
+		quill, err := w.connect(profile, client.Options{}).Ledger(t.Context(), "1")
+		require.NoError(t, err)
+		deposits, end, err := readEvents(t, quill, client.EventFilter{After: after, Account: bob})
+		for _, deposit := range deposits {
+			require.EqualValues(t, 1, deposit.Asset)
+			amounts = append(amounts, deposit.Amount)
+		}
+		return amounts, end, err
+	}
+	amounts, end, err := read(client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, 2, 3}, amounts, "the successor lacks the payment of 100")
+	require.EqualValues(t, 2, end.Ledger)
+
+	_, _, err = read(client.Cursor{Height: handover + 1, Index: 1, Ledger: 1})
+	require.ErrorContains(t, err, "was undone")
+
+	w.good.Kill()
+	amounts, _, err = read(client.Cursor{})
+	require.ErrorContains(t, err, "cannot be read", "the node that is left lacks the last block")
+	require.Equal(t, []uint64{1}, amounts)
+
+	w.bad.Kill()
+	amounts, _, err = read(client.Cursor{Height: handover + 1, Ledger: 1})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{3}, amounts)
+}
