@@ -21,10 +21,11 @@ const penaltyWithin = 30 * time.Second
 
 // A verdict is what came of evidence.
 type verdict struct {
-	// Status is "accepted", or "duplicate" if the evidence changed nothing.
+	// Status is "accepted", or "duplicate" if the evidence cost nobody anything.
 	Status    string           `json:"status"`
 	Validator string           `json:"validator"`
 	Penalty   provider.Penalty `json:"penalty"`
+	raised    bool
 }
 
 func (p *program) evidenceCommand() *cobra.Command {
@@ -32,9 +33,9 @@ func (p *program) evidenceCommand() *cobra.Command {
 		Use:   "submit FILE",
 		Short: "Hand evidence of double-signing to the provider",
 		Long: `Check evidence of double-signing on any ledger, hand it to the provider, and wait for the ban.
-It needs no key and pays no fee. FILE is JSON, or - for standard input. Evidence against a
-validator that is already punished raises its slash if the stake was over a tenth larger.
-Otherwise it changes nothing, and is no error.`,
+It needs no key and pays no fee. FILE is JSON, or - for standard input. The ledger may be retired.
+Evidence against a validator that is already punished raises its slash if some holder had more
+stake at this offence than at any proven before. Otherwise it changes nothing, and is no error.`,
 		Example: "  harbor evidence submit evidence.json",
 		Args:    console.Arguments("FILE"),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -53,7 +54,7 @@ Otherwise it changes nothing, and is no error.`,
 			outcome := "The evidence is accepted, and " + v.Validator + " is banned"
 			if v.Status == "duplicate" {
 				outcome = "The evidence changes nothing, since " + v.Validator + " is already punished"
-			} else if len(v.Penalty.RaisedFrom) > 0 {
+			} else if v.raised {
 				outcome = "The evidence is accepted, and the slash of " + v.Validator + " is raised"
 			}
 			return p.Printf(v, "%s.\nPenalty: %s", outcome, describePenalty(v.Penalty))
@@ -71,34 +72,46 @@ func (p *program) submitEvidence(ctx context.Context, evidence *chain.Evidence) 
 		return nil, fmt.Errorf("the evidence is refused: %w; submit it as it was written", err)
 	}
 	v := &verdict{Status: "duplicate", Validator: charge.Offender.Name}
-	// isPunished is true once the penalty is one that this evidence could not raise.
-	isPunished := func(ctx context.Context) (bool, error) {
+	accusation := provider.Accusation{Validator: v.Validator, ProviderHeight: charge.ProviderHeight, Stake: charge.Offender.Power}
+	// isAnswered also brings v.Penalty up to date.
+	isAnswered := func(ctx context.Context) (bool, error) {
+		duplicate, err := client.Query(ctx, ledger, provider.DuplicateQuery, accusation)
+		if err != nil {
+			return false, err
+		}
 		offender, err := p.validatorRecord(ctx, v.Validator)
 		i := slices.IndexFunc(offender.Penalties, func(one provider.Penalty) bool { return one.Offence == provider.OffenceDoubleSign })
 		if i < 0 {
 			return false, err
 		}
 		v.Penalty = offender.Penalties[i]
-		isAsHeavy := v.Penalty.Stake > charge.Offender.Power || v.Penalty.Stake == charge.Offender.Power && v.Penalty.ProviderHeight <= charge.ProviderHeight
-		isGraver := v.Penalty.GraverStake > 0 && charge.Offender.Power >= v.Penalty.GraverStake
-		return isAsHeavy || ledger.Seen() > v.Penalty.SlashHeight && !isGraver, nil
+		return duplicate.Value, nil
 	}
-	if punished, err := isPunished(ctx); punished || err != nil {
+	if answered, err := isAnswered(ctx); answered || err != nil {
 		return v, err
 	}
 
+	before := v.Penalty
 	redundant, err := ledger.Deliver(ctx, &chain.Delivery{Evidence: evidence})
 	if err != nil {
 		return nil, fmt.Errorf("the evidence was not taken: %w", err)
 	}
-	if !redundant {
-		v.Status = "accepted"
-	}
 	patient, cancel := context.WithTimeout(ctx, penaltyWithin)
 	defer cancel()
-	err = poll(patient, func() (bool, error) { return isPunished(patient) })
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("a node took the evidence, but %s has no penalty after %v; see `harbor status`, and submit it again", v.Validator, penaltyWithin)
+	var recorded bool
+	err = poll(patient, func() (bool, error) {
+		answered, err := isAnswered(patient)
+		recorded, v.raised = recorded || answered, before.Number > 0 && v.Penalty.Stake > before.Stake
+		// Only the sweep shows whether a further height costs anyone more.
+		return recorded && (before.Number == 0 || v.raised || v.Penalty.Settled), err
+	})
+	if timedOut := errors.Is(err, context.DeadlineExceeded); timedOut && !recorded {
+		return nil, fmt.Errorf("a node took the evidence, but no penalty of %s records it after %v; see `harbor status`, and submit it again", v.Validator, penaltyWithin)
+	} else if timedOut {
+		err = nil
+	}
+	if !redundant && (before.Number == 0 || v.raised || !v.Penalty.Settled) {
+		v.Status = "accepted"
 	}
 	return v, err
 }

@@ -16,12 +16,6 @@ import (
 	"harbor/internal/host/console"
 )
 
-// A loss is one account's part of a penalty.
-type loss struct {
-	Amount  uint64           `json:"amount"`
-	Penalty provider.Penalty `json:"penalty"`
-}
-
 func (p *program) slashesCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "slashes ACCOUNT",
@@ -43,16 +37,22 @@ func (p *program) slashesCommand() *cobra.Command {
 				}
 				for _, l := range losses {
 					fmt.Fprintf(w, "%s lost %s with %s: %s\n", args[0], console.Amount(l.Amount), l.Penalty.Validator, describePenalty(l.Penalty))
+					if l.Stake > 0 {
+						fmt.Fprintf(w, "  It had %s of that stake, after provider block %d.\n", console.Amount(l.Stake), l.ProviderHeight)
+					}
 				}
 			})
 		},
 	}
 }
 
-// lossesOf reads each penalty's charges from the blocks that collected it, since the state keeps
-// only their sum.
-func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, error) {
+// lossesOf asks the provider, and reads the blocks that collected what its state does not list.
+func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]staking.Loss, error) {
 	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := staking.Losses(ctx, ledger, account)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, 
 	if err != nil {
 		return nil, err
 	}
-	losses, cursor := make([]loss, len(penalties)), client.Cursor{}
+	losses, cursor := make([]staking.Loss, len(penalties)), client.Cursor{}
 	slices.Reverse(penalties)
 	for _, c := range collectionsOf(penalties) {
 		if cursor.Height < c.from {
@@ -70,9 +70,14 @@ func (p *program) lossesOf(ctx context.Context, account chain.Address) ([]loss, 
 		if err != nil {
 			return nil, err
 		}
-		losses[c.penalty] = loss{losses[c.penalty].Amount + amount, penalties[c.penalty]}
+		penalty := penalties[c.penalty]
+		losses[c.penalty] = staking.Loss{Amount: losses[c.penalty].Amount + amount, ProviderHeight: penalty.ProviderHeight, Penalty: penalty}
 	}
-	return slices.DeleteFunc(losses, func(l loss) bool { return l.Amount == 0 }), nil
+	// A loss that is listed includes what was paid earlier.
+	for _, l := range listed {
+		losses[l.Penalty.Number-1] = l
+	}
+	return slices.DeleteFunc(losses, func(l staking.Loss) bool { return l.Amount == 0 }), nil
 }
 
 // A collection is what a slash or a raise burned, from some block on, for the penalty at an index.
@@ -81,12 +86,13 @@ type collection struct {
 	from, burned uint64
 }
 
-// collectionsOf returns them in the order in which they ran: each starts where the last one ended.
+// collectionsOf returns the unlisted ones in the order in which they ran: each starts where the last one ended.
 func collectionsOf(oldestFirst []provider.Penalty) (all []collection) {
 	for i, penalty := range oldestFirst {
 		var before uint64
 		for _, stage := range penalty.Stages() {
-			all, before = append(all, collection{i, stage.SlashHeight, stage.Burned - before}), stage.Burned
+			burned := min(stage.Burned, penalty.Unlisted)
+			all, before = append(all, collection{i, stage.SlashHeight, burned - before}), burned
 		}
 	}
 	slices.SortStableFunc(all, func(a, b collection) int { return cmp.Compare(a.from, b.from) })
@@ -119,9 +125,12 @@ func chargedTo(ctx context.Context, ledger *client.Ledger, account chain.Address
 }
 
 func describePenalty(penalty provider.Penalty) string {
-	text := fmt.Sprintf("%s on %s at height %d, for %v of the stake of %s after provider block %d = %s",
-		penalty.Offence, penalty.Ledger, penalty.Height, penalty.Fraction,
-		console.Amount(penalty.Stake), penalty.ProviderHeight, console.Amount(penalty.Amount))
+	when := fmt.Sprintf("after provider block %d", penalty.ProviderHeight)
+	if penalty.ProvenHeights > 1 {
+		when = fmt.Sprintf("behind offences at %d provider heights", penalty.ProvenHeights)
+	}
+	text := fmt.Sprintf("%s on %s at height %d, for %v of the stake of %s %s = %s",
+		penalty.Offence, penalty.Ledger, penalty.Height, penalty.Fraction, console.Amount(penalty.Stake), when, console.Amount(penalty.Amount))
 	if last := len(penalty.RaisedFrom) - 1; last >= 0 {
 		text += ", raised from " + console.Amount(penalty.RaisedFrom[last].Amount)
 	}

@@ -86,6 +86,30 @@ func TestEvidenceOnAGraverStakeRaisesThePenaltyThatIsShown(t *testing.T) {
 	require.Equal(t, []any{10_100.0, 30.0}, []any{slashes[0]["amount"], slashes[1]["amount"]})
 }
 
+func TestARetiredLedgersDoubleSignersArePunishedByAUserOrByTheRelays(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set trust_period=10s --set maturity_period=2s --set unbonding_period=10m")
+	sh.await("quill has a block", func() bool { return sh.status("quill")["height"] != 0.0 })
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	byUser, byRelay := doubleSign(sh, 1), doubleSign(sh, 2)
+	c, err := sh.home.Connect(client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	quill, err := c.Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	_, err = quill.Deliver(t.Context(), &chain.Delivery{Evidence: byRelay})
+	require.NoError(t, err)
+	sh.vote("consumer retire quill")
+	sh.await("it is retired", func() bool { return sh.status("quill")["state"] == "retired" })
+
+	text, err := json.Marshal(byUser)
+	require.NoError(t, err)
+	require.Subset(t, sh.json("evidence submit "+sh.file(string(text))), object{"status": "accepted", "validator": "v1"})
+	require.Equal(t, "active", sh.json("validator show v2")["status"])
+	sh.control(supervisor.Control.ResumeRelay, "quill")
+	sh.await("the outbox is brought", func() bool { return sh.json("validator show v2")["status"] == "banned" })
+}
+
 // doubleSign makes evidence against a validator at quill's next height, and shows it to nobody.
 func doubleSign(sh shell, validator int) *chain.Evidence {
 	plan, err := devnet.Load(sh.home)

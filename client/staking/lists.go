@@ -45,6 +45,16 @@ func Penalties(ctx context.Context, provider *client.Ledger) (all []Penalty, _ e
 	return all, nil
 }
 
+// Losses returns what an account has lost to each penalty, oldest first. It may lack a penalty's Unlisted part.
+func Losses(ctx context.Context, provider *client.Ledger, account chain.Address) ([]Loss, error) {
+	all := []Loss{}
+	err := client.QueryPages(ctx, provider, LossesQuery, LossesRequest{Account: account}, func(page client.Answer[LossList]) *LossesRequest {
+		all = append(all, page.Value.Losses...)
+		return page.Value.Next
+	})
+	return all, err
+}
+
 // Commissions returns every validator's commission, by its name.
 func Commissions(ctx context.Context, provider *client.Ledger) (map[string]*Commission, error) {
 	all := map[string]*Commission{}

@@ -21,6 +21,10 @@ var (
 	ValidatorQuery  = provider.ValidatorQuery
 	ValidatorsQuery = provider.ValidatorsQuery
 	PenaltiesQuery  = provider.PenaltiesQuery
+	// LossesQuery gives what one account has lost to penalties.
+	LossesQuery = provider.LossesQuery
+	// DuplicateQuery tells whether a penalty already answers a double-sign.
+	DuplicateQuery = provider.DuplicateQuery
 	// LedgerQuery gives one ledger, LedgersQuery all, and GenesisQuery what a consumer started from.
 	LedgerQuery  = provider.LedgerQuery
 	LedgersQuery = provider.LedgersQuery
@@ -50,6 +54,10 @@ type (
 	ValidatorsRequest = provider.ValidatorsRequest
 	// A PenaltiesRequest is empty for the first page.
 	PenaltiesRequest = provider.PenaltiesRequest
+	// An Accusation is the request of DuplicateQuery.
+	Accusation = provider.Accusation
+	// A LossesRequest names an Account.
+	LossesRequest = provider.LossesRequest
 	// A LedgerRequest names a ledger by its Name or its ID.
 	LedgerRequest = provider.LedgerRequest
 	// A LedgersRequest is empty for the first page.
@@ -118,8 +126,11 @@ type (
 	ValidatorCommission = provider.ValidatorCommission
 	// A Penalty is one validator's Offence, and the Amount that it costs.
 	Penalty = provider.Penalty
-	// A PenaltyStage is a penalty as it stood before a graver offence raised it.
+	// A PenaltyStage is a penalty as it stood before further evidence raised it.
 	PenaltyStage = provider.PenaltyStage
+	// A Loss is the Amount that one account lost to a Penalty, and a LossList a page of Losses.
+	Loss     = provider.Loss
+	LossList = provider.LossList
 	// A Deadline is the time and the provider height at which a ledger's state changes.
 	Deadline = provider.Deadline
 	// A Relative is a ledger's ID, Name and State, and a Handover one with the Height of a takeover.

@@ -134,7 +134,13 @@ func (m *model) acknowledged() uint64 {
 // takeEvidence reports whether evidence changed anything.
 func (m *model) takeEvidence(evidence *chain.Evidence) bool {
 	o := m.offences[evidence.First.Signature]
-	if c := m.consumers[evidence.Ledger]; c != nil && c.state == provider.StateRetired || o.anchoredAt < m.stake.Horizon() {
+	if c := m.consumers[evidence.Ledger]; c != nil && c.state == provider.StateRetired && o.anchoredAt >= m.stake.Horizon() {
+		if m.network.Provider.Head().Rules < chain.FairRules {
+			return false
+		}
+		m.seen["evidence of a retired ledger"]++
+	}
+	if o.anchoredAt < m.stake.Horizon() {
 		m.seen["late evidence"]++
 		return false
 	}

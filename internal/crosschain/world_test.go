@@ -47,7 +47,7 @@ func newWorld(t require.TestingT, seed uint64) *world {
 	s.DowntimeOutcome = pick(w, chain.OutcomeBan, chain.OutcomeJail)
 
 	config := ledgertest.Config{Settings: s, Accounts: []string{"alice", "bob", "carol"}, Consumers: []string{"quill", "tessel", "brightwater"}}
-	config.Rules = pick(w, chain.FirstRules, chain.NewestRules)
+	config.Rules = pick(w, chain.FirstRules, chain.AssetRules, chain.NewestRules)
 	for i := range 10 {
 		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
 	}
@@ -152,7 +152,8 @@ func (w *world) govern() {
 		w.Provider.Send(name, provider.Unjail.With(provider.ValidatorName{Validator: name}))
 	}
 	if w.oneIn(25) {
-		pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...).MoveTo = chain.NewestRules
+		l := pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...)
+		l.MoveTo = pick(w, min(l.Head().Rules+1, chain.NewestRules), chain.NewestRules)
 	}
 	if w.oneIn(20) {
 		key := ledgertest.SigningKey(fmt.Sprint(name, w.Now))

@@ -14,10 +14,14 @@ import (
 const (
 	// evidencePerBlock keeps one block's outbox within one packet, which must end at a header.
 	evidencePerBlock = 16
-	// evidencePerOffender bounds what one key can put in the outbox while its stake is liable. Past
-	// it, only evidence on a stake over a hundredth larger than any before is recorded, or an offender
-	// could use up the room with trifles. Any other can still go straight to the provider.
-	evidencePerOffender = 32
+	// evidencePerOffender bounds what one key can put in the outbox about its past while its stake is
+	// liable. Any more can still go straight to the provider.
+	evidencePerOffender = 128
+	// Evidence about the last recentBlocks, which is what nodes detect, is recorded even so, or an offender
+	// could use up the room with trifles. It adds at most one piece for each new P until the ban.
+	recentBlocks = 64
+	// evidenceBeforeFairRules was the bound, except for a stake over a hundredth larger than any before.
+	evidenceBeforeFairRules = 32
 )
 
 // errBlockFull refuses evidence that a later block can take.
@@ -28,6 +32,7 @@ var errBlockFull = errors.New("the block holds as much evidence as it may")
 var charged = app.NewMap[string, []uint64]("charged")
 
 // gravest is the largest stake that the outbox has had evidence on, for each offender, to a hundredth.
+// Only version 2 of the rules uses it.
 var gravest = app.NewMap[string, uint64]("gravest")
 
 // recordEvidence puts evidence in the outbox. It checks all that the provider will: an offender who
@@ -50,15 +55,23 @@ func (p *progress) recordEvidence(b *ledger.Block, evidence *chain.Evidence) err
 	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < p.MaturedThrough })
 	stake := charge.Offender.Power
 	largest, _ := gravest.Get(b, offender)
-	graver := b.Rules >= chain.AssetRules && stake > largest+largest/100
-	if len(heights) >= evidencePerOffender && !graver || slices.Contains(heights, charge.ProviderHeight) {
+	graver := b.Rules == chain.AssetRules && stake > largest+largest/100
+	full := b.Rules >= chain.FairRules && len(heights) >= evidencePerOffender
+	switch {
+	case slices.Contains(heights, charge.ProviderHeight), b.Rules < chain.FairRules && len(heights) >= evidenceBeforeFairRules && !graver:
 		return fmt.Errorf("evidence against %s is %w", offender, ledger.ErrRedundant)
-	}
-	if p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock {
+	case full && charge.Height+recentBlocks < b.Height:
+		return fmt.Errorf("the outbox holds %d pieces against %s: %w", len(heights), offender, ErrTooOld)
+	case p.Outbox.Length-b.Previous.Log.Length >= evidencePerBlock:
 		return errBlockFull
 	}
 	if err := charge.Verify(); err != nil {
 		return err
+	}
+	if full {
+		// The lowest is of no recent block, so it cannot come again while the list is full.
+		slices.Sort(heights)
+		heights = heights[1:]
 	}
 	charged.Set(b.Context, offender, append(heights, charge.ProviderHeight))
 	if graver {

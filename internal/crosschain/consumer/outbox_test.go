@@ -50,22 +50,33 @@ func TestAFloodLeavesOneEntryForEachOffenderAndP(t *testing.T) {
 	require.ErrorIs(t, quill.Try(junk), ledger.ErrRedundant, "no signature of a repeat is read")
 }
 
-func TestOneKeyCannotFillTheOutbox(t *testing.T) {
-	n, quill := start(t, 4)
-	n.Run(50 * chain.Second)
+func TestOneKeyCannotFillTheOutboxNorKeepANewOffenceOut(t *testing.T) {
+	n, quill := start(t, 4, "unbonding_period", "1h", "maturity_period", "1h")
+	for range 230 {
+		n.Step()
+	}
 	quill.Cut = true
-	for range 5 {
-		for height := range uint64(50) {
+	for range 12 {
+		for height := range uint64(160) {
 			quill.Offer(quill.DoubleSign("v1", height+1))
 		}
 		n.Step()
 	}
-	require.Equal(t, uint64(32), quill.Head().Log.Length)
+	require.Equal(t, uint64(128), quill.Head().Log.Length)
+	require.ErrorIs(t, quill.Try(quill.DoubleSign("v1", 160)), consumer.ErrTooOld)
 	require.NoError(t, quill.Try(quill.DoubleSign("v2", 1)))
+
+	fresh := quill.DoubleSign("v1", quill.Head().Height)
+	quill.Offer(fresh)
+	n.Step()
+	require.Equal(t, chain.Report{DoubleSign: fresh.Evidence}, reports(t, quill)[128])
+	require.ErrorIs(t, quill.Try(fresh), ledger.ErrRedundant)
+	require.ErrorIs(t, quill.Try(quill.DoubleSign("v1", 1)), consumer.ErrTooOld, "what made room does not come back")
 }
 
-func TestTriflesCannotKeepAGraverOffenceOutOfTheOutbox(t *testing.T) {
-	n, quill := start(t, 4)
+func TestUnderTheSecondRulesOnlyAGraverOffencePassesAFullOutbox(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill"}, Rules: chain.AssetRules})
+	quill := n.Consumer("quill")
 	n.Run(40 * chain.Second)
 	n.Do("alice", delegate("v1", 400))
 	n.Step()

@@ -21,6 +21,8 @@ type inquiry struct {
 	sets     *history.Sets
 	// lookups counts the sets that were asked for, which is what the work of a report grows with.
 	lookups uint64
+	// inOutbox means that a report which is turned away will not come again.
+	inOutbox bool
 }
 
 func (r *role) newInquiry(b *ledger.Block) *inquiry {
@@ -52,8 +54,16 @@ func (q *inquiry) domain(r *ledgers.Record) chain.Domain {
 	return chain.Domain{Network: q.c.Network, Ledger: r.ID}
 }
 
+// scene returns the ledger of an offence. Its signers' stake stays liable after it is retired.
+func (q *inquiry) scene(id chain.LedgerID) (*ledgers.Record, error) {
+	if r, err := ledgers.Get(q.c, id); err == nil && r.State == ledgers.Retired && q.c.Rules >= chain.FairRules {
+		return r, nil
+	}
+	return q.secured(id)
+}
+
 func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
-	scene, err := q.secured(evidence.Ledger)
+	scene, err := q.scene(evidence.Ledger)
 	if err != nil {
 		return err
 	}
@@ -66,7 +76,10 @@ func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
 		Offence: penalty.DoubleSign, Ledger: scene.ID, Height: charge.Height, ProviderHeight: charge.ProviderHeight,
 		Stake: charge.Offender.Power, Votes: []chain.Vote{evidence.First, evidence.Second},
 	}
-	if err := penalty.Weigh(q.c, offender, proof, q.settings); err != nil {
+	if err := penalty.Weigh(&q.c.View, offender, proof, q.settings); err != nil {
+		return err
+	}
+	if err := penalty.CheckRoom(&q.c.View, offender); err != nil && !q.inOutbox {
 		return err
 	}
 	if err := charge.Verify(); err != nil {
@@ -102,7 +115,7 @@ func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error 
 		Offence: penalty.Downtime, Ledger: scene.ID, Height: report.Height, ProviderHeight: report.ProviderHeight,
 		Stake: set.Members()[index].Power,
 	}
-	if err := penalty.Weigh(q.c, offender, proof, q.settings); err != nil {
+	if err := penalty.Weigh(&q.c.View, offender, proof, q.settings); err != nil {
 		return err
 	}
 	penalty.Impose(q.c, offender, proof, q.settings)

@@ -39,13 +39,17 @@ type gate struct {
 
 func newGate(v *app.View) *gate { return &gate{v, ledgers.Consumers(v), penalty.HorizonLimit(v)} }
 
-// limit returns the height that the horizon may not pass.
-func (g *gate) limit() uint64 {
-	limit := min(g.v.Height, g.penaltyLimit)
+// advance raises the horizon as far as it may go.
+func (g *gate) advance(c *app.Context, settings *chain.Settings) (horizon uint64) {
+	limit := g.v.Height
 	for _, r := range g.consumers {
 		limit = min(limit, r.Inbox.MaturedThrough)
 	}
-	return limit
+	horizon = history.Advance(c, min(limit, g.penaltyLimit), settings)
+	if c.Rules >= chain.FairRules && horizon >= g.penaltyLimit {
+		history.AdvanceCutoff(c, limit, settings)
+	}
+	return horizon
 }
 
 // A forecast explains waits as the gate stands now.

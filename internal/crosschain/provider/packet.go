@@ -59,7 +59,7 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 		return err
 	}
 
-	q.lookups = inbox.Lookups
+	q.lookups, q.inOutbox = inbox.Lookups, true
 	for ; len(entries) > 0 && q.lookups < lookupsPerBlock; entries = entries[1:] {
 		// An invalid report is consumed like any other, or it would block those behind it for ever.
 		switch report, err := codec.DecodeShared[chain.Report](entries[0]); {

@@ -48,7 +48,8 @@ var Application = &app.Application{
 	},
 	Queries: []app.AnyQuery{
 		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, GenesisQuery, VotesQuery,
-		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, StakeQuery, WithdrawalsQuery, DelegatorsQuery,
+		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, LossesQuery, DuplicateQuery,
+		StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 		transfer.LineQuery, transfer.PassageQuery,
 		RewardsQuery, CommissionsQuery,
 	},
@@ -87,9 +88,13 @@ const (
 	EventBan       = penalty.EventBan
 	EventJail      = penalty.EventJail
 	EventSlash     = penalty.EventSlash
-	// EventGraver marks evidence that raises a slash, and EventRaise gives the rise SlashDelay blocks later.
-	EventGraver = penalty.EventGraver
+	// EventRaise gives a rise in a slash. Under version 2 of the rules, an EventGraver came SlashDelay blocks before.
 	EventRaise  = penalty.EventRaise
+	EventGraver = penalty.EventGraver
+	// EventProven has the Subject "validator/offence/provider height", and EventSweep, which starts the
+	// charges for the heights so far, "validator/offence".
+	EventProven = penalty.EventProven
+	EventSweep  = penalty.EventSweep
 )
 
 // The kinds of event about a ledger, whose name is their Subject, and about the network.

@@ -93,11 +93,12 @@ type Penalty struct {
 	Offence   string         `json:"offence"`
 	Ledger    string         `json:"ledger"`
 	LedgerID  chain.LedgerID `json:"ledger_id"`
-	// Height is on that ledger. Stake is the validator's after provider block ProviderHeight.
+	// Height is on that ledger, and ProviderHeight is its P: of all those proven, the one with the most stake.
+	// Stake adds up the most that each holder had at any of them.
 	Height         uint64 `json:"height"`
 	ProviderHeight uint64 `json:"provider_height"`
 	Stake          uint64 `json:"stake"`
-	// Amount is Fraction of Stake, rounded down. Until SlashHeight heavier evidence can raise both.
+	// Amount is Fraction of Stake, rounded down. Evidence of another height can raise both.
 	Fraction chain.Fraction `json:"fraction"`
 	Amount   uint64         `json:"amount"`
 	// BanHeight and SlashHeight are the provider blocks that took the first proof and fix the slash,
@@ -109,14 +110,18 @@ type Penalty struct {
 	Settled bool   `json:"settled"`
 	// Votes are the two that conflict. Downtime has none.
 	Votes []chain.Vote `json:"votes"`
-	// GraverStake is the least stake on which evidence after SlashHeight raises the penalty. It is left
-	// out once none can.
+	// GraverStake is the least stake on which evidence after SlashHeight may raise the penalty: 1 since
+	// version 3 of the rules. It is left out once none can.
 	GraverStake uint64 `json:"graver_stake,omitempty"`
 	// RaisedFrom is the penalty as it stood before each raise, oldest first.
 	RaisedFrom []PenaltyStage `json:"raised_from,omitempty"`
+	// ProvenHeights counts the provider heights at which the offence is proven.
+	ProvenHeights uint64 `json:"proven_heights"`
+	// Unlisted is the part of Burned from before version 3 of the rules. Only blocks say who paid it.
+	Unlisted uint64 `json:"unlisted,omitempty"`
 }
 
-// A PenaltyStage is a penalty as it stood when a graver offence was proven.
+// A PenaltyStage is a penalty as it stood before a raise.
 type PenaltyStage struct {
 	LedgerID       chain.LedgerID `json:"ledger_id"`
 	Height         uint64         `json:"height"`
@@ -144,6 +149,7 @@ func describePenalty(v *app.View, r *penalty.Record) Penalty {
 	for _, s := range r.Earlier(v) {
 		p.RaisedFrom = append(p.RaisedFrom, PenaltyStage{s.Ledger, s.Height, s.ProviderHeight, s.Stake, p.Fraction.Of(s.Stake), s.SlashHeight, s.Burned})
 	}
+	p.ProvenHeights, p.Unlisted = r.Heights(v)
 	p.BanHeight = p.Stages()[0].SlashHeight - SlashDelay
 	return p
 }

@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,8 @@ import (
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 )
+
+func secondRules(c *ledgertest.Config) { c.Rules = chain.AssetRules }
 
 // offend returns evidence against v1 on the stake that it has now.
 func (w *world) offend() *chain.Delivery {
@@ -57,7 +60,7 @@ func TestAnOffenderThatReportsItselfOnATinyStakePaysForTheLargeOne(t *testing.T)
 		Number: 1, Validator: "v1", Offence: provider.OffenceDoubleSign, Ledger: "quill", LedgerID: 1,
 		Height: grave.Evidence.First.Height, ProviderHeight: grave.Evidence.Anchor.Header.ProviderHeight,
 		Stake: 1_000_010, Fraction: 5 * chain.Percent, Amount: 50_000, Burned: 50_000, Settled: true,
-		BanHeight: first.BanHeight, SlashHeight: proven + provider.SlashDelay, GraverStake: 1_100_012,
+		BanHeight: first.BanHeight, SlashHeight: proven + provider.SlashDelay, GraverStake: 1, ProvenHeights: 2,
 		Votes: []chain.Vote{grave.Evidence.First, grave.Evidence.Second}, RaisedFrom: first.Stages(),
 	}, w.onlyPenalty("v1"))
 	require.Len(t, w.events(provider.EventBan), 1)
@@ -66,8 +69,27 @@ func TestAnOffenderThatReportsItselfOnATinyStakePaysForTheLargeOne(t *testing.T)
 	require.ErrorIs(t, w.Provider.Try(grave), ledger.ErrRedundant)
 }
 
-func TestOnlyAStakeOverATenthLargerIsGraver(t *testing.T) {
-	w := newWorld(t)
+func TestAnOperatorThatReportsItselfOnItsDelegatorsStakePaysForItsOwn(t *testing.T) {
+	w := newWorld(t, stakes(50e6, 1e6, 50e6, 50e6), delegation("alice", "v1", 11e6))
+	genuine := w.offend()
+	w.Do("v1", undelegate("v1", 1e6))
+	w.punish(w.offend())
+	require.Equal(t, []uint64{0, 550_000}, w.lost("v1", "alice"))
+	w.requireRefused(altered(genuine, func(e *chain.Evidence) { e.First.Signature[0]++ }), "a forgery raises nothing")
+	w.punish(genuine)
+	require.Equal(t, []uint64{50_000, 550_000}, w.lost("v1", "alice"))
+
+	w.runUntilPaid("v1")
+	w.Run(2 * chain.Minute)
+	require.EqualValues(t, 950_000, w.paid("v1"))
+	require.Equal(t, []provider.Loss{{
+		Amount: 50_000, Stake: 1e6, ProviderHeight: genuine.Evidence.Anchor.Header.ProviderHeight, Penalty: w.onlyPenalty("v1"),
+	}}, w.losses("v1"), "a loss is told for good")
+	require.Empty(t, w.losses("bob"))
+}
+
+func TestUnderTheSecondRulesOnlyAStakeOverATenthLargerIsGraver(t *testing.T) {
+	w := newWorld(t, secondRules)
 	first := w.offend()
 	w.Do("alice", delegate("v1", 100))
 	aTenth := w.offend()
@@ -102,27 +124,49 @@ func TestEveryOrderOfThreeOffencesCostsTheSame(t *testing.T) {
 	}
 }
 
-func TestWhatAHolderPaidForTheLesserOffenceLightensTheOthersInProportion(t *testing.T) {
-	w := newWorld(t, delegation("alice", "v1", 2000))
+// punishLesserThenGraver needs alice to hold 2,000. It calls between once the graver offence is proven.
+func (w *world) punishLesserThenGraver(between func()) {
 	lesser := w.offend()
 	w.Do("alice", undelegate("v1", 2000))
 	w.Do("bob", delegate("v1", 6000))
 	w.Do("carol", delegate("v1", 2000))
 	graver := w.offend()
 	w.punish(lesser)
-	w.punish(graver)
+	w.Provider.Offer(graver)
+	w.Step()
+	between()
+	w.Run(provider.SlashDelay * chain.Second)
+}
+
+func TestWhatAHolderPaidForOneOffenceLightensNobodyElse(t *testing.T) {
+	w := newWorld(t, delegation("alice", "v1", 2000))
+	w.punishLesserThenGraver(func() {})
+	require.EqualValues(t, 550, w.onlyPenalty("v1").Amount)
+	require.Equal(t, []uint64{50, 100, 300, 100}, w.lost("v1", "alice", "bob", "carol"))
+}
+
+func TestUnderTheSecondRulesARaiseIsSpreadInProportion(t *testing.T) {
+	w := newWorld(t, secondRules, delegation("alice", "v1", 2000))
+	w.punishLesserThenGraver(func() {})
 	require.EqualValues(t, 450, w.onlyPenalty("v1").Burned)
 	require.Equal(t, []uint64{50, 100, 225, 75}, w.lost("v1", "alice", "bob", "carol"))
 }
 
 func TestARaiseAfterTheHorizonHasPassedTheFirstOffenceHoldsWhatItCanCharge(t *testing.T) {
-	w := newWorld(t)
+	for name, rules := range map[string][2]uint32{"second rules": {2, 2}, "across the move": {2, 3}, "third rules": {3, 3}} {
+		t.Run(name, func(t *testing.T) { testALateRaise(t, rules[0], rules[1]) })
+	}
+}
+
+func testALateRaise(t *testing.T, firstRules, laterRules uint32) {
+	w := newWorld(t, func(c *ledgertest.Config) { c.Rules = firstRules })
 	lesser := w.offend()
 	w.Run(50 * chain.Second)
 	w.Do("alice", delegate("v1", 1000))
 	graver := w.offend()
 	w.Do("alice", undelegate("v1", 1000))
 	w.punish(lesser)
+	w.Provider.MoveTo = laterRules
 	w.RunUntil(2*chain.Minute, func() bool { return w.overview().Horizon == graver.Evidence.Anchor.Header.ProviderHeight })
 	w.Provider.Offer(graver)
 	w.Run(3 * chain.Second)
@@ -138,20 +182,24 @@ func TestARaiseAfterTheHorizonHasPassedTheFirstOffenceHoldsWhatItCanCharge(t *te
 }
 
 func TestARaiseWhileTheSlashIsBeingCollectedChargesNobodyTwice(t *testing.T) {
-	for name, rules := range map[string]uint32{"with a tab": chain.NewestRules, "begun under the old rules": chain.FirstRules} {
-		t.Run(name, func(t *testing.T) {
+	for _, move := range [][2]uint32{{1, 2}, {2, 2}, {1, 3}, {2, 3}, {3, 3}} {
+		t.Run(fmt.Sprint(move), func(t *testing.T) {
 			accounts, holders := crowd(2*penalty.HoldingsPerBlock+500, 40)
-			w := newWorld(t, holders, func(c *ledgertest.Config) { c.Rules = rules })
+			w := newWorld(t, holders, func(c *ledgertest.Config) { c.Rules = move[0] })
 			lesser := w.offend()
 			w.Do("alice", delegate("v1", 100_000))
 			graver := w.offend()
 			w.punish(lesser)
-			w.Provider.MoveTo = chain.NewestRules
+			w.Provider.MoveTo = move[1]
 			w.Step()
 			require.False(t, w.onlyPenalty("v1").Settled)
 			w.punish(graver)
 			w.Provider.Restart()
-			w.requireFails(provider.ErrUnsettled, "alice", undelegate("v1", 1))
+			if move[1] < chain.FairRules {
+				w.requireFails(provider.ErrUnsettled, "alice", undelegate("v1", 1))
+			} else {
+				w.Do("alice", redelegate("v1", "v2", 95_000))
+			}
 			got := w.awaitSettled("v1")
 			require.Equal(t, got.Amount, got.Burned)
 			require.Equal(t, []uint64{50, 5000}, w.lost("v1", "alice"))

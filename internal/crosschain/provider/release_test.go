@@ -206,18 +206,21 @@ func TestWithRetireAfterNeverOnlyAVoteEndsTheWait(t *testing.T) {
 	require.LessOrEqual(t, w.Now, latest)
 }
 
-func TestARetiringConsumerStillYieldsPenaltiesAndARetiredOneDoesNot(t *testing.T) {
-	w := newWorld(t)
+func TestAConsumerYieldsPenaltiesWhileRetiringAndRetiredUntilTheHorizonPassesThem(t *testing.T) {
+	w := newWorld(t, setting("unbonding_period", "200s"))
 	w.follow()
-	early, late := w.doubleSign("v1", "quill"), w.doubleSign("v2", "quill")
+	early, late, tooLate := w.doubleSign("v1", "quill"), w.doubleSign("v2", "quill"), w.doubleSign("v3", "quill")
 	w.Pass(retire(w.Consumer("quill")))
 	w.Run(80 * chain.Second)
 	w.punish(early)
 	require.EqualValues(t, 50, w.onlyPenalty("v1").Burned)
 	w.Run(10 * chain.Second)
-	require.ErrorContains(t, w.Provider.Try(late), "retired")
 	_, reads := w.Provider.Inbox(w.Consumer("quill").ID())
 	require.False(t, reads)
+	w.RunUntil(2*chain.Minute, func() bool { return w.overview().Horizon == late.Evidence.Anchor.Header.ProviderHeight })
+	w.punish(late)
+	require.EqualValues(t, 50, w.onlyPenalty("v2").Burned)
+	require.ErrorIs(t, w.Provider.Try(tooLate), provider.ErrTooOld)
 }
 
 func TestAPeriodLongerThanTheUnbondingPeriodIsRefusedByName(t *testing.T) {

@@ -98,8 +98,7 @@ func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
 	}
 	rewards.Share(c, signers, next)
 
-	horizon := history.Advance(c, newGate(&c.View).limit(), settings)
-	return next, stake.PayOut(c, horizon)
+	return next, stake.PayOut(c, newGate(&c.View).advance(c, settings))
 }
 
 func outcome(c *app.Context, next *chain.Set) ledger.Outcome {

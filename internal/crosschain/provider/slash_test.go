@@ -75,7 +75,7 @@ func TestTheSlashIsOnTheStakeThatTheConsumerHadAppliedAtTheOffence(t *testing.T)
 	require.Equal(t, provider.Penalty{
 		Number: 1, Validator: "v1", Offence: provider.OffenceDoubleSign, Ledger: "tessel", LedgerID: 2, Height: 3, ProviderHeight: 2,
 		Stake: 600, Fraction: 5 * chain.Percent, Amount: 30, BanHeight: 5, SlashHeight: 10, Burned: 30, Settled: true,
-		Votes: []chain.Vote{evidence.Evidence.First, evidence.Evidence.Second}, GraverStake: 661,
+		Votes: []chain.Vote{evidence.Evidence.First, evidence.Evidence.Second}, GraverStake: 1, ProvenHeights: 1,
 	}, got)
 	require.EqualValues(t, 400, w.stake("v1").Withdrawals[0].Amount)
 	require.EqualValues(t, 900, w.bonded("bob", "v1"))
@@ -130,7 +130,7 @@ func TestAHolderPaysOnlyWhatItHasLeftAndNobodyCoversTheRest(t *testing.T) {
 	require.EqualValues(t, 1000, w.onlyPenalty("v1").Burned)
 }
 
-func TestALargeSlashIsCollectedOverSeveralBlocksWithItsStakeFrozen(t *testing.T) {
+func TestALargeSlashIsCollectedOverSeveralBlocksWhileItsHoldersCanLeave(t *testing.T) {
 	accounts, holders := crowd(penalty.HoldingsPerBlock+500, 40)
 	w := newWorld(t, holders)
 	w.follow()
@@ -141,10 +141,23 @@ func TestALargeSlashIsCollectedOverSeveralBlocksWithItsStakeFrozen(t *testing.T)
 	require.Len(t, w.events(provider.EventSlash), 1)
 
 	w.Provider.Restart()
-	w.requireFails(provider.ErrUnsettled, accounts[0], undelegate("v1", 1))
+	unswept := accounts[slices.Index(w.lost(accounts...), 0)]
+	w.Do(unswept, undelegate("v1", 40))
 	require.Equal(t, begun.Amount, w.onlyPenalty("v1").Burned)
-	w.Do(accounts[0], undelegate("v1", 38))
+	require.EqualValues(t, 38, w.stake(unswept).Withdrawals[0].Amount)
 	require.Len(t, w.events(provider.EventSlash), 1)
+}
+
+func TestNobodyCanLengthenTheSweepOfAJailedValidator(t *testing.T) {
+	_, holders := crowd(penalty.HoldingsPerBlock+500, 40)
+	w := newWorld(t, holders, setting("downtime_outcome", chain.OutcomeJail))
+	w.follow()
+	report, quill := w.outage("v1", 1), w.forge("quill")
+	quill.add(report)
+	w.Step()
+	w.punish(quill.packet(0))
+	w.requireFails(provider.ErrUnsettled, "alice", delegate("v1", 1))
+	w.Do("alice", delegate("v1", 1))
 }
 
 func TestAPenaltyBeingSettledHoldsThePayoutsThatItCanCharge(t *testing.T) {

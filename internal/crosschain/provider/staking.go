@@ -84,12 +84,15 @@ func unfrozen(c *app.Context, name string) (*validators.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v, penalty.CheckNotFrozen(c, v)
+	return v, penalty.CheckMayLeave(c, v)
 }
 
 func receiver(c *app.Context, name string) (*validators.Record, error) {
-	v, err := unfrozen(c, name)
+	v, err := validators.Named(c, name)
 	if err != nil {
+		return nil, err
+	}
+	if err := penalty.CheckMayJoin(c, v); err != nil {
 		return nil, err
 	}
 	return v, checkNotGone(v)

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"harbor/chain"
-	"harbor/internal/ledger"
 	"harbor/internal/sleep"
 )
 
@@ -29,16 +27,17 @@ type link struct {
 	stop                   context.CancelFunc
 	running                sync.WaitGroup
 	// turned means that the consumer's node has had a turn since the provider's last block.
-	turned atomic.Bool
-
-	mu sync.Mutex
-	// unsettled is the consumer node's list of evidence, less what the provider has applied.
-	unsettled []*chain.Evidence
+	turned   atomic.Bool
+	detected pouch
 }
 
 func startLink(ctx context.Context, id chain.LedgerID, provider, consumer Node, log *slog.Logger) *link {
 	l := &link{id: id, provider: provider, consumer: consumer, toConsumer: sleep.NewBell(), toProvider: sleep.NewBell()}
 	ctx, l.stop = context.WithCancel(ctx)
+	if retired, is := consumer.(Retired); is {
+		l.running.Go(func() { retired.salvage(ctx, provider, log) })
+		return l
+	}
 	l.running.Go(func() { watchTurns(ctx, consumer, l.onTurn) })
 	l.running.Go(func() { answer(ctx, l.toConsumer, l.carryUpdates, log.With("to", "consumer")) })
 	l.running.Go(func() { answer(ctx, l.toProvider, l.carryReports, log.With("to", "provider")) })
@@ -68,9 +67,7 @@ func (l *link) onTurn(turn Turn, newEvidence bool) {
 		l.toConsumer.Ring()
 	}
 	if newEvidence {
-		l.mu.Lock()
-		l.unsettled = slices.Clone(turn.Evidence)
-		l.mu.Unlock()
+		l.detected.fill(turn.Evidence)
 		l.toProvider.Ring()
 	}
 }
@@ -80,22 +77,9 @@ func (l *link) carryUpdates(ctx context.Context) error {
 }
 
 // carryReports takes detected evidence straight to the provider, so that a consumer which makes no
-// blocks hides nothing. A pool can be lost, so each piece is offered until it has been applied.
+// blocks hides nothing.
 func (l *link) carryReports(ctx context.Context) error {
-	l.mu.Lock()
-	unsettled := slices.Clone(l.unsettled)
-	l.mu.Unlock()
-	var failure error
-	for _, evidence := range unsettled {
-		switch err := l.provider.Deliver(ctx, &chain.Delivery{Evidence: evidence}); {
-		case errors.Is(err, ledger.ErrRedundant):
-			l.mu.Lock()
-			l.unsettled = slices.DeleteFunc(l.unsettled, func(other *chain.Evidence) bool { return other == evidence })
-			l.mu.Unlock()
-		case err != nil:
-			failure = err
-		}
-	}
+	failure := l.detected.offer(ctx, l.provider)
 	return errors.Join(Carry(ctx, l.id, l.consumer, l.provider), failure)
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 // A Node is one node of one ledger, as a relay sees it. It is used from several goroutines.
@@ -67,9 +68,18 @@ type Relay struct {
 func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
 	r := &Relay{provider: provider, log: log, links: map[chain.LedgerID]*link{}}
 	r.ctx, r.stop = context.WithCancel(context.Background())
+	// The provider's node pools what it detects, unless the offender keeps that pool full.
+	detected, offer := new(pouch), sleep.NewBell()
 	r.watchers.Go(func() {
-		watchTurns(r.ctx, provider, func(turn Turn, _ bool) {
+		answer(r.ctx, offer, func(ctx context.Context) error { return detected.offer(ctx, provider) }, log.With("to", "provider"))
+	})
+	r.watchers.Go(func() {
+		watchTurns(r.ctx, provider, func(turn Turn, newEvidence bool) {
+			if newEvidence {
+				detected.fill(turn.Evidence)
+			}
 			if turn.Wanted {
+				offer.Ring()
 				r.eachLink(func(l *link) { l.toProvider.Ring() })
 			}
 		})
@@ -84,7 +94,7 @@ func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
 	return r
 }
 
-// SetConsumers replaces the consumers to serve, as ledgers launch and retire. Work for a ledger
+// SetConsumers replaces the consumers to serve, as ledgers launch and become Retired. Work for a ledger
 // whose Node compares equal to the last goes on undisturbed.
 func (r *Relay) SetConsumers(nodes map[chain.LedgerID]Node) {
 	r.mu.Lock()

@@ -179,6 +179,46 @@ func TestDetectedEvidenceIsOfferedUntilTheProviderHasAppliedIt(t *testing.T) {
 	})
 }
 
+func TestWhatTheProvidersOwnNodeDetectedIsOfferedAtItsTurns(t *testing.T) {
+	withRig(t, relay.Lazy, func(t *testing.T, r *rig) {
+		r.steps(1)
+		r.provider.detect("v2")
+		r.provider.change(func() { r.provider.leading = true })
+		r.steps(2)
+		require.True(t, r.banned("v2"))
+	})
+}
+
+func TestARetiredLedgersEvidenceIsBroughtWhileItsSignersAreLiable(t *testing.T) {
+	withRig(t, relay.Eager, func(t *testing.T, r *rig) {
+		r.serve()
+		quill := r.quill.ledger
+		record := func() provider.Ledger {
+			return ledgertest.Ask(r.network.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: quill.ID()})
+		}
+		r.provider.change(func() {
+			quill.Offer(quill.DoubleSign("v2", 1))
+			r.network.Pass(provider.Motion{Retire: new(quill.ID())})
+			r.network.RunUntil(2*chain.Minute, func() bool { return record().State == provider.StateRetired })
+		})
+		r.quill.detect("v3")
+		require.False(t, r.banned("v2"))
+		retired := relay.Retired{Node: r.quill, Reports: record().Reports, At: record().Deadline.Height}
+		r.SetConsumers(map[chain.LedgerID]relay.Node{quill.ID(): retired})
+		r.steps(2)
+		require.True(t, r.banned("v2"), "from the outbox")
+		require.True(t, r.banned("v3"), "from what the node detected")
+
+		r.provider.change(func() { r.network.Provider.Cut = false })
+		r.steps(200)
+		require.Greater(t, r.network.Provider.Head().MaturedThrough, retired.At)
+		before, _ := r.quill.counts()
+		r.steps(60)
+		after, _ := r.quill.counts()
+		require.Equal(t, before, after, "the horizon has passed the retirement")
+	})
+}
+
 func TestAFrozenConsumerDelaysNoOther(t *testing.T) {
 	withRig(t, relay.Eager, func(t *testing.T, r *rig) {
 		r.quill.change(func() { r.quill.frozen = true })

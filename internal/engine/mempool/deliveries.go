@@ -9,8 +9,9 @@ import (
 	"harbor/internal/ledger"
 )
 
-// evidencePerLedger keeps a flood from one ledger from taking another's room.
-const evidencePerLedger = 64
+// evidencePerLedger keeps a flood from one ledger from taking another's room, and evidencePerSigner
+// does so for one key, whose evidence counts for every height.
+const evidencePerLedger, evidencePerSigner = 64, 16
 
 // ErrFull means that a delivery should be brought again after the next block.
 var ErrFull = errors.New("too much evidence from that ledger already waits for a block; send it again shortly")
@@ -41,16 +42,18 @@ func (p *Deliveries) Wants(d *chain.Delivery) error {
 	if err := d.Check(); err != nil {
 		return err
 	}
-	own, neighbours := slotOf(d), 0
+	own, neighbours, sameSigner := slotOf(d), 0, 0
 	for _, held := range p.held {
 		switch other := slotOf(held); {
 		case other == own && (own.evidence || !isBetter(d.Packet, held.Packet)):
 			return ledger.ErrRedundant
 		case other != own && other.ledger == own.ledger:
-			neighbours++
+			if neighbours++; other.evidence && other.signer == own.signer {
+				sameSigner++
+			}
 		}
 	}
-	if own.evidence && neighbours >= evidencePerLedger {
+	if own.evidence && (neighbours >= evidencePerLedger || sameSigner >= evidencePerSigner) {
 		return ErrFull
 	}
 	return nil

@@ -47,7 +47,9 @@ func TestABlockRemovesOnlyWhatIsNoBetterThanItsOwn(t *testing.T) {
 func TestAFloodFromOneLedgerDelaysNoOther(t *testing.T) {
 	var p Deliveries
 	for height := range uint64(1000) {
-		if err := p.Add(evidence(1, height)); height >= evidencePerLedger {
+		d := evidence(1, height)
+		d.Evidence.First.Signer = uint16(height)
+		if err := p.Add(d); height >= evidencePerLedger {
 			require.ErrorIs(t, err, ErrFull)
 		}
 	}
@@ -55,6 +57,17 @@ func TestAFloodFromOneLedgerDelaysNoOther(t *testing.T) {
 	require.NoError(t, p.Add(packet(1, 3)))
 	require.NoError(t, p.Add(packet(3, 3)))
 	require.Subset(t, p.Fairest(0)[:4], []*chain.Delivery{evidence(2, 7), packet(1, 3), packet(3, 3)})
+}
+
+func TestOneKeysHeightsKeepOutNoEvidenceAgainstAnother(t *testing.T) {
+	var p Deliveries
+	for height := range uint64(evidencePerSigner) {
+		require.NoError(t, p.Add(evidence(1, height)))
+	}
+	require.ErrorIs(t, p.Add(evidence(1, 99)), ErrFull)
+	other := evidence(1, 99)
+	other.Evidence.First.Signer = 1
+	require.NoError(t, p.Add(other))
 }
 
 func TestAPacketWithoutTransfersDoesNotKeepOutOneWithThem(t *testing.T) {

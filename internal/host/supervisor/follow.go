@@ -96,9 +96,9 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		if !retired && listed.State != provider.StateLaunching {
 			live = append(live, listed.ID)
 		}
-		if l := s.ledger(listed.ID); l != nil {
-			l.retired.Store(retired)
-		} else if !retired {
+		if l := s.ledger(listed.ID); l != nil && retired {
+			l.retired.Store(&listed)
+		} else if l == nil && !retired {
 			missing = append(missing, listed.ID)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client/staking"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
 )
@@ -19,7 +20,9 @@ import (
 // A ledger is one that this validator runs.
 type ledger struct {
 	runner
-	retired, relayPaused atomic.Bool
+	// retired is the provider's record of the ledger, once that says so.
+	retired     atomic.Pointer[staking.Ledger]
+	relayPaused atomic.Bool
 	// remote is the node as the relay sees it. The supervisor's mu guards it.
 	remote relay.Node
 }

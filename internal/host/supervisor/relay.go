@@ -47,8 +47,9 @@ func (s *supervisor) updateRelay() {
 		if l.relayPaused.Load() {
 			paused = append(paused, l.genesis.Ledger)
 		}
-		if !l.retired.Load() {
-			consumers[l.genesis.Ledger] = s.remote(l)
+		consumers[l.genesis.Ledger] = s.remote(l)
+		if record := l.retired.Load(); record != nil {
+			consumers[l.genesis.Ledger] = relay.Retired{Node: s.remote(l), Reports: record.Reports, At: record.Deadline.Height}
 		}
 	}
 	s.relay.SetPaused(paused)

@@ -21,7 +21,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), config.Node(s.Home, l.genesis)
 		node.Held, node.Crashes, node.LastCrash = state.held, state.crashes, state.lastCrash
-		node.Blocked, node.RelayPaused, node.Retired = len(state.blocked), l.relayPaused.Load(), l.retired.Load()
+		node.Blocked, node.RelayPaused, node.Retired = len(state.blocked), l.relayPaused.Load(), l.retired.Load() != nil
 		if state.process != nil {
 			node.PID = state.process.PID()
 		}

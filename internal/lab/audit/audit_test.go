@@ -169,7 +169,7 @@ var penaltyForgeries = []forgery{
 	}},
 	{"evidence is ignored", OnePenalty, "goes unpunished", func(t *testing.T, _ *recording, own, _ *recorded) {
 		b, _ := own.find(t, provider.OffenceDoubleSign)
-		b.drop(provider.OffenceDoubleSign, provider.EventBan)
+		b.drop(provider.OffenceDoubleSign, provider.EventBan, provider.EventProven)
 	}},
 	{"an offender is not banned", OnePenalty, "not banned", func(t *testing.T, _ *recording, own, _ *recorded) {
 		b, _ := own.find(t, provider.EventBan)

@@ -125,3 +125,34 @@ func (v *validator) after(height uint64) map[chain.Address]uint64 {
 	}
 	return held
 }
+
+// most returns the most that each holder held after any of some provider blocks.
+func (v *validator) most(heights []uint64) map[chain.Address]uint64 {
+	heights = slices.Sorted(slices.Values(heights))
+	held, journal := v.after(heights[0]), v.journal
+	most := maps.Clone(held)
+	for _, height := range heights {
+		var changed []chain.Address
+		for ; len(journal) > 0 && journal[0].height <= height; journal = journal[1:] {
+			if c := journal[0]; c.height > heights[0] {
+				held[c.holder], changed = held[c.holder]+c.in-c.out, append(changed, c.holder)
+			}
+		}
+		for _, holder := range changed {
+			most[holder] = max(most[holder], held[holder])
+		}
+	}
+	return most
+}
+
+// changesBy counts a holder's changes of stake since the horizon.
+func (b *book) changesBy(holder chain.Address) (count int) {
+	for _, v := range b.validators {
+		for _, c := range v.journal {
+			if c.holder == holder {
+				count++
+			}
+		}
+	}
+	return count
+}

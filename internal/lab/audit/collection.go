@@ -16,6 +16,9 @@ import (
 // slowestCollection is the fewest holders that a slash may be collected from in one block.
 const slowestCollection = 50
 
+// leastForInstalments is the fewest changes of stake with which a holder may pay one share in several charges.
+const leastForInstalments = 400
+
 // floorOf returns floor(fraction × amount).
 func floorOf(fraction chain.Fraction, amount uint64) uint64 {
 	return scaled(amount, uint64(fraction), 1_000_000)
@@ -47,9 +50,31 @@ type collection struct {
 	// owed holds the shares that are still to pay, and firm counts those that must be paid in full.
 	owed map[chain.Address]share
 	firm int
-	// moves holds where each holder redelegated to since providerHeight.
+	// Stake that was bonded after liableSince or later may pay, and moves holds where its holders redelegated to.
+	liableSince             uint64
 	moves                   map[move]bool
 	blocksAllowed, deadline uint64
+}
+
+// noteMoves makes the stake since a height liable.
+func (c *collection) noteMoves(offender *validator, since uint64) {
+	c.liableSince, c.moves = since, map[move]bool{}
+	c.noteNewMoves(offender, since+1)
+}
+
+func (c *collection) noteNewMoves(offender *validator, from uint64) {
+	for _, change := range slices.Backward(offender.journal) {
+		if change.height < from {
+			return
+		}
+		if change.to != "" {
+			c.moves[move{change.holder, change.to}] = true
+		}
+	}
+}
+
+func inOrder(held map[chain.Address]uint64) []chain.Address {
+	return slices.SortedFunc(maps.Keys(held), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 }
 
 type share struct {
@@ -70,10 +95,10 @@ func (p *penalties) newCollection(o *penalty, providerHeight uint64) *collection
 	offender := p.inbox.book.validators[o.validator]
 	held := offender.after(providerHeight)
 	c := &collection{
-		offender: offender.Name, providerHeight: providerHeight, owed: map[chain.Address]share{}, moves: map[move]bool{},
+		offender: offender.Name, providerHeight: providerHeight, owed: map[chain.Address]share{},
 		blocksAllowed: uint64(len(held) / slowestCollection),
 	}
-	holders := slices.SortedFunc(maps.Keys(held), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+	holders := inOrder(held)
 	lacks := make([]uint64, len(holders))
 	var running, slashed, lacking uint64
 	for i, holder := range holders {
@@ -108,11 +133,7 @@ func (p *penalties) newCollection(o *penalty, providerHeight uint64) *collection
 			o.othersTook = o.othersTook || o.raises == 0
 		}
 	}
-	for _, change := range offender.journal {
-		if change.height > providerHeight && change.to != "" {
-			c.moves[move{change.holder, change.to}] = true
-		}
-	}
+	c.noteMoves(offender, providerHeight)
 	return c
 }
 
@@ -151,16 +172,20 @@ func (p *penalties) collect(b *block, event chain.Event) error {
 		return fmt.Errorf("%v is charged %d for %s, and owes nothing", holder, event.Amount, event.Subject)
 	}
 	toward, c := p.open[i], p.open[i].collection
-	if s := c.owed[holder]; event.Amount > s.amount || event.Amount < s.amount && !s.mayFallShort {
+	s := c.owed[holder]
+	inPart := event.Amount < s.amount && b.rules >= chain.FairRules && p.inbox.book.changesBy(holder) >= leastForInstalments
+	if event.Amount > s.amount || event.Amount < s.amount && !s.mayFallShort && !inPart {
 		return fmt.Errorf("%v is charged %d for %s, and its share is %d", holder, event.Amount, event.Subject, s.amount)
 	}
 	for _, o := range p.open {
-		if o.collection != nil {
+		if o.collection != nil && (o != toward || !inPart) {
 			o.excuse(holder)
 			o.othersTook = o.othersTook || o != toward && o.raises == 0
 		}
 	}
-	delete(c.owed, holder)
+	if c.owed[holder] = (share{s.amount - event.Amount, s.mayFallShort}); !inPart {
+		delete(c.owed, holder)
+	}
 	toward.paid[holder] += event.Amount
 	p.charged[holder], p.paying = lastCharges{toward, b.Height, p.charged[holder].apartFrom(toward)}, payment{c, holder, event.Amount}
 	p.checked++
@@ -188,8 +213,8 @@ func (p *penalties) take(b *block, event chain.Event) error {
 		return v.apply(change{height: b.Height, holder: event.From, out: event.Amount})
 	}
 	height, err := strconv.ParseUint(left, 10, 64)
-	if err != nil || height <= paying.providerHeight {
-		return fmt.Errorf("%v pays with stake that left at height %q, not after provider block %d", event.From, left, paying.providerHeight)
+	if err != nil || height <= paying.liableSince {
+		return fmt.Errorf("%v pays with stake that left at height %q, not after provider block %d", event.From, left, paying.liableSince)
 	}
 	return v.reduceExit(event.From, height, event.Amount)
 }

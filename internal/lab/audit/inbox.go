@@ -25,7 +25,7 @@ func (in *inbox) check(b *block) error {
 	reports := map[chain.LedgerID]int{}
 	for _, delivery := range b.deliveries {
 		if delivery.Evidence != nil {
-			in.offer(b, in.timeline.doubleSign(b.Network, delivery.Evidence), delivery.Evidence.Anchor, true)
+			in.offer(b, in.timeline.doubleSign(b, delivery.Evidence), delivery.Evidence.Anchor, true)
 		} else if err := in.read(b, delivery.Packet, reports); err != nil {
 			return fmt.Errorf("the packet of ledger %d's block %d: %w", delivery.Packet.Header.Ledger, delivery.Packet.Header.Height, err)
 		}
@@ -71,7 +71,7 @@ func (in *inbox) weigh(b *block, ledger chain.LedgerID, report *chain.Report) {
 	from, binding := in.timeline.consumers[ledger], !in.backlog[ledger]
 	switch downtime := report.Downtime; {
 	case report.DoubleSign != nil && downtime == nil:
-		in.offer(b, in.timeline.doubleSign(b.Network, report.DoubleSign), report.DoubleSign.Anchor, binding)
+		in.offer(b, in.timeline.doubleSign(b, report.DoubleSign), report.DoubleSign.Anchor, binding)
 	case report.DoubleSign == nil && downtime != nil:
 		from.downtimes = append(from.downtimes, *downtime)
 		grace := in.timeline.longest(from.launched+1, b.Height-1, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })

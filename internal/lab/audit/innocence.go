@@ -28,7 +28,8 @@ func (n *innocence) check(b *block) error {
 		isOpen := func(s provider.PenaltyStage) bool {
 			return s.SlashHeight-slashDelay <= b.Height && b.Height <= s.SlashHeight
 		}
-		if b.Height > 1 && slices.ContainsFunc(claim.Stages(), isOpen) {
+		recorded := chain.Event{Kind: provider.EventProven, Subject: fmt.Sprintf("%s/%s/%d", claim.Validator, claim.Offence, b.Height-2)}
+		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded)) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
 			if n.attendance.confirm(&report, b.rules) == nil {
 				n.inbox.offer(b, timeline.downtime(chain.ProviderID, &report), nil, false)

@@ -13,9 +13,9 @@ import (
 // slashDelay is how many blocks after the ban the slash comes.
 const slashDelay = 5
 
-// penalties checks that each proven offence gets one ban at once and one slash five blocks later,
-// on the heaviest proof by then; that a later proof on a stake over a tenth larger raises that slash in
-// the same way; and that nothing else is ever slashed.
+// penalties checks that each proven offence gets one ban at once and one slash five blocks later, and
+// that nothing else is ever slashed. Sweeps.go has the amounts. Before version 3 of the rules, the slash
+// was on the heaviest proof by then, and a later proof on a stake over a tenth larger raised it.
 type penalties struct {
 	counter
 	inbox  *inbox
@@ -44,11 +44,19 @@ type penalty struct {
 	oldRules, othersTook bool
 	// collection is nil until the slash or its raise is fixed.
 	*collection
+	// fixedOn are the provider heights that the slash was fixed on before version 3, and docket is nil until that.
+	fixedOn []uint64
+	*docket
+}
+
+// isFinal reports whether nothing tells any more who paid a slash under version 1.
+func (o *penalty) isFinal(horizon uint64) bool {
+	return o.oldRules && o.raises == 0 && len(o.paid) > 0 && o.providerHeight < horizon
 }
 
 // isRaisedBy reports whether a proof in a block is a graver offence than the slash was fixed on.
 func (o *penalty) isRaisedBy(f *proof, b *block, horizon uint64) bool {
-	if b.rules < chain.AssetRules || o.collection == nil || o.oldRules && o.raises == 0 && len(o.paid) > 0 && o.providerHeight < horizon {
+	if b.rules < chain.AssetRules || o.collection == nil || b.rules >= chain.FairRules || o.isFinal(horizon) {
 		return false
 	}
 	return f.stake > o.stake && f.stake-o.stake > o.stake/10
@@ -63,6 +71,15 @@ func (p *penalties) check(b *block) error {
 			delete(p.inbox.proofs, c)
 		}
 	}
+	for _, o := range p.open {
+		if o.collection != nil {
+			o.noteNewMoves(book.validators[o.validator], b.Height)
+		}
+	}
+	fix := p.announce
+	if b.rules < chain.FairRules {
+		fix = p.fix
+	}
 	for _, event := range b.ownEvents() {
 		var err error
 		switch event.Kind {
@@ -71,7 +88,11 @@ func (p *penalties) check(b *block) error {
 		case provider.EventGraver:
 			err = p.reopen(b, event.Subject)
 		case provider.EventSlash, provider.EventRaise:
-			err = p.fix(b, event)
+			err = fix(b, event)
+		case provider.EventProven:
+			err = p.record(b, event.Subject)
+		case provider.EventSweep:
+			err = p.sweep(b, event.Subject)
 		case provider.EventCharge:
 			err = p.collect(b, event)
 		case provider.EventChargedBond, provider.EventChargedExit:
@@ -81,14 +102,18 @@ func (p *penalties) check(b *block) error {
 			return err
 		}
 	}
-	// Slashes that are fixed in one block are collected in the order of their first proofs.
-	slices.SortFunc(p.open, func(a, b *penalty) int {
-		return cmp.Or(cmp.Compare(a.opened, b.opened), cmp.Compare(a.number, b.number))
-	})
+	p.sortOpen()
 	if err := p.paying.checkWhole(); err != nil {
 		return err
 	}
 	return p.checkDeadlines(b)
+}
+
+// sortOpen puts slashes that are fixed in one block in the order of their first proofs, as they are collected.
+func (p *penalties) sortOpen() {
+	slices.SortFunc(p.open, func(a, b *penalty) int {
+		return cmp.Or(cmp.Compare(a.opened, b.opened), cmp.Compare(a.number, b.number))
+	})
 }
 
 func (p *penalties) begin(b *block, c charge) error {
@@ -173,18 +198,27 @@ func (p *penalties) fix(b *block, event chain.Event) error {
 		return fmt.Errorf("%s is slashed %d, recorded as %d, where %v of %d is %d", due.validator, slashed, claim.Amount, due.fraction, claim.Stake, exact)
 	}
 	due.stake, due.oldRules = claim.Stake, due.oldRules || b.rules < chain.AssetRules
-	due.collection = p.newCollection(due, claim.ProviderHeight)
+	due.collection, due.fixedOn = p.newCollection(due, claim.ProviderHeight), append(due.fixedOn, claim.ProviderHeight)
+	p.setDeadline(b, due)
+	return nil
+}
+
+func (p *penalties) setDeadline(b *block, due *penalty) {
 	due.deadline = b.Height + slashDelay
 	for _, o := range p.open {
 		if o.collection != nil {
 			due.deadline += o.blocksAllowed
 		}
 	}
-	return nil
 }
 
 func (p *penalties) checkDeadlines(b *block) error {
 	for _, o := range p.open {
+		if o.docket != nil {
+			if err := p.checkDocket(b, o); err != nil {
+				return err
+			}
+		}
 		switch {
 		case o.collection == nil && b.Height >= o.opened+slashDelay:
 			return fmt.Errorf("%s was found guilty at height %d and is not slashed", o.validator, o.opened)
@@ -193,11 +227,16 @@ func (p *penalties) checkDeadlines(b *block) error {
 		}
 	}
 	p.open = slices.DeleteFunc(p.open, func(o *penalty) bool {
-		return o.collection != nil && o.firm == 0 && b.MaturedThrough > o.providerHeight
+		return o.collection != nil && o.firm == 0 && b.MaturedThrough > o.providerHeight &&
+			(o.docket == nil || len(o.waiting) == 0 && b.Height >= o.deadline)
 	})
 	for c, proofs := range p.inbox.proofs {
-		if o := p.answered[c]; o != nil && o.collection != nil {
-			if err := p.checkNoGraver(b, o); err != nil {
+		if o := p.answered[c]; o != nil && (o.collection != nil || b.rules >= chain.FairRules) {
+			check := p.checkAllRecorded
+			if b.rules < chain.FairRules {
+				check = p.checkNoGraver
+			}
+			if err := check(b, o); err != nil {
 				return err
 			}
 			continue
@@ -236,7 +275,9 @@ func (p *penalties) lowestOpen() uint64 {
 		if o.collection != nil && o.firm > 0 {
 			lowest = min(lowest, o.providerHeight)
 		}
-		if o.collection == nil {
+		if o.docket != nil {
+			lowest = min(lowest, o.lowestWaiting())
+		} else if o.collection == nil {
 			// Any of the proofs may still be the one, so only passing them all is surely wrong.
 			var highest uint64
 			for _, f := range p.inbox.proofs[o.charge] {

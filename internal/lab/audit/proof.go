@@ -25,13 +25,13 @@ func (p *proof) outweighs(other *proof) bool {
 }
 
 // doubleSign returns what evidence proves, or nil.
-func (t *timeline) doubleSign(network chain.Hash, evidence *chain.Evidence) *proof {
-	first, second, domain := &evidence.First, &evidence.Second, chain.Domain{Network: network, Ledger: evidence.Ledger}
+func (t *timeline) doubleSign(b *block, evidence *chain.Evidence) *proof {
+	first, second, domain := &evidence.First, &evidence.Second, chain.Domain{Network: b.Network, Ledger: evidence.Ledger}
 	signable := first.Kind == chain.KindProposal || first.Kind == chain.KindPrepare || first.Kind == chain.KindCommit
 	if !signable || first.Kind != second.Kind || first.Position != second.Position || first.Signer != second.Signer || first.Block == second.Block {
 		return nil
 	}
-	providerHeight, fixed := t.signersOf(domain, first.Height, evidence.Anchor)
+	providerHeight, fixed := t.signersOf(b.rules, domain, first.Height, evidence.Anchor)
 	if !fixed || int(first.Signer) >= t.moments[providerHeight].set.Len() {
 		return nil
 	}
@@ -46,11 +46,11 @@ func (t *timeline) doubleSign(network chain.Hash, evidence *chain.Evidence) *pro
 }
 
 // signersOf returns the P of a height, as the launch or a certified header fixes it.
-func (t *timeline) signersOf(domain chain.Domain, height uint64, anchor *chain.CertifiedHeader) (providerHeight uint64, fixed bool) {
+func (t *timeline) signersOf(rules uint32, domain chain.Domain, height uint64, anchor *chain.CertifiedHeader) (providerHeight uint64, fixed bool) {
 	var launched uint64
 	if domain.Ledger != chain.ProviderID {
 		c := t.consumers[domain.Ledger]
-		if c == nil || !c.isSecured(uint64(len(t.moments)-1)) {
+		if c == nil || rules < chain.FairRules && !c.isSecured(uint64(len(t.moments)-1)) {
 			return 0, false
 		}
 		launched = c.launched

@@ -13,8 +13,8 @@ import (
 )
 
 // raised plays a history in which v1 is slashed on a stake that alice backed, and later on a larger one
-// that bob and carol did. The provider is on the newest rules by then.
-func raised(t *testing.T, firstRules uint32) *recording {
+// that bob and carol did. The provider is on the later rules by then.
+func raised(t *testing.T, firstRules, laterRules uint32) *recording {
 	r := found(t, ledgertest.Config{Stakes: ledgertest.Equal(7, 10_000), Consumers: []string{"quill"}, Rules: firstRules})
 	n, quill := r.net, r.net.Consumer("quill")
 	n.Do("alice", delegate("v1", 2000))
@@ -26,11 +26,11 @@ func raised(t *testing.T, firstRules uint32) *recording {
 	n.Do("bob", redelegate("v1", "v2", 3000))
 	for _, evidence := range []*chain.Delivery{lesser, graver} {
 		n.Provider.Offer(evidence)
-		n.Run(8 * chain.Second)
-		n.Provider.MoveTo = chain.NewestRules
+		n.Run(12 * chain.Second)
+		n.Provider.MoveTo = laterRules
 	}
 	r.take(t)
-	require.EqualValues(t, 900, r.claims[0].Burned)
+	require.Len(t, r.claims[0].RaisedFrom, 1)
 	_, err := r.audit()
 	require.NoError(t, err)
 	r.take(t)
@@ -45,7 +45,40 @@ func (r *recording) requireViolation(t *testing.T, invariant Invariant, says str
 	require.Contains(t, violation.Detail, says)
 }
 
-func TestARaiseIsCheckedLikeASlash(t *testing.T) {
+func TestEveryProvenHeightMustBeSweptExactly(t *testing.T) {
+	further := func(own *recorded) *block {
+		b, _ := own.find(t, provider.EventRaise)
+		return own.all[b.Height-slashDelay-1]
+	}
+	for says, doctor := range map[string]func(own *recorded){
+		"its penalty ignores that": func(own *recorded) { further(own).drop(provider.EventProven, provider.EventSweep) },
+		"no new evidence proves":   func(own *recorded) { further(own).deliveries = nil },
+		"is not slashed": func(own *recorded) {
+			b, _ := own.find(t, provider.EventRaise)
+			b.drop(provider.EventSweep, provider.EventRaise, provider.EventCharge, provider.EventChargedBond)
+		},
+		"slashed 900, where 5% of 20000 is 1000": func(own *recorded) {
+			_, raise := own.find(t, provider.EventRaise)
+			raise.Amount -= 100
+		},
+		"owes nothing": func(own *recorded) {
+			b, _ := own.find(t, provider.EventRaise)
+			b.add(chain.Event{Kind: provider.EventCharge, From: ledgertest.Address("v1"), Amount: 500, Subject: "v1"})
+		},
+		"its share is": func(own *recorded) {
+			b, _ := own.find(t, provider.EventRaise)
+			b.ownEvents()[slices.IndexFunc(b.ownEvents(), func(e chain.Event) bool { return e.Kind == provider.EventCharge })].Amount--
+		},
+	} {
+		for firstRules := chain.FirstRules; firstRules <= chain.FairRules; firstRules++ {
+			r := raised(t, firstRules, chain.FairRules)
+			doctor(r.ledgers[chain.ProviderName])
+			r.requireViolation(t, OnePenalty, says)
+		}
+	}
+}
+
+func TestARaiseUnderTheSecondRulesIsCheckedLikeASlash(t *testing.T) {
 	for says, doctor := range map[string]func(own *recorded){
 		"its slash stays on 12000": func(own *recorded) {
 			b, _ := own.find(t, provider.EventGraver)
@@ -72,8 +105,8 @@ func TestARaiseIsCheckedLikeASlash(t *testing.T) {
 			b.ownEvents()[slices.IndexFunc(b.ownEvents(), func(e chain.Event) bool { return e.Kind == provider.EventCharge })].Amount--
 		},
 	} {
-		for _, firstRules := range []uint32{chain.FirstRules, chain.NewestRules} {
-			r := raised(t, firstRules)
+		for _, firstRules := range []uint32{chain.FirstRules, chain.AssetRules} {
+			r := raised(t, firstRules, chain.AssetRules)
 			doctor(r.ledgers[chain.ProviderName])
 			r.requireViolation(t, OnePenalty, says)
 		}

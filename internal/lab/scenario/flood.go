@@ -43,16 +43,15 @@ const (
 type crime struct {
 	offender string
 	offences []*fault.Offence
-	// worst is the offence on the largest stake, and holders are who held that stake.
-	worst   *fault.Offence
-	holders []provider.Delegator
+	// peaks hold the most that each account had with the offender at any of them.
+	peaks map[chain.Address]uint64
 	// keys are those of the founding delegators, and newcomer's stake comes after every offence.
 	keys     []chain.PrivateKey
 	newcomer chain.PrivateKey
 }
 
 func playEvidenceFlood(s *stage) error {
-	c := &crime{offender: devnet.Name(s.Validators - 1), newcomer: s.plan.AccountKey(s.plan.Accounts)}
+	c := &crime{peaks: map[chain.Address]uint64{}, offender: devnet.Name(s.Validators - 1), newcomer: s.plan.AccountKey(s.plan.Accounts)}
 	for i, backed := range s.plan.Backed() {
 		if backed == s.Validators-1 {
 			c.keys = append(c.keys, s.plan.AccountKey(i))
@@ -103,15 +102,16 @@ func (s *stage) commit(c *crime) error {
 		return err
 	}
 	scenes := s.consumers[:min(len(s.consumers), 5)]
-	// Stake rises and then falls, so that the worst offence is neither the first nor the last.
+	// Stake rises and then falls, so that the worst offence is neither the first nor the last. While it
+	// falls some still comes, so that no one offence has every holder's peak.
 	peak := len(scenes) / 2
 	for i, scene := range scenes {
 		amount := 1000 + s.rng.Uint64N(50_000)
-		change := order(c.keys[i%len(c.keys)], provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: amount}))
+		changes := []burst.Order{order(c.keys[i%len(c.keys)], provider.Delegate.With(provider.StakeChange{Validator: c.offender, Amount: amount}))}
 		if i > peak {
-			change = order(s.operators[s.Validators-1], provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: amount}))
+			changes = append(changes, order(s.operators[s.Validators-1], provider.Undelegate.With(provider.StakeChange{Validator: c.offender, Amount: 2 * amount})))
 		}
-		height, err := s.do(change)
+		height, err := s.do(changes...)
 		if err != nil {
 			return err
 		}
@@ -119,12 +119,13 @@ func (s *stage) commit(c *crime) error {
 		if err != nil {
 			return err
 		}
-		if c.offences = append(c.offences, offence); i == peak {
-			page, err := ask(s, provider.DelegatorsQuery, provider.DelegatorsRequest{Validator: c.offender})
-			if err != nil {
-				return err
-			}
-			c.worst, c.holders = offence, page.Delegators
+		c.offences = append(c.offences, offence)
+		page, err := ask(s, provider.DelegatorsQuery, provider.DelegatorsRequest{Validator: c.offender})
+		if err != nil {
+			return err
+		}
+		for _, holder := range page.Delegators {
+			c.peaks[holder.Account] = max(c.peaks[holder.Account], holder.Amount)
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"harbor/app"
@@ -17,12 +18,12 @@ func (s *stage) wealth(c *crime) (map[chain.Address]uint64, error) {
 		return nil, err
 	}
 	all := map[chain.Address]uint64{{}: supply}
-	for _, holder := range append(slices.Clone(c.holders), provider.Delegator{Account: c.newcomer.Address()}) {
-		total, err := ask(s, app.Balance, app.BalanceRequest{Account: holder.Account})
+	for _, holder := range append(slices.Collect(maps.Keys(c.peaks)), c.newcomer.Address()) {
+		total, err := ask(s, app.Balance, app.BalanceRequest{Account: holder})
 		if err != nil {
 			return nil, err
 		}
-		stake, err := ask(s, provider.StakeQuery, provider.StakeRequest{Account: holder.Account})
+		stake, err := ask(s, provider.StakeQuery, provider.StakeRequest{Account: holder})
 		if err != nil {
 			return nil, err
 		}
@@ -32,12 +33,12 @@ func (s *stage) wealth(c *crime) (map[chain.Address]uint64, error) {
 		for _, withdrawal := range stake.Withdrawals {
 			total += withdrawal.Amount
 		}
-		all[holder.Account] = total
+		all[holder] = total
 	}
 	return all, nil
 }
 
-// expectExactLosses works out each loss from the worst offence alone, so it is the same whatever
+// expectExactLosses works out each loss from who backed what, so it is the same whatever
 // order the seed gave the copies.
 func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) error {
 	v, err := s.awaitPenalty(c.offender, true, recoverWithin)
@@ -49,9 +50,13 @@ func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) err
 		return err
 	}
 	const percent = 5
-	penalty, slash := v.Penalties[0], c.worst.Stake*percent/100
-	s.expect(len(v.Penalties) == 1 && v.Status == provider.StatusBanned && penalty.Amount == slash && penalty.Stake == c.worst.Stake,
-		"%s is %s with %d penalty: %d on a stake of %d (due: %d on %d)", c.offender, v.Status, len(v.Penalties), penalty.Amount, penalty.Stake, slash, c.worst.Stake)
+	var liable uint64
+	for _, peak := range c.peaks {
+		liable += peak
+	}
+	penalty, slash := v.Penalties[0], liable*percent/100
+	s.expect(len(v.Penalties) == 1 && v.Status == provider.StatusBanned && penalty.Amount == slash && penalty.Stake == liable && len(penalty.RaisedFrom) == 0,
+		"%s is %s with %d penalty: %d on a stake of %d (due: %d on %d)", c.offender, v.Status, len(v.Penalties), penalty.Amount, penalty.Stake, slash, liable)
 	slashed, err := s.firstBlock("the slash is in a block", s.provider, client.BlockRange{From: penalty.BanHeight, Results: true}, recoverWithin,
 		func(b *client.Block) (bool, error) {
 			events, err := ownEvents(b)
@@ -62,18 +67,17 @@ func (s *stage) expectExactLosses(c *crime, before map[chain.Address]uint64) err
 	}
 	s.expect(slashed.Header.Height == penalty.BanHeight+5, "the slash came %d blocks after the ban (due: 5)", slashed.Header.Height-penalty.BanHeight)
 
-	slices.SortFunc(c.holders, func(a, b provider.Delegator) int { return bytes.Compare(a.Account[:], b.Account[:]) })
 	var running uint64
 	exact := 0
-	for _, holder := range c.holders {
-		share := (running+holder.Amount)*percent/100 - running*percent/100
-		if running += holder.Amount; before[holder.Account]-after[holder.Account] == share {
+	for _, holder := range slices.SortedFunc(maps.Keys(c.peaks), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }) {
+		share := (running+c.peaks[holder])*percent/100 - running*percent/100
+		if running += c.peaks[holder]; before[holder]-after[holder] == share {
 			exact++
 		}
 	}
 	newcomer, supply := c.newcomer.Address(), chain.Address{}
-	s.expect(exact == len(c.holders) && before[newcomer] == after[newcomer],
-		"%d of %d holders lost exactly their share, and one who came later lost %d", exact, len(c.holders), before[newcomer]-after[newcomer])
+	s.expect(exact == len(c.peaks) && before[newcomer] == after[newcomer],
+		"%d of %d holders lost exactly their share, and one who came later lost %d", exact, len(c.peaks), before[newcomer]-after[newcomer])
 	s.expect(before[supply]-after[supply] == slash, "the supply fell by %d", before[supply]-after[supply])
 	return nil
 }

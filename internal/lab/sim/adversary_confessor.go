@@ -10,8 +10,8 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// confess tries to pick its own penalty. Once its stake has grown, it double-signs on the provider, and
-// reports itself for an earlier height at which it had less. The graver evidence comes after the slash.
+// confess tries to pick its own penalty. Once its stake has changed, it double-signs on the provider, and
+// reports itself for the height at which it had less. The graver evidence comes after the slash.
 func confess(w *world, v *validator) cheat {
 	c := w.provider()
 	var lesser, graver *chain.Delivery
@@ -22,8 +22,11 @@ func confess(w *world, v *validator) cheat {
 			lesser, graver = nil, nil
 			// The horizon may move on while the evidence travels.
 			for height := c.height(); height > newest.Header.MaturedThrough+2; height-- {
-				if then := c.blocks[height].powerOf(v); then > 0 && newest.powerOf(v) > then+then/10 {
+				if then := c.blocks[height].powerOf(v); min(then, newest.powerOf(v)) > 0 && newest.powerOf(v) != then {
 					lesser, graver = c.doubleSign(v, height), c.doubleSign(v, c.height())
+					if then > newest.powerOf(v) {
+						lesser, graver = graver, lesser
+					}
 				}
 			}
 		}
@@ -41,7 +44,7 @@ func confess(w *world, v *validator) cheat {
 			answer := func(err error) {
 				// No block shows evidence that is turned away. Until one node has taken it, no pool has a copy.
 				if isGraver && !revealed && errors.Is(err, ledger.ErrRedundant) && c.height() == height &&
-					w.stake.IsGraver(v.name, provider.OffenceDoubleSign, evidence.Evidence.Anchor.Header.ProviderHeight) {
+					w.stake.Counts(v.name, provider.OffenceDoubleSign, evidence.Evidence.Anchor.Header.ProviderHeight) {
 					w.violate(promisePenalty, "%v calls evidence of a graver offence by %v a duplicate", p, v)
 				}
 				revealed = revealed || isGraver && err == nil

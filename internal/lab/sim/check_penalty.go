@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -43,8 +44,9 @@ type report struct {
 func (p *evidenceCheck) reportsIn(b *block) (reports []report, _ error) {
 	// The provider reports downtime on its own blocks to nobody, so only the penalty shows it.
 	for _, event := range b.events {
-		if window := p.plan.settings.DowntimeWindow; event.Kind == provider.OffenceDowntime && b.ledger.wasAbsent(event.Subject, b.Header.Height-1, window) {
-			downtime := &chain.Downtime{Validator: event.Subject, Height: b.Header.Height - 1}
+		name, further := strings.CutSuffix(event.Subject, fmt.Sprintf("/%s/%d", provider.OffenceDowntime, b.Header.Height-2))
+		if (event.Kind == provider.OffenceDowntime || further) && b.ledger.wasAbsent(name, b.Header.Height-1, p.plan.settings.DowntimeWindow) {
+			downtime := &chain.Downtime{Validator: name, Height: b.Header.Height - 1}
 			reports = append(reports, report{chain.Report{Downtime: downtime}, b.ledger})
 		}
 	}

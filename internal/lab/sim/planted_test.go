@@ -65,12 +65,12 @@ var bugs = []bug{
 
 	// One exact penalty.
 	{"second slash", "internal/crosschain/provider/penalty/penalty.go", "\tnumber := *answered(v, proof.Offence)\n",
-		"\tif n := answered(v, proof.Offence); *n != 0 && get(c, *n).Settled {\n\t\t*n = 0\n\t}\n\tnumber := *answered(v, proof.Offence)\n"},
+		"\tif n := answered(v, proof.Offence); *n != 0 && Get(c, *n).Settled {\n\t\t*n = 0\n\t}\n\tnumber := *answered(v, proof.Offence)\n"},
 	{"slash on today's stake", "internal/crosschain/provider/evidence.go", "Stake: charge.Offender.Power", "Stake: offender.Stake"},
-	{"first evidence wins", "internal/crosschain/provider/penalty/raise.go", "r.Proof, r.Collection.Height = *proof, proof.ProviderHeight", ""},
-	{"graver evidence is a duplicate", "internal/crosschain/provider/penalty/penalty.go", "counts = graver > 0 && proof.Stake >= graver", "counts = graver == 1"},
-	{"a raise forgets who has paid", "internal/crosschain/provider/stake/tab.go", "\tif taken > 0 {", "\tif false {"},
-	{"unbonding stake escapes", "internal/crosschain/provider/stake/charge.go", "(l.Left == 0 || l.Left > r.height)", "l.Left == 0"},
+	{"first evidence wins", "internal/crosschain/provider/stake/sweep.go", "\tif peak > loss.Peak {", "\tif loss.Peak == 0 {"},
+	{"further evidence is a duplicate", "internal/crosschain/provider/penalty/penalty.go", "return graver > 0 && proof.ProviderHeight", "return !r.Settled && proof.ProviderHeight"},
+	{"a raise forgets who has paid", "internal/crosschain/provider/stake/sweep.go", "\tif loss != stored {", "\tif false {"},
+	{"unbonding stake escapes", "internal/crosschain/provider/stake/charge.go", "until = l.Left", "continue"},
 	{"second vote not verified", "light/evidence.go", "{&c.evidence.First, &c.evidence.Second}", "{&c.evidence.First}"},
 }
 

@@ -24,10 +24,11 @@ type Model struct {
 	settings chain.Settings
 	saw      func(what string)
 	// past[h] is the provider after its block h.
-	past    []moment
-	now     chain.Time
-	rules   uint32
-	horizon uint64
+	past  []moment
+	now   chain.Time
+	rules uint32
+	// cutoff is where the horizon would be if no penalty held it.
+	horizon, cutoff uint64
 
 	book
 	standings map[string]*standing
@@ -89,8 +90,12 @@ func (m *Model) UnjailedAt(validator string) uint64 { return m.standings[validat
 // Release demands the highest horizon that the rules allow, and the payment of all that left by then.
 // Acknowledged is the lowest height that any consumer which still counts has matured through.
 func (m *Model) Release(horizon, acknowledged uint64, events []chain.Event) error {
-	for m.horizon < acknowledged && m.mayRelease(m.horizon+1) {
+	isHeld := func(p *Penalty) bool { return m.holds(p, m.horizon+1) }
+	for m.horizon < acknowledged && m.hasUnbonded(m.horizon+1) && !slices.ContainsFunc(m.penalties, isHeld) {
 		m.horizon++
+	}
+	for m.cutoff = max(m.cutoff, m.horizon); m.rules >= chain.FairRules && m.cutoff < acknowledged && m.hasUnbonded(m.cutoff+1); {
+		m.cutoff++
 	}
 	if horizon != m.horizon {
 		return fmt.Errorf("its horizon is %d, where the periods, the consumers and the penalties call for %d", horizon, m.horizon)
@@ -107,7 +112,7 @@ func (m *Model) Release(horizon, acknowledged uint64, events []chain.Event) erro
 	return sameEvents(due, events, provider.EventPayout)
 }
 
-func (m *Model) mayRelease(height uint64) bool {
+func (m *Model) hasUnbonded(height uint64) bool {
 	if height == m.height() {
 		return false
 	}
@@ -115,9 +120,7 @@ func (m *Model) mayRelease(height uint64) bool {
 	if m.rules >= chain.AssetRules {
 		age = min(age, chain.Duration(m.height()-height)*m.settings.BlockInterval)
 	}
-	return age >= m.settings.UnbondingPeriod && !slices.ContainsFunc(m.penalties, func(p *Penalty) bool {
-		return p.SlashHeight > m.height() && p.lowestNeeded() < height
-	})
+	return age >= m.settings.UnbondingPeriod
 }
 
 // Elect demands a set of the eligible validators with the most stake, and ends the block.

@@ -1,11 +1,13 @@
 package stakemodel
 
 import (
+	"slices"
+
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 )
 
-// SlashDelay is the number of blocks from a ban to its slash, and from a graver proof to its raise.
+// SlashDelay is the number of blocks from a ban to its slash, and from a further proof to its sweep.
 const SlashDelay = 5
 
 // A Penalty is the one answer to one offence.
@@ -19,6 +21,9 @@ type Penalty struct {
 	// unrecorded is the P of a slash that burned something under version 1 of the rules. The provider
 	// needs that stake to work out who paid, until it collects a raise.
 	unrecorded *uint64
+	// stages are the verdicts that the slash was fixed on before version 3, and docket is nil until that.
+	stages []Verdict
+	*docket
 }
 
 // A Verdict is what the provider's record of a penalty must say.
@@ -31,11 +36,20 @@ type Verdict struct {
 // Of returns the verdict's fraction of a stake.
 func (v Verdict) Of(stake uint64) uint64 { return stake * uint64(v.Fraction) / uint64(chain.Whole) }
 
-func (p *Penalty) lowestNeeded() uint64 {
-	if p.unrecorded != nil {
-		return min(p.ProviderHeight, *p.unrecorded)
+// holds reports whether the penalty still needs the stake from before a height, after this block.
+func (m *Model) holds(p *Penalty, height uint64) bool {
+	var needed []uint64
+	if p.docket != nil {
+		for _, s := range p.sweeps {
+			needed = append(needed, s.heights...)
+		}
+	} else if p.SlashHeight > m.height() {
+		needed = append(needed, p.ProviderHeight)
 	}
-	return p.ProviderHeight
+	if len(needed) > 0 && p.unrecorded != nil {
+		needed = append(needed, *p.unrecorded)
+	}
+	return len(needed) > 0 && slices.Min(needed) < height
 }
 
 // Penalties returns all that there have been, oldest first.
@@ -48,8 +62,13 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 	switch p := s.answered[offence]; {
 	case providerHeight < m.horizon:
 		return false
-	case p != nil:
+	case p != nil && m.rules < chain.FairRules:
 		return m.weigh(p, providerHeight, stake)
+	case p != nil:
+		if changed = m.isNew(p, providerHeight); changed {
+			m.prove(p, providerHeight)
+		}
+		return changed
 	case offence == provider.OffenceDowntime && s.banned:
 		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
 			return false
@@ -80,19 +99,7 @@ func (m *Model) pronounce(kind, validator string) {
 	m.verdicts = append(m.verdicts, chain.Event{Kind: kind, Subject: validator})
 }
 
-// IsGraver reports whether a proof would raise a slash that is already fixed. Between two blocks, it
-// answers for the next.
-func (m *Model) IsGraver(validator, offence string, providerHeight uint64) bool {
-	p := m.standings[validator].answered[offence]
-	switch {
-	case p == nil || m.rules < chain.AssetRules || m.height() <= p.SlashHeight || providerHeight < m.horizon:
-		return false
-	case p.unrecorded != nil && *p.unrecorded < m.horizon:
-		return false
-	}
-	return 10*stakeOf(m.past[providerHeight].bonded, validator) > 11*p.Stake
-}
-
+// weigh is for versions 1 and 2 of the rules, under which one height is charged.
 func (m *Model) weigh(p *Penalty, providerHeight, stake uint64) (counts bool) {
 	switch {
 	case m.height() <= p.SlashHeight:
@@ -100,7 +107,7 @@ func (m *Model) weigh(p *Penalty, providerHeight, stake uint64) (counts bool) {
 			return false
 		}
 		m.saw("heavier evidence")
-	case !m.IsGraver(p.Validator, p.Offence, providerHeight):
+	case !m.Counts(p.Validator, p.Offence, providerHeight):
 		return false
 	default:
 		m.saw("graver offence")

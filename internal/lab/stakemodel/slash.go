@@ -16,8 +16,18 @@ import (
 // What each holder loses is fixed, and so are the places that may pay it, but not the split among them:
 // the model checks the provider's split and then adopts it.
 func (m *Model) Settle(events []chain.Event) error {
-	err := sameEvents(m.verdicts, events,
-		provider.OffenceDoubleSign, provider.OffenceDowntime, provider.EventGraver, provider.EventBan, provider.EventJail)
+	var due []*Penalty
+	settle := m.slash
+	for _, p := range m.penalties {
+		if m.rules < chain.FairRules && p.SlashHeight == m.height() {
+			due = append(due, p)
+		} else if m.rules >= chain.FairRules && m.sweepIsDue(p) {
+			due, settle = append(due, p), m.sweep
+			m.pronounce(provider.EventSweep, p.Validator+"/"+p.Offence)
+		}
+	}
+	err := sameEvents(m.verdicts, events, provider.OffenceDoubleSign, provider.OffenceDowntime,
+		provider.EventGraver, provider.EventProven, provider.EventSweep, provider.EventBan, provider.EventJail)
 	if err != nil {
 		return err
 	}
@@ -26,11 +36,9 @@ func (m *Model) Settle(events []chain.Event) error {
 			provider.EventSlash, provider.EventRaise, provider.EventCharge, provider.EventChargedBond, provider.EventChargedExit,
 		}, e.Kind)
 	}))
-	for _, p := range m.penalties {
-		if p.SlashHeight == m.height() {
-			if err := m.slash(p, &left); err != nil {
-				return fmt.Errorf("the slash of %s: %w", p.Validator, err)
-			}
+	for _, p := range due {
+		if err := settle(p, &left); err != nil {
+			return fmt.Errorf("the slash of %s: %w", p.Validator, err)
 		}
 	}
 	if len(left) > 0 {
@@ -51,6 +59,7 @@ func (q *queue) next(from chain.Address, kinds ...string) (event chain.Event, fo
 	return event, true
 }
 
+// slash is for versions 1 and 2 of the rules.
 func (m *Model) slash(p *Penalty, events *queue) error {
 	want := chain.Event{Kind: provider.EventSlash, Amount: p.Of(p.Stake), Subject: p.Validator}
 	if p.fixed != nil {
@@ -59,22 +68,14 @@ func (m *Model) slash(p *Penalty, events *queue) error {
 	if got, _ := events.next(chain.Address{}, want.Kind); got != want {
 		return fmt.Errorf("it has the event %+v, where the evidence calls for %+v", got, want)
 	}
-	p.fixed, p.unrecorded = new(p.Of(p.Stake)), nil
+	p.fixed, p.unrecorded, p.stages = new(p.Of(p.Stake)), nil, append(p.stages, p.Verdict)
 	for _, d := range m.debts(p) {
-		// Only other slashes can have left a holder less than it owes.
-		least := min(d.amount, minus(m.past[p.ProviderHeight].bonded[Position{d.holder, p.Validator}], m.lostAfter(d.holder, p.ProviderHeight)))
-		charge, found := events.next(d.holder, provider.EventCharge)
-		if charge.Amount < least || charge.Amount > d.amount || found && charge.Subject != p.Validator {
-			return fmt.Errorf("%v pays %d, not %d to %d", d.holder, charge.Amount, least, d.amount)
-		}
-		if charge.Amount < d.amount {
-			m.saw("holder with too little left")
-		}
-		if err := m.take(p, d.holder, charge.Amount, events); err != nil {
+		paid, err := m.collect(p, d, []uint64{p.ProviderHeight}, p.ProviderHeight, events)
+		if err != nil {
 			return err
 		}
-		if p.burned += charge.Amount; m.rules >= chain.AssetRules {
-			p.credit[d.holder] += charge.Amount
+		if m.rules >= chain.AssetRules {
+			p.credit[d.holder] += paid
 		} else {
 			p.credit[d.holder] += d.amount
 		}
@@ -87,6 +88,33 @@ func (m *Model) slash(p *Penalty, events *queue) error {
 	return nil
 }
 
+// collect follows one holder's charge. It backed the offender at some heights, and may pay with any
+// stake that did from the height since on.
+func (m *Model) collect(p *Penalty, d debt, heights []uint64, since uint64, events *queue) (paid uint64, _ error) {
+	if d.amount == 0 {
+		return 0, nil
+	}
+	// Only other slashes can have left a holder less than it owes.
+	var least uint64
+	for _, height := range heights {
+		least = max(least, min(d.amount, minus(m.past[height].bonded[Position{d.holder, p.Validator}], m.lostAfter(d.holder, height))))
+	}
+	charge, found := events.next(d.holder, provider.EventCharge)
+	if charge.Amount < least || charge.Amount > d.amount || found && charge.Subject != p.Validator {
+		return 0, fmt.Errorf("%v pays %d, not %d to %d", d.holder, charge.Amount, least, d.amount)
+	}
+	if charge.Amount < d.amount {
+		m.saw("holder with too little left")
+	}
+	p.burned += charge.Amount
+	return charge.Amount, m.take(p, since, d.holder, charge.Amount, events)
+}
+
+// holders returns all accounts in order of address.
+func (m *Model) holders() []chain.Address {
+	return slices.SortedFunc(maps.Keys(m.accounts), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+}
+
 type debt struct {
 	holder chain.Address
 	amount uint64
@@ -97,7 +125,7 @@ type debt struct {
 func (m *Model) debts(p *Penalty) (debts []debt) {
 	bonded := m.past[p.ProviderHeight].bonded
 	var running, unpaid uint64
-	for _, holder := range slices.SortedFunc(maps.Keys(m.accounts), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, holder := range m.holders() {
 		before := p.Of(running)
 		running += bonded[Position{holder, p.Validator}]
 		if part := minus(p.Of(running)-before, p.credit[holder]); part > 0 {
@@ -117,7 +145,7 @@ func (m *Model) debts(p *Penalty) (debts []debt) {
 }
 
 // take follows the events that say where a holder's charge came from.
-func (m *Model) take(p *Penalty, holder chain.Address, charge uint64, events *queue) error {
+func (m *Model) take(p *Penalty, since uint64, holder chain.Address, charge uint64, events *queue) error {
 	m.accounts[holder].losses[m.height()] += charge
 	m.burned += charge
 	for charge > 0 {
@@ -135,7 +163,7 @@ func (m *Model) take(p *Penalty, holder chain.Address, charge uint64, events *qu
 		} else {
 			held = reduce(m.bonded, at.Position, event.Amount)
 		}
-		if !held || !m.mayHoldStakeOf(at, p) {
+		if !held || !m.mayHoldStakeOf(at, p, since) {
 			return fmt.Errorf("%+v takes stake that is not there, or never backed the offence", event)
 		}
 		if validator != p.Validator {
@@ -147,13 +175,13 @@ func (m *Model) take(p *Penalty, holder chain.Address, charge uint64, events *qu
 	return nil
 }
 
-// mayHoldStakeOf reports whether a place can hold units that backed a penalty's offence.
-func (m *Model) mayHoldStakeOf(at Place, p *Penalty) bool {
+// mayHoldStakeOf reports whether a place can hold units that backed a penalty's validator since a height.
+func (m *Model) mayHoldStakeOf(at Place, p *Penalty, since uint64) bool {
 	if at.Validator == p.Validator {
-		return at.Left == 0 || at.Left > p.ProviderHeight
+		return at.Left == 0 || at.Left > since
 	}
 	return slices.ContainsFunc(m.moves, func(mv move) bool {
-		return mv.from == Position{at.Holder, p.Validator} && mv.to == at.Validator && mv.height > p.ProviderHeight &&
+		return mv.from == Position{at.Holder, p.Validator} && mv.to == at.Validator && mv.height > since &&
 			(at.Left == 0 || at.Left >= mv.height)
 	})
 }

@@ -98,7 +98,8 @@ func (m *Model) redelegate(holder chain.Address, r provider.Redelegation) step {
 
 func (m *Model) unjail(_ chain.Address, v provider.ValidatorName) step {
 	s := m.standings[v.Validator]
-	return step{must: !s.jailed || s.banned || s.answered[provider.OffenceDowntime].SlashHeight >= m.height(), apply: func() {
+	p := s.answered[provider.OffenceDowntime]
+	return step{must: !s.jailed || s.banned || p.SlashHeight >= m.height() || p.docket != nil && len(p.sweeps) > 0, apply: func() {
 		s.jailed, s.unjailedAt = false, m.height()
 		delete(s.answered, provider.OffenceDowntime)
 	}}

@@ -29,6 +29,7 @@ const (
 var (
 	pages   = app.NewMap[uint64, []Block]("blocks")
 	horizon = app.NewCell[uint64]("horizon")
+	cutoff  = app.NewCell[uint64]("cutoff")
 )
 
 // Record remembers the block that is ending. It comes after that block's update, if there is one.
@@ -54,16 +55,34 @@ func At(s app.State, height uint64) Block {
 // may be paid, and only the sets at or above it can be charged.
 func Horizon(s app.State) uint64 { return horizon.Get(s) }
 
-// Advance raises the horizon to the greatest height, up to limit, whose unbonding period has
-// ended, and drops some of the history below it.
-func Advance(c *app.Context, limit uint64, settings *chain.Settings) uint64 {
-	height, unbonding := Horizon(c), UnbondingUnder(&c.View, settings)
+// Cutoff returns where the horizon would be if no penalty held it.
+func Cutoff(s app.State) uint64 { return max(Horizon(s), cutoff.Get(s)) }
+
+// AdvanceCutoff raises the cutoff, as Advance does the horizon. It is for a block in which a penalty holds that.
+func AdvanceCutoff(c *app.Context, limit uint64, settings *chain.Settings) {
+	if height := lastUnbonded(c, Cutoff(c), limit, settings); height > Cutoff(c) {
+		cutoff.Set(c, height)
+	}
+}
+
+// lastUnbonded returns the greatest height above one, and up to limit, whose unbonding period has ended, or else that one.
+func lastUnbonded(c *app.Context, height, limit uint64, settings *chain.Settings) uint64 {
+	unbonding := UnbondingUnder(&c.View, settings)
 	tooYoung := func(step int) bool {
 		end, blocks := unbonding.End(height + 1 + uint64(step))
 		return end > c.Time || blocks > 0
 	}
-	if limit > height && !tooYoung(0) {
-		height += uint64(sort.Search(int(limit-height), tooYoung))
+	if limit <= height || tooYoung(0) {
+		return height
+	}
+	return height + uint64(sort.Search(int(limit-height), tooYoung))
+}
+
+// Advance raises the horizon to the greatest height, up to limit, whose unbonding period has
+// ended, and drops some of the history below it.
+func Advance(c *app.Context, limit uint64, settings *chain.Settings) uint64 {
+	height := lastUnbonded(c, Horizon(c), limit, settings)
+	if height > Horizon(c) {
 		horizon.Set(c, height)
 	}
 	firstNeeded := checkpointBefore(At(c, height).Updates)

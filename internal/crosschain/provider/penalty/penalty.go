@@ -1,5 +1,9 @@
-// Package penalty turns any number of proofs of an offence into one ban and one slash, which a
-// later proof on a much larger stake raises.
+// Package penalty turns any number of proofs of an offence into one ban and one slash.
+//
+// A penalty records the provider heights that are proven (heights.go), and each holder pays on the most
+// that it held at any of them. A sweep through the holders serves every height that was proven before it
+// began (docket.go). Versions 1 and 2 of the rules charged the stake of one height, and blocks under them
+// still replay (raise.go).
 package penalty
 
 import (
@@ -27,13 +31,19 @@ const (
 	EventUnjail = "unjail"
 	// EventSlash gives the amount, in the block that fixes it.
 	EventSlash = "slash"
-	// EventGraver marks a proof that raises a slash, and EventRaise gives the rise SlashDelay blocks later.
-	EventGraver = "graver_offence"
+	// EventRaise gives a rise in the amount. Under version 2 of the rules, an EventGraver came SlashDelay blocks before.
 	EventRaise  = "slash_raised"
+	EventGraver = "graver_offence"
 )
 
-// SlashDelay is how many blocks after the ban the slash is fixed. All evidence up to then has its
-// say, so the order of a flood does not matter.
+// EventProven marks each height that a penalty records, with the Subject "validator/offence/height".
+// EventSweep, with "validator/offence", marks the start of a sweep for those so far.
+const (
+	EventProven = "offence_proven"
+	EventSweep  = "sweep"
+)
+
+// SlashDelay is how many blocks a sweep waits after its first proof, so that one sweep serves a whole flood.
 const SlashDelay = 5
 
 // maxRecent caps a validator's penalties above the horizon, by keeping it in jail. Each slash adds
@@ -54,14 +64,18 @@ type Proof struct {
 	Votes []chain.Vote
 }
 
+func (p *Proof) outweighs(other *Proof) bool {
+	return p.Stake > other.Stake || p.Stake == other.Stake && p.ProviderHeight < other.ProviderHeight
+}
+
 // A Record is one penalty. It is kept for ever.
 type Record struct {
 	// Number counts the network's penalties from 1.
 	Number    uint64
 	Validator string
+	// Proof is the one with the most stake. Its Stake grows to the sum of the holders' peaks.
 	Proof
-	// SlashHeight is the block that fixes the slash, or its latest raise. Until then a heavier Proof
-	// replaces this one.
+	// SlashHeight is the block that fixes the slash, or its latest raise.
 	SlashHeight uint64
 	Collection  stake.Collection
 	Settled     bool
@@ -79,7 +93,8 @@ var (
 	count       = app.NewCell[uint64]("penalty-count")
 )
 
-func get(s app.State, number uint64) Record {
+// Get returns a penalty that exists.
+func Get(s app.State, number uint64) Record {
 	r, _ := records.Get(s, ^number)
 	return r
 }
@@ -103,7 +118,7 @@ func Newest(s app.State, last uint64) iter.Seq[Record] {
 // Against returns a validator's newest penalties, up to limit, newest first.
 func Against(s app.State, validator string, limit int) (found []Record) {
 	for key := range byValidator.Within(s, ofValidator{Validator: validator}, 1) {
-		if found = append(found, get(s, ^key.InvertedNumber)); len(found) == limit {
+		if found = append(found, Get(s, ^key.InvertedNumber)); len(found) == limit {
 			break
 		}
 	}
@@ -117,8 +132,9 @@ func answered(v *validators.Record, offence string) *uint64 {
 	return &v.DowntimePenalty
 }
 
-// Weigh returns ledger.ErrRedundant if the proof, were it genuine, would change nothing.
-func Weigh(c *app.Context, v *validators.Record, proof *Proof, settings *chain.Settings) error {
+// Weigh returns ledger.ErrRedundant if the proof, were it genuine, would change nothing, and
+// history.ErrTooOld if only a penalty has kept the horizon from passing it.
+func Weigh(c *app.View, v *validators.Record, proof *Proof, settings *chain.Settings) error {
 	number := *answered(v, proof.Offence)
 	if number == 0 {
 		if proof.Offence == Downtime && v.Banned && !outweighsBan(c, v, settings.DowntimeSlash.Of(proof.Stake)) {
@@ -126,25 +142,32 @@ func Weigh(c *app.Context, v *validators.Record, proof *Proof, settings *chain.S
 		}
 		return nil
 	}
-	r := get(c, number)
-	counts := proof.Stake > r.Stake || proof.Stake == r.Stake && proof.ProviderHeight < r.ProviderHeight
-	if counts && c.Height > r.SlashHeight {
-		graver := r.GraverStake(&c.View, v)
-		counts = graver > 0 && proof.Stake >= graver
-	}
-	if !counts {
+	r := Get(c, number)
+	if !r.isNew(c, v, proof) {
 		return fmt.Errorf("%w: %s has its penalty for that offence", ledger.ErrRedundant, v.Name)
+	}
+	// Otherwise a key could hold the horizon for as long as it has heights to confess to.
+	if first := history.Cutoff(c); proof.ProviderHeight < first {
+		return fmt.Errorf("%w: further evidence against %s must be from provider height %d on", history.ErrTooOld, v.Name, first)
 	}
 	return nil
 }
 
+func (r *Record) isNew(v *app.View, offender *validators.Record, proof *Proof) bool {
+	graver := r.GraverStake(v, offender)
+	if v.Rules < chain.FairRules {
+		return proof.outweighs(&r.Proof) && (v.Height <= r.SlashHeight || graver > 0 && proof.Stake >= graver)
+	}
+	return graver > 0 && proof.ProviderHeight != r.ProviderHeight && !isMarked(v, r.Number, proof.ProviderHeight)
+}
+
 // outweighsBan reports whether a slash for downtime is larger than the one that came with v's ban. A
 // banned validator may stop its nodes, but not buy off an outage by double-signing on a trifle.
-func outweighsBan(c *app.Context, v *validators.Record, slash uint64) bool {
+func outweighsBan(c *app.View, v *validators.Record, slash uint64) bool {
 	if c.Rules < chain.AssetRules {
 		return false
 	}
-	ban := get(c, v.DoubleSignPenalty)
+	ban := Get(c, v.DoubleSignPenalty)
 	return slash > ban.Amount()
 }
 
@@ -152,8 +175,11 @@ func outweighsBan(c *app.Context, v *validators.Record, slash uint64) bool {
 func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.Settings) {
 	number := answered(v, proof.Offence)
 	if *number != 0 {
-		r := get(c, *number)
-		r.replace(c, proof)
+		if r := Get(c, *number); c.Rules < chain.FairRules {
+			r.replace(c, proof)
+		} else {
+			r.prove(c, proof)
+		}
 		return
 	}
 	r := Record{
@@ -179,6 +205,9 @@ func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.
 			c.Emit(chain.Event{Kind: EventBan, Subject: v.Name})
 		}
 	})
+	if c.Rules >= chain.FairRules {
+		r.prove(c, proof)
+	}
 }
 
 // Unjail lets a jailed validator compete for a seat again. A later outage is a new offence.
@@ -186,7 +215,7 @@ func Unjail(c *app.Context, v *validators.Record) error {
 	if !v.Jailed {
 		return app.ErrNotAllowed.Because("%s is not in jail", v.Name)
 	}
-	if !get(c, v.DowntimePenalty).Settled {
+	if !Get(c, v.DowntimePenalty).Settled {
 		return ErrUnsettled.Because("the slash of %s is not collected yet; try again in a few blocks", v.Name)
 	}
 	if recent := Against(c, v.Name, maxRecent); len(recent) == maxRecent && recent[maxRecent-1].SlashHeight > history.Horizon(c) {

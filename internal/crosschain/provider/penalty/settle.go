@@ -20,9 +20,50 @@ var unsettled = app.NewMap[uint64, struct{}]("unsettled")
 // Settle fixes the slashes that fall due in this block, and collects some more of those that were
 // fixed first.
 func Settle(c *app.Context) error {
+	settle := sweepDue
+	if c.Rules < chain.FairRules {
+		settle = collectDue
+	}
+	if err := settle(c); err != nil {
+		return err
+	}
+	closeTabs(c)
+	dropExpired(c)
+	return nil
+}
+
+func sweepDue(c *app.Context) error {
+	type file struct {
+		*Record
+		*docket
+	}
+	var due []file
+	for number := range unsettled.All(c) {
+		r := Get(c, number)
+		if d := r.openDocket(c); d.Sweeps[0].Start <= c.Height {
+			if due = append(due, file{&r, d}); !d.Sweeps[0].Begun {
+				d.begin(c, &r)
+			}
+		} else if !dockets.Has(c, number) {
+			d.save(c, &r)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b file) int { return cmp.Compare(a.Sweeps[0].Start, b.Sweeps[0].Start) })
+	budget := HoldingsPerBlock
+	for _, f := range due {
+		if err := f.sweep(c, f.Record, &budget); err != nil {
+			return err
+		}
+		f.docket.save(c, f.Record)
+	}
+	return nil
+}
+
+// collectDue is for versions 1 and 2 of the rules.
+func collectDue(c *app.Context) error {
 	var due []Record
 	for number := range unsettled.All(c) {
-		if r := get(c, number); r.SlashHeight <= c.Height {
+		if r := Get(c, number); r.SlashHeight <= c.Height {
 			due = append(due, r)
 		}
 	}
@@ -39,7 +80,6 @@ func Settle(c *app.Context) error {
 			return err
 		}
 	}
-	closeTabs(c)
 	return nil
 }
 
@@ -79,9 +119,15 @@ func (r *Record) collect(c *app.Context, budget *int) (err error) {
 func HorizonLimit(s app.State) uint64 {
 	limit := uint64(math.MaxUint64)
 	for number := range unsettled.All(s) {
-		r := get(s, number)
+		if d, found := dockets.Get(s, number); found {
+			for _, sweep := range d.Sweeps {
+				limit = min(limit, sweep.Lowest)
+			}
+		} else {
+			limit = min(limit, Get(s, number).Collection.Height)
+		}
 		rest, _ := sequels.Get(s, number)
-		limit = min(limit, rest.Tab.Lowest(&r.Collection))
+		limit = rest.Tab.Lowest(limit)
 	}
 	return limit
 }
@@ -90,18 +136,37 @@ func HorizonLimit(s app.State) uint64 {
 // usual weight and each has one redelegation to follow.
 func BlocksToSettle(s app.State) uint64 {
 	var visits uint64
+	waits := uint64(1)
 	for number := range unsettled.All(s) {
 		rest, _ := sequels.Get(s, number)
-		visits += (rest.Tab.Passes() + 1) * stake.Holders(s, validators.Get(s, get(s, number).Validator).Number)
+		d, _ := dockets.Get(s, number)
+		sweeps := uint64(max(len(d.Sweeps), 1))
+		visits += sweeps * (rest.Tab.Passes() + 1) * stake.Holders(s, validators.Get(s, Get(s, number).Validator).Number)
+		waits = max(waits, sweeps)
 	}
-	return SlashDelay + 1 + visits/HoldingsPerBlock
+	return SlashDelay + waits + visits/HoldingsPerBlock
 }
 
-// CheckNotFrozen refuses a change of v's stake while a slash is part way through its holders, so
-// that nobody can lengthen the collection by adding more.
-func CheckNotFrozen(c *app.Context, v *validators.Record) error {
+// CheckMayLeave refuses to move stake away from v where the rules freeze it during a slash.
+func CheckMayLeave(c *app.Context, v *validators.Record) error {
+	if c.Rules >= chain.FairRules {
+		return nil
+	}
+	return checkNotCollecting(c, v)
+}
+
+// CheckMayJoin refuses new stake with v while a slash is part way through its holders, so that nobody
+// can lengthen it by adding more. A banned validator takes none anyway, and that is the better reason.
+func CheckMayJoin(c *app.Context, v *validators.Record) error {
+	if c.Rules >= chain.FairRules && v.Banned {
+		return nil
+	}
+	return checkNotCollecting(c, v)
+}
+
+func checkNotCollecting(c *app.Context, v *validators.Record) error {
 	for _, number := range []uint64{v.DoubleSignPenalty, v.DowntimePenalty} {
-		if number != 0 && unsettled.Has(c, number) && get(c, number).SlashHeight < c.Height {
+		if number != 0 && unsettled.Has(c, number) && Get(c, number).SlashHeight < c.Height {
 			return ErrUnsettled.Because("the stake of %s is frozen while its slash is collected; try again in a few blocks", v.Name)
 		}
 	}

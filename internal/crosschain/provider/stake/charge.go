@@ -12,101 +12,116 @@ import (
 	"harbor/internal/crosschain/provider/validators"
 )
 
-// A Collection is a slash on its way through a validator's holders, in order of address.
-type Collection struct {
-	// Fraction is taken of what was bonded after provider block Height, which the horizon must not
-	// pass until the collection is done.
-	Fraction chain.Fraction
-	Height   uint64
-	// Next is the first address not yet charged, and Passed the stake of those before it.
-	Next   chain.Address
-	Passed uint64
-	// Burned is less than Fraction of Passed only if earlier slashes left some holder too little.
-	Burned uint64
+// Heights is a set of provider heights. It returns its lowest from one height up to but not including another.
+type Heights func(from, until uint64) (lowest uint64, found bool)
+
+func (in Heights) has(from, until uint64) bool {
+	_, found := in(from, until)
+	return found
 }
 
-// walk shows visit the next holders of offender with their shares, until they are all done or budget
-// is used up. It takes from budget about one for each holding.
-func (col *Collection) walk(c *app.Context, offender validators.Number, budget *int, visit func(holdingKey, holding, uint64)) (done bool) {
-	for key, h := range holdings.Within(c, holdingKey{offender, col.Next}, 1) {
-		if *budget <= 0 {
-			col.Next = key.Holder
-			return false
-		}
-		*budget -= h.weight()
-		before := col.Fraction.Of(col.Passed)
-		col.Passed += h.bondedAfter(col.Height)
-		visit(key, h, col.Fraction.Of(col.Passed)-before)
-	}
-	return true
-}
+// never is the end of stake that is still bonded.
+const never = ^uint64(0)
 
-// Collect charges some more holders of offender, as budget allows, and enters what they pay in tab.
-// A slash that was fixed under version 1 of the rules has no tab.
-func (col *Collection) Collect(c *app.Context, offender *validators.Record, tab *Tab, budget *int) (done bool, err error) {
-	if tab != nil && !tab.prepare(c, offender.Number, col.Burned, budget) {
-		return false, nil
-	}
-	round := charging{
-		c: c, offender: offender, horizon: history.Horizon(c), height: col.Height, budget: budget,
-		unbonded: make(map[validators.Number]uint64),
-	}
-	var burned uint64
-	done = col.walk(c, offender.Number, budget, func(key holdingKey, h holding, share uint64) {
-		if tab == nil {
-			burned += round.charge(key, h, share)
-		} else {
-			burned += tab.collect(c, key.Holder, share, func(due uint64) uint64 { return round.charge(key, h, due) })
-		}
-	})
-	for _, number := range slices.Sorted(maps.Keys(round.unbonded)) {
-		v := validators.Get(c, number.Name(c))
-		v.Change(c, func() { v.Stake -= round.unbonded[number] })
-	}
-	col.Burned += burned
-	return done, c.Burn(Pool, burned)
-}
+// Takings are one block's charges for one penalty. The holders have lost them, and Burn ends the work.
+type Takings struct {
+	Amount uint64
 
-// charging is one block's part of a collection.
-type charging struct {
-	c               *app.Context
-	offender        *validators.Record
-	horizon, height uint64
-	budget          *int
+	c        *app.Context
+	offender *validators.Record
+	horizon  uint64
+	// offences are the heights whose stake is liable.
+	offences Heights
+	budget   *int
+	events   []chain.Event
 	// unbonded is what each validator's total has lost.
 	unbonded map[validators.Number]uint64
 }
 
-// A liability is a lot that backed the offender at the height, and the validator that it is with now.
+func newTakings(c *app.Context, offender *validators.Record, offences Heights, budget *int) *Takings {
+	return &Takings{
+		c: c, offender: offender, horizon: history.Horizon(c), offences: offences, budget: budget,
+		unbonded: make(map[validators.Number]uint64),
+	}
+}
+
+// Burn announces the charges, lowers the validators' totals, and destroys the funds.
+func (t *Takings) Burn() error {
+	for _, event := range t.events {
+		t.c.Emit(event)
+	}
+	for _, number := range slices.Sorted(maps.Keys(t.unbonded)) {
+		v := validators.Get(t.c, number.Name(t.c))
+		v.Change(t.c, func() { v.Stake -= t.unbonded[number] })
+	}
+	return t.c.Burn(Pool, t.Amount)
+}
+
+// A liability is a lot that backed an offence, and the validator that it is with now.
 type liability struct {
 	*lot
 	validator validators.Number
 }
 
-// charge takes share, or what is left, from one holder.
-func (r *charging) charge(key holdingKey, h holding, share uint64) (paid uint64) {
-	if share == 0 {
+// A trail is some of one holder's holdings, and the liable lots in them.
+type trail struct {
+	edits  []*edit
+	liable []liability
+}
+
+// begin starts a trail at the holder's holding with the offender.
+func (t *Takings) begin(own *edit) trail {
+	found := trail{edits: []*edit{own}}
+	for i := range own.Lots {
+		l, until := &own.Lots[i], never
+		if l.Left > 0 {
+			until = l.Left
+		}
+		if t.offences.has(l.Since, until) {
+			found.liable = append(found.liable, liability{l, t.offender.Number})
+		}
+	}
+	return found
+}
+
+// follow extends a trail to where the holder has redelegated, and returns the work that this took.
+func (t *Takings) follow(found *trail, m move) (weight int) {
+	if !t.offences.has(0, m.Latest) {
 		return 0
 	}
-	edits, liable := r.trace(editOf(key, h, r.horizon))
+	target := open(t.c, holdingKey{m.To, found.edits[0].key.Holder}, t.horizon)
+	found.edits = append(found.edits, target)
+	for i := range target.Lots {
+		if l := &target.Lots[i]; l.Origin == t.offender.Number && t.offences.has(l.OriginSince, l.Since) {
+			found.liable = append(found.liable, liability{l, m.To})
+		}
+	}
+	*t.budget -= target.weight()
+	return target.weight()
+}
+
+// charge takes what is due, or what is left, from a trail.
+func (t *Takings) charge(found trail, due uint64) (paid uint64) {
 	var total, passed uint64
-	for _, l := range liable {
+	for _, l := range found.liable {
 		total += l.Amount
 	}
-	if share = min(share, total); share == 0 {
+	if due = min(due, total); due == 0 {
 		return 0
 	}
-	r.c.Emit(chain.Event{Kind: EventCharge, From: key.Holder, Amount: share, Subject: r.offender.Name})
+	holder := found.edits[0].key.Holder
+	t.events = append(t.events, chain.Event{Kind: EventCharge, From: holder, Amount: due, Subject: t.offender.Name})
 	// Like the holders, each lot pays the rise in a running total, so the parts add up exactly.
-	for _, l := range liable {
+	for _, l := range found.liable {
 		passed += l.Amount
-		owed := proportion(share, passed, total)
-		r.take(key.Holder, l, owed-paid)
+		owed := proportion(due, passed, total)
+		t.take(holder, l, owed-paid)
 		paid = owed
 	}
-	for _, e := range edits {
-		e.save(r.c)
+	for _, e := range found.edits {
+		e.save(t.c)
 	}
+	t.Amount += paid
 	return paid
 }
 
@@ -117,43 +132,19 @@ func proportion(amount, part, whole uint64) uint64 {
 	return quotient
 }
 
-// trace finds the holder's liable lots, here and wherever it has redelegated to since.
-func (r *charging) trace(own *edit) (edits []*edit, liable []liability) {
-	edits = append(edits, own)
-	for i := range own.Lots {
-		if l := &own.Lots[i]; l.Since <= r.height && (l.Left == 0 || l.Left > r.height) {
-			liable = append(liable, liability{l, r.offender.Number})
-		}
-	}
-	for _, m := range own.Moves {
-		if m.Latest <= r.height {
-			continue
-		}
-		target := open(r.c, holdingKey{m.To, own.key.Holder}, r.horizon)
-		*r.budget -= target.weight()
-		edits = append(edits, target)
-		for i := range target.Lots {
-			if l := &target.Lots[i]; l.Origin == r.offender.Number && l.OriginSince <= r.height && l.Since > r.height {
-				liable = append(liable, liability{l, m.To})
-			}
-		}
-	}
-	return edits, liable
-}
-
-func (r *charging) take(holder chain.Address, l liability, amount uint64) {
+func (t *Takings) take(holder chain.Address, l liability, amount uint64) {
 	if amount == 0 {
 		return
 	}
 	l.Amount -= amount
-	event := chain.Event{Kind: EventChargedBond, From: holder, Amount: amount, Subject: r.offender.Name}
-	if l.validator != r.offender.Number {
-		event.Subject = l.validator.Name(r.c)
+	event := chain.Event{Kind: EventChargedBond, From: holder, Amount: amount, Subject: t.offender.Name}
+	if l.validator != t.offender.Number {
+		event.Subject = l.validator.Name(t.c)
 	}
 	if l.Left == 0 {
-		r.unbonded[l.validator] += amount
+		t.unbonded[l.validator] += amount
 	} else {
 		event.Kind, event.Subject = EventChargedExit, fmt.Sprintf("%s/%d", event.Subject, l.Left)
 	}
-	r.c.Emit(event)
+	t.events = append(t.events, event)
 }

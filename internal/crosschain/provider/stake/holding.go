@@ -117,6 +117,8 @@ type edit struct {
 	key          holdingKey
 	existed      bool
 	bondedBefore uint64
+	// undated keeps the change out of Past.
+	undated bool
 }
 
 // open is small enough to be inlined, which keeps most edits on the stack.
@@ -147,7 +149,7 @@ func (e *edit) save(c *app.Context) {
 	if bonded := e.bonded(); bonded != e.bondedBefore {
 		rewards.Restake(c, e.key.Validator, e.key.Holder, e.bondedBefore, bonded)
 		// The founding has no past: no evidence can be about a time before it.
-		if last := len(e.Past) - 1; c.Height > 0 && (last < 0 || e.Past[last].Height < c.Height) {
+		if last := len(e.Past) - 1; c.Height > 0 && !e.undated && (last < 0 || e.Past[last].Height < c.Height) {
 			e.Past = append(e.Past, change{c.Height, e.bondedBefore})
 		}
 		if bonded == 0 {

@@ -6,7 +6,8 @@ import (
 	"harbor/internal/crosschain/provider/validators"
 )
 
-// A Tab remembers what each holder has paid toward one penalty, so that the penalty can be raised.
+// A Tab remembers what each holder has paid toward one penalty under version 2 of the rules, so that the
+// penalty can be raised. A Sweeper credits those payments.
 //
 // A holder's shortfall is its share of the graver offence, less what it has paid. Those who backed
 // only the lesser offence get nothing back, so the shortfalls can add up to more than the rise. The
@@ -42,12 +43,12 @@ func (t *Tab) Recall(col *Collection) {
 	}
 }
 
-// Lowest returns the lowest provider height whose stake is still needed to finish col.
-func (t *Tab) Lowest(col *Collection) uint64 {
+// Lowest returns the lowest provider height whose stake is still needed to charge that of another.
+func (t *Tab) Lowest(height uint64) uint64 {
 	if t.Unrecorded != nil {
-		return min(col.Height, t.Unrecorded.Repeat.Height)
+		return min(height, t.Unrecorded.Repeat.Height)
 	}
-	return col.Height
+	return height
 }
 
 // Passes returns how many times the holders must still be gone through, at most.
@@ -70,8 +71,8 @@ func (t *Tab) Restart(col *Collection, height uint64) {
 	}
 }
 
-// prepare goes on with the passes that come before any holder is charged.
-func (t *Tab) prepare(c *app.Context, offender validators.Number, burned uint64, budget *int) (ready bool) {
+// Reckon goes on working out the payments of an Unrecorded collection. If it does not finish, budget is used up.
+func (t *Tab) Reckon(c *app.Context, offender validators.Number, budget *int) (done bool) {
 	if old := t.Unrecorded; old != nil {
 		if !old.Repeat.walk(c, offender, budget, func(key holdingKey, _ holding, share uint64) {
 			if share > 0 && old.Repeat.Passed <= old.Reached {
@@ -81,6 +82,14 @@ func (t *Tab) prepare(c *app.Context, offender validators.Number, burned uint64,
 			return false
 		}
 		t.Unrecorded = nil
+	}
+	return true
+}
+
+// prepare goes on with the passes that come before any holder is charged.
+func (t *Tab) prepare(c *app.Context, offender validators.Number, burned uint64, budget *int) (ready bool) {
+	if !t.Reckon(c, offender, budget) {
+		return false
 	}
 	if t.Survey != nil {
 		if !t.Survey.walk(c, offender, budget, func(key holdingKey, _ holding, share uint64) {
@@ -98,10 +107,10 @@ func (t *Tab) paid(s app.State, holder chain.Address) uint64 {
 	return amount
 }
 
-// collect has charge take what the next holder owes, and returns what that got.
-func (t *Tab) collect(c *app.Context, holder chain.Address, share uint64, charge func(due uint64) uint64) uint64 {
+// collect has charge take what the next holder owes.
+func (t *Tab) collect(c *app.Context, holder chain.Address, share uint64, charge func(due uint64) uint64) {
 	if share == 0 {
-		return 0
+		return
 	}
 	earlier := t.paid(c, holder)
 	due := share - min(share, earlier)
@@ -110,11 +119,9 @@ func (t *Tab) collect(c *app.Context, holder chain.Address, share uint64, charge
 		t.Passed += due
 		due = proportion(t.Rise, t.Passed, t.Shortfall) - before
 	}
-	taken := charge(due)
-	if taken > 0 {
+	if taken := charge(due); taken > 0 {
 		payments.Set(c, paymentKey{t.Penalty, holder}, earlier+taken)
 	}
-	return taken
 }
 
 // ForgetPayments drops what holders paid toward a penalty, and takes one from budget for each.

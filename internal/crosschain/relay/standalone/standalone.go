@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"harbor/api"
@@ -59,16 +58,21 @@ func (f *finder) discover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A retiring consumer still needs its notice, and its evidence is still taken.
-	secured := slices.DeleteFunc(ledgers, func(l staking.Ledger) bool {
-		return l.ID == chain.ProviderID || l.State != staking.StateRunning && l.State != staking.StateRetiring
-	})
-	serving := make(map[chain.LedgerID]relay.Node, len(secured))
-	for _, l := range secured {
-		if serving[l.ID] = f.serving[l.ID]; serving[l.ID] == nil {
-			serving[l.ID] = f.remote(f.network.Open(l.Name, l.ID, l.Slot))
-			f.log.Info("relaying", "ledger", l.Name, "ledger_id", l.ID)
+	serving := make(map[chain.LedgerID]relay.Node, len(ledgers))
+	for _, l := range ledgers {
+		if l.ID == chain.ProviderID || l.State == staking.StateLaunching {
+			continue
 		}
+		node := f.serving[l.ID]
+		if node == nil {
+			if node = f.remote(f.network.Open(l.Name, l.ID, l.Slot)); l.State != staking.StateRetired {
+				f.log.Info("relaying", "ledger", l.Name, "ledger_id", l.ID)
+			}
+		}
+		if _, known := node.(relay.Retired); !known && l.State == staking.StateRetired {
+			node = relay.Retired{Node: node, Reports: l.Reports, At: l.Deadline.Height}
+		}
+		serving[l.ID] = node
 	}
 	f.serving = serving
 	return nil

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"math"
 	"math/big"
 	"slices"
 
@@ -71,7 +72,7 @@ func (e *Evidence) heightsOf(kind, validator string) (heights []uint64) {
 }
 
 // penalties requires one ban and one exact slash for each validator that was made to double-sign, raised
-// by any graver offence, and nothing for any other. A run is far shorter than a downtime window, so no
+// by any further offence, and nothing for any other. A run is far shorter than a downtime window, so no
 // downtime may be punished.
 func (e *Evidence) penalties(f *finding) {
 	book, proven := e.stakeBook(), e.offences(f)
@@ -95,9 +96,14 @@ func (e *Evidence) penalties(f *finding) {
 		f.saw("slashes")
 		stages := e.stagesOf(book, name, offences)
 		var graver, raises []uint64
-		for _, s := range stages[1:] {
-			f.saw("raises")
-			graver, raises = append(graver, s.carried), append(raises, s.carried+slashDelay)
+		for i, s := range stages[1:] {
+			if !s.byPeaks {
+				graver = append(graver, s.carried)
+			}
+			if !s.byPeaks || e.slashOn(book.liable(name, s.ps)) > e.slashOn(book.liable(name, stages[i].ps)) {
+				f.saw("raises")
+				raises = append(raises, s.carried+slashDelay)
+			}
 		}
 		proofs, fixes := e.heightsOf("graver_offence", name), e.heightsOf("slash_raised", name)
 		f.require(slices.Equal(proofs, graver) && slices.Equal(fixes, raises), "the slash of %s was raised in blocks %v, not in %v", name, fixes, raises)
@@ -105,23 +111,60 @@ func (e *Evidence) penalties(f *finding) {
 	}
 }
 
-// stagesOf returns the offence that the slash is on, and each graver one that raises it. Each has the
-// block of its first proof, and the worst P that was proven within slashDelay of that.
-func (e *Evidence) stagesOf(book *stakeBook, name string, offences []offence) []offence {
-	stages := []offence{offences[0]}
+// A stage is a slash or a raise, which comes slashDelay after the block that carried its first proof.
+type stage struct {
+	carried uint64
+	// ps are the heights whose stake it is charged on: byPeaks all that are proven so far, and before version
+	// 3 of the rules the worst one.
+	ps      []uint64
+	byPeaks bool
+}
+
+func (e *Evidence) stagesOf(book *stakeBook, name string, offences []offence) []stage {
+	byPeaks := func(height uint64) bool {
+		return e.provider().at(min(height, e.provider().height())).rules >= chain.FairRules
+	}
+	first := offences[0]
+	stages := []stage{{first.carried, []uint64{first.p}, byPeaks(first.carried + slashDelay)}}
 	for _, o := range offences {
 		last := &stages[len(stages)-1]
-		stake, charged := book.stake(name, o.p), book.stake(name, last.p)
+		inTime, worst := o.carried <= last.carried+slashDelay, &last.ps[len(last.ps)-1]
+		stake, charged := book.stake(name, o.p), book.stake(name, *worst)
 		switch {
-		case o.carried <= last.carried+slashDelay:
-			if stake > charged || stake == charged && o.p < last.p {
-				last.p = o.p
+		case slices.Contains(last.ps, o.p):
+		case byPeaks(o.carried) && inTime:
+			last.ps = append(last.ps, o.p)
+		case byPeaks(o.carried):
+			stages = append(stages, stage{o.carried, append(slices.Clone(last.ps), o.p), true})
+		case inTime:
+			if stake > charged || stake == charged && o.p < *worst {
+				*worst = o.p
 			}
 		case e.provider().at(o.carried).rules >= chain.AssetRules && stake-charged > charged/10:
-			stages = append(stages, o)
+			stages = append(stages, stage{o.carried, []uint64{o.p}, false})
 		}
 	}
 	return stages
+}
+
+// peak returns the most that a holding had gained since the founding, after any of some provider blocks.
+func (s *stakeBook) peak(h holding, ps []uint64) int64 {
+	most := int64(math.MinInt64)
+	for _, p := range ps {
+		most = max(most, s.bonded.at(h, p))
+	}
+	return most
+}
+
+// liable adds up the most that each of a validator's holders had after any of some provider blocks.
+func (s *stakeBook) liable(validator string, ps []uint64) int64 {
+	sum := s.founding[validator]
+	for h := range s.bonded {
+		if h.validator == validator {
+			sum += s.peak(h, ps)
+		}
+	}
+	return sum
 }
 
 // judgeSubjects requires that each event of a penalty names what it should. The other checks look events
@@ -183,25 +226,27 @@ func (e *Evidence) takingsThrough(height uint64, offender string) takings {
 }
 
 // judgeSlash requires the whole of each stage before the next, as in any run as small as the witness's.
-func (e *Evidence) judgeSlash(book *stakeBook, offender string, stages []offence, f *finding) {
+func (e *Evidence) judgeSlash(book *stakeBook, offender string, stages []stage, f *finding) {
 	var before takings
+	var swept []uint64
 	for i, stage := range stages {
 		end := e.provider().height()
 		if i+1 < len(stages) {
 			end = stages[i+1].carried
 		}
-		t, want := e.takingsThrough(end, offender), e.slashOn(book.stake(offender, stage.p))
+		t, want := e.takingsThrough(end, offender), e.slashOn(book.liable(offender, stage.ps))
 		f.require(t.fixed == want && t.charged == want && t.taken == want && t.unburned == 0,
-			"the slash of %s at P %d should be %d: %d was fixed, %d charged, %d taken, and %d not burned",
-			offender, stage.p, want, t.fixed, t.charged, t.taken, t.unburned)
-		e.judgeShares(book, offender, stage.p, before.charges, t.charges, f)
-		before = t
+			"the slash of %s at P %v should be %d: %d was fixed, %d charged, %d taken, and %d not burned",
+			offender, stage.ps, want, t.fixed, t.charged, t.taken, t.unburned)
+		e.judgeShares(book, offender, stage, swept, before.charges, t.charges, f)
+		before, swept = t, stage.ps
 	}
 }
 
-// judgeShares is exact if the book knows every holder. Otherwise a share may be rounded either way. A
-// raise may take a holder only as far as its share, and how it is spread within that is not judged.
-func (e *Evidence) judgeShares(book *stakeBook, offender string, p uint64, earlier, charges map[chain.Address]int64, f *finding) {
+// judgeShares is exact if the book knows every holder. Otherwise a share may be rounded either way. Each pays
+// for the rise in its peak since the heights that were swept before. Under version 2 of the rules a raise may
+// take a holder only as far as its share, and how it is spread within that is not judged.
+func (e *Evidence) judgeShares(book *stakeBook, offender string, s stage, swept []uint64, earlier, charges map[chain.Address]int64, f *finding) {
 	holders := slices.Clone(e.setup.Accounts)
 	if e.setup.OwnNetwork {
 		holders = append(holders, book.operators[offender])
@@ -211,17 +256,28 @@ func (e *Evidence) judgeShares(book *stakeBook, offender string, p uint64, earli
 	}
 	slices.SortFunc(holders, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 	var total int64
+	further := s.byPeaks && len(swept) > 0
+	if further {
+		total = book.liable(offender, swept)
+	}
 	for _, holder := range slices.Compact(holders) {
-		held := book.bonded.at(holding{holder, offender}, p)
+		h := holding{holder, offender}
+		held := book.peak(h, s.ps)
 		if holder == book.operators[offender] {
 			held += book.founding[offender]
 		}
-		least := e.slashOn(total+held) - e.slashOn(total)
-		most := least
-		if total += held; !e.setup.OwnNetwork && held > 0 {
-			least, most = e.slashOn(held), e.slashOn(held)+1
+		rise := held
+		if further {
+			rise = book.peak(h, s.ps) - book.peak(h, swept)
 		}
-		if len(earlier) > 0 {
+		least := e.slashOn(total+rise) - e.slashOn(total)
+		most := least
+		if total += rise; !e.setup.OwnNetwork && rise > 0 {
+			least, most = e.slashOn(rise), e.slashOn(rise)+1
+		}
+		if further {
+			least, most = earlier[holder]+least, earlier[holder]+most
+		} else if len(earlier) > 0 {
 			least, most = earlier[holder], max(most, earlier[holder])
 		}
 		if held > 0 {

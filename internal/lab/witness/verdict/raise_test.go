@@ -14,11 +14,15 @@ import (
 )
 
 // raised returns the record of a provider on which v1 is slashed for a small stake, and then for a large one.
-func raised(t *testing.T) *Evidence {
-	n := ledgertest.New(t, ledgertest.Config{})
+func raised(t *testing.T, rules uint32) *Evidence {
+	n := ledgertest.New(t, ledgertest.Config{Rules: rules})
 	n.Do("alice", ledgertest.Delegate("v1", 200))
 	n.Step()
 	lesser := n.Provider.DoubleSign("v1", 2)
+	if rules >= chain.FairRules {
+		// No one height then has all the stake that pays.
+		n.Provider.Send("alice", ledgertest.Undelegate("v1", 200))
+	}
 	n.Do("bob", ledgertest.Delegate("v1", 800))
 	n.Step()
 	graver := n.Provider.DoubleSign("v1", 4)
@@ -44,7 +48,13 @@ func raised(t *testing.T) *Evidence {
 }
 
 func TestAGraverOffenceMustRaiseTheSlashExactly(t *testing.T) {
-	f := raised(t).apply((*Evidence).penalties)
+	for _, rules := range []uint32{chain.AssetRules, chain.FairRules} {
+		testRaises(t, rules)
+	}
+}
+
+func testRaises(t *testing.T, rules uint32) {
+	f := raised(t, rules).apply((*Evidence).penalties)
 	require.Empty(t, f.violations)
 	require.Contains(t, f.seen, "raises")
 
@@ -54,8 +64,7 @@ func TestAGraverOffenceMustRaiseTheSlashExactly(t *testing.T) {
 			b.results[0].Events = nil
 		},
 		"was raised in blocks [18], not in []": func(e *Evidence) {
-			_, b := ownEvent(e, "graver_offence")
-			b.deliveries = nil
+			e.provider().at(18 - slashDelay).deliveries = nil
 		},
 		"should be 100: 101 was fixed": func(e *Evidence) {
 			raise, _ := ownEvent(e, "slash_raised")
@@ -67,7 +76,7 @@ func TestAGraverOffenceMustRaiseTheSlashExactly(t *testing.T) {
 			b.ownEvents()[i].From = ledgertest.Address("alice")
 		},
 	} {
-		e := raised(t)
+		e := raised(t, rules)
 		doctor(e)
 		require.Contains(t, strings.Join(e.apply((*Evidence).penalties).violations, "\n"), want)
 	}
