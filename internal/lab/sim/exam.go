@@ -224,7 +224,7 @@ func (x Exam) Run(ctx context.Context, trace io.Writer) (*ExamReport, error) {
 	}
 	played := x.Schedule
 	if x.Judged {
-		played = x.withEnding(played)
+		played = x.withEnding(played, settleSpan)
 	}
 	s, err := x.play(ctx, played, trace)
 	if err != nil {

@@ -39,9 +39,9 @@ func (d *draw) network() {
 	cheats := d.IntN(3) == 0
 	for {
 		x := DefaultExam()
-		x.Validators, x.Ledgers, x.Rate = pick(d.Rand, 7, 7, 8, 9, 10, 12, 15), pick(d.Rand, 1, 1, 2), pick(d.Rand, 1000, 1000, 2000)
+		x.Validators, x.Ledgers, x.Rate = pick(d.Rand, 7, 7, 7, 8, 9, 10, 12, 15), pick(d.Rand, 1, 1, 1, 2), pick(d.Rand, 1000, 1000, 1000, 2000)
 		x.Cores, x.HostCores, x.EvenEntries = pick(d.Rand, 1, 2, 4), pick(d.Rand, 0, 0, 16), d.IntN(4) == 0
-		x.BlockInterval = pick(d.Rand, time.Second, time.Second, time.Second, 500*time.Millisecond)
+		x.Scale, x.BlockInterval = 50, pick(d.Rand, time.Second, time.Second, time.Second, 500*time.Millisecond)
 		ab, bc := d.between(10, 120), d.between(20, 160)
 		x.RoundTripsMs = []int{ab, bc, d.between(max(ab, bc), min(ab+bc, 240))}
 		mostStake := pick(d.Rand, 1, 3, 10)
@@ -103,7 +103,7 @@ func (d *draw) fault(victims string, longest time.Duration) schedule.Fault {
 		func() { f.Kind, f.On, f.Amount = schedule.CutLinks, schedule.All, pick(d.Rand, 5.0, 15, 25) },
 		func() { f.Kind, f.On, f.Amount = schedule.FreezeLeaders, "quill", pick(d.Rand, 1.0, 2) },
 		func() {
-			f.Kind, f.On, f.For, f.Amount = schedule.Burst, "quill", min(f.For, 8*time.Second), pick(d.Rand, 5000.0, 10_000)
+			f.Kind, f.On, f.For, f.Amount = schedule.Burst, "quill", min(f.For, 6*time.Second), pick(d.Rand, 5000.0, 10_000)
 		},
 		with(schedule.Freeze, 0), with(schedule.Kill, 0), with(schedule.PowerCut, 0),
 		with(schedule.SlowDisk, 5, 20, 40), with(schedule.ThinLink, 1, 5, 20), with(schedule.Loss, 1, 5, 20),

@@ -20,10 +20,10 @@ const (
 )
 
 const (
-	// settleSpan is how long a mark may last. Waits are then compared for compareSpan, and as long under a probe.
-	settleSpan, compareSpan = 10 * time.Second, 8 * time.Second
+	// settleSpan is how long a mark may last. Waits are then compared for compareSpan, and for probeSpan under a burst.
+	settleSpan, compareSpan, probeSpan = 10 * time.Second, 8 * time.Second, 6 * time.Second
 	// mostProbe keeps the probe cheap to simulate. It is above the size that any block is allowed at first.
-	mostProbe = 10_000
+	mostProbe = 8000
 	// leaveWithin is how long users may stay with a node that has found that it cannot serve them.
 	leaveWithin = time.Second
 	// fewestCompared is how many transactions a percentile needs.
@@ -45,13 +45,13 @@ type Breach struct {
 	Detail string `json:"detail"`
 }
 
-// withEnding returns a schedule and then the phases in which a mark would show.
-func (x *Exam) withEnding(s *schedule.Schedule) *schedule.Schedule {
+// withEnding returns a schedule, a time to settle, and then the phases in which a mark would show.
+func (x *Exam) withEnding(s *schedule.Schedule, settle time.Duration) *schedule.Schedule {
 	ended := &schedule.Schedule{Phases: slices.Concat(s.Phases, []schedule.Phase{
-		{Name: "settling", For: settleSpan}, {Name: "settled", For: compareSpan}, {Name: "probe", For: compareSpan},
+		{Name: "settling", For: settle}, {Name: "settled", For: compareSpan}, {Name: "probe", For: probeSpan},
 	})}
 	ended.Faults = append(slices.Clip(s.Faults), schedule.Fault{
-		At: ended.Length() - compareSpan, For: compareSpan, Kind: schedule.Burst, On: "quill", Amount: min(x.plan().costs.capacity()/3, mostProbe),
+		At: ended.Length() - probeSpan, For: probeSpan, Kind: schedule.Burst, On: "quill", Amount: min(x.plan().costs.capacity()/3, mostProbe),
 	})
 	return ended
 }
@@ -66,7 +66,7 @@ func (x *Exam) newJudge(s *sitting) judge { return judge{x.newBench(s.dealer), s
 
 // verdict also plays the ending on a network that never had a fault.
 func (x *Exam) verdict(ctx context.Context, s *sitting) (*Verdict, error) {
-	unharmed, err := x.play(ctx, x.withEnding(new(schedule.Schedule)), nil)
+	unharmed, err := x.play(ctx, x.withEnding(new(schedule.Schedule), time.Second), nil)
 	if err != nil {
 		return nil, fmt.Errorf("without the faults: %w", err)
 	}
