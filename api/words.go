@@ -37,5 +37,11 @@ const (
 	RefusedCatchingUp = "catching_up"
 )
 
+// The codes of refusal for an expiry that is past, or too far ahead.
+const (
+	RefusedExpired      = "expired"
+	RefusedExpiryTooFar = "expiry_too_far"
+)
+
 // RefusedAfter is the code of refusal for a transaction whose predecessor can no longer be saved.
 const RefusedAfter = "after_failed"

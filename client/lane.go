@@ -301,7 +301,7 @@ func (s *Sender) answered(lane *lane, progress *harborv1.Progress, now time.Time
 		}
 		f.written--
 		if f.forgetHold(lane); f.lane == lane {
-			s.refused(f, lane, &Refusal{refusals[0].Code, refusals[0].Detail}, now)
+			s.refused(f, lane, explainRefusal(refusals[0], chain.Time(progress.TimeMs), now), now)
 		}
 		refusals = refusals[1:]
 	}

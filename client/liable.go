@@ -42,7 +42,7 @@ func (c *Client) horizon(ctx context.Context) (uint64, error) {
 	}
 	header := &newest.Header
 	if header.Height < profile.Checkpoint.ProviderHeight || time.Since(header.Time.Std()) > within {
-		return 0, fmt.Errorf("its newest block, %d of %v, is too old", header.Height, header.Time)
+		return 0, orTheClock(fmt.Errorf("its newest block, %d of %v, is too old", header.Height, header.Time))
 	}
 	return header.MaturedThrough, nil
 }

@@ -31,7 +31,7 @@ func (c *Client) checkpoint() (light.Checkpoint, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.profile.TooOld() {
-		return c.profile.Checkpoint, ErrCheckpointTooOld
+		return c.profile.Checkpoint, orTheClock(ErrCheckpointTooOld)
 	}
 	return c.profile.Checkpoint, nil
 }

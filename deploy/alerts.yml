@@ -17,6 +17,21 @@ groups:
           summary: "{{ $labels.ledger }}: the node lacks the signing key that is published under its validator's name."
           action: "Restore that key, or run `harbor validator rotate-key`, before the downtime penalty comes."
 
+      - alert: HarborClockDrifting
+        expr: harbor_clock_lead_seconds and harbor_wrong_clock == 1
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.ledger }}: this host's clock differs from the other validators' by {{ $value }} s."
+          action: "Set the clock, and check that NTP runs. Past clock_allowance, proposals are refused."
+
+      - alert: HarborWrongClock
+        expr: harbor_clock_lead_seconds and harbor_wrong_clock == 1 and harbor_in_set == 1 and harbor_signing == 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }}: this host's clock is {{ $value }} s off, and the validator does not take part."
+          action: "Set the clock, and check that NTP runs. Until then the ledger has one validator fewer to spare."
+
       # The penalty counts a window, so these two do: a validator that attends one block in 25 never misses
       # 30 in a row. One that has come back is let off once it has attended as many blocks as it missed.
       - alert: HarborMissingBlocks
@@ -47,7 +62,7 @@ groups:
           action: "It signs once it has caught up and heard from a quorum. Check its peers."
 
       - alert: HarborNodeProblem
-        expr: harbor_problem == 1 and harbor_wrong_key == 0 and harbor_handler_stuck == 0
+        expr: harbor_problem == 1 and harbor_wrong_key == 0 and harbor_wrong_clock == 0 and harbor_handler_stuck == 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node reports a problem, such as its key running on two hosts."

@@ -2,6 +2,27 @@
 rule_files: [alerts.yml]
 evaluation_interval: 10s
 tests:
+  - name: a clock that drifts, and then passes the allowance
+    interval: 10s
+    input_series:
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_wrong_clock{ledger="quill"}'
+        values: '1+0x60'
+      - series: 'harbor_clock_lead_seconds{ledger="quill"}'
+        values: '-0.7+0x29 -60+0x30'
+      - series: 'harbor_signing{ledger="quill"}'
+        values: '1+0x29 0+0x30'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="HarborClockDrifting"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="HarborClockDrifting"}', value: 1 }
+          - { labels: '{alertname="HarborWrongClock"}', value: 1 }
   - name: one block in 25
     interval: 10s
     input_series:

@@ -47,16 +47,18 @@ var (
 	application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{payments.Pay, toil}}
 )
 
-func (l *leader) Now() chain.Time               { return ledgertest.Epoch.Add(chain.DurationOf(l.uptime)) }
-func (l *leader) Uptime() time.Duration         { return l.uptime }
-func (*leader) WakeAt(time.Duration)            {}
-func (*leader) Send(peer.ID, []byte)            {}
-func (*leader) SendBulk(peer.ID, []byte)        {}
-func (*leader) Queued(peer.ID) int              { return 0 }
-func (*leader) Pause(peer.ID, time.Duration)    {}
-func (*leader) Drop(peer.ID)                    {}
-func (*leader) Want([]peer.Target)              {}
-func (*leader) Know([]chain.PublicKey)          {}
+func (l *leader) Now() chain.Time                      { return ledgertest.Epoch.Add(chain.DurationOf(l.uptime)) }
+func (l *leader) Uptime() time.Duration                { return l.uptime }
+func (*leader) WakeAt(time.Duration)                   {}
+func (*leader) Send(peer.ID, []byte)                   {}
+func (*leader) SendBulk(peer.ID, []byte)               {}
+func (*leader) Queued(peer.ID) int                     { return 0 }
+func (*leader) Pause(peer.ID, time.Duration)           {}
+func (*leader) Drop(peer.ID)                           {}
+func (*leader) Want([]peer.Target)                     {}
+func (*leader) Know([]chain.PublicKey)                 {}
+func (*leader) ClockGap(peer.ID) (peer.ClockGap, bool) { return peer.ClockGap{}, false }
+
 func (*leader) RoundTrip(peer.ID) time.Duration { return time.Millisecond }
 
 func newLeader(t *testing.T) *leader {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/attendance"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/engine"
+	"harbor/internal/engine/clockcheck"
 	"harbor/internal/ledger"
 	"harbor/internal/node/server"
 )
@@ -16,6 +19,11 @@ import (
 // judge adds to a status what the ledger holds against the validator's name. The engine knows the
 // validator only by its keys, so with the wrong ones it takes the node for a follower.
 func (s service) judge(status *server.Status) {
+	// The clock comes last, since the other problems end signing whatever it says.
+	defer func() {
+		clock := s.judgeClock()
+		status.Problem, status.Signing = cmp.Or(status.Problem, clock.Problem()), status.Signing && !clock.BreaksVoting()
+	}()
 	name := s.config.Validator
 	if name == "" {
 		return
@@ -39,6 +47,11 @@ func (s service) judge(status *server.Status) {
 	}
 }
 
+func (n *Node) judgeClock() (verdict clockcheck.Verdict) {
+	n.with(func(e *engine.Engine) { verdict = e.JudgeClock() })
+	return verdict
+}
+
 // neededKey returns the key with which a validator is to sign. Only the provider knows that of one
 // which is outside the set, and may be given a seat in any block.
 func neededKey(head *ledger.Head, view *app.View, name string) (key chain.PublicKey, needed bool) {
@@ -52,7 +65,7 @@ func neededKey(head *ledger.Head, view *app.View, name string) (key chain.Public
 	return record.Key, err == nil && record.Status != provider.StatusBanned && record.Status != provider.StatusLeft
 }
 
-// A keyAlarm logs a wrong key at once, and again every logEvery until it is put right.
+// A keyAlarm logs a wrong key or clock at once, and again every logEvery until it is put right.
 type keyAlarm struct {
 	node     *Node
 	loggedAt time.Time
@@ -65,5 +78,9 @@ func (a *keyAlarm) look() {
 	if status := a.node.Service().Status(); status.WrongKey {
 		a.loggedAt = time.Now()
 		a.node.config.Log.Error(status.Problem)
+	}
+	if clock := a.node.judgeClock(); clock.IsWrong() {
+		a.loggedAt = time.Now()
+		a.node.config.Log.Error(clock.Problem())
 	}
 }

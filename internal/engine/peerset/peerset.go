@@ -17,6 +17,7 @@ type Network interface {
 	SendBulk(id peer.ID, message []byte)
 	Queued(id peer.ID) int
 	RoundTrip(id peer.ID) time.Duration
+	ClockGap(id peer.ID) (_ peer.ClockGap, known bool)
 	Pause(id peer.ID, span time.Duration)
 	Drop(id peer.ID)
 	Want(targets []peer.Target)

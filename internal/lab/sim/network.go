@@ -328,6 +328,15 @@ func (p *process) Want(targets []peer.Target) { p.targets = targets }
 func (*process) Know([]chain.PublicKey) {}
 
 // RoundTrip implements peerset.Network.
+func (p *process) ClockGap(id peer.ID) (peer.ClockGap, bool) {
+	e := p.endTo(id)
+	if e == nil {
+		return peer.ClockGap{}, false
+	}
+	far := e.far.owner.node
+	return peer.ClockGap{Ahead: far.skew + far.step - p.skew - p.step, Error: oneWay(p.node, far)}, true
+}
+
 func (p *process) RoundTrip(id peer.ID) time.Duration {
 	if e := p.endTo(id); e != nil {
 		return 2 * oneWay(p.node, e.far.owner.node)

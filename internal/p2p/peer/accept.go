@@ -105,7 +105,7 @@ func (m *Mesh) answerKnock(a *arrival, k knock) error {
 		for id, l := range m.roster.links {
 			if tagOf(id) == k.process {
 				// If the link is dead at the other end, anything sent on it brings a reset.
-				m.workers.Go(func() { l.sendControl(kindPing, l.pulse.ask(time.Now())) })
+				m.workers.Go(l.ping)
 				return errDuplicate
 			}
 		}

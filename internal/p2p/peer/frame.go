@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+
+	"harbor/chain"
 )
 
 // A lane is a sequence of messages that arrive in the order sent.
@@ -18,13 +20,14 @@ const (
 
 // A frame starts with its kind and a big-endian 16-bit number. A piece of a message has as its kind
 // the lane, plus continued unless it is the last; the number counts the bytes that follow. A ping has
-// a random number, which its pong repeats, and nothing follows either.
+// a random number, which its pong repeats. A pong is followed by its sender's clock, as 8 big-endian bytes.
 const (
 	continued = 2
 	kindPing  = 4
 	kindPong  = 5
 
 	headerBytes = 3
+	clockBytes  = 8
 	// maxPieceBytes makes a full frame fill one TLS record.
 	maxPieceBytes = 16<<10 - headerBytes
 )
@@ -37,6 +40,7 @@ func appendHeader(out []byte, kind byte, number uint16) []byte {
 type frame struct {
 	kind   byte
 	number uint16
+	clock  chain.Time // of a pong
 	// message is set, if only to an empty slice, when a piece was its last.
 	message []byte
 }
@@ -46,19 +50,24 @@ type frame struct {
 type frameReader struct {
 	source     io.Reader
 	maxMessage int
-	header     [headerBytes]byte
+	header     [headerBytes + clockBytes]byte
 	partial    [laneCount][]byte
 	// held is the size of the unfinished messages, for other goroutines to read.
 	held atomic.Int64
 }
 
 func (r *frameReader) next() (frame, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+	if _, err := io.ReadFull(r.source, r.header[:headerBytes]); err != nil {
 		return frame{}, err
 	}
 	f := frame{kind: r.header[0], number: binary.BigEndian.Uint16(r.header[1:])}
-	if f.kind == kindPing || f.kind == kindPong {
+	switch f.kind {
+	case kindPing:
 		return f, nil
+	case kindPong:
+		_, err := io.ReadFull(r.source, r.header[headerBytes:])
+		f.clock = chain.Time(binary.BigEndian.Uint64(r.header[headerBytes:]))
+		return f, err
 	}
 	isLast, size := f.kind&continued == 0, int(f.number)
 	if f.kind > kindPong || size > maxPieceBytes || size == 0 && !isLast {

@@ -12,7 +12,7 @@ import (
 const (
 	// formatVersion covers the hello, the verdict, the frames and the messages in them. It is the first
 	// byte on a link, so that any two versions can tell that they differ.
-	formatVersion = 3
+	formatVersion = 4
 	maxKeys       = 2
 )
 

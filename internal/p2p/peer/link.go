@@ -34,6 +34,7 @@ type link struct {
 
 	frames   frameReader
 	pulse    pulse
+	clock    atomic.Pointer[reading]
 	stranger atomic.Bool
 	// pause is how long the reader rests after the message that it is handling.
 	pause atomic.Int64
@@ -111,9 +112,18 @@ func (l *link) send(lane lane, message []byte) {
 	l.limitIfStranger()
 }
 
-func (l *link) sendControl(kind byte, number uint16) {
+func (l *link) ping() {
+	number := l.pulse.ask(time.Now())
 	l.post(func(o *outbox) bool {
-		o.pushControl(kind, number)
+		o.pushControl(kindPing, number)
+		return true
+	})
+}
+
+func (l *link) pong(number uint16) {
+	l.post(func(o *outbox) bool {
+		o.pushControl(kindPong, number)
+		o.clock = l.mesh.config.Clock()
 		return true
 	})
 }
@@ -188,9 +198,12 @@ func (l *link) receiveAll(handler Handler) error {
 		l.pulse.hear()
 		switch {
 		case f.kind == kindPing:
-			l.sendControl(kindPong, f.number)
+			l.pong(f.number)
+			l.doubtClock()
 		case f.kind == kindPong:
-			l.pulse.answer(f.number, time.Now())
+			if roundTrip, isTrue := l.pulse.answer(f.number, time.Now()); isTrue {
+				l.clock.Store(l.clock.Load().next(l.mesh.config.Clock(), f.clock, roundTrip))
+			}
 		case f.message == nil:
 			l.limitIfStranger()
 		default:

@@ -41,6 +41,8 @@ type Config struct {
 	// MaxMessage bounds a message, in bytes. Every node of a ledger must use the same.
 	MaxMessage int
 	Handler    Handler
+	// Clock is the wall clock that is compared with the peers'. Nil is the system's.
+	Clock func() chain.Time
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -89,6 +91,9 @@ func Start(config Config) (*Mesh, error) { return start(config, defaultTiming) }
 func start(config Config, timing timing) (*Mesh, error) {
 	if config.Handler == nil || config.MaxMessage <= 0 {
 		return nil, errors.New("peer links need a handler and a positive limit on messages")
+	}
+	if config.Clock == nil {
+		config.Clock = func() chain.Time { return chain.TimeOf(time.Now()) }
 	}
 	self, err := newIdentity(config.Domain, config.Keys)
 	if err != nil {

@@ -84,14 +84,22 @@ func (p *pulse) ask(now time.Time) uint16 {
 	return p.number
 }
 
-func (p *pulse) answer(number uint16, now time.Time) {
+func (p *pulse) answer(number uint16, now time.Time) (roundTrip time.Duration, isTrue bool) {
 	p.mu.Lock()
 	pingedAt, matches := p.pingedAt, number == p.number
 	p.pingedAt = time.Time{} // one guess a ping
 	p.mu.Unlock()
-	if matches && !pingedAt.IsZero() {
-		p.record(now.Sub(pingedAt))
+	if !matches || pingedAt.IsZero() {
+		return 0, false
 	}
+	p.record(now.Sub(pingedAt))
+	return now.Sub(pingedAt), true
+}
+
+func (p *pulse) awaitsAnswer() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.pingedAt.IsZero()
 }
 
 func (p *pulse) record(sample time.Duration) {
@@ -119,8 +127,8 @@ func (m *Mesh) sweepAll() {
 		for _, l := range links {
 			if ping, dead := l.pulse.sweep(); dead {
 				l.end(errSilent)
-			} else if ping {
-				l.sendControl(kindPing, l.pulse.ask(time.Now()))
+			} else if ping || l.needsReading() {
+				l.ping()
 			}
 		}
 		clear(links)
