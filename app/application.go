@@ -28,6 +28,9 @@ type Application struct {
 	// OnReturn, if set, runs once a transfer from this ledger is back in its sender's account. If it
 	// fails, all that it did is undone and the funds stay.
 	OnReturn func(*Context, chain.Transfer) error
+	// IsKeyless, if set, picks out the application's own accounts, such as an escrow. A user's payment
+	// to one fails, and a transfer to one goes back unless OnArrival moves the funds on.
+	IsKeyless func(*View, chain.Address) bool
 }
 
 // Check refuses an application that could not run.
@@ -51,12 +54,13 @@ func (a *Application) Check() error {
 	return a.checkCollections()
 }
 
-// Reaction returns OnReturn for a transfer that has come back, and otherwise OnArrival.
+// Reaction returns OnReturn, which may be nil, for a transfer that has come back. Otherwise it returns
+// what runs OnArrival and guards the accounts that have no key.
 func (a *Application) Reaction(t *chain.Transfer) func(*Context, chain.Transfer) error {
 	if t.Refusal != "" {
 		return a.OnReturn
 	}
-	return a.OnArrival
+	return a.arrive
 }
 
 // Operation returns the operation of a kind, or nil. Every application has SendTransfer and PayAsset.

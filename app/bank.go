@@ -88,10 +88,13 @@ func (r *Run) PayFee(c *Context, from, to chain.Address, fee uint64) error {
 // abroad is a copy that no application can change.
 var abroad = chain.Abroad
 
-// move keeps an application from spending again what other ledgers hold.
+// move keeps an application from spending again what other ledgers hold, and from losing funds among that.
 func (c *Context) move(event chain.Event) error {
 	if event.From == abroad {
 		return errAbroad
+	}
+	if event.To == abroad && c.Rules >= chain.FairRules {
+		return errNoKey(abroad)
 	}
 	return c.moveAny(&event)
 }

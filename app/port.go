@@ -19,8 +19,9 @@ type Port struct {
 	Forgotten uint64 `json:"forgotten"`
 }
 
-// keptRefunds bounds Port.Refunds, to about 10 MB.
-const keptRefunds = 100_000
+// keptRefunds bounds Port.Refunds, to about 10 MB. From version 3 of the rules they are forgotten
+// spareRefunds at a time, since each search after a change rebuilds the state's tree.
+const keptRefunds, spareRefunds = 100_000, 1024
 
 // A TransferID identifies a transfer in the whole network.
 type TransferID struct {
@@ -69,9 +70,12 @@ func (r *Run) Confirm(c *Context, count uint64) {
 		return
 	}
 	c.changePort(func(bank *Context, port *Port) {
+		dropPastLoads(bank)
 		for ; port.Confirmed < min(count, port.Sent); port.Confirmed++ {
 			if t, _ := outgoing.Get(bank, port.Confirmed); t.Refusal != "" {
 				refusals.Delete(bank, TransferID{t.Origin, t.Number})
+			} else {
+				noteConfirmed(bank, &t)
 			}
 			outgoing.Delete(bank, port.Confirmed)
 		}
@@ -89,7 +93,9 @@ func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) err
 	if t.Refusal != "" {
 		c.recordRefund(&t)
 		// The provider's books rule a failure out, and the application has no say.
-		_ = c.credit(&t, t.From, chain.EventReturned)
+		if c.credit(&t, t.From, chain.EventReturned) == nil && t.Memo != "" && c.Rules >= chain.FairRules {
+			c.emit(chain.Event{Kind: chain.EventMemo, From: t.From, To: t.To, Subject: t.Memo})
+		}
 		_, _ = r.Try(r.meter.left, func() error { return react(0) })
 		return
 	}
@@ -118,16 +124,30 @@ func (c *Context) credit(t *chain.Transfer, account chain.Address, kind string) 
 func (c *Context) recordRefund(t *chain.Transfer) {
 	c.changePort(func(bank *Context, port *Port) {
 		refusals.Set(bank, TransferID{port.Currency, t.Number}, t.Refusal)
-		if port.Refunds < keptRefunds {
-			port.Refunds++
-			return
+		noteReturned(bank, t)
+		spare := uint64(0)
+		if c.Rules >= chain.FairRules {
+			spare = spareRefunds
 		}
-		for oldest := range refusals.Within(bank, TransferID{Origin: port.Currency}, 1) {
-			refusals.Delete(bank, oldest)
-			port.Forgotten = max(port.Forgotten, oldest.Number)
-			break
+		if port.Refunds++; port.Refunds > keptRefunds+spare {
+			port.forgetRefunds(bank, spare+1)
 		}
 	})
+}
+
+func (p *Port) forgetRefunds(bank *Context, count uint64) {
+	var oldest []TransferID
+	for id := range refusals.KeysFrom(bank, TransferID{Origin: p.Currency}) {
+		if id.Origin != p.Currency || uint64(len(oldest)) == count {
+			break
+		}
+		oldest = append(oldest, id)
+	}
+	for _, id := range oldest {
+		refusals.Delete(bank, id)
+		p.Forgotten = max(p.Forgotten, id.Number)
+	}
+	p.Refunds -= count
 }
 
 // A Trace is what one ledger knows of a transfer.

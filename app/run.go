@@ -19,7 +19,8 @@ type Run struct {
 	value []byte
 	hints *Hints
 	// growth is the change in the size of the state.
-	growth int64
+	growth    int64
+	isKeyless func(*View, chain.Address) bool
 }
 
 type write struct {

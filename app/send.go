@@ -3,19 +3,11 @@ package app
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"harbor/chain"
 )
-
-// MaxWaiting bounds the transfers that a ledger has sent and the provider has not confirmed.
-const MaxWaiting = 8192
-
-// ownRoom is kept beyond MaxWaiting for what Harbor's own rules send, so that no flood holds up the fees.
-const ownRoom = 64
-
-// ErrTransfersFull means that MaxWaiting transfers wait for the provider.
-var ErrTransfersFull = NewFailure("too_many_transfers_waiting")
 
 // A Remittance is what a sender says of a transfer to another ledger.
 type Remittance struct {
@@ -30,8 +22,10 @@ type Remittance struct {
 // Check refuses a remittance that could never succeed.
 func (r Remittance) Check() error {
 	switch {
-	case r.To.IsZero() || r.To == abroad:
+	case r.To.IsZero():
 		return errors.New("the transfer has no recipient")
+	case r.To == abroad:
+		return fmt.Errorf("no key controls %v; to refund a transfer, send to the sender that its %s event names", abroad, chain.EventArrived)
 	case len(r.Memo) > chain.MaxTransferMemo || !utf8.ValidString(r.Memo):
 		return fmt.Errorf("a transfer's memo is at most %d bytes of UTF-8", chain.MaxTransferMemo)
 	}
@@ -41,10 +35,7 @@ func (r Remittance) Check() error {
 // Send takes funds from an account and starts them on their way to another ledger. They are either
 // delivered there or returned to from, exactly once. It returns the transfer's number on this ledger.
 func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error) {
-	port, room := c.Port(), uint64(MaxWaiting)
-	if c.namespace != Namespace {
-		room += ownRoom
-	}
+	port := c.Port()
 	switch err := r.Check(); {
 	case c.Rules < AssetRules:
 		return 0, ErrNotAllowed.Because("transfers need version %d of Harbor's rules", AssetRules)
@@ -54,8 +45,10 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 		return 0, errAbroad
 	case c.isOwn(r.Ledger):
 		return 0, ErrInvalid.Because("the transfer is to its own ledger; make a payment")
-	case port.Sent-port.Confirmed >= room:
-		return 0, ErrTransfersFull.Because("%d transfers wait for the provider; try again later", MaxWaiting)
+	case c.Rules >= chain.FairRules && slices.Contains(closed[:], r.To):
+		return 0, errNoKey(r.To)
+	case !c.hasExit(&port, from, r.Ledger):
+		return 0, ErrTransfersFull.Because("too many transfers of this sender or to this destination are under way; try again in a few seconds")
 	}
 	if c.isOwn(r.Asset) {
 		r.Asset = port.Currency
@@ -68,6 +61,7 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 		Asset: r.Asset, From: from, To: r.To, Amount: r.Amount, Memo: r.Memo,
 	}
 	c.post(&t)
+	noteWaiting(c.bank(), &t)
 	c.emit(t.Event(chain.EventSent))
 	return t.Number, nil
 }
@@ -101,7 +95,7 @@ func foreignAsset(c *Context, asset chain.Asset) error {
 	return nil
 }
 
-// sendOperation is vital, since it takes funds out, and MaxWaiting bounds what it adds.
+// sendOperation is vital, since it takes funds out, and ExitRoom bounds what it adds.
 func sendOperation(allow func(*Context, chain.Asset) error) *Operation[Remittance] {
 	return NewOperation("harbor-send", func(c *Context, r Remittance) error {
 		if err := allow(c, r.Asset); err != nil {
@@ -115,6 +109,9 @@ func sendOperation(allow func(*Context, chain.Asset) error) *Operation[Remittanc
 func payOperation(allow func(*Context, chain.Asset) error) *Operation[AssetPayment] {
 	return NewOperation("harbor-pay", func(c *Context, p AssetPayment) error {
 		if err := allow(c, p.Asset); err != nil {
+			return err
+		}
+		if err := c.CheckPayee(p.To); err != nil {
 			return err
 		}
 		return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)

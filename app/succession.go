@@ -53,7 +53,7 @@ func (in *Inheritance) Add(key, value []byte) (err error) {
 		_, err = codec.Decode[chain.Transfer](value)
 	case is(refusals.keySpace, 4+8):
 		_, err = codec.Decode[string](value)
-	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4):
+	case is(holdings.keySpace, len(chain.Address{})+4), is(newestFrom.keySpace, 4), is(loads.keySpace, 4+4+len(chain.Address{})):
 		_, err = codec.Decode[uint64](value)
 	default:
 		err = errNotInheritance

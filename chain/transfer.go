@@ -14,6 +14,13 @@ type Asset = LedgerID
 // transfer that comes home takes anything out of it.
 var Abroad = ReservedAddress("held on other ledgers")
 
+// StakePool holds all stake on the provider, and DepositPool the deposits of launches. From version 3 of
+// the rules no user can pay them, or Abroad, on any ledger.
+var (
+	StakePool   = ReservedAddress("stake")
+	DepositPool = ReservedAddress("launch deposits")
+)
+
 // MaxTransferMemo bounds a transfer's memo, in bytes.
 const MaxTransferMemo = 64
 
@@ -50,6 +57,8 @@ const (
 	EventSent     = "asset:sent"
 	EventArrived  = "asset:arrived"
 	EventReturned = "asset:returned"
+	// EventMemo follows the EventReturned of a transfer that has a memo, which is its Subject. It came with version 3.
+	EventMemo = "asset:memo"
 )
 
 // Event describes the transfer. The Subject is "origin:number:destination:asset:" and then the memo,
@@ -81,6 +90,15 @@ func TransferOf(event Event) (t Transfer, described bool) {
 	}
 	_, err := fmt.Sscan(strings.Join(fields[:4], " "), &t.Origin, &t.Number, &t.Destination, &t.Asset)
 	return t, err == nil
+}
+
+// TransferAt is TransferOf for one of a result's events. It also finds the memo of a transfer that came back.
+func TransferAt(events []Event, index int) (t Transfer, described bool) {
+	t, described = TransferOf(events[index])
+	if next := index + 1; t.Refusal != "" && next < len(events) && events[next].Kind == EventMemo {
+		t.Memo = events[next].Subject
+	}
+	return t, described
 }
 
 // SplitTransfers returns the packet with only the entries of its log, and the proof of transfers that

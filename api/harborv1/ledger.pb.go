@@ -2786,8 +2786,10 @@ func (x *GetLogResponse) GetHeight() uint64 {
 type GetTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ledger that is to take them, and how many it has taken.
-	ToLedgerId    uint32 `protobuf:"varint,1,opt,name=to_ledger_id,json=toLedgerId,proto3" json:"to_ledger_id,omitempty"`
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	ToLedgerId uint32 `protobuf:"varint,1,opt,name=to_ledger_id,json=toLedgerId,proto3" json:"to_ledger_id,omitempty"`
+	After      uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Its version of Harbor's rules, which says how many it takes at once.
+	ToRules       uint32 `protobuf:"varint,3,opt,name=to_rules,json=toRules,proto3" json:"to_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2834,13 @@ func (x *GetTransfersRequest) GetToLedgerId() uint32 {
 func (x *GetTransfersRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *GetTransfersRequest) GetToRules() uint32 {
+	if x != nil {
+		return x.ToRules
 	}
 	return 0
 }
@@ -2979,8 +2988,12 @@ type GetInboxResponse struct {
 	TransfersReceived  uint64 `protobuf:"varint,9,opt,name=transfers_received,json=transfersReceived,proto3" json:"transfers_received,omitempty"`
 	TransfersConfirmed uint64 `protobuf:"varint,10,opt,name=transfers_confirmed,json=transfersConfirmed,proto3" json:"transfers_confirmed,omitempty"`
 	OwnLedgerId        uint32 `protobuf:"varint,11,opt,name=own_ledger_id,json=ownLedgerId,proto3" json:"own_ledger_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// This ledger's version of Harbor's rules, if they have transfers.
+	Rules uint32 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The provider wants a proof of transfers even if there are none, to see that the other has left the first rules.
+	AwaitsProofOfTransfers bool `protobuf:"varint,13,opt,name=awaits_proof_of_transfers,json=awaitsProofOfTransfers,proto3" json:"awaits_proof_of_transfers,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetInboxResponse) Reset() {
@@ -3088,6 +3101,20 @@ func (x *GetInboxResponse) GetOwnLedgerId() uint32 {
 		return x.OwnLedgerId
 	}
 	return 0
+}
+
+func (x *GetInboxResponse) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *GetInboxResponse) GetAwaitsProofOfTransfers() bool {
+	if x != nil {
+		return x.AwaitsProofOfTransfers
+	}
+	return false
 }
 
 type DeliverRequest struct {
@@ -3824,11 +3851,12 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06before\x18\x01 \x01(\v2\x11.harbor.v1.LogEndR\x06before\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12#\n" +
 	"\x03end\x18\x03 \x01(\v2\x11.harbor.v1.LogEndR\x03end\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"M\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"h\n" +
 	"\x13GetTransfersRequest\x12 \n" +
 	"\fto_ledger_id\x18\x01 \x01(\rR\n" +
 	"toLedgerId\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"t\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x19\n" +
+	"\bto_rules\x18\x03 \x01(\rR\atoRules\"t\n" +
 	"\x14GetTransfersResponse\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x04R\x04sent\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x14\n" +
@@ -3836,7 +3864,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\"Z\n" +
 	"\x0fGetInboxRequest\x12$\n" +
 	"\x0efrom_ledger_id\x18\x01 \x01(\rR\ffromLedgerId\x12!\n" +
-	"\fwith_trusted\x18\x02 \x01(\bR\vwithTrusted\"\xbf\x03\n" +
+	"\fwith_trusted\x18\x02 \x01(\bR\vwithTrusted\"\x90\x04\n" +
 	"\x10GetInboxResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12#\n" +
@@ -3849,7 +3877,9 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x12transfers_received\x18\t \x01(\x04R\x11transfersReceived\x12/\n" +
 	"\x13transfers_confirmed\x18\n" +
 	" \x01(\x04R\x12transfersConfirmed\x12\"\n" +
-	"\rown_ledger_id\x18\v \x01(\rR\vownLedgerId\",\n" +
+	"\rown_ledger_id\x18\v \x01(\rR\vownLedgerId\x12\x14\n" +
+	"\x05rules\x18\f \x01(\rR\x05rules\x129\n" +
+	"\x19awaits_proof_of_transfers\x18\r \x01(\bR\x16awaitsProofOfTransfers\",\n" +
 	"\x0eDeliverRequest\x12\x1a\n" +
 	"\bdelivery\x18\x01 \x01(\fR\bdelivery\"/\n" +
 	"\x0fDeliverResponse\x12\x1c\n" +

@@ -68,7 +68,7 @@ func underAnotherClock(t T, do func()) {
 }
 
 func (l *Ledger) run(draft *state.Draft, senders []chain.Address, txs []Tx) outcome {
-	run := app.NewRun(draft)
+	run := app.NewRun(draft).Serve(l.application)
 	var results []Result
 	try := func(budget uint64, sender chain.Address, do func(*app.Context) error) {
 		c := run.Context(app.Namespace, l.moment)

@@ -56,15 +56,25 @@ var Mint = app.NewOperation("mint", func(c *app.Context, m Minting) error {
 	if catalogue.Has(c, m.Item) {
 		return ErrTaken.Because("item %d has been minted before", m.Item)
 	}
+	if err := checkOwner(c, m.To); err != nil {
+		return err
+	}
 	item := Item{m.Item, Properties{Minter: c.Sender, Attributes: m.Attributes}}
 	handOver(c, item, cmp.Or(m.To, c.Sender), EventMinted, 0)
 	return nil
 }).Touching(func(h *app.Hints, m Minting) { hintHandOver(h, m.Item, cmp.Or(m.To, h.Sender)) })
 
+func checkOwner(c *app.Context, account chain.Address) error {
+	if c.IsKeyless(account) {
+		return app.ErrNoKey.Because("no key controls %v, so the item would be lost", account)
+	}
+	return nil
+}
+
 // Give hands the sender's item to another account.
 var Give = app.NewOperation("give", func(c *app.Context, g Gift) error {
 	item, err := findOwn(c, g.Item)
-	if err == nil {
+	if err = cmp.Or(err, checkOwner(c, g.To)); err == nil {
 		handOver(c, item, g.To, EventGiven, 0)
 	}
 	return err

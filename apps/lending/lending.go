@@ -22,6 +22,7 @@ var Application = &app.Application{
 	Version:    1,
 	Operations: []app.AnyOperation{payments.Pay, Deposit, Withdraw, Borrow, Repay, Liquidate},
 	Queries:    []app.AnyQuery{Show, CurrentTerms},
+	IsKeyless:  func(_ *app.View, account chain.Address) bool { return account == Pool },
 }
 
 // Pool is the account that holds the deposits.

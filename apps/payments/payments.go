@@ -25,6 +25,9 @@ func (p Payment) Check() error {
 
 // Pay is the one operation.
 var Pay = app.NewOperation("pay", func(c *app.Context, p Payment) error {
+	if err := c.CheckPayee(p.To); err != nil {
+		return err
+	}
 	return c.Transfer(c.Sender, p.To, p.Amount)
 }).Touching(func(h *app.Hints, p Payment) { h.Account(p.To) }).FreeingFunds()
 

@@ -35,8 +35,13 @@ type Progress struct {
 // ErrForgotten means that a transfer is over, and that only the ledgers' events still say how it ended.
 var ErrForgotten = errors.New("the transfer is over, but its ledger has forgotten whether it came back; look for it in the events")
 
+// ErrNeverLeft means that a transfer's ledger was retired, and that a successor started from before it.
+var ErrNeverLeft = errors.New("the transfer never left")
+
 const (
 	pollEvery = 150 * time.Millisecond
+	// routeLasts is how long a wait goes on before it looks for a takeover.
+	routeLasts = 3 * time.Second
 	// destinationWithin keeps a destination that is down from holding up what the provider can tell.
 	destinationWithin = 3 * time.Second
 )
@@ -54,8 +59,15 @@ func Await(ctx context.Context, c *client.Client, from *client.Ledger, t chain.T
 func follow(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer, toEnd bool) (last Progress, _ error) {
 	r, err := routeOf(ctx, c, from, t)
 	for err == nil {
-		var progress Progress
-		if progress, err = r.look(ctx); progress.Status != "" {
+		progress, failure := r.look(ctx)
+		if time.Since(r.found) > routeLasts {
+			// What was seen on a route that a takeover has changed may be of another transfer with the same number.
+			before := r
+			if r, err = routeOf(ctx, c, from, t); err != nil || r.origin.line.Heir != before.origin.line.Heir || r.destination.line.Heir != before.destination.line.Heir {
+				continue
+			}
+		}
+		if err = failure; progress.Status != "" {
 			if last = progress; !toEnd || last.Status != InFlight {
 				break
 			}
@@ -78,21 +90,20 @@ type route struct {
 	client              *client.Client
 	transfer            chain.Transfer
 	origin, destination stop
+	found               time.Time
 }
 
 func routeOf(ctx context.Context, c *client.Client, from *client.Ledger, t chain.Transfer) (r route, err error) {
-	r = route{client: c, transfer: t}
+	r = route{client: c, transfer: t, found: time.Now()}
 	if r.origin, err = stopAt(ctx, c, t.Origin); err != nil {
 		return r, err
 	}
-	if heir := r.origin.line.Heir; heir != from.Domain().Ledger {
-		line, err := LineOf(ctx, c, heir)
-		if err != nil {
-			return r, err
-		}
-		if t.Number > line.Succession.Sent {
-			return r, fmt.Errorf("the transfer never left: %s is retired, and its successor started from before it, with the funds still in the sender's account", from.Name())
-		}
+	lineOf := func(id chain.LedgerID) (Line, error) { return LineOf(ctx, c, id) }
+	switch left, err := transfer.HasLeft(t.Number, from.Domain().Ledger, r.origin.line.Heir, lineOf); {
+	case err != nil:
+		return r, err
+	case !left:
+		return r, fmt.Errorf("%w: %s is retired, and a successor started from before it, with the funds still in the sender's account", ErrNeverLeft, from.Name())
 	}
 	if r.destination, err = stopAt(ctx, c, t.Destination); errors.Is(err, app.ErrNotFound) {
 		err = nil

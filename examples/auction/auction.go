@@ -18,6 +18,7 @@ var Application = &app.Application{
 	Version:    1,
 	Operations: []app.AnyOperation{payments.Pay, Open, PlaceBid, Settle},
 	Queries:    []app.AnyQuery{Show},
+	IsKeyless:  func(_ *app.View, account chain.Address) bool { return account == escrow },
 }
 
 // A Lot is an auction that has not been settled.

@@ -5,12 +5,20 @@ import (
 	"harbor/chain"
 )
 
-const (
-	// MaxArrivals bounds the transfers that one block takes from the provider.
-	MaxArrivals = 2048
-	// maxReactionWork bounds what the application may do about them, but for the last.
-	maxReactionWork = 12_000
-)
+// MaxArrivals bounds the transfers that one block of a ledger takes from the provider, under a version of
+// the rules. The provider's own come from all ledgers, and in no packet.
+func MaxArrivals(rules uint32, id chain.LedgerID) int {
+	switch {
+	case rules < chain.FairRules:
+		return 2048
+	case id == chain.ProviderID:
+		return 8192
+	}
+	return 4096
+}
+
+// maxReactionWork bounds what the application may do about them, but for the last.
+const maxReactionWork = 12_000
 
 // arrivals is how much of those bounds a block has used.
 type arrivals struct {
@@ -23,7 +31,7 @@ type arrivals struct {
 // events are in the block's last result, so no transaction of the block may have spent the funds.
 func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 	x := b.execution
-	if x.arrivals.count == MaxArrivals || x.arrivals.work >= maxReactionWork {
+	if x.arrivals.count == MaxArrivals(b.Rules, b.Ledger) || x.arrivals.work >= maxReactionWork {
 		return false
 	}
 	x.arrivals.count++
@@ -34,6 +42,10 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 		}
 		if err := x.react(t); err != nil {
 			return err
+		}
+		if b.Rules >= chain.FairRules && b.Ledger == chain.ProviderID && t.To == chain.FeePool {
+			// The pool grows only by an entry for each currency, and the validators approved each.
+			return nil
 		}
 		return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
 	})

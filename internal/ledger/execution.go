@@ -74,7 +74,7 @@ type execution struct {
 func (m *Machine) newExecution(time chain.Time) *execution {
 	x := &execution{Machine: m, draft: m.tree.Draft(), room: m.head.Room}
 	moment := app.Moment{Domain: m.head.Domain, Height: m.head.Height + 1, Time: time, Version: m.head.Terms.Version, Rules: m.head.Rules}
-	x.run = app.NewRun(x.draft)
+	x.run = app.NewRun(x.draft).Serve(m.rules.Application)
 	x.app = x.run.Context(app.Namespace, moment)
 	x.role = &Block{Context: x.run.Context(m.rules.Role.Namespace(), moment), Previous: &m.head.Outcome, execution: x}
 	return x

@@ -115,9 +115,10 @@ var SetCommission = app.NewOperation("set-commission", func(c *app.Context, chan
 
 // receiveFees has a consumer's fees shared out over about as many blocks as they took to earn, so that there
 // is no payout to delegate just before. The memo says when they were sent. After an outage their ages run
-// evenly from its length to nothing, so twice the mean age is that length.
+// evenly from its length to nothing, so twice the mean age is that length. A user could write any date,
+// so from version 3 of the rules what a user sends to the pool is shared out as a payment into it is.
 func receiveFees(c *app.Context, t chain.Transfer) error {
-	if t.To != chain.FeePool {
+	if t.To != chain.FeePool || c.Rules >= chain.FairRules && t.From != chain.FeePool {
 		return nil
 	}
 	settings, period := settingsOf(c), chain.FeeInterval

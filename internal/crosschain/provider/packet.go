@@ -38,7 +38,7 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 			return err
 		}
 	}
-	if header.Height <= inbox.Height && !transfer.IsNews(q.c, batch) || header.Log.Length < inbox.Log.Length {
+	if header.Height <= inbox.Height && !transfer.IsNews(&q.c.View, batch) || header.Log.Length < inbox.Log.Length {
 		return fmt.Errorf("%w: the provider has read %s past its height %d", ledger.ErrRedundant, from.Name, header.Height)
 	}
 	if inbox.Lookups >= lookupsPerBlock {

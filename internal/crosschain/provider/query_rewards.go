@@ -38,7 +38,7 @@ var RewardsQuery = app.NewQuery("rewards", func(v *app.View, request StakeReques
 		}
 		if weight += source.Weight; source.earns {
 			earnings.Add(v, source.validator, source.Bonded)
-			weight += 4
+			weight += earnings.Weight()
 		}
 	}
 	for _, reward := range earnings.Rewards(v) {

@@ -40,6 +40,7 @@ func (*role) Migrate(b *ledger.Block) {
 	}
 	if b.Rules == chain.FairRules {
 		stake.LeaveSharedQueue(b.Context)
+		transfer.MoveToFairRules(b.Context)
 	}
 }
 

@@ -59,8 +59,8 @@ func (n *node) Entries(ctx context.Context, after uint64) ([]chain.Bytes, error)
 	return serve(ctx, n, func() ([]chain.Bytes, error) { return n.ledger.Entries(ctx, after) })
 }
 
-func (n *node) Transfers(ctx context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error) {
-	return serve(ctx, n, func() (transfer.Offer, error) { return n.ledger.Transfers(ctx, to, after) })
+func (n *node) Transfers(ctx context.Context, to transfer.Place) (transfer.Offer, error) {
+	return serve(ctx, n, func() (transfer.Offer, error) { return n.ledger.Transfers(ctx, to) })
 }
 
 func (n *node) Place(ctx context.Context, from chain.LedgerID) (relay.Place, error) {

@@ -30,8 +30,8 @@ type Source interface {
 	Header(ctx context.Context, height uint64) (*chain.CertifiedHeader, error)
 	// Entries returns log entries in order, from the one that follows the first `after`.
 	Entries(ctx context.Context, after uint64) ([]chain.Bytes, error)
-	// Transfers proves the newest state's transfers for a ledger, from the one that follows the first `after`.
-	Transfers(ctx context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error)
+	// Transfers proves the newest state's transfers for a receiver, from where that stands.
+	Transfers(ctx context.Context, to transfer.Place) (transfer.Offer, error)
 }
 
 // A Receiver is a ledger that reads the logs of others.

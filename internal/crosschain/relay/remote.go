@@ -62,8 +62,9 @@ func (r *remote) Entries(ctx context.Context, after uint64) ([]chain.Bytes, erro
 	return entries, nil
 }
 
-func (r *remote) Transfers(ctx context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error) {
-	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetTransfers, &harborv1.GetTransfersRequest{ToLedgerId: uint32(to), After: after})
+func (r *remote) Transfers(ctx context.Context, to transfer.Place) (transfer.Offer, error) {
+	request := &harborv1.GetTransfersRequest{ToLedgerId: uint32(to.Ledger), After: to.Received, ToRules: to.Rules}
+	response, err := call(ctx, r, harborv1.LedgerServiceClient.GetTransfers, request)
 	return transfer.Offer{Sent: response.GetSent(), Received: response.GetReceived(), Proof: response.GetProof(), Height: response.GetHeight()}, err
 }
 
@@ -80,6 +81,7 @@ func (r *remote) Place(ctx context.Context, from chain.LedgerID) (Place, error) 
 	if response.GetTakesTransfers() {
 		place.Transfers = &transfer.Place{
 			Ledger: chain.LedgerID(response.GetOwnLedgerId()), Received: response.GetTransfersReceived(), Confirmed: response.GetTransfersConfirmed(),
+			Rules: response.GetRules(), AwaitsProof: response.GetAwaitsProofOfTransfers(),
 		}
 	}
 	var errLog, errSettings, errTrusted error

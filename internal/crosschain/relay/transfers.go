@@ -9,6 +9,7 @@ import (
 )
 
 // confirmEvery is how many transfers may wait for their confirmation before that alone is worth a packet.
+// Fewer are worth one after longestHeartbeat.
 const confirmEvery = 1024
 
 // offerFor returns what the source has for a receiver, or the zero Offer if that is nothing new. A source
@@ -17,8 +18,8 @@ func offerFor(ctx context.Context, source Source, place *transfer.Place) transfe
 	if place == nil {
 		return transfer.Offer{}
 	}
-	offer, err := source.Transfers(ctx, place.Ledger, place.Received)
-	if err != nil || offer.Sent <= place.Received && offer.Received <= place.Confirmed {
+	offer, err := source.Transfers(ctx, *place)
+	if err != nil || offer.Sent <= place.Received && offer.Received <= place.Confirmed && !place.AwaitsProof {
 		return transfer.Offer{}
 	}
 	return offer
@@ -30,7 +31,10 @@ func (p *Place) wantsTransfers(offer *transfer.Offer, header *chain.Header) bool
 	if offer.Proof == nil || isOld || header.Log.Length < p.Log.Length {
 		return false
 	}
-	return offer.Sent > p.Transfers.Received || offer.Received >= p.Transfers.Confirmed+confirmEvery
+	if offer.Sent > p.Transfers.Received || offer.Received >= p.Transfers.Confirmed+confirmEvery {
+		return true
+	}
+	return header.Height > p.Height && (p.Transfers.AwaitsProof || max(header.Time, p.Now).Since(p.Time) >= longestHeartbeat)
 }
 
 // attach adds a proof of transfers to a packet, unless its log leaves no room.

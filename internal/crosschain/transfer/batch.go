@@ -22,21 +22,23 @@ import (
 	"harbor/internal/storage/state"
 )
 
-// A limit bounds a batch, in transfers and in bytes.
-type limit struct{ count, bytes int }
+// A limit bounds a batch, in transfers and in bytes, and its proof. That has room besides for the paths to
+// the queue, and for a batch that began earlier.
+type limit struct{ count, bytes, proofBytes int }
 
-// The batches of 31 consumers fit one provider block together, with their certificates.
-var (
-	toProvider = limit{512, 44 << 10}
-	toConsumer = limit{ledger.MaxArrivals, 176 << 10}
-)
+// provenBytes is the most that a transfer takes in a proof, apart from its texts.
+const provenBytes = 88
 
-const (
-	// provenBytes is the most that a transfer takes in a proof, apart from its texts.
-	provenBytes = 88
-	// maxProofBytes leaves room for the paths to the queue, and for a batch that began earlier.
-	maxProofBytes = 256 << 10
-)
+// limitOf returns what a ledger takes in one packet, under its own version of the rules.
+func limitOf(rules uint32, receiver chain.LedgerID) limit {
+	switch {
+	case rules >= chain.FairRules:
+		return limit{4096, 400 << 10, 496 << 10}
+	case receiver == chain.ProviderID:
+		return limit{512, 44 << 10, 256 << 10}
+	}
+	return limit{2048, 176 << 10, 256 << 10}
+}
 
 // A Batch is what one ledger's state has for another.
 type Batch struct {
@@ -61,10 +63,10 @@ func readCounts(v *app.View, to chain.LedgerID, fromQueue bool) *Batch {
 	return &Batch{Currency: port.Currency, Supply: v.Supply(), Sent: port.Sent, Received: port.Received}
 }
 
-func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool) {
-	room, next := toProvider, v.Outgoing
+func (b *Batch) readTransfers(v *app.View, after uint64, fromQueue bool, room limit) {
+	next := v.Outgoing
 	if fromQueue {
-		room, next = toConsumer, func(after uint64) (chain.Transfer, bool) { return queues.Get(v, queueKey{b.Currency, after}) }
+		next = func(after uint64) (chain.Transfer, bool) { return queues.Get(v, queueKey{b.Currency, after}) }
 	}
 	for ; after < b.Sent && len(b.Transfers) < room.count && room.bytes > 0; after++ {
 		t, found := next(after)
@@ -82,6 +84,10 @@ type Place struct {
 	Ledger chain.LedgerID
 	// Received counts what it has taken, and Confirmed what it knows the sender to have taken of its own.
 	Received, Confirmed uint64
+	// Rules is the receiver's version, which says how much it takes at once.
+	Rules uint32
+	// AwaitsProof means that the provider has yet to see that the sender's rules have transfers.
+	AwaitsProof bool
 }
 
 // PlaceOf returns where a state stands with a sender, or nil if its rules have no transfers.
@@ -95,10 +101,10 @@ func PlaceOf(reader app.Reader, moment app.Moment, from chain.LedgerID) *Place {
 func placeOf(v *app.View, from chain.LedgerID) Place {
 	if v.Ledger == chain.ProviderID {
 		l, _ := links.Get(v, ledgers.CurrencyOf(v, from))
-		return Place{v.Ledger, l.Received, l.Confirmed}
+		return Place{v.Ledger, l.Received, l.Confirmed, v.Rules, unproven.Has(v, from)}
 	}
 	port := v.Port()
-	return Place{v.Ledger, port.Received, port.Confirmed}
+	return Place{v.Ledger, port.Received, port.Confirmed, v.Rules, false}
 }
 
 // An Offer is a proven batch, for a relay to put in a packet with the header at Height.
@@ -108,15 +114,15 @@ type Offer struct {
 	Height         uint64
 }
 
-// Prove returns what a state has for a ledger that has taken so many transfers from it.
-func Prove(version *state.Version, moment app.Moment, to chain.LedgerID, after uint64) Offer {
+// Prove returns what a state has for a receiver.
+func Prove(version *state.Version, moment app.Moment, to Place) Offer {
 	if moment.Rules < app.AssetRules {
 		return Offer{}
 	}
 	recorder, fromQueue := version.Record(), moment.Ledger == chain.ProviderID
 	v := app.NewUnmeteredView(recorder, app.Namespace, moment)
-	batch := readCounts(v, to, fromQueue)
-	batch.readTransfers(v, after, fromQueue)
+	batch := readCounts(v, to.Ledger, fromQueue)
+	batch.readTransfers(v, to.Received, fromQueue, limitOf(to.Rules, to.Ledger))
 	return Offer{Sent: batch.Sent, Received: batch.Received, Proof: recorder.Proof(), Height: moment.Height}
 }
 
@@ -127,9 +133,9 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 	if proof == nil || v.Rules < app.AssetRules {
 		return packet, nil, nil
 	}
-	header := &packet.Header
-	if len(proof) > maxProofBytes {
-		return nil, nil, fmt.Errorf("the proof of transfers has %d bytes, over the limit of %d", len(proof), maxProofBytes)
+	header, room := &packet.Header, limitOf(v.Rules, v.Ledger)
+	if len(proof) > room.proofBytes {
+		return nil, nil, fmt.Errorf("the proof of transfers has %d bytes, over the limit of %d", len(proof), room.proofBytes)
 	}
 	proven, err := state.OpenProof(header.State, proof)
 	if err != nil {
@@ -145,7 +151,7 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 		return log, nil, nil
 	}
 	// A proof may end anywhere, since the receiver may have gone on while the relay fetched it.
-	batch.readTransfers(sender, placeOf(v, header.Ledger).Received, fromQueue)
+	batch.readTransfers(sender, placeOf(v, header.Ledger).Received, fromQueue, room)
 	return log, batch, nil
 }
 
@@ -153,14 +159,29 @@ func Unpack(v *app.View, packet *chain.Packet) (*chain.Packet, *Batch, error) {
 var (
 	ErrNoSuchLedger = app.NewFailure("destination_not_running")
 	ErrQueueFull    = app.NewFailure("destination_queue_full")
+	ErrFirstRules   = app.NewFailure("destination_on_first_rules")
 	ErrOverdrawn    = app.NewFailure("ledger_overdrawn")
 )
 
 // Accept takes a verified batch from the provider into a block. All of a block's batches start at the same transfer.
 func Accept(b *ledger.Block, batch *Batch) {
-	if b.Confirm(batch.Received); len(batch.Transfers) > len(b.Arriving) {
+	if b.Confirm(paced(&b.View, batch.Received)); len(batch.Transfers) > len(b.Arriving) {
 		b.Arriving = batch.Transfers
 	}
+}
+
+// confirmPace is how much of a consumer's exit one packet frees, from version 3 of the rules. It is less than
+// a packet takes, so a flood that refills all the room that it can gets shorter with every block.
+var confirmPace = limit{count: 3072, bytes: 360 << 10}
+
+// paced returns how many of the transfers that the provider has taken the ledger now counts as confirmed.
+func paced(v *app.View, taken uint64) uint64 {
+	if v.Rules < chain.FairRules || v.Ledger == chain.ProviderID {
+		return taken
+	}
+	confirmed, freed := v.Port().Confirmed, Batch{Sent: taken}
+	freed.readTransfers(v, confirmed, false, confirmPace)
+	return confirmed + uint64(len(freed.Transfers))
 }
 
 // Receive ends a block with as many of the accepted transfers as it has room for. A ledger that is

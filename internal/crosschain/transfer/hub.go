@@ -1,20 +1,12 @@
 package transfer
 
 import (
+	"math"
+
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/ledger"
-)
-
-const (
-	// MaxQueued is how many transfers may wait for one ledger before new ones are returned.
-	MaxQueued = 8192
-	// maxWithReturns is where the provider stops reading a ledger that takes none of its returns. Nothing
-	// of that ledger's is then new, so what can still come back to it is bounded by the others' queues.
-	maxWithReturns = 2 * MaxQueued
-	// maxDropped bounds the work of one confirmation.
-	maxDropped = 2 * ledger.MaxArrivals
 )
 
 // A Link is the provider's record of one line of ledgers.
@@ -46,27 +38,26 @@ var (
 	returning = app.NewMap[app.TransferID, string]("returning")
 )
 
-func (l *Link) isBlocked() bool { return l.Sent-l.Confirmed >= maxWithReturns }
-
 // IsNews reports whether Route would change anything. The batch may be nil.
-func IsNews(s app.State, batch *Batch) bool {
+func IsNews(v *app.View, batch *Batch) bool {
 	if batch == nil {
 		return false
 	}
-	l, _ := links.Get(s, batch.Currency)
-	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked()
+	l, _ := links.Get(v, batch.Currency)
+	return min(batch.Received, l.Sent) > l.Confirmed || len(batch.Transfers) > 0 && !l.isBlocked(v.Rules)
 }
 
 // Route takes a ledger's batch on the provider, and queues each transfer for its destination or its origin.
 func Route(c *app.Context, batch *Batch) {
-	if !IsNews(c, batch) {
+	noteProof(c, batch.Currency)
+	if !IsNews(&c.View, batch) {
 		return
 	}
 	h := hub{c: c}
 	from := h.open(batch.Currency)
 	h.confirm(from, batch.Received)
 	for _, t := range batch.Transfers {
-		if from.isBlocked() {
+		if from.isBlocked(c.Rules) {
 			break
 		}
 		from.Received++
@@ -85,11 +76,17 @@ func ServeProvider(b *ledger.Block) {
 		return
 	}
 	own, _ := links.Get(b, chain.ProviderID)
+	outward, inward := limitOf(b.Rules, chain.ProviderID), limit{count: ledger.MaxArrivals(b.Rules, b.Ledger), bytes: math.MaxInt}
+	if b.Rules < chain.FairRules {
+		inward.bytes = 176 << 10
+	} else {
+		outward = limit{count: app.ExitRoom, bytes: math.MaxInt}
+	}
 	out := readCounts(&b.View, chain.ProviderID, false)
-	out.readTransfers(&b.View, own.Received, false)
+	out.readTransfers(&b.View, own.Received, false, outward)
 	Route(b.Context, out)
 	in := readCounts(&b.View, chain.ProviderID, true)
-	in.readTransfers(&b.View, out.Received, true)
+	in.readTransfers(&b.View, out.Received, true, inward)
 	Accept(b, in)
 	Receive(b, false)
 }
@@ -106,6 +103,8 @@ type line struct {
 	currency chain.Asset
 	// state is that of its newest ledger, or empty if there is no such line.
 	state string
+	// isUnproven means that its newest ledger may still be on the first rules.
+	isUnproven bool
 }
 
 func (h *hub) open(currency chain.Asset) *line {
@@ -120,18 +119,20 @@ func (h *hub) open(currency chain.Asset) *line {
 		return l
 	}
 	l.Link, _ = links.Get(h.c, currency)
-	l.stored, l.state = l.Link, heir.State
+	l.stored, l.state, l.isUnproven = l.Link, heir.State, unproven.Has(h.c, heir.ID)
 	h.lines = append(h.lines, l)
 	return l
 }
 
 func (h *hub) confirm(l *line, count uint64) {
+	maxDropped := 2 * uint64(ledger.MaxArrivals(h.c.Rules, l.currency))
 	for end := min(count, l.Sent, l.Confirmed+maxDropped); l.Confirmed < end; l.Confirmed++ {
 		key := queueKey{l.currency, l.Confirmed}
 		if t, _ := queues.Get(h.c, key); t.Refusal != "" {
 			returning.Delete(h.c, app.TransferID{Origin: t.Origin, Number: t.Number})
 		} else {
 			taken.Set(h.c, pair{l.currency, t.Origin}, t.Number)
+			h.noteTaken(l, &t)
 		}
 		queues.Delete(h.c, key)
 	}
@@ -139,6 +140,9 @@ func (h *hub) confirm(l *line, count uint64) {
 
 func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
 	covered := h.withdraw(from, &t, supply)
+	if !covered {
+		noteOverdraft(h.c, from.currency)
+	}
 	if t.Refusal != "" {
 		// Only a ledger whose code was tampered with sends back what it does not hold, or to nobody.
 		if origin := h.open(t.Origin); covered && origin.state != "" {
@@ -155,11 +159,15 @@ func (h *hub) route(from *line, t chain.Transfer, supply uint64) {
 	case to.state != ledgers.Running || to == from:
 		t.Refusal = app.FailureCode(ErrNoSuchLedger)
 		h.deposit(from, &t)
-	case to.Sent-to.Confirmed >= MaxQueued:
+	case to.isUnproven:
+		t.Refusal = app.FailureCode(ErrFirstRules)
+		h.deposit(from, &t)
+	case !h.hasRoom(to, &t):
 		t.Refusal = app.FailureCode(ErrQueueFull)
 		h.deposit(from, &t)
 	default:
 		h.deposit(to, &t)
+		h.noteQueued(to, &t)
 	}
 }
 

@@ -1,6 +1,9 @@
 package transfer
 
-import "harbor/app"
+import (
+	"harbor/app"
+	"harbor/chain"
+)
 
 // The statuses of a transfer. Forgotten is delivered or returned, long ago.
 const (
@@ -51,10 +54,27 @@ func (s *Sightings) Locate() Location {
 		return Location{}
 	case s.Destination.Refusal != "":
 		return Location{InFlight, FromDestination, s.Destination.Refusal}
+	case s.Provider.Queued && s.Destination.Newest < s.Number:
+		return Location{InFlight, ToDestination, ""}
 	case s.Number <= s.Origin.Forgotten:
 		return Location{Status: Forgotten}
 	case s.Destination.Newest < s.Number:
 		return Location{InFlight, ToDestination, ""}
 	}
 	return Location{Status: Delivered}
+}
+
+// HasLeft reports whether the transfer with a number outlived the ledger that sent it. A successor that
+// starts from before it has the funds in the sender's account, and gives the number to another transfer.
+// So no Sightings of it mean anything until this is true. Heir is the newest ledger of the sender's line.
+func HasLeft(number uint64, sender, heir chain.LedgerID, lineOf func(chain.LedgerID) (Line, error)) (bool, error) {
+	// Ids fall along the way, so it ends.
+	for heir > sender {
+		line, err := lineOf(heir)
+		if err != nil || line.Succession.Sent < number {
+			return false, err
+		}
+		heir = line.Predecessor
+	}
+	return true, nil
 }

@@ -249,7 +249,8 @@ func (s *story) end(on chain.LedgerID, events []chain.Event) {
 			s.purses[purse{s.lines[t.Destination], t.To, t.Asset}] += t.Amount
 			s.status[id] = transfer.Delivered
 		} else {
-			require.True(s.t, isUnwanted || s.mayRefuse[t.Destination] || s.mayRefuse[s.lines[t.Destination]], "%+v came back to %d", told, on)
+			isEarly := told.Refusal == "destination_on_first_rules" && s.ledgers()[t.Destination].Genesis.Rules < chain.AssetRules
+			require.True(s.t, isUnwanted || isEarly || s.mayRefuse[t.Destination] || s.mayRefuse[s.lines[t.Destination]], "%+v came back to %d", told, on)
 			s.purses[purse{t.Origin, t.From, t.Asset}] += t.Amount
 			s.status[id] = transfer.Returned
 		}
@@ -283,7 +284,7 @@ func TestLedgersAgreeWithAModelThroughLossyRelaysOutagesAndRetirements(t *testin
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := &story{
-				world: newWorld(t, uint32(1+seed%2)), rng: rand.New(rand.NewPCG(seed, 16)), reached: map[string]int{},
+				world: newWorld(t, uint32(1+seed%3)), rng: rand.New(rand.NewPCG(seed, 16)), reached: map[string]int{},
 				purses: map[purse]uint64{}, orders: map[chain.TxID]order{}, status: map[app.TransferID]string{},
 				mayRefuse: map[chain.LedgerID]bool{}, lines: map[chain.LedgerID]chain.Asset{},
 				observed: map[chain.LedgerID]int{}, lost: map[*ledgertest.Ledger][]*chain.Delivery{},

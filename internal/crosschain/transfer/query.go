@@ -32,11 +32,14 @@ type Line struct {
 	Stocks []Stock `json:"stocks"`
 	// Succession is what the ledger that was asked about takes over, or asks to.
 	Succession chain.Succession `json:"succession,omitzero"`
+	// Predecessor is the ledger from which it does so.
+	Predecessor chain.LedgerID `json:"predecessor_id,omitempty"`
 }
 
 // LineQuery is a query of the provider.
 var LineQuery = app.NewQuery("line", func(v *app.View, r LineRequest) (Line, error) {
 	found := Line{Currency: ledgers.CurrencyOf(v, r.Ledger), Succession: ledgers.SuccessionOf(v, r.Ledger), Stocks: []Stock{}}
+	found.Predecessor, _ = (&ledgers.Record{ID: r.Ledger}).Predecessor(v)
 	heir, err := ledgers.Heir(v, found.Currency)
 	if err != nil {
 		return found, err
@@ -68,6 +71,9 @@ type Passage struct {
 	Taken uint64 `json:"taken"`
 	// Refusal is set while the provider holds the transfer on its way back.
 	Refusal string `json:"refusal,omitempty"`
+	// Queued is set while the provider holds it for the destination. Of what was queued before version 3
+	// of the rules it has no index, and then this means that it may.
+	Queued bool `json:"queued,omitempty"`
 }
 
 // PassageQuery is a query of the provider.
@@ -77,6 +83,8 @@ var PassageQuery = app.NewQuery("passage", func(v *app.View, r PassageRequest) (
 	p.Destination, _ = links.Get(v, destination)
 	p.Taken, _ = taken.Get(v, pair{destination, r.Origin})
 	p.Refusal, _ = returning.Get(v, r.TransferID)
+	p.Queued = v.Rules >= chain.FairRules && queued.Has(v, r.TransferID) ||
+		p.Taken < r.Number && p.Destination.Confirmed < unindexed(v, destination, &p.Destination)
 	return p, nil
 })
 

@@ -88,6 +88,7 @@ func TestTheProviderPassesOnNothingThatALedgerNeverHad(t *testing.T) {
 			passed = append(passed, queued.Amount)
 		}
 		require.Equal(t, []uint64{6, 60, 40}, passed)
+		require.Equal(t, []transfer.Overdraft{{Ledger: quill, Name: "quill", Transfers: 6}}, transfer.Overdrafts(&c.View))
 	})
 }
 
@@ -110,19 +111,29 @@ func TestAnAlteredOrRepeatedProofMovesNothing(t *testing.T) {
 }
 
 func TestAStalledDestinationCostsTheProviderOneQueue(t *testing.T) {
-	w := newWorld(t, 0)
+	t.Run("version 2", func(t *testing.T) { fillQueue(newWorld(t, chain.AssetRules), app.MaxWaiting, transfer.MaxQueued) })
+	t.Run("version 3", func(t *testing.T) { fillQueue(newWorld(t, 0), app.ExitRoom/3, transfer.QueueRoom/2) })
+}
+
+// fillQueue takes how many transfers of one account may wait on their own ledger, and on the provider.
+func fillQueue(w *world, waiting int, queued uint64) {
+	t := w.t
 	w.tessel.Stopped = true
-	require.Equal(t, 1, w.flood(w.quill, w.tessel, app.MaxWaiting+chain.MaxOperations, ""))
+	require.Equal(t, 1, w.flood(w.quill, w.tessel, waiting+chain.MaxOperations, ""))
 	w.Run(20 * chain.Second)
-	require.Zero(t, w.flood(w.quill, w.tessel, 1024, ""))
-	w.Run(5 * chain.Second)
+	require.Zero(t, w.flood(w.quill, w.tessel, 6144, ""))
+	w.Run(15 * chain.Second)
 	line := w.line(w.tessel.ID())
-	require.EqualValues(t, transfer.MaxQueued, line.Sent-line.Confirmed)
-	require.EqualValues(t, ledgertest.Funds-transfer.MaxQueued, w.quill.Balance("alice"), "the rest came back")
+	require.Equal(t, queued, line.Sent-line.Confirmed)
+	require.Equal(t, ledgertest.Funds-queued, w.quill.Balance("alice"), "the rest came back")
+	if w.Provider.Head().Rules >= chain.FairRules {
+		other := w.send(w.Provider, "alice", remit(w.tessel, chain.ProviderID, 1, ""))
+		require.Equal(t, transfer.ToDestination, w.locate(other).Leg, "another origin still has room")
+	}
 
 	w.tessel.Stopped = false
 	w.Run(10 * chain.Second)
-	require.EqualValues(t, transfer.MaxQueued, holds(w.tessel, "bob", w.quill.ID()))
+	require.Equal(t, queued, holds(w.tessel, "bob", w.quill.ID()))
 	// The last confirmations go with the next acknowledgement.
 	w.Run(chain.Minute)
 	for _, prefix := range []string{"a/q/", "a/returning/"} {
@@ -133,11 +144,12 @@ func TestAStalledDestinationCostsTheProviderOneQueue(t *testing.T) {
 
 func TestAFloodDelaysNoUpdateEvidenceOrAcknowledgement(t *testing.T) {
 	w := newWorld(t, 0)
-	w.flood(w.quill, w.tessel, app.MaxWaiting, "slow")
+	const flood = 10_000
+	w.flood(w.quill, w.tessel, flood, "slow")
 	w.quill.Offer(w.quill.DoubleSign("v6", 1))
 	w.Step()
 	w.Step()
-	require.Less(t, w.line(w.quill.ID()).Received, uint64(app.MaxWaiting))
+	require.Less(t, w.line(w.quill.ID()).Received, uint64(flood))
 	inbox, _ := w.Provider.Inbox(w.quill.ID())
 	require.Equal(t, w.quill.Head().Height-1, inbox.Height)
 	_, seated := w.tessel.Head().NextSigners.ByName("v6")
@@ -145,10 +157,11 @@ func TestAFloodDelaysNoUpdateEvidenceOrAcknowledgement(t *testing.T) {
 	require.EqualValues(t, 2*12, holds(w.tessel, "bob", w.quill.ID()), "a slow application takes fewer in a block")
 }
 
+// From version 3 batches are larger, and a leader sheds those that do not fit.
 func TestTheLargestBatchesOfAllConsumersFitOneProviderBlock(t *testing.T) {
 	const certificate = 11 << 10
 	for _, memo := range []string{"", strings.Repeat("m", chain.MaxTransferMemo)} {
-		w := newWorld(t, 0)
+		w := newWorld(t, chain.AssetRules)
 		w.flood(w.quill, w.tessel, 1024, memo)
 		require.Less(t, len(codec.Encode(w.quill.PacketFor(w.Provider)))+certificate, chain.MaxBlockDeliveryBytes/(chain.MaxLedgers-1))
 	}
@@ -156,10 +169,10 @@ func TestTheLargestBatchesOfAllConsumersFitOneProviderBlock(t *testing.T) {
 
 func TestALedgerThatHasStoppedIsReadToItsEnd(t *testing.T) {
 	w := newWorld(t, 0)
-	w.flood(w.quill, w.tessel, 2048, "")
+	w.flood(w.quill, w.tessel, 10_000, "")
 	w.quill.Stopped = true
 	w.Run(5 * chain.Second)
-	require.EqualValues(t, 2048, holds(w.tessel, "bob", w.quill.ID()))
+	require.EqualValues(t, 10_000, holds(w.tessel, "bob", w.quill.ID()))
 }
 
 func TestAFullLedgerLetsFundsOutAndTakesNoNewBalance(t *testing.T) {
@@ -190,13 +203,13 @@ func TestAFullLedgerLetsFundsOutAndTakesNoNewBalance(t *testing.T) {
 
 func TestLedgersMoveToTransfersOneByOne(t *testing.T) {
 	w := newWorld(t, chain.FirstRules)
-	w.quill.MoveTo = chain.NewestRules
+	w.quill.MoveTo = chain.AssetRules
 	w.Step()
 	sent := w.send(w.quill, "alice", remit(w.tessel, w.quill.ID(), 25, ""))
 	for _, next := range []*ledgertest.Ledger{w.Provider, w.tessel} {
 		w.Run(40 * chain.Second)
 		require.Equal(t, transfer.InFlight, w.locate(sent).Status)
-		next.MoveTo = chain.NewestRules
+		next.MoveTo = chain.AssetRules
 	}
 	w.Run(3 * chain.Second)
 	require.EqualValues(t, 25, holds(w.tessel, "bob", w.quill.ID()))
@@ -279,7 +292,7 @@ func TestAFirstStateThatClaimsALineByItselfGetsNoneOfItsTransfers(t *testing.T) 
 
 // BenchmarkPacketOfTransfers is what one consumer's packet costs the provider, with seven signatures.
 func BenchmarkPacketOfTransfers(b *testing.B) {
-	for name, count := range map[string]int{"16": 16, "96": 96, "512": 512} {
+	for name, count := range map[string]int{"16": 16, "96": 96, "512": 512, "4096": 4096} {
 		b.Run(name, func(b *testing.B) {
 			w := newWorld(b, 0)
 			w.flood(w.quill, w.tessel, count, "")

@@ -13,7 +13,10 @@ import (
 	"harbor/internal/ledger/ledgertest"
 )
 
-var errUnwanted = app.NewFailure("unwanted")
+var (
+	errUnwanted = app.NewFailure("unwanted")
+	escrow      = chain.ReservedAddress("escrow")
+)
 
 // A faulty application's operations. They reach for funds that are not the sender's.
 var (
@@ -27,12 +30,15 @@ var (
 // picky takes payments, and does with a transfer what its memo says.
 var picky = &app.Application{
 	Name: payments.Application.Name, Version: 1, Operations: []app.AnyOperation{payments.Pay, drain, forge},
+	IsKeyless: func(_ *app.View, account chain.Address) bool { return account == escrow },
 	OnArrival: func(c *app.Context, t chain.Transfer) error {
 		switch t.Memo {
 		case "refuse":
 			// This must be undone with the rest.
 			_ = c.TransferAsset(t.To, t.From, t.Asset, t.Amount)
 			return errUnwanted
+		case "pass on":
+			return c.TransferAsset(t.To, t.From, t.Asset, t.Amount)
 		case "panic":
 			panic("a fault")
 		case "slow":

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -37,6 +38,9 @@ func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error
 		}
 	}
 	for _, grant := range grants {
+		if slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool}, grant.Account) {
+			return nil, fmt.Errorf("no key controls %v, so its funds would be lost", grant.Account)
+		}
 		if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {
 			return nil, err
 		}
@@ -52,13 +56,11 @@ func Inherit(predecessor app.Reader) func(app.Store) error {
 }
 
 // Export is Inherit from a ledger's own state, and names the line that a successor may take over. Even a
-// ledger that has never dealt with another may have transfers waiting for it.
+// ledger that has never dealt with another, or is on the first rules, may have transfers waiting for it.
 func Export(state app.Reader, id chain.LedgerID) func(app.Store) error {
 	return func(store app.Store) error {
 		err := Inherit(state)(store)
-		if app.RulesOf(state) >= app.AssetRules {
-			app.TakeOver(store, id)
-		}
+		app.TakeOver(store, id)
 		return err
 	}
 }

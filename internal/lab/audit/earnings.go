@@ -58,6 +58,8 @@ var (
 	grainsPerUnit   = multiple(millionsPerUnit, 1e6)
 )
 
+const assetsPerClaim = 64
+
 type askedRate struct {
 	from, to chain.Fraction
 	at       chain.Time
@@ -99,6 +101,7 @@ func (e *earnings) check(b *block) error {
 				return err
 			}
 		}
+		paid := map[chain.Asset]bool{}
 		for _, event := range result.Events {
 			asset, moves := assetMoved(event)
 			if moves && event.To == chain.FeePool {
@@ -110,7 +113,7 @@ func (e *earnings) check(b *block) error {
 				if i == len(b.txs) || event.To != b.txs[i].Sender || event.Amount > due[asset] {
 					return fmt.Errorf("the fee pool paid %d of asset %d to %v, which had %d to claim", event.Amount, asset, event.To, due[asset])
 				}
-				due[asset] -= event.Amount
+				due[asset], paid[asset] = due[asset]-event.Amount, true
 			}
 			if event.Kind == provider.EventFeesShared {
 				if err := e.share(event, now.set, b.Time); err != nil {
@@ -119,7 +122,11 @@ func (e *earnings) check(b *block) error {
 			}
 		}
 		for _, asset := range slices.Sorted(maps.Keys(due)) {
-			if due[asset] > 0 {
+			if b.rules >= chain.FairRules && len(paid) >= assetsPerClaim && !paid[asset] {
+				// A full claim leaves other assets whole, for the next.
+				left := e.pot(asset).besides.of(earner{holder: b.txs[i].Sender})
+				left.Add(left, multiple(grainsPerUnit, due[asset]))
+			} else if due[asset] > 0 {
 				return fmt.Errorf("the claim %v paid %d too little of asset %d", result.Tx, due[asset], asset)
 			}
 		}

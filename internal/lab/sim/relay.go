@@ -93,9 +93,9 @@ func entriesAfter(role ledger.Role, view *app.View, after uint64) (entries []cha
 }
 
 // Transfers implements relay.Source.
-func (p port) Transfers(_ context.Context, to chain.LedgerID, after uint64) (offer transfer.Offer, err error) {
+func (p port) Transfers(_ context.Context, to transfer.Place) (offer transfer.Offer, err error) {
 	err = p.pinned(func(head *ledger.Head, version *state.Version) {
-		offer = transfer.Prove(version, head.Moment(), to, after)
+		offer = transfer.Prove(version, head.Moment(), to)
 	})
 	return offer, err
 }

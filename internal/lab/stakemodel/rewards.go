@@ -39,7 +39,7 @@ type purse struct {
 
 type instalments struct{ amount, count uint64 }
 
-func (p *purse) receive(amount, blocks uint64) {
+func (p *purse) receive(rules uint32, amount, blocks uint64) {
 	to := &p.prompt
 	if blocks > 60 {
 		to = &p.late
@@ -47,7 +47,12 @@ func (p *purse) receive(amount, blocks uint64) {
 	weighted := times(big.NewInt(1), to.amount, to.count)
 	weighted.Add(weighted, times(big.NewInt(1), amount, blocks))
 	to.amount, p.held = to.amount+amount, p.held+amount
-	to.count = weighted.Div(weighted, new(big.Int).SetUint64(to.amount)).Uint64()
+	total := new(big.Int).SetUint64(to.amount)
+	if rules >= chain.FairRules && blocks < to.count {
+		// A stream that is shortened is rounded up.
+		weighted.Add(weighted, total).Sub(weighted, big.NewInt(1))
+	}
+	to.count = weighted.Div(weighted, total).Uint64()
 }
 
 func (i *instalments) next() (part uint64) {
@@ -162,13 +167,15 @@ func (m *Model) takeFees(events []chain.Event) {
 			continue
 		}
 		switch t, _ := chain.TransferOf(event); {
+		case event.Kind == chain.EventArrived && m.rules >= chain.FairRules && t.From != chain.FeePool:
+			local[t.Asset] += t.Amount
 		case event.Kind == chain.EventArrived:
 			period := 15 * chain.Second
 			if sent := new(chain.Time); sent.UnmarshalText([]byte(t.Memo)) == nil {
 				period += min(2*m.now.Since(*sent), m.settings.TrustPeriod)
 			}
 			m.saw("fees of a consumer")
-			m.purse(t.Asset).receive(t.Amount, max(1, uint64(period/m.settings.BlockInterval)))
+			m.purse(t.Asset).receive(m.rules, t.Amount, max(1, uint64(period/m.settings.BlockInterval)))
 		case event.From == chain.Abroad:
 		case event.Kind == chain.EventFee || event.Kind == chain.EventTransfer:
 			local[chain.ProviderID] += event.Amount
@@ -178,7 +185,7 @@ func (m *Model) takeFees(events []chain.Event) {
 		}
 	}
 	for asset, amount := range local {
-		m.purse(asset).receive(amount, 1)
+		m.purse(asset).receive(m.rules, amount, 1)
 	}
 }
 

@@ -39,10 +39,10 @@ func (l *Ledger) Entries(_ context.Context, after uint64) (entries []chain.Bytes
 }
 
 // Transfers implements relay.Source.
-func (l *Ledger) Transfers(_ context.Context, to chain.LedgerID, after uint64) (transfer.Offer, error) {
+func (l *Ledger) Transfers(_ context.Context, to transfer.Place) (transfer.Offer, error) {
 	version := l.machine.Pin()
 	defer version.Release()
-	return transfer.Prove(version, l.Head().Moment(), to, after), nil
+	return transfer.Prove(version, l.Head().Moment(), to), nil
 }
 
 // Inbox returns how far the ledger has read another's log, and whether it reads that log at all.

@@ -52,7 +52,7 @@ func (s *service) GetLog(ctx context.Context, request *harborv1.GetLogRequest) (
 func (s *service) GetTransfers(ctx context.Context, request *harborv1.GetTransfersRequest) (*harborv1.GetTransfersResponse, error) {
 	var response *harborv1.GetTransfersResponse
 	err := s.withState(ctx, 0, s.relayWorkers, func(head *ledger.Head, version *state.Version) error {
-		offer := transfer.Prove(version, head.Moment(), chain.LedgerID(request.ToLedgerId), request.After)
+		offer := transfer.Prove(version, head.Moment(), transfer.Place{Ledger: chain.LedgerID(request.ToLedgerId), Received: request.After, Rules: request.ToRules})
 		response = &harborv1.GetTransfersResponse{Sent: offer.Sent, Received: offer.Received, Proof: offer.Proof, Height: offer.Height}
 		return nil
 	})
@@ -72,6 +72,7 @@ func (s *service) GetInbox(ctx context.Context, request *harborv1.GetInboxReques
 		}
 		if place := transfer.PlaceOf(version, head.Moment(), chain.LedgerID(request.FromLedgerId)); place != nil {
 			response.TakesTransfers, response.TransfersReceived, response.TransfersConfirmed = true, place.Received, place.Confirmed
+			response.Rules, response.AwaitsProofOfTransfers = place.Rules, place.AwaitsProof
 		}
 		if request.WithTrusted && inbox.Trusted != nil {
 			response.Trusted = api.Validators(inbox.Trusted.Members())

@@ -20,7 +20,7 @@ var (
 )
 
 // Deposits holds the deposits of the launches that wait.
-var Deposits = chain.ReservedAddress("launch deposits")
+var Deposits = chain.DepositPool
 
 // A Bid is a request to launch a ledger.
 //

@@ -7,6 +7,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/provider/validators"
 )
 
@@ -115,6 +116,9 @@ func (e *Earnings) Rewards(s app.State) []Reward {
 	return rewards
 }
 
+// Weight is about the work of adding one validator, which grows with the assets.
+func (e *Earnings) Weight() int { return 4 + 2*(len(e.index)/256) }
+
 func (e *Earnings) split(all pots) (rewards []Reward, fractions vector) {
 	fractions.extend(e.sum.len())
 	for i := range e.sum.len() {
@@ -127,13 +131,50 @@ func (e *Earnings) split(all pots) (rewards []Reward, fractions vector) {
 	return rewards, fractions
 }
 
-// Pay ends a claim. It moves the whole units of all that was taken to the account, and keeps the fractions for it.
+// AssetsPerClaim bounds the assets that one claim pays, from version 3 of the rules. It is twice as many
+// as can have a running ledger.
+const AssetsPerClaim = 2 * chain.MaxLedgers
+
+// lastInTurn is the last asset that a holder was paid by a claim that left some.
+var lastInTurn = app.NewMap[chain.Address, chain.Asset]("claim-turn")
+
+// putInTurn puts the currencies of running ledgers first. The others take turns from one claim to the next,
+// so that no dust keeps any from being paid.
+func (e *Earnings) putInTurn(c *app.Context, rewards []Reward) {
+	running := map[chain.Asset]bool{chain.ProviderID: true}
+	for _, r := range ledgers.Consumers(c) {
+		running[ledgers.CurrencyOf(c, r.ID)] = true
+	}
+	last, _ := lastInTurn.Get(c, e.holder)
+	turn := func(r Reward) int {
+		switch {
+		case running[r.Asset]:
+			return 0
+		case r.Asset > last:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(rewards, func(a, b Reward) int { return turn(a) - turn(b) })
+	lastInTurn.Set(c, e.holder, rewards[AssetsPerClaim-1].Asset)
+}
+
+// Pay ends a claim. It moves the whole units of all that was taken to the account, and keeps for it the
+// fractions and the assets that one claim has no room for.
 func (e *Earnings) Pay(c *app.Context) error {
 	e.AddFractions(c)
 	all := potsCell.Get(c)
 	rewards, fractions := e.split(all)
 	if len(rewards) == 0 {
 		return ErrNothingEarned.Because("the account has not earned a whole unit since its last claim")
+	}
+	if c.Rules >= chain.FairRules && len(rewards) > AssetsPerClaim {
+		e.putInTurn(c, rewards)
+		places := all.places()
+		for _, later := range rewards[AssetsPerClaim:] {
+			fractions.set(places[later.Asset], e.sum.at(places[later.Asset]))
+		}
+		rewards = rewards[:AssetsPerClaim]
 	}
 	for _, reward := range rewards {
 		if err := c.TransferAsset(chain.FeePool, e.holder, reward.Asset, reward.Amount); err != nil {

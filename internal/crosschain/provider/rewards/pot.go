@@ -32,7 +32,7 @@ var potsCell = app.NewCell[pots]("fee-pots")
 // Receive enters fees that are already in chain.FeePool, to be shared out over some blocks.
 func Receive(c *app.Context, asset chain.Asset, amount, blocks uint64) {
 	all := potsCell.Get(c)
-	all.of(asset).fill(amount, max(blocks, 1))
+	all.of(asset).fill(c.Rules, amount, max(blocks, 1))
 	potsCell.Set(c, all)
 }
 
@@ -44,13 +44,25 @@ func (all *pots) of(asset chain.Asset) *pot {
 	return &(*all)[i]
 }
 
+func (all pots) places() map[chain.Asset]int {
+	places := make(map[chain.Asset]int, len(all))
+	for i, p := range all {
+		places[p.Asset] = i
+	}
+	return places
+}
+
 // fill weighs the two durations by their amounts, so that a trifle cannot stretch or shorten a stream.
-func (p *pot) fill(amount, blocks uint64) {
+func (p *pot) fill(rules uint32, amount, blocks uint64) {
 	s := &p.Streams[0]
 	if blocks > promptBlocks {
 		s = &p.Streams[1]
 	}
-	mean, _ := product(s.Amount, s.Blocks).plus(product(amount, blocks)).over(s.Amount + amount)
+	mean, rest := product(s.Amount, s.Blocks).plus(product(amount, blocks)).over(s.Amount + amount)
+	if rules >= chain.FairRules && rest > 0 && mean.low < s.Blocks {
+		// It rounds toward the present length, or each trifle would take off a whole block.
+		mean.low++
+	}
 	p.Held, *s = p.Held+amount, stream{s.Amount + amount, mean.low}
 }
 
@@ -58,7 +70,7 @@ func (p *pot) fill(amount, blocks uint64) {
 func (all *pots) takeRest(c *app.Context) {
 	take := func(asset chain.Asset, balance uint64) {
 		if p := all.of(asset); balance > p.Held {
-			p.fill(balance-p.Held, 1)
+			p.fill(c.Rules, balance-p.Held, 1)
 		}
 	}
 	if balance := c.Balance(chain.FeePool); balance > 0 {

@@ -16,7 +16,7 @@ import (
 )
 
 // Pool holds every unit that is bonded or unbonding.
-var Pool = chain.ReservedAddress("stake")
+var Pool = chain.StakePool
 
 // MaxEntries caps the lots of a holding, and likewise the blocks since the horizon in which it
 // changed. All that an account does with a validator in one block counts once or twice. So that a

@@ -1,0 +1,59 @@
+package app
+
+import (
+	"slices"
+
+	"harbor/chain"
+)
+
+// ErrNoKey refuses what nobody could ever take out of an account again.
+var ErrNoKey = NewFailure("account_has_no_key")
+
+// These are copies that no application can change.
+var (
+	feePool = chain.FeePool
+	closed  = [...]chain.Address{abroad, chain.StakePool, chain.DepositPool}
+)
+
+// Serve tells the run whose block it is, so that it knows that application's accounts.
+func (r *Run) Serve(a *Application) *Run {
+	r.isKeyless = a.IsKeyless
+	return r
+}
+
+// IsKeyless reports whether an account is one of Harbor's or the application's own, which no key controls.
+// It is false before version 3 of Harbor's rules.
+func (c *Context) IsKeyless(account chain.Address) bool {
+	return c.Rules >= chain.FairRules &&
+		(account == feePool || slices.Contains(closed[:], account) || c.run.isKeyless != nil && c.run.isKeyless(&c.View, account))
+}
+
+// CheckPayee refuses an account in which a user's payment would be lost. That is any without a key but
+// chain.FeePool, which passes all that it gets to the stakers.
+func (c *Context) CheckPayee(account chain.Address) error {
+	if c.IsKeyless(account) && account != feePool {
+		return errNoKey(account)
+	}
+	return nil
+}
+
+func errNoKey(account chain.Address) error {
+	return ErrNoKey.Because("no key controls %v, so the funds would be lost", account)
+}
+
+// arrive runs OnArrival. An account without a key may receive a transfer only if OnArrival passes it on.
+func (a *Application) arrive(c *Context, t chain.Transfer) error {
+	refusal, held := c.CheckPayee(t.To), uint64(0)
+	if refusal != nil {
+		held = c.AssetBalance(t.To, t.Asset)
+	}
+	if a.OnArrival != nil {
+		if err := a.OnArrival(c, t); err != nil {
+			return err
+		}
+	}
+	if refusal != nil && c.AssetBalance(t.To, t.Asset)+t.Amount > held {
+		return refusal
+	}
+	return nil
+}
