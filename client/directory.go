@@ -71,8 +71,10 @@ func (c *Client) LedgerByID(ctx context.Context, id chain.LedgerID) (*Ledger, er
 		}
 	}
 	record, err := c.lookUp(ctx, provider.LedgerRequest{ID: id})
-	if err != nil {
+	if _, unserved := errors.AsType[*NodeError](err); unserved {
 		return nil, fmt.Errorf("the provider is needed to prove the name of ledger %d: %w", id, err)
+	} else if err != nil {
+		return nil, err
 	}
 	return c.Open(record.Name, id, record.Slot), nil
 }

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 	"harbor/internal/host/devnet"
 	"harbor/internal/lab/stages"
@@ -64,7 +64,7 @@ func (l lab) profileCommand() *cobra.Command {
 					return err
 				}
 				for _, node := range nodes {
-					if len(ledgers) > 0 && !slices.Contains(ledgers, node.Ledger) {
+					if !provider.IsChosen(ledgers, node.Ledger, node.LedgerID) {
 						continue
 					}
 					path := filepath.Join(out, fmt.Sprintf("%s.%s.%s.pprof", node.Validator, node.Ledger, kind[0]))
@@ -89,7 +89,7 @@ func (l lab) profileCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&out, "out", ".", "the `folder` to write to")
 	command.Flags().StringSliceVar(&validators, "validator", nil, "the validators to profile, by `name` (default all on this host)")
-	command.Flags().StringSliceVar(&ledgers, "ledger", nil, "the ledgers to profile, by `name` (default all)")
+	command.Flags().StringSliceVar(&ledgers, "ledger", nil, "the ledgers to profile, by `name` or id (default all)")
 	command.Flags().DurationVar(&duration, "duration", 10*time.Second, "how long a profile of the processor takes")
 	return command
 }

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"harbor/app"
@@ -150,6 +151,14 @@ func ParseLedger(text string) (LedgerRequest, error) {
 // Matches reports whether the request could mean the ledger of that name and id.
 func (r LedgerRequest) Matches(name string, id chain.LedgerID) bool {
 	return r.Name == name || r.Name == "" && r.ID == id
+}
+
+// IsChosen reports whether a user's list of names and ids has a ledger. An empty list has all.
+func IsChosen(list []string, name string, id chain.LedgerID) bool {
+	return len(list) == 0 || slices.ContainsFunc(list, func(text string) bool {
+		request, err := ParseLedger(text)
+		return err == nil && request.Matches(name, id)
+	})
 }
 
 func (r LedgerRequest) find(v *app.View, byName func(app.State, string) (*ledgers.Record, error)) (*ledgers.Record, error) {

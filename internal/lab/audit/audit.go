@@ -20,6 +20,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/lab/history"
 	"harbor/internal/lab/netview"
 )
@@ -117,7 +118,7 @@ func (a *auditor) subjects(ctx context.Context, options Options) ([]*subject, er
 	}
 	var subjects []*subject
 	for _, ledger := range ledgers {
-		if ledger.Record.ID == chain.ProviderID || len(options.Ledgers) == 0 || slices.Contains(options.Ledgers, ledger.Name()) {
+		if ledger.Record.ID == chain.ProviderID || provider.IsChosen(options.Ledgers, ledger.Name(), ledger.Record.ID) {
 			s := &subject{Ledger: ledger, history: options.History[ledger.Domain()]}
 			if subjects = append(subjects, s); s.history == nil {
 				s.history = new(history.Batch)

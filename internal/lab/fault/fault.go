@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
@@ -51,12 +52,12 @@ func (d *Devnet) Nodes(ctx context.Context, s Selection) ([]supervisor.Node, err
 		}
 	}
 	for _, name := range s.Ledgers {
-		if !slices.ContainsFunc(all, func(n supervisor.Node) bool { return n.Ledger == name }) {
+		if !slices.ContainsFunc(all, func(n supervisor.Node) bool { return provider.IsChosen([]string{name}, n.Ledger, n.LedgerID) }) {
 			return nil, fmt.Errorf("there is no ledger %.40q; `harbor devnet nodes` lists them", name)
 		}
 	}
 	return slices.DeleteFunc(all, func(n supervisor.Node) bool {
-		return !chosen(s.Validators, n.Validator) || !chosen(s.Ledgers, n.Ledger)
+		return !chosen(s.Validators, n.Validator) || !provider.IsChosen(s.Ledgers, n.Ledger, n.LedgerID)
 	}), nil
 }
 
@@ -111,7 +112,9 @@ func (d *Devnet) Restart(ctx context.Context, s Selection) ([]supervisor.Node, e
 			if err != nil {
 				return err
 			}
-			i := slices.IndexFunc(status.Nodes, func(n supervisor.Node) bool { return chosen(s.Ledgers, n.Ledger) && n.Report == nil })
+			i := slices.IndexFunc(status.Nodes, func(n supervisor.Node) bool {
+				return provider.IsChosen(s.Ledgers, n.Ledger, n.LedgerID) && n.Report == nil
+			})
 			if i < 0 {
 				return nil
 			}

@@ -108,19 +108,20 @@ func (n *Network) isEntry(node string) bool {
 	return err == nil && (slices.Contains(n.entries, parsed.Hostname()) || slices.Contains(n.entries, node))
 }
 
-// Choose returns the newest ledger of each name.
+// Choose returns the ledger of each id, and the newest of each name.
 func Choose(ledgers []Ledger, names []string) ([]Ledger, error) {
 	newest, known := map[string]Ledger{}, []string{}
 	for _, ledger := range ledgers {
 		newest[ledger.Name()], known = ledger, append(known, ledger.Name())
+		newest[fmt.Sprint(ledger.Record.ID)] = ledger
 	}
 	var chosen []Ledger
-	for i, name := range names {
+	for _, name := range names {
 		ledger, found := newest[name]
 		if !found {
 			return nil, fmt.Errorf("there is no ledger %.40q; the ledgers are %s", name, strings.Join(known, ", "))
 		}
-		if !slices.Contains(names[:i], name) {
+		if !slices.ContainsFunc(chosen, func(l Ledger) bool { return l.Record.ID == ledger.Record.ID }) {
 			chosen = append(chosen, ledger)
 		}
 	}
