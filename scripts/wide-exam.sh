@@ -4,7 +4,8 @@
 #   make build
 #   scripts/wide-exam.sh hosts.txt results --ledger quill --placement far
 #
-# The flags are those of `harbor-lab exam schedule`, and --set-clock. Each host needs nft, and must let
+# The flags are those of `harbor-lab exam schedule`, and --set-clock. A file for --schedule must be
+# at that path on every host. Each host needs nft, and must let
 # "$SSH HOST COMMAND" in as root: SSH is "ssh -l root" unless set. Hosts reach each other over IPv4 by
 # the same names. The exam's files stay there under harbor-exam/.
 set -euo pipefail
@@ -14,12 +15,30 @@ set -euo pipefail
 if [ "${1:-}" = fault ]; then
   addresses() { getent ahostsv4 "$@" | cut -d' ' -f1 | sort -u | paste -sd,; }
   filter() { nft "table ip harbor_exam { chain $1put { type filter hook $1put priority 0; $2 drop; }; }"; }
+  step_clock() { date -s "@$(date +%s.%N | awk -v ms="$1" '{ printf "%.3f", $1 + ms / 1000 }')" >/dev/null; }
+  # Each fault leaves the command that mends it.
+  undo="nft delete table ip harbor_exam"
   case $2 in
   cut) others=$(addresses "${@:3}") && filter in "ip saddr { $others }" && filter out "ip daddr { $others }" ;;
-  loss) filter in "iif != lo ip saddr { $(addresses "${@:4}") } numgen random mod 100 < $3" ;;
-  freeze) ./harbor-lab fault pause ;;
-  mend) nft delete table ip harbor_exam 2>/dev/null || ./harbor-lab fault resume ;;
-  esac
+  unheard) filter out "ip daddr { $(addresses "${@:3}") }" ;;
+  loss) filter in "iif != lo ip saddr { $(addresses "${@:4}") } numgen random mod 100 < ${3%.*}" ;;
+  thin-link)
+    others=$(addresses "${@:4}") limit="limit rate over $((${3%.*} * 125000)) bytes/second"
+    filter in "iif != lo ip saddr { $others } $limit" && filter out "oif != lo ip daddr { $others } $limit"
+    ;;
+  freeze) undo="./harbor-lab fault resume" && ./harbor-lab fault pause ;;
+  kill) undo="./harbor-lab fault restart" && ./harbor-lab fault kill ;;
+  clock) undo="step_clock $((-${3%.*}))" && step_clock "${3%.*}" ;;
+  other-work)
+    undo="kill"
+    for _ in $(seq "$(nproc | awk -v each="$3" '{ print int($1 * each + 0.99) }')"); do
+      timeout 2h sh -c 'while :; do :; done' >/dev/null 2>&1 </dev/null &
+      undo+=" $!"
+    done
+    ;;
+  mend) read -ra command <undo && undo=true && "${command[@]}" ;;
+  esac || { echo true >undo && exit 1; }
+  echo "$undo" >undo
   exit
 fi
 
@@ -28,6 +47,10 @@ list=$1 results=$2 flags=("${@:3}") programs=${PROGRAMS:-bin} remote=harbor-exam
 read -ra ssh <<<"${SSH:-ssh -l root}"
 for flag in "${flags[@]}"; do [ "$flag" = --set-clock ] || agreed+=("$flag"); done
 schedule=$("$programs/harbor-lab" exam schedule --hosts "$list" "${agreed[@]}" --json)
+if grep -qE '"action":"(slow-disk|cpu-limit)"' <<<"$schedule"; then
+  echo "this script can neither slow a disk nor limit a processor; deal those yourself, as in docs/testing.md" >&2
+  exit 2
+fi
 proctor=$(grep -o '"proctor":"[^"]*' <<<"$schedule" | cut -d'"' -f4)
 mapfile -t hosts < <(sed 's/#.*//; s/\r//' "$list" | awk 'NF > 1 { print $2 }')
 mkdir "$results"

@@ -20,7 +20,7 @@ import (
 )
 
 func (l lab) examCommand() *cobra.Command {
-	return console.Group("exam", "Hold the wide exam: a fixed schedule of faults under load, on hosts in three regions",
+	return console.Group("exam", "Hold the wide exam: a schedule of faults under load, on hosts in three regions",
 		l.examScheduleCommand(), l.examSitCommand(), l.examAwaitCommand(), l.examStartCommand(), l.examReportCommand())
 }
 
@@ -29,7 +29,9 @@ type examFlags struct {
 	exam.Exam
 	hosts             string
 	ledgers, settings []string
-	rate              float64
+	phases            []string
+	file              string
+	rate, burst       float64
 	rates             map[string]string
 }
 
@@ -49,6 +51,12 @@ func newExamFlags(command *cobra.Command) *examFlags {
 	flags.DurationVar(&f.Calm, "calm", 40*time.Second, "how long the calm phase lasts")
 	flags.DurationVar(&f.Outage, "outage", 30*time.Second, "how long a validator's outage lasts; the other phases are in proportion")
 	flags.StringSliceVar(&f.Faults, "faults", exam.AllFaults, "the faults to deal, or none")
+	flags.StringSliceVar(&f.phases, "phases", nil, "in place of --faults, any series of the phases that \"sim exam\" has, such as calm:60s,cable-cut,healed")
+	flags.Float64Var(&f.burst, "burst", schedule.DefaultBurst, "Quill's rate in the phase burst")
+	flags.StringVar(&f.file, "schedule", "", "in place of --faults, a `file` of phases and faults")
+	for _, usual := range []string{"faults", "calm", "outage"} {
+		command.MarkFlagsMutuallyExclusive("phases", "schedule", usual)
+	}
 	flags.StringVar(&f.Congestion, "congestion", "", "TCP's congestion control during the exam, such as bbr or cubic (default each host's own)")
 	flags.StringSliceVar(&f.Profiled, "profile", nil, "the validators that take a profile of the processor, by `name`")
 	flags.StringVar(&f.ProfilePhase, "profile-phase", exam.CalmPhase, "the phase in which they take it")
@@ -83,6 +91,14 @@ func (f *examFlags) settle() (*exam.Exam, error) {
 	if slices.Equal(f.Faults, []string{"none"}) {
 		f.Faults = nil
 	}
+	if f.file != "" {
+		f.Played, err = schedule.Load(f.file)
+	} else if f.phases != nil {
+		f.Played, err = schedule.Named(f.phases, schedule.Options{Rate: f.rate, Burst: f.burst, LeadIn: exam.LeadIn})
+	}
+	if err != nil {
+		return nil, err
+	}
 	return &f.Exam, f.Settle()
 }
 
@@ -115,7 +131,7 @@ or gets a load ready, and waits for "exam start" on the proctor, which is region
 	flags.StringVar(&c.Host, "as", "", "this host's `name` in the file of hosts")
 	flags.StringVar(&c.Out, "out", "", "a new `folder` for the results")
 	flags.StringVar(&c.Program, "program", "", "the `path` of harbor (default beside this program)")
-	flags.StringVar(&faultCommand, "fault-command", "", "a `command` to run with \"cut HOST...\", \"freeze\", \"loss PERCENT HOST...\" or \"mend\" (default none: deal the faults yourself)")
+	flags.StringVar(&faultCommand, "fault-command", "", "a `command` to run with a fault, such as \"cut HOST...\" or \"clock -700\", and later with \"mend\" (default none: deal the faults yourself)")
 	flags.BoolVar(&c.SetClock, "set-clock", false, "set this host's clock to the proctor's first, for hosts without NTP")
 	console.Require(command, "as", "out")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -119,6 +119,23 @@ func TestAnExamRunsFromLayoutToReport(t *testing.T) {
 	require.Contains(t, failure, "incomplete")
 }
 
+func TestAnExamSendsABurstAndKeepsTheOtherLedgersApart(t *testing.T) {
+	h := newHall(t)
+	for i := range h.failures {
+		h.sit(t, i, "--rate 30 --burst 90 --phases burst:2s,rest:1s")
+	}
+	must[any](t, h.home(proctor), "exam", "await", "ready", "--within", "5m")
+	must[any](t, h.home(proctor), "exam", "start", "--after", "5s")
+	h.sitting.Wait()
+	require.Zero(t, h.failures)
+	report := must[exam.Report](t, h.home(proctor), "exam", "report", filepath.Join(h.folder, "out"))
+	require.Equal(t, 3, report.Audits)
+	burst, rest := report.Phases[0], report.Phases[1]
+	require.EqualValues(t, 2*30*4+60*2, burst.Saved)
+	require.Equal(t, "provider", burst.Others.Worst)
+	require.Nil(t, rest.Others)
+}
+
 func TestAHostWithOtherFlagsCallsTheExamOff(t *testing.T) {
 	h := newHall(t)
 	refused(t, h.home(proctor), "exam start", "no exam is ready")

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -37,8 +36,9 @@ type Candidate struct {
 
 	line   *line
 	result Result
-	// start is by this host's clock.
-	start chain.Time
+	// start is by this host's clock. startsAt also has the monotonic reading, since a fault may step that clock.
+	start    chain.Time
+	startsAt time.Time
 }
 
 // A part is the work of one kind of host.
@@ -140,6 +140,7 @@ func (c *Candidate) prepare(ctx context.Context, own part) error {
 	}
 	c.result.Start, c.result.AheadMs = heard.Start, c.line.ahead().Round(time.Millisecond).Milliseconds()
 	c.start = heard.Start + chain.Time(c.result.AheadMs)
+	c.startsAt = time.Now().Add(time.Until(c.start.Std()))
 	return nil
 }
 
@@ -167,27 +168,23 @@ func (c *Candidate) save(failure error) error {
 	return home.WriteJSON(filepath.Join(c.Out, resultFile), &c.result)
 }
 
+func (c *Candidate) until(seconds int) time.Duration {
+	return time.Until(c.startsAt.Add(time.Duration(seconds) * time.Second))
+}
+
 // awaitSecond returns true at some second of the exam, or false once ctx has ended.
 func (c *Candidate) awaitSecond(ctx context.Context, seconds int) bool {
-	sleep.For(ctx, time.Until(second(c.start, seconds).Std()))
+	sleep.For(ctx, c.until(seconds))
 	return ctx.Err() == nil
 }
 
 func (c *Candidate) dealFaults(ctx context.Context) (failures error) {
-	for _, phase := range c.Exam.Phases() {
-		fault := phase.Fault
-		if len(c.FaultCommand) == 0 || fault == nil || !slices.Contains(fault.Hosts, c.Host) || !c.awaitSecond(ctx, fault.At) {
+	for _, fault := range c.Exam.faults {
+		if len(c.FaultCommand) == 0 || !slices.Contains(fault.Hosts, c.Host) || !c.awaitSecond(ctx, fault.At) {
 			continue
 		}
-		arguments := []string{fault.Action}
-		switch fault.Action {
-		case "cut":
-			arguments = append(arguments, slices.DeleteFunc(names(c.Exam.Hosts), func(name string) bool { return slices.Contains(fault.Hosts, name) })...)
-		case "loss":
-			arguments = append(append(arguments, strconv.Itoa(fault.Percent)), fault.Hosts...)
-		}
-		failures = errors.Join(failures, c.runFaultCommand(ctx, arguments...))
-		c.awaitSecond(ctx, phase.To)
+		failures = errors.Join(failures, c.runFaultCommand(ctx, c.Exam.arguments(fault, c.Host)...))
+		c.awaitSecond(ctx, fault.Until)
 		// An exam that is cut short must still mend its host.
 		failures = errors.Join(failures, c.runFaultCommand(context.WithoutCancel(ctx), "mend"))
 	}

@@ -1,4 +1,4 @@
-// Package exam is the wide exam: one fixed schedule of faults under load, on hosts in three regions.
+// Package exam is the wide exam: a schedule of faults under load, on hosts in three regions.
 //
 // Every host runs a Candidate with the same Exam, and one of them is also the proctor, which tells
 // the others the time, holds them together from one step to the next, and gives the start. Each
@@ -62,6 +62,8 @@ type Exam struct {
 	Calm   time.Duration `json:"calm"`
 	Outage time.Duration `json:"outage"`
 	Faults []string      `json:"faults"`
+	// Played, if set, is the schedule in place of those three.
+	Played *schedule.Schedule `json:"schedule,omitempty"`
 	// Congestion is TCP's congestion control, or empty to leave each host's own.
 	Congestion string `json:"congestion,omitempty"`
 	// Profiled validators take a profile of the processor in ProfilePhase.
@@ -70,6 +72,9 @@ type Exam struct {
 
 	// validators has the host of each, and senders the host that loads each region.
 	validators, senders []Host
+	phases              []Phase
+	// faults are in the order in which they begin.
+	faults []*Fault
 }
 
 // Ledgers names the provider and the consumers.
@@ -112,7 +117,7 @@ func (e *Exam) Settle() error {
 			return fmt.Errorf("there is no validator %.40q to profile; they are v0 to %s", name, devnet.Name(len(e.validators)-1))
 		}
 	}
-	return e.checkSchedule()
+	return e.settleSchedule()
 }
 
 // place gives each validator the next unused host of its region.
@@ -152,7 +157,7 @@ func names(hosts []Host) (all []string) {
 	return all
 }
 
-// Proctor is the host whose clock counts. No fault cuts it off.
+// Proctor is the host whose clock counts.
 func (e *Exam) Proctor() string { return e.senders[0].Name }
 
 func (e *Exam) plan(genesis chain.Time) (*devnet.Plan, error) {

@@ -73,6 +73,43 @@ func TestAnExamThatCannotBeHeldIsRefused(t *testing.T) {
 	}
 }
 
+func playing(t *testing.T, phases ...string) *Exam {
+	e := examOf(t, schedule.Near, 6, 5, 4)
+	var err error
+	e.Played, err = schedule.Named(phases, schedule.Options{Burst: 9000, LeadIn: LeadIn})
+	require.NoError(t, err)
+	return e
+}
+
+func TestEachHostIsToldItsOwnPartOfAFault(t *testing.T) {
+	e := playing(t, "cable-cut", "healed", "unheard", "healed", "wrong-clocks", "links-cut", "burst")
+	require.NoError(t, e.Settle())
+	cable, unheard, clocks, links, burst := e.faults[0], e.faults[1], e.faults[2], e.faults[3], e.faults[4]
+	require.Equal(t, []int{7, 37}, []int{cable.At, cable.Until})
+	require.Equal(t, strings.Fields("a0 a1 a2 a3 a4 a5 a"), cable.Hosts)
+	require.Equal(t, strings.Fields("cut c0 c1 c2 c3 c"), e.arguments(cable, "a1"))
+	require.Empty(t, cable.Validators, "all can still reach a quorum")
+	require.Equal(t, strings.Fields("unheard a0 c0 a1 a2 c1 a3 c2 a4 a5 c3 a c"), e.arguments(unheard, "b"))
+	require.Equal(t, []string{"clock", "-700"}, e.arguments(clocks, clocks.Hosts[0]))
+	for host, peers := range links.Peers {
+		require.Contains(t, links.Peers[peers[0]], host)
+	}
+	require.Empty(t, burst.Hosts)
+	var spans []string
+	for _, p := range e.Phases() {
+		spans = append(spans, p.Name+":"+p.Away)
+	}
+	require.Equal(t, "cable-cut: healed: unheard:B healed-2:B wrong-clocks: links-cut: burst:", strings.Join(spans, " "))
+}
+
+func TestAScheduleThatHostsCannotPlayIsRefused(t *testing.T) {
+	require.ErrorContains(t, playing(t, "leaders-freeze").Settle(), "only the simulator")
+	require.ErrorContains(t, playing(t, "calm:1500ms").Settle(), "whole seconds")
+	e := playing(t, "cut")
+	e.Played.Faults = append(e.Played.Faults, schedule.Fault{For: 3 * time.Second, Kind: schedule.Freeze, On: "v0"})
+	require.ErrorContains(t, e.Settle(), "one fault at a time")
+}
+
 func TestHostsAreReadAsPeopleSaveThem(t *testing.T) {
 	hosts, err := ParseHosts("\ufeff# Europe\r\na\tone.example  # big\r\n\r\nC two.example load")
 	require.NoError(t, err)

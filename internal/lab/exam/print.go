@@ -53,9 +53,12 @@ func (r *Report) Describe(w io.Writer, traced []string) {
 
 func (r *Report) describeWaits(w io.Writer) {
 	fmt.Fprintln(w, "Waits are the p99 in ms on the median; the worst ledger. Users in a region that is away count only in its own column.")
-	console.Row(w, "phase", "seconds", "fault seen", "users", "worst on", "A", "B", "C", "longest gap", "blocks/s", "stamp to final", "stake lag")
+	console.Row(w, "phase", "seconds", "fault seen", "users", "worst on", "A", "B", "C", "other ledgers", "worst second", "saved of sent", "longest gap", "blocks/s", "stamp to final", "stake lag")
 	for _, p := range r.Phases {
-		seen, lag := "-", "-"
+		seen, lag, others := "-", "-", "-"
+		if p.Others != nil {
+			others = p.Others.String()
+		}
 		if p.Seen != nil {
 			seen = fmt.Sprintf("%.1f-%.1f", p.Seen.From.Since(r.Start).Std().Seconds(), p.Seen.To.Since(r.Start).Std().Seconds())
 		}
@@ -63,7 +66,7 @@ func (r *Report) describeWaits(w io.Writer) {
 			lag = figures.Milliseconds(p.StakeLag.P50Ms) + " / " + figures.Milliseconds(p.StakeLag.P99Ms)
 		}
 		console.Row(w, p.Name, fmt.Sprintf("%d-%d", p.From, p.To), seen, p.Users, p.Users.Worst, p.Regions["A"], p.Regions["B"], p.Regions["C"],
-			p.LongestGapMs, fmt.Sprintf("%.2f", p.BlocksPerSecond), p.Blocks.Final(stages.Everywhere), lag)
+			others, figures.Milliseconds(p.WorstSecondMs), fmt.Sprint(p.Saved, " / ", p.Sent), p.LongestGapMs, fmt.Sprintf("%.2f", p.BlocksPerSecond), p.Blocks.Final(stages.Everywhere), lag)
 	}
 	for _, p := range r.Phases {
 		if back := slices.Sorted(maps.Values(p.Back)); len(back) > 0 {

@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/lab/figures"
+	"harbor/internal/lab/schedule"
 	"harbor/internal/lab/stages"
 	"harbor/internal/lab/usage"
 )
@@ -58,11 +59,18 @@ var costs = []struct {
 // A PhaseReport is the figures of one phase.
 type PhaseReport struct {
 	Phase
-	// Seen is when the hosts that the fault hit were out of the proctor's reach, if they were.
+	// Seen is when the fault put some hosts out of the proctor's reach, if it did.
 	Seen *figures.Window `json:"fault_seen,omitempty"`
 	// Users and the pace leave out a region that is Away.
-	Users           Waits             `json:"users"`
-	Regions         map[string]Waits  `json:"regions"`
+	Users   Waits            `json:"users"`
+	Regions map[string]Waits `json:"regions"`
+	// Others are the ledgers without a burst, in a phase that has one.
+	Others *Waits `json:"others,omitempty"`
+	// WorstSecondMs is the p99 of what was sent in one second on one ledger, where that is highest.
+	WorstSecondMs uint64 `json:"worst_second_p99_ms"`
+	// Sent counts the transactions that were planned for the phase, and Saved those of them that got a receipt.
+	Sent            uint64            `json:"sent"`
+	Saved           uint64            `json:"saved"`
 	LongestGapMs    uint64            `json:"longest_gap_ms"`
 	BlocksPerSecond float64           `json:"blocks_per_second"`
 	StakeLag        *figures.StakeLag `json:"stake_lag,omitempty"`
@@ -113,7 +121,7 @@ func (p *Papers) Mark() *Report {
 	}
 	for i, phase := range p.exam.Phases() {
 		marked := p.markPhase(phase)
-		if phase.Away != "" && phase.Fault == nil {
+		if phase.Away != "" && phase.faults == nil {
 			marked.Back = p.back(phase, report.Phases[i-1].Seen)
 		}
 		report.Phases = append(report.Phases, marked)
@@ -154,16 +162,32 @@ func (p *Papers) users(without string) *figures.Summary {
 
 func (p *Papers) markPhase(phase Phase) PhaseReport {
 	window := phase.window(p.start)
-	users := p.users(phase.Away).Report(window, false)
+	users, absent := p.users(phase.Away).Report(window, true), phase.takesOut()
+	for _, f := range p.exam.faults {
+		// A wrong clock is in its node's traces, and a kill loses those from before it.
+		if f.Action == schedule.Clock && slices.Contains(phase.faults, f) || f.Action == schedule.Kill && f.Until > phase.From {
+			absent = append(absent, p.exam.hitBy(f)...)
+		}
+	}
 	report := PhaseReport{
 		Phase: phase, Seen: p.seen(phase), Users: waitsOf(users), Regions: map[string]Waits{}, StakeLag: users.StakeLag, Costs: p.costs(phase),
-		Blocks: stages.Merge(p.traces, stages.Query{Window: window, Absent: phase.takesOut(), Slowest: slowestBlocks}),
+		Blocks: stages.Merge(p.traces, stages.Query{Window: window, Absent: absent, Slowest: slowestBlocks}),
 	}
 	for i, ledger := range users.Ledgers {
+		report.Sent, report.Saved = report.Sent+ledger.Sent, report.Saved+ledger.Saved
+		for _, moment := range ledger.Timeline {
+			report.WorstSecondMs = max(report.WorstSecondMs, moment.P99Ms)
+		}
 		report.LongestGapMs = max(report.LongestGapMs, ledger.LongestGapMs)
 		if i == 0 || ledger.BlocksPerSecond < report.BlocksPerSecond {
 			report.BlocksPerSecond = ledger.BlocksPerSecond
 		}
+	}
+	others := slices.DeleteFunc(slices.Clone(users.Ledgers), func(ledger figures.LedgerReport) bool {
+		return slices.ContainsFunc(phase.faults, func(f *Fault) bool { return f.blow.Loads(ledger.Name) })
+	})
+	if len(others) > 0 && len(others) < len(users.Ledgers) {
+		report.Others = new(waitsOf(&figures.Report{Ledgers: others}))
 	}
 	for region, summary := range p.summaries {
 		report.Regions[region] = waitsOf(summary.Report(window, false))
@@ -171,15 +195,15 @@ func (p *Papers) markPhase(phase Phase) PhaseReport {
 	return report
 }
 
-// seen returns the median start and end of the longest silence, on the hosts hit, that reaches into the fault.
+// seen returns the median start and end of the longest silence, on the hosts that had one, that reaches into the fault.
 func (p *Papers) seen(phase Phase) *figures.Window {
-	if phase.Fault == nil || len(phase.takesOut()) == 0 {
+	if phase.Fault == nil || phase.Fault.Validators == nil && !phase.Fault.isCut() {
 		return nil
 	}
-	planned := figures.Window{From: second(p.start, phase.Fault.At), To: second(p.start, phase.To)}
+	planned := figures.Window{From: second(p.start, phase.Fault.At), To: second(p.start, phase.Fault.Until)}
 	overlap := func(w figures.Window) chain.Duration { return min(w.To, planned.To).Since(max(w.From, planned.From)) }
 	var froms, tos []chain.Time
-	for _, host := range phase.Fault.Hosts {
+	for _, host := range names(p.exam.Hosts) {
 		if result := p.results[host]; result != nil && len(result.Silences) > 0 {
 			longest := slices.MaxFunc(result.Silences, func(a, b figures.Window) int { return cmp.Compare(overlap(a), overlap(b)) })
 			if overlap(longest) > 0 {

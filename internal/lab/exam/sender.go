@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harbor/internal/lab/audit"
+	"harbor/internal/lab/figures"
 	"harbor/internal/lab/history"
 	"harbor/internal/lab/load"
 	"harbor/internal/lab/netview"
@@ -55,11 +59,11 @@ func (s *sender) sit(ctx context.Context) (err error) {
 	if config.History, err = history.Create(path, config.Seed); err != nil {
 		return err
 	}
-	run, err := load.Start(ctx, *config)
-	if err != nil {
-		return errors.Join(err, config.History.Close())
+	summary, err := s.send(ctx)
+	if err == nil {
+		err = summary.Save(filepath.Join(s.Out, summaryFile))
 	}
-	if err := errors.Join(run.Wait().Save(filepath.Join(s.Out, summaryFile)), config.History.Close()); err != nil {
+	if err := errors.Join(err, config.History.Close()); err != nil {
 		return err
 	}
 	s.Progress("the load is over; auditing")
@@ -67,6 +71,45 @@ func (s *sender) sit(ctx context.Context) (err error) {
 		return fmt.Errorf("the audit: %w", err)
 	}
 	return nil
+}
+
+// send runs the steady load, and beside it a further one for each burst.
+func (s *sender) send(ctx context.Context) (*figures.Summary, error) {
+	configs := []load.Config{s.config}
+	for _, f := range s.Exam.faults {
+		burst := s.config
+		burst.Seed, burst.Targets = burst.Seed+uint64(len(configs)), nil
+		burst.Start, burst.Duration = second(s.start, f.At).Std(), f.blow.For
+		for _, target := range s.config.Targets {
+			if target.Rate = f.Amount - target.Rate; f.blow.Loads(target.Ledger.Name()) && target.Rate > 0 {
+				burst.Targets = append(burst.Targets, target)
+			}
+		}
+		if burst.Targets != nil {
+			configs = append(configs, burst)
+		}
+	}
+	var merged figures.Summary
+	var mutex sync.Mutex
+	loads, ctx := errgroup.WithContext(ctx)
+	for _, config := range configs {
+		loads.Go(func() error {
+			if config.Start.After(s.config.Start) {
+				sleep.For(ctx, time.Until(config.Start)-LeadIn)
+			}
+			run, err := load.Start(ctx, config)
+			if err != nil {
+				return err
+			}
+			summary := run.Wait()
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged.Merge(summary)
+			merged.Seed, merged.Merged = s.config.Seed, 1
+			return nil
+		})
+	}
+	return &merged, loads.Wait()
 }
 
 // audit reads the region's own nodes, and one of each other region to compare them with. So the

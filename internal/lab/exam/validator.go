@@ -19,6 +19,7 @@ import (
 	"harbor/internal/host/child"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/lab/schedule"
 	"harbor/internal/lab/stages"
 	"harbor/internal/lab/usage"
 	"harbor/internal/sleep"
@@ -89,8 +90,8 @@ func (v *validator) sit(ctx context.Context) error {
 		if !v.awaitSecond(ctx, phase.From) {
 			break
 		}
-		left := time.Until(second(v.start, phase.To).Std())
-		if left <= 0 {
+		left := v.until(phase.To)
+		if left <= 0 || v.isKilledNear(phase) {
 			continue
 		}
 		if phase.Name == v.Exam.ProfilePhase && slices.Contains(v.Exam.Profiled, v.result.Validator) {
@@ -106,6 +107,13 @@ func (v *validator) sit(ctx context.Context) error {
 	}
 	v.awaitSecond(ctx, v.Exam.length()+settle)
 	return errors.Join(failures, profiles.Wait(), v.saveTraces(ctx), v.saveNodes(ctx), v.saveLog())
+}
+
+// isKilledNear reports whether the nodes are down in some of a phase or at either end, and so cannot be measured.
+func (v *validator) isKilledNear(p Phase) bool {
+	return slices.ContainsFunc(v.Exam.faults, func(f *Fault) bool {
+		return f.Action == schedule.Kill && slices.Contains(f.Hosts, v.Host) && f.At <= p.To && f.Until >= p.From
+	})
 }
 
 func (v *validator) profile(ctx context.Context, ledger string, duration time.Duration) error {

@@ -45,6 +45,7 @@ func (o Options) catalogue() []named {
 		{"other-work", 30, Fault{Kind: OtherWork, On: All, Amount: 6}},
 		{"cpu-limit", 30, Fault{Kind: CPULimit, On: All, Amount: 1}},
 		{"leaders-freeze", 8, Fault{Kind: FreezeLeaders, On: "quill", Amount: 3}},
+		{"crash", 20, Fault{Kind: Kill, On: Minority}},
 		{"power-cut", 20, Fault{Kind: PowerCut, On: Minority}},
 		{"slow-disk", 20, Fault{Kind: SlowDisk, On: "v0", Amount: 40}},
 		{"thin-link", 20, Fault{Kind: ThinLink, On: "v0", Amount: 20}},

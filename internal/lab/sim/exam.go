@@ -248,6 +248,9 @@ func (x *Exam) play(ctx context.Context, played *schedule.Schedule, trace io.Wri
 	d.world, w.weather = w, weatherOf(d.layout, nil)
 	s := &sitting{load: w.startLoad(w.ledgers[len(w.ledgers)-x.Ledgers:], x), dealer: d, world: w}
 	d.begin(s.load)
+	for _, b := range d.blows {
+		w.calmAt = max(w.calmAt, d.start+b.End()+x.linger())
+	}
 	w.runUntil(measuringStart-loadStart, isOver)
 	for _, phase := range played.Phases {
 		w.note("PHASE %s", phase.Name)

@@ -94,10 +94,7 @@ func (j judge) boundOf(c *crowd, o *errand) (bound, bool) {
 		if look.sound == nil || look.overloaded || !slices.ContainsFunc(c.entries, serves) {
 			return last, false
 		}
-		b := bound{wait: look.hop + look.period + look.round}
-		if look.unsettled {
-			b.wait += look.round
-		}
+		b := bound{wait: look.wait()}
 		for _, e := range o.visited {
 			if !serves(e) {
 				b.wait, b.sickEntries = b.wait+look.period+look.round+leaveWithin, b.sickEntries+1
@@ -203,7 +200,12 @@ func (j judge) mark(unharmed judge) (breach string) {
 	unharmed.eachCrowd(ending(unharmed), func(p *period, c *crowd, place string) { usual[place] = unharmed.p90(p, c) })
 	var worst float64
 	j.eachCrowd(ending(j), func(p *period, c *crowd, place string) {
-		wait, most := j.p90(p, c), usual[place]*6/5+uint64(j.outlook(p.start.at, p.start.at).hop.Milliseconds())
+		look := j.outlook(p.start.at, p.start.at)
+		wait, most := j.p90(p, c), usual[place]*6/5+uint64(look.hop.Milliseconds())
+		// Adversaries also do harm outside their turns, and by chance more in one run than in another.
+		if j.exam.Adversary != "" {
+			most = max(most, uint64(look.wait().Milliseconds()))
+		}
 		if ratio := float64(wait) / float64(most); usual[place] > 0 && ratio > max(worst, 1) {
 			worst, breach = ratio, fmt.Sprintf("%s, the p90 is %s ms, and %d on a network that had no fault", place, figures.Milliseconds(wait), usual[place])
 		}

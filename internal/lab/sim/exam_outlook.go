@@ -24,6 +24,15 @@ type outlook struct {
 	hop, round, period time.Duration
 }
 
+// wait bounds that of a transaction which meets no faulty leader or entry node: the way to the leader, the
+// time until its block, and a round. While something is wrong, it may take another round to find that out.
+func (o *outlook) wait() time.Duration {
+	if o.unsettled {
+		return o.hop + o.period + 2*o.round
+	}
+	return o.hop + o.period + o.round
+}
+
 // A bench works out outlooks, each once.
 type bench struct {
 	*dealer
@@ -36,13 +45,13 @@ func (x *Exam) newBench(d *dealer) *bench { return &bench{d, x, x.plan(), map[st
 
 // linger is how long a fault still counts after its end. A stalled link's gaps between tries reach half
 // its timeout, a dial takes redialGap, and a validator that has restarted sits out two blocks.
-func (b *bench) linger() time.Duration {
-	return b.exam.LinkTimeout/2 + redialGap + 2*b.exam.BlockInterval
+func (x *Exam) linger() time.Duration {
+	return x.LinkTimeout/2 + redialGap + 2*x.BlockInterval
 }
 
 // outlook is that of all faults that count at some time from one to another, as if they struck at once.
 func (b *bench) outlook(from, to time.Duration) *outlook {
-	blows := b.during(from-b.linger(), to)
+	blows := b.during(from-b.exam.linger(), to)
 	key := fmt.Sprint(blows)
 	if b.outlooks[key] == nil {
 		b.outlooks[key] = b.workOut(blows)
