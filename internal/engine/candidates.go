@@ -54,8 +54,7 @@ func (h *height) wanted() (hash chain.Hash, lacks bool) {
 func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 	h := e.height
 	hash, lacks := h.wanted()
-	// A block whose parts are all here only needs time.
-	if !lacks || h.round.block.MayBecome(hash) && h.round.block.IsWhole() {
+	if !lacks || e.holdsBlock(hash) {
 		return
 	}
 	if h.fetch.hash != hash {
@@ -84,6 +83,9 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 
 func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
 	block := e.height.blocks[m.WantCandidate.Hash]
+	if e.sendDecision(p, m.WantCandidate.Height); m.WantCandidate.Hash == (chain.Hash{}) {
+		return
+	}
 	if block == nil {
 		e.server.Take(p.ID, p.Seat >= 0, m)
 	} else if e.peers.Queued(p) <= catchup.MaxBacklog {
@@ -95,10 +97,11 @@ func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
 	}
 }
 
-// onCandidate takes a block that has a certificate. A quorum has run it, so it needs running here
+// onCandidate takes a block that has a certificate, here or at an honest validator. A quorum has run it, so it needs running here
 // only once it is final.
 func (e *Engine) onCandidate(block *wire.Candidate) error {
-	if hash := block.Header.Hash(); e.height.certified(hash) == nil || e.height.blocks[hash] != nil {
+	h, hash := e.height, block.Header.Hash()
+	if h.certified(hash) == nil && hash != h.succession.commit.Block || h.blocks[hash] != nil {
 		return nil
 	}
 	body, fits := wire.ExpandBody(block.Body, &block.Header)

@@ -35,6 +35,7 @@ func (e *Engine) finalize(alarm *pace.Alarm) bool {
 	}
 	commit := h.rules.Final()
 	if commit == nil || h.blocks[commit.Block] == nil {
+		e.askCommitters(alarm)
 		e.fetchCandidate(alarm)
 		return false
 	}

@@ -186,6 +186,9 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	if vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
 		round.firstSkip = p.HeardAt
 	}
+	if vote.Kind == chain.KindCommit {
+		e.noteCommit(vote.Statement)
+	}
 	e.collect(vote.Statement)
 	// The vote counts at once, but its request for certificates must wait for its round.
 	if m.Subscribe && vote.Round > round.Round {
