@@ -37,6 +37,9 @@ func describeSimExam(w io.Writer, r *sim.ExamReport) {
 			short(p.MedianCores), short(p.MostCores), int(p.MostMbit), short(p.SignaturesPerTx), short(p.RunsPerTx))
 	}
 	fmt.Fprintf(w, "\nSeed %d: every promise held; %d simulated transactions got no receipt.\n", r.Exam.Seed, r.Unanswered)
+	if share := r.AdversaryShare; share != nil {
+		fmt.Fprintf(w, "Adversaries led %.1f%% of the blocks.\n", 100**share)
+	}
 	if v := r.Verdict; v != nil {
 		fmt.Fprintf(w, "%d of %d simulated transactions had a bound on their wait. Rules broken: %d.\n", v.Judged, v.Sent, len(v.Broken))
 	}

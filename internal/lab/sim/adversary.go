@@ -36,6 +36,10 @@ const (
 	confessor       = "confessor"
 	lateLeader      = "late leader"
 	repeater        = "repeater"
+	usurper         = "usurper"
+	manyNames       = "many names"
+	stakeMover      = "stake mover"
+	framer          = "framer"
 )
 
 var allAdversaries = []adversary{
@@ -53,6 +57,10 @@ var allAdversaries = []adversary{
 	{confessor, false, confess},
 	{lateLeader, false, leadLate},
 	{repeater, false, repeatSaved},
+	{usurper, false, usurp},
+	{manyNames, false, usurp},
+	{stakeMover, false, moveStake},
+	{framer, false, frame},
 }
 
 func (w *world) corrupt(v *validator) {

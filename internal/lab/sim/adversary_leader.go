@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"harbor/apps/payments"
 	"harbor/chain"
@@ -79,6 +80,8 @@ func falsify(w *world, v *validator) cheat {
 type forgery struct {
 	validator *validator
 	alter     func(*ledger.Offer, *ledger.Head)
+	// careless means that it now and then spoils a block.
+	careless bool
 	// shown says for each link and position whether that peer gets the forged block.
 	shown  map[showing]bool
 	forged map[chain.Vote][]*wire.Message
@@ -92,7 +95,49 @@ type showing struct {
 // forger returns a cheat that sends a share of its peers a block of its own making, in place of its
 // engine's. Each position has one forgery.
 func forger(v *validator, share float64, alter func(*ledger.Offer, *ledger.Head)) cheat {
-	f := &forgery{validator: v, alter: alter, shown: map[showing]bool{}, forged: map[chain.Vote][]*wire.Message{}}
+	return (&forgery{validator: v, alter: alter, careless: true}).cheat(share)
+}
+
+// carefulForger is a forger that wants each of its blocks to become final, and leaves no evidence: nobody
+// sees its engine's block, nor the prepare for that.
+func carefulForger(v *validator, alter func(*ledger.Offer, *ledger.Head)) cheat {
+	forge, hidden, begun := (&forgery{validator: v, alter: alter}).cheat(1), map[chain.Hash]bool{}, map[showing]bool{}
+	return func(e *end, m *wire.Message) bool {
+		switch {
+		case m.Proposal != nil && m.Proposal.Lock == nil:
+			hidden[m.Proposal.Vote.Block] = true
+			forge(e, m)
+			return true
+		case castsVote(m, chain.KindPrepare):
+			return hidden[m.Vote.Vote.Block]
+		case m.Part == nil && m.Shard == nil:
+			return false
+		}
+		word, head := m.Part, e.owner.engine.Head()
+		if m.Shard != nil {
+			word = &m.Shard.Of
+		}
+		if word.Position.Height <= head.Height {
+			return true
+		}
+		if word.Position.Height > head.Height+1 || leaderOf(head.Schedule(0), word.Position.Round) != v.name {
+			return false
+		}
+		for _, each := range e.owner.ends {
+			if at := (showing{each, word.Position}); !begun[at] {
+				begun[at] = true
+				for number := range uint8(signsOfLife) {
+					sign := &wire.Message{Part: &wire.BlockPart{Position: word.Position, Number: number}}
+					e.owner.world.after(time.Duration(number)*head.Settings.BlockInterval.Std()/signsOfLife, func() { each.post(sign) })
+				}
+			}
+		}
+		return true
+	}
+}
+
+func (f *forgery) cheat(share float64) cheat {
+	f.shown, f.forged = map[showing]bool{}, map[chain.Vote][]*wire.Message{}
 	return func(e *end, m *wire.Message) bool {
 		at := showing{end: e}
 		switch {
@@ -121,7 +166,7 @@ const signsOfLife = 4
 func (f *forgery) show(e *end, genuine *wire.Proposal) (forged bool) {
 	messages, done := f.forged[genuine.Vote]
 	if !done && genuine.Vote.Height == e.owner.engine.Head().Height+1 {
-		messages = e.owner.forge(f.validator, genuine, f.alter)
+		messages = f.forge(e.owner, genuine)
 		f.forged[genuine.Vote] = messages
 	}
 	for _, m := range messages {
@@ -130,8 +175,8 @@ func (f *forgery) show(e *end, genuine *wire.Proposal) (forged bool) {
 	return messages != nil
 }
 
-func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger.Offer, *ledger.Head)) []*wire.Message {
-	c, head, position := p.ledger, p.engine.Head(), genuine.Vote.Position
+func (f *forgery) forge(p *process, genuine *wire.Proposal) []*wire.Message {
+	v, c, head, position := f.validator, p.ledger, p.engine.Head(), genuine.Vote.Position
 	offer := ledger.Offer{Time: max(p.Now(), head.Time+1), Leader: v.name}
 	if head.Height > 0 {
 		offer.Attendance = &c.blocks[head.Height].Certificate
@@ -142,7 +187,7 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 			offer.Txs = append(offer.Txs, o.Tx)
 		}
 	}
-	alter(&offer, head)
+	f.alter(&offer, head)
 	executed, err := p.copyMachine().Build(offer)
 	if err != nil {
 		return nil
@@ -150,16 +195,16 @@ func (p *process) forge(v *validator, genuine *wire.Proposal, alter func(*ledger
 	p.world.reach("forged proposal")
 	header := executed.Block.Header
 	// Now and then it also misstates the outcome.
-	if p.world.chance(0.1) {
+	if f.careless && p.world.chance(0.1) {
 		header.State[0]++
 	}
 	vote := c.signAs(v, chain.Statement{Kind: chain.KindProposal, Position: position, Block: header.Hash()})
-	return p.world.stream(&wire.Proposal{Vote: vote, Header: header, Collectors: genuine.Collectors}, offer)
+	return p.world.stream(&wire.Proposal{Vote: vote, Header: header, Collectors: genuine.Collectors}, offer, f.careless)
 }
 
-// stream returns the messages that carry an offer as two parts, and then its proposal. Now and then the
-// parts are not those that lead to the header.
-func (w *world) stream(proposal *wire.Proposal, offer ledger.Offer) (messages []*wire.Message) {
+// stream returns the messages that carry an offer as two parts, and then its proposal. Now and then a
+// careless forger's parts are not those that lead to the header.
+func (w *world) stream(proposal *wire.Proposal, offer ledger.Offer, careless bool) (messages []*wire.Message) {
 	var parts [2]wire.Contents
 	split, opening := w.rng.IntN(len(offer.Txs)+1), &wire.Opening{Time: offer.Time, Attendance: offer.Attendance}
 	for i, tx := range offer.Txs {
@@ -167,14 +212,15 @@ func (w *world) stream(proposal *wire.Proposal, offer ledger.Offer) (messages []
 		part.Txs = append(part.Txs, tx.Raw)
 	}
 	parts[w.rng.IntN(2)].Opening, proposal.Parts = opening, signsOfLife+uint8(len(parts))
-	switch w.rng.IntN(20) {
-	case 0:
+	switch slip := w.rng.IntN(20); {
+	case !careless:
+	case slip == 0:
 		parts[0].Opening, parts[1].Opening = nil, nil
-	case 1:
+	case slip == 1:
 		parts[0], parts[1] = parts[1], parts[0]
-	case 2:
+	case slip == 2:
 		proposal.Parts = uint8(w.rng.IntN(2 * signsOfLife))
-	case 3:
+	case slip == 3:
 		opening.Time = chain.Time(w.rng.Uint64N(2 * uint64(opening.Time)))
 	}
 	for number := range signsOfLife + len(parts) {

@@ -23,6 +23,7 @@ const (
 	promisePenalty  = "one exact penalty, and only for the guilty"
 	promiseSupply   = "supply is conserved"
 	promiseAssets   = "a transfer ends exactly once, and each asset is conserved"
+	promiseTurns    = "fair turns"
 	promiseNoDrop   = "no honest peer is dropped"
 	promiseNoStop   = "no node stops without cause"
 	promiseProgress = "the network recovers"
@@ -39,6 +40,7 @@ func newCheckers(w *world) []checker {
 		{promiseOneBlock, checkCertified},
 		{promiseOnce, checkOnce},
 		{promiseTime, w.checkTime},
+		{promiseTurns, w.checkTurns},
 		// These take the model of stake through a provider block, so their order matters.
 		{promisePenalty, onProvider((&evidenceCheck{world: w, read: make([]uint64, len(w.ledgers))}).check)},
 		{promiseSupply, onProvider(w.checkTransactions)},

@@ -85,20 +85,15 @@ func (p *evidenceCheck) judge(r report) error {
 	return nil
 }
 
-// wasAbsent reports whether a validator had a seat for a whole window, and attended under 5% of it.
+// wasAbsent reports whether a validator attended under 5% of the last window of blocks that it had a seat for.
 func (c *chronicle) wasAbsent(name string, last, window uint64) bool {
-	if last < window {
-		return false
-	}
-	var attended uint64
-	for height := last - window + 1; height <= last; height++ {
-		index, seated := c.signersOf(height).ByName(name)
-		if !seated {
-			return false
-		}
-		if c.blocks[height+1].body.Attendance.Has(index) {
-			attended++
+	var served, attended uint64
+	for height := last; height > 0 && served < window; height-- {
+		if index, seated := c.signersOf(height).ByName(name); seated {
+			if served++; c.blocks[height+1].body.Attendance.Has(index) {
+				attended++
+			}
 		}
 	}
-	return 20*attended < window
+	return served == window && 20*attended < window
 }

@@ -28,6 +28,7 @@ type chronicle struct {
 	sent    map[chain.TxID]bool
 	savedAt map[chain.TxID]uint64
 	ballots ballots
+	turns   turnsCheck
 
 	// assets and, on the provider, hubs are from the newest state, and account from the events.
 	assets  *assetmodel.State

@@ -19,6 +19,8 @@ type ExamReport struct {
 	Verdict *Verdict `json:"verdict,omitempty"`
 	// Unanswered counts the simulated transactions that never got a receipt.
 	Unanswered int `json:"unanswered"`
+	// AdversaryShare is the part of all final blocks that adversaries led. It is nil if there are none.
+	AdversaryShare *float64 `json:"adversary_share,omitempty"`
 	// Fingerprint sums up every message and its time. Equal exams give equal ones.
 	Fingerprint uint64 `json:"fingerprint,string"`
 }
@@ -118,6 +120,9 @@ func (w *world) takeStock() stock {
 
 func (s *sitting) report(x Exam) *ExamReport {
 	report := &ExamReport{Exam: x, Fingerprint: s.world.fingerprint}
+	if x.Adversary != "" {
+		report.AdversaryShare = new(s.world.adversaryShare())
+	}
 	for o := range s.allErrands {
 		if o.receiptAt == 0 {
 			report.Unanswered++

@@ -104,6 +104,9 @@ func (d *dealer) begin(l *load) {
 	change := func() {
 		blows := d.during(w.now, w.now)
 		w.setWeather(weatherOf(d.layout, blows))
+		for _, c := range w.ledgers {
+			c.turns.underBlows = len(blows) > 0
+		}
 		for _, ledger := range l.ledgers {
 			ledger.rate = rate(ledger.String(), l.rate, blows)
 		}

@@ -65,6 +65,7 @@ func succeed(err error) {
 }
 
 func (w *world) found() {
+	w.plan.shareOutCheats()
 	for i, planned := range w.plan.validators {
 		v := &validator{validatorPlan: planned, index: i, name: validatorName(i), machine: w.newMachine()}
 		if v.keys = append(v.keys, ledgertest.SigningKey(v.name)); v.rotates {
@@ -134,7 +135,7 @@ func (w *world) funded(ballast int) *state.Tree {
 	tree := state.New()
 	draft := tree.Draft()
 	for _, name := range slices.Concat(users, w.plan.senders) {
-		succeed(app.Fund(draft, ledgertest.Address(name), funds))
+		succeed(app.Fund(draft, ledgertest.Address(name), w.plan.fundsOf(name)))
 	}
 	for i := range ballast {
 		succeed(app.Fund(draft, chain.ReservedAddress(fmt.Sprint("ballast ", i)), 1))

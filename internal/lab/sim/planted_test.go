@@ -109,15 +109,29 @@ var slowdowns = []bug{
 	{"no limit on a block's size", "internal/engine/pace/size.go", "first := firstLimit(period)", "first := 2 * chain.MaxBlockTxBytes"},
 }
 
-func TestPlantedSlowdownsAreCaught(t *testing.T) {
+func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", slowdowns) }
+
+// Each of these lets a minority take turns. That shows only over more calm blocks than a storm has.
+var usurpations = []bug{
+	{"the last leader says who is absent", "internal/ledger/head.go", "h.Rota == nil", "true"},
+	{"the line follows the stake", "internal/ledger/head.go", "h.Rota.Schedule(height, ahead, h.NextSigners)", "schedule.ByAttendance(h.Domain.Ledger, height, h.NextSigners, nil)"},
+	{"the next leader waits to be sent the last block", "internal/engine/succession.go", "s.commit.Kind == 0 ||", "true ||"},
+}
+
+func TestPlantedUsurpationsAreCaught(t *testing.T) {
+	plantFor(t, "^TestAdversariesWithThirtyPercent", usurpations)
+}
+
+// plantFor demands that each bug fails one of some tests.
+func plantFor(t *testing.T, tests string, bugs []bug) {
 	if *plantedRuns == 0 {
-		t.Skip("it builds the simulator once for each fast path; ask for it with -planted 2000")
+		t.Skip("it builds the simulator once for each bug; ask for it with -planted 2000")
 	}
-	for _, b := range slowdowns {
+	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-run", "^TestFastPath", ".").CombinedOutput()
-			failed := regexp.MustCompile(`--- FAIL: (\w+)`).FindAllString(string(output), -1)
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-run", tests, ".").CombinedOutput()
+			failed := regexp.MustCompile(`--- FAIL: \S+|breaks "fair turns".*`).FindAllString(string(output), -1)
 			require.NotEmpty(t, failed, "no test noticed: %.1000s", output)
 			t.Log(failed)
 		})

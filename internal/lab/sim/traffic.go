@@ -176,7 +176,7 @@ func (n *node) take(orders ...*order) bool {
 	}
 	p := n.process
 	batch := p.engine.Check(rawOf(orders))
-	p.call(func() { p.engine.Admit(batch) })
+	p.call(func() { p.admit(orders, batch) })
 	return !slices.ContainsFunc(batch.Admissions, func(a engine.Admission) bool { return a.Err != nil })
 }
 
@@ -187,7 +187,7 @@ func (p *process) takeAtCost(orders []*order, answer func([]engine.Admission)) {
 		p.meter.extra += p.world.plan.costs.ofEntry(len(orders))
 		batch = p.engine.Check(rawOf(orders))
 	}, func() {
-		p.engine.Admit(batch)
+		p.admit(orders, batch)
 		p.afterWork(func() { answer(batch.Admissions) })
 	})
 }
