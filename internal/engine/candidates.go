@@ -82,11 +82,9 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 }
 
 func (e *Engine) onWantCandidate(p *peerset.Peer, m *wire.Message) {
-	block := e.height.blocks[m.WantCandidate.Hash]
-	if e.sendDecision(p, m.WantCandidate.Height); m.WantCandidate.Hash == (chain.Hash{}) {
-		return
-	}
-	if block == nil {
+	if m.WantCandidate.Hash == (chain.Hash{}) {
+		e.sendDecision(p, m.WantCandidate.Height)
+	} else if block := e.height.blocks[m.WantCandidate.Hash]; block == nil {
 		e.server.Take(p.ID, p.Seat >= 0, m)
 	} else if e.peers.Queued(p) <= catchup.MaxBacklog {
 		e.serve(p, func() int {

@@ -51,10 +51,6 @@ func (e *Engine) askCommitters(alarm *pace.Alarm) {
 	if s.commit.Kind == 0 || h.rules.Final() != nil && e.holdsBlock(s.commit.Block) || !alarm.Reached(s.askAt) {
 		return
 	}
-	want := &wire.WantCandidate{Height: h.rules.Number}
-	if !e.holdsBlock(s.commit.Block) {
-		want.Hash = s.commit.Block
-	}
 	seats := h.rules.Schedule.Seats(0, func(seat int) bool {
 		_, committed := h.tally.Vote(s.commit, seat)
 		return committed && seat != h.rules.Self && !slices.Contains(s.asked, seat)
@@ -62,7 +58,12 @@ func (e *Engine) askCommitters(alarm *pace.Alarm) {
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(e.peers.TripTo(a), e.peers.TripTo(b)) })
 	var farthest time.Duration
 	for _, seat := range seats[:min(len(seats), committersAsked)] {
-		e.sendTo(seat, &wire.Message{WantCandidate: want})
+		if h.rules.Final() == nil {
+			e.sendTo(seat, &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.rules.Number}})
+		}
+		if !e.holdsBlock(s.commit.Block) {
+			e.sendTo(seat, &wire.Message{WantCandidate: &wire.WantCandidate{Height: h.rules.Number, Hash: s.commit.Block}})
+		}
 		s.asked, farthest = append(s.asked, seat), e.peers.TripTo(seat)
 	}
 	s.askAt = alarm.Now + farthest + e.pace.Retry()/3

@@ -125,8 +125,8 @@ type Forward struct {
 // MaxForwardTxs is how many transactions a Forward may hold.
 const MaxForwardTxs = 256
 
-// WantCandidate asks for a block that was proposed at a height, and may not be final yet. A validator
-// also gets the best certificate of that height, and with a zero Hash only that.
+// WantCandidate asks for a block that was proposed at a height, and may not be final yet. With a zero Hash,
+// a validator asks for the best certificate of that height.
 type WantCandidate struct {
 	Height uint64
 	Hash   chain.Hash
