@@ -21,6 +21,7 @@ var failureAdvice = map[*app.Failure]string{
 	app.ErrStateFull:         "the ledger's state is at its size limit, so it takes nothing new; its validators can raise that with `harbor consumer upgrade --state-limit`",
 	app.ErrStateCost:         "the state that it adds costs more than it allows; raise --max-fee, and see the price in `harbor consumer show`",
 	app.ErrTransfersFull:     "too many transfers wait for the provider; see `harbor status`, and try again later",
+	app.ErrNoKey:             "nobody holds a key for that account, so the funds would be lost; to refund a deposit, pay the `from` of its `deposit` in `harbor events`",
 	app.ErrNotFound:          "something that it names does not exist; check the names",
 	app.ErrNotAllowed:        "the ledger's rules do not allow it for this sender, or not now",
 

@@ -128,6 +128,8 @@ func (p *program) awaitDelivery(ctx context.Context, receipt *client.Receipt) er
 	defer cancel()
 	reports, err := p.trackTransfers(patient, receipt, transfers.Await)
 	switch {
+	case errors.Is(err, transfers.ErrNeverLeft):
+		return err
 	case err != nil:
 		return fmt.Errorf("the transfer was sent, but is not known to have arrived (%w); do not send it again, and see `harbor transfer show %v --ledger %d`", err, receipt.ID, receipt.Header.Ledger)
 	case reports[0].Status == transfers.Returned:
@@ -167,7 +169,9 @@ func (p *program) trackTransfers(ctx context.Context, receipt *client.Receipt, t
 	}
 	for _, t := range transfers.SentBy(receipt) {
 		progress, err := track(ctx, c, ledger, t)
-		if err != nil {
+		if errors.Is(err, transfers.ErrNeverLeft) {
+			return nil, fmt.Errorf("%w; send it again from the successor, which `harbor consumer show %d` names", err, receipt.Header.Ledger)
+		} else if err != nil {
 			return nil, err
 		}
 		reports = append(reports, transferReport{
@@ -256,6 +260,10 @@ func describeRefusal(code string) string {
 		return "too many transfers wait for the destination; try again later"
 	case app.FailureCode(transfer.ErrOverdrawn):
 		return "the sending ledger does not hold that much by the provider's books; tell its builder"
+	case app.FailureCode(transfer.ErrFirstRules):
+		return "the destination is on the first version of Harbor's rules, which has no transfers; try again once its validators have upgraded"
+	case app.FailureCode(app.ErrNoKey):
+		return failureAdvice[app.ErrNoKey]
 	case app.FailureCode(app.ErrStateFull):
 		return "the destination has no room for a new balance; its validators can raise its state limit"
 	}

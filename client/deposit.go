@@ -41,7 +41,7 @@ func depositOf(e *Event, following []chain.Event, currency chain.Asset) *Deposit
 		return nil
 	}
 	if e.From == chain.Abroad && len(following) > 0 {
-		if t, described := chain.TransferOf(following[0]); described {
+		if t, described := chain.TransferAt(following, 0); described {
 			d.From, d.FromLedger, d.Memo, d.Transfer = t.From, t.Origin, t.Memo, t.Number
 			d.Returned, d.Refusal = following[0].Kind == chain.EventReturned, t.Refusal
 		}

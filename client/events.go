@@ -48,8 +48,9 @@ type EventFilter struct {
 // A match is an event that a filter keeps, with the place of its result and what follows it there.
 type match struct {
 	Event
-	result    int
-	following []chain.Event
+	result int
+	// rest begins with the event itself.
+	rest []chain.Event
 }
 
 func (f *EventFilter) apply(block *Block) (matches []match, _ error) {
@@ -70,7 +71,7 @@ func (f *EventFilter) apply(block *Block) (matches []match, _ error) {
 			isNew := place.Height > f.After.Height || place.Index > f.After.Index
 			if isNew && (f.Account.IsZero() || event.From == f.Account || event.To == f.Account) {
 				placed := Event{Cursor: place, Ledger: header.Ledger, Height: header.Height, Time: header.Time, Tx: result.Tx, Event: event}
-				matches = append(matches, match{placed, index, result.Events[i+1:]})
+				matches = append(matches, match{placed, index, result.Events[i:]})
 			}
 		}
 	}
@@ -132,10 +133,10 @@ func (l *Ledger) complete(ctx context.Context, block *Block, matches []match) (e
 				}
 			}
 			m.Memo = tx.Memo
-		} else if t, described := chain.TransferOf(m.Event.Event); described {
+		} else if t, described := chain.TransferAt(m.rest, 0); described {
 			m.Memo = t.Memo
 		}
-		if m.Deposit = depositOf(&m.Event, m.following, currency); m.Deposit != nil {
+		if m.Deposit = depositOf(&m.Event, m.rest[1:], currency); m.Deposit != nil {
 			m.Memo = m.Deposit.Memo
 		}
 		events = append(events, m.Event)

@@ -56,7 +56,7 @@ func TestEachDepositHasOneRecord(t *testing.T) {
 		require.Equal(t, []client.Deposit{
 			{Ledger: 1, Asset: 1, Amount: 1, To: bob, From: alice.Address(), FromLedger: 1, Memo: "near"},
 			{Ledger: 1, Asset: 0, Amount: 2, To: bob, From: carol, FromLedger: 0, Memo: "far: away", Transfer: 1},
-			{Ledger: 1, Asset: 1, Amount: 3, To: bob, From: bob, FromLedger: 1, Memo: "", Returned: true, Refusal: "destination_not_running", Transfer: 1},
+			{Ledger: 1, Asset: 1, Amount: 3, To: bob, From: bob, FromLedger: 1, Memo: "withdrawal", Returned: true, Refusal: "destination_not_running", Transfer: 1},
 		}, deposits)
 	}
 }

@@ -115,6 +115,30 @@ func TestAnExchangeMissesNothingAcrossATakeover(t *testing.T) {
 	require.Subset(t, next()["deposit"], object{"asset_id": 1.0, "from_ledger_id": 2.0, "amount": 7.0})
 }
 
+func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set block_interval=200ms --set trust_period=20s --set maturity_period=1s")
+	const send = "transfer send --ledger quill --to-ledger provider --from alice --to bob --amount 5"
+	agreed := filepath.Join(t.TempDir(), "agreed")
+	sh.run(send + " --wait")
+	sh.await("the provider has confirmed it", func() bool {
+		return sh.json(`query harbor-transfer {} --ledger quill`)["answer"].(map[string]any)["confirmed"] == 1.0
+	})
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	sh.run("consumer export quill --out", agreed)
+	undone := sh.json(send)["id"].(string)
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	cursor := sh.deposits("--ledger quill --account bob")[0]["cursor"].(string)
+	sh.retire("quill")
+
+	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", agreed)
+	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v0")
+	sh.vote("consumer approve heir --takes-over quill --state " + agreed)
+	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
+	sh.refuse("never left", "transfer show --ledger quill", undone)
+	sh.refuse("was undone", "events --ledger heir --account bob --after", cursor)
+}
+
 func TestTwoCurrenciesOfOneNameAreToldApart(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 0"+briefPeriods)
@@ -128,13 +152,19 @@ func TestTwoCurrenciesOfOneNameAreToldApart(t *testing.T) {
 	var failure strings.Builder
 	follower.Stderr = &failure
 	require.NoError(t, follower.Start())
-	sh.retire("mint")
+	stale := filepath.Join(t.TempDir(), "stale")
+	sh.run("consumer launch free --app payments --from alice --fund alice=5")
+	sh.run("consumer export free --out", stale)
+	sh.run("pay --ledger free --from alice --to bob --amount 1")
+	sh.vote("consumer retire mint")
+	sh.retire("free")
+	sh.refuse("export the ledger again", "consumer launch free --app payments --from alice --state", stale)
 	earn(2)
 	rewards := sh.json("stake rewards v0").list("rewards")
 	require.Equal(t, []any{"1", "mint"}, []any{rewards[0]["asset"], rewards[1]["asset"]})
 	require.Regexp(t, `of asset 1, .* of mint`, sh.run("stake claim --from v0"))
 	require.Error(t, follower.Wait())
-	require.Contains(t, failure.String(), "its name has passed to ledger 2")
+	require.Contains(t, failure.String(), "its name has passed to ledger 3")
 }
 
 func TestOneNodeIsEnoughToExportADeadLedger(t *testing.T) {
