@@ -72,7 +72,7 @@ func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 		"layout --hosts a --seed 1 --genesis 1 --index 1": "there is no validator 1",
 		"sim exam --phases storm":                         "there is no phase",
 		"sim exam --adversary pirate":                     "late-leader",
-		"sim exam --validators 4":                         "--validators is from 15",
+		"sim exam --validators 3":                         "--validators is from 4",
 		"sim exam --block-interval 0s":                    "block_interval",
 		"witness --validators 3":                          "4 or more",
 		"witness check " + h.Path("junk"):                 "junk",

@@ -10,7 +10,7 @@ import (
 // A named phase has at most one fault, which lasts until the phase ends.
 type named struct {
 	name    string
-	seconds time.Duration
+	seconds int
 	fault   Fault
 }
 
@@ -74,7 +74,7 @@ func Named(phases []string, o Options) (*Schedule, error) {
 			return nil, fmt.Errorf("there is no phase %.40q; the phases are %s", name, strings.Join(PhaseNames(), ", "))
 		}
 		p := o.catalogue()[i]
-		span := p.seconds * time.Second
+		span := time.Duration(p.seconds) * time.Second
 		if hasLength {
 			var err error
 			if span, err = time.ParseDuration(length); err != nil {

@@ -174,7 +174,9 @@ func (w *world) setWeather(now *weather) {
 }
 
 func (n *node) suffer(a *ailments) {
-	n.step = a.clock
+	if n.step != a.clock {
+		n.step, n.stepBefore, n.steppedAt = a.clock, n.step, n.world.now
+	}
 	switch {
 	case a.powerless && n.process != nil:
 		n.cutPower()

@@ -41,8 +41,8 @@ type meter struct {
 	extra time.Duration
 	// begun is what had been computed when the call or job began, and billed that up to which thread has its steps.
 	begun, billed time.Duration
-	// flushes counts those of the running call or job.
-	flushes time.Duration
+	// waited is the least time that the running call or job has waited for flushes.
+	waited time.Duration
 }
 
 // computed is the processor time that the process has been charged since its start.
@@ -53,7 +53,7 @@ func (p *process) computed() time.Duration {
 // runAtCost runs a call or a job on a thread of its own, and calls served once the machine has done it.
 func (p *process) runAtCost(do, served func()) {
 	m, now := &p.meter, p.computed()
-	m.thread, m.begun, m.billed, m.flushes = new(line), now, now, 0
+	m.thread, m.begun, m.billed, m.waited = new(line), now, now, 0
 	m.extra += callCost
 	do()
 	p.afterWork(served)
@@ -81,7 +81,7 @@ func (p *process) spent() time.Duration {
 	if p.meter.thread == nil {
 		return 0
 	}
-	return p.computed() - p.meter.begun + p.meter.flushes*flushWait
+	return p.computed() - p.meter.begun + p.meter.waited
 }
 
 // chargeFlush has the running call or job wait for the disk, after the work that came before.
@@ -89,7 +89,7 @@ func (p *process) chargeFlush() {
 	if m := &p.meter; m.thread != nil {
 		p.afterWork(func() {})
 		m.thread.add(step{p.validator.machine.disk, flushWait, func() {}})
-		m.flushes++
+		m.waited += flushWait
 	}
 }
 

@@ -47,9 +47,10 @@ func (m *mesh) isCut(from, to *node) bool {
 
 // An end is one side of a link. A new link has new ends, so nothing of an old one can arrive on it.
 type end struct {
-	owner  *process
-	far    *end
-	closed bool
+	owner    *process
+	far      *end
+	closed   bool
+	linkedAt time.Duration
 	// busyUntil keeps the messages that leave this end in order, within each lane.
 	busyUntil [2]time.Duration
 	// held is what has come for this end during a cut, and givesUpAt when that cut ends the link.
@@ -108,7 +109,7 @@ func (p *process) dial() {
 }
 
 func link(a, b *process) {
-	here, there := &end{owner: a}, &end{owner: b}
+	here, there := &end{owner: a, linkedAt: a.world.now}, &end{owner: b, linkedAt: a.world.now}
 	here.far, there.far = there, here
 	a.ends, b.ends = append(a.ends, here), append(b.ends, there)
 	a.call(func() { a.engine.Linked(b.id, b.publicKeys()) })
@@ -327,16 +328,22 @@ func (p *process) Want(targets []peer.Target) { p.targets = targets }
 // Know implements peerset.Network. No simulated link is ever crowded out.
 func (*process) Know([]chain.PublicKey) {}
 
-// RoundTrip implements peerset.Network.
+// ClockGap implements peerset.Network. In an exam it is as late as the pings that carry it.
 func (p *process) ClockGap(id peer.ID) (peer.ClockGap, bool) {
 	e := p.endTo(id)
-	if e == nil {
+	const firstReading, laterReadings = 2 * time.Second, 4 * time.Second
+	w := p.world
+	if e == nil || w.weather != nil && w.now < e.linkedAt+firstReading {
 		return peer.ClockGap{}, false
 	}
-	far := e.far.owner.node
-	return peer.ClockGap{Ahead: far.skew + far.step - p.skew - p.step, Error: oneWay(p.node, far)}, true
+	far, step := e.far.owner.node, e.far.owner.step
+	if w.weather != nil && w.now < far.steppedAt+laterReadings {
+		step = far.stepBefore
+	}
+	return peer.ClockGap{Ahead: far.skew + step - p.skew - p.step, Error: oneWay(p.node, far)}, true
 }
 
+// RoundTrip implements peerset.Network.
 func (p *process) RoundTrip(id peer.ID) time.Duration {
 	if e := p.endTo(id); e != nil {
 		return 2 * oneWay(p.node, e.far.owner.node)

@@ -33,8 +33,8 @@ func (p *process) crowding() time.Duration {
 	r, now := &p.readings, p.world.now
 	if p.world.plan.costs != nil && now-r.crowdingAt >= time.Second {
 		cores := p.validator.machine.cores
-		beyondRoomy := time.Duration(int(cores.threads())/cores.units - 7)
-		r.crowding, r.crowdingAt = min(max(beyondRoomy*200*time.Millisecond, r.crowding*15/16), 10*time.Second), now
+		beyondRoomy := int(cores.threads())/cores.units - 7
+		r.crowding, r.crowdingAt = min(max(time.Duration(beyondRoomy)*200*time.Millisecond, r.crowding*15/16), 10*time.Second), now
 	}
 	return r.crowding
 }
