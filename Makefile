@@ -9,6 +9,7 @@ LINT_TAG  := v2.15.0
 LINT_DIR  := $(CURDIR)/.tools/golangci-lint-$(LINT_TAG)
 VERSION   := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cli/version.go)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+SHA256    := $(if $(shell command -v sha256sum),sha256sum,shasum -a 256)
 
 .PHONY: build demo test race vector planted witness model lint generate web web-check web-test dist clean
 
@@ -84,14 +85,16 @@ web-test: web
 	$(MAKE) build
 	npm --prefix web test
 
-# An archive for each platform, in dist/.
+# An archive for each platform in dist/, and their checksums. Each has the source too, which the manual links into
+# and a builder compiles against. Only what git tracks goes in, so that no stray key does.
 dist: $(PLATFORMS:%=dist-%)
+	cd dist && $(SHA256) $(PLATFORMS:%=harbor-$(VERSION)-%.tar.gz) > SHA256SUMS
 
 dist-%: ARCHIVE = harbor-$(VERSION)-$*
 dist-%:
 	rm -rf dist/$(ARCHIVE)
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -ldflags '-s -w' -o dist/$(ARCHIVE)/ ./cmd/...
-	cp -R LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)/
+	git checkout-index --all --prefix=dist/$(ARCHIVE)/
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -r dist/$(ARCHIVE)
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
+	"harbor/internal/host/child"
 	"harbor/internal/host/console"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
@@ -40,7 +40,7 @@ func (p *program) devnetCommand() *cobra.Command {
 		Short:  "Own a devnet's processes on behalf of `devnet up`",
 		Hidden: true,
 		RunE: func(command *cobra.Command, _ []string) error {
-			self, err := os.Executable()
+			self, err := child.OwnProgram()
 			if err != nil {
 				return err
 			}
@@ -85,7 +85,7 @@ If the home already has a devnet, that one starts again with its data.`,
 }
 
 func (p *program) devnetUp(ctx context.Context, start devnet.Start) (err error) {
-	if start.Program, err = os.Executable(); err != nil {
+	if start.Program, err = child.OwnProgram(); err != nil {
 		return err
 	}
 	running, err := devnet.Up(ctx, p.Home, start)

@@ -16,7 +16,7 @@ func (p *program) logger() (*slog.Logger, error) {
 	}
 	options := &slog.HandlerOptions{Level: level}
 	if p.JSON {
-		return slog.New(slog.NewJSONHandler(p.Err, options)), nil
+		return slog.New(slog.NewJSONHandler(p.Log(), options)), nil
 	}
-	return slog.New(slog.NewTextHandler(p.Err, options)), nil
+	return slog.New(slog.NewTextHandler(p.Log(), options)), nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/engine/upkeep"
 	"harbor/internal/genesis/network"
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
@@ -45,14 +45,14 @@ with no relay and no restarts; ` + "`harbor validator run`" + ` does both, for e
 			if err != nil {
 				return err
 			}
-			site := supervisor.Site{Home: p.Home, Application: p.application, Log: log}
+			site := supervisor.Site{Home: p.Home, Application: p.application, Build: p.build().Build, Log: log}
 			if supervised {
 				return site.ServeSupervised()
 			}
 			return p.runNode(command.Context(), site, flags)
 		},
 	}
-	run.Flags().StringVar(&flags.ledger, "ledger", "", "the ledger's `name`")
+	run.Flags().StringVar(&flags.ledger, "ledger", "", "the ledger's `name` or id")
 	run.Flags().StringVar(&flags.api, "api", "", "the `host:port` for a follower's API (default a free port on loopback)")
 	run.Flags().StringArrayVar(&flags.seeds, "seed", nil, "a validator's `host:port` for a follower to try too (repeatable)")
 	run.Flags().Uint64Var(&flags.keepBlocks, "keep-blocks", 0, "how many of the newest blocks a follower keeps (default all)")
@@ -68,7 +68,7 @@ func supervisedFlag(command *cobra.Command, supervised *bool) {
 }
 
 func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeFlags) error {
-	genesis, err := p.fetchLedger(ctx, flags.ledger, site.Log)
+	genesis, err := p.fetchLedger(ctx, site, flags.ledger)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,14 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if err != nil {
 		return err
 	}
-	running, err := node.Start(config)
+	running, err := site.Start(config)
+	if errors.Is(err, upkeep.ErrFirstState) {
+		site.Log.Warn("fetching the first state again", "cause", err)
+		if err = site.ReplaceState(ctx, genesis); err != nil {
+			return fmt.Errorf("the first state of %s is absent or damaged, and cannot be fetched: %w", genesis.Name, err)
+		}
+		running, err = site.Start(config)
+	}
 	if err != nil {
 		return err
 	}
@@ -120,10 +127,14 @@ func nodeConfig(site supervisor.Site, genesis *chain.Genesis, flags nodeFlags) (
 	return config, trial.Close()
 }
 
-// fetchLedger brings the genesis of the newest ledger of a name into the home, and its first state
+// fetchLedger brings the genesis of a ledger, or of the newest of a name, into the home, and its first state
 // if anyone serves it. While the provider is down, a ledger that the home has run before will do.
-func (p *program) fetchLedger(ctx context.Context, name string, log *slog.Logger) (*chain.Genesis, error) {
-	kept, err := p.Home.Ledgers()
+func (p *program) fetchLedger(ctx context.Context, site supervisor.Site, ledger string) (*chain.Genesis, error) {
+	request, err := provider.ParseLedger(ledger)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := site.KeptLedgers(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -131,13 +142,13 @@ func (p *program) fetchLedger(ctx context.Context, name string, log *slog.Logger
 	if err != nil {
 		return nil, err
 	}
-	kept = slices.DeleteFunc(kept, func(genesis *chain.Genesis) bool { return genesis.Name != name })
+	kept = slices.DeleteFunc(kept, func(genesis *chain.Genesis) bool { return !request.Matches(genesis.Name, genesis.Ledger) })
 	var genesis *chain.Genesis
 	if len(kept) > 0 {
 		genesis = kept[len(kept)-1]
 	}
-	if name != chain.ProviderName {
-		switch answer, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, provider.LedgerRequest{Name: name}); {
+	if !request.Matches(chain.ProviderName, chain.ProviderID) {
+		switch answer, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, request); {
 		case err == nil:
 			genesis = answer.Value
 			if err := p.Home.SaveGenesis(genesis); err != nil {
@@ -150,7 +161,7 @@ func (p *program) fetchLedger(ctx context.Context, name string, log *slog.Logger
 		}
 	}
 	if err := network.FetchState(ctx, p.Home, c.Provider(), genesis.FirstState, network.LongestState); err != nil {
-		log.Warn("the first state cannot be fetched, so the node starts only if it has run before", "cause", err)
+		site.Log.Warn("the first state cannot be fetched, so the node starts only if it has run before", "cause", err)
 	}
 	return genesis, ctx.Err()
 }

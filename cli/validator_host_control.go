@@ -31,7 +31,7 @@ func (p *program) validatorControlCommands() []*cobra.Command {
 	block.Flags().StringArrayVar(&peers, "peer", nil, "a validator's `name`, or a signing key (repeatable)")
 	return []*cobra.Command{
 		p.validatorStatusCommand(),
-		p.controlCommand("restart", "Read validator.toml again, and restart the nodes one at a time", "", supervisor.Control.Roll),
+		p.restartCommand(),
 		p.controlCommand("hold", "End nodes at once and keep them down", "--ledger quill", supervisor.Control.Hold),
 		p.controlCommand("release", "Start nodes that are held", "--ledger quill", supervisor.Control.Release),
 		p.controlCommand("pause-relay", "Stop this validator's relay", "--ledger quill", supervisor.Control.PauseRelay),
@@ -63,7 +63,7 @@ func (p *program) controlCommand(verb, short, exampleFlags string, order operato
 			return p.Print(status, func(w io.Writer) { describeSupervisor(w, status) })
 		},
 	}
-	command.Flags().StringArrayVar(&ledgers, "ledger", nil, "a ledger's `name` (repeatable; default all)")
+	command.Flags().StringArrayVar(&ledgers, "ledger", nil, "a ledger's `name` or id (repeatable; default all)")
 	return command
 }
 
@@ -109,7 +109,7 @@ func (h *host) await(ctx context.Context, patience time.Duration, goal string, r
 		case err != nil:
 			return nil, err
 		}
-		return nil, fmt.Errorf("not every node was %s after %v; see `harbor validator status`", goal, patience)
+		return nil, fmt.Errorf("not every node was %s after %v; %s", goal, patience, cmp.Or(status.Advice(), "see `harbor validator status`"))
 	}
 }
 
@@ -143,6 +143,14 @@ func describeSupervisor(w io.Writer, status *supervisor.Status) {
 			condition += ", safe to stop"
 		}
 		console.Row(w, node.Ledger, pidText(node.PID), report.Height, report.Peers, max(report.Missed, report.WindowMissed), node.Crashes, condition)
+	}
+	if advice := status.Advice(); advice != "" {
+		fmt.Fprintf(w, "\nAdvice: %s.\n", advice)
+	}
+	if plan := status.Restart; plan != nil && plan.Failure == "" {
+		fmt.Fprintf(w, "\nThe supervisor and all nodes restart at %s, in %v.\n", plan.At.UTC().Format(time.RFC3339), time.Until(plan.At).Round(time.Second))
+	} else if status.Outdated {
+		fmt.Fprintln(w, "\nThe supervisor still runs the old program. `harbor validator restart --at now` replaces it too.")
 	}
 	for _, launch := range status.Launches {
 		fmt.Fprintf(w, "\nLaunch of %s (id %d): %s\n", launch.Ledger, launch.ID, console.Text(launch.Step))

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,14 +38,14 @@ It starts the nodes of new ledgers, restarts those that crash, and relays betwee
 					cancel()
 				}()
 			}
-			return p.runValidator(ctx, optional(args), held)
+			return p.runValidator(ctx, optional(args), supervised, held)
 		},
 	}
 	supervisedFlag(command, &supervised)
 	return command
 }
 
-func (p *program) runValidator(ctx context.Context, name string, held bool) error {
+func (p *program) runValidator(ctx context.Context, name string, supervised, held bool) error {
 	h, err := p.host(name)
 	if err != nil {
 		return err
@@ -52,12 +54,24 @@ func (p *program) runValidator(ctx context.Context, name string, held bool) erro
 	if err != nil {
 		return err
 	}
-	self, err := os.Executable()
+	self, err := child.OwnProgram()
 	if err != nil {
 		return err
 	}
-	return supervisor.Run(ctx, supervisor.Options{
-		Home: h.Home, Program: self, Applications: p.build().Applications, Held: held,
+	options := supervisor.Options{
+		Home: h.Home, Program: self, Build: p.build().Build, Held: held,
 		Log: log.With("validator", h.Name), Output: os.Stderr, JSON: p.JSON,
-	})
+	}
+	for {
+		if err := supervisor.Run(ctx, options); !errors.Is(err, supervisor.ErrRestart) {
+			return err
+		}
+		// A devnet starts its supervisors again by itself.
+		if interrupted := ctx.Err() != nil; supervised || interrupted {
+			return nil
+		}
+		// The new program takes over this process, so that a terminal or systemd goes on owning it.
+		err := syscall.Exec(self, append([]string{self}, os.Args[1:]...), os.Environ())
+		log.Error("the installed program did not start, so this one goes on", "program", self, "cause", err)
+	}
 }

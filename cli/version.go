@@ -9,6 +9,8 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/host/console"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/p2p/peer"
 )
 
 // release is the newest entry of CHANGELOG.md. The Makefile reads it from here.
@@ -16,19 +18,17 @@ const release = "0.2.0"
 
 // A build is what this program can run. A supervisor reads it from each program that it is given.
 type build struct {
-	Version      string            `json:"version"`
-	Commit       string            `json:"commit,omitempty"`
-	Go           string            `json:"go"`
-	Format       int               `json:"format"`
-	Rules        uint32            `json:"rules"`
-	Applications map[string]uint32 `json:"applications"`
+	supervisor.Build
+	Go     string `json:"go"`
+	Format int    `json:"format"`
 	// Signatures is "vector" or "library", and VectorOff the reason for the latter.
 	Signatures string `json:"signatures"`
 	VectorOff  string `json:"vector_off,omitempty"`
 }
 
 func (p *program) build() build {
-	b := build{Version: release, Go: runtime.Version(), Format: int(chain.FormatVersion), Rules: chain.NewestRules, Applications: map[string]uint32{}}
+	b := build{Go: runtime.Version(), Format: int(chain.FormatVersion)}
+	b.Build = supervisor.Build{Version: release, Rules: chain.NewestRules, Links: peer.Version, Applications: map[string]uint32{}}
 	b.Signatures = "vector"
 	if cause := chain.VectorSignaturesOff(); cause != nil {
 		b.Signatures, b.VectorOff = "library", cause.Error()
@@ -63,6 +63,7 @@ func (p *program) versionCommand() *cobra.Command {
 				console.Row(w, "Built with", b.Go)
 				console.Row(w, "Format", b.Format)
 				console.Row(w, "Rules", b.Rules)
+				console.Row(w, "Peer links", b.Links)
 				if b.VectorOff == "" {
 					console.Row(w, "Signatures", b.Signatures)
 				} else {

@@ -1,4 +1,4 @@
-# Prometheus alert rules for a validator. Scrape every node's API under the job name "harbor".
+# Prometheus alert rules for a validator. prometheus.yml has the job "harbor" that they read.
 groups:
   - name: harbor-validator
     rules:
@@ -8,17 +8,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The node at {{ $labels.instance }} does not answer."
-          action: "Run `harbor validator status`. A retired ledger's node may simply have given up its slot."
+          action: "`harbor validator status` says why."
 
       - alert: HarborWrongSigningKey
-        expr: harbor_wrong_key == 1
+        expr: harbor_wrong_key == 1 unless harbor_retired == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node lacks the signing key that is published under its validator's name."
           action: "Restore that key, or run `harbor validator rotate-key`, before the downtime penalty comes."
 
       - alert: HarborClockDrifting
-        expr: harbor_clock_lead_seconds and harbor_wrong_clock == 1
+        expr: harbor_clock_lead_seconds and harbor_wrong_clock == 1 unless harbor_retired == 1
         for: 1m
         labels: { severity: warn }
         annotations:
@@ -26,7 +26,9 @@ groups:
           action: "Set the clock, and check that NTP runs. Past clock_allowance, proposals are refused."
 
       - alert: HarborWrongClock
-        expr: harbor_clock_lead_seconds and harbor_wrong_clock == 1 and harbor_in_set == 1 and harbor_signing == 0
+        expr: >-
+          harbor_clock_lead_seconds and harbor_wrong_clock == 1 and harbor_in_set == 1 and harbor_signing == 0
+          unless harbor_retired == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: this host's clock is {{ $value }} s off, and the validator does not take part."
@@ -38,6 +40,7 @@ groups:
         expr: >-
           (harbor_window_missed_blocks >= 30 and harbor_window_missed_blocks > harbor_window_attended_blocks
           or harbor_missed_blocks >= 30) and harbor_in_set == 1
+          unless harbor_retired == 1
         for: 1m
         labels: { severity: warn }
         annotations:
@@ -48,13 +51,16 @@ groups:
         expr: >-
           (harbor_window_missed_blocks > harbor_window_attended_blocks or harbor_missed_blocks)
           / harbor_downtime_window_blocks > 0.02 and harbor_in_set == 1
+          unless harbor_retired == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: {{ $value | humanizePercentage }} of the downtime window is missed. The penalty comes at 95%."
           action: "Bring the node back now. By default the penalty is a permanent ban."
 
       - alert: HarborNotSigning
-        expr: harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0 and harbor_handler_stuck == 0
+        expr: >-
+          harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0 and harbor_handler_stuck == 0
+          unless harbor_retired == 1
         for: 5m
         labels: { severity: page }
         annotations:
@@ -62,14 +68,16 @@ groups:
           action: "It signs once it has caught up and heard from a quorum. Check its peers."
 
       - alert: HarborNodeProblem
-        expr: harbor_problem == 1 and harbor_wrong_key == 0 and harbor_wrong_clock == 0 and harbor_handler_stuck == 0
+        expr: >-
+          harbor_problem == 1 and harbor_wrong_key == 0 and harbor_wrong_clock == 0 and harbor_handler_stuck == 0
+          unless harbor_retired == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: the node reports a problem, such as its key running on two hosts."
           action: "`harbor validator status` says what it is."
 
       - alert: HarborFallingBehind
-        expr: harbor_network_height - harbor_height > 30
+        expr: harbor_network_height - harbor_height > 30 unless harbor_retired == 1
         for: 10m
         labels: { severity: warn }
         annotations:
@@ -96,7 +104,7 @@ groups:
           action: "Add space, or set keep_blocks in validator.toml and restart the validator."
 
       - alert: HarborPoolFull
-        expr: rate(harbor_transactions_submitted_total{outcome="pool_full"}[5m]) > 0
+        expr: rate(harbor_transactions_submitted_total{outcome="pool_full"}[5m]) > 0 unless ignoring (outcome) harbor_retired == 1
         for: 10m
         labels: { severity: warn }
         annotations:
@@ -106,7 +114,7 @@ groups:
   - name: harbor-network
     rules:
       - alert: HarborLedgerStalled
-        expr: harbor_stalled == 1 and harbor_handler_stuck == 0
+        expr: harbor_stalled == 1 and harbor_handler_stuck == 0 unless harbor_retired == 1
         for: 1m
         labels: { severity: page }
         annotations:
@@ -114,7 +122,7 @@ groups:
           action: "A third of the power is down or cut off, or this node is. Compare with another validator's API."
 
       - alert: HarborApplicationStuck
-        expr: harbor_handler_stuck == 1
+        expr: harbor_handler_stuck == 1 unless harbor_retired == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }}: a handler of the application does not return, so the node runs no block."
@@ -124,27 +132,30 @@ groups:
         expr: >-
           (increase(harbor_every_block_failures_total[10m]) > 0 or increase(harbor_handler_panics_total[10m]) > 0)
           and harbor_caught_up == 1
+          unless harbor_retired == 1
         labels: { severity: warn }
         annotations:
           summary: "{{ $labels.ledger }}: a handler of the application panics, or its EveryBlock fails."
           action: "The ledger runs on without what that code was to do. Give the log's cause and stack to the application's builder."
 
       - alert: HarborLeaseRunningOut
-        expr: harbor_update_lag_seconds > harbor_lease_left_seconds / 3 and harbor_halted == 0
+        expr: >-
+          harbor_update_lag_seconds > harbor_lease_left_seconds / 3 and harbor_halted == 0
+          unless harbor_retired == 1
         labels: { severity: warn }
         annotations:
           summary: "{{ $labels.ledger }} has had no update for over a quarter of the trust period."
           action: "Check that the provider makes blocks. `harbor relay` brings updates from any machine."
 
       - alert: HarborLedgerHalted
-        expr: harbor_halted == 1
+        expr: harbor_halted == 1 unless harbor_retired == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }} has run out of lease, and takes no transactions."
-          action: "Unless it is retired, it resumes by itself when a relay brings a fresh update."
+          action: "It resumes by itself when a relay brings a fresh update."
 
       - alert: HarborStateNearlyFull
-        expr: harbor_state_bytes > 0.9 * (harbor_state_limit_bytes > 0)
+        expr: harbor_state_bytes > 0.9 * (harbor_state_limit_bytes > 0) unless harbor_retired == 1
         labels: { severity: warn }
         annotations:
           summary: "The state of {{ $labels.ledger }} is near its limit, where it takes nothing new."

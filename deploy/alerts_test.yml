@@ -163,3 +163,35 @@ tests:
         exp_samples:
           - { labels: '{alertname="HarborDiskFillingUp"}', value: 1 }
           - { labels: '{alertname="HarborDiskNearlyFull"}', value: 1 }
+  - name: a retired ledger pages nobody, and a live one in the same state does
+    interval: 10s
+    input_series:
+      - series: 'harbor_retired{ledger="old"}'
+        values: '1+0x90'
+      - series: 'harbor_halted{ledger="old"}'
+        values: '1+0x90'
+      - series: 'harbor_in_set{ledger="old"}'
+        values: '1+0x90'
+      - series: 'harbor_missed_blocks{ledger="old"}'
+        values: '500+0x90'
+      - series: 'harbor_downtime_window_blocks{ledger="old"}'
+        values: '10000+0x90'
+      - series: 'harbor_wrong_key{ledger="old"}'
+        values: '1+0x90'
+      - series: 'harbor_retired{ledger="quill"}'
+        values: '0+0x90'
+      - series: 'harbor_halted{ledger="quill"}'
+        values: '1+0x90'
+      - series: 'harbor_in_set{ledger="quill"}'
+        values: '1+0x90'
+      - series: 'harbor_missed_blocks{ledger="quill"}'
+        values: '500+0x90'
+      - series: 'harbor_downtime_window_blocks{ledger="quill"}'
+        values: '10000+0x90'
+      - series: 'harbor_wrong_key{ledger="quill"}'
+        values: '1+0x90'
+    promql_expr_test:
+      - expr: count by (ledger) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{ledger="quill"}', value: 4 }

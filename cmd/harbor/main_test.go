@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -35,18 +36,19 @@ type shell struct {
 	t    *testing.T
 	dir  string
 	home home.Home
+	env  []string
 }
 
 func newShell(t *testing.T) *shell {
 	dir := t.TempDir()
-	return &shell{t, dir, home.Home(filepath.Join(dir, "home"))}
+	return &shell{t: t, dir: dir, home: home.Home(filepath.Join(dir, "home"))}
 }
 
 // command prepares a line of words, the first of which is one of the programs.
 func (s *shell) command(ctx context.Context, line string) *exec.Cmd {
 	words := strings.Fields(line)
 	command := exec.CommandContext(ctx, filepath.Join(bin, words[0]), words[1:]...)
-	command.Dir, command.Env = s.dir, append(os.Environ(), home.Variable+"="+string(s.home))
+	command.Dir, command.Env = s.dir, slices.Concat(os.Environ(), s.env, []string{home.Variable + "=" + string(s.home)})
 	return command
 }
 
@@ -91,11 +93,15 @@ type background struct {
 	err     error
 }
 
-func (s *shell) start(line string) *background {
+func (s *shell) start(line string) *background { return s.watch(s.command(context.Background(), line)) }
+
+// watch is start for a command that the test has adjusted.
+func (s *shell) watch(command *exec.Cmd) *background {
 	log, err := os.CreateTemp(s.dir, "log")
 	require.NoError(s.t, err)
-	command := s.command(context.Background(), line)
-	command.Stdout, command.Stderr = log, log
+	if command.Stdout = log; command.Stderr == nil {
+		command.Stderr = log
+	}
 	require.NoError(s.t, errors.Join(command.Start(), log.Close()))
 	b := &background{Process: command.Process, logPath: log.Name(), done: make(chan struct{})}
 	go func() {
@@ -105,7 +111,7 @@ func (s *shell) start(line string) *background {
 	s.t.Cleanup(func() {
 		_ = b.stop(syscall.SIGTERM)
 		if s.t.Failed() {
-			s.t.Logf("%s:\n%s", line, b.output())
+			s.t.Logf("%s:\n%s", command, b.output())
 		}
 	})
 	return b

@@ -77,22 +77,6 @@ func TestAValidatorThatMissesBlocksIsWarned(t *testing.T) {
 	require.Equal(t, "active", ask[struct{ Status string }](s, "harbor validator show v3").Status, "the warning comes first")
 }
 
-func TestEveryAlertUsesMetricsThatANodeServes(t *testing.T) {
-	s := devnetShell(t)
-	// Quill cannot acknowledge anything, so it soon holds the horizon.
-	s.run(smallDevnet + " --validators 1 --set unbonding_period=4s --set maturity_period=4s --set trust_period=4s --detach")
-	s.run("harbor validator pause-relay")
-	s.run("harbor pay --ledger provider --from alice --to bob --amount 1")
-	names := regexp.MustCompile(`harbor_[a-z_]+`).FindAllString(readText("../../deploy/alerts.yml"), -1)
-	require.NotEmpty(t, names)
-	nodes := s.nodes()
-	for _, name := range names {
-		eventually(t, name+" is served", func() bool {
-			return strings.Contains(get(nodes[0].API+"/metrics")+get(nodes[1].API+"/metrics"), fmt.Sprintf("\n%s{", name))
-		})
-	}
-}
-
 func TestOnlyTheHomesOwnerControlsASupervisor(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --detach")

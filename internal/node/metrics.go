@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/p2p/peer"
 	"harbor/internal/storage/disk"
 )
 
@@ -23,14 +26,29 @@ type metrics struct {
 	panics, everyBlockFailures     prometheus.Counter
 	submitted                      *prometheus.CounterVec
 
-	lastBlock chain.Time
+	with promauto.Factory
+	// retired is the provider's word, which a consumer that was halted until it timed out never hears.
+	retired atomic.Bool
+
+	started, lastBlock chain.Time
+}
+
+// MarkRetired tells the node that the provider has retired its ledger, so that no alert fires for it.
+func (n *Node) MarkRetired() { n.metrics.retired.Store(true) }
+
+// NameBuild adds the metric that describes the node's program. It is called once.
+func (n *Node) NameBuild(version, commit string) {
+	n.metrics.with.NewGauge(prometheus.GaugeOpts{Name: "harbor_build_info", Help: "Always 1. The labels describe the program.", ConstLabels: prometheus.Labels{
+		"version": version, "commit": commit, "rules": fmt.Sprint(chain.NewestRules), "links": fmt.Sprint(peer.Version),
+	}}).Set(1)
 }
 
 func newMetrics(n *Node) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry()}
+	m := &metrics{registry: prometheus.NewRegistry(), started: chain.TimeOf(n.started)}
 	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": n.config.Genesis.Name}, m.registry)
 	labelled.MustRegister(gauges{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	with := promauto.With(labelled)
+	m.with = with
 	histogram := func(name, help string) prometheus.Histogram {
 		buckets := []float64{.05, .1, .2, .3, .5, .75, .95, 1.05, 1.25, 1.5, 2, 3, 5, 10}
 		return with.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
@@ -38,7 +56,7 @@ func newMetrics(n *Node) *metrics {
 	m.blockInterval = histogram("harbor_block_interval_seconds", "Time between blocks.")
 	m.consensus = histogram("harbor_consensus_seconds", "Time from when a proposal was due until its block was flushed here.")
 	m.wait = histogram("harbor_longest_wait_seconds", "For each block, the longest that one of its transactions waited in this node's pool.")
-	m.saved = with.NewCounter(prometheus.CounterOpts{Name: "harbor_transactions_saved_total", Help: "Transactions in final blocks."})
+	m.saved = with.NewCounter(prometheus.CounterOpts{Name: "harbor_transactions_saved_total", Help: "Transactions in the blocks made since the node started."})
 	m.skipped = with.NewCounter(prometheus.CounterOpts{Name: "harbor_rounds_skipped_total", Help: "Rounds that ended without a block."})
 	m.panics = with.NewCounter(prometheus.CounterOpts{Name: "harbor_handler_panics_total", Help: "Panics in the handler or the Check of an operation."})
 	m.everyBlockFailures = with.NewCounter(prometheus.CounterOpts{Name: "harbor_every_block_failures_total", Help: "Runs of EveryBlock that failed."})
@@ -48,7 +66,11 @@ func newMetrics(n *Node) *metrics {
 	return m
 }
 
+// observe leaves out blocks that are older than the process. It replays or fetches those far faster than they were made.
 func (m *metrics) observe(final engine.Final) {
+	if final.Head.Time < m.started {
+		return
+	}
 	m.saved.Add(float64(final.Head.Header.TxCount))
 	m.skipped.Add(float64(final.Round))
 	if m.lastBlock != 0 {
@@ -93,6 +115,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("block_age_seconds", "The age of the newest final block.", time.Since(status.Time.Std()).Seconds())
 	flag("caught_up", "Whether the node answers queries.", status.CaughtUp)
 	flag("halted", "Whether the lease has run out.", status.Halted)
+	flag("retired", "Whether the ledger is retired, and the node runs only for readers.", g.metrics.retired.Load() || head.Retiring && time.Now().After(head.RetireAt.Std()))
 	flag("stalled", "Whether blocks have stopped for another reason.", status.Stalled)
 	flag("in_set", "Whether this node's validator is in the set.", status.Validator != "")
 	flag("signing", "Whether this node may vote.", status.Signing)

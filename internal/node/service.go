@@ -41,6 +41,9 @@ func (s service) Status() (status server.Status) {
 		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()
 	}
 	s.judge(&status)
+	if status.Problem == "" && (!status.CaughtUp || status.Stalled) {
+		status.Problem = mismatchProblem(s.newest.Load().NextSigners, s.mesh.Mismatches(), status.Peers)
+	}
 	if err := s.handlers.stuckQuery(); err != nil && status.Problem == "" {
 		status.Problem = err.Error()
 	}

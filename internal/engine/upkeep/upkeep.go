@@ -4,6 +4,7 @@ package upkeep
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/state"
 )
+
+// ErrFirstState means that a node needs its first state, and the file must be fetched again.
+var ErrFirstState = errors.New("the first state is absent or damaged")
 
 // A Keeper is one node's upkeep. It writes to the block log, so no block may be on its way there
 // during a call.
@@ -70,10 +74,13 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 		}
 	}
 	tree, err := firstState()
-	if err == nil {
-		machine, err = ledger.Start(rules, k.Genesis, tree)
+	if err == nil && tree.Root() != k.Genesis.FirstState {
+		err = errors.New("it is not the one that the genesis names")
 	}
 	if err != nil {
+		return nil, nil, fmt.Errorf("%w (%w)", ErrFirstState, err)
+	}
+	if machine, err = ledger.Start(rules, k.Genesis, tree); err != nil {
 		return nil, nil, fmt.Errorf("loading the first state: %w", err)
 	}
 	return machine, nil, nil

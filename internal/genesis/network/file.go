@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"harbor/chain"
@@ -98,12 +97,15 @@ func (f *File) checkState() error {
 // Join makes the network a home's own. Joining the same one again renews the checkpoint and the
 // addresses. A home never changes networks.
 func (f *File) Join(h home.Home) error {
-	old, err := home.ReadJSON[chain.Genesis](h.GenesisPath(chain.ProviderID))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	// A damaged genesis is replaced. The profile then keeps another network out.
+	var own chain.Hash
+	if old, err := h.Genesis(chain.ProviderID); err == nil {
+		own = old.Network
+	} else if profile, err := h.Profile(); err == nil {
+		own = profile.Network
 	}
-	if err == nil && old.Network != f.Genesis.Network {
-		return fmt.Errorf("the home %s belongs to network %v; use another --home", h, old.Network)
+	if own != (chain.Hash{}) && own != f.Genesis.Network {
+		return fmt.Errorf("the home %s belongs to network %v; use another --home", h, own)
 	}
 	if len(f.FirstState) > 0 {
 		if err := home.WriteFile(h.StatePath(f.Genesis.FirstState), f.FirstState); err != nil {

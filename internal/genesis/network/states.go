@@ -46,6 +46,11 @@ func FetchState(ctx context.Context, h home.Home, from *client.Ledger, root chai
 	if h.HasState(root) {
 		return nil
 	}
+	return ReplaceState(ctx, h, from, root, limit)
+}
+
+// ReplaceState is FetchState whatever file the home has. That stays until a sound one has come.
+func ReplaceState(ctx context.Context, h home.Home, from *client.Ledger, root chain.Hash, limit int64) error {
 	if err := os.MkdirAll(h.States(), 0o700); err != nil {
 		return err
 	}

@@ -89,13 +89,17 @@ func TestAnAccountIsANameOrAnAddress(t *testing.T) {
 	require.ErrorContains(t, err, "harbor keys new nobody")
 }
 
-func TestLedgersComeInOrderOfID(t *testing.T) {
+func TestLedgersComeInOrderOfIDWithoutTheDamagedOnes(t *testing.T) {
 	h := home.Home(t.TempDir())
 	_, err := h.Ledgers()
 	require.ErrorContains(t, err, "has no network")
-	for _, id := range []chain.LedgerID{10, 2, 0} {
-		require.NoError(t, h.SaveGenesis(&chain.Genesis{Domain: chain.Domain{Ledger: id}}))
+	for _, id := range []chain.LedgerID{10, 2, 3, 4, 0} {
+		require.NoError(t, h.SaveGenesis(&chain.Genesis{Domain: chain.Domain{Network: chain.Genesis{}.NetworkID(), Ledger: id}, Slot: uint8(id)}))
 	}
+	text, err := os.ReadFile(h.GenesisPath(3))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(h.GenesisPath(3), bytes.Replace(text, []byte(`"slot": 3`), []byte(`"slot": 2`), 1), 0o600))
+	require.NoError(t, os.Truncate(h.GenesisPath(4), 20))
 	all, err := h.Ledgers()
 	require.NoError(t, err)
 	require.Len(t, all, 3)

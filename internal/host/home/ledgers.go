@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harbor/chain"
@@ -28,41 +30,62 @@ func (h Home) GenesisPath(id chain.LedgerID) string {
 	return h.Path("genesis", fmt.Sprintf("%d.json", id))
 }
 
+// A keptGenesis has a checksum, since most damage leaves JSON that still parses. Older files have none.
+type keptGenesis struct {
+	chain.Genesis
+	Checksum chain.Hash `json:"checksum,omitzero"`
+}
+
 // SaveGenesis keeps a verified genesis, so that its ledger's node can start without the provider.
 func (h Home) SaveGenesis(genesis *chain.Genesis) error {
-	return WriteJSON(h.GenesisPath(genesis.Ledger), genesis)
+	return WriteJSON(h.GenesisPath(genesis.Ledger), keptGenesis{*genesis, genesis.Hash()})
 }
 
-// Genesis returns what SaveGenesis kept.
+// Genesis returns what SaveGenesis kept, unless the file is damaged.
 func (h Home) Genesis(id chain.LedgerID) (*chain.Genesis, error) {
-	genesis, err := ReadJSON[chain.Genesis](h.GenesisPath(id))
-	if errors.Is(err, fs.ErrNotExist) && id == chain.ProviderID {
+	kept, err := ReadJSON[keptGenesis](h.GenesisPath(id))
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && id == chain.ProviderID && !h.HasNetwork():
 		return nil, noNetwork(h)
+	case err != nil:
+		return nil, err
+	case kept.Ledger != id, kept.Checksum != chain.Hash{} && kept.Checksum != kept.Hash(), id == chain.ProviderID && kept.Network != kept.NetworkID():
+		return nil, fmt.Errorf("%s is damaged", h.GenesisPath(id))
 	}
-	return genesis, err
+	return &kept.Genesis, nil
 }
 
-// Ledgers returns every genesis that was kept, in order of id. The provider's comes first.
-func (h Home) Ledgers() ([]*chain.Genesis, error) {
-	if _, err := h.Genesis(chain.ProviderID); err != nil {
-		return nil, err
-	}
+// ConsumerIDs lists in order the consumers that have a genesis file, sound or not.
+func (h Home) ConsumerIDs() ([]chain.LedgerID, error) {
 	entries, err := os.ReadDir(h.Path("genesis"))
+	var ids []chain.LedgerID
+	for _, entry := range entries {
+		number, _ := strconv.ParseUint(strings.TrimSuffix(entry.Name(), ".json"), 10, 32)
+		if id := chain.LedgerID(number); id != chain.ProviderID && entry.Name() == filepath.Base(h.GenesisPath(id)) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids, err
+}
+
+// Ledgers returns the provider's genesis, and then each consumer's in order of id. A consumer's that is
+// damaged is left out, so that it stops no other ledger. The provider has a copy.
+func (h Home) Ledgers() ([]*chain.Genesis, error) {
+	provider, err := h.Genesis(chain.ProviderID)
 	if err != nil {
 		return nil, err
 	}
-	var all []*chain.Genesis
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), ".json") {
-			continue
-		}
-		genesis, err := ReadJSON[chain.Genesis](h.Path("genesis", entry.Name()))
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, genesis)
+	ids, err := h.ConsumerIDs()
+	if err != nil {
+		return nil, err
 	}
-	slices.SortFunc(all, func(a, b *chain.Genesis) int { return int(a.Ledger) - int(b.Ledger) })
+	all := []*chain.Genesis{provider}
+	for _, id := range ids {
+		if genesis, err := h.Genesis(id); err == nil && genesis.Network == provider.Network && genesis.Slot != provider.Slot {
+			all = append(all, genesis)
+		}
+	}
 	return all, nil
 }
 

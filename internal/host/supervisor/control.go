@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
@@ -40,6 +41,8 @@ type Node struct {
 
 	// Only Status fills in the rest. Report is nil if the node is down, paused or still starting.
 	Report *Report `json:"report,omitempty"`
+	// Advice is for a node that has long been unable to catch up.
+	Advice string `json:"advice,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
 }
@@ -55,8 +58,13 @@ type Launch struct {
 // A Status is all that a supervisor knows.
 type Status struct {
 	Validator string `json:"validator"`
-	// PID is the supervisor's own.
-	PID      int      `json:"pid"`
+	// PID, Started and Version are the supervisor's own. A planned restart keeps the PID.
+	PID     int       `json:"pid"`
+	Started time.Time `json:"started,omitzero"`
+	Version string    `json:"version,omitempty"`
+	// Outdated means that the nodes have been restarted on another build than the supervisor's.
+	Outdated bool     `json:"outdated,omitempty"`
+	Restart  *Restart `json:"restart,omitempty"`
 	Nodes    []Node   `json:"nodes"`
 	Launches []Launch `json:"launches"`
 	// Ready means that there is a node for every live ledger on the provider, and that each is at work.
@@ -83,6 +91,7 @@ type controlRequest struct {
 	Ledgers  []string          `json:"ledgers,omitempty"`
 	Keys     []chain.PublicKey `json:"keys,omitempty"`
 	Rotating bool              `json:"rotating,omitempty"`
+	At       time.Time         `json:"at,omitzero"`
 	Need     Need              `json:"need,omitzero"`
 	Question *question         `json:"question,omitempty"`
 }
@@ -120,8 +129,8 @@ func (c Control) Release(ctx context.Context, ledgers ...string) error {
 	return c.order(ctx, "release", controlRequest{Ledgers: ledgers})
 }
 
-// Roll reads the configuration again and restarts the nodes one at a time. Each must be back at
-// work before the next one stops.
+// Roll reads the configuration again and restarts the nodes one at a time, on the installed program. Each
+// that was at work must be back before the next one stops, and all must be before it returns.
 func (c Control) Roll(ctx context.Context, ledgers ...string) error {
 	return c.order(ctx, "roll", controlRequest{Ledgers: ledgers})
 }

@@ -71,7 +71,8 @@ func (s *supervisor) listenForControl(ctx context.Context, tasks *sync.WaitGroup
 		_ = json.NewEncoder(w).Encode(answer) // It fails only if the caller has gone.
 	})
 	server := &http.Server{
-		Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, MaxHeaderBytes: 4 << 10,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		Handler:     routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 5 * time.Second, MaxHeaderBytes: 4 << 10,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, c)
 		},
@@ -127,6 +128,10 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		return each(chosen, func(_ int, l *ledger) error { return l.release() })
 	case "roll":
 		return s.roll(ctx, chosen, request.Rotating)
+	case "restart-at":
+		return s.planRestart(ctx, request.At)
+	case "settle":
+		return s.settleAll(ctx)
 	case "pause-relay", "resume-relay":
 		s.pauseRelays(chosen, verb == "pause-relay")
 		return nil

@@ -81,6 +81,12 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		return nil, err
 	}
 	defer c.Close()
+	if !s.mended {
+		if err := s.mendGeneses(ctx, c); err != nil {
+			return nil, err
+		}
+		s.mended = true
+	}
 	listedAt := time.Now()
 	ledgers, err := staking.Ledgers(ctx, c.Provider())
 	if err != nil {
@@ -97,7 +103,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 			live = append(live, listed.ID)
 		}
 		if l := s.ledger(listed.ID); l != nil && retired {
-			l.retired.Store(&listed)
+			l.retire(&listed)
 		} else if l == nil && !retired {
 			missing = append(missing, listed.ID)
 		}

@@ -5,7 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"harbor/chain"
@@ -29,8 +33,47 @@ func NeedOf(launch *provider.LedgerDetail) Need {
 
 // A Build is what one program can run, as its `version --json` says.
 type Build struct {
+	Version string `json:"version"`
+	Commit  string `json:"commit,omitempty"`
+	Rules   uint32 `json:"rules"`
+	// Links is the version of the links between nodes. Programs before 0.2.0 do not say.
+	Links        int               `json:"links,omitempty"`
 	Applications map[string]uint32 `json:"applications"`
-	Rules        uint32            `json:"rules"`
+}
+
+// A program is the file that a supervisor starts its nodes from.
+type program struct {
+	path string
+	Build
+}
+
+// followLinks pins a program. A link can then be repointed ahead of a restart, and a node that crashes
+// meanwhile still comes back on the program that its peers run.
+func followLinks(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}
+
+func askBuild(ctx context.Context, h home.Home, path string) (build Build, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, programTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, path, "version", "--json", "--home", string(h))
+	command.Env = withoutSecrets(os.Environ())
+	text, err := command.Output()
+	if err == nil {
+		err = json.Unmarshal(text, &build)
+	}
+	if err != nil {
+		return build, fmt.Errorf("%s does not run as a harbor program: %w", path, err)
+	}
+	return build, nil
+}
+
+// withoutSecrets is an environment for a node, which has no use for the operator's passphrase.
+func withoutSecrets(environment []string) []string {
+	return slices.DeleteFunc(environment, func(entry string) bool { return strings.HasPrefix(entry, home.PassphraseVariable+"=") })
 }
 
 // Check returns what the build lacks. program names it in the message.
@@ -57,22 +100,17 @@ func CheckInstalled(ctx context.Context, h home.Home, config *Config, own Build,
 }
 
 func (s *supervisor) checkInstalled(ctx context.Context, need Need) error {
-	return checkInstalled(ctx, s.Home, s.config.Load(), Build{s.Applications, chain.NewestRules}, need)
+	return checkInstalled(ctx, s.Home, s.config.Load(), s.program.Load().Build, need)
 }
 
 func checkInstalled(ctx context.Context, h home.Home, config *Config, own Build, need Need) error {
 	program, build := "the validator's program", own
-	if path, named := config.Programs[need.Application]; named {
-		ctx, cancel := context.WithTimeout(ctx, programTimeout)
-		defer cancel()
-		program, build = path, Build{}
-		text, err := exec.CommandContext(ctx, path, "version", "--json", "--home", string(h)).Output()
-		if err == nil {
-			err = json.Unmarshal(text, &build)
-		}
+	if path, listed := config.Programs[need.Application]; listed {
+		named, err := askBuild(ctx, h, path)
 		if err != nil {
-			return fmt.Errorf("%s does not run as a harbor program: %w", path, err)
+			return err
 		}
+		program, build = path, named
 	}
 	if err := build.Check(program, need); err != nil {
 		return fmt.Errorf("%w; install one that has it, name a builder's program under [programs] in %s, and run `harbor validator restart`", err, ConfigPath(h))

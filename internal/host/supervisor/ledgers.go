@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client/staking"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
 )
@@ -27,38 +29,57 @@ type ledger struct {
 	remote relay.Node
 }
 
+// retire marks a ledger that the provider has retired, and tells its node.
+func (l *ledger) retire(record *staking.Ledger) {
+	l.retired.Store(record)
+	if p := l.state().process; p != nil {
+		p.retire()
+	}
+}
+
 // add starts ledgers. A retired ledger stays readable until a newer one takes
-// its slot, and so its ports. Its data stays even then.
+// its slot, and so its ports. Its data stays even then. One whose genesis was mended replaces itself.
 func (s *supervisor) add(held bool, geneses ...*chain.Genesis) {
 	for _, genesis := range geneses {
-		if slices.ContainsFunc(geneses, func(other *chain.Genesis) bool {
+		rivals := slices.Clone(geneses)
+		for _, l := range s.all() {
+			if l.genesis.Ledger != genesis.Ledger {
+				rivals = append(rivals, l.genesis)
+			}
+		}
+		if slices.ContainsFunc(rivals, func(other *chain.Genesis) bool {
 			return other.Slot == genesis.Slot && other.ProviderHeight > genesis.ProviderHeight
 		}) {
 			continue
 		}
 		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}}
-		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(genesis, blocked) }
+		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
 
 		s.mu.Lock()
 		l.held, l.blocked = held, s.blockedAll
 		l.relayPaused.Store(s.pausedAll)
-		var displaced *ledger
-		if at := slices.IndexFunc(s.ledgers, func(old *ledger) bool { return old.genesis.Slot == genesis.Slot }); at >= 0 {
-			displaced = s.ledgers[at]
-			s.ledgers = slices.Delete(s.ledgers, at, at+1)
-		}
+		var displaced []*ledger
+		s.ledgers = slices.DeleteFunc(s.ledgers, func(old *ledger) bool {
+			switch {
+			case old.genesis.Ledger == genesis.Ledger:
+				l.held, l.blocked = old.state().held, old.state().blocked
+			case old.genesis.Slot == genesis.Slot:
+				old.log.Info("a new ledger takes this retired one's ports", "new", genesis.Name)
+			default:
+				return false
+			}
+			displaced = append(displaced, old)
+			return true
+		})
 		s.ledgers = append(s.ledgers, l)
 		slices.SortFunc(s.ledgers, func(a, b *ledger) int { return int(a.genesis.Ledger) - int(b.genesis.Ledger) })
 		s.updateRelay()
 		s.mu.Unlock()
 
-		if displaced != nil {
-			displaced.log.Info("a new ledger takes this retired one's ports", "new", genesis.Name)
-			displaced.close()
+		for _, old := range displaced {
+			old.close()
 		}
-		if !held {
-			_ = l.release() // A failure is logged, and tried again.
-		}
+		_ = l.restart() // A failure is logged, and tried again.
 	}
 }
 
@@ -69,31 +90,46 @@ func StartsNode(arguments []string) bool {
 	return slices.Equal(arguments[:min(len(arguments), len(nodeCommand))], nodeCommand)
 }
 
-func (s *supervisor) spawn(genesis *chain.Genesis, blocked []chain.PublicKey) (*process, error) {
-	program := s.Program
-	if genesis.Ledger != chain.ProviderID {
-		var err error
-		if program, err = s.programFor(genesis.Terms.Application); err != nil {
-			return nil, err
-		}
+func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) {
+	genesis := l.genesis
+	program, err := s.programFor(genesis)
+	if err == nil {
+		err = s.rewriteGenesis(genesis)
+	}
+	if err != nil {
+		return nil, err
 	}
 	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
 	if s.JSON {
 		args = append(args, "--json")
 	}
 	config := s.config.Load()
-	p := &process{domain: genesis.Domain, api: api.Dial(s.http, config.Node(s.Home, genesis).API), changed: s.changed}
-	command := child.Command{Program: program, Args: args, Env: validatorTuning(), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
-	return p, p.start(command, order{Config: config, Ledger: genesis.Ledger, Blocked: blocked})
+	p := &process{domain: genesis.Domain, api: api.Dial(s.http, config.Node(s.Home, genesis).API)}
+	p.onNotice = func(n notice) {
+		if n.Changed {
+			s.changed.Ring()
+		}
+		if n.LacksState {
+			s.damagedStates.Store(genesis.FirstState, true)
+			s.stateWanted.Ring()
+		}
+	}
+	command := child.Command{Program: program, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
+	return p, p.start(command, order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Retired: l.retired.Load() != nil})
 }
 
-// programFor returns the installed program that runs an application. Nothing is ever downloaded.
-func (s *supervisor) programFor(application string) (string, error) {
-	if program, named := s.config.Load().Programs[application]; named {
+// programFor returns the installed program that runs a ledger. Nothing is ever downloaded.
+func (s *supervisor) programFor(genesis *chain.Genesis) (string, error) {
+	own, application, isProvider := s.program.Load(), genesis.Terms.Application, genesis.Ledger == chain.ProviderID
+	if program, named := s.config.Load().Programs[application]; named && !isProvider {
 		return program, nil
 	}
-	if _, builtIn := s.Applications[application]; builtIn {
-		return s.Program, nil
+	if _, builtIn := own.Applications[application]; builtIn || isProvider {
+		// An installer may have deleted the old release as it repointed the link.
+		if _, err := os.Stat(own.path); err != nil {
+			return s.Program, nil //nolint:nilerr // That is the remedy.
+		}
+		return own.path, nil
 	}
 	return "", fmt.Errorf("the application %q is not installed; name its program under [programs] in %s and run `harbor validator restart`",
 		application, ConfigPath(s.Home))
@@ -115,19 +151,23 @@ func (s *supervisor) ledger(id chain.LedgerID) *ledger {
 	return nil
 }
 
-// choose returns the ledgers of some names, or all for none.
+// choose returns the ledgers of some names or ids, or all for none.
 func (s *supervisor) choose(names []string) ([]*ledger, error) {
-	all := s.all()
-	var known []string
-	for _, l := range all {
-		known = append(known, l.genesis.Name)
-	}
+	all, chosen := s.all(), map[*ledger]bool{}
 	for _, name := range names {
-		if !slices.Contains(known, name) {
-			return nil, fmt.Errorf("this validator runs no ledger %q; choose from %s", name, strings.Join(known, ", "))
+		request, err := provider.ParseLedger(name)
+		var known []string
+		found := false
+		for _, l := range all {
+			if known = append(known, l.genesis.Name); err == nil && request.Matches(l.genesis.Name, l.genesis.Ledger) {
+				chosen[l], found = true, true
+			}
+		}
+		if !found {
+			return nil, fmt.Errorf("this validator runs no ledger %.40q; choose from %s", name, strings.Join(known, ", "))
 		}
 	}
-	return slices.DeleteFunc(all, func(l *ledger) bool { return len(names) > 0 && !slices.Contains(names, l.genesis.Name) }), nil
+	return slices.DeleteFunc(all, func(l *ledger) bool { return len(names) > 0 && !chosen[l] }), nil
 }
 
 // block waits only briefly for the nodes to hear, since a paused one cannot. It will when it wakes.

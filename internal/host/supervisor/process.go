@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"harbor/api/harborv1"
 	"harbor/chain"
@@ -16,6 +17,8 @@ import (
 type order struct {
 	Serial  uint64            `json:"serial"`
 	Blocked []chain.PublicKey `json:"blocked,omitempty"`
+	// Retired is the provider's word on the ledger.
+	Retired bool `json:"retired,omitempty"`
 	// Questions are those still open. A node answers each once.
 	Questions []question `json:"questions,omitempty"`
 	// Only the first order has a Config, and says which ledger to run.
@@ -30,17 +33,19 @@ type notice struct {
 	// Changed means that the provider's ledgers, or this validator's standing, are not as they were.
 	Changed bool `json:"changed,omitempty"`
 	// Failure is why the node is about to exit.
-	Failure string  `json:"failure,omitempty"`
-	Answer  *answer `json:"answer,omitempty"`
+	Failure string `json:"failure,omitempty"`
+	// LacksState means that the cause is its first state, which the supervisor can fetch.
+	LacksState bool    `json:"lacks_state,omitempty"`
+	Answer     *answer `json:"answer,omitempty"`
 }
 
 // A process is the supervisor's view of one run of a node.
 type process struct {
 	*child.Process
-	domain chain.Domain
-	api    harborv1.LedgerServiceClient
-	// changed is rung for each notice of a change.
-	changed sleep.Bell
+	domain   chain.Domain
+	api      harborv1.LedgerServiceClient
+	started  time.Time
+	onNotice func(notice)
 	// unsent wakes the sender. Only it ever blocks on a node that is paused.
 	unsent sleep.Bell
 
@@ -55,7 +60,7 @@ type process struct {
 
 func (p *process) start(command child.Command, first order) (err error) {
 	p.unsent, p.noticed = sleep.NewBell(), make(chan struct{})
-	p.want.Blocked = first.Blocked
+	p.started, p.want.Blocked, p.want.Retired = time.Now(), first.Blocked, first.Retired
 	if p.Process, err = child.Start(command, p.receive); err == nil {
 		go p.send(first)
 	}
@@ -76,9 +81,7 @@ func (p *process) send(next order) {
 }
 
 func (p *process) receive(n notice) {
-	if n.Changed {
-		p.changed.Ring()
-	}
+	p.onNotice(n)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if n.Answer != nil {
@@ -96,6 +99,13 @@ func (p *process) block(keys []chain.PublicKey) (serial uint64) {
 	p.want.Serial, p.want.Blocked = p.want.Serial+1, keys
 	p.unsent.Ring()
 	return p.want.Serial
+}
+
+func (p *process) retire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.want.Retired = true
+	p.unsent.Ring()
 }
 
 // awaitObeyed returns once an order is in force, or the process or ctx has ended.

@@ -16,8 +16,11 @@ const askTimeout = time.Second
 
 // A Report is what a node says of itself.
 type Report struct {
-	Height uint64     `json:"height"`
-	Time   chain.Time `json:"time"`
+	Height uint64 `json:"height"`
+	// NetworkHeight is the height that over a third of the power claims.
+	NetworkHeight uint64     `json:"network_height"`
+	Rules         uint32     `json:"rules"`
+	Time          chain.Time `json:"time"`
 	// ProviderHeight is the provider block whose stake signs this ledger's next block.
 	ProviderHeight uint64 `json:"provider_height"`
 	CaughtUp       bool   `json:"caught_up"`
@@ -43,6 +46,16 @@ type Report struct {
 // Working reports whether a node has caught up and, if it is in the set, votes.
 func (r *Report) Working() bool {
 	return r != nil && r.CaughtUp && !r.WrongKey && (!r.InSet || r.Signing)
+}
+
+// settled reports whether a node does all that its ledger allows.
+func (r *Report) settled() bool {
+	return r.Working() || r != nil && (r.Ended || r.CaughtUp && r.Halted && !r.WrongKey)
+}
+
+// lost reports whether a node has not caught up, and knows of no block to catch up on and of no other cause.
+func (r *Report) lost() bool {
+	return r != nil && !r.CaughtUp && !r.Ended && r.Problem == "" && r.NetworkHeight <= r.Height
 }
 
 // warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.
@@ -83,6 +96,7 @@ func (p *process) ask(ctx context.Context) *Report {
 		Peers: int(node.GetPeers()), InSet: node.GetValidator() != "", Signing: node.GetSigning(), Missed: node.GetMissed(),
 		DowntimeWindow: settings.GetDowntimeWindow(), BlockInterval: chain.Duration(settings.GetBlockIntervalMs()), Problem: node.GetProblem(),
 		WindowMissed: node.GetWindowMissed(), WindowAttended: node.GetWindowAttended(), WrongKey: node.GetWrongKey(),
+		NetworkHeight: node.GetNetworkHeight(), Rules: status.Rules,
 	}
 }
 
@@ -99,6 +113,8 @@ func (n *Node) Condition() string {
 		return r.Problem
 	case n.Retired || r.Ended:
 		return "retired"
+	case !r.CaughtUp && r.Peers == 0:
+		return "catching up, but no peer answers"
 	case !r.CaughtUp:
 		return "catching up"
 	case r.Halted:
@@ -118,6 +134,9 @@ func (n *Node) Condition() string {
 
 // Problem returns what an operator must act on, or nil.
 func (s *Status) Problem() error {
+	if s.Restart != nil && s.Restart.Failure != "" {
+		return fmt.Errorf("%s; put that right, and run `harbor validator restart --at now`", s.Restart.Failure)
+	}
 	// Once the provider has the key, a consumer that lacks it only awaits that update.
 	rotated := slices.ContainsFunc(s.Nodes, func(n Node) bool {
 		return n.LedgerID == chain.ProviderID && n.Report != nil && n.Report.CaughtUp && !n.Report.WrongKey
@@ -128,4 +147,14 @@ func (s *Status) Problem() error {
 		}
 	}
 	return nil
+}
+
+// Advice returns what to try for the first node that cannot catch up, or nothing.
+func (s *Status) Advice() string {
+	for _, n := range s.Nodes {
+		if n.Advice != "" {
+			return fmt.Sprintf("the node of %s cannot catch up: %s", n.Ledger, n.Advice)
+		}
+	}
+	return ""
 }

@@ -1,19 +1,44 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/sleep"
 )
 
 const (
-	// rollTimeout is how long a restarted node may take to be back at work.
+	// rollTimeout is how long a restarted node may go without getting any nearer to its work.
 	rollTimeout = 2 * time.Minute
 	rollPoll    = 100 * time.Millisecond
 )
+
+// readInstallation returns the configuration and the program that are on the disk now, unless the nodes
+// could not start from them.
+func (s *supervisor) readInstallation(ctx context.Context) (*Config, *program, error) {
+	config, err := LoadConfig(s.Home)
+	if err != nil {
+		return nil, nil, err
+	}
+	if name := s.config.Load().Name; config.Name != name {
+		return nil, nil, fmt.Errorf("a validator's name cannot change; set it back to %q in %s", name, ConfigPath(s.Home))
+	}
+	if _, err := SigningKeys(s.Home); err != nil {
+		return nil, nil, err
+	}
+	installed := &program{path: followLinks(s.Program)}
+	if installed.Build, err = askBuild(ctx, s.Home, installed.path); err != nil {
+		return nil, nil, err
+	}
+	if report := s.ledger(chain.ProviderID).state().process.ask(ctx); report != nil && report.Rules > max(installed.Rules, chain.FirstRules) {
+		return nil, nil, fmt.Errorf("%s lacks version %d of Harbor's rules, which the provider is on; install a newer program", installed.path, report.Rules)
+	}
+	return config, installed, nil
+}
 
 // roll restarts nodes one at a time, and stops at the first that does not come back, so that a bad
 // program or configuration takes down one ledger's node and not all. Only amid a rotation may a node
@@ -23,55 +48,117 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 		return errors.New("the nodes are already being restarted; wait for that to finish")
 	}
 	defer s.rolling.Unlock()
-	config, err := LoadConfig(s.Home)
+	config, installed, err := s.readInstallation(ctx)
 	if err != nil {
 		return err
 	}
-	old := s.config.Load()
-	if config.Name != old.Name {
-		return fmt.Errorf("a validator's name cannot change; set it back to %q in %s", old.Name, ConfigPath(s.Home))
-	}
+	old, running := s.config.Load(), s.program.Load()
 	if len(ledgers) < len(s.all()) && (config.apiListen() != old.apiListen() || config.Data != old.Data) {
 		return errors.New("the API's address or the data folder has changed for all nodes; restart them all")
 	}
-	if _, err := SigningKeys(s.Home); err != nil {
-		return err
+	if installed.Links != 0 && installed.Links != running.Links {
+		return fmt.Errorf("%s (%s) has peer links of version %d, and the running nodes (%s) of version %d, so the two cannot talk; "+
+			"nothing was restarted: agree on a time with the other validators, and pass it to `harbor validator restart --at`",
+			installed.path, installed.Version, installed.Links, running.Version, running.Links)
 	}
 	s.config.Store(config)
+	s.program.Store(installed)
 	defer s.changed.Ring()
 	if config.apiListen() != old.apiListen() {
 		defer s.reconnect()
 	}
+	var rolled []chain.LedgerID
 	for _, l := range ledgers {
 		if err := s.rollOne(ctx, l, rotating); err != nil {
-			return fmt.Errorf("the node of %s %w; later ones were left running as they were", l.genesis.Name, err)
+			return fmt.Errorf("%w; later ones were left running as they were", err)
 		}
+		rolled = append(rolled, l.genesis.Ledger)
 	}
-	return nil
+	if rotating {
+		return nil
+	}
+	return s.settle(ctx, rolled...)
 }
 
 func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) error {
 	before := l.state().process.ask(ctx)
 	if err := l.restart(); err != nil {
-		return fmt.Errorf("did not start (%w)", err)
+		return fmt.Errorf("the node of %s did not start (%w)", l.genesis.Name, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, rollTimeout)
-	defer cancel()
-	// A node that was not at work before cannot be expected to be now, so it need only run.
-	for p := l.state().process; p != nil; {
-		report := p.ask(ctx)
+	p := l.state().process
+	return s.await(ctx, l.genesis.Ledger, func(report *Report) (bool, error) {
 		switch {
-		case report.Working(), report != nil && (!before.Working() || report.CaughtUp && (report.Halted || report.Ended)):
-			return nil
-		case report != nil && report.WrongKey && rotating:
-			return nil
-		case report != nil && report.WrongKey:
-			return fmt.Errorf("came back unable to sign (%s)", report.Problem)
-		case p.ended():
-			return fmt.Errorf("stopped at once (%s)", p.cause())
-		case !sleep.For(ctx, rollPoll):
-			return fmt.Errorf("was not back at work in time (%w)", ctx.Err())
+		case p != nil && p.ended():
+			return false, fmt.Errorf("stopped at once (%s)", p.cause())
+		case report == nil:
+			return false, nil
+		// One that was not at work may be waiting for a later one's restart, as a consumer's does for the provider's.
+		case !before.Working(), report.WrongKey && rotating:
+			return true, nil
+		case report.WrongKey:
+			return false, fmt.Errorf("came back unable to sign (%s)", report.Problem)
+		}
+		return report.settled(), nil
+	})
+}
+
+// AwaitCaughtUp returns once every node is back at work after a start. It waits for as long as they make progress.
+func (c Control) AwaitCaughtUp(ctx context.Context) error {
+	return c.order(ctx, "settle", controlRequest{})
+}
+
+// settleAll is settle for every live ledger, which only the provider can name.
+func (s *supervisor) settleAll(ctx context.Context) error {
+	var live []chain.LedgerID
+	err := s.await(ctx, chain.ProviderID, func(report *Report) (bool, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		live = s.live
+		return live != nil && report.settled(), nil
+	})
+	if err != nil {
+		return fmt.Errorf(restartedBut, err)
+	}
+	return s.settle(ctx, live...)
+}
+
+const restartedBut = "the restart is done, but %w"
+
+// settle waits until nodes are at work, and otherwise returns what keeps the first of them from it.
+func (s *supervisor) settle(ctx context.Context, ids ...chain.LedgerID) error {
+	for _, id := range ids {
+		if err := s.await(ctx, id, func(report *Report) (bool, error) { return report.settled(), nil }); err != nil {
+			return fmt.Errorf(restartedBut, err)
 		}
 	}
 	return nil
+}
+
+// await asks a node for its report until that will do, unless the node is held or its ledger retired. A node that is
+// catching up gets all the time that it needs, and one that knows what is wrong with it only enough for that to pass.
+func (s *supervisor) await(ctx context.Context, id chain.LedgerID, judge func(*Report) (done bool, _ error)) error {
+	var height uint64
+	for progressed := time.Now(); sleep.For(ctx, rollPoll); {
+		name, state := fmt.Sprint("ledger ", id), runnerState{lastCrash: "it has not been started"}
+		if l := s.ledger(id); l != nil {
+			if name, state = l.genesis.Name, l.state(); state.held || l.retired.Load() != nil {
+				return nil
+			}
+		}
+		node := Node{Report: state.process.ask(ctx)}
+		if done, err := judge(node.Report); err != nil {
+			return fmt.Errorf("the node of %s %w", name, err)
+		} else if done {
+			return nil
+		}
+		report := cmp.Or(node.Report, new(Report))
+		if !report.CaughtUp && report.Height > height {
+			height, progressed = report.Height, time.Now()
+		}
+		if waited := time.Since(progressed); waited > rollTimeout || waited > adviseAfter && report.Problem != "" {
+			state.describe(&node)
+			return fmt.Errorf("the node of %s is not back at work (%s)", name, cmp.Or(node.Advice, node.Condition()))
+		}
+	}
+	return ctx.Err()
 }

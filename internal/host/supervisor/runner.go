@@ -132,16 +132,16 @@ func (r *runner) start() error {
 		return err
 	}
 	r.change(func(s *runnerState) { s.process = p })
-	go r.await(p, time.Now())
+	go r.mind(p)
 	return nil
 }
 
-func (r *runner) await(p *process, started time.Time) {
+func (r *runner) mind(p *process) {
 	cause := p.cause()
 	r.acting.Lock()
 	defer r.acting.Unlock()
 	if r.state().process == p {
-		r.crashed(cause, time.Since(started))
+		r.crashed(cause, time.Since(p.started))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/engine/upkeep"
 	"harbor/internal/host/child"
 	"harbor/internal/node"
 	"harbor/internal/node/server"
@@ -22,7 +23,7 @@ func (s Site) ServeSupervised() error {
 		return err
 	}
 	if err = s.serve(parent); err != nil {
-		_ = parent.Send(notice{Failure: err.Error()}) // If the supervisor has gone, only the log is left.
+		_ = parent.Send(notice{Failure: err.Error(), LacksState: errors.Is(err, upkeep.ErrFirstState)}) // If the supervisor has gone, only the log is left.
 	}
 	return err
 }
@@ -41,7 +42,7 @@ func (s Site) serve(parent *child.Link) error {
 		return err
 	}
 	config.Blocked = first.Blocked
-	running, err := node.Start(config)
+	running, err := s.Start(config)
 	if err != nil {
 		return err
 	}
@@ -53,6 +54,9 @@ func (s Site) serve(parent *child.Link) error {
 		defer close(hungUp)
 		var taken uint64
 		for next := first; parent.Send(notice{Obeyed: next.Serial}) == nil; {
+			if next.Retired {
+				running.MarkRetired()
+			}
 			if next = (order{}); parent.Receive(&next) != nil {
 				return
 			}

@@ -14,6 +14,7 @@ import (
 type Site struct {
 	Home        home.Home
 	Application func(name string) (*app.Application, error)
+	Build       Build
 	Log         *slog.Logger
 }
 
@@ -59,4 +60,13 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
 	config.Keys, err = SigningKeys(s.Home)
 	return config, err
+}
+
+// Start starts a node of this program.
+func (s Site) Start(config node.Config) (*node.Node, error) {
+	running, err := node.Start(config)
+	if err == nil {
+		running.NameBuild(s.Build.Version, s.Build.Commit)
+	}
+	return running, err
 }

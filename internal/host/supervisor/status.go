@@ -5,13 +5,35 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 )
+
+// adviseAfter is how long a node that has just started is given to find its peers.
+const adviseAfter = 15 * time.Second
+
+const lostAdvice = "too few of the validators that this node knows of can be reached. If they are running, check this host's network. " +
+	"If they have left or moved while it was away, get a new file from `harbor network export`, and run `harbor network join` and `harbor validator restart`"
+
+// describe completes a node that has its report, if any.
+func (state runnerState) describe(node *Node) {
+	node.Held, node.Crashes, node.LastCrash, node.Blocked = state.held, state.crashes, state.lastCrash, len(state.blocked)
+	if state.process == nil {
+		return
+	}
+	node.PID = state.process.PID()
+	if node.Report.lost() && !node.Retired && time.Since(state.process.started) > adviseAfter {
+		node.Advice = lostAdvice
+	}
+}
 
 func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	config := s.config.Load()
 	s.mu.Lock()
 	ledgers, live, leftBy := slices.Clone(s.ledgers), s.live, s.leftBy
 	status := &Status{Validator: config.Name, PID: os.Getpid(), Launches: []Launch{}}
+	status.Started, status.Version, status.Restart = s.started, s.Build.Version, s.restart.Load()
+	nodes := s.program.Load()
+	status.Outdated = nodes.Version != s.Build.Version || nodes.Commit != s.Build.Commit
 	for _, id := range slices.Sorted(maps.Keys(s.launches)) {
 		status.Launches = append(status.Launches, s.launches[id])
 	}
@@ -20,15 +42,12 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	status.Nodes = make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), config.Node(s.Home, l.genesis)
-		node.Held, node.Crashes, node.LastCrash = state.held, state.crashes, state.lastCrash
-		node.Blocked, node.RelayPaused, node.Retired = len(state.blocked), l.relayPaused.Load(), l.retired.Load() != nil
-		if state.process != nil {
-			node.PID = state.process.PID()
-		}
+		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
 		if ask {
 			node.Report = state.process.ask(ctx)
 			node.SafeToStop = leftBy > 0 && (node.Retired || node.Report.past(leftBy))
 		}
+		state.describe(&node)
 		status.Nodes[i] = node
 		return nil
 	})

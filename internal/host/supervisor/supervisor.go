@@ -30,10 +30,10 @@ import (
 // Options are what a supervisor needs besides its home's files.
 type Options struct {
 	Home home.Home
-	// Program runs the provider's node, and that of each of Applications, whose versions are given.
-	// The configuration names the programs for others.
-	Program      string
-	Applications map[string]uint32
+	// Program is the path, perhaps a link, at which the program of this Build is installed. It runs the provider's
+	// node and those of its own applications. The configuration names the programs for others.
+	Program string
+	Build   Build
 	// Held leaves the known ledgers down until they are released.
 	Held bool
 	Log  *slog.Logger
@@ -44,7 +44,15 @@ type Options struct {
 
 type supervisor struct {
 	Options
-	config atomic.Pointer[Config]
+	started time.Time
+	// config and program are as they were at the start, or at the last roll.
+	config    atomic.Pointer[Config]
+	program   atomic.Pointer[program]
+	restart   atomic.Pointer[Restart]
+	replanned sleep.Bell
+	// damagedStates holds the roots of the first states that nodes could not load.
+	damagedStates sync.Map
+	stateWanted   sleep.Bell
 	// changed wakes the goroutine that follows the provider.
 	changed sleep.Bell
 	rolling sync.Mutex
@@ -54,6 +62,8 @@ type supervisor struct {
 	room atomic.Pointer[waitingroom.Room]
 	// tidied is when follow last brought the home's profile up to date.
 	tidied time.Time
+	// mended is whether follow has checked the home's geneses.
+	mended bool
 
 	mu sync.Mutex
 	// ledgers is in order of id, with at most one for each slot.
@@ -70,14 +80,14 @@ type supervisor struct {
 	leftBy uint64
 }
 
-// Run supervises the validator of a home until ctx ends, and then stops its nodes.
+// Run supervises the validator of a home until ctx ends or a planned restart is due, and then stops its nodes.
 func Run(ctx context.Context, options Options) (err error) {
 	keepHeadroom()
 	config, err := LoadConfig(options.Home)
 	if err != nil {
 		return err
 	}
-	known, err := options.Home.Ledgers()
+	known, err := Site{Home: options.Home, Log: options.Log}.KeptLedgers(ctx)
 	if err != nil {
 		return err
 	}
@@ -93,11 +103,15 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
 	s := &supervisor{
-		Options: options, changed: sleep.NewBell(), http: api.NewHTTPClient(),
+		Options: options, started: time.Now(), changed: sleep.NewBell(), replanned: sleep.NewBell(), stateWanted: sleep.NewBell(), http: api.NewHTTPClient(),
 		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{},
 	}
 	s.config.Store(config)
+	s.program.Store(&program{followLinks(options.Program), options.Build})
+	s.resumePlan()
 	defer s.close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	restored := s.restoreStates(ctx, known)
 	s.add(options.Held, known...)
 	s.reconnect()
@@ -106,19 +120,24 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	s.Log.Info("the validator is running", "ledgers", len(s.all()), "address", config.Address)
+	s.Log.Info("the validator is running", "version", options.Build.Version, "ledgers", len(s.all()), "address", config.Address)
 
 	tasks.Go(func() { s.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
 	tasks.Go(func() { s.watchDisk(ctx) })
-	tasks.Go(func() {
-		for !restored && sleep.For(ctx, longestDelay) {
-			restored = s.restoreStates(ctx, known)
-		}
-	})
+	tasks.Go(func() { s.keepStates(ctx, restored) })
+	tasks.Go(func() { s.reportReady(ctx) })
+	if s.awaitRestart(ctx) {
+		err = ErrRestart
+	}
+	stop()
 	tasks.Wait()
 	s.Log.Info("stopping the nodes")
-	return controls.Close()
+	// The order to restart at once may still be waiting for its answer.
+	grace, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	_ = controls.Shutdown(grace) // What it leaves open is closed next.
+	return errors.Join(err, controls.Close())
 }
 
 func (s *supervisor) close() {

@@ -37,9 +37,15 @@ func (d *drift) estimate(genesis *chain.Genesis, now time.Time) *Report {
 func (s *supervisor) watch(ctx context.Context) {
 	drifts := map[chain.LedgerID]*drift{}
 	announced := map[chain.LedgerID]bool{}
+	var advisedAt time.Time
 	for sleep.For(ctx, watchInterval) {
-		now := time.Now()
-		for _, node := range s.status(ctx, true).Nodes {
+		now, status := time.Now(), s.status(ctx, true)
+		s.notify(statusLine(status))
+		if advice := status.Advice(); advice != "" && now.Sub(advisedAt) >= warnInterval {
+			advisedAt = now
+			s.Log.Warn(advice)
+		}
+		for _, node := range status.Nodes {
 			l := s.ledger(node.LedgerID)
 			if l == nil || node.Retired {
 				continue

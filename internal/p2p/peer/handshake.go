@@ -21,6 +21,9 @@ func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Con
 	spare := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	l, err := m.greet(conn, config, dialled)
+	if dialled != "" {
+		m.noteGreeting(dialled, err)
+	}
 	if err != nil {
 		_ = conn.Close() // err says more
 		return ID{}, err

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// formatVersion covers the hello, the verdict, the frames and the messages in them. It is the first
+	// Version covers the hello, the verdict, the frames and the messages in them. It is the first
 	// byte on a link, so that any two versions can tell that they differ.
-	formatVersion = 4
-	maxKeys       = 2
+	Version = 4
+	maxKeys = 2
 )
 
 // A hello is sent after the version and its own length, one byte each.
@@ -39,7 +39,7 @@ func encodeHello(domain chain.Domain, id ID, keys []chain.PrivateKey) []byte {
 		h.Claims = append(h.Claims, claim{key.Public(), key.Sign(claimDigest(domain, id))})
 	}
 	body := codec.Encode(&h)
-	return append([]byte{formatVersion, byte(len(body))}, body...)
+	return append([]byte{Version, byte(len(body))}, body...)
 }
 
 // readHello returns the signing keys that the process id proves to hold.
@@ -48,8 +48,8 @@ func readHello(r io.Reader, domain chain.Domain, id ID) ([]chain.PublicKey, erro
 	if _, err := io.ReadFull(r, prefix[:]); err != nil {
 		return nil, err
 	}
-	if prefix[0] != formatVersion {
-		return nil, fmt.Errorf("%w (it has %d, this node %d)", errVersion, prefix[0], formatVersion)
+	if prefix[0] != Version {
+		return nil, fmt.Errorf("%w (it has %d, this node %d)", errVersion, prefix[0], Version)
 	}
 	body := make([]byte, prefix[1])
 	if _, err := io.ReadFull(r, body); err != nil {

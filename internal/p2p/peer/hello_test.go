@@ -29,8 +29,8 @@ func TestOtherNetworkOrLedgerIsRefusedWithOneWarning(t *testing.T) {
 func TestBadHelloIsRefusedWithItsCause(t *testing.T) {
 	keys := []chain.PrivateKey{chain.NewPrivateKey()}
 	for cause, hello := range map[string]func(ID) []byte{
-		"it has 5, this node 4":      func(ID) []byte { return []byte{formatVersion + 1, 0} },
-		"malformed encoding":         func(ID) []byte { return []byte{formatVersion, 1, 0} },
+		"it has 5, this node 4":      func(ID) []byte { return []byte{Version + 1, 0} },
+		"malformed encoding":         func(ID) []byte { return []byte{Version, 1, 0} },
 		"does not prove to hold key": func(ID) []byte { return encodeHello(testDomain, ID{7}, keys) },
 		"verdict 200":                func(id ID) []byte { return append(encodeHello(testDomain, id, keys), 200) },
 	} {

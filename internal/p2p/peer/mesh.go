@@ -74,6 +74,8 @@ type Mesh struct {
 	roster   *roster
 	targets  map[Target]*target
 	arrivals []*arrival // oldest first
+	// mismatches is by dialled address.
+	mismatches map[string]mismatch
 }
 
 // timing holds the periods that a mesh works by.
@@ -101,7 +103,7 @@ func start(config Config, timing timing) (*Mesh, error) {
 	}
 	m := &Mesh{
 		config: config, timing: timing, self: self, log: newQuietLog(config.Log),
-		roster: newRoster(), targets: map[Target]*target{},
+		roster: newRoster(), targets: map[Target]*target{}, mismatches: map[string]mismatch{},
 	}
 	if config.Listen != "" {
 		if m.listener, err = listen(config.Listen); err != nil {

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// matches maps the first group of each match to the second.
+func matches(pattern, text string) map[string]string {
+	found := map[string]string{}
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found[match[1]] = match[2]
+	}
+	return found
+}
+
+func TestTheManualListsTheMetricsThatNodesServeAndTheAlertsAndDashboardUseNoOthers(t *testing.T) {
+	s := devnetShell(t)
+	// Quill cannot acknowledge anything, so it soon holds the horizon.
+	s.run(smallDevnet + " --validators 1 --set unbonding_period=4s --set maturity_period=4s --set trust_period=4s --detach")
+	s.run("harbor validator pause-relay")
+	s.run("harbor pay --ledger provider --from alice --to bob --amount 1")
+	nodes := s.nodes()
+	var served string
+	eventually(t, "quill holds the horizon", func() bool {
+		served = get(nodes[0].API+"/metrics") + get(nodes[1].API+"/metrics")
+		return strings.Contains(served, "\nharbor_horizon_held_by{")
+	})
+	manual := readText("../../docs/monitoring.md")
+	require.Equal(t, matches(`(?m)^# TYPE (harbor_\w+) (\w+)$`, served), matches("(?m)^\\| `(harbor_\\w+)` \\| (\\w+) \\|", manual),
+		"docs/monitoring.md needs a row for each metric, with its type")
+
+	alerts := readText("../../deploy/alerts.yml")
+	for _, text := range []string{alerts, readText("../../deploy/grafana.json"), manual} {
+		used := matches(`\b((?:harbor|process)_\w+)()`, text)
+		require.NotEmpty(t, used)
+		for name := range used {
+			require.Regexp(t, `\n`+name+`(_bucket)?\{`, served)
+		}
+	}
+	require.Equal(t, matches(`(?s)alert: (\w+)\n.*?severity: (\w+)`, alerts), matches("(?m)^\\| `(Harbor\\w+)` \\| (\\w+) \\|", manual),
+		"docs/monitoring.md needs a row for each alert, with its severity")
+}
+
+func TestReplayedTransactionsAreNotCountedAsSaved(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --detach")
+	metrics := func() string { return get(s.nodes()[1].API + "/metrics") }
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 2")
+	s.run("harbor validator restart --ledger quill")
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 3")
+	eventually(t, "the new one is counted", func() bool { return !strings.Contains(metrics(), "saved_total{ledger=\"quill\"} 0\n") })
+	require.Contains(t, metrics(), "\nharbor_transactions_saved_total{ledger=\"quill\"} 1\n")
+	require.Regexp(t, `\nharbor_build_info\{.*version="`+ask[struct{ Version string }](s, "harbor version").Version+`"`, metrics())
+}
