@@ -61,22 +61,30 @@ func TestEachDepositHasOneRecord(t *testing.T) {
 	}
 }
 
-func TestAReaderPassesATakeoverOnlyAtItsHeight(t *testing.T) {
+// A takeover is a world in which bob was paid 1 and 2 on quill, and 3 on its successor. The bad node lacks the second.
+type takeover struct {
+	*world
+	heir   *servertest.Port
+	height uint64
+}
+
+// newTakeover calls afterExport before it retires quill.
+func newTakeover(t *testing.T, rules uint32, afterExport func(quill *ledgertest.Ledger)) *takeover {
 	t.Parallel()
-	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}))
+	config := ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}, Rules: rules}
+	w := &takeover{world: serveWorld(t, servertest.NewOf(t, config))}
 	w.Edit(func(n *ledgertest.Network) {
 		n.Consumer("quill").Send("alice", pay(bob, 1)...)
 		n.Step()
 	})
 	w.bad.Behave(servertest.Conduct{Lagging: true})
-	var handover uint64
 	w.Edit(func(n *ledgertest.Network) {
 		quill := n.Consumer("quill")
 		quill.Send("alice", pay(bob, 2)...)
 		n.Step()
 		launch := n.NewSuccessor("heir", quill)
-		handover = launch.HandoverHeight
-		quill.Send("alice", pay(bob, 100)...)
+		w.height = launch.HandoverHeight
+		afterExport(quill)
 		n.Pass(provider.Motion{Retire: new(quill.ID())})
 		n.RunUntil(chain.Day, func() bool {
 			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
@@ -84,33 +92,48 @@ func TestAReaderPassesATakeoverOnlyAtItsHeight(t *testing.T) {
 		n.LaunchAs(launch).Send("alice", pay(bob, 3)...)
 		n.Step()
 	})
+	w.heir = w.Serve("heir")
+	return w
+}
+
+func (w *takeover) read(t *testing.T, after client.Cursor) (amounts []uint64, _ client.Cursor, _ error) {
 	profile := w.profile()
-	profile.URLs["heir"] = []string{w.Serve("heir").URL}
-	read := func(after client.Cursor) (amounts []uint64, _ client.Cursor, _ error) {
-		quill, err := w.connect(profile, client.Options{}).Ledger(t.Context(), "1")
-		require.NoError(t, err)
-		deposits, end, err := readEvents(t, quill, client.EventFilter{After: after, Account: bob})
-		for _, deposit := range deposits {
-			require.EqualValues(t, 1, deposit.Asset)
-			amounts = append(amounts, deposit.Amount)
-		}
-		return amounts, end, err
+	profile.URLs["heir"] = []string{w.heir.URL}
+	quill, err := w.connect(profile, client.Options{}).Ledger(t.Context(), "1")
+	require.NoError(t, err)
+	deposits, end, err := readEvents(t, quill, client.EventFilter{After: after, Account: bob})
+	for _, deposit := range deposits {
+		require.EqualValues(t, 1, deposit.Asset)
+		amounts = append(amounts, deposit.Amount)
 	}
-	amounts, end, err := read(client.Cursor{})
+	return amounts, end, err
+}
+
+func TestAReaderPassesATakeoverOnlyAtItsHeight(t *testing.T) {
+	w := newTakeover(t, chain.FairRules, func(quill *ledgertest.Ledger) { quill.Send("alice", pay(bob, 100)...) })
+	amounts, end, err := w.read(t, client.Cursor{})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1, 2, 3}, amounts, "the successor lacks the payment of 100")
 	require.EqualValues(t, 2, end.Ledger)
 
-	_, _, err = read(client.Cursor{Height: handover + 1, Index: 1, Ledger: 1})
+	_, _, err = w.read(t, client.Cursor{Height: w.height + 1, Index: 1, Ledger: 1})
 	require.ErrorContains(t, err, "was undone")
 
 	w.good.Kill()
-	amounts, _, err = read(client.Cursor{})
+	amounts, _, err = w.read(t, client.Cursor{})
 	require.ErrorContains(t, err, "cannot be read", "the node that is left lacks the last block")
 	require.Equal(t, []uint64{1}, amounts)
 
 	w.bad.Kill()
-	amounts, _, err = read(client.Cursor{Height: handover + 1, Ledger: 1})
+	amounts, _, err = w.read(t, client.Cursor{Height: w.height + 1, Ledger: 1})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{3}, amounts)
+}
+
+func TestAReaderPassesATakeoverWithoutAHeightAfterTheLastBlockOfAnyNode(t *testing.T) {
+	w := newTakeover(t, chain.AssetRules, func(*ledgertest.Ledger) {})
+	require.Zero(t, w.height)
+	amounts, _, err := w.read(t, client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, 2, 3}, amounts)
 }

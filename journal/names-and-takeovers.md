@@ -53,7 +53,8 @@ refuses, because no validator will look.
 
 An export names its height under a certificate, so it never needed a current node. A node now gives the state after its last
 block, once it has replayed up to it, and the client asks every node which block that is. With 10,000 accounts an export took
-0.1 s, and an approval used 0.09 s of processor time.
+0.1 s, and an approval 0.9 s, nearly all of it the wait for its block. With 300,000 accounts, from one restarted node of
+four, they took 1.1 s and 1.6 s.
 
 ## Proving a memo
 
