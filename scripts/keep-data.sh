@@ -1,10 +1,11 @@
 #!/bin/sh
 # Writes one validator's home, with a short history of everything that a ledger stores, as the
-# archive that later releases must open. Run `make build` first, and commit the archive.
+# archive that later releases must open. Run `make build` first, or name another build's
+# folder in $BIN, and commit the archive.
 set -eu
 cd "$(dirname "$0")/.."
 archive=$PWD/internal/compatibility/testdata/${1:?usage: scripts/keep-data.sh VERSION}.tar.gz
-PATH=$PWD/bin:$PATH
+PATH=${BIN:-$PWD/bin}:$PATH
 HARBOR_HOME=$(mktemp -d)
 export HARBOR_HOME
 trap 'harbor devnet down >/dev/null 2>&1 || true; rm -rf "$HARBOR_HOME"' EXIT
@@ -53,6 +54,14 @@ harbor consumer launch brightwater --app lending --from carol --fund alice=1000 
 harbor loan deposit --ledger brightwater --from alice --amount 1000
 harbor loan borrow --ledger brightwater --from alice --amount 400
 harbor loan repay --ledger brightwater --from alice --amount 100
+
+# Transfers that are over, then some that wait in each kind of queue, and withdrawals that wait among them.
+harbor transfer send --ledger tessel --to-ledger brightwater --from alice --to bob --amount 30 --memo "order 7" --wait
+harbor transfer send --ledger tessel --to-ledger provider --from alice --to bob --amount 20 --wait
+harbor-lab fault relay-stop --ledger tessel
+harbor transfer send --ledger provider --to-ledger tessel --from alice --to carol --amount 11
+harbor transfer send --ledger tessel --to-ledger provider --from alice --to carol --amount 13
+harbor stake undelegate --from bob --validator v0 --amount 300
 harbor devnet down
 
 (cd "$kept" && tar -chf - profile.json validator.toml keys signing genesis states data) | gzip -9 >"$archive"

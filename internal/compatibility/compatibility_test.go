@@ -18,10 +18,12 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/consensus/signer"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/ledger"
 	"harbor/internal/node"
 	"harbor/internal/p2p/peer"
@@ -143,8 +145,43 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 		resumed, err := ledger.Resume(config.Rules, config.Genesis, tree, &last.Header)
 		require.NoError(t, err)
 		require.Equal(t, resumed.Head().Room, machine.Head().Room, "the size that was counted is the one that is measured")
+		before := waitingIn(t, machine)
 		requireMovesToNewestRules(t, machine, &last.Certificate)
+		require.Equal(t, before, waitingIn(t, machine))
+		if strings.Contains(t.Name(), "/rules-2/") {
+			require.Equal(t, keptWaiting[config.Genesis.Name], before)
+		}
 	})
+}
+
+// waiting has the amounts that wait in a ledger's queues.
+type waiting struct{ transfers, withdrawals []uint64 }
+
+// keptWaiting is what the archive of version 2 holds, in which the provider's two queues had one name.
+var keptWaiting = map[string]waiting{"provider": {[]uint64{11}, []uint64{500, 300}}, "tessel": {transfers: []uint64{13}}}
+
+func waitingIn(t *testing.T, machine *ledger.Machine) (w waiting) {
+	version := machine.Pin()
+	defer version.Release()
+	v := app.NewView(version, app.Namespace, machine.Head().Moment())
+	queue := assetmodel.Read(v).Outgoing
+	if v.Ledger == chain.ProviderID {
+		const tessel = 1
+		hub, err := assetmodel.ReadHub(v, tessel)
+		require.NoError(t, err)
+		queue = hub.Queued
+		list, err := provider.WithdrawalsQuery.Answer(v, provider.WithdrawalsRequest{})
+		require.NoError(t, err)
+		for _, withdrawal := range list.Withdrawals {
+			w.withdrawals = append(w.withdrawals, withdrawal.Amount)
+		}
+	}
+	for _, transfer := range queue {
+		if transfer.From != chain.FeePool {
+			w.transfers = append(w.transfers, transfer.Amount)
+		}
+	}
+	return w
 }
 
 // requireMovesToNewestRules adds the block with which an upgraded network would go on.
