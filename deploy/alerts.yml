@@ -168,3 +168,11 @@ groups:
         annotations:
           summary: "Withdrawals that are due wait for {{ $labels.consumer }}."
           action: "`harbor consumer show {{ $labels.consumer }}` says until when at most."
+
+      - alert: HarborTransfersStuck
+        expr: harbor_transfers_waiting > 0 and changes(harbor_transfers_confirmed_total[2m]) == 0 unless ignoring (to) harbor_retired == 1
+        for: 8m
+        labels: { severity: warn }
+        annotations:
+          summary: "Transfers from {{ $labels.ledger }} wait for {{ $labels.to }}, which has taken none for 10 minutes."
+          action: "Check that {{ $labels.to }} makes blocks. `harbor relay` carries transfers from any machine."

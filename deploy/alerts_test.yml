@@ -195,3 +195,20 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{ledger="quill"}', value: 4 }
+  - name: a queue of transfers that is stuck, one that is busy, one that is empty, and a retired ledger's
+    interval: 1m
+    input_series:
+      - { series: 'harbor_transfers_waiting{ledger="provider", to="tessel"}', values: '3+0x20' }
+      - { series: 'harbor_transfers_confirmed_total{ledger="provider", to="tessel"}', values: '7+0x20' }
+      - { series: 'harbor_transfers_waiting{ledger="provider", to="quill"}', values: '900+0x20' }
+      - { series: 'harbor_transfers_confirmed_total{ledger="provider", to="quill"}', values: '0+5000x20' }
+      - { series: 'harbor_transfers_waiting{ledger="quill", to="provider"}', values: '0+0x20' }
+      - { series: 'harbor_transfers_confirmed_total{ledger="quill", to="provider"}', values: '7+0x20' }
+      - { series: 'harbor_transfers_waiting{ledger="old", to="provider"}', values: '1+0x20' }
+      - { series: 'harbor_transfers_confirmed_total{ledger="old", to="provider"}', values: '7+0x20' }
+      - { series: 'harbor_retired{ledger="old"}', values: '1+0x20' }
+    promql_expr_test:
+      - expr: count by (to) (ALERTS{alertname="HarborTransfersStuck", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{to="tessel"}', value: 1 }

@@ -26,6 +26,8 @@ type metrics struct {
 	panics, everyBlockFailures     prometheus.Counter
 	submitted                      *prometheus.CounterVec
 
+	transfers *transferWatch
+
 	with promauto.Factory
 	// retired is the provider's word, which a consumer that was halted until it timed out never hears.
 	retired atomic.Bool
@@ -47,6 +49,8 @@ func newMetrics(n *Node) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry(), started: chain.TimeOf(n.started)}
 	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": n.config.Genesis.Name}, m.registry)
 	labelled.MustRegister(gauges{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.transfers = &transferWatch{pin: service{n}.Pin, log: n.config.Log}
+	labelled.MustRegister(m.transfers)
 	with := promauto.With(labelled)
 	m.with = with
 	histogram := func(name, help string) prometheus.Histogram {
@@ -73,6 +77,7 @@ func (m *metrics) observe(final engine.Final) {
 	}
 	m.saved.Add(float64(final.Head.Header.TxCount))
 	m.skipped.Add(float64(final.Round))
+	m.transfers.observe(final.Head)
 	if m.lastBlock != 0 {
 		m.blockInterval.Observe(final.Head.Time.Since(m.lastBlock).Std().Seconds())
 	}
