@@ -33,7 +33,7 @@ const provenBytes = 88
 func limitOf(rules uint32, receiver chain.LedgerID) limit {
 	switch {
 	case rules >= chain.FairRules:
-		return limit{4096, 400 << 10, 496 << 10}
+		return limit{4096, 480 << 10, 504 << 10}
 	case receiver == chain.ProviderID:
 		return limit{512, 44 << 10, 256 << 10}
 	}

@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -126,4 +127,24 @@ func TestEachLedgerGetsBatchesThatItsOwnRulesAllow(t *testing.T) {
 		w.Run(16 * chain.Second)
 		require.EqualValues(t, 4096, holds(w.tessel, "bob", w.quill.ID()))
 	}
+}
+
+// The largest transfers are returns with the longest texts. A proof over the limit would stop the log too.
+func TestAPacketOfTheLargestTransfersIsTaken(t *testing.T) {
+	w := newWorld(t, 0)
+	largest := app.Remittance{Ledger: math.MaxUint32, To: ledgertest.Address("bob"), Asset: w.quill.ID(), Amount: 1, Memo: strings.Repeat("m", chain.MaxTransferMemo)}
+	for range 4096 / chain.MaxOperations {
+		w.quill.Send("alice", slices.Repeat([]chain.Operation{app.SendTransfer.With(largest)}, chain.MaxOperations)...)
+	}
+	require.NoError(t, w.quill.MakeBlock())
+	for _, hop := range [][2]*ledgertest.Ledger{{w.quill, w.Provider}, {w.Provider, w.quill}} {
+		_, proof := hop[0].PacketFor(hop[1]).Packet.SplitTransfers()
+		// An amount and a number could each take 7 bytes more, and the origin and the asset 1.
+		const most = 3234
+		require.Greater(t, len(proof), 400<<10)
+		require.Less(t, len(proof)+16*most, 504<<10)
+		hop[0].Relay(hop[1])
+		require.NoError(t, hop[1].MakeBlock())
+	}
+	require.Greater(t, w.quill.Balance("alice"), uint64(ledgertest.Funds-4096))
 }
