@@ -179,3 +179,11 @@ func TestEveryItemHasTheOneOwnerThatItsEventsNameAndFundsAreConserved(t *testing
 		require.Equal(t, owners, listed)
 	})
 }
+
+func TestNoItemGoesToAnAccountWithoutAKey(t *testing.T) {
+	l := newLedger(t, nil)
+	for _, account := range []chain.Address{chain.Abroad, chain.FeePool, chain.StakePool} {
+		l.MustFail(app.ErrNoKey, "alice", items.Give.With(items.Gift{Item: 7, To: account}))
+		l.MustFail(app.ErrNoKey, "alice", items.Mint.With(items.Minting{Item: 8, To: account}))
+	}
+}

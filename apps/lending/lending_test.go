@@ -9,6 +9,7 @@ import (
 	"harbor/app"
 	"harbor/app/apptest"
 	"harbor/apps/lending"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/internal/storage/state"
 )
@@ -156,4 +157,10 @@ func TestThePoolHoldsExactlyWhatItOwesWhateverTheTerms(t *testing.T) {
 			require.Equal(t, 3*each, held)
 		}
 	})
+}
+
+func TestOnlyADepositOrARepaymentPaysThePool(t *testing.T) {
+	l := newLoan(t, 0)
+	l.MustFail(app.ErrNoKey, "bob", payments.Pay.With(payments.Payment{To: lending.Pool, Amount: 1}))
+	require.ErrorIs(t, l.Arrive(chain.Transfer{Origin: 2, Asset: 2, To: lending.Pool, Amount: 1}).Err, app.ErrNoKey)
 }
