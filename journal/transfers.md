@@ -40,7 +40,7 @@ proof, as queries do. On one core of a busy machine, with seven signatures (`go 
 | 96 | 7,372 | 240 to 299 µs |
 | 512 | 35,631 | 901 to 1,240 µs |
 
-The limit of 512 comes from the block: 31 consumers' packets, with the largest memos and 150 signatures, must fit its 2 MiB,
+The limit of 512, which [version 3 lifted](transfer-floods.md), came from the block: 31 consumers' packets, with the largest memos and 150 signatures, must fit its 2 MiB,
 or one consumer's transfers could keep out another's acknowledgement. A test holds that.
 
 ## No timeout
@@ -99,7 +99,6 @@ runs none of the application's code.
 
 - Whoever can reach the leaders' API can offer packets that carry few transfers, ahead of the honest relay's. The pool
   prefers the longer proof of one header, which stops an accident but not an adversary. It can only delay.
-- A queue is first come, first served. A flood toward the provider can turn back fees, which are then sent again.
 - An arrival pays nothing on its destination. That is why arrivals may fill only three quarters of its state.
 
 ## Sources
