@@ -1,7 +1,10 @@
 package main
 
 import (
+	"encoding/json"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,6 +46,36 @@ func TestTheManualListsTheMetricsThatNodesServeAndTheAlertsAndDashboardUseNoOthe
 	}
 	require.Equal(t, matches(`(?s)alert: (\w+)\n.*?severity: (\w+)`, alerts), matches("(?m)^\\| `(Harbor\\w+)` \\| (\\w+) \\|", manual),
 		"docs/monitoring.md needs a row for each alert, with its severity")
+}
+
+// targets asks as Prometheus does, and returns each ledger's URL.
+func targets(t *testing.T, providerAPI string) map[string]string {
+	var groups []struct {
+		Targets []string
+		Labels  map[string]string
+	}
+	require.NoError(t, json.Unmarshal([]byte(get(providerAPI+"/targets")), &groups))
+	urls := map[string]string{}
+	for _, group := range groups {
+		urls[group.Labels["__meta_harbor_ledger"]] = "http://" + group.Targets[0]
+	}
+	return urls
+}
+
+func TestPrometheusIsToldOfANewLedgerAndOfARetiredOne(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=3s --set maturity_period=1s --detach")
+	s.run("harbor consumer launch mint --app payments --from alice --fund alice=100")
+	nodes := s.nodes()
+	require.Equal(t, map[string]string{"provider": nodes[0].API, "quill": nodes[1].API, "mint": nodes[2].API}, targets(t, nodes[0].API))
+	require.Contains(t, get(nodes[1].API+"/metrics"), "\nharbor_retired{ledger=\"quill\"} 0\n")
+
+	s.run("harbor consumer retire quill --from v0")
+	eventually(t, "quill is retired", func() bool { return s.status("v0").Nodes[1].Retired })
+	require.Equal(t, []string{"mint", "provider"}, slices.Sorted(maps.Keys(targets(t, nodes[0].API))))
+	eventually(t, "its node says so", func() bool {
+		return strings.Contains(get(nodes[1].API+"/metrics"), "\nharbor_retired{ledger=\"quill\"} 1\n")
+	})
 }
 
 func TestReplayedTransactionsAreNotCountedAsSaved(t *testing.T) {

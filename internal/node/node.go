@@ -19,7 +19,6 @@ import (
 	"harbor/internal/engine"
 	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
-	"harbor/internal/node/explorer"
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
@@ -278,7 +277,7 @@ func (n *Node) Close() error {
 
 func (n *Node) startAPI() (err error) {
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Metrics: n.metrics.registry, Root: explorer.Handler(), Log: n.config.Log,
+		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err
 }
