@@ -9,6 +9,7 @@ package budget
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -31,8 +32,15 @@ type Budget struct {
 	// losers holds what callers who were cut off have yet to give back, and owed its sum. It is not part of used.
 	losers map[*Caller]int
 	owed   int
-	// settled is closed once used and owed fit the limit again. It is nil while they do.
-	settled chan struct{}
+	// takers wait in order for amounts that losers still hold. promised, their sum, is part of used.
+	takers   []*taker
+	promised int
+}
+
+type taker struct {
+	amount int
+	// served is closed when the amount is really there.
+	served chan struct{}
 }
 
 // New returns a budget of limit units.
@@ -44,12 +52,12 @@ func New(limit int) *Budget {
 // them to leave, so it must not be called under a lock that they need.
 func (b *Budget) Take(c *Caller, amount int) bool {
 	for amount <= b.limit && !c.isCut() {
-		taken, settled, loser := b.takeOrChoose(c, amount)
+		taken, waiting, loser := b.takeOrChoose(c, amount)
 		switch {
 		case loser != nil:
 			loser.Cut()
-		case settled != nil:
-			return b.await(c, amount, settled)
+		case waiting != nil:
+			return b.await(c, waiting)
 		default:
 			return taken
 		}
@@ -59,14 +67,19 @@ func (b *Budget) Take(c *Caller, amount int) bool {
 
 // await holds a taker back until its amount is really there. Without that, callers who cut one
 // another off faster than they leave would hold many times the limit.
-func (b *Budget) await(c *Caller, amount int, settled <-chan struct{}) bool {
+func (b *Budget) await(c *Caller, t *taker) bool {
 	select {
-	case <-settled:
+	case <-t.served:
 		return true
 	case <-c.gone:
 	case <-time.After(leaveWithin):
 	}
-	b.Give(c, amount)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if place := slices.Index(b.takers, t); place >= 0 {
+		b.takers, b.promised = slices.Delete(b.takers, place, place+1), b.promised-t.amount
+	}
+	b.give(c, t.amount)
 	return false
 }
 
@@ -74,12 +87,18 @@ func (b *Budget) await(c *Caller, amount int, settled <-chan struct{}) bool {
 func (b *Budget) Give(c *Caller, amount int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.give(c, amount)
+}
+
+// give serves each taker as soon as there is room for it and those before it. Under a flood there is
+// never room for all at once.
+func (b *Budget) give(c *Caller, amount int) {
 	late := min(amount, b.losers[c])
 	b.owe(c, -late)
 	b.add(c, -min(amount-late, b.callers[c]))
-	if b.settled != nil && b.used+b.owed <= b.limit {
-		close(b.settled)
-		b.settled = nil
+	for len(b.takers) > 0 && b.used+b.owed-b.promised+b.takers[0].amount <= b.limit {
+		close(b.takers[0].served)
+		b.takers, b.promised = b.takers[1:], b.promised-b.takers[0].amount
 	}
 }
 
@@ -90,14 +109,15 @@ func (b *Budget) Free() int {
 	return max(b.limit-b.used-b.owed, 0)
 }
 
-func (b *Budget) takeOrChoose(c *Caller, amount int) (taken bool, settled <-chan struct{}, loser *Caller) {
+func (b *Budget) takeOrChoose(c *Caller, amount int) (taken bool, waiting *taker, loser *Caller) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used+amount <= b.limit {
-		if b.add(c, amount); b.used+b.owed > b.limit && b.settled == nil {
-			b.settled = make(chan struct{})
+		if b.add(c, amount); b.used+b.owed > b.limit {
+			waiting = &taker{amount, make(chan struct{})}
+			b.takers, b.promised = append(b.takers, waiting), b.promised+amount
 		}
-		return true, b.settled, nil
+		return true, waiting, nil
 	}
 	if loser = b.chooseLoser(c, amount); loser != nil {
 		b.owe(loser, b.callers[loser])
@@ -150,8 +170,8 @@ func (c claim) exceeds(other claim) bool {
 
 // idleHoldMost reports whether all idle callers together hold as much as a taker would, and as any busy
 // caller does. Until they do, a pause between two calls is not held against one.
-func (b *Budget) idleHoldMost(takers int) bool {
-	idle, most := 0, takers
+func (b *Budget) idleHoldMost(asked int) bool {
+	idle, most := 0, asked
 	for c, holds := range b.callers {
 		if c.Idle() {
 			idle += holds
@@ -163,20 +183,20 @@ func (b *Budget) idleHoldMost(takers int) bool {
 }
 
 // chooseLoser returns who must give way to a taker, or nil if that is the taker itself.
-func (b *Budget) chooseLoser(taker *Caller, amount int) (loser *Caller) {
+func (b *Budget) chooseLoser(asker *Caller, amount int) (loser *Caller) {
 	now := time.Now()
-	own, greatest := b.claimOn(taker, now), claim{}
-	idleMatter := b.idleHoldMost(b.callers[taker] + amount)
+	own, greatest := b.claimOn(asker, now), claim{}
+	idleMatter := b.idleHoldMost(b.callers[asker] + amount)
 	for c := range b.callers {
 		other, idle := b.claimOn(c, now), c.Idle()
 		if idle && !idleMatter {
 			other.stalled = 0
 		}
-		holdsMore := other.hostHolds > own.hostHolds+amount || c.host == taker.host && other.holds > own.holds+amount
+		holdsMore := other.hostHolds > own.hostHolds+amount || c.host == asker.host && other.holds > own.holds+amount
 		// An idle caller yields to one of about its size at once, or a crowd that connects afresh each
 		// second would shut out every newcomer.
 		wastes := other.hostHolds >= own.hostHolds && (other.stalled == 1 || own.holds <= 4*other.holds && idle)
-		if c != taker && (holdsMore || wastes) && (loser == nil || other.exceeds(greatest)) {
+		if c != asker && (holdsMore || wastes) && (loser == nil || other.exceeds(greatest)) {
 			loser, greatest = c, other
 		}
 	}

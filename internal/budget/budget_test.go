@@ -109,6 +109,30 @@ func TestTakerWaitsUntilTheLoserHasReallyLeft(t *testing.T) {
 	})
 }
 
+func TestATakerDoesNotWaitForTheLosersOfLaterTakers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, quick, slow := New(100), NewCaller("192.0.2.1:1", func() {}), NewCaller("192.0.2.2:1", func() {})
+		require.True(t, b.Take(quick, 60) && b.Take(slow, 40))
+		var got []int
+		for host, amount := range []int{10, 25, 25, 25} {
+			go func() {
+				if b.Take(busy(b, fmt.Sprintf("198.51.100.%d:1", host)), amount) {
+					b.mu.Lock()
+					defer b.mu.Unlock()
+					got = append(got, amount)
+				}
+			}()
+			synctest.Wait()
+		}
+		b.Give(quick, 60)
+		synctest.Wait()
+		require.ElementsMatch(t, []int{10, 25, 25}, got)
+		b.Give(slow, 40)
+		synctest.Wait()
+		require.Len(t, got, 4)
+	})
+}
+
 func TestCrowdOfJobsDelaysAnotherCallerByOnlyAFew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, crowd := NewQueue(1), NewCaller("192.0.2.1:1", nil)
@@ -163,6 +187,37 @@ func TestConnectionPastTheLimitTakesAnIdleOnesPlaceOrIsToldSo(t *testing.T) {
 	dial()
 	<-accepted
 	require.Empty(t, lastWords(first))
+}
+
+func TestAHostsLineHoldsUpNoOtherHostAndServesBothItsEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitted := make(chan *Conn, 1000)
+		lobby := NewLobby(func(c *Conn) { admitted <- c; time.Sleep(time.Second) })
+		enter := func(address string) *Conn {
+			c := &Conn{Caller: NewCaller(address, func() {})}
+			lobby.Enter(c)
+			synctest.Wait()
+			return c
+		}
+		var crowd []*Conn
+		for range 500 {
+			crowd = append(crowd, enter("192.0.2.1:1"))
+		}
+		for range admitAtOnce {
+			<-admitted
+		}
+		require.Same(t, enter("192.0.2.2:1"), <-admitted)
+		crowd[100].Cut()
+		time.Sleep(time.Hour)
+		var order []*Conn
+		for len(admitted) > 0 {
+			order = append(order, <-admitted)
+		}
+		require.Len(t, order, len(crowd)-admitAtOnce-1)
+		require.Less(t, slices.Index(order, crowd[499]), admitAtOnce)
+		require.Less(t, slices.Index(order, crowd[admitAtOnce]), 2*admitAtOnce)
+		require.Empty(t, lobby.lines)
+	})
 }
 
 // A burst is a listener that always has another silent connection waiting.

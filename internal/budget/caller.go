@@ -16,6 +16,9 @@ type Caller struct {
 	// waitingSince is when the process began to wait for the caller, or nil if it does not.
 	waitingSince atomic.Pointer[time.Time]
 
+	// busy repeats calls > 0, for a budget that looks at every caller.
+	busy atomic.Bool
+
 	mu           sync.Mutex
 	calls, waits int
 	// credit is processor time that it has earned.
@@ -55,12 +58,11 @@ func (c *Caller) Await() (done func()) {
 	return func() { c.count(0, -1) }
 }
 
+// ExcuseWait forgets how long the caller has seemed to keep the process waiting.
+func (c *Caller) ExcuseWait() { c.Await()() }
+
 // Idle reports whether no call runs.
-func (c *Caller) Idle() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.calls == 0
-}
+func (c *Caller) Idle() bool { return !c.busy.Load() }
 
 // Cut ends the connection. The caller gets nothing more from any budget.
 func (c *Caller) Cut() { c.cut() }
@@ -80,6 +82,7 @@ func (c *Caller) count(calls, waits int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.calls, c.waits = c.calls+calls, c.waits+waits
+	c.busy.Store(c.calls > 0)
 	switch {
 	case c.calls > 0 && c.waits == 0:
 		c.waitingSince.Store(nil)

@@ -51,8 +51,13 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		l.pace()
-		// A socket that fails to close is gone all the same.
-		c := &Conn{Conn: socket, Caller: NewCaller(socket.RemoteAddr().String(), func() { _ = socket.Close() }), places: l.places}
+		c := &Conn{Conn: socket}
+		// A place stands for a file, so it is free once the socket is closed. Waiting for the connection's
+		// goroutine to notice would hold up every newcomer.
+		c.Caller = NewCaller(socket.RemoteAddr().String(), func() {
+			_ = socket.Close() // A socket that fails to close is gone all the same.
+			l.places.Give(c.Caller, 1)
+		})
 		if l.places.Take(c.Caller, 1) {
 			return c, nil
 		}
@@ -76,7 +81,6 @@ func (l *Listener) pace() {
 type Conn struct {
 	net.Conn
 	*Caller
-	places *Budget
 }
 
 // Refuse turns a new connection away. Its buffer is empty, so this cannot block, and a failure changes nothing.
@@ -88,6 +92,5 @@ func (c *Conn) Refuse() {
 // Close frees the connection's place, and ends its waits for any budget.
 func (c *Conn) Close() error {
 	c.Cut()
-	c.places.Give(c.Caller, 1)
 	return nil
 }

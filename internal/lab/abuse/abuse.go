@@ -33,6 +33,7 @@ var Floods = []Flood{
 	{"made-up ids", 8, 8, awaitMadeUpIDs},
 	{"quiet streams", 32, 250, awaitFarHeader},
 	{"unfinished headers", 1, 2000, leaveHeadersUnfinished},
+	{"half-sent requests", 1, 2000, leaveRequestHalfSent},
 	{"unread pings", 1, 500, neverReadPings},
 }
 

@@ -50,6 +50,10 @@ var (
 		}
 		return text
 	})
+	halfRequest = sync.OnceValue(func() []byte {
+		const start = "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s"
+		return fmt.Appendf(nil, start, v1.LedgerServiceSubmitProcedure, plainJSON, api.MaxRequestBytes, emptyTxsJSON()[:200<<10])
+	})
 	pings = sync.OnceValue(func() []byte { return bytes.Repeat([]byte("\x00\x00\x08\x06\x00\x00\x00\x00\x00anything"), 1000) })
 )
 
@@ -101,6 +105,14 @@ func awaitFarHeader(ctx context.Context, c *caller) {
 func leaveHeadersUnfinished(ctx context.Context, c *caller) {
 	c.connect(ctx, func(connection net.Conn) {
 		_, _ = connection.Write(manyHeaders())
+		readAll(ctx, connection)
+	})
+}
+
+// leaveRequestHalfSent takes a connection for each request, so that connections alone fill the memory.
+func leaveRequestHalfSent(ctx context.Context, c *caller) {
+	c.connect(ctx, func(connection net.Conn) {
+		_, _ = connection.Write(halfRequest())
 		readAll(ctx, connection)
 	})
 }

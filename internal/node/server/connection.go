@@ -22,31 +22,6 @@ const (
 	maxTabBytes = windowCopies * windowBytes
 )
 
-// A meteredListener makes each connection pay for its memory and time.
-type meteredListener struct {
-	*budget.Listener
-	memory   *budget.Budget
-	throttle *budget.Throttle
-}
-
-func (l meteredListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		c := &connection{
-			Conn: accepted.(*budget.Conn), input: bufio.NewReader(accepted), output: output{socket: accepted},
-			memory: l.memory, throttle: l.throttle, unpaid: readsAtOnce,
-		}
-		if c.charge(&c.own, connectionBytes) {
-			c.closeIfIdle()
-			return c, nil
-		}
-		c.Refuse()
-	}
-}
-
 // A connection also pays for the input that net/http holds, and that no call has seen.
 type connection struct {
 	*budget.Conn
@@ -167,7 +142,9 @@ func (c *connection) clear(tab *int) {
 func (c *connection) Close() error {
 	c.mu.Lock()
 	c.closed = true
-	c.idleCheck.Stop()
+	if c.idleCheck != nil {
+		c.idleCheck.Stop()
+	}
 	c.mu.Unlock()
 	for _, tab := range []*int{&c.own, &c.backlog, &c.unread} {
 		c.clear(tab)

@@ -19,8 +19,10 @@ const (
 	callTime, idTime = 100 * time.Microsecond, 3 * time.Microsecond
 	// forgeryTime is what it takes to find a bad signature in a batch.
 	forgeryTime = 150 * time.Microsecond
-	// A connection pays for its reads once they come to readsAtOnce. It starts with that much to pay.
+	// A connection pays for its reads once they come to readsAtOnce.
 	readsAtOnce = 250 * time.Microsecond
+	// connectionTime is for accepting a connection, its buffers and its goroutines.
+	connectionTime = 250 * time.Microsecond
 	// earnedTime is what a new transaction in the pool earns its caller. Fees and the pool's size bound those.
 	earnedTime = 400 * time.Microsecond
 )

@@ -55,7 +55,7 @@ func Listen(address string, node Node, options Options) (*Server, error) {
 		},
 	}
 	s.serving.Go(func() {
-		if err := s.http.Serve(meteredListener{budget.Limit(listener, maxConnections), handler.memory, handler.throttle}); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(newMeteredListener(budget.Limit(listener, maxConnections), handler)); !errors.Is(err, http.ErrServerClosed) {
 			log.Error("the API has stopped", "error", err)
 		}
 	})
