@@ -18,7 +18,8 @@ type budget struct {
 	// apart, since a faulty leader can make an honest peer ask.
 	allowance time.Duration
 	// The balance holds what was earned up to that uptime, and up to that much of the set's income.
-	at, income time.Duration
+	at, income  time.Duration
+	isStrangers bool
 }
 
 // What things cost, roughly, on one core.
@@ -41,10 +42,29 @@ const (
 	mostCredit      = 100 * time.Millisecond
 	strangersCredit = 10 * time.Millisecond
 	deepDebt        = 50 * time.Millisecond
+	// All strangers together may spend what strangerShares peers earn. While they have spent more, each
+	// earns so many times less, which a light follower does not notice, and a new link brings no credit.
+	strangerShares = 8
 )
 
 func (s *Set) strangersBudget(now time.Duration) *budget {
-	return &budget{balance: strangersCredit, allowance: strangersCredit, at: now, income: s.income}
+	credit := strangersCredit
+	if s.areStrangersInDebt(now) {
+		credit = -incomePerBlock
+	}
+	return &budget{balance: credit, allowance: credit, at: now, income: s.income, isStrangers: true}
+}
+
+func (s *Set) areStrangersInDebt(now time.Duration) bool {
+	s.settle(&s.strangers, now)
+	return s.strangers.balance < 0
+}
+
+// share enters a cost, or with a negative one a refund, in the budget that all strangers have together.
+func (s *Set) share(b *budget, cost time.Duration) {
+	if b.isStrangers {
+		s.strangers.balance = max(s.strangers.balance-cost/strangerShares, -strangersCredit)
+	}
 }
 
 func (s *Set) keepBudgets() {
@@ -66,14 +86,18 @@ func (s *Set) PayForBlock(bytes int) {
 func (s *Set) settle(b *budget, now time.Duration) {
 	// The rest of the division stays unearned, so that frequent messages lose nothing to rounding.
 	earned := (now - b.at) / timeShare
-	b.balance = min(b.balance+earned+s.income-b.income, mostCredit)
-	b.allowance = min(b.allowance+earned+s.income-b.income, mostCredit)
+	gain := earned + s.income - b.income
+	if b.isStrangers && s.areStrangersInDebt(now) {
+		gain /= strangerShares
+	}
+	b.balance, b.allowance = min(b.balance+gain, mostCredit), min(b.allowance+gain, mostCredit)
 	b.at, b.income = b.at+earned*timeShare, s.income
 }
 
 // Charge takes a cost from a peer's budget, and stops reading from one that is deep in debt.
 func (s *Set) Charge(p *Peer, cost, now time.Duration) {
 	s.settle(p.budget, now)
+	s.share(p.budget, cost)
 	if p.budget.balance -= cost; p.budget.balance < -deepDebt {
 		s.network.Pause(p.ID, min((-deepDebt-p.budget.balance)*timeShare, longestPause))
 	}
@@ -88,12 +112,17 @@ func (s *Set) Serve(p *Peer, now time.Duration, answer func() (bytes int)) bool 
 	if s.InDebt(p, now) || p.budget.allowance < 0 {
 		return false
 	}
-	p.budget.allowance -= servingFactor * CostOfKiB * time.Duration(answer()>>10)
+	cost := servingFactor * CostOfKiB * time.Duration(answer()>>10)
+	s.share(p.budget, cost)
+	p.budget.allowance -= cost
 	return true
 }
 
 // Refund gives back a charge for work that turned out to be useful.
-func (*Set) Refund(p *Peer, cost time.Duration) { p.budget.balance += cost }
+func (s *Set) Refund(p *Peer, cost time.Duration) {
+	s.share(p.budget, -cost)
+	p.budget.balance += cost
+}
 
 // longestPause lets a link be read now and then, so that its end is noticed.
 const longestPause = 10 * time.Second

@@ -85,6 +85,7 @@ type Set struct {
 	// budgets outlive a member's links, or a new link would buy a new one. The second is for another
 	// process with the same key, which must not get the first one's votes held back.
 	budgets    map[chain.PublicKey]*[2]budget
+	strangers  budget
 	income     time.Duration
 	earlyBytes int
 	// turn rotates choices of a peer.
@@ -93,7 +94,7 @@ type Set struct {
 
 // New returns an empty set. Nodes with different salts turn to different peers.
 func New(network Network, salt uint32) *Set {
-	return &Set{network: network, byID: map[peer.ID]*Peer{}, byKey: map[chain.PublicKey][]*Peer{}, turn: int(salt)}
+	return &Set{network: network, byID: map[peer.ID]*Peer{}, byKey: map[chain.PublicKey][]*Peer{}, turn: int(salt), strangers: budget{balance: mostCredit}}
 }
 
 // Seat takes the validators of a new height, among which this node has the seat self, or −1.

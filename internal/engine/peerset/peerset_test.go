@@ -49,6 +49,30 @@ func TestCreditDoesNotPileUpAndTimePaysADebt(t *testing.T) {
 	require.False(t, s.InDebt(p, now+time.Hour))
 }
 
+func TestStrangersTogetherSpendAFewSharesHoweverOftenTheyLinkAfresh(t *testing.T) {
+	const span, cost = 2 * time.Minute, 200 * time.Microsecond
+	s, _ := newSet(t)
+	light, member := s.Add(peer.ID{100}, nil, 0), s.Add(peer.ID{101}, keyOf(1), 0)
+	var greedy []*Peer
+	for i := range 60 {
+		greedy = append(greedy, s.Add(peer.ID{byte(i)}, nil, 0))
+	}
+	var spent time.Duration
+	for now, turn := time.Duration(0), 0; now < span; now, turn = now+50*time.Millisecond, turn+1 {
+		// Twenty of them keep linking afresh.
+		s.Remove(greedy[turn%20])
+		greedy[turn%20] = s.Add(peer.ID{byte(turn % 20)}, nil, now)
+		for _, p := range greedy {
+			for ; !s.InDebt(p, now); spent += cost {
+				s.Charge(p, cost, now)
+			}
+		}
+		s.Charge(light, CostOfMessage, now)
+		require.False(t, s.InDebt(light, now) || s.InDebt(member, now))
+	}
+	require.Less(t, spent, 2*strangerShares*span/timeShare)
+}
+
 func TestWasteNeverStopsAMembersVotes(t *testing.T) {
 	s, n := newSet(t)
 	p := s.Add(peer.ID{1}, keyOf(1), 0)

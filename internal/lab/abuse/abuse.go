@@ -1,4 +1,4 @@
-// Package abuse calls a node's API in the ways that cost the node most and the caller least. The
+// Package abuse calls a node's API, and links to it, in the ways that cost the node most and the caller least. The
 // server's tests and the hostile scenario aim it at nodes that they have started themselves.
 package abuse
 

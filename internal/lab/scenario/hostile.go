@@ -12,6 +12,7 @@ import (
 	"harbor/client"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/lab/abuse"
 	"harbor/internal/lab/fault"
 	"harbor/internal/lab/netview"
 )
@@ -29,6 +30,10 @@ var hostile = &Scenario{
 	steps: []step{
 		{"api-floods", floodAPI},
 		{"idle-connections", holdIdleConnections},
+		{"link-pings", floodLinks(abuse.Pings)},
+		{"link-pieces", floodLinks(abuse.Pieces)},
+		{"link-records", floodLinks(abuse.Records)},
+		{"link-handshakes", floodLinks(abuse.Handshakes)},
 		{"follower-forwards", repeatAsFollower},
 		{"validator-forwards", repeatAsValidator},
 		{"state-growth", growState},

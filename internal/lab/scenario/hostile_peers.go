@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/lab/abuse"
 	"harbor/internal/lab/fault"
 )
 
@@ -25,6 +27,28 @@ const (
 	// admitWithin is how long a node without peers may go on saying that it is current.
 	admitWithin = 10 * time.Second
 )
+
+// floodLinks aims at two validators, which a ledger of five cannot do without.
+func floodLinks(flood abuse.LinkFlood) func(*stage) error {
+	return func(s *stage) error {
+		nodes, err := s.faults.Nodes(s.ctx, on(s.victim()))
+		if err != nil {
+			return err
+		}
+		return s.expectUnharmed(func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, s.Duration)
+			defer cancel()
+			var made [2]int64
+			var running sync.WaitGroup
+			for i := range made {
+				running.Go(func() { made[i] = flood.Run(ctx, s.victim().Domain(), nodes[i].Peer) })
+			}
+			running.Wait()
+			s.expect(min(made[0], made[1]) > 0, "two validators got %v keyless links with %s", made, flood.Name)
+			return s.ctx.Err()
+		})
+	}
+}
 
 func repeatAsFollower(s *stage) error { return s.repeatForward("") }
 

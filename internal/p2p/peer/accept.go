@@ -56,7 +56,7 @@ func (m *Mesh) acceptAll() {
 }
 
 func (m *Mesh) arrive(conn *net.TCPConn, room int) {
-	ctx, cancel := context.WithCancel(m.ctx)
+	ctx, cancel := context.WithTimeout(m.ctx, m.timing.handshake)
 	a := &arrival{conn: conn, source: sourceOf(conn.RemoteAddr()), cancel: cancel, done: make(chan struct{})}
 	m.mu.Lock()
 	if len(m.arrivals) == room {
@@ -68,15 +68,25 @@ func (m *Mesh) arrive(conn *net.TCPConn, room int) {
 	m.arrivals = append(m.arrivals, a)
 	m.mu.Unlock()
 
+	var costly bool
 	config := &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
-		return m.self.tls, m.answerKnock(a, parseKnock(first.ServerName))
+		err := m.answerKnock(a, parseKnock(first.ServerName))
+		if err == nil && !m.awaitHandshake(a, ctx.Done()) {
+			err = errCrowded
+		}
+		costly = err == nil
+		return m.self.tls, err
 	}}
 	m.workers.Go(func() {
-		if _, err := m.handshake(ctx, conn, config, ""); err != nil {
+		id, err := m.handshake(ctx, conn, config, "")
+		if err != nil {
 			m.log.report("peer not accepted", err, "address", conn.RemoteAddr())
 		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
+		if l := m.roster.links[id]; costly && (l == nil || l.stranger.Load()) {
+			m.roster.mark(suspect(a.source), time.Now().Add(suspectFor))
+		}
 		m.dismiss(a)
 		close(a.done)
 	})
@@ -105,7 +115,9 @@ func (m *Mesh) answerKnock(a *arrival, k knock) error {
 		for id, l := range m.roster.links {
 			if tagOf(id) == k.process {
 				// If the link is dead at the other end, anything sent on it brings a reset.
-				m.workers.Go(l.ping)
+				if l.pulse.takeKnock(time.Now()) {
+					m.workers.Go(l.ping)
+				}
 				return errDuplicate
 			}
 		}

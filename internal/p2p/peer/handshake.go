@@ -33,7 +33,7 @@ func (m *Mesh) handshake(ctx context.Context, conn *net.TCPConn, config *tls.Con
 		return l.id, err
 	}
 	spare() // if it comes too late, the link ends at its first read
-	l.socket.open()
+	l.socket.open(l.payForRead)
 	m.workers.Go(func() { m.serve(l) })
 	return l.id, nil
 }

@@ -50,7 +50,7 @@ func withKeys(keys ...chain.PrivateKey) option {
 func listeningOn(address string) option { return func(c *Config, _ *timing) { c.Listen = address } }
 
 func sweepingEvery(period time.Duration) option {
-	return func(_ *Config, t *timing) { t.sweep = period }
+	return func(_ *Config, t *timing) { t.sweep, t.ping = period, 0 }
 }
 
 func newNode(t testing.TB, options ...option) *node {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/budget"
 )
 
 const (
@@ -33,6 +34,8 @@ type link struct {
 	gone    chan struct{} // closed after Unlinked
 
 	frames   frameReader
+	meter    meter
+	caller   *budget.Caller // its name among the strangers
 	pulse    pulse
 	clock    atomic.Pointer[reading]
 	stranger atomic.Bool
@@ -50,7 +53,8 @@ func newLink(m *Mesh, socket *socket, secure *tls.Conn, dialled string) *link {
 	return &link{
 		mesh: m, dialled: dialled, source: sourceOf(socket.RemoteAddr()), socket: socket, secure: secure,
 		greeted: time.Now(), gone: make(chan struct{}),
-		frames:  frameReader{source: secure, maxMessage: m.config.MaxMessage},
+		frames: frameReader{source: secure, maxMessage: m.config.MaxMessage},
+		meter:  meter{spare: firstWaste, at: time.Now()}, caller: budget.NewCaller(socket.RemoteAddr().String(), socket.interrupt),
 		writing: true, // the handshake's, until serve takes over
 	}
 }
@@ -65,7 +69,7 @@ func (l *link) end(cause error) {
 	defer l.mu.Unlock()
 	if l.ended == nil {
 		l.ended, l.outbox = cause, outbox{}
-		l.socket.interrupt()
+		l.caller.Cut()
 	}
 }
 
@@ -210,23 +214,13 @@ func (l *link) receiveAll(handler Handler) error {
 			l.mesh.counters.messagesReceived.Add(1)
 			l.pulse.handling.Store(true)
 			err = l.hand(handler, f.message)
-			if err == nil {
-				l.rest()
-			}
 			l.pulse.handling.Store(false)
 			if err != nil {
 				return fmt.Errorf("%w: %w", errGarbage, err)
 			}
+			l.rest(time.Duration(l.pause.Swap(0)))
 		}
-	}
-}
-
-// restStep is how often a reader that rests looks whether its link has ended.
-const restStep = 100 * time.Millisecond
-
-func (l *link) rest() {
-	for left := time.Duration(l.pause.Swap(0)); left > 0 && l.cause() == nil; left -= restStep {
-		time.Sleep(min(left, restStep))
+		l.payForFrame(f)
 	}
 }
 

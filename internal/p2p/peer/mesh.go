@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/budget"
 )
 
 // An ID names a process. It is the public half of a TLS key that is drawn at random at each start.
@@ -68,7 +69,8 @@ type Mesh struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	strangersTurn sync.Mutex
+	strangersTurn                 sync.Mutex
+	strangersTime, handshakesTime *budget.Throttle
 
 	mu       sync.Mutex
 	roster   *roster
@@ -83,9 +85,10 @@ type timing struct {
 	sweep     time.Duration // between two looks at every link's health
 	handshake time.Duration // from a TCP connection to a link, at most
 	shun      time.Duration // for which a dropped peer is refused
+	ping      time.Duration // what a ping or a pong is charged, which allows 10 a second
 }
 
-var defaultTiming = timing{sweep: 2 * time.Second, handshake: 10 * time.Second, shun: 5 * time.Second}
+var defaultTiming = timing{sweep: 2 * time.Second, handshake: 10 * time.Second, shun: 5 * time.Second, ping: 200 * time.Microsecond}
 
 // Start draws an ID and begins to listen. Call Know at once: until then every peer is a stranger.
 func Start(config Config) (*Mesh, error) { return start(config, defaultTiming) }
@@ -104,6 +107,7 @@ func start(config Config, timing timing) (*Mesh, error) {
 	m := &Mesh{
 		config: config, timing: timing, self: self, log: newQuietLog(config.Log),
 		roster: newRoster(), targets: map[Target]*target{}, mismatches: map[string]mismatch{},
+		strangersTime: budget.NewThrottle(strangersCores), handshakesTime: budget.NewThrottle(strangersCores),
 	}
 	if config.Listen != "" {
 		if m.listener, err = listen(config.Listen); err != nil {

@@ -16,6 +16,9 @@ const (
 	patienceSweeps = 2
 	// answerSweeps is how long a peer has to show any sign of life after a ping.
 	answerSweeps = 3
+	// cutSweeps is how many sweeps in a row may find sent bytes unacknowledged. TCP doubles its wait at every
+	// try, so after a longer cut a new connection gets through seconds before the old one would.
+	cutSweeps = 2
 	// restSweeps is the mean gap between routine pings, which find a dead link that nobody uses and
 	// keep the round trip current.
 	restSweeps = 60
@@ -32,13 +35,15 @@ type pulse struct {
 	// Used by the sweep alone.
 	unanswered int // sweeps in a row that found a message unanswered
 	silent     int // sweeps since a ping after which nothing was heard, from 1; otherwise 0
+	cut        int // sweeps in a row that found sent bytes unacknowledged
 	rest       int // sweeps to go until a routine ping; the first comes at once, to better the handshake's sample
 	restAtMost int // the mean of the last rest
 
-	mu       sync.Mutex
-	pingedAt time.Time // zero when no pong is due
-	number   uint16
-	samples  []time.Duration // newest last
+	mu        sync.Mutex
+	pingedAt  time.Time // zero when no pong is due
+	knockedAt time.Time
+	number    uint16
+	samples   []time.Duration // newest last
 }
 
 func (p *pulse) expectAnswer() { p.expects.Store(true) }
@@ -96,6 +101,18 @@ func (p *pulse) answer(number uint16, now time.Time) (roundTrip time.Duration, i
 	return now.Sub(pingedAt), true
 }
 
+// takeKnock reports whether a knock may cause a ping. Anyone can knock in a peer's name, and the peer
+// would charge this process for the pings.
+func (p *pulse) takeKnock(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now.Sub(p.knockedAt) < time.Second {
+		return false
+	}
+	p.knockedAt = now
+	return true
+}
+
 func (p *pulse) awaitsAnswer() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -115,6 +132,15 @@ func (p *pulse) roundTrip() time.Duration {
 	return slices.Min(p.samples)
 }
 
+// isCut is for the sweep. Loopback is never cut: its acknowledgements fail only on an overloaded machine,
+// which new handshakes would swamp.
+func (l *link) isCut() bool {
+	if l.pulse.cut++; isLoopback(l.source) || !isUnacknowledged(l.socket.raw, l.mesh.timing.sweep/2) {
+		l.pulse.cut = 0
+	}
+	return l.pulse.cut > cutSweeps
+}
+
 // sweepAll is the one timer that a mesh with all its links up has.
 func (m *Mesh) sweepAll() {
 	var links []*link
@@ -125,7 +151,7 @@ func (m *Mesh) sweepAll() {
 		links = slices.AppendSeq(links[:0], maps.Values(m.roster.links))
 		m.mu.Unlock()
 		for _, l := range links {
-			if ping, dead := l.pulse.sweep(); dead {
+			if ping, dead := l.pulse.sweep(); dead || l.isCut() {
 				l.end(errSilent)
 			} else if ping || l.needsReading() {
 				l.ping()

@@ -29,7 +29,7 @@ type roster struct {
 	strangers []*link                     // oldest first
 
 	known, wanted, blocked map[chain.PublicKey]bool
-	// shunned holds until when an ID, a key or a source is refused.
+	// shunned holds until when an ID, a key or a source is refused, or a source is a suspect.
 	shunned map[any]time.Time
 }
 
@@ -148,10 +148,14 @@ func (r *roster) trimStrangers(limit int) {
 }
 
 func (r *roster) shun(l *link, until time.Time) {
-	if len(r.shunned) < maxShunned {
-		for _, name := range r.namesOf(l) {
-			r.shunned[name] = until
-		}
+	for _, name := range r.namesOf(l) {
+		r.mark(name, until)
+	}
+}
+
+func (r *roster) mark(name any, until time.Time) {
+	if len(r.shunned) < maxShunned || !r.shunned[name].IsZero() {
+		r.shunned[name] = until
 	}
 }
 

@@ -31,6 +31,8 @@ type socket struct {
 	raw      syscall.RawConn
 	counters *counters
 	isOpen   bool
+	// onRead hears of each read of an open socket, and may wait.
+	onRead func(count int)
 
 	// The callbacks of raw, made once, and their arguments and results. This spares an allocation a call.
 	tryRead, tryFlush func(fd uintptr) (done bool)
@@ -56,12 +58,8 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 		return nil, err
 	}
 	err = sockopt.Set(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
-	// Loopback is never cut. Its acknowledgements fail only on an overloaded machine, which new handshakes would swamp.
-	if address, _ := conn.RemoteAddr().(*net.TCPAddr); err == nil && address != nil && !address.IP.IsLoopback() {
-		err = limitRetries(raw)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("limiting the socket's unsent bytes and retries: %w", err)
+		return nil, fmt.Errorf("limiting the socket's unsent bytes: %w", err)
 	}
 	s := &socket{TCPConn: conn, raw: raw, counters: counters}
 	s.tryRead, s.tryFlush = s.readFrom, s.flushTo
@@ -69,7 +67,7 @@ func newSocket(conn *net.TCPConn, counters *counters) (*socket, error) {
 }
 
 // open ends the handshake. It is called before any other goroutine reads or writes.
-func (s *socket) open() { s.isOpen = true }
+func (s *socket) open(onRead func(count int)) { s.isOpen, s.onRead = true, onRead }
 
 // interrupt fails every read and flush, present and future. Unlike Close, it does not wait for them.
 func (s *socket) interrupt() {
@@ -91,6 +89,7 @@ func (s *socket) Read(into []byte) (int, error) {
 		return 0, io.EOF
 	}
 	s.counters.bytesReceived.Add(uint64(s.reading.count))
+	s.onRead(s.reading.count)
 	return s.reading.count, nil
 }
 

@@ -6,8 +6,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"harbor/internal/sockopt"
 )
 
 // These calls never sleep, since the socket does not block. They are made without telling the Go
@@ -30,10 +28,12 @@ func transfer(call, fd uintptr, data []byte) (int, error) {
 	}
 }
 
-// unacknowledgedFor is how long sent bytes may go unacknowledged before the link ends. TCP doubles its
-// wait at every try, so after a longer cut a new connection gets through seconds before the old one would.
-const unacknowledgedFor = 5 * time.Second
-
-func limitRetries(raw syscall.RawConn) error {
-	return sockopt.Set(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedFor.Milliseconds()))
+// isUnacknowledged reports whether TCP is trying again, and has heard nothing for a span. TCP_USER_TIMEOUT
+// would say the same of a peer that answers every probe and only does not read, which is how a link is paused.
+func isUnacknowledged(raw syscall.RawConn, span time.Duration) (stuck bool) {
+	_ = raw.Control(func(fd uintptr) { // It fails only if the socket is closed, which its reader sees.
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		stuck = err == nil && (info.Retransmits > 0 || info.Probes > 0) && int64(info.Last_ack_recv) >= span.Milliseconds()
+	})
+	return stuck
 }

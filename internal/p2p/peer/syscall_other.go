@@ -2,10 +2,13 @@
 
 package peer
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 func readNow(fd uintptr, into []byte) (int, error) { return syscall.Read(int(fd), into) }
 
 func writeNow(fd uintptr, from []byte) (int, error) { return syscall.Write(int(fd), from) }
 
-func limitRetries(syscall.RawConn) error { return nil }
+func isUnacknowledged(syscall.RawConn, time.Duration) bool { return false }

@@ -1,0 +1,31 @@
+package peer
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestAPeerThatOnlyDoesNotReadIsNotCutOffAndOneThatHearsNothingIs(t *testing.T) {
+	const span = 100 * time.Millisecond
+	n, paused, deaf := newNode(t), newNode(t), newNode(t)
+	n.want(paused, deaf)
+	awaitLink(n, paused)
+	awaitLink(n, deaf)
+	require.NoError(t, paused.link(n.ID()).socket.SetReadBuffer(256<<10))
+	paused.stall()
+	n.Send(paused.ID(), []byte("the last that it reads"))
+	n.SendBulk(paused.ID(), randomBytes(testMaxMessage))
+
+	dropAll := []unix.SockFilter{{Code: syscall.BPF_RET | syscall.BPF_K}}
+	require.NoError(t, deaf.link(n.ID()).socket.raw.Control(func(fd uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll[0]}))
+	}))
+	n.Send(deaf.ID(), []byte("lost"))
+	await(t, "the cut shows", func() bool { return isUnacknowledged(n.link(deaf.ID()).socket.raw, 10*span) })
+	require.Positive(t, n.Queued(paused.ID()))
+	await(t, "the pause does not", func() bool { return !isUnacknowledged(n.link(paused.ID()).socket.raw, span) })
+}
