@@ -42,8 +42,9 @@ leads under half of the blocks.
 - **"The set of h−1 can vouch for h."** Not once it has handed over and wiped its disks. A wiped node that replayed
   history was cleared at the first height of the new set, where it had signed before. In 3 of 150 timings of the scripted
   trace it then took its own old vote for a twin's and stopped, and as that height's leader it could have proposed again.
-  R2 now also needs a quorum of h's set that is not past h, and none of the 150 fails. The Spin model keeps the wider rule,
-  whose safety covers the narrower one's. A node's own old set can still clear it at that set's heights, if a quorum of it has wiped.
+  R2 now also needs a quorum of h's set that is not past h, and none of the 150 fails. The Spin model at first kept the wider rule,
+  on the belief that its safety covered the narrower one's. It did only because no old set ever wiped there. With one that does, the
+  wider rule double-signs within 91 states, and the narrower is safe in all 44,930. A node's own old set can still clear it at that set's heights, if a quorum of it has wiped.
 - **"A short block interval needs no special care."** A leader that proposes at once has only the commits of
   the quickest quorum. With uneven stake that is about 30 of 150 validators, and the rest would be banned
   for downtime. Every eighth leader now waits 200 ms. This was found by reasoning, not by a failure.

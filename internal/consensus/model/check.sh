@@ -5,23 +5,25 @@ set -euo pipefail
 
 # expected  heights rounds honest byzantine restarts disk set flaw. The slowest come first.
 cases='
-safe      1 3 4 0 1 LOST   EQUAL    NONE
-safe      2 2 4 0 1 LOST   EQUAL    NONE
-safe      1 4 3 1 1 INTACT EQUAL    NONE
-safe      2 2 3 1 1 INTACT EQUAL    NONE
-safe      1 2 4 0 2 LOST   EQUAL    NONE
-safe      1 2 4 1 1 LOST   UNEVEN   NONE
-safe      2 1 4 1 1 LOST   UNEVEN   NONE
-safe      2 1 5 0 1 LOST   HANDOVER NONE
-forked    1 2 3 1 0 INTACT EQUAL    WEAK_QUORUM
-forked    1 2 3 1 0 INTACT EQUAL    NO_LOCK
-forked    1 3 3 1 1 INTACT EQUAL    UNFLUSHED_LOCK
-conflict  1 2 4 0 1 LOST   EQUAL    NO_R1
-conflict  1 2 4 0 1 LOST   EQUAL    EARLY_R1
-conflict  2 1 4 0 1 LOST   EQUAL    NO_R2
-conflict  2 1 4 0 1 LOST   EQUAL    EARLY_R2
-conflict  2 1 5 0 1 LOST   HANDOVER WRONG_SET
-forked    1 3 3 1 1 LOST   EQUAL    NONE
+safe      1 3 4 0 1 LOST    EQUAL    NONE
+safe      2 2 4 0 1 LOST    EQUAL    NONE
+safe      1 4 3 1 1 INTACT  EQUAL    NONE
+safe      2 2 3 1 1 INTACT  EQUAL    NONE
+safe      1 2 4 0 2 LOST    EQUAL    NONE
+safe      1 2 4 1 1 LOST    UNEVEN   NONE
+safe      2 1 4 1 1 LOST    UNEVEN   NONE
+safe      2 1 5 0 1 LOST    HANDOVER NONE
+safe      2 1 5 0 1 RETIRED HANDOVER NONE
+forked    1 2 3 1 0 INTACT  EQUAL    WEAK_QUORUM
+forked    1 2 3 1 0 INTACT  EQUAL    NO_LOCK
+forked    1 3 3 1 1 INTACT  EQUAL    UNFLUSHED_LOCK
+conflict  1 2 4 0 1 LOST    EQUAL    NO_R1
+conflict  1 2 4 0 1 LOST    EQUAL    EARLY_R1
+conflict  2 1 4 0 1 LOST    EQUAL    NO_R2
+conflict  2 1 4 0 1 LOST    EQUAL    EARLY_R2
+conflict  2 1 5 0 1 LOST    HANDOVER WRONG_SET
+conflict  2 1 5 0 1 RETIRED HANDOVER NO_HEIRS
+forked    1 3 3 1 1 LOST    EQUAL    NONE
 '
 
 if ! command -v spin >/dev/null; then

@@ -6,7 +6,7 @@
  *   HONEST           validators 0 to HONEST-1 follow the rules
  *   BYZANTINE        the power of the rest, who have signed every possible message
  *   RESTARTS         how many restarts there may be, in all
- *   DISK             the worst that a restart may find: INTACT or LOST
+ *   DISK             the worst that a restart may find: INTACT, LOST or RETIRED
  *   SET              who has which power
  *   FLAW             a mistake to plant, or NONE
  */
@@ -15,8 +15,9 @@
 #error "the masks and macros below are too small for these bounds"
 #endif
 
-#define INTACT 0
-#define LOST   1
+#define INTACT  0
+#define LOST    1
+#define RETIRED 2 /* LOST, and those who left at a HANDOVER wipe theirs once the heir has finished height 2 */
 
 #define EQUAL    0 /* one each */
 #define UNEVEN   1 /* validator 0 has one, and the others two each */
@@ -30,7 +31,8 @@
 #define EARLY_R1       5 /* R1 is one round short */
 #define NO_R2          6 /* round 0 may be signed in */
 #define EARLY_R2       7 /* R2 is one height short */
-#define WRONG_SET      8 /* R2 asks the set of h */
+#define WRONG_SET      8 /* R2 asks the set of h in place of that of h-1 */
+#define NO_HEIRS       9 /* R2 asks the set of h-1 alone */
 
 /*
  * A position is one number. Height 0 stands for the past: it is final, and everyone starts in it.
@@ -92,7 +94,7 @@ byte forgetful;      /* who lost data last, or will first */
 byte owed;           /* the height that it has to finish before it counts as recovered */
 byte watched;        /* one vote, picked at will, that its signer must never contradict */
 
-hidden byte p, v, box, spare, group, conflict, forked; /* scratch, inside one step */
+hidden byte p, v, box, spare, group, heirs_agree, conflict, forked; /* scratch, inside one step */
 
 #define me                _pid
 #define here              position[me]
@@ -100,7 +102,7 @@ hidden byte p, v, box, spare, group, conflict, forked; /* scratch, inside one st
 #define VOTING            (here >= FIRST && here < END)
 #define MAY_SIGN(kind)    (VOTING && OWN_POWER > 0 && !HAS(barred[me], here - FIRST) && !HAS(voted[me], kind))
 #define VOTE(kind, block) (((here * 2 + me) * 2 + (kind)) * 2 + (block))
-#define MAY_LOSE_DISK(v)  (DISK == LOST && (v) < RESTARTS && restarts < RESTARTS)
+#define MAY_LOSE_DISK(v)  (DISK != INTACT && (v) < RESTARTS && restarts < RESTARTS)
 
 /*
  * A validator learns a lock only at the moment that it needs one, which gives it most freedom. So
@@ -173,6 +175,10 @@ inline attend(block) {
 	atomic { MAY_SIGN(COMMIT) && CERTIFIED(COMMIT, here, block) -> sign(COMMIT, block) }
 }
 
+/* Whoever has left the set and wiped its disk answers as if it had never begun. */
+#define HAS_WIPED(v) (DISK == RETIRED && (v) > 0 && (v) < HONEST - 1 && HEIGHT(position[HONEST - 1]) > 2)
+#define ANSWER(v)    (HAS_WIPED(v) -> 0 : position[v])
+
 /*
  * R1 and R2, for every position at once. Positions only rise, so the lowest answer that a peer can
  * give is its position now, and the validator's own disk is one of them. The Byzantine answer
@@ -181,13 +187,15 @@ inline attend(block) {
 inline apply_restart_rules() {
 	barred[me] = 0;
 	for (p : FIRST .. END - 1) {
-		those(position[v] < p - 1 + (FLAW == EARLY_R1));
+		those(ANSWER(v) < p - 1 + (FLAW == EARLY_R1));
 		if
 		:: ROUND(p) >= 1 && (QUORUM(group, HEIGHT(p)) || FLAW == NO_R1) /* R1 */
 		:: else ->
-			those(HEIGHT(position[v]) < HEIGHT(p) - 1 + (FLAW == EARLY_R2));
+			those(HEIGHT(ANSWER(v)) <= HEIGHT(p));
+			heirs_agree = QUORUM(group, HEIGHT(p)) || FLAW == NO_HEIRS;
+			those(HEIGHT(ANSWER(v)) < HEIGHT(p) - 1 + (FLAW == EARLY_R2));
 			if
-			:: QUORUM(group, HEIGHT(p) - (FLAW != WRONG_SET)) || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
+			:: QUORUM(group, HEIGHT(p) - (FLAW != WRONG_SET)) && heirs_agree || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
 			:: else -> barred[me] = barred[me] | BIT(p - FIRST)
 			fi
 		fi

@@ -24,7 +24,7 @@ inline forget_hopeless_votes() {
 #define SWAP(field) spare = field[v]; field[v] = field[v + 1]; field[v + 1] = spare
 
 /* Validators of equal power that never restart are interchangeable, so they are kept sorted. */
-#define FIRST_ALIKE (RESTARTS == 0 && SET == EQUAL -> 0 : (DISK == LOST -> RESTARTS : 1))
+#define FIRST_ALIKE (RESTARTS == 0 && SET == EQUAL -> 0 : (DISK != INTACT -> RESTARTS : 1))
 #define LAST_ALIKE  (HONEST - 1 - (SET == HANDOVER))
 #define RANK(v)     (((position[v] * 16 + lock_at[v]) * 2 + lock_on[v]) * 4 + voted[v])
 
