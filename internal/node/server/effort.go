@@ -21,8 +21,8 @@ const (
 	forgeryTime = 150 * time.Microsecond
 	// A connection pays for its reads once they come to readsAtOnce.
 	readsAtOnce = 250 * time.Microsecond
-	// connectionTime is for accepting a connection, its buffers and its goroutines.
-	connectionTime = 250 * time.Microsecond
+	// connectionTime is for accepting a connection, its buffers and its goroutines, and for finding one to give way.
+	connectionTime = time.Millisecond
 	// earnedTime is what a new transaction in the pool earns its caller. Fees and the pool's size bound those.
 	earnedTime = 400 * time.Microsecond
 )
