@@ -110,3 +110,15 @@ by two thirds after a skip, so it will find the limit of any engine.
 - The engine of `5d3b21d` checks a block's remainder on several cores within one call, and is charged as if on one. It also has thresholds
   that count transactions, which the scale distorts.
 - A relay's reads, the checks of its packets, and snapshots beyond their share of each transaction are free.
+
+## The prices of release 0.1
+
+The prices above were replaced along with [the random exam](random-exam.md). A released node takes 57 ms a second at 2,000 tx/s and 20 at 200,
+so 20 µs a payment. That was shared out by its profile.
+
+| Price | Value | From |
+| --- | --- | --- |
+| A signature in a batch | 6 µs | Signatures are 21% of 57 ms, for 2,000 payments |
+| Parsing and running a payment | 1 and 9 µs | The rest, after the kernel's 4 µs |
+| A byte within one machine | 8 ns | Those 4 µs, for about three times a payment's 143 bytes. Between machines it stays at 36 |
+| Taking a payment from a client | 20 µs | Fitted: seven validators on two cores hold 12,000 tx/s, which leaves 27 µs after their 20 each |
