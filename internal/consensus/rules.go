@@ -208,7 +208,7 @@ func (r *Rules) Next(s Situation) Action {
 		return r.sign(chain.KindPrepare, proposal.block)
 	case !signed[chain.KindCommit] && r.lock != nil && r.lock.Round == r.round: // C3
 		return r.sign(chain.KindCommit, r.lock.Block)
-	case s.OthersSkip || signed[chain.KindSkip]: // C5
+	case signed[chain.KindSkip] || s.OthersSkip && !r.doubtsOthers(s): // C5
 		return r.skip(s)
 	case !s.CanBuild && r.lock == nil && proposal == nil:
 		// There is nothing to agree on, so the round's time has not begun to run.
@@ -226,7 +226,7 @@ func (r *Rules) Next(s Situation) Action {
 			return r.sign(chain.KindProposal, r.lock.Block)
 		case r.lock == nil && s.Built != chain.Hash{}:
 			return r.sign(chain.KindProposal, s.Built)
-		case r.lock == nil && s.Building:
+		case r.lock == nil && s.Building && !s.OthersSkip:
 			// Whether it is too slow is for the others to say.
 			return Action{Wake: Forever}
 		}

@@ -29,29 +29,39 @@ func (r *Rules) wait() time.Duration {
 // timeout is how long the current round lasts once it has a proposal.
 func (r *Rules) timeout() time.Duration { return 3 * r.wait() }
 
+// doubtsOthers reports whether a third's skip only halves this validator's waits. That third may be the
+// faulty and one honest validator whom they have kept in the dark, which must not cost a leader its turn.
+func (r *Rules) doubtsOthers(s Situation) bool {
+	return r.round == 0 && s.Leader == Present && s.CanBuild
+}
+
 // deadline is when to give up on the current round.
 func (r *Rules) deadline(s Situation) time.Duration {
+	wait, timeout := r.wait(), r.timeout()
+	if s.OthersSkip {
+		wait, timeout = wait/2, timeout/2
+	}
 	// The leader may have begun the round a crossing later, and its word takes another.
 	begun := r.current.opened + s.RoundTrip
 	proposalAt := max(r.current.start+s.RoundTrip/2, begun)
 	// A block that keeps this validator busy keeps its leader and the others busy too.
-	proposalAt = min(max(proposalAt, s.WorkedAt), proposalAt+2*r.wait())
+	proposalAt = min(max(proposalAt, s.WorkedAt), proposalAt+2*wait)
 	switch {
 	case s.Leader == Faulty || r.current.proposal != nil && r.refuses(r.current.proposal):
 		// No waiting would earn it this validator's vote.
 		return 0
 	case r.current.proposal != nil && s.Leader == Gone:
 		// Collectors can still finish the round, but what the leader had not sent will never come.
-		return proposalAt + r.timeout()/2
+		return proposalAt + timeout/2
 	case r.current.proposal != nil:
-		return proposalAt + r.timeout()
+		return proposalAt + timeout
 	case s.Leader == Gone:
 		return 0
 	case s.Leader == Quiet:
 		// Leaders that fell silent together share one wait.
 		return s.QuietSince + s.RoundTrip + r.Patience/2
 	default:
-		return min(proposalAt, max(begun, s.HeardAt)+r.Beat) + r.wait()
+		return min(proposalAt, max(begun, s.HeardAt)+r.Beat) + wait
 	}
 }
 

@@ -408,11 +408,11 @@ func (c *cluster) withForgery(txs []*chain.Tx) []*chain.Tx {
 	return append(slices.Clone(txs[:last]), must(chain.ParseTx(c.genesis.Network, raw)))
 }
 
-// skipTo has every member join the others in skipping the round before one.
+// skipTo shows every member a quorum's skips of the round before one.
 func (c *cluster) skipTo(to chain.Position) {
 	skip := chain.Statement{Kind: chain.KindSkip, Position: chain.Position{Height: to.Height, Round: to.Round - 1}}
 	for _, m := range c.members {
-		for _, from := range c.allBut(m)[:len(c.members)/3+1] {
+		for _, from := range c.allBut(m)[:2*len(c.members)/3+1] {
 			require.NoError(c.t, m.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, skip)}}))
 		}
 	}

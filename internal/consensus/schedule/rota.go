@@ -132,7 +132,8 @@ func (r *Rota) judgeAttendance(b Block, witnessedSince uint64) {
 	}
 }
 
-// judgeTurn goes by who built the block. Only a quorum can skip a first leader, so no minority can.
+// judgeTurn goes by who built the block. It takes a quorum to skip a first leader, and honest
+// validators join in only once it is late or gone.
 func (r *Rota) judgeTurn(b Block, first string) {
 	if lapse := r.find(b.Leader); lapse != nil {
 		lapse.Missed, lapse.Forfeits = 0, 0

@@ -43,26 +43,44 @@ func frame(w *world, v *validator) cheat {
 			}
 		}
 	})
-	skipped := map[showing]bool{}
+	for _, n := range v.nodes {
+		var skipped chain.Position
+		w.every(20*time.Millisecond, func() {
+			if !n.isAwake() {
+				return
+			}
+			at, isHonest := n.process.honestRound()
+			if _, seated := n.process.engine.Head().NextSigners.ByName(v.name); seated && isHonest && at != skipped {
+				skipped = at
+				skip := &wire.Vote{Vote: n.ledger.signAs(v, chain.Statement{Kind: chain.KindSkip, Position: at})}
+				for _, e := range n.process.ends {
+					if e.far.owner.isHonest() {
+						e.post(&wire.Message{Vote: skip})
+					}
+				}
+			}
+		})
+	}
 	return func(e *end, m *wire.Message) bool {
-		p, head := e.owner, e.owner.engine.Head()
-		at := chain.Position{Height: head.Height + 1, Round: p.engine.Status().Round}
+		at, isHonest := e.owner.honestRound()
 		switch to := e.far.owner; {
 		case !to.isHonest():
 		case m.Candidate != nil || m.Block != nil:
 			return true
-		case w.validatorNamed(leaderOf(head.Schedule(0), at.Round)).cheat == nil:
-			if _, seated := head.NextSigners.ByName(v.name); seated && !skipped[showing{e, at}] {
-				skipped[showing{e, at}] = true
-				e.post(&wire.Message{Vote: &wire.Vote{Vote: p.ledger.signAs(v, chain.Statement{Kind: chain.KindSkip, Position: at})}})
-			}
+		case isHonest:
 			return m.Shard != nil || m.Certificate != nil || castsVote(m, chain.KindPrepare)
-		case to.validator != nil && to.validator.name == leaderOf(head.Schedule(1), 0):
+		case to.validator != nil && to.validator.name == leaderOf(e.owner.engine.Head().Schedule(1), 0):
 			// Its commit invites requests that it will not answer, and without it there may be no quorum.
 			return !castsVote(m, chain.KindCommit) || at.Height%2 == 0
 		}
 		return forge(e, m)
 	}
+}
+
+// honestRound returns the round that a process is in, and whether its leader is honest.
+func (p *process) honestRound() (at chain.Position, isHonest bool) {
+	at = chain.Position{Height: p.engine.Head().Height + 1, Round: p.engine.Status().Round}
+	return at, p.world.validatorNamed(leaderOf(p.schedule(), at.Round)).cheat == nil
 }
 
 // mostForgedTxs keeps a forgery's two parts within the size of a message.

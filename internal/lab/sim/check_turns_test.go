@@ -74,3 +74,25 @@ func TestALeaderThatIsKeptFromTheLastBlockStillLeadsItsTurn(t *testing.T) {
 		s.pass(300 * time.Millisecond)
 	}
 }
+
+func TestFramersAndOneMistakenValidatorSkipNoLeaderThatIsOnTime(t *testing.T) {
+	p := calmPlan(10, 0)
+	for i := range 3 {
+		p.validators[7+i].adversary = framer
+	}
+	s, c := newSteadyScript(t, p)
+	mistaken := c.nodes[0]
+	for range 15 {
+		// It skips at once, as if it had benched the leader.
+		skip := c.signAs(mistaken.validator, chain.Statement{Kind: chain.KindSkip, Position: chain.Position{Height: c.height() + 1}})
+		first := s.comingLeader(c)
+		if first != mistaken && first.isHonest() {
+			for _, e := range mistaken.process.ends {
+				e.post(&wire.Message{Vote: &wire.Vote{Vote: skip}})
+			}
+		}
+		s.grow(c, 1)
+		require.Equal(t, first.validator.name, c.newest().Header.Leader)
+		s.pass(200 * time.Millisecond)
+	}
+}
