@@ -1,5 +1,7 @@
 # A graver offence, and waits that nothing shortens
 
+Version 3 of the rules replaced the raise that is described here: see [every-backer-pays.md](every-backer-pays.md).
+
 ## The problem
 
 Release 0.1.0 fixed a slash on the largest stake proven within five blocks of the ban, and called all later

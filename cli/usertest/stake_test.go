@@ -94,7 +94,7 @@ func TestARetiredLedgersDoubleSignersArePunishedByAUserOrByTheRelays(t *testing.
 	byUser, byRelay := doubleSign(sh, 1), doubleSign(sh, 2)
 	c, err := sh.home.Connect(client.Options{})
 	require.NoError(t, err)
-	defer c.Close()
+	defer func() { require.NoError(t, c.Close()) }()
 	quill, err := c.Ledger(t.Context(), "quill")
 	require.NoError(t, err)
 	_, err = quill.Deliver(t.Context(), &chain.Delivery{Evidence: byRelay})

@@ -80,6 +80,8 @@ type (
 	CommissionList = provider.CommissionList
 	// A WithdrawalList is a page of Withdrawals.
 	WithdrawalList = provider.WithdrawalList
+	// A LossList is a page of Losses.
+	LossList = provider.LossList
 	// A DelegatorList is a page of Delegators.
 	DelegatorList = provider.DelegatorList
 	// A ValidatorDetail is a Validator with its count of Holders and its Penalties.
@@ -128,9 +130,8 @@ type (
 	Penalty = provider.Penalty
 	// A PenaltyStage is a penalty as it stood before further evidence raised it.
 	PenaltyStage = provider.PenaltyStage
-	// A Loss is the Amount that one account lost to a Penalty, and a LossList a page of Losses.
-	Loss     = provider.Loss
-	LossList = provider.LossList
+	// A Loss is the Amount that one account lost to a Penalty.
+	Loss = provider.Loss
 	// A Deadline is the time and the provider height at which a ledger's state changes.
 	Deadline = provider.Deadline
 	// A Relative is a ledger's ID, Name and State, and a Handover one with the Height of a takeover.

@@ -34,9 +34,9 @@ func (w *world) lost(accounts ...string) (each []uint64) {
 	return each
 }
 
-func (w *world) awaitSettled(validator string) provider.Penalty {
-	w.RunUntil(chain.Minute, func() bool { return w.onlyPenalty(validator).Settled })
-	return w.onlyPenalty(validator)
+func (w *world) awaitSettled() provider.Penalty {
+	w.RunUntil(chain.Minute, func() bool { return w.onlyPenalty("v1").Settled })
+	return w.onlyPenalty("v1")
 }
 
 func TestAnOffenderThatReportsItselfOnATinyStakePaysForTheLargeOne(t *testing.T) {
@@ -118,7 +118,7 @@ func TestEveryOrderOfThreeOffencesCostsTheSame(t *testing.T) {
 				w.Run(pause * chain.Second)
 				w.Provider.Restart()
 			}
-			require.EqualValues(t, 110, w.awaitSettled("v1").Burned, "%v, %d blocks apart", order, pause)
+			require.EqualValues(t, 110, w.awaitSettled().Burned, "%v, %d blocks apart", order, pause)
 			require.Equal(t, []uint64{50, 30, 30}, w.lost("v1", "alice", "bob"))
 		}
 	}
@@ -200,7 +200,7 @@ func TestARaiseWhileTheSlashIsBeingCollectedChargesNobodyTwice(t *testing.T) {
 			} else {
 				w.Do("alice", redelegate("v1", "v2", 95_000))
 			}
-			got := w.awaitSettled("v1")
+			got := w.awaitSettled()
 			require.Equal(t, got.Amount, got.Burned)
 			require.Equal(t, []uint64{50, 5000}, w.lost("v1", "alice"))
 			for _, lost := range w.lost(accounts...) {

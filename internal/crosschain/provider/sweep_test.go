@@ -25,8 +25,9 @@ func TestEvidenceForHeightAfterHeightDelaysNoWithdrawalByMoreThanTwoSweeps(t *te
 	}
 	var longest uint64
 	for i := 0; len(w.stake("v2").Withdrawals) > 0; i++ {
-		// The key confesses to the oldest height that it may, and its holders can leave all the while.
-		for height := w.overview().Horizon + 1; height <= 60; height++ {
+		// As each sweep begins, the key confesses to the oldest height that it may. Its holders can leave all the while.
+		isDue := len(w.events(provider.EventSweep)) == len(w.events(provider.EventProven))
+		for height := w.overview().Horizon + 1; isDue && height <= 60; height++ {
 			if evidence := w.Provider.DoubleSign("v1", height); w.Provider.Try(evidence) == nil {
 				w.Provider.Offer(evidence)
 				break
@@ -114,12 +115,12 @@ func TestAPenaltyThatIsUnderWayAtTheMoveFinishesUnderTheNewRule(t *testing.T) {
 				w.Provider.MoveTo = chain.NewestRules
 				w.Step()
 				stake := uint64(1000 + 33*len(accounts))
-				require.Equal(t, stake/20, w.awaitSettled("v1").Burned)
+				require.Equal(t, stake/20, w.awaitSettled().Burned)
 				paid := w.lost(accounts...)
 				require.Equal(t, []uint64{1, 2}, []uint64{slices.Min(paid), slices.Max(paid)})
 
 				w.punish(second)
-				got := w.awaitSettled("v1")
+				got := w.awaitSettled()
 				require.Equal(t, []uint64{stake + 600, stake/20 + 30}, []uint64{got.Stake, got.Burned})
 				require.Equal(t, append(paid, 50, 30), w.lost(append(accounts, "v1", "alice")...))
 				require.EqualValues(t, 50, w.losses("v1")[0].Amount)

@@ -78,6 +78,32 @@ func TestEveryProvenHeightMustBeSweptExactly(t *testing.T) {
 	}
 }
 
+func TestSweepsOfManyBlocksAndChargesInInstalmentsRaiseNoFalseAlarm(t *testing.T) {
+	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(30, 1e6)}
+	config.Settings.DoubleSignSlash, config.Settings.UnbondingPeriod = 90*chain.Percent, 200*chain.Second
+	for i := range 9000 {
+		config.Delegations = append(config.Delegations, provider.FoundingDelegation{Delegator: chain.Address{byte(i), byte(i >> 8), 1}, Validator: "v1", Amount: 7})
+	}
+	r := found(t, config)
+	n := r.net
+	n.Do("carol", delegate("v1", 28*190))
+	for range 190 {
+		for i := range 28 {
+			n.Provider.Send("carol", redelegate("v1", ledgertest.Validator(2+i), 1))
+		}
+		n.Do("alice", delegate("v1", 33))
+	}
+	for height := range uint64(40) {
+		n.Provider.Offer(n.Provider.DoubleSign("v1", 2+height))
+		n.Do("alice", redelegate("v1", "v0", 5))
+	}
+	n.Run(20 * chain.Second)
+	r.take(t)
+	require.Greater(t, len(r.claims[0].RaisedFrom), 2)
+	_, err := r.audit()
+	require.NoError(t, err)
+}
+
 func TestARaiseUnderTheSecondRulesIsCheckedLikeASlash(t *testing.T) {
 	for says, doctor := range map[string]func(own *recorded){
 		"its slash stays on 12000": func(own *recorded) {

@@ -67,7 +67,7 @@ var bugs = []bug{
 	{"second slash", "internal/crosschain/provider/penalty/penalty.go", "\tnumber := *answered(v, proof.Offence)\n",
 		"\tif n := answered(v, proof.Offence); *n != 0 && Get(c, *n).Settled {\n\t\t*n = 0\n\t}\n\tnumber := *answered(v, proof.Offence)\n"},
 	{"slash on today's stake", "internal/crosschain/provider/evidence.go", "Stake: charge.Offender.Power", "Stake: offender.Stake"},
-	{"first evidence wins", "internal/crosschain/provider/stake/sweep.go", "\tif peak > loss.Peak {", "\tif loss.Peak == 0 {"},
+	{"first evidence wins", "internal/crosschain/provider/penalty/docket.go", "marked(c, r.Number, s.Number)", "marked(c, r.Number, min(s.Number, 1))"},
 	{"further evidence is a duplicate", "internal/crosschain/provider/penalty/penalty.go", "return graver > 0 && proof.ProviderHeight", "return !r.Settled && proof.ProviderHeight"},
 	{"a raise forgets who has paid", "internal/crosschain/provider/stake/sweep.go", "\tif loss != stored {", "\tif false {"},
 	{"unbonding stake escapes", "internal/crosschain/provider/stake/charge.go", "until = l.Left", "continue"},
