@@ -38,7 +38,8 @@ func declaredBy(skip int) declaration {
 	frames := runtime.CallersFrames(calls[:runtime.Callers(3+skip, calls[:])])
 	caller, more := frames.Next()
 	d := declaration{calls[0], caller.Function, true, fmt.Sprintf("%s:%d", caller.File, caller.Line)}
-	for frame := caller; more && d.isLocal; {
+	for more && d.isLocal {
+		var frame runtime.Frame
 		if frame, more = frames.Next(); frame.Function == "runtime.main" {
 			d.scope, d.isLocal = packageOf(caller.Function), false
 		}

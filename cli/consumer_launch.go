@@ -100,7 +100,7 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	application, err := l.p.application(*l.application)
 	switch {
 	case err != nil:
-		return request, nil, fmt.Errorf("unknown application: %w", err)
+		return request, nil, fmt.Errorf("unknown application, or one that cannot run: %w", err)
 	case request.Terms.Version > application.Version:
 		return request, nil, fmt.Errorf("this program has only version %d of %s; use the newer program", application.Version, application.Name)
 	case request.Terms.Version == 0:

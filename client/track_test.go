@@ -1,0 +1,64 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/client/transfers"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+func TestATransferThatNeverLeftIsNotTakenForAnotherAfterTwoTakeovers(t *testing.T) {
+	t.Parallel()
+	config := ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}
+	w := serveWorld(t, servertest.NewOf(t, config))
+	var left, undone, namesake chain.Transfer
+	w.Edit(func(n *ledgertest.Network) {
+		send := func(from *ledgertest.Ledger) chain.Transfer {
+			sent := from.Send("alice", app.SendTransfer.With(app.Remittance{Ledger: chain.ProviderID, To: bob, Asset: 1, Amount: 5}))
+			n.Run(2 * chain.Second)
+			told, _ := chain.TransferOf(sent.Events[1])
+			return told
+		}
+		retire := func(l *ledgertest.Ledger) {
+			n.Pass(provider.Motion{Retire: new(l.ID())})
+			n.RunUntil(chain.Day, func() bool {
+				return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: l.ID()}).State == provider.StateRetired
+			})
+		}
+		quill := n.Consumer("quill")
+		left = send(quill)
+		launch := n.NewSuccessor("second", quill)
+		quill.Cut = true
+		undone = send(quill)
+		retire(quill)
+		second := n.LaunchAs(launch)
+		namesake = send(second)
+		retire(second)
+		n.LaunchAs(n.NewSuccessor("third", second))
+		n.Run(2 * chain.Second)
+	})
+	require.Equal(t, undone, namesake, "only its ledger tells one from the other")
+	profile := w.profile()
+	profile.URLs["third"] = []string{w.Serve("third").URL}
+	c := w.connect(profile, client.Options{})
+	track := func(from chain.LedgerID, sent chain.Transfer) (transfers.Progress, error) {
+		l, err := c.LedgerByID(t.Context(), from)
+		require.NoError(t, err)
+		return transfers.Track(t.Context(), c, l, sent)
+	}
+	_, err := track(1, undone)
+	require.ErrorIs(t, err, transfers.ErrNeverLeft)
+	for from, sent := range map[chain.LedgerID]chain.Transfer{1: left, 2: namesake} {
+		progress, err := track(from, sent)
+		require.NoError(t, err)
+		require.Equal(t, transfers.Delivered, progress.Status)
+	}
+}
