@@ -22,7 +22,7 @@ func explainRefusal(r *harborv1.Refusal, newestBlock chain.Time, now time.Time) 
 	default:
 		return &Refusal{r.Code, r.Detail}
 	}
-	return &Refusal{r.Code, fmt.Sprintf("this machine's clock is about %v %s the ledger's, so set it and sign again (%s)", lead.Abs().Round(time.Second), side, r.Detail)}
+	return &Refusal{r.Code, fmt.Sprintf("this machine's clock is about %v %s the ledger's, so set it (%s)", lead.Abs().Round(time.Second), side, r.Detail)}
 }
 
 // orTheClock ends an error that says that something is too old, which it only is by this machine's clock.

@@ -233,7 +233,7 @@ func (s *Sender) settle(ids []chain.TxID) {
 		case final:
 			concluded = append(concluded, conclusion{f, nil, ErrExpired})
 		case ended || min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:
-			concluded = append(concluded, conclusion{f, nil, &Undecided{id, cmp.Or(err, errNoBlocks)}})
+			concluded = append(concluded, conclusion{f, nil, &Undecided{id, cmp.Or(err, orTheClock(errNoBlocks))}})
 		}
 	}
 	s.conclude(concluded, now)

@@ -28,7 +28,7 @@ type Survey struct {
 
 // Offset is what to add to this clock for the median of the validators', by power. This node's own seat, and
 // any that is unheard, count as agreeing with it.
-func (s Survey) Offset() time.Duration { return s.agreed(s.Power/2, 0) }
+func (s Survey) Offset() time.Duration { return s.agreed(s.Power/2, Witness.likelyGap) }
 
 // Judge finds the clock off by as much as over a third of the power is sure of, if that outweighs the
 // other witnesses. So a minority cannot hide a wrong clock either, once honest peers with a third are heard.
@@ -37,26 +37,29 @@ func (s Survey) Judge(allowance time.Duration) Verdict {
 	for _, w := range s.Witnesses {
 		heard += w.Power
 	}
-	return Verdict{-s.agreed(max(s.Power/3, heard/2), 1), allowance}
+	return Verdict{-s.agreed(max(s.Power/3, heard/2), Witness.leastGap), allowance}
 }
 
-// agreed returns the widest gap, in either direction, that witnesses with more than some power reach,
-// after so many times its error is taken off each.
-func (s Survey) agreed(over uint64, errors time.Duration) (gap time.Duration) {
-	witnesses := slices.Clone(s.Witnesses)
-	for _, sign := range []time.Duration{1, -1} {
-		reach := func(w Witness) time.Duration { return max(sign*w.Ahead-errors*w.Error, 0) }
-		slices.SortFunc(witnesses, func(a, b Witness) int { return cmp.Compare(reach(b), reach(a)) })
+// agreed returns the widest gap, in either direction, that witnesses with more than some power are sure of.
+func (s Survey) agreed(over uint64, sureOf func(Witness) time.Duration) time.Duration {
+	witnesses := slices.SortedFunc(slices.Values(s.Witnesses), func(a, b Witness) int { return cmp.Compare(sureOf(a), sureOf(b)) })
+	reached := func() time.Duration {
 		var power uint64
 		for _, w := range witnesses {
 			if power += w.Power; power > over {
-				gap += sign * reach(w)
-				break
+				return sureOf(w)
 			}
 		}
+		return 0
 	}
-	return gap
+	behind := min(reached(), 0)
+	slices.Reverse(witnesses)
+	return behind + max(reached(), 0)
 }
+
+func (w Witness) likelyGap() time.Duration { return w.Ahead }
+
+func (w Witness) leastGap() time.Duration { return max(w.Ahead-w.Error, 0) + min(w.Ahead+w.Error, 0) }
 
 // A Verdict is what the validators' clocks say of this one.
 type Verdict struct {

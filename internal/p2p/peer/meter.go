@@ -65,8 +65,7 @@ func (l *link) payForRead(count int) {
 	m := &l.meter
 	wrapping := max(m.unexplained-heldBackBytes, 0)
 	m.unexplained += count - wrapping
-	bytes := time.Duration(count)
-	l.pay(costOfRead+time.Duration(wrapping)*costOfWrapping, bytes*worthOfByte, bytes*costOfByte)
+	l.pay(costOfRead+time.Duration(wrapping)*costOfWrapping, time.Duration(count)*worthOfByte, time.Duration(count)*costOfByte)
 }
 
 func (l *link) payForFrame(f frame) {

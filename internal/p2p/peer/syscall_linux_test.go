@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
@@ -28,4 +29,13 @@ func TestAPeerThatOnlyDoesNotReadIsNotCutOffAndOneThatHearsNothingIs(t *testing.
 	await(t, "the cut shows", func() bool { return isUnacknowledged(n.link(deaf.ID()).socket.raw, 10*span) })
 	require.Positive(t, n.Queued(paused.ID()))
 	await(t, "the pause does not", func() bool { return !isUnacknowledged(n.link(paused.ID()).socket.raw, span) })
+
+	// Only a link beyond loopback is ended for it.
+	for peer, want := range map[*node]bool{paused: false, deaf: true} {
+		far := &link{mesh: n.Mesh, socket: n.link(peer.ID()).socket, source: netip.MustParsePrefix("192.0.2.1/32")}
+		for range cutSweeps {
+			require.False(t, far.isCut())
+		}
+		require.Equal(t, want, far.isCut())
+	}
 }
