@@ -99,3 +99,26 @@ These are the figures of `4de309e`, which has the engine and client of release 0
 | `parked-after` | Each node took about 32,400, and p99 went from 1,207 to 3,743 ms. The other user's `after` was not refused, so that half of the step does not tell old from new |
 | `chain-outage` | 3,060 of 36,000 were saved, and the rest expired |
 | `no-peers` | `/readyz` still passed after 10 s, and all six calls answered as if the node were current |
+
+## The accept loop must not wait
+
+One host with 2,500 half-sent requests a node shut out every new caller. The loop that accepts waited for each connection's memory, and
+every taker waited until no debt at all was left, which under a flood never happens. The system's queue filled, and nobody is told apart there.
+
+Four validators shared three cores with that flood for 17 s. Each row is one run. A call is one try of at most 3 s on a new connection.
+The user is the Go client, on the flood's host, at 20 payments a second.
+
+| Design | Calls from another host | Calls from the flood's host | The user's payments | Their p99 |
+| --- | --- | --- | --- | --- |
+| `0438178` | 0 of 58 | 0 of 57 | 0 of 231 | |
+| Each connection waits by itself, and takers are served in order | 62 of 62 | 48 of 63 | 99 of 234 | 13.6 s |
+| The same, and small holders give way by age | 59 of 59 | 50 of 59 | 193 of 232 | 8.1 s |
+| **A line for each host, eight at once** | 57 of 57 | 29 of 58 | 225 of 225 | 2.2 s |
+
+The wrong guess was that the waiting did only harm. It had also kept the crowd out. With 2,000 connections inside, memory was shared so thinly that an
+honest call held most and was cut off. Ranking small holders by age broke the test with unfinished headers. A line for each host keeps the crowd out
+and delays no other host. A log of who was cut off then showed that time in the line counted as the caller's own stall. After that one run in 17 still
+failed, and was not traced. We took it that a burst came in faster than its requests were read, and raised a connection's price from 250 µs to 1 ms. None of nine runs failed then.
+
+A caller that shares its address with more connections than the node has places cannot be told from them, so its first try may fail.
+That is why the flood in the tests has 2,000 connections, and not 2,500.
