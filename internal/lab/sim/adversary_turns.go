@@ -158,7 +158,7 @@ func (r *record) leaderAfter(builder string, ahead int) string {
 // evenly. A stake mover's are spread through the alphabet, and the others' are side by side.
 func (p *plan) shareOutCheats() {
 	first := slices.IndexFunc(p.validators, func(v validatorPlan) bool { return v.adversary == manyNames || v.adversary == stakeMover })
-	if first < 0 || p.costs == nil {
+	if first < 0 {
 		return
 	}
 	kind, count := p.validators[first].adversary, len(p.validators)/3

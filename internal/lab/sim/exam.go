@@ -125,12 +125,11 @@ func (x *Exam) check() error {
 }
 
 func (x *Exam) checkCheats() error {
-	layout := x.layout()
-	cheats, err := layout.Members(x.Cheats)
-	if err != nil {
+	if _, err := x.placed().Members(x.Cheats); err != nil {
 		return fmt.Errorf("--cheats: %w", err)
 	}
-	isCheat := func(i int) bool { return x.Adversary != "" && cheats[i] }
+	layout, validators := x.layout(), x.plan().validators
+	isCheat := func(i int) bool { return validators[i].adversary != "" }
 	if 3*layout.Power(isCheat) >= 1 {
 		return errors.New("--cheats must hold under a third of the power")
 	}
@@ -148,7 +147,17 @@ func (x *Exam) settings() chain.Settings {
 	return settings
 }
 
+// layout is the network as it is founded, after any adversary has shared out its stake.
 func (x *Exam) layout() *schedule.Layout {
+	l := x.placed()
+	for i, v := range x.plan().validators {
+		l.Stakes[i] = v.ceiling
+	}
+	return l
+}
+
+// placed is the network as the flags give it.
+func (x *Exam) placed() *schedule.Layout {
 	l := &schedule.Layout{Seed: x.Seed, Loaded: consumerNames(max(x.Ledgers-1, 1))}
 	if l.Regions, l.Stakes = place(x.Validators, x.Placement); x.Regions != "" {
 		l.Regions = []byte(x.Regions)
@@ -180,7 +189,7 @@ func (x *Exam) plan() plan {
 	for i := range examSenders {
 		p.senders = append(p.senders, fmt.Sprint("sender", i))
 	}
-	layout := x.layout()
+	layout := x.placed()
 	cheats := must(layout.Members(x.Cheats))
 	for i, stake := range layout.Stakes {
 		v := validatorPlan{region: region(layout.Regions[i] - 'A'), ceiling: stake, delegated: stake - ownStake}
@@ -189,6 +198,7 @@ func (x *Exam) plan() plan {
 		}
 		p.validators = append(p.validators, v)
 	}
+	p.shareOutCheats()
 	return p
 }
 

@@ -88,6 +88,16 @@ func TestAdversariesThatLeadBeyondTheirShareBreakTurns(t *testing.T) {
 	require.Contains(t, j.turns(), "the adversaries built")
 }
 
+func TestTheJudgeKnowsTheAdversariesAsTheyAreFounded(t *testing.T) {
+	x := DefaultExam()
+	x.Adversary = "many-names"
+	bench, w := x.newBench(&dealer{layout: x.layout()}), newWorld(x.plan(), nil)
+	for i, v := range w.validators {
+		require.Equal(t, v.cheat == nil, bench.outlook(0, 0).sound[i], v.name)
+		require.Equal(t, w.stake.Stake(v.name), bench.layout.Stakes[i], v.name)
+	}
+}
+
 func TestAMarkShowsInTheProbeAlone(t *testing.T) {
 	t.Parallel()
 	x := smallExam("")

@@ -65,7 +65,6 @@ func succeed(err error) {
 }
 
 func (w *world) found() {
-	w.plan.shareOutCheats()
 	for i, planned := range w.plan.validators {
 		v := &validator{validatorPlan: planned, index: i, name: validatorName(i), machine: w.newMachine()}
 		if v.keys = append(v.keys, ledgertest.SigningKey(v.name)); v.rotates {
