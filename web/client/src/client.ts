@@ -3,10 +3,11 @@ import { parsePeriod } from "./chain/time.js";
 import { History, type Seen } from "./history.js";
 import { type Cancellable, Ledger } from "./ledger.js";
 import type { Checkpoint } from "./light.js";
+import { briefMs, Lineage, type Source } from "./lineage.js";
 import { hashGenesis, required } from "./messages.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { openReceipt, type Receipt } from "./receipt.js";
-import { locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
+import { type AskLedger, locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
 import { Trust } from "./trust.js";
 
 const providerName = "provider";
@@ -30,10 +31,12 @@ interface Place {
   slot: number;
 }
 
-interface Entry extends Place {
+interface Entry extends Place, Source {
   ledger: Ledger;
-  history: History;
 }
+
+/** What the provider says of a ledger. */
+type Hint = Place & { name: string; state: string };
 
 /** A client of one network. It trusts only the profile that it starts from. */
 export class Client {
@@ -41,6 +44,7 @@ export class Client {
   readonly #options: NodeOptions;
   readonly #trust: Trust;
   readonly #provider: Ledger;
+  readonly #lineage: Lineage;
   /** Proven ledgers by id. */
   readonly #entries = new Map<number, Entry>();
 
@@ -52,8 +56,10 @@ export class Client {
     this.#options = options;
     this.#trust = new Trust(profile.checkpoint, parsePeriod(profile.trust_for), this.#nodesOf(providerName, 0));
     const { [providerName]: provider, ...consumers } = profile.ledgers ?? {};
-    this.#provider = this.#remember(providerName, { id: 0, slot: 0 }, provider);
-    for (const [name, known] of Object.entries(consumers)) this.#remember(name, known, known);
+    const source = this.#sourceOf(providerName, { id: 0, slot: 0 }, provider);
+    this.#lineage = new Lineage(source, (id, signal) => this.#entryOf(id, { signal }));
+    this.#provider = this.#remember(source).ledger;
+    for (const [name, known] of Object.entries(consumers)) this.#remember(this.#sourceOf(name, known, known));
   }
 
   /** The profile as it stands now. Store it, so that the next run starts from a newer checkpoint. */
@@ -64,11 +70,24 @@ export class Client {
     return { ...this.#profile, checkpoint: this.#trust.checkpoint, ledgers: Object.fromEntries(ledgers) };
   }
 
-  /** Returns the ledger of a name: the one that the profile remembers, or else the one that the provider gives. */
-  async ledger(name: string, options: Cancellable = {}): Promise<Ledger> {
-    if (!/^[a-z][a-z0-9-]{0,31}$/.test(name)) throw new RangeError(`"${name.slice(0, 40)}" is not a ledger's name`);
-    const known = [...this.#entries.values()].filter(({ ledger }) => ledger.name === name).sort((a, b) => b.id - a.id);
-    const ledger = known[0]?.ledger ?? (await this.#discover({ name }, options));
+  /**
+   * Returns a ledger by its id, or by its name. A name means the newest ledger that has launched under it. While the
+   * provider is down, that is the one that the profile remembers.
+   */
+  async ledger(nameOrId: string | number, options: Cancellable = {}): Promise<Ledger> {
+    const name = String(nameOrId);
+    if (/^\d{1,9}$/.test(name)) return (await this.#entryOf(Number(name), options)).ledger;
+    if (!/^[a-z][a-z0-9-]{0,31}$/.test(name))
+      throw new RangeError(`"${name.slice(0, 40)}" is not a ledger's name or id`);
+    if (name === providerName) return this.#provider;
+    const [known] = [...this.#entries.values()].filter((entry) => entry.name === name).sort((a, b) => b.id - a.id);
+    const signal = AbortSignal.any([options.signal, known && AbortSignal.timeout(briefMs)].filter((one) => !!one));
+    const hint = await this.#provider.queryUnverified<Hint>("ledger", { name }, { signal }).catch((error) => {
+      if (!known || options.signal?.aborted) throw error;
+      return { ...known, state: "" };
+    });
+    const isNewer = !known || (hint.id > known.id && hint.state !== "launching");
+    const { ledger } = isNewer ? await this.#discover(hint, options) : known;
     if (ledger.name !== name) throw new Error(`a node of the provider gave ledger ${ledger.name} in place of ${name}`);
     return ledger;
   }
@@ -80,51 +99,53 @@ export class Client {
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(value);
     const id = signed.header.ledger_id;
-    if (!this.#entries.has(id)) await this.#discover({ id }, options);
-    const entry = this.#entries.get(id);
-    if (entry?.ledger.name !== receipt.ledger) {
-      throw new Error(`the receipt names another ledger than its own, ${entry?.ledger.name ?? id}`);
-    }
-    const nodes = this.#nodesOf(receipt.ledger, entry.slot);
+    const { name, slot } = await this.#entryOf(id, options);
+    if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
+    const nodes = this.#nodesOf(name, slot);
     await this.#trust.verify(id, signed, (read) => nodes.askOnce(read, options.signal), options.signal);
     return receipt;
   }
 
-  /** Says where a transfer stands, on the word of one node of each ledger on its way. Its events there are the proof. */
-  transferUnverified(transfer: Transfer, options: Cancellable = {}): Promise<TransferStatus> {
-    return locateTransfer(transfer, async (id, name, request) => {
-      const ledger = this.#entries.get(id)?.ledger ?? (await this.#discover({ id }, options));
-      return ledger.queryUnverified(name, request, options);
-    });
+  /**
+   * Says where a transfer stands, on the word of one node of each ledger on its way. Its events there are the proof.
+   * `sentOn` is the sending ledger's id. Without it, a transfer that a takeover may have undone throws a RangeError.
+   */
+  transferUnverified(transfer: Transfer, options: Cancellable & { sentOn?: number } = {}): Promise<TransferStatus> {
+    const ask: AskLedger = async (id, name, request) =>
+      (await this.#entryOf(id, options)).ledger.queryUnverified(name, request, options);
+    return locateTransfer(transfer, ask, options.sentOn);
+  }
+
+  async #entryOf(id: number, options: Cancellable): Promise<Entry> {
+    const entry =
+      this.#entries.get(id) ??
+      (await this.#discover(await this.#provider.queryUnverified<Hint>("ledger", { id }, options), options));
+    if (entry.id !== id) throw new Error(`a node of the provider gave ledger ${entry.id} in place of ${id}`);
+    return entry;
   }
 
   // The provider's answer only says where to look. The ledger's genesis holds its name, and its first header proves that.
-  async #discover(request: { name: string } | { id: number }, options: Cancellable): Promise<Ledger> {
-    const hint = await this.#provider.queryUnverified<Place & { name: string; state: string }>(
-      "ledger",
-      request,
-      options,
-    );
+  async #discover(hint: Hint, options: Cancellable): Promise<Entry> {
     if (hint.state === "launching") throw new Error(`ledger ${hint.name} awaits its validators' approval`);
-    const history = this.#historyOf(hint.id);
-    const genesis = await this.#nodesOf(hint.name, hint.slot).ask(async (attempt) => {
+    const { nodes, history } = this.#sourceOf(hint.name, hint);
+    const genesis = await nodes.ask(async (attempt) => {
       const claimed = required((await attempt.service.getGenesis({}, attempt.options)).genesis, "genesis");
       if ((await history.genesisHash(attempt)) !== hashGenesis(claimed)) throw new Error("it sent a false genesis");
       return claimed;
     }, options.signal);
-    const id = genesis.ledgerId;
-    return this.#entries.get(id)?.ledger ?? this.#remember(genesis.name, { id, slot: genesis.slot }, history.seen);
+    const place = { id: genesis.ledgerId, slot: genesis.slot };
+    return this.#entries.get(place.id) ?? this.#remember(this.#sourceOf(genesis.name, place, history.seen));
   }
 
-  #remember(name: string, { id, slot }: Place, seen?: Seen): Ledger {
-    const history = this.#historyOf(id, seen);
-    const ledger = new Ledger(name, this.#nodesOf(name, slot), history);
-    this.#entries.set(id, { id, slot, ledger, history });
-    return ledger;
+  #remember(source: Source & Place): Entry {
+    const entry = { ...source, ledger: new Ledger(source.name, source.nodes, source.history, this.#lineage) };
+    this.#entries.set(source.id, entry);
+    return entry;
   }
 
-  #historyOf(id: number, seen?: Seen): History {
-    return new History({ network: this.#profile.network, ledger_id: id }, this.#trust, seen);
+  #sourceOf(name: string, { id, slot }: Place, seen?: Seen): Source & Place {
+    const history = new History({ network: this.#profile.network, ledger_id: id }, this.#trust, seen);
+    return { id, slot, name, nodes: this.#nodesOf(name, slot), history };
   }
 
   #nodesOf(name: string, slot: number): Nodes {

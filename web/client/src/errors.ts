@@ -16,6 +16,11 @@ export class CheckpointTooOldError extends Error {
 export class ExpiredError extends Error {
   override readonly name = "ExpiredError";
 
+  /** That is just as true of a transaction whose predecessor expired, so its error counts as both kinds. */
+  static override [Symbol.hasInstance](error: unknown): boolean {
+    return error instanceof AfterFailedError ? error.expired : Error[Symbol.hasInstance].call(ExpiredError, error);
+  }
+
   constructor(readonly id: string) {
     super(`transaction ${id} expired without being saved; it is safe to sign a new one`);
   }
@@ -25,9 +30,13 @@ export class ExpiredError extends Error {
 export class AfterFailedError extends Error {
   override readonly name = "AfterFailedError";
 
-  constructor(readonly id: string) {
+  constructor(
+    readonly id: string,
+    /** Whether the predecessor expired. Then no block can record this one, not even as failed. */
+    readonly expired = false,
+  ) {
     super(
-      `transaction ${id} can never take effect, because its predecessor failed or expired; it is safe to sign a new one`,
+      `transaction ${id} can never take effect, because its predecessor ${expired ? "expired" : "failed"}; it is safe to sign a new one`,
     );
   }
 }

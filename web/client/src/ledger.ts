@@ -5,6 +5,7 @@ import { type Draft, sign, type Transaction } from "./chain/transaction.js";
 import { QueryError } from "./errors.js";
 import { type EventOptions, type EventPage, readEvents } from "./events.js";
 import type { History } from "./history.js";
+import type { Lineage } from "./lineage.js";
 import type { Nodes } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
 import { Dispatch } from "./send.js";
@@ -18,6 +19,7 @@ export interface Cancellable {
 export class Ledger {
   readonly #nodes: Nodes;
   readonly #history: History;
+  readonly #lineage: Lineage;
   /** The sends under way, by id. */
   readonly #sending = new Map<string, Dispatch>();
 
@@ -25,7 +27,9 @@ export class Ledger {
     readonly name: string,
     nodes: Nodes,
     history: History,
+    lineage: Lineage,
   ) {
+    this.#lineage = lineage;
     this.#nodes = nodes;
     this.#history = history;
   }
@@ -59,9 +63,10 @@ export class Ledger {
     }
   }
 
-  /** Yields proven events in order, a page for each block. */
+  /** Yields proven events in order, a page for each block. After a takeover it goes on with the successor's. */
   events(options: EventOptions = {}): AsyncGenerator<EventPage> {
-    return readEvents(this.#nodes, this.#history, options);
+    const source = { id: this.domain.ledger_id, name: this.name, nodes: this.#nodes, history: this.#history };
+    return readEvents(source, this.#lineage, options);
   }
 
   /** Returns the verified header at a height, or by default one no older than any that this client has seen. */

@@ -1,6 +1,8 @@
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Certificate, Header, SignedHeader } from "./chain/header.js";
 import { decodeResult, encodeResult, type ProvenResult, verifyResult } from "./chain/result.js";
 import { type Validator, ValidatorSet } from "./chain/set.js";
+import { parseBody } from "./chain/transaction.js";
 
 /** Proves that a transaction is saved, and what it did. As JSON, it is what `harbor receipt verify` takes. */
 export interface Receipt extends ProvenResult {
@@ -8,6 +10,9 @@ export interface Receipt extends ProvenResult {
   height: number;
   time: string;
   status: "succeeded" | "failed";
+  /** The transaction's. If it has one, `transaction_body` proves it: the signed bytes, which hash to the id. */
+  memo?: string;
+  transaction_body?: string;
   header: Header;
   certificate: Certificate;
   signers: readonly Validator[];
@@ -57,6 +62,13 @@ export function makeReceipt(ledger: string, signed: SignedHeader, proven: Proven
   };
 }
 
+/** Adds the memo of a receipt's transaction, if it has one, given the bytes that were signed. */
+export function withMemo(receipt: Receipt, body: Uint8Array): Receipt {
+  const { id, memo } = parseBody(receipt.header.network, body);
+  if (id !== receipt.id) throw new Error("the receipt's memo is not its transaction's");
+  return memo ? { ...receipt, memo, transaction_body: bytesToHex(body) } : receipt;
+}
+
 /**
  * Checks that a value is a receipt whose every field follows from its header, and returns that header for the caller
  * to verify. It refuses whatever a reader could see and no proof covers, such as an added field.
@@ -77,7 +89,8 @@ export function openReceipt(value: unknown): { receipt: Receipt; signed: SignedH
     certificate: claimed.certificate,
     signers: new ValidatorSet(claimed.signers),
   };
-  const receipt = makeReceipt(claimed.ledger, signed, claimed);
+  const bare = makeReceipt(claimed.ledger, signed, claimed);
+  const receipt = claimed.transaction_body ? withMemo(bare, hexToBytes(claimed.transaction_body)) : bare;
   if (sortedJson(receipt) !== sortedJson(claimed)) {
     throw new Error("the receipt has a field that was added, removed or rewritten; use it as it was made");
   }

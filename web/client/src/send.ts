@@ -2,12 +2,12 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { CertifiedHeader, ProvenResult, Refusal } from "./api.js";
 import { decodeResult } from "./chain/result.js";
 import { parseTime } from "./chain/time.js";
-import { expiryOf, maxLifetimeMs, type Transaction } from "./chain/transaction.js";
+import { bodyOf, expiryOf, maxLifetimeMs, type Transaction } from "./chain/transaction.js";
 import { AfterFailedError, CheckpointTooOldError, ExpiredError, RefusedError, UndecidedError } from "./errors.js";
 import type { History } from "./history.js";
 import { provenResultOf } from "./messages.js";
 import { type Attempt, backOff, type Nodes } from "./nodes.js";
-import { makeReceipt, type Receipt } from "./receipt.js";
+import { makeReceipt, type Receipt, withMemo } from "./receipt.js";
 import { watch } from "./watch.js";
 
 /** A node that seems well is left once it has held a transaction this long, and so many blocks have passed it by. */
@@ -30,6 +30,7 @@ export class Dispatch {
   readonly #followers = new Set<() => void>();
   /** Aborts when it is proven never to succeed. */
   readonly #failure = new AbortController();
+  #hasExpired = false;
 
   constructor(
     readonly ledger: string,
@@ -43,8 +44,9 @@ export class Dispatch {
     try {
       const receipt = await this.#persist(predecessor, signal);
       if (receipt.status === "failed") this.#failure.abort();
-      return receipt;
+      return withMemo(receipt, bodyOf(this.tx.bytes));
     } catch (error) {
+      this.#hasExpired = error instanceof ExpiredError;
       if (isFinal(error)) this.#failure.abort();
       throw error;
     } finally {
@@ -81,7 +83,7 @@ export class Dispatch {
       this.nodes.moveOn(attempt);
       await this.nodes.pauseAfter(tries);
     }
-    if (doomed?.aborted) throw new AfterFailedError(this.tx.id);
+    if (predecessor && doomed?.aborted) throw new AfterFailedError(this.tx.id, predecessor.#hasExpired);
     throw new UndecidedError(this.tx.id, cancelled?.reason ?? cause);
   }
 
@@ -139,7 +141,7 @@ export class Dispatch {
       const receipt = await (block ? this.#believe(attempt, after, block, result) : this.#settle(attempt, after));
       if (receipt.status === "succeeded") return;
     } catch (error) {
-      if (!(error instanceof ExpiredError)) throw error;
+      throw error instanceof ExpiredError ? new AfterFailedError(id, true) : error;
     }
     throw new AfterFailedError(id);
   }

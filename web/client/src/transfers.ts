@@ -10,18 +10,21 @@ export interface Transfer {
   to: string;
   amount: number;
   memo?: string;
-  /** In the event of a return, in place of the memo. */
+  /** Why it came back. */
   refusal?: string;
 }
 
-/** Returns the transfer that an `asset:sent`, `asset:arrived` or `asset:returned` event describes. */
-export function transferOf(event: {
+/** An event, from a receipt or from the API. */
+interface AnyEvent {
   kind: string;
   from?: string;
   to?: string;
   amount?: number | bigint;
   subject?: string;
-}): Transfer | undefined {
+}
+
+/** Returns the transfer that an `asset:sent`, `asset:arrived` or `asset:returned` event describes. */
+export function transferOf(event: AnyEvent): Transfer | undefined {
   const fields = /^(\d+):(\d+):(\d+):(\d+):(.*)$/s.exec(event.subject ?? "");
   if (!fields || !/^asset:(sent|arrived|returned)$/.test(event.kind)) return undefined;
   const [origin = 0, number = 0, destination = 0, asset = 0] = fields.slice(1, 5).map(Number);
@@ -30,9 +33,19 @@ export function transferOf(event: {
   return { origin, number, destination, asset, from, to, amount: Number(amount), ...note };
 }
 
-/** Where a transfer stands. `unknown` means that one answer lagged behind another, or that the transfer is very old. */
+/** Is transferOf for one of a result's events. It also finds the memo of a transfer that came back. */
+export function transferAt(events: readonly AnyEvent[], index: number): Transfer | undefined {
+  const [event, next] = events.slice(index, index + 2);
+  const transfer = event && transferOf(event);
+  return transfer?.refusal && next?.kind === "asset:memo" ? { ...transfer, memo: next.subject } : transfer;
+}
+
+/**
+ * Where a transfer stands. `never_left` means that its ledger was retired, and that a successor started from before it.
+ * `unknown` means that one answer lagged behind another, or that the transfer is very old.
+ */
 export interface TransferStatus {
-  status: "in_flight" | "delivered" | "returned" | "unknown";
+  status: "in_flight" | "delivered" | "returned" | "never_left" | "unknown";
   /** The id of the ledger that must take it next. */
   waiting_for?: number;
   refusal?: string;
@@ -47,28 +60,45 @@ interface Counts {
 }
 
 type Trace = Counts & { newest: number; forgotten: number; refusal?: string };
-type Line = { ledger_id: number; state: string };
+type Passage = { origin: Counts; destination: Counts; taken: number; refusal?: string; queued?: boolean };
+type Line = { ledger_id: number; state: string; predecessor_id?: number; succession?: { sent: number } };
 
-/** Works out where a transfer stands, as Sightings.Locate does in Go. It asks in the order in which a return travels. */
-export async function locateTransfer(transfer: Transfer, ask: AskLedger): Promise<TransferStatus> {
-  const { origin, number, destination } = transfer;
-  const traceOn = async (id: number) => {
-    const { ledger_id, state } = await ask<Line>(0, "line", { ledger_id: id });
-    if (state === "launching") throw new Error(`ledger ${id} has not launched`);
-    return ask<Trace>(ledger_id, "harbor-transfer", { origin, number });
-  };
-  const there = await traceOn(destination).catch(() => undefined);
-  const hub = await ask<{ origin: Counts; destination: Counts; taken: number; refusal?: string }>(0, "passage", {
-    origin,
-    number,
-    destination,
-  });
-  const home = await traceOn(origin);
+const lineOf = (id: number, ask: AskLedger) => ask<Line>(0, "line", { ledger_id: id });
+
+/**
+ * Works out where a transfer stands, as package transfer does in Go. `sentOn` is the id of the ledger that sent it,
+ * which only matters once that ledger's line has had a takeover.
+ */
+export async function locateTransfer(transfer: Transfer, ask: AskLedger, sentOn?: number): Promise<TransferStatus> {
+  const heir = (await lineOf(transfer.origin, ask)).ledger_id;
+  // A successor that starts from before a transfer gives its number to another. Ids fall along the way.
+  for (let id = heir; id > (sentOn ?? transfer.origin); ) {
+    const { succession, predecessor_id = 0 } = await lineOf(id, ask);
+    if ((succession?.sent ?? 0) < transfer.number) {
+      if (sentOn !== undefined) return { status: "never_left" };
+      throw new RangeError(`ledger ${id} took over ledger ${predecessor_id}, and either may have sent it; give sentOn`);
+    }
+    id = Math.min(predecessor_id, id - 1);
+  }
+  const found = await sight(transfer, heir, ask);
+  return (await lineOf(transfer.origin, ask)).ledger_id === heir ? found : { status: "unknown" };
+}
+
+/** Asks in the order in which a return travels, so that none slips between two answers. */
+async function sight({ origin, number, destination }: Transfer, heir: number, ask: AskLedger): Promise<TransferStatus> {
+  const traceOn = (id: number) => ask<Trace>(id, "harbor-transfer", { origin, number });
+  const there = await lineOf(destination, ask)
+    .then(({ ledger_id, state }) => (state === "launching" ? undefined : traceOn(ledger_id)))
+    .catch(() => undefined);
+  const hub = await ask<Passage>(0, "passage", { origin, number, destination });
+  const home = await traceOn(heir);
   if (home.refusal) return { status: "returned", refusal: home.refusal };
   if (hub.origin.received < number) return { status: "in_flight", waiting_for: 0 };
-  if (hub.refusal) return { status: "in_flight", waiting_for: origin, refusal: hub.refusal };
+  if (hub.refusal) return { status: "in_flight", waiting_for: heir, refusal: hub.refusal };
   const lags = home.received < hub.origin.confirmed || hub.destination.received < (there?.confirmed ?? 0);
-  if (lags || number <= home.forgotten || (!there && hub.taken >= number)) return { status: "unknown" };
+  if (lags || (!there && hub.taken >= number)) return { status: "unknown" };
   if (there?.refusal) return { status: "in_flight", waiting_for: 0, refusal: there.refusal };
-  return there && there.newest >= number ? { status: "delivered" } : { status: "in_flight", waiting_for: destination };
+  const hasArrived = (there?.newest ?? 0) >= number;
+  if (number <= home.forgotten && (hasArrived || !hub.queued)) return { status: "unknown" };
+  return hasArrived ? { status: "delivered" } : { status: "in_flight", waiting_for: destination };
 }

@@ -6,7 +6,13 @@ import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
-import { GetBlocksResponseSchema, GetGenesisResponseSchema, ProgressSchema, RefusalSchema } from "../src/api.js";
+import {
+  GetBlockResponseSchema,
+  GetBlocksResponseSchema,
+  GetGenesisResponseSchema,
+  ProgressSchema,
+  RefusalSchema,
+} from "../src/api.js";
 import {
   AfterFailedError,
   assets,
@@ -21,6 +27,7 @@ import {
   type PlacedEvent,
   type Profile,
   pay,
+  type Receipt,
   stake,
   transferOf,
   UndecidedError,
@@ -99,6 +106,7 @@ test("a payment is saved once however often it is sent, and harbor verifies its 
   const file = join(devnet.home, "receipt.json");
   writeFileSync(file, JSON.stringify(receipt));
   await devnet.run("harbor receipt verify", file);
+  assert.equal(receipt.memo, "invoice №7");
 });
 
 test("a transfer is delivered or returned, and what arrived can be spent", async () => {
@@ -119,6 +127,26 @@ test("a transfer is delivered or returned, and what arrived can be spent", async
   assert.equal(await balance(tessel, bob), 0);
   const paid = await tessel.send(await tessel.sign(bob, { operations: [assets.pay(alice.address, asset, 25)] }));
   assert.equal(paid.status, "succeeded");
+
+  const [arrival] = await eventsOf(tessel, bob.address);
+  const deposit = { asset_id: asset, amount: 25, from: alice.address, from_ledger_id: asset, memo: "order:7" };
+  assert.deepEqual(arrival?.deposit, {
+    ...deposit,
+    ledger_id: 2,
+    to: bob.address,
+    returned: false,
+    transfer: good.number,
+  });
+  const refund = (await eventsOf(quill, alice.address)).find((event) => event.deposit?.transfer === lost.number);
+  assert.deepEqual([refund?.deposit?.returned, refund?.memo], [true, "order:7"]);
+  for (const [ledger, { address }] of [
+    [quill, alice],
+    [tessel, bob],
+  ] as const)
+    assert.deepEqual(
+      await eventsOf(ledger, address),
+      await devnet.lines(`harbor events --ledger ${ledger.name} --account ${address}`),
+    );
 });
 
 test("the manual's example runs on the built package, and prints what it says", async () => {
@@ -135,7 +163,11 @@ test("the manual's example runs on the built package, and prints what it says", 
 });
 
 test("harbor's own receipt verifies, but not under another ledger's name", async () => {
-  const receipt = await devnet.run<object>("harbor pay --ledger tessel --from alice --to bob --amount 5");
+  const receipt = await devnet.run<object>("harbor pay --ledger tessel --from alice --to bob --amount 5 --memo rent");
+  const other = await devnet.run<Receipt>("harbor pay --ledger tessel --from alice --to bob --amount 5 --memo gift");
+  const { memo, transaction_body } = other;
+  for (const forged of [{ memo }, { memo, transaction_body }, { transaction_body: undefined }])
+    await assert.rejects(new Client(profile).verifyReceipt({ ...receipt, ...forged }), /memo|field/);
   assert.deepEqual(await new Client(profile).verifyReceipt(receipt), receipt);
   await assert.rejects(new Client(profile).verifyReceipt({ ...receipt, ledger: "quill" }), /another ledger/);
 });
@@ -232,12 +264,17 @@ test("events come once each, from any cursor, and as they happen", async () => {
   }
 });
 
-test("nodes cannot leave out an event, or rename a ledger", async () => {
+test("nodes cannot leave out an event, change its memo, or rename a ledger", async () => {
   const hiding = lying("GetBlocks", GetBlocksResponseSchema, ({ blocks }) => {
     for (const block of blocks) block.results = block.results.slice(-1);
   });
   await send(await open("quill"), pay(alice.address, 1));
   await assert.rejects(eventsOf(await open("quill", hiding), alice.address), UnreachableError);
+  const { bytes } = await (await open("quill")).sign(alice, { operations: [pay(alice.address, 1)], memo: "false" });
+  const rewording = lying("GetBlock", GetBlockResponseSchema, ({ transactions }) => {
+    for (const tx of transactions) tx.raw = bytes;
+  });
+  await assert.rejects(eventsOf(await open("quill", rewording), alice.address), /false transaction/);
   await assert.rejects(
     open(
       "quill",
@@ -297,7 +334,10 @@ test("a chain behind a failure ends with proof, and a false word of one is not b
   for (const { id } of [failed, expired]) {
     const first = await quill.sign(alice, { operations, after: id });
     const second = await quill.sign(alice, { operations, after: first.id });
-    await Promise.all([first, second].map((tx) => assert.rejects(quill.send(tx), AfterFailedError)));
+    for (const error of await Promise.all([first, second].map((tx) => quill.send(tx).catch((error) => error)))) {
+      assert.ok(error instanceof AfterFailedError);
+      assert.equal(error instanceof ExpiredError, id === expired.id);
+    }
   }
   const tx = await quill.sign(alice, { operations, after: succeeded.id });
   await assert.rejects(quill.send(tx), { name: "RefusedError", code: "after_failed" });

@@ -10,21 +10,27 @@ import { promisify } from "node:util";
 
 const programs = process.env.HARBOR_BIN ?? fileURLToPath(new URL("../../../bin", import.meta.url));
 
+const quorum = ["v0", "v1", "v2"];
+
 /** A devnet in a home of its own. */
 export class Devnet {
   readonly home = mkdtempSync(join(tmpdir(), "harbor-web-"));
 
   /** Runs a command line, split at spaces, and then any further arguments whole. It returns the command's JSON. */
   async run<T>(line: string, ...more: string[]): Promise<T> {
+    return JSON.parse(await this.#output(line, more)) as T;
+  }
+
+  /** Is run for a command that prints a line of JSON for each item. */
+  async lines<T>(line: string): Promise<T[]> {
+    const texts = (await this.#output(line, [])).split("\n").filter(Boolean);
+    return texts.map((text) => JSON.parse(text) as T);
+  }
+
+  async #output(line: string, more: string[]): Promise<string> {
     const [program = "", ...words] = line.split(" ");
-    const { stdout } = await promisify(execFile)(join(programs, program), [
-      ...words,
-      ...more,
-      "--json",
-      "--home",
-      this.home,
-    ]);
-    return JSON.parse(stdout) as T;
+    return (await promisify(execFile)(join(programs, program), [...words, ...more, "--json", "--home", this.home]))
+      .stdout;
   }
 
   /** Returns the text of a file in the home. */
@@ -40,6 +46,30 @@ export class Devnet {
     const node = nodes.find((node) => node.validator === validator && node.ledger === ledger);
     if (!node) throw new Error(`${validator} has no node of ${ledger}`);
     return node.api;
+  }
+
+  /** Votes a ledger out, and waits for the provider to retire it. Its own nodes call it retired sooner. */
+  async retire(name: string): Promise<void> {
+    for (const voter of quorum) await this.run(`harbor consumer retire ${name} --from ${voter}`);
+    return eventually(`the provider has retired ${name}`, async () => {
+      const answer = await this.run("harbor query ledger --ledger provider", JSON.stringify({ name }));
+      return JSON.stringify(answer).includes('"state":"retired"');
+    });
+  }
+
+  /** Asks to take over a retired ledger of items under the same name. */
+  async proposeSuccessor(name: string): Promise<void> {
+    const state = join(this.home, `${name}.state`);
+    await this.run(`harbor consumer export ${name} --out`, state);
+    await this.run(`harbor consumer launch ${name} --app items --from alice --wait 0 --state`, state);
+  }
+
+  /** Has a quorum approve that, and waits for the successor's nodes. */
+  async approveSuccessor(name: string): Promise<void> {
+    for (const voter of quorum) await this.run(`harbor consumer approve ${name} --takes-over ${name} --from ${voter}`);
+    await eventually(`the new ${name} runs`, () =>
+      this.run(`harbor balance alice --ledger ${name}`).then(Boolean, () => false),
+    );
   }
 
   /** Stops the nodes and removes the home. */

@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Reader } from "../src/chain/codec.js";
 import { commitDigest, encodeHeader, hashHeader } from "../src/chain/header.js";
 import { verifySignature } from "../src/chain/key.js";
 import { decodeResult, encodeResult, type Result, ResultTree } from "../src/chain/result.js";
 import { ValidatorSet } from "../src/chain/set.js";
+import { provenValue } from "../src/chain/state.js";
 import { parsePeriod } from "../src/chain/time.js";
 import {
   CheckpointTooOldError,
@@ -44,6 +45,15 @@ const profile: Profile = {
 
 test("a key has the published public key and address, and its JSON holds no secret", () => {
   assert.deepEqual(JSON.parse(JSON.stringify(key)), { publicKey: vectors.key.public, address: vectors.key.address });
+});
+
+test("the manual's proof of state shows one entry, the absence of another, and nothing of what it prunes", () => {
+  const manual = readFileSync(new URL("../../../docs/storage.md", import.meta.url), "utf8");
+  const proof = hexToBytes(/^ {4}01 0007\n(?: .*\n)+/m.exec(manual)?.[0].replace(/\s/g, "") ?? "");
+  const root = [...manual.matchAll(/^\| .*`a` = .* \| `([0-9a-f]{64})` \|$/gm)].at(-1)?.[1] ?? "";
+  const valueAt = (name: string) => provenValue(root, proof, utf8ToBytes(name));
+  assert.deepEqual([valueAt("a"), valueAt("c")], [utf8ToBytes("1"), undefined]);
+  for (const name of ["ab", "b"]) assert.throws(() => valueAt(name), /leaves out/);
 });
 
 test("signing gives the published bytes and ids", () => {

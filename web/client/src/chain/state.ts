@@ -1,4 +1,4 @@
-// Proofs of state, as far as needed to see that an entry is there. docs/storage.md specifies the bytes.
+// Proofs of state, as far as needed to see that an entry is there or is not. docs/storage.md specifies the bytes.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
@@ -15,34 +15,61 @@ export interface Entry {
   value: Uint8Array;
 }
 
+/** A subtree of a proof. One that is pruned has nothing but its hash, and a withheld entry no value. */
+interface Subtree extends Partial<Entry> {
+  hash: Uint8Array;
+  branch?: { at: number; left: Subtree; right: Subtree };
+}
+
 /** Returns the entries that a proof shows, in order, if it belongs to the state with that root. */
 export function provenEntries(root: string, proof: Uint8Array): Entry[] {
+  const entriesOf = ({ key, value, branch }: Subtree): Entry[] =>
+    branch ? [branch.left, branch.right].flatMap(entriesOf) : key && value ? [{ key, value }] : [];
+  return entriesOf(openProof(root, proof));
+}
+
+/** Returns a key's value, or nothing if the proof shows that it has none. It throws if the proof shows neither. */
+export function provenValue(root: string, proof: Uint8Array, key: Uint8Array): Uint8Array | undefined {
+  // Each byte has 16 positions: one that says that it is there, its own eight bits, and seven zeros.
+  const bitAt = (at: number) => {
+    const byte = key[at >> 4];
+    return byte === undefined ? 0 : ((0x8000 | (byte << 7)) >> (15 - (at & 15))) & 1;
+  };
+  let reached = openProof(root, proof);
+  while (reached.branch) reached = bitAt(reached.branch.at) ? reached.branch.right : reached.branch.left;
+  if (reached.key && bytesToHex(reached.key) !== bytesToHex(key)) return undefined;
+  if (!reached.value) throw new Error("the proof leaves out an entry that was asked for");
+  return reached.value;
+}
+
+function openProof(root: string, proof: Uint8Array): Subtree {
   const reader = new Reader(proof);
-  const entries: Entry[] = [];
   const hashEntry = (kind: number, key: Uint8Array, content: Uint8Array) =>
     sha256(concatBytes(Uint8Array.of(kind, key.length), key, content));
 
   // Positions rise on the way down, which bounds the depth.
-  function hashSubtree(lowest: number): Uint8Array {
+  function readSubtree(lowest: number): Subtree {
     const tag = reader.byte();
-    if (tag === tagPruned) return reader.raw(32);
+    if (tag === tagPruned) return { hash: reader.raw(32) };
     if (tag === tagBranch) {
       const [high, low] = [reader.byte(), reader.byte()];
       const at = 256 * high + low;
       if (at < lowest || at >= endPosition) throw new RangeError("a branch of the proof is out of place");
-      return sha256(concatBytes(Uint8Array.of(hashedBranch, high, low), hashSubtree(at + 1), hashSubtree(at + 1)));
+      const [left, right] = [readSubtree(at + 1), readSubtree(at + 1)];
+      const hash = sha256(concatBytes(Uint8Array.of(hashedBranch, high, low), left.hash, right.hash));
+      return { hash, branch: { at, left, right } };
     }
     const key = reader.raw(reader.byte());
-    if (tag === tagWithheld) return hashEntry(hashedLargeEntry, key, reader.raw(32));
+    if (tag === tagWithheld) return { key, hash: hashEntry(hashedLargeEntry, key, reader.raw(32)) };
     if (tag !== tagEntry) throw new RangeError("a node of the proof is of no known kind");
     const value = reader.raw(reader.uint());
-    entries.push({ key, value });
-    return value.length <= maxSmallValue
-      ? hashEntry(hashedSmallEntry, key, value)
-      : hashEntry(hashedLargeEntry, key, sha256(value));
+    const isSmall = value.length <= maxSmallValue;
+    const hash = isSmall ? hashEntry(hashedSmallEntry, key, value) : hashEntry(hashedLargeEntry, key, sha256(value));
+    return { key, value, hash };
   }
 
-  if (bytesToHex(hashSubtree(0)) !== root) throw new Error("the proof belongs to another state");
+  const tree = readSubtree(0);
+  if (bytesToHex(tree.hash) !== root) throw new Error("the proof belongs to another state");
   reader.finish();
-  return entries;
+  return tree;
 }

@@ -42,6 +42,7 @@ export interface Transaction extends Domain {
   expiryMs: number;
   /** The id of its predecessor, if it has one. */
   after?: string;
+  memo?: string;
 }
 
 /** Returns the expiry with which an id starts. */
@@ -68,10 +69,17 @@ export function sign(domain: Domain, key: Key, draft: Draft): Transaction {
   return parseTransaction(domain.network, concatBytes(body, key.sign(digestOfBody(domain.network, body))));
 }
 
-/** Finds the id, ledger, expiry and predecessor of signed bytes. Nodes check the rest. */
+/** Finds the id, ledger, expiry, predecessor and memo of signed bytes. Nodes check the rest. */
 export function parseTransaction(network: string, bytes: Uint8Array): Transaction {
   if (bytes.length > maxBytes) throw new RangeError(`a transaction has at most ${maxBytes} bytes, not ${bytes.length}`);
-  const body = bytes.subarray(0, -signatureLength);
+  return { ...parseBody(network, bodyOf(bytes)), bytes };
+}
+
+/** Returns what a transaction's signature covers. */
+export const bodyOf = (bytes: Uint8Array) => bytes.subarray(0, -signatureLength);
+
+/** Is parseTransaction for the bytes without their signature. */
+export function parseBody(network: string, body: Uint8Array): Omit<Transaction, "bytes"> {
   const reader = new Reader(body);
   const [version, ledger_id] = [reader.byte(), reader.uint()];
   const [signerScheme, , guardScheme] = [reader.byte(), reader.hash(), reader.byte()];
@@ -82,7 +90,8 @@ export function parseTransaction(network: string, bytes: Uint8Array): Transactio
   if (expiryMs >= 2 ** 48) throw new RangeError("the transaction's expiry is not a time");
   const id = expiryMs.toString(16).padStart(12, "0") + bytesToHex(digestOfBody(network, body).subarray(0, 26));
   const [, , hasAfter] = [reader.uint(), reader.uint(), reader.byte()];
-  return { network, ledger_id, id, bytes, expiryMs, ...(hasAfter === 1 && { after: reader.hash() }) };
+  const [after, memo] = [hasAfter === 1 && reader.hash(), reader.string()];
+  return { network, ledger_id, id, expiryMs, ...(after && { after }), ...(memo && { memo }) };
 }
 
 function digestOfBody(network: string, body: Uint8Array): Uint8Array {
