@@ -39,8 +39,8 @@ attendance changes, and numbers go through one formatter. The four changes were 
 | A redraw for each answer | 87 ms/s | 591 ms/s |
 | In batches | 16 ms/s | 33 ms/s |
 
-The second column is a small devnet whose answers were inflated on the way to the page, as in the browser test. It has not
-been opened on a real network of that size. There each header would bring a certificate of 100 to 150 signatures, which by
+The second column is a small devnet whose answers were inflated on the way to the page, as in the browser test. It has
+been opened on a real set of 150 with one ledger, but not with 13. There each header would bring a certificate of 100 to 150 signatures, which by
 arithmetic is up to 125 KB a second for an open front page.
 
 ## Why it verifies nothing
@@ -54,3 +54,63 @@ headers a second. The page says whose word it shows.
 The client's test changes, removes or adds each part of a receipt in turn. One change got through: a signer's address in
 capitals, which is valid Bech32m for the same bytes. It could not change a receipt's meaning, but the rule is one text for
 each receipt, so a set now keeps addresses in their one spelling.
+
+## Saying who is down
+
+With two of four validators dead and every ledger stalled, the front page said "all active". Its only source was attendance,
+which is read from blocks. So it was blind in exactly the case that matters: a ledger that has stopped makes no blocks, and
+its last forty look healthy.
+
+| Option | Verdict |
+| --- | --- |
+| The page calls each validator's API | Not built. Addresses are optional, the security policy allows one host, and it would be 1,950 calls a round |
+| The page polls `GetAttendance` more often | Not built. It stays blind in a stall, and sends 150 names for each of 13 ledgers |
+| The node lists the validators that it has no link to | Not enough. A frozen process keeps its links, and two healthy validators can lack a link to each other |
+| The node lists who is absent from blocks, or in a stall who does not answer | Chosen |
+
+The node already had both facts. It counts the blocks in a row that each validator has missed, and in a stall it asks every
+validator for its status at least every 6 s, to learn whether it is itself cut off. So `node.absent` costs no message, and the
+page no call, since it reads each status every 2 s anyway. The limit of 7 s follows from that asking, and is not a new timer.
+The 5 s of blocks is new. It is a time and not a count, because with short blocks a distant validator misses several in a row.
+
+A ledger that resumes counts absences from nothing, so a validator that is still dead drops off the list for a block. The page
+calls one back only when three blocks agree. A validator that is jailed for downtime drops off too, so the page checks that it
+still has its seat.
+
+Measured in Chromium, from the end of the fault's command to the notice, with one-second blocks, one run each on 3 shared cores:
+
+| Fault | Set | Notice after |
+| --- | --- | --- |
+| One validator frozen on one ledger | 4 | 7.1 s |
+| It resumes | 4 | 5.9 s |
+| One killed and one frozen, so that every ledger stalls | 4 | 7.9 s |
+| The killed one restarts | 4 | 2.9 s |
+
+## One row for each movement
+
+The ledger records a movement of funds in one event, and its reason in the next or the one before. Listed as they are, a claim
+showed twice. Hiding every movement out of the fee pool would have been simpler, but the pool's own page sees only the movement.
+So neighbours are joined when both are there, and before a page is cut, so that no pair lies across two pages.
+
+The order of the two differs by kind, and a payment followed by a delegation of the same amount would join wrongly if it were
+guessed. So a table gives the order for each built-in application, and a builder's events are left as they are.
+
+## A name is not a ledger
+
+Links used a ledger's name until it retired. After a takeover under the same name, an old link asked the successor about a saved
+payment. Any ledger calls an old id that it never saw "expired", so the page told a payee that the money had not come. Links now
+hold ids. A link with a name still works, but "expired" is never taken from a ledger that was only guessed.
+
+The TypeScript client cannot run a query over its proof, as the Go client does. On a node's word, though, a false successor or
+currency would make an exchange credit the wrong asset. So the client reads those few entries of state from the proof by their
+keys. That ties it to the provider's layout of three collections, which a test on a real takeover holds in place.
+
+For memos it does not parse a block's body, which would need the encoding of packets and evidence too. It asks for the
+transactions that matched, 200 to a call, and checks each against its proven id.
+
+## Phones
+
+The first design dropped a table's minor columns at phone width. What it dropped was an event's subject and its transaction's
+link, and fixed column widths cut off large heights. The test had only checked that the page was no wider than the screen, which
+a table that scrolls inside its card passes. Now a row wraps, each cell carries its label, and the test fails on any cell or
+table whose content is wider than its box.

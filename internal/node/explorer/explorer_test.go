@@ -1,13 +1,18 @@
 package explorer_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/apps/lending"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/node/explorer"
 )
 
@@ -61,5 +66,16 @@ func TestThePageMayCallOnlyItsOwnHost(t *testing.T) {
 		policy := serve(t, http.MethodGet, "/", func(r *http.Request) { r.Host = host }).Header().Get("Content-Security-Policy")
 		require.Contains(t, policy, "default-src 'none';")
 		require.Contains(t, policy, "connect-src "+sources+";", host)
+	}
+}
+
+// The page holds no cryptography, so it has these addresses as text.
+func TestThePageNamesEveryAccountWithoutAKey(t *testing.T) {
+	script := serve(t, http.MethodGet, "/explorer.js", nil).Body.String()
+	for name, account := range map[string]chain.Address{
+		"fee pool": chain.FeePool, "other ledgers": chain.Abroad, "lending pool": lending.Pool,
+		"stake pool": provider.StakePool, "launch deposits": provider.DepositPool,
+	} {
+		require.True(t, strings.Contains(script, fmt.Sprintf(`[%q,{name:%q`, account, name)), name)
 	}
 }

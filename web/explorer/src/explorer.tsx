@@ -7,7 +7,9 @@ import { useReading } from "./data/poll.js";
 import { abridged, listed } from "./format.js";
 import { AccountPage } from "./pages/account.js";
 import { BlockPage } from "./pages/block.js";
+import { ItemPage } from "./pages/item.js";
 import { LedgerPage } from "./pages/ledger.js";
+import { NamesakesPage } from "./pages/namesakes.js";
 import { OverviewPage } from "./pages/overview.js";
 import { PenaltiesPage } from "./pages/penalties.js";
 import { SearchPage } from "./pages/search.js";
@@ -16,6 +18,7 @@ import { ValidatorPage } from "./pages/validator.js";
 import { ValidatorsPage } from "./pages/validators.js";
 import { WithdrawalsPage } from "./pages/withdrawals.js";
 import { Heading, Loaded, Notice } from "./parts/layout.js";
+import { OutageNotices } from "./parts/outages.js";
 import { link, type Route, useRoute, visit } from "./route.js";
 
 const sections = { "": "Network", validators: "Validators", withdrawals: "Withdrawals", penalties: "Penalties" };
@@ -53,7 +56,7 @@ function Explorer() {
             name="text"
             type="search"
             aria-label="Search"
-            placeholder="Address, transaction, height or name"
+            placeholder="Address, transaction, height, item or name"
             maxLength={100}
             autocomplete="off"
             spellcheck={false}
@@ -87,7 +90,9 @@ function Live({ home, route }: { home: GetStatusResponse; route: Route }) {
           keeps trying.
         </Notice>
       )}
-      <Page key={route.visits} route={route.parts} />
+      <OutageNotices />
+      {/* A page stays while only the last part changes, so that its link to the next block keeps the focus. */}
+      <Page key={[route.restarts, ...route.parts.slice(0, 3)].join("/")} route={route.parts} />
       <footer class="muted">
         Network <code title={home.network}>{abridged(home.network)}</code>, on the word of the nodes at{" "}
         {location.hostname}. For proof, use <code>harbor</code> or a client library.
@@ -96,21 +101,28 @@ function Live({ home, route }: { home: GetStatusResponse; route: Route }) {
   );
 }
 
-function Page({ route: [section, subject, kind, item] }: { route: string[] }) {
+function Page({ route: [section, subject, ...place] }: { route: string[] }) {
   const { ledgers, overview } = useNetwork();
   if (!section) return <OverviewPage />;
   if (section === "validators") return <ValidatorsPage />;
   if (section === "withdrawals") return <WithdrawalsPage />;
   if (section === "penalties") return <PenaltiesPage />;
   if (section === "validator" && subject) return <ValidatorPage name={subject} />;
-  if (section === "account" && subject) return <AccountPage account={subject} />;
   // What follows needs the list of ledgers.
   if (!overview.value && !overview.problem) return <p class="muted">Loading…</p>;
   if (section === "search" && subject) return <SearchPage text={subject} />;
-  const ledger = section === "ledger" && ledgers.findLast(({ key, name }) => key === subject || name === subject);
+  if (section === "account" && subject) return <AccountPage account={subject} />;
+  const meant = section === "ledger" ? ledgers : [];
+  const namesakes = meant.filter(({ name }) => name === subject);
+  const launched = namesakes.filter(({ state }) => state !== "launching");
+  if (namesakes.length > 0)
+    return <NamesakesPage key={place.join()} namesakes={launched.length > 0 ? launched : namesakes} place={place} />;
+  const ledger = meant.find(({ key }) => key === subject);
+  const [kind, item = ""] = place;
+  const number = /^\d+$/.test(item) && Number.isSafeInteger(Number(item)) ? Number(item) : undefined;
   if (ledger && !kind) return <LedgerPage ledger={ledger} />;
-  if (ledger && kind === "block" && /^[1-9]\d{0,14}$/.test(item ?? ""))
-    return <BlockPage ledger={ledger} height={Number(item)} />;
+  if (ledger && kind === "block" && number) return <BlockPage ledger={ledger} height={number} />;
+  if (ledger && kind === "item" && number !== undefined) return <ItemPage ledger={ledger} item={number} />;
   if (ledger && kind === "tx" && item) return <TransactionPage ledger={ledger} id={item} />;
   return (
     <Heading title="There is no such page">

@@ -22,6 +22,9 @@ export function listed(names: readonly string[]): string {
   return listFormat.format(names.length > 4 ? [...names.slice(0, 3), `${names.length - 3} more`] : names);
 }
 
+/** Writes every name, as "a, b and c". */
+export const allListed = (names: readonly string[]) => listFormat.format(names);
+
 /** Writes a span in its two largest units, as "3 h 20 min". */
 export function span(ms: number): string {
   const seconds = Math.round(Math.max(ms, 0) / 1000);

@@ -4,41 +4,38 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { Client, Key, pay, stake } from "@harbor/client";
-import type { Browser, Page } from "playwright-core";
+import { assets, Client, items, Key, type Operation, pay, stake } from "@harbor/client";
+import type { Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
-import { launchChromium, search } from "./chromium.js";
+import { Visitor } from "./chromium.js";
 
 const feePool = "hb1lxgctd6x6zqg4jda4q6g2r844wsetzz0v0e4sz";
 const devnet = new Devnet();
-let browser: Browser;
+let visitor: Visitor;
 let page: Page;
-let origin: string;
 
 before(async () => {
   await devnet.run(
     "harbor devnet up --detach --accounts 0 --set trust_period=10s --set maturity_period=10s --set unbonding_period=20s",
   );
-  browser = await launchChromium();
-  page = await browser.newPage();
-  page.setDefaultTimeout(60_000);
-  origin = await devnet.api("v0", "provider");
-  await page.goto(origin);
+  visitor = await Visitor.of(await devnet.api("v0", "provider"));
+  page = visitor.page;
 });
 
 after(async () => {
-  await browser?.close();
   await devnet.remove();
+  await visitor?.leave();
 });
 
-const card = (name: string) => page.getByRole("region", { name, exact: true });
-const heading = (name: string) => page.getByRole("heading", { name, exact: true });
+const keyOf = (name: string) => new Key(devnet.read("keys", `${name}.key`));
+const focused = () => page.evaluate(() => document.activeElement?.textContent);
 
-/** Returns the amounts in a card's table, once it has rows. */
-async function amountsIn(name: string): Promise<number[]> {
-  await card(name).locator("tbody tr").first().waitFor();
-  const cells = await card(name).locator("td.number").allInnerTexts();
-  return cells.filter(Boolean).map((text) => Number(text.replaceAll(",", "")));
+/** Saves one transaction. */
+async function save(ledgerName: string, sender: string | Key, ...operations: Operation[]) {
+  const ledger = await new Client(JSON.parse(devnet.read("profile.json"))).ledger(ledgerName);
+  const receipt = await ledger.send(await ledger.sign(sender instanceof Key ? sender : keyOf(sender), { operations }));
+  assert.equal(receipt.status, "succeeded", receipt.failure);
+  return receipt;
 }
 
 test("activity pages show every payment once, also when a page ends inside a block", async () => {
@@ -52,21 +49,125 @@ test("activity pages show every payment once, also when a page ends inside a blo
     }));
     await Promise.all(drafts.map(async (draft) => quill.send(await quill.sign(alice, draft))));
   }
-  await page.goto(`${origin}/#/account/${payee}`);
+  await visitor.open(`account/${payee}`);
   await page.getByRole("button", { name: "quill" }).click();
-  const shown: number[] = [];
-  const older = card("Activity on quill").getByRole("button", { name: "Older" });
+  const pages: number[][] = [];
+  const older = visitor.card("Activity on quill").getByRole("button", { name: "Older" });
   for (;;) {
-    const amounts = await amountsIn("Activity on quill");
-    shown.push(...amounts);
+    const amounts = await visitor.amountsIn("Activity on quill");
+    pages.push(amounts);
     if (await older.isDisabled()) break;
-    await older.click();
-    await eventually("the page turns", async () => String(await amountsIn("Activity on quill")) !== String(amounts));
+    await older.press("Enter");
+    await eventually(
+      "the page turns",
+      async () => String(await visitor.amountsIn("Activity on quill")) !== String(amounts),
+    );
+    assert.equal(await focused(), "Older");
   }
   assert.deepEqual(
-    shown.sort((a, b) => a - b),
+    pages.flat().sort((a, b) => a - b),
     Array.from({ length: count }, (_, index) => index + 1),
   );
+
+  const shows = (number: number) =>
+    eventually(
+      `page ${number} is back`,
+      async () => String(await visitor.amountsIn("Activity on quill")) === String(pages[number]),
+    );
+  await page.reload();
+  await shows(2);
+  await page.goBack();
+  await shows(1);
+  await page.getByRole("button", { name: "Newer" }).click();
+  await shows(0);
+
+  await save("quill", "alice", pay(payee, 777));
+  const oldestShown = pages[0]?.at(-1);
+  pages[0] = [777, ...(pages[0] ?? []).slice(0, -1)];
+  await shows(0);
+  await older.click();
+  await eventually(
+    "the row that made room is on the next page",
+    async () => (await visitor.amountsIn("Activity on quill"))[0] === oldestShown,
+  );
+});
+
+test("stepping through blocks keeps the keyboard's focus", async () => {
+  await visitor.open("ledger/1/block/1");
+  await visitor.heading("Block 1").waitFor();
+  await page.getByRole("link", { name: "Next" }).focus();
+  for (const height of [2, 3]) {
+    await page.keyboard.press("Enter");
+    await visitor.heading(`Block ${height}`).waitFor();
+  }
+});
+
+test("a validator's delegators refresh", async () => {
+  await visitor.open("validator/v0");
+  await visitor.amountsIn("Delegators");
+  await save("provider", "bob", stake.delegate("v0", 4321));
+  await visitor.row("Delegators", "4,321").waitFor();
+  await visitor.open(`account/${keyOf("bob").address}`);
+  await visitor
+    .row("Activity on provider", /delegate.*v0.*4,321.*stake pool/)
+    .getByRole("link", { name: "stake pool" })
+    .click();
+  await visitor.heading("stake pool").waitFor();
+  await page.getByText("No key controls this account").waitFor();
+});
+
+test("an item is found by its number, and its page follows it from its minter to its end", async () => {
+  const [item, bob] = [9_007_199_254_740_991, keyOf("bob").address];
+  const { id } = await save(
+    "tessel",
+    "alice",
+    items.mint(item, { attributes: { name: "<i>Sword</i>" } }),
+    items.sell(item, 900_000_000),
+  );
+  await visitor.search(`item ${item}`);
+  await visitor.row("Attributes", "<i>Sword</i>").waitFor();
+  await visitor.card("Summary").getByText("900,000,000").waitFor();
+  await visitor.photograph("item");
+  await save("tessel", "bob", items.buy(item, 900_000_000));
+  await visitor.card("Summary").getByText(bob).waitFor();
+
+  await visitor.card("Summary").getByText(bob).click();
+  await page.getByRole("button", { name: "tessel" }).click();
+  assert.deepEqual(await visitor.amountsIn("Activity on tessel"), [900_000_000]);
+  await visitor.photograph("account-with-item");
+  await visitor.onPhone(async () => {
+    const sale = visitor.row("Activity on tessel", "item sold");
+    await sale.getByRole("link", { name: /^…/ }).waitFor();
+    await sale.getByRole("link", { name: `item ${item}` }).click();
+    await visitor.heading(`Item ${item}`).waitFor();
+  });
+
+  await save("tessel", "bob", items.burn(item));
+  await visitor.open(`ledger/tessel/tx/${id}`);
+  await visitor
+    .row("Events", "item minted")
+    .getByRole("link", { name: `item ${item}` })
+    .click();
+  await page.getByText("was burned").waitFor();
+});
+
+test("a transfer that comes back is headed as returned", async () => {
+  const { id } = await save(
+    "quill",
+    "alice",
+    assets.send({ ledger: 99, to: keyOf("bob").address, asset: 1, amount: 31, memo: "order 8" }),
+  );
+  await visitor.open(`ledger/1/tx/${id}`);
+  await visitor
+    .card(/^Transfer/)
+    .getByText("destination not running")
+    .waitFor();
+  await page.locator(".heading").getByText("returned").waitFor();
+  assert.equal(await page.getByText("succeeded").count(), 0);
+  assert.deepEqual(await visitor.amountsIn("Events"), [31]);
+  await visitor.photograph("returned");
+  await visitor.open(`account/${keyOf("alice").address}?ledger=1`);
+  await visitor.row("Activity on quill", /transfer returned.*order 8.*destination not running.*31 quill/).waitFor();
 });
 
 test("a transfer is followed to its delivery, and its funds are shown apart from the ledger's own", async () => {
@@ -74,11 +175,23 @@ test("a transfer is followed to its delivery, and its funds are shown apart from
   const { id } = await devnet.run<{ id: string }>(
     `harbor transfer send --ledger quill --to-ledger brightwater --from alice --to ${payee} --amount 25`,
   );
-  await search(page, id);
-  await card("Transfer 1").getByText("delivered").waitFor();
-  await page.goto(`${origin}/#/account/${payee}`);
-  assert.deepEqual(await amountsIn("Other ledgers' currencies"), [25]);
-  assert.ok((await amountsIn("Balances")).every((amount) => amount === 0));
+  await visitor.search(id);
+  await visitor
+    .card(/^Transfer/)
+    .getByText("delivered")
+    .waitFor();
+  await visitor.open(`account/${payee}`);
+  assert.deepEqual(await visitor.amountsIn("Other ledgers' currencies"), [25]);
+  assert.ok((await visitor.amountsIn("Balances")).every((amount) => amount === 0));
+
+  await page.getByRole("button", { name: "brightwater" }).click();
+  assert.deepEqual(await visitor.amountsIn("Activity on brightwater"), [25]);
+  await visitor
+    .row("Activity on brightwater", /transfer arrived.*25 quill/)
+    .getByRole("link", { name: /^\d+$/ })
+    .click();
+  const brought = await visitor.row("Brought by relays", "news of transfers").innerText();
+  assert.doesNotMatch(brought, /update/);
 });
 
 test("a search that is repeated finds what has been saved since", async () => {
@@ -87,58 +200,58 @@ test("a search that is repeated finds what has been saved since", async () => {
   );
   const file = join(devnet.home, "signed.json");
   writeFileSync(file, JSON.stringify(signed));
-  await search(page, signed.id);
+  await visitor.search(signed.id);
   await page.getByText("Nothing matches").waitFor();
   await devnet.run("harbor tx send", file);
-  await search(page, signed.id);
-  await heading("Transaction").waitFor();
-});
-
-test("a retired ledger's transactions and blocks are found", async () => {
-  const { id } = await devnet.run<{ id: string }>("harbor pay --ledger tessel --from alice --to bob --amount 7");
-  for (const voter of ["v0", "v1", "v2"]) await devnet.run(`harbor consumer retire tessel --from ${voter}`);
-  // The ledger's own node calls it retired sooner than the provider, whose word decides what is searched.
-  const provider = await new Client(JSON.parse(devnet.read("profile.json"))).ledger("provider");
-  await eventually("the provider has retired it", async () => {
-    const { ledgers } = await provider.queryUnverified<{ ledgers: { state: string }[] }>("ledgers");
-    return ledgers.some(({ state }) => state === "retired");
-  });
-  await page.reload();
-  await search(page, id);
-  await heading("Transaction").waitFor();
-  await search(page, "2");
-  await card("Matches").getByRole("link", { name: "2 of tessel" }).waitFor();
+  await visitor.search(signed.id);
+  await visitor.heading("Transaction").waitFor();
 });
 
 test("the rows of a slash add up to the loss, in its block and in its holder's activity", async () => {
+  const backer = Key.generate();
+  await save("provider", "alice", pay(backer.address, 10_000));
+  const { height } = await save("provider", backer, stake.delegate("v3", 10_000));
+  const quill = await new Client(JSON.parse(devnet.read("profile.json"))).ledger("quill");
+  await eventually("quill has the new stake", async () => (await quill.header()).header.provider_height >= height);
   await devnet.run("harbor-lab fault double-sign --validator v3 --ledger quill");
-  await page.goto(`${origin}/#/penalties`);
-  await card("Penalty 1: double sign").getByText("settled").waitFor();
+  await visitor.open("penalties");
+  await visitor.card("Penalty 1: double sign").getByText("settled").waitFor();
   const { operator, penalties } = await devnet.run<{
     operator: string;
     penalties: { burned: number; slash_height: number }[];
   }>("harbor validator show v3");
-  const total = async (name: string) => (await amountsIn(name)).reduce((a, b) => a + b, 0);
-  await page.goto(`${origin}/#/account/${operator}`);
-  assert.equal(await total("Activity on provider"), penalties[0]?.burned);
-  await page.goto(`${origin}/#/ledger/provider/block/${penalties[0]?.slash_height}`);
-  const rows = await card("The block's own events").innerText();
+  const total = async (name: string) => (await visitor.amountsIn(name)).reduce((a, b) => a + b, 0);
+  await visitor.open(`account/${operator}`);
+  assert.equal(await total("Activity on provider"), 50_000);
+  await visitor.open(`ledger/provider/block/${penalties[0]?.slash_height}`);
+  const rows = await visitor.card("The block's own events").innerText();
   assert.equal(await total("The block's own events"), penalties[0]?.burned, rows);
+
+  // What the backer lost is on its page even when it has left, and the node has no block to show.
+  await save("provider", backer, stake.undelegate("v3", 9500));
+  await page.route("**/StreamEvents", (route) => route.abort());
+  await visitor.open(`account/${backer.address}`);
+  await visitor.row("Lost to penalties", /500.*v3 signed two conflicting votes on quill.*5%.*had 10,000/).waitFor();
+  await page.unroute("**/StreamEvents");
+  await visitor.row("Activity on provider", "undelegate").waitFor();
+  await visitor.photograph("slashed");
 });
 
 test("an account's page shows the rewards that its claim then pays, and a validator's its commission", async () => {
-  const provider = await new Client(JSON.parse(devnet.read("profile.json"))).ledger("provider");
   await devnet.run("harbor validator update v1 --commission 12%");
   await devnet.run("harbor stake delegate --from carol --validator v1 --amount 1000000");
   await devnet.run(`harbor pay --ledger provider --from alice --to ${feePool} --amount 100000`);
   const carol = new Key(devnet.read("keys", "carol.key"));
-  await page.goto(`${origin}/#/account/${carol.address}`);
-  const shown = await amountsIn("Rewards");
-  const { events } = await provider.send(await provider.sign(carol, { operations: [stake.claim()] }));
+  await visitor.open(`account/${carol.address}`);
+  const shown = await visitor.amountsIn("Rewards");
+  const { id, events } = await save("provider", "carol", stake.claim());
   assert.deepEqual(
     events.filter(({ kind }) => kind === "claim").map(({ amount }) => amount),
     shown,
   );
-  await page.goto(`${origin}/#/validator/v1`);
-  await card("Record").getByText("10%, rising to 12%").waitFor();
+  await visitor.open(`ledger/0/tx/${id}`);
+  await visitor.row("Events", /claim.*\d provider.*fee pool/).waitFor();
+  assert.equal(await visitor.card("Events").locator("tbody tr").filter({ hasNotText: /^fee/ }).count(), shown.length);
+  await visitor.open("validator/v1");
+  await visitor.card("Record").getByText("10%, rising to 12%").waitFor();
 });

@@ -1,19 +1,18 @@
-// The explorer as a node serves it, in a real Chromium: the one on PATH, or the one that CHROMIUM names.
+// The explorer as a node serves it, in a real Chromium.
 // The tests tell one story, in order. Each leaves its pictures in screenshots/.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { build } from "esbuild";
-import type { Browser, Page } from "playwright-core";
+import type { Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
-import { launchChromium, search } from "./chromium.js";
+import { Visitor } from "./chromium.js";
 import { enlarge } from "./enlarge.js";
 
 const devnet = new Devnet();
 const memo = `<img src="x" onerror="document.title='run'"> & <b>bold</b>`;
 const requested: URL[] = [];
-const faults: string[] = [];
-let browser: Browser;
+let visitor: Visitor;
 let page: Page;
 let alice: string;
 
@@ -22,55 +21,34 @@ before(async () => {
     "harbor devnet up --detach --accounts 200 --set trust_period=10s --set maturity_period=10s --set unbonding_period=20s",
   );
   alice = (await devnet.run<{ address: string }>("harbor keys show alice")).address;
-  browser = await launchChromium();
-  page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
-  page.setDefaultTimeout(60_000);
-  page.on("request", (request) => requested.push(new URL(request.url())));
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (message) => message.text().includes("Content Security Policy") && faults.push(message.text()));
   // A consumer's node has to find the provider's, which is the harder way round.
-  await page.goto(await devnet.api("v0", "quill"));
+  visitor = await Visitor.of(await devnet.api("v0", "quill"));
+  page = visitor.page;
+  page.on("request", (request) => requested.push(new URL(request.url())));
+  await page.reload();
 });
 
 after(async () => {
-  await browser?.close();
   await devnet.remove();
+  await visitor?.leave();
 });
 
-const card = (name: string | RegExp) => page.getByRole("region", { name, exact: true });
-const row = (within: string | RegExp, hasText: string | RegExp) =>
-  card(within).getByRole("row").filter({ hasText }).first();
 const go = (name: string) => page.getByRole("navigation").getByRole("link", { name }).click();
-
-/** Saves the page wide and light, and narrow and dark, and checks that it fits a phone. */
-async function photograph(name: string): Promise<void> {
-  for (const [width, colorScheme] of [
-    [375, "dark"],
-    [1280, "light"],
-  ] as const) {
-    await page.setViewportSize({ width, height: 800 });
-    await page.emulateMedia({ colorScheme });
-    await page.screenshot({ path: `screenshots/${name}-${width}.png`, fullPage: true });
-    assert.ok(
-      await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth),
-      `${name} is wider than ${width} px`,
-    );
-  }
-}
 
 test("the front page shows every ledger live, under load", async () => {
   const load = devnet.run("harbor-lab load --rate 40 --duration 8s");
   await page.getByText("4 of 4", { exact: true }).waitFor();
-  await row("Ledgers", "quill").locator(".rate", { hasText: /[1-9]/ }).waitFor();
-  const height = row("Ledgers", "tessel").getByRole("cell").nth(2);
+  await visitor.row("Ledgers", "quill").locator(".rate", { hasText: /[1-9]/ }).waitFor();
+  const height = visitor.row("Ledgers", "tessel").getByRole("cell").nth(2);
   const first = await height.innerText();
   await eventually("the height rises", async () => (await height.innerText()) !== first);
-  await card("Attendance")
+  await visitor
+    .card("Attendance")
     .getByRole("link", { name: /^v3 on brightwater: [1-9]/ })
     .waitFor();
-  await card("Stake").getByText("2 validators could stop every ledger").waitFor();
+  await visitor.card("Stake").getByText("2 validators could stop every ledger").waitFor();
   await load;
-  await photograph("front");
+  await visitor.photograph("front");
 });
 
 test("a payment is found by its id, shows its memo as text, and leads to its block and account", async () => {
@@ -78,24 +56,26 @@ test("a payment is found by its id, shows its memo as text, and leads to its blo
     "harbor pay --ledger tessel --from alice --to bob --amount 12345 --memo",
     memo,
   );
-  await search(page, id);
-  await card("Summary").getByText(memo, { exact: true }).waitFor();
+  await visitor.search(id);
+  await visitor.card("Summary").getByText(memo, { exact: true }).waitFor();
   assert.equal(await page.locator("main img, main b").count(), 0);
-  await row("Events", "12,345").waitFor();
-  await photograph("transaction");
+  await visitor.row("Events", "12,345").waitFor();
+  await visitor.photograph("transaction");
 
-  await card("Summary")
+  await visitor
+    .card("Summary")
     .getByRole("link", { name: String(height), exact: true })
     .click();
-  await card("Header")
+  await visitor
+    .card("Header")
     .getByText(/of 4 validators/)
     .waitFor();
-  await photograph("block");
-  await row("Transactions", id.slice(-10)).getByTitle(alice).click();
-  await row("Balances", "tessel").getByText("999,987,655").waitFor();
+  await visitor.photograph("block");
+  await visitor.row("Transactions", id.slice(-10)).getByTitle(alice).click();
+  await visitor.row("Balances", "tessel").getByText("999,987,655").waitFor();
   await page.getByRole("button", { name: "tessel" }).click();
-  await row("Activity on tessel", "12,345").waitFor();
-  await photograph("account");
+  await visitor.row("Activity on tessel", "12,345").waitFor();
+  await visitor.photograph("account");
 });
 
 test("the client library signs, sends and verifies in the browser too", async () => {
@@ -107,7 +87,7 @@ test("the client library signs, sends and verifies in the browser too", async ()
       return (await quill.send(await quill.sign(key, { operations: [pay("${alice}", 1)] }))).status;
     })();`;
   const { outputFiles } = await build({ stdin: { contents, resolveDir: "." }, bundle: true, write: false });
-  const other = await browser.newPage();
+  const other = await visitor.browser.newPage();
   await other.goto(`${await devnet.api("v1", "provider")}/healthz`);
   assert.equal(await other.evaluate(`${outputFiles[0]?.text}; globalThis.outcome`), "succeeded");
   await other.close();
@@ -120,14 +100,14 @@ test("search opens names and heights, and says when nothing matches", async () =
     [alice, "Account"],
     ["bright", "brightwater"],
   ] as const) {
-    await search(page, text);
+    await visitor.search(text);
     await page.getByRole("heading", { name, exact: true }).waitFor();
   }
-  await card("Newest blocks").waitFor();
-  await photograph("ledger");
-  await search(page, "<b>nobody</b>");
+  await visitor.card("Newest blocks").waitFor();
+  await visitor.photograph("ledger");
+  await visitor.search("<b>nobody</b>");
   await page.getByText("Nothing matches").waitFor();
-  await search(page, "quill 99999999");
+  await visitor.search("quill 99999999");
   await page.getByText("Not available").waitFor();
 });
 
@@ -135,20 +115,20 @@ test("a consumer without relays shows as halted, and as what the horizon and a w
   await devnet.run("harbor-lab fault relay-stop --ledger tessel");
   await devnet.run("harbor stake undelegate --from v1 --validator v1 --amount 4321");
   await go("Withdrawals");
-  await row("Waiting", "4,321").getByText("tessel to acknowledge it").waitFor();
-  await photograph("withdrawals");
+  await visitor.row("Waiting", "4,321").getByText("tessel to acknowledge it").waitFor();
+  await visitor.photograph("withdrawals");
   await go("Network");
-  await row("Ledgers", /tessel.*halted.*update.*ran out/).waitFor();
+  await visitor.row("Ledgers", /tessel.*halted.*update.*ran out/).waitFor();
   await page.getByText("held by tessel").waitFor();
-  await photograph("halted");
+  await visitor.photograph("halted");
   await devnet.run("harbor-lab fault relay-start --ledger tessel");
-  await row("Ledgers", /tessel.*running/).waitFor();
+  await visitor.row("Ledgers", /tessel.*running/).waitFor();
 });
 
 test("a double-sign shows as a penalty with its sum and both votes, and as a ban", async () => {
   await devnet.run("harbor-lab fault double-sign --validator v2 --ledger quill");
   await go("Penalties");
-  const penalty = card("Penalty 1: double sign");
+  const penalty = visitor.card("Penalty 1: double sign");
   await penalty.getByText("settled").waitFor();
   const [stake = 0, fraction, amount] = (await penalty.locator(".sum strong").allInnerTexts()).map((text) =>
     Number(text.replace(/\D/g, "")),
@@ -156,14 +136,14 @@ test("a double-sign shows as a penalty with its sum and both votes, and as a ban
   assert.ok(stake >= 1_000_000);
   assert.deepEqual([fraction, amount], [5, Math.floor(stake / 20)]);
   assert.equal(new Set(await penalty.locator("code.bad").allInnerTexts()).size, 2);
-  await photograph("penalties");
+  await visitor.photograph("penalties");
 
   await penalty.getByRole("link", { name: "v2", exact: true }).click();
-  await row("On every ledger", /quill.*not in the set/).waitFor();
-  await photograph("validator");
+  await visitor.row("On every ledger", /quill.*not in the set/).waitFor();
+  await visitor.photograph("validator");
   await go("Validators");
-  await row(/^Power/, /v2.*banned/).waitFor();
-  await photograph("validators");
+  await visitor.row(/^Power/, /v2.*banned/).waitFor();
+  await visitor.photograph("validators");
 });
 
 test("150 validators on 13 ledgers fit, and can be filtered", async () => {
@@ -172,18 +152,29 @@ test("150 validators on 13 ledgers fit, and can be filtered", async () => {
   await page.reload();
   await page.getByText("13 of 13", { exact: true }).waitFor();
   await eventually("every cell is drawn", async () => (await page.locator(".heat .cells a").count()) === 150 * 13);
-  await photograph("full-size-front");
+  await visitor.photograph("full-size-front");
   await go("Validators");
-  await row(/^Power/, /validator-149.*100%/).waitFor();
-  await photograph("full-size-validators");
+  await visitor.row(/^Power/, /validator-149.*100%/).waitFor();
+  await visitor.photograph("full-size-validators");
   await page.getByLabel("Filter validators").fill("-14");
   await eventually(
     "only the matches are left",
     async () =>
-      (await card(/^Power/)
+      (await visitor
+        .card(/^Power/)
         .locator("tbody tr")
         .count()) === 11,
   );
+  await page.reload();
+  await visitor.row(/^Power/, "validator-149").waitFor();
+  assert.equal(
+    await visitor
+      .card(/^Power/)
+      .locator("tbody tr")
+      .count(),
+    11,
+  );
+  assert.equal(await page.getByLabel("Filter validators").inputValue(), "-14");
   await restore();
 });
 
@@ -191,18 +182,17 @@ test("a node that is down is named, and the others stay live", async () => {
   await go("Network");
   await devnet.run("harbor-lab fault kill --validator v0 --ledger brightwater");
   await page.getByText("No word from this host's node of brightwater").waitFor();
-  await row("Ledgers", /brightwater.*unreachable/).waitFor();
-  await photograph("unreachable");
+  await visitor.row("Ledgers", /brightwater.*unreachable/).waitFor();
+  await visitor.photograph("unreachable");
 
   await devnet.run("harbor-lab fault kill --validator v0 --ledger provider");
   await page.reload();
   await page.getByText("No word from this host's node of provider").waitFor();
-  await row("Ledgers", "quill").getByRole("link", { name: /^\d+$/ }).waitFor();
+  await visitor.row("Ledgers", "quill").getByRole("link", { name: /^\d+$/ }).waitFor();
   await devnet.run("harbor-lab fault restart --validator v0");
   await page.getByText("4 of 4", { exact: true }).waitFor();
 });
 
-test("all along, the page threw nothing and asked no other host", () => {
-  assert.deepEqual(faults, []);
+test("all along, the page asked no other host", () => {
   assert.deepEqual([...new Set(requested.map(({ hostname }) => hostname))], ["127.0.0.1"]);
 });

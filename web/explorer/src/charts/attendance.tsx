@@ -6,7 +6,13 @@ import type { AttendanceOf } from "../data/validators.js";
 import { LedgerLink } from "../parts/links.js";
 import { link } from "../route.js";
 
-const grades = { full: "95% or more", most: "two thirds or more", some: "less", none: "none", out: "not in the set" };
+const grades = {
+  full: "95% or more",
+  most: "two thirds or more",
+  some: "less",
+  none: "none, or down",
+  out: "not in the set",
+};
 const mostLabels = 12;
 
 /** Returns the class that colours a validator's attendance on one ledger. */
@@ -20,7 +26,7 @@ export function gradeOf(attendance: Attendance | undefined): keyof typeof grades
 
 /** A row for each ledger and a column for each validator, so that a failing validator or ledger shows as a stripe. */
 export function HeatMap({ validators, attendanceOf }: { validators: ValidatorRecord[]; attendanceOf: AttendanceOf }) {
-  const { live } = useNetwork();
+  const { live, outages } = useNetwork();
   // One that has lost its seat still signs for a consumer that has not heard of it.
   const shown = validators
     .filter(({ name, in_set }) => in_set || live.some((ledger) => attendanceOf(ledger).value?.has(name)))
@@ -34,7 +40,12 @@ export function HeatMap({ validators, attendanceOf }: { validators: ValidatorRec
             <div key={ledger.key}>
               <LedgerLink ledger={ledger} />
               {value ? (
-                <Cells ledger={ledger.name} names={shown} attendances={value} />
+                <Cells
+                  ledger={ledger.name}
+                  names={shown}
+                  attendances={value}
+                  down={shown.filter((name) => outages.down.get(name)?.includes(ledger))}
+                />
               ) : (
                 <span class="muted">{problem ?? "Loading…"}</span>
               )}
@@ -74,22 +85,30 @@ function Cells({
   ledger,
   names,
   attendances,
+  down,
 }: {
   ledger: string;
   names: string[];
   attendances: Map<string, Attendance>;
+  down: string[];
 }) {
   const cell = (name: string) => {
     const attendance = attendances.get(name);
-    const label = `${name} on ${ledger}: ${attendance?.attended ?? 0} of ${attendance?.due ?? 0} blocks`;
+    const label = `${name} on ${ledger}: ${attendance?.attended ?? 0} of ${attendance?.due ?? 0} blocks${down.includes(name) ? ", and now down" : ""}`;
     return (
-      <a key={name} class={gradeOf(attendance)} href={link("validator", name)} title={label} tabIndex={-1}>
+      <a
+        key={name}
+        class={down.includes(name) ? "none" : gradeOf(attendance)}
+        href={link("validator", name)}
+        title={label}
+        tabIndex={-1}
+      >
         <span class="unseen">{label}</span>
       </a>
     );
   };
   return useMemo(
     () => <span class={names.length > 60 ? "cells dense" : "cells"}>{names.map(cell)}</span>,
-    [ledger, names.join(), attendances],
+    [ledger, names.join(), down.join(), attendances],
   );
 }

@@ -1,75 +1,105 @@
-import type { PlacedEvent, Service } from "@harbor/client/api";
+import type { PlacedEvent } from "@harbor/client/api";
+import { type Entry, joined } from "./entries.js";
+import type { Ledger } from "./network.js";
 import type { Call } from "./poll.js";
 
-const enoughEvents = 50;
+const pageEntries = 50;
 
-// Nodes keep no index by account, so a search reads blocks. It widens step by step, and a busy account ends it early.
+// A search may have to read blocks. It widens step by step, and a busy account ends it early.
 const stepBlocks = [4, 28, 96, 384];
+const mostBlocks = 512;
 
 /** An event's place: its block, and its number there from 1. */
-export interface Place {
+interface Place {
   height: number;
   index: number;
 }
 
-/** One page of an account's events, newest first, and the blocks that it covers. */
+/** An entry, at the place of its first event. */
+export type PlacedEntry = Entry & Place & Pick<PlacedEvent, "timeMs" | "id">;
+
+/** One page of an account's entries, oldest first, and the blocks that it covers. */
 export interface Activity {
-  events: PlacedEvent[];
+  entries: PlacedEntry[];
   from: number;
   to: number;
-  /** What the next page comes before, unless there is none. A page may end inside a block. */
-  older?: Place;
+  /** The cursor of the next page, unless there is none. A page may end inside a block. */
+  older?: string;
 }
 
-/** Looks back through at most 512 blocks, from just before a place or else from the newest. */
+/**
+ * Looks back through at most 512 blocks, from just before a cursor or else from the newest. Given its last answer, it
+ * reads only the blocks that are new.
+ */
 export async function readActivity(
-  service: Service,
+  ledger: Ledger,
   account: string,
-  before: Place | undefined,
+  cursor: string | undefined,
   call: Call,
+  last?: Activity,
 ): Promise<Activity> {
-  const status = await service.getStatus({}, call);
-  const lowest = Math.max(Number(status.firstHeight), 1);
-  let end = before ?? { height: Number(status.height) + 1, index: 0 };
+  if (cursor && last) return last;
+  const status = await ledger.service.getStatus({}, call);
+  const newest = Number(status.height);
+  let end = cursor ? parseCursor(cursor) : { height: newest + 1, index: 0 };
   const to = end.index > 1 ? end.height : end.height - 1;
+  if (last && newest <= last.to) return last;
+  if (last && newest - last.to <= mostBlocks) {
+    const added = await entriesBetween(ledger, account, last.to + 1, end, call);
+    return trimmed({ ...last, entries: [...last.entries, ...added], to });
+  }
+  const lowest = Math.max(Number(status.firstHeight), 1);
   let from = to + 1;
-  let events: PlacedEvent[] = [];
+  let entries: PlacedEntry[] = [];
   for (const blocks of stepBlocks) {
-    if (from <= lowest || events.length > enoughEvents) break;
+    if (from <= lowest || entries.length > pageEntries) break;
     from = Math.max(from - blocks, lowest);
-    events = [...(await eventsBetween(service, account, from, end, call)), ...events];
+    entries = [...(await entriesBetween(ledger, account, from, end, call)), ...entries];
     end = { height: from, index: 0 };
   }
-  const kept = events.slice(-enoughEvents);
-  if (kept.length < events.length) end = placeOf(kept[0]);
-  const older = end.index > 0 || end.height > lowest ? end : undefined;
-  return { events: kept.reverse(), from: end.height, to, older };
+  return trimmed({ entries, from, to, older: from > lowest ? `${from}-0` : undefined });
 }
 
-function placeOf(placed?: Pick<PlacedEvent, "cursor">): Place {
-  return { height: Number(placed?.cursor?.height), index: Number(placed?.cursor?.index) };
+function trimmed(activity: Activity): Activity {
+  const entries = activity.entries.slice(-pageEntries);
+  const [first] = entries;
+  if (!first || entries.length === activity.entries.length) return activity;
+  return { entries, from: first.height, to: activity.to, older: `${first.height}-${first.index}` };
+}
+
+function parseCursor(cursor: string): Place {
+  const [, height, index] = /^(\d{1,15})-(\d{1,9})$/.exec(cursor) ?? [];
+  if (!height) throw new Error("the address names no page of this list");
+  return { height: Number(height), index: Number(index) };
+}
+
+function placeOf({ cursor }: Pick<PlacedEvent, "cursor">): Place {
+  return { height: Number(cursor?.height), index: Number(cursor?.index) };
 }
 
 function precedes(a: Place, b: Place): boolean {
   return (a.height - b.height || a.index - b.index) < 0;
 }
 
-/** Returns the last events from a block up to a place: one more than a page, to show whether there are more. */
-async function eventsBetween(
-  service: Service,
+/** Returns the last entries from a block up to a place: one more than a page, to show whether there are more. */
+async function entriesBetween(
+  { service, application }: Ledger,
   account: string,
   from: number,
   end: Place,
   call: Call,
-): Promise<PlacedEvent[]> {
+): Promise<PlacedEntry[]> {
   // The stream would go on to the newest block.
   const stopper = new AbortController();
   const options = { timeoutMs: 20_000, signal: AbortSignal.any([call.signal, stopper.signal]) };
-  let events: PlacedEvent[] = [];
+  let entries: PlacedEntry[] = [];
   for await (const page of service.streamEvents({ account, after: { height: BigInt(from) } }, options)) {
-    events = [...events, ...page.events.filter((event) => precedes(placeOf(event), end))].slice(-enoughEvents - 1);
+    const added = page.events
+      .flatMap(({ event, id, timeMs, cursor }) => (event ? { event, id, timeMs, ...placeOf({ cursor }) } : []))
+      .filter((entry) => precedes(entry, end));
+    entries = joined([...entries, ...added], application).slice(-pageEntries - 1);
     if (!precedes(placeOf(page), end)) break;
   }
   stopper.abort();
-  return events;
+  return entries;
 }

@@ -3,6 +3,7 @@
 import { connect, type GetStatusResponse, type Service, shiftPort } from "@harbor/client/api";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
+import { type Outages, useOutages } from "./outages.js";
 import { type Call, livePeriodMs, type Reading, useReading, useReadings } from "./poll.js";
 import { type LedgerRecord, type Overview, query, queryAll } from "./queries.js";
 
@@ -18,8 +19,11 @@ export interface Node {
 
 /** One ledger, from its own node and from the provider. Either may be silent. */
 export interface Ledger extends Node {
-  /** What links call it: its name, or its id once a successor may have taken that. */
-  handle: string;
+  /** What people call it: its name, and its id too if that name now means another ledger. Links use the id alone. */
+  label: string;
+  application?: string;
+  /** The id of the first ledger of its line, which names the currency of all its successors. */
+  currency: number;
   /** The provider's states, a node's halted or stalled, or else unreachable, "catching up" or connecting. */
   state: string;
   record?: LedgerRecord;
@@ -37,6 +41,9 @@ export interface Network {
   /** The ledgers that should have a node. */
   live: Ledger[];
   overview: Reading<Overview>;
+  outages: Outages;
+  /** Returns the newest launched successor of a ledger, or else the ledger. */
+  heirOf: (ledger: Ledger) => Ledger;
 }
 
 /** Carries the network from the frame to the pages. */
@@ -75,6 +82,17 @@ function stateOf(record: LedgerRecord | undefined, { value, problem }: Reading<G
   return value.node?.caughtUp ? (record?.state ?? value.state) : "catching up";
 }
 
+/** The currency of each ledger that could be a successor. It never changes, so each is asked for once. */
+const currencies = new Map<number, number>();
+
+async function learnCurrencies(provider: Service, records: LedgerRecord[], call: Call): Promise<void> {
+  const oldestRetired = records.find(({ state }) => state === "retired")?.id ?? Number.POSITIVE_INFINITY;
+  for (const { id } of records) {
+    if (id > oldestRetired && !currencies.has(id))
+      currencies.set(id, (await query(provider, "line", { ledger_id: id }, call)).currency);
+  }
+}
+
 /** Keeps reading the network. Each round costs each node one status, and the provider's two queries more. */
 export function useLiveNetwork(home: GetStatusResponse): Network {
   const providerNode = nodeOf(home, { id: 0, name: "provider", slot: 0 });
@@ -85,7 +103,9 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
         query(providerNode.service, "overview", {}, call),
         queryAll(providerNode.service, "ledgers", {}, call),
       ]);
-      return { overview, records: pages.flatMap((page) => page.ledgers) };
+      const records = pages.flatMap((page) => page.ledgers);
+      await learnCurrencies(providerNode.service, records, call);
+      return { overview, records };
     },
     livePeriodMs,
   );
@@ -113,10 +133,12 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
 
   const describe = (node: Node): Ledger => {
     const [record, reading] = [recordOf(node), isLive(node) ? statusOf(node) : {}];
-    const handle = record?.state === "retired" ? node.key : node.name;
+    const nameHolder = records.findLast(({ name, state }) => name === node.name && state !== "launching");
     return {
       ...node,
-      handle,
+      label: nameHolder && nameHolder.id !== node.id ? `${node.name} (ledger ${node.id})` : node.name,
+      application: node.id === 0 ? "provider" : (record ?? reading.value)?.terms?.application,
+      currency: currencies.get(node.id) ?? node.id,
       record,
       state: stateOf(record, reading),
       status: reading.problem ? undefined : reading.value,
@@ -125,11 +147,17 @@ export function useLiveNetwork(home: GetStatusResponse): Network {
   };
   const provider = describe(providerNode);
   const ledgers = [provider, ...nodes.map(describe)];
+  const live = ledgers.filter(isLive);
   return {
     home,
     provider,
     ledgers,
-    live: ledgers.filter(isLive),
+    live,
+    outages: useOutages(live),
+    heirOf: (ledger) =>
+      ledgers.findLast(
+        ({ id, currency, state }) => id > ledger.id && currency === ledger.currency && state !== "launching",
+      ) ?? ledger,
     overview: { value: problem ? undefined : value?.overview, problem },
   };
 }

@@ -1,5 +1,5 @@
 import { Code, ConnectError } from "@harbor/client/api";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
 /** How often the state of the network is read. */
 export const livePeriodMs = 2000;
@@ -69,11 +69,26 @@ export function poll<T>(
   };
 }
 
+/** Each read uses the newest render's view, since a ledger may have launched or lost its ports since the first. */
+function useLatest<T>(value: T): { current: T } {
+  const latest = useRef(value);
+  latest.current = value;
+  return latest;
+}
+
 /** Polls for as long as a component is shown, and starts afresh when the key changes. */
 export function useReading<T>(key: string, read: (call: Call, last?: T) => Promise<T>, periodMs?: number): Reading<T> {
   const [state, setState] = useState<{ key?: string; reading: Reading<T> }>({ reading: {} });
-  // read is a new closure at each render, so the key stands for all that it uses.
-  useEffect(() => poll(read, periodMs, (reading) => setState({ key, reading })), [key, periodMs]);
+  const latest = useLatest(read);
+  useEffect(
+    () =>
+      poll<T>(
+        (call, last) => latest.current(call, last),
+        periodMs,
+        (reading) => setState({ key, reading }),
+      ),
+    [key, periodMs],
+  );
   return state.key === key ? state.reading : {};
 }
 
@@ -84,11 +99,14 @@ export function useReadings<Item extends { key: string }, T>(
   periodMs?: number,
 ): (item: Item) => Reading<T> {
   const [readings, setReadings] = useState(new Map<string, Reading<T>>());
+  const latest = useLatest((item: Item, call: Call, last?: T) =>
+    read(items.find(({ key }) => key === item.key) ?? item, call, last),
+  );
   // items is a new array at each render, so the keys stand for its content.
   useEffect(() => {
     const stops = items.map((item) =>
       poll<T>(
-        (call, last) => read(item, call, last),
+        (call, last) => latest.current(item, call, last),
         periodMs,
         (reading) => setReadings((old) => new Map(old).set(item.key, reading)),
       ),

@@ -1,6 +1,6 @@
 // The answers of the built-in applications' queries, as far as the explorer reads them. The Go types define them.
 
-import type { Service } from "@harbor/client/api";
+import type { GetTransactionResponse, Service } from "@harbor/client/api";
 import type { Call } from "./poll.js";
 
 /** Why stake that left in some block has not been paid. */
@@ -74,6 +74,9 @@ export interface Penalty {
   slash_height: number;
   burned: number;
   settled: boolean;
+  proven_heights: number;
+  /** The part of `burned` that is from before version 3 of the rules, and so in no account's losses. */
+  unlisted?: number;
   votes: Vote[];
 }
 
@@ -92,6 +95,30 @@ export interface Commission {
   commission_rising_to?: string;
 }
 
+/** What one penalty took from one account. */
+export interface Loss {
+  amount: number;
+  /** The most that the account held at a proven height, which is after this provider block. */
+  stake?: number;
+  provider_height: number;
+  penalty: Penalty;
+}
+
+/** An amount of another ledger's currency. */
+export interface Holding {
+  asset: number;
+  amount: number;
+}
+
+/** An item of a game. */
+export interface Item {
+  item: number;
+  owner: string;
+  minter: string;
+  price?: number;
+  attributes: Record<string, string> | null;
+}
+
 /** An answer that may be one page of several. `next` is the request for the following one. */
 export interface Paged {
   next?: object;
@@ -102,20 +129,23 @@ interface Answers {
   ledgers: Paged & { ledgers: LedgerRecord[] };
   validators: Paged & { validators: ValidatorRecord[] };
   validator: ValidatorRecord & { holders: number; penalties: Penalty[] };
-  delegators: Paged & { delegators: { account: string; amount: number; unbonding: number }[] };
+  delegators: { next?: { from: string }; delegators: { account: string; amount: number; unbonding: number }[] };
   stake: Paged & { delegations: { validator: string; amount: number }[]; withdrawals: Withdrawal[] };
-  rewards: Paged & { rewards: { asset: string; asset_id: number; amount: number }[] };
+  rewards: Paged & { rewards: { asset_id: number; amount: number }[] };
   commissions: Paged & { commissions: Commission[] };
   withdrawals: Paged & { withdrawals: Withdrawal[] };
   penalties: Paged & { penalties: Penalty[] };
   balance: number;
-  "harbor-assets": { holdings: { asset: number; amount: number }[] };
+  "harbor-assets": { holdings: Holding[] };
+  line: { currency: number };
+  losses: Paged & { losses: Loss[] };
+  item: Item;
   passage: unknown;
   loan: { deposit: number; debt: number; limit: number };
-  items: { items: { item: number; price?: number; attributes: Record<string, string> }[]; next?: number };
+  items: { items: Item[]; next?: number };
 }
 
-/** Runs a query, and throws its explanation if it fails. */
+/** Runs a query, and throws its explanation if it fails, with the code as the cause. */
 export async function query<Name extends keyof Answers>(
   service: Service,
   name: Name,
@@ -123,14 +153,14 @@ export async function query<Name extends keyof Answers>(
   call: Call,
 ): Promise<Answers[Name]> {
   const answer = await service.query({ name, requestJson: JSON.stringify(request) }, call);
-  if (answer.failure) throw new Error(answer.detail);
+  if (answer.failure) throw new Error(answer.detail, { cause: answer.failure });
   return JSON.parse(answer.answerJson);
 }
 
 const maxPages = 16;
 
 /** Runs a paged query to its end, which must come within 16 pages. */
-export async function queryAll<Name extends "ledgers" | "validators" | "stake" | "rewards" | "commissions">(
+export async function queryAll<Name extends "ledgers" | "validators" | "stake" | "rewards" | "losses" | "commissions">(
   service: Service,
   name: Name,
   first: object,
@@ -143,3 +173,32 @@ export async function queryAll<Name extends "ledgers" | "validators" | "stake" |
   }
   return pages;
 }
+
+const holdingsPerPage = 256;
+
+/** Returns all that an account holds of other ledgers' currencies. A full page is the only sign that more may follow. */
+export async function queryHoldings(service: Service, account: string, call: Call): Promise<Holding[]> {
+  const all: Holding[] = [];
+  for (let page = 0; page < maxPages && all.length === page * holdingsPerPage; page++) {
+    const from = (all.at(-1)?.asset ?? -1) + 1;
+    all.push(...(await query(service, "harbor-assets", { account, from }, call)).holdings);
+  }
+  return all;
+}
+
+/** An item, or why there is none: it was burned, or never minted. */
+export type ItemLookup = { found?: Item; absence?: string };
+
+/** Looks an item up. That there is none is an answer, and not a failure. */
+export async function findItem(service: Service, item: number, call: Call): Promise<ItemLookup> {
+  try {
+    return { found: await query(service, "item", { item }, call) };
+  } catch (error) {
+    if (error instanceof Error && error.cause === "no_such_item") return { absence: error.message };
+    throw error;
+  }
+}
+
+/** Whether a node has a transaction. Any ledger calls an old id that it never saw "expired". */
+export const isKnown = (answer?: GetTransactionResponse) =>
+  ["succeeded", "failed", "pending"].includes(answer?.status ?? "");

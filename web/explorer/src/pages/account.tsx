@@ -1,34 +1,27 @@
-import type { PlacedEvent } from "@harbor/client/api";
-import { useState } from "preact/hooks";
-import { type Place, readActivity } from "../data/activity.js";
-import { type Ledger, type Node, useNetwork } from "../data/network.js";
-import { slowPeriodMs, useReading, useReadings } from "../data/poll.js";
+import { type Activity as ActivityPage, type PlacedEntry, readActivity } from "../data/activity.js";
+import { keylessAccounts } from "../data/keyless.js";
+import { type Ledger, useNetwork } from "../data/network.js";
+import { slowPeriodMs, useReading } from "../data/poll.js";
 import { query, queryAll } from "../data/queries.js";
 import { exact, sum } from "../format.js";
-import { eventColumns } from "../parts/events.js";
-import { Card, Facts, Heading, Loaded, Table, usePages } from "../parts/layout.js";
-import { BlockLink, LedgerLink, Moment, TransactionLink, UserText, ValidatorLink } from "../parts/links.js";
-import { LedgerById } from "../parts/transfers.js";
+import { Balances, ForeignBalances } from "../parts/balances.js";
+import { entryColumns } from "../parts/events.js";
+import { Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
+import { BlockLink, Currency, ItemLink, Moment, TransactionLink, UserText, ValidatorLink } from "../parts/links.js";
+import { Losses } from "../parts/losses.js";
+import { numberOf, usePages } from "../parts/pages.js";
+import { Retirement } from "../parts/succession.js";
 import { Withdrawals } from "../parts/withdrawals.js";
+import { choice, choose } from "../route.js";
 
 type Holding = { ledger: Ledger; account: string };
 
 /** One account: what it holds on every ledger, its stake, and what it did on a chosen ledger. */
 export function AccountPage({ account }: { account: string }) {
-  const { live, provider } = useNetwork();
-  const [chosen, choose] = useState(provider.key);
-  const ledger = live.find(({ key }) => key === chosen) ?? provider;
-  const balanceOf = useReadings<Node, number>(
-    live,
-    ({ service }, call) => query(service, "balance", { account }, call),
-    slowPeriodMs,
-  );
-  const assetsOf = useReadings<Node, { holdings: { asset: number; amount: number }[] }>(
-    live,
-    ({ service }, call) => query(service, "harbor-assets", { account }, call),
-    slowPeriodMs,
-  );
-  const foreign = live.flatMap((on) => assetsOf(on).value?.holdings.map((held) => ({ on, ...held })) ?? []);
+  const { ledgers, provider } = useNetwork();
+  const tabs = ledgers.filter(({ state, url }) => state !== "launching" && (state !== "retired" || url));
+  const ledger = ledgers.find(({ key }) => key === choice("ledger")) ?? provider;
+  const keyless = keylessAccounts.get(account);
   const stake = useReading(
     account,
     async (call) => {
@@ -40,30 +33,14 @@ export function AccountPage({ account }: { account: string }) {
     },
     slowPeriodMs,
   );
-  const application = ledger.record?.terms.application;
   return (
     <>
-      <Heading title="Account">
+      <Heading above={keyless && "Account"} title={keyless?.name ?? "Account"}>
         <code>{account}</code>
+        {keyless && <p class="muted">No key controls this account. {keyless.purpose}</p>}
       </Heading>
       <div class="pair">
-        <Card title="Balances">
-          <Table
-            rows={live}
-            empty=""
-            columns={[
-              ["Ledger", (row) => <LedgerLink ledger={row} />],
-              [
-                "Balance",
-                (row) => {
-                  const { value, problem } = balanceOf(row);
-                  return problem ? <span class="prose bad">{problem}</span> : value !== undefined && exact(value);
-                },
-                "number",
-              ],
-            ]}
-          />
-        </Card>
+        <Balances account={account} />
         <Card
           title="Stake"
           note={stake.value && `${exact(sum(stake.value.delegations, ({ amount }) => amount))} bonded`}
@@ -82,35 +59,30 @@ export function AccountPage({ account }: { account: string }) {
           </Loaded>
         </Card>
       </div>
+      <Losses account={account} />
       <Rewards account={account} />
-      {foreign.length > 0 && (
-        <Card title="Other ledgers' currencies">
-          <Table
-            rows={foreign}
-            empty=""
-            columns={[
-              ["Held on", ({ on }) => <LedgerLink ledger={on} />],
-              ["Issued by", ({ asset }) => <LedgerById id={asset} />],
-              ["Balance", ({ amount }) => exact(amount), "number"],
-            ]}
-          />
-        </Card>
-      )}
+      <ForeignBalances account={account} />
       {!!stake.value?.withdrawals.length && (
         <Card title="Withdrawals">
           <Withdrawals withdrawals={stake.value.withdrawals} />
         </Card>
       )}
       <div class="buttons tabs">
-        {live.map(({ key, name }) => (
-          <button key={key} type="button" aria-pressed={key === ledger.key} onClick={() => choose(key)}>
-            {name}
+        {tabs.map(({ key, label }) => (
+          <button
+            key={key}
+            type="button"
+            aria-pressed={key === ledger.key}
+            onClick={() => choose({ ledger: key, items: undefined, activity: undefined })}
+          >
+            {label}
           </button>
         ))}
       </div>
       <div key={ledger.key} class="stack">
-        {application === "lending" && <Loan ledger={ledger} account={account} />}
-        {application === "items" && <Items ledger={ledger} account={account} />}
+        <Retirement ledger={ledger} />
+        {ledger.application === "lending" && <Loan ledger={ledger} account={account} />}
+        {ledger.application === "items" && <Items ledger={ledger} account={account} />}
         <Activity ledger={ledger} account={account} />
       </div>
     </>
@@ -122,14 +94,11 @@ function Rewards({ account }: { account: string }) {
   const { value: rewards } = useReading(
     account,
     async (call) => {
-      const byAsset = new Map<number, { asset: string; amount: number }>();
-      for (const reward of (await queryAll(service, "rewards", { account }, call)).flatMap((page) => page.rewards)) {
-        byAsset.set(reward.asset_id, {
-          ...reward,
-          amount: reward.amount + (byAsset.get(reward.asset_id)?.amount ?? 0),
-        });
-      }
-      return [...byAsset.values()];
+      const pages = await queryAll(service, "rewards", { account }, call);
+      const byAsset = new Map<number, number>();
+      for (const { asset_id, amount } of pages.flatMap((page) => page.rewards))
+        byAsset.set(asset_id, amount + (byAsset.get(asset_id) ?? 0));
+      return [...byAsset];
     },
     slowPeriodMs,
   );
@@ -140,8 +109,8 @@ function Rewards({ account }: { account: string }) {
         rows={rewards}
         empty=""
         columns={[
-          ["Asset", ({ asset }) => asset],
-          ["Amount", ({ amount }) => exact(amount), "number"],
+          ["Asset", ([asset]) => <Currency asset={asset} />],
+          ["Amount", ([, amount]) => exact(amount), "number"],
         ]}
       />
     </Card>
@@ -164,12 +133,12 @@ function Loan({ ledger, account }: Holding) {
 }
 
 function Items({ ledger, account }: Holding) {
-  const [from, buttons] = usePages(0);
-  const reading = useReading(
-    String(from),
-    (call) => query(ledger.service, "items", { owner: account, from }, call),
-    slowPeriodMs,
-  );
+  const [reading, buttons] = usePages({
+    name: "items",
+    read: async (from, call) => query(ledger.service, "items", { owner: account, from: numberOf(from) }, call),
+    next: (page) => page.next,
+    periodMs: slowPeriodMs,
+  });
   return (
     <Card title="Items">
       <Loaded reading={reading}>
@@ -178,12 +147,12 @@ function Items({ ledger, account }: Holding) {
             rows={items}
             empty="It owns none."
             columns={[
-              ["Item", ({ item }) => item],
+              ["Item", ({ item }) => <ItemLink ledger={ledger} item={item} />],
               [
                 "Attributes",
                 ({ attributes }) => (
                   <UserText
-                    text={Object.entries(attributes)
+                    text={Object.entries(attributes ?? {})
                       .map((pair) => pair.join(": "))
                       .join(", ")}
                   />
@@ -194,32 +163,37 @@ function Items({ ledger, account }: Holding) {
           />
         )}
       </Loaded>
-      {buttons(reading.value?.next)}
+      {buttons}
     </Card>
   );
 }
 
 function Activity({ ledger, account }: Holding) {
-  const [before, buttons] = usePages<Place | undefined>(undefined);
-  const reading = useReading(JSON.stringify([before]), (call) => readActivity(ledger.service, account, before, call));
+  const [reading, buttons] = usePages<ActivityPage>({
+    name: "activity",
+    read: (cursor, call, last) => readActivity(ledger, account, cursor, call, last),
+    next: (page) => page.older,
+    periodMs: slowPeriodMs,
+    labels: ["Newer", "Older"],
+  });
   const found = reading.value;
   return (
-    <Card title={`Activity on ${ledger.name}`} note={found && `in blocks ${exact(found.from)} to ${exact(found.to)}`}>
+    <Card title={`Activity on ${ledger.label}`} note={found && `in blocks ${exact(found.from)} to ${exact(found.to)}`}>
       <Loaded reading={reading}>
-        {({ events }) => (
+        {({ entries }) => (
           <Table
-            rows={events}
+            rows={entries.toReversed()}
             empty="These blocks do not mention it."
             columns={[
-              ["Block", ({ cursor }) => <BlockLink ledger={ledger.handle} height={cursor?.height ?? 0} />],
-              ["Time", ({ timeMs }) => <Moment at={timeMs} />, "minor"],
-              ["Transaction", ({ id }) => id && <TransactionLink ledger={ledger} id={id} />, "minor"],
-              ...eventColumns(ledger, ({ event }: PlacedEvent) => event),
+              ...entryColumns<PlacedEntry>(ledger),
+              ["Transaction", ({ id }) => id && <TransactionLink ledger={ledger} id={id} />],
+              ["Block", ({ height }) => <BlockLink ledger={ledger.id} height={height} />],
+              ["Time", ({ timeMs }) => <Moment at={timeMs} />],
             ]}
           />
         )}
       </Loaded>
-      {buttons(found?.older, ["Newer", "Older"])}
+      {buttons}
     </Card>
   );
 }

@@ -1,99 +1,110 @@
 import type { CertifiedHeader, Validator } from "@harbor/client/api";
 import { Meter } from "../charts/small.js";
-import { type Ledger, useNetwork } from "../data/network.js";
+import type { Ledger } from "../data/network.js";
 import { useReading } from "../data/poll.js";
 import type { Vote } from "../data/queries.js";
-import { counted, exact, percent, sum } from "../format.js";
+import { allListed, counted, exact, percent, sum } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
-import { Badge, Card, Facts, Heading, Loaded, Table, usePages } from "../parts/layout.js";
+import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import {
   AccountLink,
   BlockLink,
+  LedgerById,
   LedgerLink,
   Moment,
   TransactionLink,
   UserText,
   ValidatorLink,
 } from "../parts/links.js";
+import { numberOf, usePages } from "../parts/pages.js";
 import { link } from "../route.js";
 
 const pageTransactions = 50;
 
 /** A packet or a piece of evidence, as far as it is shown. */
 interface Delivery {
-  packet?: { header: { ledger_id: number; height: number; matured_through: number }; entries: string[] | null };
+  packet?: {
+    header: { ledger_id: number; height: number; matured_through: number; log: { length: number } };
+    after: { length: number };
+    entries: string[] | null;
+  };
   evidence?: { ledger_id: number; first: Vote };
 }
 
 /** One block: its header, who certified it, what relays brought, and its transactions. */
 export function BlockPage({ ledger, height }: { ledger: Ledger; height: number }) {
-  const [fromIndex, buttons] = usePages(0);
   const at = { height: BigInt(height) };
-  const reading = useReading(`block ${fromIndex}`, (call) =>
-    ledger.service.getBlock({ ...at, fromIndex, count: pageTransactions }, call),
-  );
-  const set = useReading("set", (call) => ledger.service.getValidators(at, call));
+  const [reading, buttons] = usePages({
+    name: "from",
+    subject: height,
+    read: async (cursor, call) => {
+      const fromIndex = numberOf(cursor);
+      const block = await ledger.service.getBlock({ ...at, fromIndex, count: pageTransactions }, call);
+      return { block, fromIndex, count: block.block?.header?.txCount ?? 0 };
+    },
+    next: ({ fromIndex, count }) => (fromIndex + pageTransactions < count ? fromIndex + pageTransactions : undefined),
+  });
+  const set = useReading(String(height), (call) => ledger.service.getValidators(at, call));
+  // The last block stays on the page while the next is read, and must keep its own number.
+  const shownHeight = Number(reading.value?.block.block?.header?.height ?? height);
   return (
     <>
-      <Heading above={<LedgerLink ledger={ledger} />} title={`Block ${exact(height)}`}>
+      <Heading above={<LedgerLink ledger={ledger} />} title={`Block ${exact(shownHeight)}`}>
         <span class="buttons">
-          {height > 1 && <a href={link("ledger", ledger.handle, "block", height - 1)}>Previous</a>}
-          <a href={link("ledger", ledger.handle, "block", height + 1)}>Next</a>
+          <a href={link("ledger", ledger.id, "block", Math.max(height - 1, 1))} aria-disabled={height === 1}>
+            Previous
+          </a>
+          <a href={link("ledger", ledger.id, "block", height + 1)}>Next</a>
         </span>
       </Heading>
       <Loaded reading={reading}>
-        {(block) => {
-          const count = block.block?.header?.txCount ?? 0;
-          return (
-            <>
-              <HeaderCard block={block.block} validators={set.value?.validators} />
-              {block.deliveriesJson.length > 0 && (
-                <Deliveries deliveries={block.deliveriesJson.map((text) => JSON.parse(text))} />
-              )}
-              {block.events.length > 0 && (
-                <Card
-                  title="The block's own events"
-                  note={block.events.length > 200 && `the first 200 of ${exact(block.events.length)}`}
-                >
-                  <Events ledger={ledger} events={block.events.slice(0, 200)} />
-                </Card>
-              )}
+        {({ block, fromIndex, count }) => (
+          <>
+            <HeaderCard block={block.block} validators={shownHeight === height ? set.value?.validators : undefined} />
+            {block.deliveriesJson.length > 0 && (
+              <Deliveries deliveries={block.deliveriesJson.map((text) => JSON.parse(text))} />
+            )}
+            {block.events.length > 0 && (
               <Card
-                title="Transactions"
-                note={
-                  count > 0 &&
-                  `${exact(fromIndex + 1)} to ${exact(fromIndex + block.transactions.length)} of ${exact(count)}`
-                }
+                title="The block's own events"
+                note={block.events.length > 200 && `the first 200 of ${exact(block.events.length)}`}
               >
-                <Table
-                  rows={block.transactions}
-                  empty="This block has none."
-                  columns={[
-                    ["Id", (tx) => <TransactionLink ledger={ledger} id={tx.id} />],
-                    ["Status", (_, index) => <Badge state={block.results[index]?.failure ? "failed" : "succeeded"} />],
-                    ["Sender", (tx) => <AccountLink address={tx.sender} />, "minor"],
-                    [
-                      "Operation",
-                      ({ operations: [first, ...rest] }) =>
-                        first && (
-                          <>
-                            <strong>
-                              <UserText text={first.kind} />
-                            </strong>{" "}
-                            <span class="minor">
-                              <Arguments operation={first} />
-                            </span>
-                            {rest.length > 0 && ` and ${rest.length} more`}
-                          </>
-                        ),
-                    ],
-                  ]}
-                />
-                {buttons(fromIndex + pageTransactions < count ? fromIndex + pageTransactions : undefined)}
+                <Events ledger={ledger} events={block.events.slice(0, 200)} />
               </Card>
-            </>
-          );
-        }}
+            )}
+            <Card
+              title="Transactions"
+              note={
+                count > 0 &&
+                `${exact(fromIndex + 1)} to ${exact(fromIndex + block.transactions.length)} of ${exact(count)}`
+              }
+            >
+              <Table
+                rows={block.transactions}
+                empty="This block has none."
+                columns={[
+                  ["Id", (tx) => <TransactionLink ledger={ledger} id={tx.id} />],
+                  ["Status", (_, index) => <Badge state={block.results[index]?.failure ? "failed" : "succeeded"} />],
+                  ["Sender", (tx) => <AccountLink address={tx.sender} />],
+                  [
+                    "Operation",
+                    ({ operations: [first, ...rest] }) =>
+                      first && (
+                        <>
+                          <strong>
+                            <UserText text={first.kind} />
+                          </strong>{" "}
+                          <Arguments ledger={ledger} operation={first} />
+                          {rest.length > 0 && ` and ${rest.length} more`}
+                        </>
+                      ),
+                  ],
+                ]}
+              />
+              {buttons}
+            </Card>
+          </>
+        )}
       </Loaded>
     </>
   );
@@ -138,13 +149,18 @@ function HeaderCard({ block, validators }: { block?: CertifiedHeader; validators
 }
 
 function Deliveries({ deliveries }: { deliveries: Delivery[] }) {
-  const { ledgers } = useNetwork();
   const sourceOf = ({ packet, evidence }: Delivery) => packet?.header.ledger_id ?? evidence?.ledger_id ?? 0;
   const contentOf = ({ packet, evidence }: Delivery) => {
     if (!packet) return <span class="bad">two conflicting {evidence?.first.kind} votes</span>;
-    const entries = packet.entries?.length ?? 0;
-    if (packet.header.ledger_id === 0) return entries > 0 ? counted(entries, "update") : "a heartbeat";
-    return `${entries > 0 ? `${counted(entries, "report")}, and ` : ""}an acknowledgement through ${exact(packet.header.matured_through)}`;
+    // A proof of transfers travels as one entry more than the log has.
+    const logged = packet.header.log.length - packet.after.length;
+    const isProvider = packet.header.ledger_id === 0;
+    const parts = [
+      logged > 0 && counted(logged, isProvider ? "update" : "report"),
+      (packet.entries?.length ?? 0) > logged && "news of transfers",
+      !isProvider && `an acknowledgement through ${exact(packet.header.matured_through)}`,
+    ];
+    return <span class="prose">{allListed(parts.filter((part) => part !== false)) || "a heartbeat"}</span>;
   };
   return (
     <Card title="Brought by relays">
@@ -152,10 +168,7 @@ function Deliveries({ deliveries }: { deliveries: Delivery[] }) {
         rows={deliveries}
         empty=""
         columns={[
-          [
-            "From",
-            (delivery) => ledgers.find(({ id }) => id === sourceOf(delivery))?.name ?? `ledger ${sourceOf(delivery)}`,
-          ],
+          ["From", (delivery) => <LedgerById id={sourceOf(delivery)} />],
           [
             "At its height",
             (delivery) => (

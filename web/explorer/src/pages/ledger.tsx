@@ -4,8 +4,10 @@ import { type Beat, paceOf, readBeats } from "../data/pace.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
 import { counted, exact, percent } from "../format.js";
 import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
-import { BlockLink, Moment, ValidatorLink } from "../parts/links.js";
+import { BlockLink, LedgerLink, Moment, ValidatorLink } from "../parts/links.js";
 import { Behind, Lease } from "../parts/standing.js";
+import { Retirement } from "../parts/succession.js";
+import { link } from "../route.js";
 
 const deadlineNames = {
   launching: "Launch lapses",
@@ -16,12 +18,15 @@ const deadlineNames = {
 
 /** One ledger: how it stands, this host's node of it, and its newest blocks. */
 export function LedgerPage({ ledger }: { ledger: Ledger }) {
-  const { overview, home } = useNetwork();
+  const { overview, home, ledgers } = useNetwork();
   const { record, status, state } = ledger;
   const [terms, node, isConsumer] = [status?.terms ?? record?.terms, status?.node, ledger.id !== 0];
+  const line = ledgers.filter(({ currency, state }) => currency === ledger.currency && state !== "launching");
+  const [predecessor, successor] = [line.findLast(({ id }) => id < ledger.id), line.find(({ id }) => id > ledger.id)];
+  const namesakes = ledgers.filter(({ id, name }) => name === ledger.name && id !== ledger.id);
   return (
     <>
-      <Heading above="Ledger" title={ledger.name}>
+      <Heading above="Ledger" title={ledger.label}>
         <Badge state={state} />
       </Heading>
       {state === "halted" && (
@@ -30,16 +35,30 @@ export function LedgerPage({ ledger }: { ledger: Ledger }) {
           unless the provider has retired it.
         </Notice>
       )}
+      <Retirement ledger={ledger} />
       {node?.problem && <Notice>The node reports: {node.problem}</Notice>}
       <div class="pair">
         <Card title="Standing">
           <Facts
             of={{
               Application: terms && `${terms.application}, version ${terms.version}`,
+              [state === "launching" ? "Asks to take over" : "Took over"]: predecessor && (
+                <LedgerLink ledger={predecessor} />
+              ),
+              "Taken over by": state !== "launching" && successor && <LedgerLink ledger={successor} />,
+              "Others of this name": namesakes.length > 0 && (
+                <span class="beside prose">
+                  {namesakes.map((other) => (
+                    <a key={other.key} href={link("ledger", other.id)}>
+                      ledger {other.id}, {other.state}
+                    </a>
+                  ))}
+                </span>
+              ),
               Fee: terms && exact(terms.fee),
               "Newest block": status && (
                 <>
-                  <BlockLink ledger={ledger.handle} height={status.height} />, <Moment at={status.timeMs} />
+                  <BlockLink ledger={ledger.id} height={status.height} />, <Moment at={status.timeMs} />
                 </>
               ),
               Approved:
@@ -122,7 +141,7 @@ function NewestBlocks({ ledger, intervalMs }: { ledger: Ledger; intervalMs: numb
                 rows={beats.slice(-15).reverse()}
                 empty="It has no block yet."
                 columns={[
-                  ["Height", (beat) => <BlockLink ledger={ledger.handle} height={beat.height} />],
+                  ["Height", (beat) => <BlockLink ledger={ledger.id} height={beat.height} />],
                   ["Time", (beat) => <Moment at={beat.timeMs} />],
                   ["Leader", (beat) => <ValidatorLink name={beat.leader} />],
                   ["Round", (beat) => beat.round, "number minor"],

@@ -15,7 +15,7 @@ import { link } from "../route.js";
 
 /** The front page: the whole network, live. */
 export function OverviewPage() {
-  const { ledgers, live, overview } = useNetwork();
+  const { ledgers, live, overview, outages, heirOf } = useNetwork();
   const beatsOf = useReadings<Node, Beat[]>(live, readBeats, livePeriodMs);
   const [validators, attendanceOf] = [useValidators(), useAttendance()];
   const paceOfRunning = (ledger: Ledger) =>
@@ -23,7 +23,8 @@ export function OverviewPage() {
 
   const troubled = live.filter(({ state }) => state !== "running" && state !== "connecting");
   const seated = validators.value?.filter((validator) => validator.in_set);
-  const others = (validators.value ?? []).filter((validator) => validator.status !== "active");
+  const statuses = (validators.value ?? []).map(({ name, status }) => (outages.down.has(name) ? "down" : status));
+  const unusual = [...new Set(statuses)].filter((status) => status !== "active");
   const o = overview.value;
   return (
     <>
@@ -48,13 +49,12 @@ export function OverviewPage() {
           on all ledgers
         </Tile>
         <Tile label="Validators" value={seated?.length}>
-          {seated &&
-            (listed(
-              [...new Set(others.map(({ status }) => status))].map(
-                (status) => `${others.filter((v) => v.status === status).length} ${status}`,
-              ),
-            ) ||
-              "all active")}
+          {seated && (
+            <span class={unusual.includes("down") ? "bad" : undefined}>
+              {listed(unusual.map((kind) => `${statuses.filter((status) => status === kind).length} ${kind}`)) ||
+                (troubled.length > 0 ? "none known to be down" : "all active")}
+            </span>
+          )}
         </Tile>
         <Tile label="Staked" value={o && compact(o.staked)}>
           {o && `of a supply of ${compact(o.supply)}`}
@@ -85,7 +85,7 @@ export function OverviewPage() {
               ["State", (ledger) => <Badge state={ledger.state} />],
               [
                 "Height",
-                (ledger) => ledger.status && <BlockLink ledger={ledger.handle} height={ledger.status.height} />,
+                (ledger) => ledger.status && <BlockLink ledger={ledger.id} height={ledger.status.height} />,
                 "number",
               ],
               [
@@ -123,6 +123,10 @@ export function OverviewPage() {
                   ledger.record?.state === "launching" ? (
                     <span class="muted">
                       {percent(ledger.record.approved_power, ledger.record.set_power, 0)} have approved
+                    </span>
+                  ) : heirOf(ledger).id !== ledger.id ? (
+                    <span class="muted">
+                      its funds are on <LedgerLink ledger={heirOf(ledger)} />
                     </span>
                   ) : (
                     <Behind ledger={ledger} />

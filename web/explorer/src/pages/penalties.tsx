@@ -1,19 +1,22 @@
 import { useNetwork } from "../data/network.js";
-import { slowPeriodMs, useReading } from "../data/poll.js";
+import { slowPeriodMs } from "../data/poll.js";
 import { query } from "../data/queries.js";
 import { exact, sum } from "../format.js";
-import { Heading, Loaded, Tile, usePages } from "../parts/layout.js";
+import { Heading, Loaded, Tile } from "../parts/layout.js";
+import { cursorOf, requestOf, usePages } from "../parts/pages.js";
 import { PenaltyCard } from "../parts/penalty.js";
+import { choice } from "../route.js";
 
 /** The network's penalties, newest first. */
 export function PenaltiesPage() {
   const { provider } = useNetwork();
-  const [request, buttons] = usePages<object>({});
-  const reading = useReading(
-    JSON.stringify(request),
-    (call) => query(provider.service, "penalties", request, call),
-    slowPeriodMs,
-  );
+  const [reading, buttons] = usePages({
+    name: "page",
+    read: async (cursor, call) => query(provider.service, "penalties", requestOf(cursor), call),
+    next: cursorOf,
+    periodMs: slowPeriodMs,
+    labels: ["Newer", "Older"],
+  });
   return (
     <>
       <Heading title="Penalties">
@@ -23,10 +26,7 @@ export function PenaltiesPage() {
         {({ penalties, next }) => (
           <>
             <div class="tiles">
-              <Tile
-                label={next || "from" in request ? "Penalties on this page" : "Penalties"}
-                value={penalties.length}
-              />
+              <Tile label={next || choice("page") ? "Penalties on this page" : "Penalties"} value={penalties.length} />
               <Tile label="Slashed" value={exact(sum(penalties, ({ amount }) => amount))} />
               <Tile label="Burned so far" value={exact(sum(penalties, ({ burned }) => burned))} />
             </div>
@@ -36,7 +36,7 @@ export function PenaltiesPage() {
           </>
         )}
       </Loaded>
-      {buttons(reading.value?.next, ["Newer", "Older"])}
+      {buttons}
     </>
   );
 }

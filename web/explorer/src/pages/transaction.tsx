@@ -1,6 +1,7 @@
 import { type GetTransactionResponse, transferOf } from "@harbor/client/api";
 import type { Ledger } from "../data/network.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
+import { useTransferStatuses } from "../data/transfers.js";
 import { exact, worded } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
 import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
@@ -10,7 +11,7 @@ import { TransferCard } from "../parts/transfers.js";
 const meanings: Record<string, string> = {
   pending: "It is in this node's pool, and in no block yet.",
   unknown: "This node has not seen it, or lacks blocks that could hold it. That is not final.",
-  expired: "It is in no block, and none can hold it any more.",
+  expired: "It is in no block of this ledger, and none can hold it any more.",
   failed: "It is saved, and changed nothing but the fee.",
 };
 
@@ -22,10 +23,20 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
       last && !["pending", "unknown"].includes(last.status) ? last : ledger.service.getTransaction({ id }, call),
     livePeriodMs,
   );
+  const transfers = reading.value?.result?.result?.events.flatMap((event) => transferOf(event) ?? []) ?? [];
+  const statusOf = useTransferStatuses(ledger, transfers);
+  // To its sender, a transaction whose funds came back has not succeeded. So the heading tells of the funds.
+  const outcomes = transfers.map((transfer) => statusOf(transfer).value?.status ?? "unknown");
+  const headline =
+    transfers.length > 0
+      ? outcomes.map((status) => (status === "unknown" ? "sent" : status))
+      : [reading.value?.status ?? []].flat();
   return (
     <>
       <Heading above={<LedgerLink ledger={ledger} />} title="Transaction">
-        {reading.value && <Badge state={reading.value.status} />}
+        {[...new Set(headline)].map((state) => (
+          <Badge key={state} state={state} />
+        ))}
       </Heading>
       <Loaded reading={reading}>
         {({ status, transaction: tx, result, block }) => (
@@ -42,7 +53,7 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
                   ),
                   Block: block?.header && (
                     <>
-                      <BlockLink ledger={ledger.handle} height={block.header.height} />, at index {result?.index}
+                      <BlockLink ledger={ledger.id} height={block.header.height} />, at index {result?.index}
                     </>
                   ),
                   Time: block?.header && <Moment at={block.header.timeMs} whole />,
@@ -56,11 +67,9 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
             </Card>
             {tx && (
               <>
-                {result?.result?.events
-                  .flatMap((event) => transferOf(event) ?? [])
-                  .map((transfer) => (
-                    <TransferCard key={transfer.number} transfer={transfer} />
-                  ))}
+                {transfers.map((transfer) => (
+                  <TransferCard key={transfer.number} transfer={transfer} reading={statusOf(transfer)} />
+                ))}
                 <Card title="Operations">
                   <Table
                     rows={tx.operations}
@@ -74,7 +83,7 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
                           </strong>
                         ),
                       ],
-                      ["Arguments", (operation) => <Arguments operation={operation} />],
+                      ["Arguments", (operation) => <Arguments ledger={ledger} operation={operation} />],
                     ]}
                   />
                 </Card>

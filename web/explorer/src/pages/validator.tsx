@@ -5,15 +5,16 @@ import { slowPeriodMs, useReading, useReadings } from "../data/poll.js";
 import { query } from "../data/queries.js";
 import { attendanceWindow, useAttendance, useCommissions } from "../data/validators.js";
 import { counted, exact, percent, sum } from "../format.js";
-import { Badge, Card, Facts, Heading, Loaded, Table, usePages } from "../parts/layout.js";
+import { Badge, Card, Facts, Heading, Loaded, Table } from "../parts/layout.js";
 import { AccountLink, LedgerLink, UserText } from "../parts/links.js";
+import { usePages } from "../parts/pages.js";
 import { PenaltyCard } from "../parts/penalty.js";
 
 const mostDelegators = 25;
 
 /** One validator: its record, its power and attendance on every ledger, its penalties and who backs it. */
 export function ValidatorPage({ name }: { name: string }) {
-  const { provider } = useNetwork();
+  const { provider, outages } = useNetwork();
   const commissionOf = useCommissions();
   const reading = useReading(
     name,
@@ -24,6 +25,7 @@ export function ValidatorPage({ name }: { name: string }) {
     <>
       <Heading above="Validator" title={name}>
         {reading.value && <Badge state={reading.value.status} />}
+        {outages.down.has(name) && <Badge state="down" />}
       </Heading>
       <Loaded reading={reading}>
         {(v) => (
@@ -53,7 +55,7 @@ export function ValidatorPage({ name }: { name: string }) {
 }
 
 function OnEveryLedger({ name }: { name: string }) {
-  const { live } = useNetwork();
+  const { live, outages } = useNetwork();
   const attendanceOf = useAttendance();
   const setOf = useReadings<Node, GetValidatorsResponse>(
     live,
@@ -84,7 +86,14 @@ function OnEveryLedger({ name }: { name: string }) {
         rows={live}
         empty=""
         columns={[
-          ["Ledger", (ledger) => <LedgerLink ledger={ledger} />],
+          [
+            "Ledger",
+            (ledger) => (
+              <>
+                <LedgerLink ledger={ledger} /> {outages.down.get(name)?.includes(ledger) && <Badge state="down" />}
+              </>
+            ),
+          ],
           ["Power", powerOn, "number"],
           [
             "Attended",
@@ -104,9 +113,12 @@ function OnEveryLedger({ name }: { name: string }) {
 
 function Delegators({ name }: { name: string }) {
   const { provider } = useNetwork();
-  const [request, buttons] = usePages<object>({ validator: name });
-  const reading = useReading(JSON.stringify(request), (call) => query(provider.service, "delegators", request, call));
-  const firstUnseen = reading.value?.delegators[mostDelegators];
+  const [reading, buttons] = usePages({
+    name: "delegators",
+    read: (from, call) => query(provider.service, "delegators", { validator: name, from }, call),
+    next: ({ delegators, next }) => delegators[mostDelegators]?.account ?? next?.from,
+    periodMs: slowPeriodMs,
+  });
   return (
     <Card title="Delegators" note="in order of address">
       <Loaded reading={reading}>
@@ -122,7 +134,7 @@ function Delegators({ name }: { name: string }) {
           />
         )}
       </Loaded>
-      {buttons(firstUnseen ? { validator: name, from: firstUnseen.account } : reading.value?.next)}
+      {buttons}
     </Card>
   );
 }

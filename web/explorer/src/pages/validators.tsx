@@ -1,4 +1,3 @@
-import { useState } from "preact/hooks";
 import { gradeOf } from "../charts/attendance.js";
 import { Meter } from "../charts/small.js";
 import { StakeChart } from "../charts/stake.js";
@@ -8,14 +7,18 @@ import { attendanceWindow, useAttendance, useCommissions, useValidators } from "
 import { exact, percent, sum } from "../format.js";
 import { Badge, Card, type Column, Heading, Loaded, Table } from "../parts/layout.js";
 import { ValidatorLink } from "../parts/links.js";
+import { choice, choose } from "../route.js";
 
 const mostRows = 300;
 
 /** Every validator, with its stake and its attendance on each ledger. */
 export function ValidatorsPage() {
-  const { live } = useNetwork();
+  const { live, outages } = useNetwork();
   const [reading, attendanceOf, commissionOf] = [useValidators(), useAttendance(), useCommissions()];
-  const [filter, setFilter] = useState("");
+  const typed = choice("filter") ?? "";
+  const filter = typed.trim().toLowerCase();
+  const statusOf = ({ name, status }: ValidatorRecord) => (outages.down.has(name) ? "down" : status);
+  const isCrowded = live.length > 6;
   const attendanceColumns = live.map(
     (ledger): Column<ValidatorRecord> => [
       ledger.name,
@@ -35,7 +38,7 @@ export function ValidatorsPage() {
           </span>
         );
       },
-      "centred",
+      isCrowded ? "centred minor" : "centred",
     ],
   );
   return (
@@ -44,7 +47,7 @@ export function ValidatorsPage() {
       <Loaded reading={reading}>
         {(validators) => {
           const total = sum(validators, (v) => (v.in_set ? v.stake : 0));
-          const matches = validators.filter(({ name, status }) => name.includes(filter) || status === filter);
+          const matches = validators.filter((v) => v.name.includes(filter) || statusOf(v) === filter);
           return (
             <>
               <Card title="Stake" note={`${exact(total)} in the set`}>
@@ -56,12 +59,14 @@ export function ValidatorsPage() {
                   <input
                     type="search"
                     aria-label="Filter validators"
-                    placeholder="Filter by name or status"
-                    onInput={(event) => setFilter(event.currentTarget.value.trim().toLowerCase())}
+                    placeholder="Name or status"
+                    value={typed}
+                    maxLength={100}
+                    onInput={(event) => choose({ filter: event.currentTarget.value }, { amends: true })}
                   />
                 }
               >
-                <div class={live.length > 6 ? "crowded" : ""}>
+                <div class={isCrowded ? "crowded" : ""}>
                   <Table
                     rows={matches.slice(0, mostRows)}
                     empty="No validator matches."
@@ -74,7 +79,7 @@ export function ValidatorsPage() {
                           </strong>
                         ),
                       ],
-                      ["Status", ({ status }) => <Badge state={status} />],
+                      ["Status", (v) => <Badge state={statusOf(v)} />],
                       ["Stake", ({ stake }) => exact(stake), "number"],
                       [
                         "Power",
@@ -87,7 +92,7 @@ export function ValidatorsPage() {
                           ),
                         "minor",
                       ],
-                      ["Commission", ({ name }) => commissionOf(name), "minor"],
+                      ["Commission", ({ name }) => commissionOf(name)],
                       ...attendanceColumns,
                     ]}
                   />

@@ -1,19 +1,20 @@
 import { HorizonChart } from "../charts/horizon.js";
 import { useNetwork } from "../data/network.js";
-import { slowPeriodMs, useReading } from "../data/poll.js";
+import { slowPeriodMs } from "../data/poll.js";
 import { query } from "../data/queries.js";
-import { Card, Heading, Loaded, usePages } from "../parts/layout.js";
+import { Card, Heading, Loaded } from "../parts/layout.js";
+import { cursorOf, requestOf, usePages } from "../parts/pages.js";
 import { Withdrawals } from "../parts/withdrawals.js";
 
 /** The horizon, and every withdrawal that waits for it. */
 export function WithdrawalsPage() {
   const { provider, overview } = useNetwork();
-  const [request, buttons] = usePages<object>({});
-  const reading = useReading(
-    JSON.stringify(request),
-    (call) => query(provider.service, "withdrawals", request, call),
-    slowPeriodMs,
-  );
+  const [reading, buttons] = usePages({
+    name: "page",
+    read: async (cursor, call) => query(provider.service, "withdrawals", requestOf(cursor), call),
+    next: cursorOf,
+    periodMs: slowPeriodMs,
+  });
   return (
     <>
       <Heading title="Withdrawals">
@@ -35,7 +36,7 @@ export function WithdrawalsPage() {
             )
           }
         </Loaded>
-        {buttons(reading.value?.next)}
+        {buttons}
       </Card>
     </>
   );

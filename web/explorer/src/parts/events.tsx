@@ -1,74 +1,117 @@
 import { type Event, type Operation, transferOf } from "@harbor/client/api";
-import type { Node } from "../data/network.js";
+import { type Entry, joined } from "../data/entries.js";
+import type { Ledger } from "../data/network.js";
 import { exact, worded } from "../format.js";
 import { type Column, Table } from "./layout.js";
-import { AccountLink, UserText } from "./links.js";
-import { Subject } from "./transfers.js";
+import { AccountLink, Currency, ItemLink, LedgerLink, UserText } from "./links.js";
 
 /** The provider's events that only give the total of others: a slash is its holders' charges, and each of those its parts. */
-const totals = new Set(["slash", "charge"]);
+const totals = new Set(["slash", "slash_raised", "charge"]);
 
-/** The columns that describe an event. A total stays out of the amounts, so that they add up to what moved. */
-export function eventColumns<Row>(
-  ledger: Node,
-  eventOf: (row: Row) => Event | undefined,
-  moreTotals: Row[] = [],
-): Column<Row>[] {
-  const isTotal = (row: Row) => ledger.id === 0 && (totals.has(eventOf(row)?.kind ?? "") || moreTotals.includes(row));
-  const amountOf = (row: Row) => exact(eventOf(row)?.amount ?? 0);
+const kindNames = new Map([
+  ["asset:moved", "transfer"],
+  ["asset:sent", "transfer sent"],
+  ["asset:arrived", "transfer arrived"],
+  ["asset:returned", "transfer returned"],
+]);
+
+/** Returns the currency of an event that names one. Any other amount is in its ledger's own. */
+function assetOf(ledger: Ledger, event: Event): number | undefined {
+  const isReward = ledger.id === 0 && (event.kind === "claim" || event.kind === "fees_shared");
+  return isReward || event.kind === "asset:moved" ? Number(event.subject) : transferOf(event)?.asset;
+}
+
+/** Returns who gave and who got. A transfer names its true sender, who is also the one that a return pays. */
+function partiesOf({ event, movement }: Entry): { from: string; to: string } {
+  if (event.kind === "asset:returned") return { from: "", to: event.from };
+  return transferOf(event) ? event : (movement ?? event);
+}
+
+/** The columns that describe an entry. A total stays out of the amounts, so that they add up to what moved. */
+export function entryColumns<Row extends Entry>(ledger: Ledger, moreTotals: Row[] = []): Column<Row>[] {
+  const isTotal = (row: Row) => ledger.id === 0 && (totals.has(row.event.kind) || moreTotals.includes(row));
   return [
     [
       "Event",
       (row) => (
-        <>
-          <UserText text={worded(eventOf(row)?.kind.replace("asset:", "asset ") ?? "")} />
-          {isTotal(row) && <span class="muted"> of {amountOf(row)} in all, taken in the “charged” rows</span>}
-        </>
+        <span class="prose">
+          <UserText text={kindNames.get(row.event.kind) ?? worded(row.event.kind)} />
+          {isTotal(row) && <span class="muted"> of {exact(row.event.amount)} in all, taken in the “charged” rows</span>}
+        </span>
       ),
     ],
-    ["Subject", (row) => <Subject event={eventOf(row)} />, "minor"],
-    ["Amount", (row) => <Amount event={isTotal(row) ? undefined : eventOf(row)} />, "number"],
-    ["From", (row) => <AccountLink address={eventOf(row)?.from ?? ""} />],
-    ["To", (row) => <AccountLink address={eventOf(row)?.to ?? ""} />],
+    ["Subject", (row) => <Subject ledger={ledger} entry={row} />],
+    ["Amount", (row) => !isTotal(row) && <Amount ledger={ledger} event={row.event} />, "number"],
+    ["From", (row) => <AccountLink address={partiesOf(row).from} />],
+    ["To", (row) => <AccountLink address={partiesOf(row).to} />],
   ];
 }
 
-/** The amount that an event moved. That of a transfer is in the row before it, and a foreign one always has its name. */
-function Amount({ event }: { event: Event | undefined }) {
-  if (!event?.amount || transferOf(event)) return null;
+function Subject({ ledger, entry: { event, memo } }: { ledger: Ledger; entry: Entry }) {
+  const transfer = transferOf(event);
+  // A transfer names a line of ledgers by its first.
+  const end = (id: number) => (id === ledger.currency ? <LedgerLink ledger={ledger} /> : <Currency asset={id} />);
+  if (transfer)
+    return (
+      <span class="prose">
+        {end(transfer.origin)} → {end(transfer.destination)} <UserText text={transfer.memo ?? memo ?? ""} />{" "}
+        {transfer.refusal && (
+          <span class="warn">
+            <UserText text={worded(transfer.refusal)} />
+          </span>
+        )}
+      </span>
+    );
+  if (!event.subject || assetOf(ledger, event) !== undefined) return null;
+  if (ledger.application === "items" && event.kind.startsWith("item_"))
+    return <ItemLink ledger={ledger} item={event.subject} />;
+  return <UserText text={event.subject} />;
+}
+
+function Amount({ ledger, event }: { ledger: Ledger; event: Event }) {
+  // A commission's amount is a rate, in millionths.
+  if (ledger.id === 0 && event.kind === "commission") return <>{Number(event.amount) / 10_000}%</>;
+  if (!event.amount) return null;
+  const asset = assetOf(ledger, event);
   return (
     <>
-      {exact(event.amount)}
-      {event.kind === "asset:moved" && " "}
-      {event.kind === "asset:moved" && <Subject event={event} />}
+      {exact(event.amount)} {asset !== undefined && <Currency asset={asset} />}
     </>
   );
 }
 
 /** A list of events. */
-export function Events({ ledger, events }: { ledger: Node; events: Event[] }) {
+export function Events({ ledger, events }: { ledger: Ledger; events: Event[] }) {
+  const entries = joined(
+    events.map((event) => ({ event })),
+    ledger.application,
+  );
   // What was charged is then burned from the pool of stake, which is the same loss once more.
-  const burns = events.filter(({ kind }, index) => kind === "burn" && events[index - 1]?.kind.startsWith("charged_"));
-  return <Table rows={events} columns={eventColumns(ledger, (event: Event) => event, burns)} empty="There are none." />;
+  const burns = entries.filter(
+    ({ event }, index) => event.kind === "burn" && entries[index - 1]?.event.kind.startsWith("charged_"),
+  );
+  return <Table rows={entries} columns={entryColumns(ledger, burns)} empty="There are none." />;
 }
 
-/** An operation's arguments, with each address as a link. */
-export function Arguments({ operation: { argumentsJson } }: { operation: Operation }) {
-  const parsed: unknown = JSON.parse(argumentsJson || "null");
-  if (typeof parsed !== "object" || parsed === null) return <UserText text={argumentsJson} />;
+/** An operation's arguments, with each address, item and currency as a link. */
+export function Arguments({ ledger, operation }: { ledger: Ledger; operation: Operation }) {
+  const parsed: unknown = JSON.parse(operation.argumentsJson || "null");
+  if (typeof parsed !== "object" || parsed === null) return <UserText text={operation.argumentsJson} />;
+  const shown = (name: string, value: unknown) => {
+    if (typeof value === "string")
+      return /^hb1[a-z0-9]{38}$/.test(value) ? <AccountLink address={value} /> : <UserText text={value} />;
+    if (typeof value !== "number") return <UserText text={JSON.stringify(value)} />;
+    if (ledger.application === "items" && name === "item") return <ItemLink ledger={ledger} item={value} />;
+    if (operation.kind.startsWith("harbor-") && name === "asset") return <Currency asset={value} />;
+    return exact(value);
+  };
   return (
     <span class="arguments">
       {Object.entries(parsed).map(([name, value]) => (
         <span key={name}>
-          <span class="muted">{worded(name)}</span> <Value value={value} />
+          <span class="muted">{worded(name)}</span> {shown(name, value)}
         </span>
       ))}
     </span>
   );
-}
-
-function Value({ value }: { value: unknown }) {
-  if (typeof value === "number") return <>{exact(value)}</>;
-  if (typeof value !== "string") return <UserText text={JSON.stringify(value)} />;
-  return /^hb1[a-z0-9]{38}$/.test(value) ? <AccountLink address={value} /> : <UserText text={value} />;
 }

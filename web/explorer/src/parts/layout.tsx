@@ -1,7 +1,7 @@
 // The boxes that every page is made of.
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect } from "preact/hooks";
 import type { Reading } from "../data/poll.js";
 import { worded } from "../format.js";
 
@@ -60,19 +60,19 @@ export function Facts({ of }: { of: Record<string, ComponentChildren> }) {
   );
 }
 
-/** One column of a Table. A `number` is set to the right, and a `minor` one is left out on a phone. */
+/** One column of a Table. A `number` is set to the right. A phone leaves out a `minor` one, which must not be a row's subject. */
 export type Column<Row> = [
   head: string,
   cell: (row: Row, index: number) => ComponentChildren,
-  kind?: "number" | "centred" | "minor" | "number minor",
+  kind?: "number" | "centred" | "minor" | "number minor" | "centred minor",
 ];
 
-/** Rows under headings, or a sentence if there are none. */
+/** Rows under headings, or a sentence if there are none. On a phone, a row of many cells wraps and labels each. */
 export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; columns: Column<Row>[]; empty: string }) {
   if (rows.length === 0) return <p class="muted">{empty}</p>;
   return (
     <div class="scroll">
-      <table>
+      <table class={columns.length > 2 ? "wraps" : undefined}>
         <thead>
           <tr>
             {columns.map(([head, , kind]) => (
@@ -86,7 +86,7 @@ export function Table<Row>({ rows, columns, empty }: { rows: readonly Row[]; col
           {rows.map((row, index) => (
             <tr key={index}>
               {columns.map(([head, cell, kind]) => (
-                <td key={head} class={kind}>
+                <td key={head} class={kind} data-head={head}>
                   {cell(row, index)}
                 </td>
               ))}
@@ -105,12 +105,15 @@ const tones: Record<string, string> = {
   delivered: "good",
   returned: "warn",
   settled: "good",
+  never_left: "warn",
+  in_flight: "warn",
   stalled: "warn",
   retiring: "warn",
   jailed: "warn",
   "catching up": "warn",
   pending: "warn",
   collecting: "warn",
+  down: "bad",
   halted: "bad",
   unreachable: "bad",
   banned: "bad",
@@ -123,10 +126,10 @@ export function Badge({ state }: { state: string }) {
   return <span class={`badge ${tones[state] ?? ""}`}>{worded(state)}</span>;
 }
 
-/** Something that is wrong. */
-export function Notice({ children }: Children) {
+/** Something that is wrong, or with another tone something that is news. */
+export function Notice({ tone = "bad", children }: { tone?: "bad" | "warn" | "good" } & Children) {
   return (
-    <p class="notice" role="status">
+    <p class="notice" data-tone={tone} role="status">
       {children}
     </p>
   );
@@ -150,27 +153,4 @@ export function Loaded<T>({
       {value === undefined ? !problem && <p class="muted">Loading…</p> : children(value)}
     </>
   );
-}
-
-/** Keeps the way through a paged list. It returns the current page's request, and draws the buttons given the next one's. */
-export function usePages<Request>(
-  first: Request,
-): [Request, (next: Request | undefined, labels?: [string, string]) => ComponentChildren] {
-  const [trail, setTrail] = useState<Request[]>([]);
-  const buttons = (next: Request | undefined, [back, on] = ["Previous", "Next"]) =>
-    (trail.length > 0 || next !== undefined) && (
-      <div class="buttons">
-        <button type="button" disabled={trail.length === 0} onClick={() => setTrail(trail.slice(0, -1))}>
-          {back}
-        </button>
-        <button
-          type="button"
-          disabled={next === undefined}
-          onClick={() => next !== undefined && setTrail([...trail, next])}
-        >
-          {on}
-        </button>
-      </div>
-    );
-  return [trail.at(-1) ?? first, buttons];
 }

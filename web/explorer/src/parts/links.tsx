@@ -1,14 +1,33 @@
 // The small things that name something, and lead to it.
 
-import type { Ledger } from "../data/network.js";
+import { keylessAccounts } from "../data/keyless.js";
+import { type Ledger, useNetwork } from "../data/network.js";
 import { abridged, exact, relative, timestamp } from "../format.js";
 import { link } from "../route.js";
 
 /** A ledger's name. */
-export const LedgerLink = ({ ledger }: { ledger: Ledger }) => <a href={link("ledger", ledger.handle)}>{ledger.name}</a>;
+export const LedgerLink = ({ ledger }: { ledger: Ledger }) => <a href={link("ledger", ledger.id)}>{ledger.label}</a>;
 
-/** A block's height. `ledger` is a name or an id, and by default the provider. */
-export function BlockLink({ ledger = "provider", height }: { ledger?: string | number; height: number | bigint }) {
+/** A ledger's name, given its id. */
+export function LedgerById({ id }: { id: number }) {
+  const ledger = useNetwork().ledgers.find((one) => one.id === id);
+  return ledger ? <LedgerLink ledger={ledger} /> : <>ledger {id}</>;
+}
+
+/** A currency, by the name of the ledger whose own it is now. */
+export function Currency({ asset }: { asset: number }) {
+  const { ledgers, heirOf } = useNetwork();
+  const issuer = ledgers.find(({ id }) => id === asset);
+  return <LedgerById id={issuer ? heirOf(issuer).id : asset} />;
+}
+
+/** An item's id. */
+export const ItemLink = ({ ledger, item }: { ledger: Ledger; item: number | string }) => (
+  <a href={link("ledger", ledger.id, "item", item)}>item {item}</a>
+);
+
+/** A block's height. `ledger` is an id, and by default the provider's. */
+export function BlockLink({ ledger = 0, height }: { ledger?: number; height: number | bigint }) {
   return height > 0 ? (
     <a href={link("ledger", ledger, "block", height)}>{exact(height)}</a>
   ) : (
@@ -18,16 +37,17 @@ export function BlockLink({ ledger = "provider", height }: { ledger?: string | n
 
 /** A transaction's id. Only its end is shown, since ids of one moment all begin alike. */
 export const TransactionLink = ({ ledger, id }: { ledger: Ledger; id: string }) => (
-  <a class="code" title={id} href={link("ledger", ledger.handle, "tx", id)}>
+  <a class="code" title={id} href={link("ledger", ledger.id, "tx", id)}>
     …{id.slice(-10)}
   </a>
 );
 
-/** An address, or nothing for nobody. */
+/** An address, the name of an account without a key, or nothing for nobody. */
 export function AccountLink({ address, whole }: { address: string; whole?: boolean }) {
+  const name = keylessAccounts.get(address)?.name;
   return address ? (
-    <a class="code" title={address} href={link("account", address)}>
-      {whole ? address : abridged(address)}
+    <a class={name ? undefined : "code"} title={address} href={link("account", address)}>
+      {name ?? (whole ? address : abridged(address))}
     </a>
   ) : null;
 }

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import type { Penalty } from "../data/queries.js";
 import { abridged, exact, worded } from "../format.js";
 import { Badge, Card, Facts, Table } from "./layout.js";
-import { BlockLink, ValidatorLink } from "./links.js";
+import { BlockLink, LedgerById, ValidatorLink } from "./links.js";
 
 /** One penalty, with the sum that gives its amount and the votes that prove it. */
 export function PenaltyCard({ penalty: p }: { penalty: Penalty }) {
@@ -13,7 +13,13 @@ export function PenaltyCard({ penalty: p }: { penalty: Penalty }) {
     >
       <div class="sum">
         <Term value={exact(p.stake)}>
-          stake after provider block <BlockLink height={p.provider_height} />
+          {p.proven_heights > 1 ? (
+            `the most that each backer held at any of ${exact(p.proven_heights)} proven heights`
+          ) : (
+            <>
+              stake after provider block <BlockLink height={p.provider_height} />
+            </>
+          )}
         </Term>
         <Term value={`× ${p.fraction}`}>for a {worded(p.offence)}</Term>
         <Term value={`= ${exact(p.amount)}`}>slashed, rounded down</Term>
@@ -23,7 +29,7 @@ export function PenaltyCard({ penalty: p }: { penalty: Penalty }) {
           Validator: <ValidatorLink name={p.validator} />,
           Offence: (
             <>
-              at height <BlockLink ledger={p.ledger_id} height={p.height} /> of {p.ledger}
+              at height <BlockLink ledger={p.ledger_id} height={p.height} /> of <LedgerById id={p.ledger_id} />
             </>
           ),
           Proven: (
@@ -37,6 +43,12 @@ export function PenaltyCard({ penalty: p }: { penalty: Penalty }) {
             </>
           ),
           Burned: exact(p.burned),
+          "Not on accounts' pages": !!p.unlisted && (
+            <>
+              {exact(p.unlisted)}, burned before version 3 of the rules. <code>harbor stake slashes</code> finds an
+              account's part.
+            </>
+          ),
         }}
       />
       <Table

@@ -43,8 +43,8 @@ export function Withdrawals({ withdrawals }: { withdrawals: Withdrawal[] }) {
         ...owner,
         ["Amount", (w) => exact(w.amount), "number"],
         ["Waits for", (w) => <Why wait={w} />],
-        ["From", (w) => <ValidatorLink name={w.validator} />, "minor"],
-        ["Left in block", (w) => <BlockLink height={w.height} />, "number minor"],
+        ["From", (w) => <ValidatorLink name={w.validator} />],
+        ["Left in block", (w) => <BlockLink height={w.height} />, "number"],
         ["Unbonded", (w) => <Moment at={w.earliest} />, "number minor"],
         ["Paid at the latest", (w) => (w.latest ? <Moment at={w.latest} /> : "after a vote"), "number"],
       ]}

@@ -1,0 +1,87 @@
+// A ledger retires, and another takes over its funds and its name. The tests tell that story, in order.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Key } from "@harbor/client";
+import { Devnet } from "../../client/test/devnet.js";
+import { Visitor } from "./chromium.js";
+
+const devnet = new Devnet();
+const payee = Key.generate().address;
+let visitor: Visitor;
+let payment: string;
+
+before(async () => {
+  await devnet.run(
+    "harbor devnet up --detach --accounts 0 --consumers 2 --set trust_period=10s --set maturity_period=10s --set unbonding_period=20s",
+  );
+  visitor = await Visitor.of(await devnet.api("v0", "provider"));
+  await devnet.run(
+    `harbor transfer send --ledger quill --to-ledger tessel --from alice --to ${payee} --amount 25 --wait`,
+  );
+  ({ id: payment } = await devnet.run<{ id: string }>(
+    `harbor pay --ledger tessel --from alice --to ${payee} --amount 4321`,
+  ));
+});
+
+after(async () => {
+  await devnet.remove();
+  await visitor?.leave();
+});
+
+test("an account's funds on a retired ledger stay on its page, and are called frozen", async () => {
+  await visitor.open(`account/${payee}`);
+  await devnet.retire("tessel");
+  await visitor.page.reload();
+  await visitor.row("Balances", /tessel.*retired.*4,321/).waitFor();
+  await visitor.row("Other ledgers' currencies", /tessel.*retired.*quill.*25/).waitFor();
+  await visitor.card("Balances").getByText("frozen until another ledger takes it over").waitFor();
+  await visitor.page.getByRole("button", { name: "tessel" }).click();
+  await visitor.row("Activity on tessel", "4,321").waitFor();
+  await visitor.photograph("retired");
+});
+
+test("a retired ledger's transactions and blocks are found", async () => {
+  await visitor.search(payment);
+  await visitor.heading("Transaction").waitFor();
+  await visitor.search("2");
+  await visitor.card("Matches").getByRole("link", { name: "2 of tessel" }).waitFor();
+});
+
+test("a launch that nobody has approved does not take the name's links", async () => {
+  await devnet.proposeSuccessor("tessel");
+  await visitor.open("");
+  await visitor.row("Ledgers", /tessel \(ledger 3\).*launching/).waitFor();
+  await visitor.open("ledger/tessel");
+  await visitor.page.waitForURL(/#\/ledger\/2$/);
+  await visitor.notice("No ledger has taken it over").waitFor();
+});
+
+test("after the takeover funds count once, each ledger names the other, and an old link finds its payment", async () => {
+  await devnet.approveSuccessor("tessel");
+  await visitor.card("Standing").locator("div", { hasText: "Taken over by" }).getByRole("link").click();
+  await visitor.card("Standing").locator("div", { hasText: "Took over" }).getByText("tessel (ledger 2)").waitFor();
+  await visitor.card("Newest blocks").locator("tbody tr").first().waitFor();
+  await visitor.photograph("successor");
+
+  await visitor.open(`account/${payee}`);
+  await visitor.card("Balances").getByText("What was held on tessel (ledger 2) is now on tessel.").waitFor();
+  await visitor.row("Balances", "4,321").waitFor();
+  assert.deepEqual((await visitor.amountsIn("Balances")).filter(Boolean), [4321]);
+  assert.deepEqual(await visitor.amountsIn("Other ledgers' currencies"), [25]);
+
+  await visitor.open(`ledger/tessel/tx/${payment}`);
+  await visitor.page.locator(".heading").getByText("succeeded").waitFor();
+  assert.match(visitor.page.url(), /#\/ledger\/2\/tx\//);
+  await visitor.open("ledger/tessel/block/2");
+  await visitor.heading("Which tessel?").waitFor();
+});
+
+test("without the retired ledger's node, an old link says that it cannot tell", async () => {
+  const retiredNode = new URL(visitor.origin);
+  retiredNode.port = String(Number(retiredNode.port) + 2);
+  await visitor.page.route(`${retiredNode.origin}/**`, (route) => route.abort());
+  await visitor.open(`ledger/tessel/tx/${payment}`);
+  await visitor.row("Ledgers of that name", /ledger 2.*may be saved here/).waitFor();
+  assert.equal(await visitor.page.getByText("expired").count(), 0);
+});
