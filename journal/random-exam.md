@@ -72,6 +72,10 @@ With their faults deleted, 79 of 80 drawn exams passed on the engine of `750a621
 and broke Waits in the probe. It also broke No mark, though neither run had a fault: withholders do harm outside their own turns, and more in one
 run than in another. With adversaries, a p90 within the plain bound is therefore no mark now.
 
+At `f1af6e3`, 29 of 80 seeds failed, and each was cut down by deleting faults. Twenty-seven came down to a partial cut, alone or with one other fault.
+The other two were the judge's own mistake: two adversaries pick other validators at the founding than the exam had named, so it took cheats for
+sound leaders. With that mended, 69 of 70 exams with adversaries and no faults passed, and the one was the withholders' again.
+
 ## Cost
 
 A run took 12 s at first. The profile is flat: copying and hashing the padding take a quarter, and real signatures another quarter. Nothing in the
