@@ -23,6 +23,8 @@ const (
 	// batchGap is the least time between two requests to a node. A lone transaction leaves at once,
 	// and a flood shares requests, each of which costs a node as much as twenty transactions.
 	batchGap = 20 * time.Millisecond
+	// backlogAfter is the wait from which a transaction is late anyway, and gives way to fresh ones.
+	backlogAfter = 2 * time.Second
 	// longestReading is how long a node is excused while the client works through one of its messages.
 	longestReading = time.Second
 )
@@ -54,8 +56,8 @@ type lane struct {
 	// servedAt is when it last brought receipts, and servedOrder the earliest flight among them.
 	servedAt    time.Time
 	servedOrder uint64
-	// retryAt ends the pause of the flights that it turned away.
-	retryAt time.Time
+	// retryAt ends the pause of the flights that it turned away, and roomAt is when it expects to have room.
+	retryAt, roomAt time.Time
 	// scoutAt is when one of its flights may next be copied while the ledger seems stalled.
 	scoutAt time.Time
 }
@@ -214,9 +216,14 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 	if !lane.greeted {
 		message.HeartbeatMs, message.Compact = uint32(heartbeat.Milliseconds()), true
 	}
-	sent, rest := request{since: lane.queued.since}, lane.queued.flights
+	sent, rest, now := request{since: lane.queued.since}, lane.queued.flights, time.Now()
 	for size := 0; len(rest) > 0 && len(sent.flights) < api.MaxBatch && size < api.MaxRequestBytes/2; rest = rest[1:] {
 		if f := rest[0].flight; f.ticket == rest[0].number {
+			backlog := now.Sub(f.started) > backlogAfter
+			if len(sent.flights) > 0 && backlog != message.Backlog {
+				break
+			}
+			message.Backlog = backlog
 			sent.flights, message.Transactions = append(sent.flights, rest[0]), append(message.Transactions, f.tx.Raw)
 			size += len(f.tx.Raw)
 			f.forgetHold(lane)
@@ -294,12 +301,16 @@ func (s *Sender) answered(lane *lane, progress *harborv1.Progress, now time.Time
 	for index, t := range asked.flights {
 		f := t.flight
 		if len(refusals) == 0 || int(refusals[0].Index) != index {
+			if f.awaitsRoom() {
+				s.retriesSpent = max(s.retriesSpent-retriesEarned, 0)
+			}
 			if f.accepted = true; f.lane == lane {
 				f.claimed = progress.Height
 			}
 			continue
 		}
 		f.written--
+		lane.roomAt = now.Add(min(time.Duration(refusals[0].RetryAfterMs)*time.Millisecond, neglectedAfter))
 		if f.forgetHold(lane); f.lane == lane {
 			s.refused(f, lane, explainRefusal(refusals[0], chain.Time(progress.TimeMs), now), now)
 		}

@@ -18,6 +18,9 @@ const (
 	longestBacklog = 20 * time.Second
 	// refusedPause is the first pause after a refusal that may pass.
 	refusedPause = 250 * time.Millisecond
+	// A Sender has a budget for sending again what full nodes have refused. Time refills it slowly, and each
+	// retry that is taken earns retriesEarned more. Otherwise a growing backlog would only add to an overload.
+	mostRetries, retriesPerTick, retriesEarned = 8192, 32, 2
 	// maxDoublings bounds how often a wait doubles.
 	maxDoublings = 2
 	// returnGrace is how long, after an outage of every node, a flight waits for its own to return.
@@ -35,6 +38,14 @@ type routing struct {
 	searchAt time.Time
 	// graceUntil ends the wait that returnGrace describes.
 	graceUntil time.Time
+	// retriesSpent is how much of mostRetries has gone.
+	retriesSpent int
+}
+
+// awaitsRoom reports whether more than one node has turned the flight away as full.
+func (f *flight) awaitsRoom() bool {
+	refusal, is := errors.AsType[*Refusal](f.trouble)
+	return is && refusal.Code == api.RefusedPoolFull && f.tries > 0
 }
 
 // backOff doubles a wait with each try, and adds up to half at random so that clients fall out of step.
@@ -99,7 +110,14 @@ func (s *Sender) dispatch(now time.Time) {
 		}
 	}
 	slices.SortFunc(due, byOrder)
+	s.retriesSpent = max(s.retriesSpent-retriesPerTick, 0)
 	for _, f := range due {
+		if f.awaitsRoom() {
+			if s.retriesSpent >= mostRetries {
+				continue
+			}
+			s.retriesSpent++
+		}
 		s.place(f, now)
 	}
 }
@@ -250,7 +268,7 @@ func (s *Sender) withdraw(head *flight) {
 // pause has all that a node turns away share one pause, so that they go again in order.
 func (s *Sender) pause(f *flight, lane *lane, now time.Time) {
 	if !now.Before(lane.retryAt) {
-		lane.retryAt = now.Add(backOff(refusedPause, f.tries))
+		lane.retryAt = now.Add(max(backOff(refusedPause, f.tries), lane.roomAt.Sub(now)))
 	}
 	f.tries++
 	s.wait(f, lane.retryAt)

@@ -577,7 +577,10 @@ type WatchRequest struct {
 	HeartbeatMs uint32 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// Asks for the compact form from here on: answers leave accepted empty, and the receipts of a
 	// block come encoded, with one proof for all.
-	Compact       bool `protobuf:"varint,4,opt,name=compact,proto3" json:"compact,omitempty"`
+	Compact bool `protobuf:"varint,4,opt,name=compact,proto3" json:"compact,omitempty"`
+	// Says that the transactions have already waited for over 2 s, as after an outage. They then get
+	// the room that fresh ones leave, and a share of the node's pool that fresh ones cannot take.
+	Backlog       bool `protobuf:"varint,5,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +639,13 @@ func (x *WatchRequest) GetHeartbeatMs() uint32 {
 func (x *WatchRequest) GetCompact() bool {
 	if x != nil {
 		return x.Compact
+	}
+	return false
+}
+
+func (x *WatchRequest) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
 	}
 	return false
 }
@@ -776,8 +786,10 @@ type Refusal struct {
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// malformed, bad_signature, wrong_ledger, expired, expiry_too_far, unknown_sender, fee_too_low,
 	// invalid_operation, after_failed, pool_full, halted or catching_up.
-	Code          string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
-	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Code   string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
+	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With pool_full: when the node expects to have room again.
+	RetryAfterMs  uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +850,13 @@ func (x *Refusal) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Refusal) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 // The receipts of one block, which share its header and certificate.
@@ -3685,12 +3704,13 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12)\n" +
-	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"\x81\x01\n" +
+	"\x10transactions_hex\x18\x03 \x03(\tR\x0ftransactionsHex\"\x9b\x01\n" +
 	"\fWatchRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12!\n" +
 	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\x12\x18\n" +
-	"\acompact\x18\x04 \x01(\bR\acompact\"\xd0\x02\n" +
+	"\acompact\x18\x04 \x01(\bR\acompact\x12\x18\n" +
+	"\abacklog\x18\x05 \x01(\bR\abacklog\"\xd0\x02\n" +
 	"\bProgress\x12'\n" +
 	"\x0fanswers_request\x18\x01 \x01(\bR\x0eanswersRequest\x12\x1a\n" +
 	"\baccepted\x18\x02 \x03(\tR\baccepted\x12.\n" +
@@ -3703,12 +3723,13 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\vcatching_up\x18\t \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adropped\x18\n" +
-	" \x03(\tR\adropped\"[\n" +
+	" \x03(\tR\adropped\"\x81\x01\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd3\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xd3\x01\n" +
 	"\bReceipts\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x121\n" +
 	"\aresults\x18\x02 \x03(\v2\x17.harbor.v1.ProvenResultR\aresults\x12\x18\n" +

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/engine/mempool"
@@ -25,6 +26,8 @@ type Door struct {
 	machine atomic.Pointer[ledger.Machine]
 	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
 	currentUntil atomic.Int64
+	// nextBlockAt is the uptime at which the next block should be final, and so make room.
+	nextBlockAt atomic.Int64
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from.
@@ -48,10 +51,11 @@ type Batch struct {
 }
 
 // Check does all the costly work on transactions, signatures included. Engine.Admit does the rest.
-func (d *Door) Check(raw [][]byte) *Batch {
+// backlog is the client's word that these have waited long, and may give way to fresh ones.
+func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 	gate := d.openGate()
 	defer gate.Close()
-	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, gate, d.clients, senderOf)}
+	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, gate, d.clients, senderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {
 			if c := &b.candidates[i]; c.Tx != nil && !gate.Saved(c.Tx.ID) {
@@ -61,6 +65,13 @@ func (d *Door) Check(raw [][]byte) *Batch {
 	}
 	d.verifier.Each(b.candidates)
 	return b
+}
+
+// noRoom is the refusal for a transaction that would only stand in a queue.
+func (d *Door) noRoom() *Refusal {
+	const soonest = 100 * time.Millisecond
+	wait := max(time.Duration(d.nextBlockAt.Load())-d.clock.Uptime(), soonest)
+	return &Refusal{Code: RefusedPoolFull, Detail: mempool.ErrNoRoom.Error(), RetryAfter: wait}
 }
 
 func (d *Door) closed(head *ledger.Head) *Refusal {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/flow"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
@@ -69,17 +70,29 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 		if late := e.pace.IsLate(final.Took); !h.benched && (late || commit.Round == 0) {
 			e.bench.Observe(h.set, h.rules.Schedule.Leader(0), late, e.now())
 		}
-		e.pace.Observe(e.now()-h.rules.RoundStart(), txBytes, h.round.block.Run().Took)
+		e.pace.Observe(e.now() - h.rules.RoundStart())
 	}
 	e.past.Add(executed.Block.Body)
 	e.peers.Judge(append(h.round.block.Stream().Chores(), h.round.route.Chores()...), e.now())
 	e.peers.PayForBlock(len(executed.Block.Body))
 	e.sweepOffers()
 	e.sweepDeliveries(executed.Body.Relayed())
-	e.forwarder.OnFinal(e.head.Height, txBytes, saved, e.isRecovering())
+	outcome := flow.Outcome{Bytes: txBytes, Saved: saved, Spare: chain.MaxBlockTxBytes}
+	if proposal := h.round.block.Proposal(); proposal != nil && proposal.Lock == nil {
+		outcome.Spare = int(proposal.Spare)
+	}
+	e.allow(outcome)
 	e.keeper.AfterBlock(machine, executed, commit)
 	e.enterHeight()
 	e.announce()
+}
+
+// allow sets how much the node takes from its clients, and sends to a leader, until the next block.
+func (e *Engine) allow(last flow.Outcome) {
+	allowance := e.window.OnFinal(last)
+	e.clients.Allow(allowance)
+	e.clients.Age(e.now() - e.pace.BacklogAfter())
+	e.forwarder.OnFinal(e.head.Height, allowance)
 }
 
 // traceOf completes the record of a block that has just been saved.
@@ -163,6 +176,6 @@ func (e *Engine) adopt(tree *state.Tree, header *chain.CertifiedHeader) {
 	e.sweepClients(new(time.Duration))
 	e.config.OnFinal(Final{Head: e.head, Round: e.commit.Round})
 	e.sweepOffers()
-	e.forwarder.OnFinal(e.head.Height, 0, 0, true)
+	e.allow(flow.Outcome{})
 	e.enterHeight()
 }

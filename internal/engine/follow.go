@@ -89,6 +89,11 @@ func (e *Engine) follow(alarm *pace.Alarm) {
 		certified := proposal != nil && h.certified(proposal.Vote.Block) != nil
 		e.post.Send(h.round.block.Follow(certified, alarm)...)
 	}
+	if h.round.leader == nil && h.round.block.State() == roundblock.Streaming && e.takesPart() {
+		if offer := e.window.Raise(h.rules.RoundStart(), alarm.Now); offer > 0 {
+			e.sendTo(h.rules.Leader(), &wire.Message{Window: &wire.Window{Rate: offer}})
+		}
+	}
 }
 
 // judgeBlock takes the verdict on the round's block, and reports whether one has just been reached.

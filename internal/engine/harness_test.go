@@ -269,7 +269,7 @@ func (c *cluster) payment(alter func(*chain.TxBody)) *chain.Tx {
 
 func (m *member) submit(raw ...[]byte) []engine.Admission {
 	defer m.settle()
-	batch := m.Check(raw)
+	batch := m.Check(raw, false)
 	m.Admit(batch)
 	return batch.Admissions
 }

@@ -124,6 +124,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onForward(p, m.Forward)
 	case m.Status != nil:
 		e.onStatus(p, m.Status)
+	case m.Window != nil:
+		e.window.Hear(p, m.Window.Rate, e.now())
 	case m.WantCandidate != nil:
 		e.onWantCandidate(p, m)
 	case e.sync.Doubts(e.head):

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/engine/mempool"
@@ -23,6 +24,8 @@ type Refusal struct {
 	// Code is stable, for programs. Detail is for people.
 	Code   string
 	Detail string
+	// RetryAfter, if not 0, is when the node expects to have room.
+	RetryAfter time.Duration
 }
 
 // The codes of a Refusal. After the last three, another node or a later try may succeed.
@@ -51,7 +54,7 @@ var refusalCodes = []struct {
 	cause error
 	code  string
 }{
-	{verify.ErrSignature, RefusedSignature}, {mempool.ErrNoRoom, RefusedPoolFull}, {mempool.ErrOrphan, RefusedAfter},
+	{verify.ErrSignature, RefusedSignature}, {mempool.ErrOrphan, RefusedAfter},
 	{ledger.ErrWrongLedger, RefusedLedger}, {ledger.ErrExpired, RefusedExpired},
 	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
 	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
@@ -63,8 +66,8 @@ func refusalOf(err error) *Refusal {
 	}
 	for _, known := range refusalCodes {
 		if errors.Is(err, known.cause) {
-			return &Refusal{known.code, err.Error()}
+			return &Refusal{Code: known.code, Detail: err.Error()}
 		}
 	}
-	return &Refusal{RefusedMalformed, err.Error()}
+	return &Refusal{Code: RefusedMalformed, Detail: err.Error()}
 }

@@ -44,8 +44,6 @@ type health struct {
 	twin string
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
-	// laggedAt is when the node was last several blocks behind.
-	laggedAt time.Duration
 }
 
 const (
@@ -93,7 +91,6 @@ func (e *Engine) weighClaims() {
 	number := e.height.rules.Number
 	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
 	if e.claims.NetworkHeight > number+1 {
-		e.health.laggedAt = e.now()
 		e.sync.NetworkHolds(e.claims.NetworkHeight - 2)
 	}
 	// Peers sent no lock or vote while this node stood at an older height.
@@ -120,7 +117,7 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 		s.caughtUp = !s.caughtUp
 		e.config.OnCaughtUp()
 	}
-	leadsSoon := h.round.leader != nil && alarm.Reached(h.rules.Due-pace.RelayLead-e.pace.Lead(0)/2)
+	leadsSoon := h.round.leader != nil && alarm.Reached(h.rules.Due-pace.RelayLead-pace.Lead(e.window.Work(0))/2)
 	if turn := s.caughtUp && !e.claims.Behind && (e.halted() || leadsSoon); turn != s.turn {
 		s.turn = turn
 		e.config.OnTurn()

@@ -17,8 +17,12 @@ import (
 // Admit pools the transactions of a batch that still stand, and sends them on toward a leader.
 func (e *Engine) Admit(b *Batch) {
 	e.pool(e.clients, b.candidates, senderOf)
+	noRoom := e.noRoom()
 	for i, c := range b.candidates {
-		if b.Admissions[i].Err = refusalOf(c.Err); c.Tx != nil {
+		if b.Admissions[i].Err = noRoom; !errors.Is(c.Err, mempool.ErrNoRoom) {
+			b.Admissions[i].Err = refusalOf(c.Err)
+		}
+		if c.Tx != nil {
 			b.Admissions[i].ID, b.Admissions[i].Copy = c.Tx.ID, c.Copy
 		}
 	}
@@ -35,7 +39,7 @@ func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner f
 	final, now := e.final(), e.now()
 	for i := range candidates {
 		if c := &candidates[i]; c.Stands() {
-			entry := &mempool.Entry{Tx: c.Tx, Owner: owner(c.Tx), Arrived: now, Height: e.head.Height + 1, Unfunded: c.Unfunded}
+			entry := &mempool.Entry{Tx: c.Tx, Owner: owner(c.Tx), Arrived: now, Height: e.head.Height + 1, Unfunded: c.Unfunded, Backlog: c.Backlog}
 			if c.Err = pool.Add(entry, final); entry.IsReady() || entry.IsParked() && pool == e.offers {
 				useful++
 			}
@@ -45,10 +49,10 @@ func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner f
 }
 
 // offer puts checked transactions among the offers, in a member's name.
-func (e *Engine) offer(txs []*chain.Tx, member chain.PublicKey) {
+func (e *Engine) offer(txs []*chain.Tx, backlog bool, member chain.PublicKey) {
 	candidates := make([]verify.Candidate, len(txs))
 	for i, tx := range txs {
-		candidates[i].Tx = tx
+		candidates[i] = verify.Candidate{Tx: tx, Backlog: backlog}
 	}
 	e.pool(e.offers, candidates, func(*chain.Tx) mempool.Owner { return member })
 }
@@ -62,7 +66,7 @@ func (e *Engine) onForward(p *peerset.Peer, m *wire.Forward) {
 			}
 		})
 	}
-	arrival := verify.Arrival{From: p, Pool: e.clients, Owner: senderOf, Raw: m.Txs, Adopted: m.Adopt}
+	arrival := verify.Arrival{From: p, Pool: e.clients, Owner: senderOf, Raw: m.Txs, Adopted: m.Adopt, Backlog: m.Backlog}
 	switch {
 	case len(m.Txs) == 0 || m.Adopt && e.closed(e.head) != nil:
 		return
@@ -132,7 +136,9 @@ func (e *Engine) forward(alarm *pace.Alarm) {
 	default:
 		letters, own := e.forwarder.Advance(e.turns(alarm), alarm)
 		e.post.Send(letters...)
-		e.offer(mempool.TxsOf(own), h.set.Members()[h.rules.Self].Key)
+		for _, entry := range own {
+			e.offer([]*chain.Tx{entry.Tx}, entry.Backlog, h.set.Members()[h.rules.Self].Key)
+		}
 	}
 }
 

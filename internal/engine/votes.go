@@ -111,6 +111,9 @@ func (e *Engine) cast(statement chain.Statement) {
 			e.attend(e.height.rules.Leader())
 			return
 		}
+		if vote.Kind == chain.KindCommit {
+			round.route.Window = e.window.OfferAfterBlock()
+		}
 		e.post.Send(round.route.Cast(vote, e.now())...)
 		if vote.Kind == chain.KindPrepare {
 			round.block.Stamp(&round.block.Trace.Prepared)
@@ -119,7 +122,7 @@ func (e *Engine) cast(statement chain.Statement) {
 		// The next leader needs it for the attendance, and with it learns soonest that the block is final.
 		for _, seat := range h.forecast[0] {
 			if h.attended = append(h.attended, h.set.Members()[seat].Key); !round.route.Collects(seat) {
-				e.sendTo(seat, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+				e.sendTo(seat, &wire.Message{Vote: &wire.Vote{Vote: vote, Window: round.route.Window}})
 			}
 		}
 	})
@@ -148,7 +151,7 @@ func (e *Engine) attend(leader int) {
 	tally := e.tallies.At(e.commit.Height)
 	if self := e.pen.Signer.Seat(tally.Set()); self >= 0 {
 		if vote, signed := tally.Vote(e.commit.Statement, self); signed {
-			e.sendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote}})
+			e.sendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote, Window: e.window.Offered()}})
 		}
 	}
 }
@@ -157,6 +160,9 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	vote, round := &m.Vote, e.height.round
 	if !vote.Kind.IsValid() || vote.Kind == chain.KindSkip && vote.Block != (chain.Hash{}) {
 		return errors.New("a vote is of no known kind")
+	}
+	if m.Window > 0 {
+		e.window.Hear(p, m.Window, e.now())
 	}
 	current, err := e.atHeight(p, vote.Height)
 	tally := e.tallies.At(vote.Height)

@@ -53,8 +53,10 @@ type Config struct {
 	KeepBlocks uint64
 	// FirstStates is the folder from which a provider node serves new ledgers' first states.
 	FirstStates string
-	Blocked     []chain.PublicKey
-	Log         *slog.Logger
+	// Cores, if set, takes how many of its validator's cores the ledger uses, and returns how many it may.
+	Cores   func(used float64) float64
+	Blocked []chain.PublicKey
+	Log     *slog.Logger
 }
 
 // A Node is one running ledger.
@@ -153,7 +155,7 @@ func (n *Node) startEngine() (err error) {
 	opened, err := engine.Open(engine.Config{
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
-		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Load: new(loadMeter).read, Crowding: new(crowdMeter).read, Log: n.config.Log,
+		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,
 	})
 	if err != nil {

@@ -19,7 +19,8 @@ type Server struct {
 	Network   Network
 	Chore     job.Runner
 	Uptime    func() time.Duration
-	Pace      *pace.Pace
+	// Share is the part of one core that serving may take.
+	Share func() float64
 
 	queue     []order
 	busy      bool
@@ -81,7 +82,7 @@ func (s *Server) Advance(alarm *pace.Alarm) {
 		}
 		took = min(s.Uptime()-began, longestAnswer)
 	}, func() {
-		s.busy, s.restUntil = false, max(s.restUntil, started)+time.Duration(float64(took)/s.Pace.Share())
+		s.busy, s.restUntil = false, max(s.restUntil, started)+time.Duration(float64(took)/s.Share())
 	})
 }
 

@@ -18,10 +18,11 @@ var errNoOpening = errors.New("the block has no opening")
 
 // Config is what a pipeline works with.
 type Config struct {
-	Blocks     *blockstore.Store
-	Background job.Runner
-	Uptime     func() time.Duration
-	Work       *trace.Work
+	Blocks *blockstore.Store
+	// Stepping runs the steps of a round's block, and Background the rest.
+	Stepping, Background job.Runner
+	Uptime               func() time.Duration
+	Work                 *trace.Work
 	// Fail takes an error of the disk that no caller waits for.
 	Fail func(error)
 }
@@ -63,20 +64,23 @@ func (p *Pipeline) Advance(run *Run) {
 		return
 	}
 	var next *task
+	runner := p.config.Background
 	switch {
 	case p.tidy != nil:
 		next, p.tidy = p.tidy, nil
 	case p.save != nil:
 		next, p.save = p.save, nil
 	case run != nil:
-		next = p.stepOf(run)
+		if next = p.stepOf(run); next != nil {
+			runner = p.config.Stepping
+		}
 	}
 	if next == nil && len(p.trials) > 0 {
 		next, p.trials = &p.trials[0], p.trials[1:]
 	}
 	if next != nil {
 		p.busy = true
-		p.config.Background(next.work, func() {
+		runner(next.work, func() {
 			p.busy = false
 			next.done()
 		})
@@ -91,7 +95,7 @@ func (p *Pipeline) stepOf(run *Run) *task {
 	var result *ledger.Executed
 	var draft *blockstore.Draft
 	var err, diskErr error
-	w, started := p.worker, p.config.Uptime()
+	w := p.worker
 	run.Working = true
 	return &task{func() {
 		if result, err = w.do(s); err == nil {
@@ -102,7 +106,7 @@ func (p *Pipeline) stepOf(run *Run) *task {
 		if p.failOn(diskErr); !run.IsOver() {
 			run.Result, run.Draft, run.Err = result, draft, err
 		}
-		run.Took, run.TxsRun = run.Took+run.SteppedAt-started, run.TxsRun+len(s.txs)
+		run.TxsRun += len(s.txs)
 	}}
 }
 

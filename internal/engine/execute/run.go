@@ -25,8 +25,7 @@ type Run struct {
 	Err    error
 	// Draft is the result as the block log will store it.
 	Draft *blockstore.Draft
-	// Took is the time that the worker has spent on it, and TxsRun how many transactions it has run.
-	Took   time.Duration
+	// TxsRun is how many transactions the worker has run.
 	TxsRun int
 	// Working means that the worker has a step of it, and SteppedAt is when the last one ended.
 	Working   bool

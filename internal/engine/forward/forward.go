@@ -4,7 +4,6 @@
 package forward
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -44,10 +43,8 @@ type Forwarder struct {
 	// delivered is who has had which delivery at this height.
 	delivered map[delivered]bool
 	notBefore time.Duration
-	// quota bounds the bytes sent for one block while blocks are full, or is 0.
-	quota int
-	// lastLimit is the size of block that was allowed at the height before.
-	lastLimit int
+	// allowance bounds the fresh bytes sent for one block, and those of a backlog.
+	allowance int
 	// via is the validator through which a node outside the set goes at this height.
 	via *peerset.Peer
 }
@@ -57,7 +54,8 @@ type batch struct {
 	height  uint64
 	to      []chain.PublicKey
 	entries []*mempool.Entry
-	bytes   int
+	// fresh and backlog are their bytes.
+	fresh, backlog int
 }
 
 type delivered struct {
@@ -75,30 +73,18 @@ const (
 	pausePerByte  = 10 * time.Nanosecond
 	// A message counts only once it is whole, so it should fit the first window of a connection.
 	messageBytes = 12 << 10
-	// stuckAfter is the age at which a transaction shows that nearby validators do not pass it on.
-	stuckAfter = 3 * time.Second
 )
 
 // New returns a forwarder that has sent nothing.
 func New(config Config) *Forwarder {
-	return &Forwarder{Config: config, delivered: map[delivered]bool{}}
+	return &Forwarder{Config: config, allowance: chain.MaxBlockTxBytes, delivered: map[delivered]bool{}}
 }
 
-// OnFinal takes a final block with so many bytes of transactions, of which saved came from this node.
-// A node that is recovering is likely to be one of many with a backlog.
-func (f *Forwarder) OnFinal(height uint64, bytes, saved int, recovering bool) {
+// OnFinal takes a final block, and how much may go to one leader from now on.
+func (f *Forwarder) OnFinal(height uint64, allowance int) {
 	f.takeBack(func(b *batch) bool { return b.height <= height })
 	clear(f.delivered)
-	// While blocks are full a node may send half as much again as the last took from it, and an equal share on
-	// top, so that all together do not bury a leader.
-	limit := f.Pace.BlockBytes(0)
-	// The limit may just have grown on account of this very block.
-	full := bytes > min(limit, cmp.Or(f.lastLimit, limit))*3/4
-	if f.via, f.quota, f.lastLimit = nil, 0, limit; full {
-		f.quota = saved*3/2 + max(limit/f.Peers.Members().Len(), 2*chain.MaxTxBytes)
-	} else if recovering {
-		f.quota = 2*saved + limit/4
-	}
+	f.via, f.allowance = nil, allowance
 }
 
 // OnLinked sends again what an earlier link to the same validator may have lost.
@@ -196,22 +182,23 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 	return aim, nil, left - margin
 }
 
-// take moves entries to the record of a height. It leaves half of the room that is left, so that a
-// backlog costs those who come later no block.
+// take moves entries to the record of a height, the fresh first.
 func (f *Forwarder) take(height uint64, to []chain.PublicKey) []*mempool.Entry {
 	at := slices.IndexFunc(f.sent, func(b *batch) bool { return b.height == height && slices.Equal(b.to, to) })
 	if at < 0 {
 		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to})
 	}
-	b, room := f.sent[at], f.Pace.BlockBytes(0)*5/4
-	if f.quota > 0 {
-		room = min(room, f.quota)
+	b := f.sent[at]
+	take := func(line *mempool.Line, sent *int) []*mempool.Entry {
+		if *sent >= f.allowance {
+			return nil
+		}
+		entries := line.Take(max(f.allowance-*sent, chain.MaxTxBytes))
+		*sent += mempool.BytesOf(entries)
+		return entries
 	}
-	if room -= b.bytes; room <= 0 {
-		return nil
-	}
-	entries := f.unsent.Take(max(room/2, chain.MaxTxBytes))
-	b.entries, b.bytes = append(b.entries, entries...), b.bytes+mempool.BytesOf(entries)
+	entries := append(take(&f.unsent.Fresh, &b.fresh), take(&f.unsent.Backlog, &b.backlog)...)
+	b.entries = append(b.entries, entries...)
 	return entries
 }
 
@@ -230,8 +217,8 @@ func (f *Forwarder) covers(b *batch, turn Turn) bool {
 
 func (f *Forwarder) pack(letters []peerset.Letter, to peerset.Audience, entries []*mempool.Entry, adopt bool) []peerset.Letter {
 	for len(entries) > 0 {
-		m := &wire.Forward{Adopt: adopt}
-		for bytes := 0; len(entries) > 0 && bytes < messageBytes && len(m.Txs) < wire.MaxForwardTxs; entries = entries[1:] {
+		m := &wire.Forward{Adopt: adopt, Backlog: entries[0].Backlog}
+		for bytes := 0; len(entries) > 0 && entries[0].Backlog == m.Backlog && bytes < messageBytes && len(m.Txs) < wire.MaxForwardTxs; entries = entries[1:] {
 			m.Txs, bytes = append(m.Txs, entries[0].Raw), bytes+len(entries[0].Raw)
 		}
 		f.Work.Forwards.Add(1)

@@ -2,9 +2,8 @@
 // transactions go in it.
 //
 // Parts leave as soon as there is enough for one, so that validators check most of the block while they
-// would otherwise be idle, and only a small last part stands between the due time and the votes. Room
-// in the block is let out evenly over the period, so a backlog can neither take it all at the start nor
-// make the last part large.
+// would otherwise be idle, and only a small last part stands between the due time and the votes. The
+// validators' window is a rate, so the leader sends no faster than that. Fresh transactions go first.
 package lead
 
 import (
@@ -13,10 +12,12 @@ import (
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/spread"
+	"harbor/internal/engine/verify"
 )
 
 const (
-	// A part of fullPart is cheap to spread and to check, for each of its transactions.
+	// A part of fullPart is cheap to spread and to check, for each of its transactions. A large block's
+	// parts grow to largestPart, since each costs every validator a wait for a core.
 	fullPart    = 192 << 10
 	largestPart = 512 << 10
 	// A smaller part than this goes only if the block cannot do without it.
@@ -24,8 +25,9 @@ const (
 	// closingPart is the least that is worth sending closingLead before the end, to shrink the last part.
 	closingPart = 12 << 10
 	closingLead = 30 * time.Millisecond
-	// A tenth of the room is kept for those who come last, whatever a backlog has taken.
-	keptForLast = 10
+	// A backlog leaves one share of the window for fresh transactions that are yet to come, and gets one
+	// share of each part however many have.
+	shares = 8
 	// lateWithin is how near the due time a part has no time for a second crossing.
 	lateWithin = 300 * time.Millisecond
 	// graceForChecks is how long a block that is due waits for what came in time and is being checked.
@@ -38,26 +40,27 @@ const (
 type Leader struct {
 	pace  *pace.Pace
 	queue mempool.Queue
-	limit int
 
-	// room is what the block may take just now, as reckoned at roomAt.
-	room   int
-	roomAt time.Duration
+	// window is the block's limit, and room what it may take just now, as reckoned at roomAt.
+	window, room int
+	roomAt       time.Duration
 
-	begunAt, sentAt                           time.Duration
-	parts, bytes                              int
-	started, toppedUp, opened, closing, ended bool
+	begunAt, sentAt                 time.Duration
+	parts, bytes                    int
+	started, opened, closing, ended bool
 }
 
-// New starts a round's block, after so many at this height that were too slow.
-func New(p *pace.Pace, failed int, now time.Duration) *Leader {
-	return &Leader{pace: p, limit: p.BlockBytes(failed), begunAt: now, sentAt: now}
-}
+// New starts a round's block.
+func New(p *pace.Pace, now time.Duration) *Leader { return &Leader{pace: p, begunAt: now, sentAt: now} }
 
 // A Moment is what a leader goes by.
 type Moment struct {
 	// Due is when the block should be proposed. It must not be opened before OpenFrom.
 	Due, OpenFrom time.Duration
+	// Window is how many bytes the block may hold, which can change while it streams.
+	Window int
+	// Work tells how long a block of so many bytes keeps a validator busy.
+	Work func(bytes int) time.Duration
 	// Checking means that transactions which came by Due are not in the pool yet.
 	Checking bool
 	// Scarce means that the last block ran out of work. This one's would go to whoever came first, so
@@ -75,8 +78,17 @@ type Cut struct {
 // Ended reports whether the last cut has been made.
 func (l *Leader) Ended() bool { return l.ended }
 
-// HasRoom reports whether the block will soon want more than what waits for it.
-func (l *Leader) HasRoom() bool { return l.queue.Bytes() < min(l.room+l.limit/8, l.limit-l.bytes) }
+// Appetite says of which kind the block will soon want more than what waits for it.
+func (l *Leader) Appetite() verify.Appetite {
+	soon, fresh := min(l.room+l.window/shares, l.window-l.bytes), l.queue.Fresh.Bytes()
+	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < max(soon-fresh, soon/shares)}
+}
+
+// Bytes returns the size of the transactions that have been cut.
+func (l *Leader) Bytes() int { return l.bytes }
+
+// Spare returns the room for which the leader has nothing, checked or not.
+func (l *Leader) Spare(unchecked int) int { return max(l.window-l.bytes-l.queue.Bytes()-unchecked, 0) }
 
 // NeededAt returns when the leader will next want all that has reached it.
 func (l *Leader) NeededAt(m Moment) time.Duration {
@@ -93,7 +105,7 @@ func (l *Leader) NeededAt(m Moment) time.Duration {
 }
 
 func (l *Leader) opensAt(m Moment) time.Duration {
-	return min(max(m.Due-l.pace.Lead(l.bytes+l.queue.Bytes()), m.OpenFrom), m.Due)
+	return min(max(m.Due-pace.Lead(m.Work(l.bytes+l.queue.Bytes())), m.OpenFrom), m.Due)
 }
 
 // Next returns the cut that is due, if any.
@@ -102,8 +114,9 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 		return cut, false
 	}
 	l.queue.Fill(pool)
-	l.accrue(m.Due, alarm.Now)
-	waiting := min(l.queue.Bytes(), l.room)
+	l.accrue(m, alarm.Now)
+	fresh, backlog := l.split(l.room)
+	waiting := fresh + backlog
 	isDue := alarm.Reached(m.Due) && (!m.Checking || alarm.Reached(m.Due+graceForChecks))
 	cut.Opens = !l.opened && alarm.Reached(l.opensAt(m))
 	if m.Scarce && !l.opened && !cut.Opens {
@@ -115,9 +128,9 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	case isDue || cut.Opens:
 	case l.parts >= mostEarlyParts:
 		return cut, false
-	case waiting >= min(fullPart, l.limit/4) || closes && waiting >= closingPart:
+	case waiting >= min(max(fullPart, l.bytes/4), largestPart, l.window/4) || closes && waiting >= closingPart:
 	case !alarm.Reached(l.sentAt + l.pace.Beat()):
-		if l.queue.Bytes() > l.room && alarm.Now < m.Due {
+		if l.queue.Bytes() > waiting && alarm.Now < m.Due {
 			alarm.Set(alarm.Now + l.pace.Period()/16)
 		}
 		return cut, false
@@ -125,7 +138,8 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 		waiting = 0
 	}
 	if waiting > 0 {
-		cut.Entries = l.queue.Take(min(l.room, largestPart))
+		fresh, backlog = l.split(min(l.room, largestPart))
+		cut.Entries = append(l.queue.Fresh.Take(fresh), l.queue.Backlog.Take(backlog)...)
 	}
 	bytes := mempool.BytesOf(cut.Entries)
 	l.room, l.bytes = l.room-bytes, l.bytes+bytes
@@ -140,27 +154,26 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	return cut, true
 }
 
-// accrue lets out the block's room over the period that ends when it is due. A leader that starts late
-// has what it missed at once. Room that goes unused is kept only up to a third of the block, and near
-// the end an eighth.
-func (l *Leader) accrue(due, now time.Duration) {
-	period, until := l.pace.Period(), min(now, due)
-	if !l.started {
-		l.started, l.roomAt = true, due-period
+// split shares out some of the room between what is fresh and the backlog.
+func (l *Leader) split(room int) (fresh, backlog int) {
+	fresh = min(l.queue.Fresh.Bytes(), room)
+	unclaimed := min(room, l.room-l.window/shares) - fresh
+	backlog = min(l.queue.Backlog.Bytes(), max(unclaimed, fresh/shares, 0))
+	return min(fresh, room-backlog), backlog
+}
+
+// accrue lets out the window over the period that ends when the block is due. A leader that starts late has
+// what it missed at once. From then on unused room builds up to half the window, since validators cannot
+// save up their idle time.
+func (l *Leader) accrue(m Moment, now time.Duration) {
+	period, until := l.pace.Period(), min(now, m.Due)
+	most := max(l.room, m.Window/2)
+	if !l.started || l.bytes == 0 && now-l.begunAt < period/4 {
+		l.started, l.room, l.roomAt, most = true, 0, m.Due-period, m.Window
 	}
 	if until > l.roomAt {
-		l.room += int(time.Duration(l.limit-l.limit/keptForLast) * (until - l.roomAt) / period)
-		l.roomAt = until
+		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/period), until
 	}
-	// A leader that has only begun may still be waiting for all that was meant for it.
-	if kept := l.limit / 3; now-l.begunAt > period/4 && !l.toppedUp {
-		if l.opened && due-now < lateWithin {
-			kept = l.limit / 8
-		}
-		l.room = min(l.room, kept)
-	}
-	if now >= due && !l.toppedUp {
-		l.room, l.toppedUp = max(l.room, 0)+l.limit/keptForLast, true
-	}
-	l.room = min(l.room, l.limit-l.bytes)
+	l.window = m.Window
+	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }

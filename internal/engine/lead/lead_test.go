@@ -14,6 +14,8 @@ import (
 	"harbor/internal/engine/spread"
 )
 
+func instant(int) time.Duration { return 0 }
+
 // A leader is called only when something arrives or its alarm rings, so it must never leave that unset.
 func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -23,18 +25,20 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 		p, pool, made := pace.New(), mempool.New(64<<20, 0), uint32(0)
 		p.SetInterval(100*time.Millisecond + duration("interval", 10*time.Second))
 		m := Moment{Due: duration("due", p.Period()), Checking: rapid.Bool().Draw(t, "checking"), Scarce: rapid.Bool().Draw(t, "scarce")}
+		m.Window, m.Work = rapid.IntRange(64<<10, chain.MaxBlockTxBytes).Draw(t, "window"), instant
 		m.OpenFrom = duration("open from", m.Due)
-		leader, raw := New(p, 0, 0), make([]byte, chain.MaxTxBytes)
+		leader, raw := New(p, 0), make([]byte, chain.MaxTxBytes)
 		var now, sentAt, arrivesAt time.Duration
 		var parts, bytes, openings int
 		for !leader.Ended() {
 			if now >= arrivesAt {
 				size := rapid.IntRange(100, len(raw)).Draw(t, "size")
+				backlog := rapid.Bool().Draw(t, "backlog")
 				for range rapid.IntRange(0, 100).Draw(t, "count") {
 					tx := &chain.Tx{Raw: raw[:size]}
 					made++
 					binary.BigEndian.PutUint32(tx.ID[:], made)
-					_ = pool.Add(&mempool.Entry{Tx: tx}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }})
+					_ = pool.Add(&mempool.Entry{Tx: tx, Backlog: backlog}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }})
 				}
 				arrivesAt = now + 10*time.Millisecond + duration("gap", time.Second)
 			}
@@ -56,8 +60,53 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 			require.LessOrEqual(t, parts, spread.MaxParts)
 		}
 		require.Equal(t, 1, openings)
-		require.LessOrEqual(t, bytes, p.BlockBytes(0))
+		require.LessOrEqual(t, bytes, m.Window)
 		require.GreaterOrEqual(t, now, m.Due)
 		require.LessOrEqual(t, now, m.Due+graceForChecks)
 	})
+}
+
+// stream plays a block whose window is 1,000 transactions. So many wait as a backlog at its start, and so
+// many fresh ones come every 10 ms. It returns how many of each it took, and the size of the last part.
+func stream(backlog, freshEach int) (fresh, old, last int) {
+	const size = 1000
+	p, pool, made := pace.New(), mempool.New(64<<20, 0), uint32(0)
+	p.SetInterval(time.Second)
+	add := func(count int, backlog bool) {
+		for range count {
+			tx := &chain.Tx{Raw: make([]byte, size)}
+			made++
+			binary.BigEndian.PutUint32(tx.ID[:], made)
+			_ = pool.Add(&mempool.Entry{Tx: tx, Backlog: backlog}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }})
+		}
+	}
+	add(backlog, true)
+	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Work: instant}
+	for now := 10 * time.Millisecond; !leader.Ended(); now += 10 * time.Millisecond {
+		add(freshEach, false)
+		alarm := pace.NewAlarm(now)
+		cut, _ := leader.Next(pool, m, &alarm)
+		last = len(cut.Entries)
+		for _, e := range cut.Entries {
+			if e.Backlog {
+				old++
+			} else {
+				fresh++
+			}
+		}
+	}
+	return fresh, old, last
+}
+
+func TestABacklogGetsTheRoomThatIsLeftAndCostsNothingFreshABlock(t *testing.T) {
+	fresh, old, last := stream(5000, 3)
+	require.Equal(t, 300, fresh)
+	require.Greater(t, old, 500)
+	require.Less(t, last, 100, "the votes wait for the last part")
+}
+
+func TestABacklogDoesNotStarve(t *testing.T) {
+	fresh, old, _ := stream(5000, 50)
+	require.Greater(t, fresh, 800)
+	require.Greater(t, old, 100)
 }

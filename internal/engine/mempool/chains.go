@@ -54,7 +54,7 @@ func hasLeftParking(e *Entry) bool { return e.gone || e.place != 0 }
 
 // unpark makes a parked entry ready, if its owner has room. Otherwise the next sweep tries again.
 func (p *Pool) unpark(e *Entry) {
-	if p.fits(e.Owner, e.Tx) {
+	if p.fits(e, 0) {
 		p.parked.count(e, -1)
 		p.release(e)
 	}
@@ -65,7 +65,7 @@ func (p *Pool) release(first *Entry) {
 	p.place(first)
 	for next := len(p.ready.entries) - 1; next < len(p.ready.entries) && len(p.waiting) > 0; next++ {
 		for _, e := range p.waiting[p.ready.entries[next].ID] {
-			if !hasLeftParking(e) && !e.Unfunded && p.fits(e.Owner, e.Tx) {
+			if !hasLeftParking(e) && !e.Unfunded && p.fits(e, 0) {
 				p.parked.count(e, -1)
 				p.place(e)
 			}
@@ -76,11 +76,19 @@ func (p *Pool) release(first *Entry) {
 func (p *Pool) place(e *Entry) {
 	p.places++
 	e.place, e.lane = p.places, e.Owner
-	if e.After != nil && p.byID[*e.After] != nil {
-		e.lane = p.byID[*e.After].lane
+	if before := p.predecessorOf(e); before != nil {
+		e.lane, e.Backlog = before.lane, before.Backlog
 	}
 	p.ready.entries = append(p.ready.entries, e)
 	p.ready.count(e, +1)
+	p.byClass.count(e, +1)
+}
+
+func (p *Pool) predecessorOf(e *Entry) *Entry {
+	if e.After == nil {
+		return nil
+	}
+	return p.byID[*e.After]
 }
 
 // orphans are transactions that can never be saved, though they have not expired. Remembering them

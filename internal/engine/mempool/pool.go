@@ -15,7 +15,7 @@ import (
 
 // The reasons for which a pool turns a transaction away.
 var (
-	ErrNoRoom = errors.New("this node's pool is full, or this sender has its share of it; send again after the next block")
+	ErrNoRoom = errors.New("the next blocks are full, or this sender has its share of them; send again after the next block")
 	ErrOrphan = errors.New("the transaction that must come first can no longer be saved, or was saved too long ago")
 )
 
@@ -32,6 +32,9 @@ type Entry struct {
 	Height  uint64
 	// Unfunded means that the sender has no account until the transaction named as After gives it one.
 	Unfunded bool
+	// Backlog means that it has waited long, and gives way to fresh ones. A chain follows its first entry
+	// in this, which keeps it in order.
+	Backlog bool
 
 	// place is its number in the order of ready entries, and 0 while it is parked.
 	place uint64
@@ -68,10 +71,13 @@ type Pool struct {
 	byID          map[chain.TxID]*Entry
 	ready, parked room
 	// floor is what an owner may hold however full the pool is.
-	floor   int
-	places  uint64
-	waiting map[chain.TxID][]*Entry
-	orphans orphans
+	floor int
+	// allowance bounds the bytes of ready transactions, which are in byClass.
+	allowance int
+	byClass   classes
+	places    uint64
+	waiting   map[chain.TxID][]*Entry
+	orphans   orphans
 }
 
 // A room is a list of entries with the bytes that each owner has in it.
@@ -92,7 +98,7 @@ func (r *room) count(e *Entry, sign int) {
 // floor above 0 is only for owners that are few.
 func New(capacity, floor int) *Pool {
 	return &Pool{
-		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, floor: floor,
+		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, floor: floor, allowance: capacity,
 		ready:  room{capacity: capacity, byOwner: map[Owner]int{}},
 		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}},
 	}
@@ -119,15 +125,44 @@ func (p *Pool) Holds(tx *chain.Tx) bool {
 	return held != nil && bytes.Equal(held.Raw, tx.Raw)
 }
 
-// Room reports whether an owner's share has room for a transaction that is ready.
-func (p *Pool) Room(owner Owner, tx *chain.Tx) bool {
+// Room reports whether an owner's share has room for a transaction that is ready, behind so many bytes
+// that are about to be added.
+func (p *Pool) Room(owner Owner, tx *chain.Tx, backlog bool, behind int) bool {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return p.fits(owner, tx)
+	return p.fits(&Entry{Tx: tx, Owner: owner, Backlog: backlog}, behind)
 }
 
-func (p *Pool) fits(owner Owner, tx *chain.Tx) bool {
-	return p.ready.byOwner[owner]+weight(tx) <= max(p.ready.capacity-p.ready.used, p.floor)
+// Allow bounds the bytes of ready transactions that the pool takes from now on, within its capacity.
+func (p *Pool) Allow(bytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.allowance = bytes
+}
+
+// ownersShare lets one owner have that many times what is left of the allowance, so a newcomer finds room.
+const ownersShare = 8
+
+// fits keeps half of the allowance for fresh entries and half for a backlog, whatever the other has taken.
+func (p *Pool) fits(e *Entry, behind int) bool {
+	left := max(p.allowance-p.byClass.total(), p.allowance/2-*p.byClass.of(e)) - behind
+	held := p.ready.byOwner[e.Owner]
+	return held < ownersShare*left && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
+}
+
+// Age makes a backlog of the entries that arrived before an uptime.
+func (p *Pool) Age(before time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, e := range p.ready.entries {
+		p.byClass.count(e, -1)
+		if first := p.predecessorOf(e); first != nil {
+			e.Backlog = first.Backlog
+		} else if e.Arrived < before {
+			e.Backlog = true
+		}
+		p.byClass.count(e, +1)
+	}
 }
 
 // A Ledger is what a pool must know of the final blocks.
@@ -149,7 +184,7 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 		return err
 	case !isReady:
 		return p.park(e)
-	case !p.fits(e.Owner, e.Tx):
+	case !p.fits(e, 0):
 		return ErrNoRoom
 	}
 	p.byID[e.ID] = e
@@ -206,6 +241,7 @@ func (p *Pool) remove(e *Entry) {
 		p.parked.count(e, -1)
 	} else {
 		p.ready.count(e, -1)
+		p.byClass.count(e, -1)
 	}
 	e.gone = true
 	delete(p.byID, e.ID)

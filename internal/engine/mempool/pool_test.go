@@ -3,6 +3,7 @@ package mempool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -149,12 +150,12 @@ func TestInAFullBlockSendersTakeTurnsAndShortLanesGoWhole(t *testing.T) {
 		require.NoError(t, b.add(e))
 	}
 	queue.Fill(b.Pool)
-	taken := queue.Take(5 * len(light[0].Raw))
+	taken := queue.Fresh.Take(5 * len(light[0].Raw))
 	require.Len(t, taken, 5)
 	require.Subset(t, taken, light)
 
 	queue.PutBack(taken)
-	taken = queue.Take(testCapacity)
+	taken = queue.Fresh.Take(testCapacity)
 	require.Len(t, taken, b.Len())
 	require.Subset(t, taken[:5], light, "a block may also run out of work")
 	require.Zero(t, queue.Bytes())
@@ -171,24 +172,52 @@ func TestAQueueGivesChainsInOrder(t *testing.T) {
 		var queue Queue
 		take := func(room int) {
 			queue.Fill(b.Pool)
-			for _, e := range queue.Take(room) {
+			for _, e := range append(queue.Fresh.Take(room), queue.Backlog.Take(room)...) {
 				require.False(t, b.saved[e.ID])
 				require.True(t, e.After == nil || b.saved[*e.After])
 				b.saved[e.ID] = true
 			}
 		}
 		for _, e := range rapid.Permutation(all[1:]).Draw(t, "order") {
+			e.Backlog, e.Arrived = rapid.Bool().Draw(t, "backlog"), time.Duration(rapid.IntRange(0, 9).Draw(t, "arrived"))
 			require.NoError(t, b.add(e))
 			switch rapid.IntRange(0, 3).Draw(t, "then") {
 			case 0:
 				take(rapid.IntRange(0, 1000).Draw(t, "room"))
 			case 1:
 				b.sweep()
+			case 2:
+				b.sweep()
+				queue.Fill(b.Pool)
+				b.Age(time.Duration(rapid.IntRange(0, 9).Draw(t, "before")))
+				queue.PutBack(nil)
 			}
 		}
 		take(testCapacity)
 		require.Len(t, b.saved, len(all)-1)
 		b.sweep()
-		require.Zero(t, b.Len()+b.Bytes()+len(b.waiting)+len(b.parked.byOwner)+len(b.ready.byOwner))
+		require.Zero(t, b.Len()+b.Bytes()+len(b.waiting)+len(b.parked.byOwner)+len(b.ready.byOwner)+b.byClass.fresh+b.byClass.backlog)
 	})
+}
+
+func TestAnAllowanceKeepsRoomForEachClassAndForANewcomer(t *testing.T) {
+	for _, backlogFirst := range []bool{false, true} {
+		b, owner := newBench(0), byte(0)
+		size := len(b.entry(0, nil).Raw)
+		b.Allow(20 * size)
+		fill := func(backlog bool, nextOwner byte) (count int) {
+			for ; ; count++ {
+				owner += nextOwner
+				e := b.entry(owner, nil)
+				if e.Backlog = backlog; b.add(e) != nil {
+					return count
+				}
+			}
+		}
+		alone := fill(backlogFirst, 0)
+		require.Greater(t, alone, 10, "one sender may use most of it")
+		require.Less(t, alone, 20)
+		require.Equal(t, 20-alone, fill(backlogFirst, 1))
+		require.Equal(t, 10, fill(!backlogFirst, 1))
+	}
 }

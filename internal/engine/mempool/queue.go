@@ -3,42 +3,76 @@ package mempool
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harbor/chain"
 )
 
-// A Queue is ready entries that one reader of a pool has yet to use, in the pool's order.
+// classes holds bytes of transactions, the fresh apart from the backlog.
+type classes struct{ fresh, backlog int }
+
+func (c *classes) of(e *Entry) *int {
+	if e.Backlog {
+		return &c.backlog
+	}
+	return &c.fresh
+}
+
+func (c *classes) count(e *Entry, sign int) { *c.of(e) += sign * len(e.Raw) }
+
+func (c *classes) total() int { return c.fresh + c.backlog }
+
+// A Queue is ready entries that one reader of a pool has yet to use.
 type Queue struct {
-	mark    uint64
+	Fresh, Backlog Line
+	mark           uint64
+}
+
+// A Line is entries in their pool's order.
+type Line struct {
 	entries []*Entry
 	bytes   int
 }
 
 // Fill adds the entries that have become ready since the last call.
 func (q *Queue) Fill(pool *Pool) {
-	var fresh []*Entry
-	fresh, q.mark = pool.Since(q.mark)
-	q.entries = append(q.entries, fresh...)
-	q.bytes += BytesOf(fresh)
+	var ready []*Entry
+	ready, q.mark = pool.Since(q.mark)
+	q.add(ready)
 }
 
-// PutBack returns entries that were taken, and drops all that have left the pool.
+func (q *Queue) add(entries []*Entry) {
+	for _, e := range entries {
+		l := &q.Fresh
+		if e.Backlog {
+			l = &q.Backlog
+		}
+		l.entries, l.bytes = append(l.entries, e), l.bytes+len(e.Raw)
+	}
+}
+
+// PutBack returns entries that were taken. It also drops all that have left the pool, and moves those that have aged.
 func (q *Queue) PutBack(entries []*Entry) {
-	q.entries = slices.DeleteFunc(append(q.entries, entries...), (*Entry).Gone)
-	slices.SortFunc(q.entries, func(a, b *Entry) int { return cmp.Compare(a.place, b.place) })
-	q.bytes = BytesOf(q.entries)
+	entries = slices.DeleteFunc(slices.Concat(q.Backlog.entries, entries, q.Fresh.entries), (*Entry).Gone)
+	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Compare(a.place, b.place) })
+	q.Fresh, q.Backlog = Line{}, Line{}
+	q.add(entries)
 }
 
 // Bytes returns the size of the queue's transactions.
-func (q *Queue) Bytes() int { return q.bytes }
+func (q *Queue) Bytes() int { return q.Fresh.bytes + q.Backlog.bytes }
 
-// Oldest returns the entry that has waited longest, or nil.
-func (q *Queue) Oldest() *Entry {
-	if len(q.entries) == 0 {
-		return nil
-	}
-	return q.entries[0]
+// HoldsFrom reports whether an entry that arrived by an uptime still waits.
+func (q *Queue) HoldsFrom(at time.Duration) bool {
+	return q.Fresh.holdsFrom(at) || q.Backlog.holdsFrom(at)
 }
+
+func (q *Line) holdsFrom(at time.Duration) bool {
+	return len(q.entries) > 0 && q.entries[0].Arrived <= at
+}
+
+// Bytes returns the size of the line's transactions.
+func (q *Line) Bytes() int { return q.bytes }
 
 // BytesOf returns the size of some entries' transactions.
 func BytesOf(entries []*Entry) (bytes int) {
@@ -64,12 +98,15 @@ type lane struct {
 	taken   int
 }
 
-// Take removes up to room bytes from the queue. The owners take turns in what it returns, since a
+// Take removes up to room bytes from the line. The owners take turns in what it returns, since a
 // block may also run out of work.
 //
 // If not all fit, the shortest lanes go whole, within three quarters of the room, and the others share
-// the rest evenly. So a backlog, whose lane is long, drains without holding up fresh traffic.
-func (q *Queue) Take(room int) []*Entry {
+// the rest evenly. So one owner's burst drains without holding up the others.
+func (q *Line) Take(room int) []*Entry {
+	if room <= 0 || q.bytes == 0 {
+		return nil
+	}
 	lanes, laneOf := q.lanes()
 	if q.bytes > room {
 		slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(a.bytes, b.bytes) })
@@ -95,7 +132,7 @@ func (q *Queue) Take(room int) []*Entry {
 }
 
 // lanes also returns the lane of each entry.
-func (q *Queue) lanes() (lanes, laneOf []*lane) {
+func (q *Line) lanes() (lanes, laneOf []*lane) {
 	byOwner := map[Owner]*lane{}
 	laneOf = make([]*lane, len(q.entries))
 	for i, e := range q.entries {

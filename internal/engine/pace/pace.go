@@ -1,5 +1,5 @@
-// Package pace holds every duration of a block's life, and how large a block may be. All follow from
-// the block interval, from round trips, and from how the last blocks went.
+// Package pace holds every duration of a block's life. All follow from the block interval,
+// from round trips, and from how the last blocks went.
 //
 // One block at an interval of a second, across three continents, in ms from when it is due:
 //
@@ -46,28 +46,17 @@ const (
 
 // Pace is what one node has learnt from the blocks that it voted on.
 type Pace struct {
-	// Crowding is how long messages may lie unread on an overfull machine. Skips and questions go from
-	// everyone to everyone, so sending them sooner would keep it overfull.
-	Crowding time.Duration
-
 	interval time.Duration
 	// took holds how long the newest blocks needed, from due to final. Their median is out of the
 	// reach of leaders with under a third of the turns.
 	took  [7]time.Duration
 	count int
 	usual time.Duration
-	// quickest is the least of them but one, and so what distance alone costs.
-	quickest time.Duration
-
-	size size
-	// lastBytes is the size of the newest block, and runPerKiB what running blocks has lately cost.
-	lastBytes int
-	runPerKiB time.Duration
 }
 
 // New returns the pace of a node that has seen nothing, and is therefore patient.
 func New() *Pace {
-	p := &Pace{usual: firstUsual, quickest: firstUsual}
+	p := &Pace{usual: firstUsual}
 	for i := range p.took {
 		p.took[i] = firstUsual
 	}
@@ -77,29 +66,21 @@ func New() *Pace {
 // SetInterval takes the ledger's block interval, which a vote may change.
 func (p *Pace) SetInterval(interval time.Duration) { p.interval = interval }
 
-// Observe takes a block of so many bytes that was final so long after it was due, and took so long to run.
-func (p *Pace) Observe(took time.Duration, bytes int, ran time.Duration) {
+// Observe takes a block that was final so long after it was due.
+func (p *Pace) Observe(took time.Duration) {
 	// A leader whose clock is ahead has its block final before it is due here.
-	took = max(took, 0)
-	p.took[p.count%len(p.took)] = took
+	p.took[p.count%len(p.took)] = max(took, 0)
 	p.count++
 	sorted := p.took
 	slices.Sort(sorted[:])
-	p.usual, p.quickest = sorted[len(sorted)/2], min(sorted[1], p.quickest+p.quickest/64+time.Millisecond)
-	p.size.observe(took-p.quickest, bytes, p.Period())
-	if p.lastBytes = bytes; bytes >= measurableBytes && ran > 0 {
-		p.runPerKiB += (ran/time.Duration(bytes>>10) - p.runPerKiB) / 4
-	}
+	p.usual = sorted[len(sorted)/2]
 }
-
-// measurableBytes is the size from which a block's transactions outweigh its fixed costs.
-const measurableBytes = 64 << 10
 
 // Usual is the time from due to final.
 func (p *Pace) Usual() time.Duration { return p.usual }
 
 // Period is the time between blocks, which is longer than the interval where distance forces that.
-func (p *Pace) Period() time.Duration { return max(p.interval, p.quickest) }
+func (p *Pace) Period() time.Duration { return max(p.interval, min(p.usual, LongestTrip)) }
 
 // IsShort reports whether a block takes most of the period.
 func (p *Pace) IsShort() bool { return p.usual > p.Period()/2 }
@@ -107,40 +88,23 @@ func (p *Pace) IsShort() bool { return p.usual > p.Period()/2 }
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
 func (p *Pace) Patience() time.Duration {
-	return max(min(max(leastPatience, p.usual*5/4), mostPatience), p.Crowding)
+	return min(max(leastPatience, p.usual*5/4), mostPatience)
 }
 
 // Retry is how long to wait for a helper before turning to another. It hardly grows with the patience,
 // or helpers that withhold would make blocks slow, and slow blocks make their withholding dearer.
 func (p *Pace) Retry() time.Duration { return min(p.Patience(), leastPatience*3/2) }
 
+// BacklogAfter is the wait from which a pooled transaction gives way to fresh ones. One that only a skipped
+// round or two have held up keeps its place.
+func (p *Pace) BacklogAfter() time.Duration { return max(3*p.Period(), 5*time.Second) }
+
 // Beat is the longest that a leader stays silent.
 func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
 
-// Lead is how long before its block is due a leader sends the opening, if it has sent so many bytes.
+// Lead is how long before its block is due a leader sends the opening, if the block is so much work.
 // No transaction can run before that, and no packet or evidence joins the block after it.
-func (p *Pace) Lead(sent int) time.Duration {
-	return leastLead + 2*p.runPerKiB*time.Duration(max(sent, p.lastBytes)>>10)
-}
-
-// SetLoad takes how busy the machine is.
-func (p *Pace) SetLoad(load Load) { p.size.load = load }
-
-// Share is the part of one core that a node may spend on serving those who are behind. It is a little
-// over an equal share of what the machine has to spare, since seldom do all ledgers want theirs.
-func (p *Pace) Share() float64 {
-	const least, most = 0.02, 0.25
-	if p.size.load == (Load{}) {
-		return most
-	}
-	return min(max(p.size.load.spare()/usualLedgers*3/2, least), most)
-}
-
-// BlockBytes is how many bytes of transactions a block may hold, after so many at its height that were
-// too slow. The first two of those halve it.
-func (p *Pace) BlockBytes(failed int) int {
-	return min(p.size.limit(p.Period())>>min(failed, 2), p.size.affordable(p.Period()))
-}
+func Lead(work time.Duration) time.Duration { return leastLead + work }
 
 // Due returns how long from now the block after head should be proposed.
 //

@@ -16,7 +16,7 @@ func newSteady(took time.Duration) *Pace {
 	p := New()
 	p.SetInterval(time.Second)
 	for range 50 {
-		p.Observe(took, 0, 0)
+		p.Observe(took)
 	}
 	return p
 }
@@ -27,29 +27,12 @@ func TestPatienceFollowsTheNetworkAndNotAMinorityOfLeaders(t *testing.T) {
 	require.Greater(t, usual, 300*time.Millisecond)
 	for range 10 {
 		for _, took := range []time.Duration{time.Minute, 300 * time.Millisecond, 300 * time.Millisecond} {
-			p.Observe(took, 0, 0)
+			p.Observe(took)
 			require.Equal(t, usual, p.Patience())
 		}
 	}
 	require.Equal(t, mostPatience, newSteady(time.Minute).Patience())
 	require.Equal(t, leastPatience, newSteady(time.Millisecond).Patience())
-}
-
-func TestBlocksGrowWhileTheyAreQuickAndShrinkWhenTheyAreNot(t *testing.T) {
-	const quick = 100 * time.Millisecond
-	p := newSteady(quick)
-	for range 30 {
-		limit := p.BlockBytes(0)
-		p.Observe(quick, chain.MaxBlockTxBytes, 0)
-		require.LessOrEqual(t, p.BlockBytes(0), 3*limit, "a leader that ignored the limit has proved too much")
-	}
-	require.Equal(t, chain.MaxBlockTxBytes, p.BlockBytes(0))
-	require.Less(t, p.BlockBytes(1), p.BlockBytes(0))
-	for range 30 {
-		p.Observe(3*time.Second, p.BlockBytes(0), 0)
-	}
-	require.Less(t, p.BlockBytes(0), chain.MaxBlockTxBytes/4)
-	require.GreaterOrEqual(t, p.BlockBytes(100), chain.MaxTxBytes, "some transaction would never fit")
 }
 
 func TestNoClockMakesABlockWaitLong(t *testing.T) {
@@ -91,14 +74,12 @@ func TestTheBenchHoldsUnderAThirdAndNobodyForEver(t *testing.T) {
 	require.Zero(t, held(longestBench))
 }
 
-func TestABlockThatComesEarlyLeavesNoMark(t *testing.T) {
+func TestBlocksThatComeEarlyLeaveNoMark(t *testing.T) {
 	const quick = 100 * time.Millisecond
-	calm, p := newSteady(quick), newSteady(quick)
-	p.Observe(-700*time.Millisecond, 0, 0)
-	for range 20 {
-		calm.Observe(quick, calm.BlockBytes(0), 0)
-		p.Observe(quick, p.BlockBytes(0), 0)
+	calm, p := newSteady(quick), newSteady(-700*time.Millisecond)
+	require.Zero(t, p.Usual())
+	for range 4 {
+		p.Observe(quick)
 	}
-	require.Equal(t, calm.BlockBytes(0), p.BlockBytes(0))
-	require.Equal(t, calm.Patience(), p.Patience())
+	require.Equal(t, calm.Usual(), p.Usual())
 }

@@ -37,6 +37,9 @@ type Peer struct {
 	// Rules and Current are from its last status.
 	Rules   uint32
 	Current bool
+	// Offer is the bytes a second that it said, at OfferedAt, that it can take.
+	Offer     uint32
+	OfferedAt time.Duration
 
 	// quietSince is when it should first have spoken, or 0 if it has since.
 	quietSince time.Duration

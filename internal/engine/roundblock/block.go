@@ -53,6 +53,8 @@ type Config struct {
 	Verifier   *verify.Verifier
 	Background job.Runner
 	Past       *Past
+	// OnPart takes the bytes of transactions in each part that is ready to run.
+	OnPart func(bytes int)
 	// Clock is the wall clock, for the trace.
 	Clock func() chain.Time
 }
@@ -151,9 +153,18 @@ func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Ha
 		}
 		data = contents.Encode(b.config.Past.finder(b.stream.Position().Round))
 	}
-	b.run.Put(b.stream.Len(), part)
+	b.put(b.stream.Len(), part)
 	b.Stamp(&b.Trace.FirstPart)
 	return b.stream.Deal(data, helpers, haste, now)
+}
+
+func (b *Block) put(number int, part *verify.Part) {
+	b.run.Put(number, part)
+	bytes := 0
+	for _, tx := range part.Txs {
+		bytes += len(tx.Raw)
+	}
+	b.config.OnPart(bytes)
 }
 
 // End says that this leader has dealt its last part.

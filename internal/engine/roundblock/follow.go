@@ -75,7 +75,7 @@ func (b *Block) check(number int, join func() ([]byte, error), certified bool) {
 		if b.checking--; err != nil {
 			b.run.Fail(fmt.Errorf("part %d: %w", number, err))
 		} else {
-			b.run.Put(number, part)
+			b.put(number, part)
 		}
 	})
 }

@@ -69,11 +69,10 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
 	if alarm.Now > t.askAt+longestStall {
 		t.heardFrom, t.lost = alarm.Now, t.askAt != 0
 	}
-	gap := max(askEvery, t.Pace.Crowding)
-	t.askedAt, t.askAt = alarm.Now, alarm.Now+gap
+	t.askedAt, t.askAt = alarm.Now, alarm.Now+askEvery
 	if !t.lost {
 		t.judgeAt = alarm.Now + t.farthest() + t.Pace.Patience()/2
-		t.askAt = max(alarm.Now+gap*time.Duration(min(t.rounds, mostAskGaps)), t.judgeAt)
+		t.askAt = max(alarm.Now+askEvery*time.Duration(min(t.rounds, mostAskGaps)), t.judgeAt)
 		alarm.Set(t.judgeAt)
 	}
 	alarm.Set(t.askAt)
@@ -107,7 +106,7 @@ func (t *Touch) hearsEnough(height uint64) bool {
 // leaves a live one unasked. A follower links to few validators, so it calls none silent.
 func (t *Touch) IsSilent(seat int, now time.Duration) bool {
 	// A peer that answered is asked again in the round after the next. One more gap lets the answer arrive.
-	longest := (2*mostAskGaps + 1) * max(askEvery, t.Pace.Crowding)
+	longest := (2*mostAskGaps + 1) * askEvery
 	isHeard := func(p *peerset.Peer) bool { return now-p.HeardAt <= longest }
 	return t.WholeSet && seat != t.Peers.Self() && !slices.ContainsFunc(t.Peers.At(seat), isHeard)
 }

@@ -22,6 +22,8 @@ type Arrival struct {
 	Raw   [][]byte
 	// Adopted means that it is no offer for a block of this node.
 	Adopted bool
+	// Backlog means that its sender says that it has waited long.
+	Backlog bool
 
 	// Candidates and Forged are the outcome. Nothing counts that came with a forgery.
 	Candidates []Candidate
@@ -52,8 +54,8 @@ const (
 	fullBatch  = 1024
 	mostBatch  = 4096
 	leastShare = 64
-	// An arrival of more than this is a backlog, which is checked only as fast as a block can use it.
-	backlogBytes = 32 << 10
+	// An arrival of more than this is checked only as fast as a block can use it.
+	smallBytes = 32 << 10
 	// peerBytes bounds what waits from one peer, and queueBytes from all, apart from floorBytes each.
 	floorBytes = 128 << 10
 	peerBytes  = chain.MaxBlockTxBytes / 4
@@ -71,7 +73,7 @@ func (in *Intake) Add(next Arrival, now time.Duration) bool {
 	var earlier *Arrival
 	total := 0
 	for _, a := range in.queue {
-		if total += a.bytes; a.From == next.From && a.Pool == next.Pool {
+		if total += a.bytes; a.From == next.From && a.Pool == next.Pool && a.Backlog == next.Backlog {
 			earlier = a
 		}
 	}
@@ -87,13 +89,34 @@ func (in *Intake) Add(next Arrival, now time.Duration) bool {
 	return true
 }
 
-func (a *Arrival) isWanted(backlog bool) bool { return backlog || a.Adopted || a.bytes <= backlogBytes }
+// An Appetite says for which kind of transactions a block has more room than it has checked ones.
+type Appetite struct{ Fresh, Backlog bool }
+
+func (a *Arrival) isWanted(appetite Appetite) bool {
+	if a.Backlog {
+		return a.Adopted || appetite.Backlog
+	}
+	return a.Adopted || appetite.Fresh || a.bytes <= smallBytes
+}
+
+// DropOffers forgets what was forwarded for a block of this node. Its senders turn to the next leader.
+func (in *Intake) DropOffers() {
+	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool { return !a.Adopted })
+}
+
+// Bytes returns the size of what waits to be checked.
+func (in *Intake) Bytes() (bytes int) {
+	for _, a := range in.queue {
+		bytes += a.bytes
+	}
+	return bytes
+}
 
 // wanted returns how many arrivals and transactions are to be checked, and when the oldest came.
-func (in *Intake) wanted(backlog bool) (arrivals, txs int, since time.Duration) {
+func (in *Intake) wanted(appetite Appetite) (arrivals, txs int, since time.Duration) {
 	since = pace.Never
 	for _, a := range in.queue {
-		if a.isWanted(backlog) {
+		if a.isWanted(appetite) {
 			arrivals, txs, since = arrivals+1, txs+len(a.Raw), min(since, a.since)
 		}
 	}
@@ -101,15 +124,14 @@ func (in *Intake) wanted(backlog bool) (arrivals, txs int, since time.Duration) 
 }
 
 // HoldsFrom reports whether anything wanted that came by an uptime is still unchecked.
-func (in *Intake) HoldsFrom(at time.Duration, backlog bool) bool {
-	_, _, since := in.wanted(backlog)
+func (in *Intake) HoldsFrom(at time.Duration, appetite Appetite) bool {
+	_, _, since := in.wanted(appetite)
 	return in.busy && in.busySince <= at || since <= at
 }
 
-// Advance starts a batch if one is due. neededAt is when a block will next want what waits, and backlog
-// whether it has room for one.
-func (in *Intake) Advance(neededAt time.Duration, backlog bool, alarm *pace.Alarm) {
-	arrivals, txs, since := in.wanted(backlog)
+// Advance starts a batch if one is due. neededAt is when a block will next want what waits.
+func (in *Intake) Advance(neededAt time.Duration, appetite Appetite, alarm *pace.Alarm) {
+	arrivals, txs, since := in.wanted(appetite)
 	if in.busy || arrivals == 0 {
 		return
 	}
@@ -121,7 +143,7 @@ func (in *Intake) Advance(neededAt time.Duration, backlog bool, alarm *pace.Alar
 	if neededAt-alarm.Now < longestWait {
 		most = fullBatch
 	}
-	batch, gate := in.takeBatch(max(most/arrivals, leastShare), backlog), in.OpenGate()
+	batch, gate := in.takeBatch(max(most/arrivals, leastShare), appetite), in.OpenGate()
 	in.busy, in.busySince = true, since
 	in.Background(func() {
 		defer gate.Close()
@@ -135,9 +157,9 @@ func (in *Intake) Advance(neededAt time.Duration, backlog bool, alarm *pace.Alar
 }
 
 // takeBatch takes an equal share from each peer, so that a backlog holds up nobody else.
-func (in *Intake) takeBatch(share int, backlog bool) (batch []*Arrival) {
+func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool {
-		if !a.isWanted(backlog) {
+		if !a.isWanted(appetite) {
 			return false
 		}
 		taken := *a
@@ -154,7 +176,7 @@ func (in *Intake) takeBatch(share int, backlog bool) (batch []*Arrival) {
 
 func (v *Verifier) checkArrivals(batch []*Arrival, gate *ledger.Gate) {
 	for _, a := range batch {
-		a.Candidates = v.Screen(a.Raw, gate, a.Pool, a.Owner)
+		a.Candidates = v.Screen(a.Raw, gate, a.Pool, a.Owner, a.Backlog)
 		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil })
 	}
 	// A client that retries has its transaction forwarded by several nodes at once, and only the first

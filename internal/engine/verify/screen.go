@@ -18,6 +18,8 @@ type Candidate struct {
 	Copy bool
 	// Unfunded means that its sender has no account yet, but its predecessor may open one.
 	Unfunded bool
+	// Backlog means that whoever brought it says that it has waited long.
+	Backlog bool
 }
 
 // Stands reports whether the candidate may still enter the pool.
@@ -25,10 +27,10 @@ func (c *Candidate) Stands() bool { return c.Err == nil && !c.Copy }
 
 // Screen makes every test of transactions that is cheaper than their signatures. owner says against
 // whom one counts in the pool. Each keeps a copy of its bytes, and so not the message that brought it.
-func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) []Candidate {
+func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
 	candidates := make([]Candidate, len(raw))
-	senders := make([]chain.Address, 0, min(len(raw), screenedAtOnce))
+	senders, taken := make([]chain.Address, 0, min(len(raw), screenedAtOnce)), 0
 	for start := 0; start < len(raw); start += screenedAtOnce {
 		window := candidates[start:min(start+screenedAtOnce, len(raw))]
 		senders = senders[:0]
@@ -37,14 +39,18 @@ func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, o
 			if c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[start+i])); c.Err != nil {
 				continue
 			}
-			if c.Copy = gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); !c.Copy {
-				senders = append(senders, c.Tx.Sender)
+			c.Copy, c.Backlog = gate.Saved(c.Tx.ID) || pool.Holds(c.Tx), backlog
+			// In an overload most are refused, so that must cost next to nothing.
+			if c.Stands() && !pool.Room(owner(c.Tx), c.Tx, backlog, taken) {
+				c.Err = mempool.ErrNoRoom
+			} else if c.Stands() {
+				senders, taken = append(senders, c.Tx.Sender), taken+len(c.Tx.Raw)
 			}
 		}
 		gate.Prefetch(senders)
 		for i := range window {
 			if c := &window[i]; c.Stands() {
-				c.admit(gate, pool, owner(c.Tx))
+				c.admit(gate, pool)
 			}
 		}
 	}
@@ -54,13 +60,10 @@ func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, o
 // screenedAtOnce is enough to keep memory busy, and few enough that what they read stays in the cache.
 const screenedAtOnce = 64
 
-func (c *Candidate) admit(gate *ledger.Gate, pool *mempool.Pool, owner mempool.Owner) {
+func (c *Candidate) admit(gate *ledger.Gate, pool *mempool.Pool) {
 	c.Err = gate.Admit(c.Tx)
 	if errors.Is(c.Err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After) {
 		c.Err, c.Unfunded = nil, true
-	}
-	if c.Err == nil && !pool.Room(owner, c.Tx) {
-		c.Err = mempool.ErrNoRoom
 	}
 }
 

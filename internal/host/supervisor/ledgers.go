@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -108,6 +109,10 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	p.onNotice = func(n notice) {
 		if n.Changed {
 			s.changed.Ring()
+		}
+		if n.Uses != nil {
+			p.used.Store(math.Float64bits(*n.Uses))
+			s.shareCores()
 		}
 		if n.LacksState {
 			s.damagedStates.Store(genesis.FirstState, true)

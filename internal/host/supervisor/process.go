@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/engine/flow"
 	"harbor/internal/host/child"
 	"harbor/internal/sleep"
 )
@@ -19,6 +21,8 @@ type order struct {
 	Blocked []chain.PublicKey `json:"blocked,omitempty"`
 	// Retired is the provider's word on the ledger.
 	Retired bool `json:"retired,omitempty"`
+	// Machine is what the node shares its cores with.
+	Machine flow.Machine `json:"machine,omitzero"`
 	// Questions are those still open. A node answers each once.
 	Questions []question `json:"questions,omitempty"`
 	// Only the first order has a Config, and says which ledger to run.
@@ -32,6 +36,8 @@ type notice struct {
 	Obeyed uint64 `json:"obeyed,omitempty"`
 	// Changed means that the provider's ledgers, or this validator's standing, are not as they were.
 	Changed bool `json:"changed,omitempty"`
+	// Uses is how many cores the ledger's blocks take.
+	Uses *float64 `json:"uses,omitempty"`
 	// Failure is why the node is about to exit.
 	Failure string `json:"failure,omitempty"`
 	// LacksState means that the cause is its first state, which the supervisor can fetch.
@@ -48,6 +54,8 @@ type process struct {
 	onNotice func(notice)
 	// unsent wakes the sender. Only it ever blocks on a node that is paused.
 	unsent sleep.Bell
+	// used holds the bits of the node's newest Uses.
+	used atomic.Uint64
 
 	mu    sync.Mutex
 	want  order

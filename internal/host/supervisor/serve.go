@@ -41,7 +41,8 @@ func (s Site) serve(parent *child.Link) error {
 	if err != nil {
 		return err
 	}
-	config.Blocked = first.Blocked
+	cores := newCoreShare()
+	config.Blocked, config.Cores = first.Blocked, cores.grant
 	running, err := s.Start(config)
 	if err != nil {
 		return err
@@ -49,6 +50,7 @@ func (s Site) serve(parent *child.Link) error {
 	if first.Ledger == chain.ProviderID {
 		go announceChanges(running, first.Config.Name, parent)
 	}
+	go cores.report(parent, running.Done())
 	hungUp := make(chan struct{})
 	go func() {
 		defer close(hungUp)
@@ -61,6 +63,7 @@ func (s Site) serve(parent *child.Link) error {
 				return
 			}
 			running.Block(next.Blocked)
+			cores.hear(next.Machine)
 			for _, q := range next.Questions {
 				if q.ID > taken {
 					taken = q.ID

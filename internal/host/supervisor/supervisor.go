@@ -55,6 +55,7 @@ type supervisor struct {
 	stateWanted   sleep.Bell
 	// changed wakes the goroutine that follows the provider.
 	changed sleep.Bell
+	sharing sync.Mutex
 	rolling sync.Mutex
 	http    *http.Client
 	checks  *semaphore.Weighted

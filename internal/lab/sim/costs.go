@@ -15,8 +15,10 @@ const (
 	parseCost = time.Microsecond
 	// runCost has execution, the Merkle update, the replay guard, results, allocation, the logs and snapshots.
 	runCost = 9 * time.Microsecond
-	// entryCost is what the API spends on a transaction that a client hands in.
-	entryCost = 20 * time.Microsecond
+	// entryCost is what the API spends on a transaction that a client hands in, and refusalCost on one that
+	// is turned away or known.
+	entryCost   = 20 * time.Microsecond
+	refusalCost = 2 * time.Microsecond
 	// A message costs these at each end, in the kernel, TLS, hashing and wake-ups. Within one machine,
 	// bytes need no packets.
 	messageCost   = 35 * time.Microsecond
@@ -83,8 +85,9 @@ func (c *costs) capacity() float64 {
 }
 
 // ofEntry is lowered, since a full network has more nodes to share the clients.
-func (c *costs) ofEntry(txs int) time.Duration {
-	return entryCost * time.Duration(txs*c.scale*c.validators) / time.Duration(c.standsFor)
+func (c *costs) ofEntry(txs, taken int) time.Duration {
+	cost := entryCost*time.Duration(taken) + refusalCost*time.Duration(txs-taken)
+	return cost * time.Duration(c.scale*c.validators) / time.Duration(c.standsFor)
 }
 
 func (c *costs) onUplink(bytes int) time.Duration {

@@ -18,6 +18,7 @@ const (
 	neglectedAfter, longestBacklog = 2 * time.Second, 20 * time.Second
 	neglectedBlocks                = 3
 	refusedPause                   = 250 * time.Millisecond
+	backlogAfter                   = 2 * time.Second
 	maxDoublings                   = 2
 )
 
@@ -185,12 +186,16 @@ func (c *crowd) hand(e *entry) {
 		return
 	}
 	batch := e.queued[:min(len(e.queued), max(api.MaxBatch/c.world.plan.costs.scale, 1))]
+	isBacklog := func(o *errand) bool { return c.world.now-o.sentAt > backlogAfter }
+	if other := slices.IndexFunc(batch, func(o *errand) bool { return isBacklog(o) != isBacklog(batch[0]) }); other > 0 {
+		batch = batch[:other]
+	}
 	orders := make([]*order, len(batch))
 	for i, o := range batch {
 		orders[i] = o.order
 	}
 	e.checking = true
-	e.process.takeAtCost(orders, func(admissions []engine.Admission) {
+	e.process.takeAtCost(orders, isBacklog(batch[0]), func(admissions []engine.Admission) {
 		e.queued, e.checking = e.queued[len(batch):], false
 		for i, o := range batch {
 			if refusal := admissions[i].Err; refusal != nil {
@@ -221,16 +226,16 @@ func (c *crowd) onRefusal(o *errand, e *entry, refusal *engine.Refusal) {
 		o.refuser = e
 		o.wait(now)
 	case !c.impatient && refusal.Code != engine.RefusedExpired || o.refuser == e && c.hasOtherThan(e):
-		c.pause(o, e)
+		c.pause(o, e, refusal.RetryAfter)
 	default:
 		c.finish(o)
 	}
 }
 
 // pause has all that a node turns away share one pause.
-func (c *crowd) pause(o *errand, e *entry) {
+func (c *crowd) pause(o *errand, e *entry, atLeast time.Duration) {
 	if c.world.now >= e.retryAt {
-		e.retryAt = c.backOff(refusedPause, o.tries)
+		e.retryAt = max(c.backOff(refusedPause, o.tries), c.world.now+min(atLeast, neglectedAfter))
 	}
 	o.refuser, o.tries = e, o.tries+1
 	o.wait(e.retryAt)
@@ -259,7 +264,7 @@ func (c *crowd) hearOutcomes(e *entry) {
 			return false
 		}
 		if o.release(e); o.entry == e && o.tries > 0 {
-			c.pause(o, e)
+			c.pause(o, e, 0)
 		} else if o.entry == e {
 			o.tries++
 			o.wait(c.world.now)

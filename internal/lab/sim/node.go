@@ -76,11 +76,12 @@ type process struct {
 	ends    []*end
 	// pauses counts the faults that hold the process still, and busy means that its loop is in a call.
 	// backlog is what came for it meanwhile.
-	pauses   int
-	busy     bool
-	backlog  []func()
-	meter    meter
-	readings readings
+	pauses  int
+	busy    bool
+	backlog []func()
+	meter   meter
+	// coresUsed is what the engine last said that its blocks take.
+	coresUsed float64
 	// shownBeforeJob is nil unless a job is running.
 	shownBeforeJob *uint64
 	// redialAt is when each node that did not answer a dial is tried next.
@@ -119,7 +120,7 @@ func (n *node) start() {
 		Genesis: n.ledger.genesis, Rules: n.rules(), FirstState: n.ledger.loadFirstState, Seeds: n.seeds, Salt: w.rng.Uint32(),
 		SnapshotStep: w.plan.snapshotStep, Segments: w.plan.segments(),
 		Disk: watchedDisk{n.disk, p}, Clock: p, Network: p, Background: p.inBackground, Chore: p.asChore, Log: slog.New(slog.DiscardHandler),
-		Load: p.load, Crowding: p.crowding,
+		Cores:   p.cores,
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
 	if v := n.validator; v != nil {

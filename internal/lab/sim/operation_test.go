@@ -177,7 +177,9 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	for i, batch := range slices.Collect(slices.Chunk(orders, 500)) {
 		entry := c.nodes[i%len(c.nodes)]
 		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting && entry.process.head == c.height() })
-		require.True(t, entry.take(batch...))
+		for !entry.take(batch...) {
+			s.grow(c, 1)
+		}
 	}
 	s.await("all are saved", func() bool { return len(c.savedAt) == len(orders) })
 	full := 0

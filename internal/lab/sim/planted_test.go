@@ -101,12 +101,12 @@ var slowdowns = []bug{
 	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
 	{"a block goes to the vote journal too", "internal/engine/votes.go", "h.round.block.Draft()", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
-	{"no forward quota", "internal/engine/forward/forward.go", "if f.quota > 0 {", "if false {"},
+	{"no allowance for forwards", "internal/engine/forward/forward.go", "f.via, f.allowance = nil, allowance", "f.via = nil"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
 	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "proposalAt"},
 	{"no beat sent", "internal/engine/lead/lead.go", "l.sentAt + l.pace.Beat()", "l.sentAt + time.Hour"},
 	{"no bench", "internal/engine/pace/bench.go", "return r != nil && now < r.until", "return r != nil && false"},
-	{"no limit on a block's size", "internal/engine/pace/size.go", "first := firstLimit(period)", "first := 2 * chain.MaxBlockTxBytes"},
+	{"no limit on a block's size", "internal/engine/flow/window.go", "max(int(bytes), floorBytes)", "max(int(bytes), chain.MaxBlockTxBytes)"},
 }
 
 func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", slowdowns) }

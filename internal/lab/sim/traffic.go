@@ -175,17 +175,18 @@ func (n *node) take(orders ...*order) bool {
 		return false
 	}
 	p := n.process
-	batch := p.engine.Check(rawOf(orders))
+	batch := p.engine.Check(rawOf(orders), false)
 	p.call(func() { p.admit(orders, batch) })
 	return !slices.ContainsFunc(batch.Admissions, func(a engine.Admission) bool { return a.Err != nil })
 }
 
 // takeAtCost is take as a real node does it, with the costly steps beside the loop.
-func (p *process) takeAtCost(orders []*order, answer func([]engine.Admission)) {
+func (p *process) takeAtCost(orders []*order, backlog bool, answer func([]engine.Admission)) {
 	var batch *engine.Batch
 	p.inBackground(func() {
-		p.meter.extra += p.world.plan.costs.ofEntry(len(orders))
-		batch = p.engine.Check(rawOf(orders))
+		checked := p.meter.work.TxSignatures.Load()
+		batch = p.engine.Check(rawOf(orders), backlog)
+		p.meter.extra += p.world.plan.costs.ofEntry(len(orders), int(p.meter.work.TxSignatures.Load()-checked))
 	}, func() {
 		p.admit(orders, batch)
 		p.afterWork(func() { answer(batch.Admissions) })

@@ -36,7 +36,7 @@ type Node interface {
 	// Changed returns a channel that closes when Status().CaughtUp may have changed.
 	Changed() <-chan struct{}
 	// Submit checks transactions, signatures included, and answers for each in order.
-	Submit(raw [][]byte) []engine.Admission
+	Submit(raw [][]byte, backlog bool) []engine.Admission
 	// Pending reports whether the pool holds id. A transaction leaves the pool after its block is
 	// in Blocks and before Head announces it, so that a watcher misses none.
 	Pending(id chain.TxID) bool

@@ -212,7 +212,7 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	case !hasRoom:
 		admissions = slices.Repeat([]engine.Admission{{Err: &engine.Refusal{Code: engine.RefusedPoolFull, Detail: tooManyWatched}}}, count)
 	case len(request.Transactions) > 0:
-		if err := s.entry.do(ctx, func() error { admissions = s.node.Submit(request.Transactions); return nil }); err != nil {
+		if err := s.entry.do(ctx, func() error { admissions = s.node.Submit(request.Transactions, request.Backlog); return nil }); err != nil {
 			return nil, err
 		}
 	}
@@ -239,7 +239,10 @@ func answerOf(admissions []engine.Admission, compact bool) (*harborv1.Progress, 
 			}
 			continue
 		}
-		refusal := &harborv1.Refusal{Index: uint32(index), Code: admission.Err.Code, Detail: validText(admission.Err.Detail)}
+		refusal := &harborv1.Refusal{
+			Index: uint32(index), Code: admission.Err.Code, Detail: validText(admission.Err.Detail),
+			RetryAfterMs: uint32(admission.Err.RetryAfter.Milliseconds()),
+		}
 		if admission.ID != (chain.TxID{}) {
 			refusal.Id = admission.ID.String()
 		}

@@ -32,6 +32,8 @@ type Message struct {
 	Block         *Block
 	WantChunk     *WantChunk
 	Chunk         *Chunk
+
+	Window *Window
 }
 
 // Status says where a node stands. It is the first message on a link, and since the link is newer
@@ -62,6 +64,8 @@ type Proposal struct {
 	Parts uint8
 	// Collectors are the seats that get the round's votes, besides the leader.
 	Collectors []uint8 `max:"8"`
+	// Spare is the bytes of room for which the leader had no transactions.
+	Spare uint32
 }
 
 // A BlockPart is the leader's word on one part of its block, whose bytes are Contents. It holds them
@@ -112,7 +116,12 @@ type Vote struct {
 	Vote chain.Vote
 	// Subscribe asks a collector for the certificates of the vote's round.
 	Subscribe bool
+	// Window, with a commit, is the sender's offer to the next leader. See Window.
+	Window uint32
 }
+
+// A Window tells a leader how many bytes of transactions a second the sender can check and run.
+type Window struct{ Rate uint32 }
 
 // Forward hands a coming leader what it should put in its block.
 type Forward struct {
@@ -120,6 +129,8 @@ type Forward struct {
 	Delivery *chain.Delivery
 	// Adopt, from a node outside the set, asks a validator to forward these as if a client had sent them.
 	Adopt bool
+	// Backlog says that these have waited long, and should get the room that fresh ones leave.
+	Backlog bool
 }
 
 // MaxForwardTxs is how many transactions a Forward may hold.

@@ -172,7 +172,7 @@ func (n *Node) Changed() <-chan struct{} {
 }
 
 // Submit implements server.Node.
-func (n *Node) Submit(raw [][]byte) []engine.Admission {
+func (n *Node) Submit(raw [][]byte, _ bool) []engine.Admission {
 	n.network.mu.Lock()
 	defer n.network.mu.Unlock()
 	n.mu.Lock()

@@ -1,0 +1,27 @@
+package flow
+
+// An Outcome is what a final block shows an entry node of the room that there is.
+type Outcome struct {
+	// Bytes is the size of the block's transactions, of which Saved came from this node.
+	Bytes, Saved int
+	// Spare is the room for which its leader says that it had nothing.
+	Spare int
+}
+
+// OnFinal takes a final block, and returns how many bytes an entry node may now hold for its clients, and
+// send to one leader. That is what it can expect to have saved in the time that a transaction needs when
+// nothing waits. More would only be a queue, so it is refused at the door.
+//
+// The node expects what blocks have lately taken from it, or an equal share, and the room that was spare. It
+// believes the leader's word on that only within four times of what it offered for the block itself.
+func (w *Window) OnFinal(last Outcome) (allowance int) {
+	spare := min(max(last.Spare, w.offeredBytes/4-last.Bytes, 0), 4*max(w.offeredBytes, usualOffer))
+	w.OfferAfterBlock()
+	w.restart()
+	w.concluded, w.offeredBytes, w.lastBytes, w.saved = false, w.OwnBytes(), last.Bytes, max(last.Saved, w.saved*3/4)
+
+	// A burst earns a larger window while it streams, so spare room counts for more than it is.
+	expected := max(w.saved, last.Bytes/w.Peers.Members().Len(), 1) + 4*spare
+	blocksUnderWay := 1 + 2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds()
+	return int(float64(expected) * min(max(blocksUnderWay, 1.5), 4))
+}

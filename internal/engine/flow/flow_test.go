@@ -1,0 +1,158 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harbor/chain"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/peer"
+)
+
+const mega = 1_000_000
+
+// A rig is the window of the first of ten equal validators, whose blocks take a second.
+type rig struct {
+	Window
+	now     time.Duration
+	machine Machine
+}
+
+func newRig(t require.TestingT) *rig {
+	var members []chain.Validator
+	for i := range 10 {
+		name := ledgertest.Validator(i)
+		members = append(members, chain.Validator{Name: name, Power: 1, Key: ledgertest.SigningKey(name).Public()})
+	}
+	set, err := chain.NewSet(members)
+	require.NoError(t, err)
+	r := &rig{machine: Machine{Cores: 1, Ledgers: 1}}
+	r.Window = Window{
+		Gauge: Gauge{Uptime: func() time.Duration { return r.now }}, Peers: peerset.New(nil, 0), Pace: pace.New(),
+		Cores: func(used float64) float64 { return r.machine.Grant(used) },
+	}
+	r.Start()
+	r.Pace.SetInterval(time.Second)
+	r.Peers.Seat(set, 0)
+	for i, member := range set.Members()[1:] {
+		r.Peers.Add(peer.ID{byte(i)}, []chain.PublicKey{member.Key}, 0)
+	}
+	return r
+}
+
+// work plays blocks of a size, which the node gets through at a speed.
+func (r *rig) work(blocks, bytes int, speed float64) {
+	for range blocks {
+		r.Running(func(_, done func()) {
+			r.now += time.Duration(float64(bytes+fixedBytes) / speed * float64(time.Second))
+			done()
+		})(nil, func() {})
+		r.Count(bytes)
+		r.OnFinal(Outcome{Bytes: bytes})
+	}
+}
+
+func (r *rig) hear(offers ...Rate) {
+	for i, offer := range offers {
+		r.Hear(r.Peers.All()[i], offer, r.now)
+	}
+}
+
+func TestAMinorityCanMoveABlockOnlyAmongHonestOffers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t)
+		r.work(5, mega, 100*mega)
+		honest := rapid.SliceOfN(rapid.Uint32Range(2*mega, 10*mega), 6, 6).Draw(t, "honest")
+		r.hear(append(rapid.SliceOfN(rapid.Uint32(), 3, 3).Draw(t, "faulty"), honest...)...)
+		require.GreaterOrEqual(t, r.BlockBytes(0, r.now), 2*mega*4/5)
+		require.LessOrEqual(t, r.BlockBytes(0, r.now), 10*mega*4/5)
+	})
+}
+
+func TestABlockTakesFourFifthsOfWhatExactlyAQuorumOffers(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 100*mega)
+	require.Equal(t, usualOffer*4/5, r.BlockBytes(0, r.now), "nobody has offered anything")
+	r.hear(1*mega, 2*mega, 3*mega, 5*mega, 6*mega, 7*mega, 8*mega, 9*mega, 10*mega)
+	require.Equal(t, 4*mega, r.BlockBytes(0, r.now))
+	require.Equal(t, 1*mega, r.BlockBytes(100, r.now))
+	r.now += time.Minute
+	r.work(1, mega, 100*mega)
+	require.Equal(t, usualOffer*4/5, r.BlockBytes(0, r.now), "old offers are forgotten")
+}
+
+func TestSlowMachinesGetSmallBlocks(t *testing.T) {
+	r := newRig(t)
+	r.work(5, 200_000, 300_000)
+	r.hear(slices.Repeat([]Rate{r.Offered()}, 9)...)
+	require.InEpsilon(t, 240_000, r.BlockBytes(0, r.now), 0.01)
+}
+
+func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 10*mega)
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	r.work(2, 20*mega, 1000*mega)
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	r.work(1, mega, mega)
+	require.InEpsilon(t, mega, r.Offered(), 0.01)
+	r.work(1, mega, 10*mega)
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+}
+
+func TestTheFirstLargeBlockOutweighsTheEmptyOnesBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.work(5, 0, mega)
+	r.work(1, usualOffer, 10*mega)
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+}
+
+func TestABurstEarnsALargerOfferWhileItStreams(t *testing.T) {
+	r := newRig(t)
+	r.machine = Machine{Cores: 4, Ledgers: 13, Others: 0.6}
+	r.work(5, 300_000, 7*mega)
+	first, due := r.Offered(), r.now+500*time.Millisecond
+	require.InEpsilon(t, 7*mega*4/13, first, 0.01)
+	r.Count(150_000)
+	require.Zero(t, r.Raise(due, r.now), "a calm block costs no message")
+	r.Count(700_000)
+	require.Greater(t, r.Raise(due, r.now), 3*first)
+	require.Zero(t, r.Raise(due, r.now))
+}
+
+func TestLedgersThatBurstTogetherShareTheMachine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		uses := rapid.SliceOfN(rapid.Float64Range(0, 4), 1, chain.MaxLedgers).Draw(t, "uses")
+		var all, needed float64
+		for _, used := range uses {
+			all += used
+		}
+		equal := 4 / float64(len(uses))
+		for _, used := range uses {
+			granted := Machine{Cores: 4, Ledgers: len(uses), Others: all - used}.Grant(used)
+			require.GreaterOrEqual(t, granted, equal*0.999, "a ledger starves")
+			if granted > equal*1.001 {
+				needed += granted
+			}
+		}
+		require.LessOrEqual(t, needed, 4.001, "more is lent than there is")
+	})
+}
+
+func TestAnEntryNodeHoldsLittleMoreThanFullBlocksTakeFromIt(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 1.25*mega)
+	for range 7 {
+		r.Pace.Observe(200 * time.Millisecond)
+	}
+	require.Equal(t, 150_000, r.OnFinal(Outcome{Bytes: mega}), "a node that had nothing gets an equal share")
+	require.Equal(t, 450_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}))
+	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}), 300_000, "one leader that leaves it out has shut the door")
+	require.Greater(t, r.OnFinal(Outcome{}), mega, "a leader that takes nothing has shut the door")
+}

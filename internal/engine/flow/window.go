@@ -1,0 +1,159 @@
+// Package flow decides how much a block takes. There is one rule: a block holds what a quorum has said
+// that it can finish on time.
+//
+// Each validator times its own work on blocks, and offers the rate that its share of the machine would
+// sustain. The offer goes to the next leader with the commit, as a window does in TCP, and again if it
+// grows while that leader streams. Nothing here reads the host, so a container's limit, another tenant
+// and a slow core all show in the same way: as work that takes longer.
+package flow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+)
+
+// A Rate is bytes of transactions a second.
+type Rate = uint32
+
+const (
+	// usualOffer, for about 3,600 payments a second, stands for an offer that has not come. No share of the
+	// cores counts as less, since on a machine that is nearly full a job's waits would be counted twice.
+	usualOffer = 640 << 10
+	// Whatever is offered, a block may hold floorRate for each second, and floorBytes.
+	floorRate  = 128 << 10
+	floorBytes = 64 << 10
+	// offerLasts is in periods. A leader hears from every validator within one.
+	offerLasts = 4
+)
+
+// A Window is one node's offer, and its view of the others'.
+type Window struct {
+	Gauge
+	Peers *peerset.Set
+	Pace  *pace.Pace
+	// Cores takes how many cores the ledger uses, and returns how many it may.
+	Cores func(used float64) float64
+
+	granted float64
+	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
+	offered      Rate
+	offeredBytes int
+	// lastBytes is the size of the newest block, and saved what blocks have lately held of this node's.
+	lastBytes, saved int
+	// concluded means that the offer for the next height has been made.
+	concluded bool
+	// agreed is what a quorum offers, unless that is stale.
+	agreed Rate
+	stale  bool
+}
+
+// Start readies a window whose exported fields are set.
+func (w *Window) Start() {
+	w.perCore.current, w.peak.current, w.offered, w.granted, w.stale = usualOffer, usualOffer, usualOffer, 1, true
+}
+
+// OfferAfterBlock returns the offer for the next height, once this one's block has been worked through.
+func (w *Window) OfferAfterBlock() Rate {
+	if !w.concluded {
+		w.concluded = true
+		w.sample(w.Pace.Period())
+		w.offer(w.bytes, w.Pace.Period())
+	}
+	return w.offered
+}
+
+// Offered returns the newest offer.
+func (w *Window) Offered() Rate { return w.offered }
+
+// offer returns what this node can take, given that so many bytes have just come in a span of time.
+func (w *Window) offer(bytes int, span time.Duration) Rate {
+	perCore := w.perCore.bytesPerSecond()
+	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
+	w.offered, w.stale = Rate(min(max(perCore*w.granted, usualOffer), w.peak.bytesPerSecond(), 1<<31)), true
+	return w.offered
+}
+
+// Raise returns a larger offer if the block that is streaming, due at an uptime, has both earned and
+// needs one. Otherwise it returns 0.
+func (w *Window) Raise(due, now time.Duration) Rate {
+	period, before := w.Pace.Period(), w.offered
+	span := min(max(now-(due-period), period/4), period)
+	if float64(w.bytes) < float64(before)*span.Seconds()/3 {
+		return 0
+	}
+	if w.offer(w.bytes, span) < before+before/4 {
+		w.offered = before
+		return 0
+	}
+	return w.offered
+}
+
+// Hear takes a validator's offer.
+func (w *Window) Hear(p *peerset.Peer, offer Rate, now time.Duration) {
+	p.Offer, p.OfferedAt, w.stale = offer, now, true
+}
+
+// BlockBytes is how much a block of this leader may hold, after so many at its height that were too slow.
+// It is four fifths of what a quorum has offered: to wait for more would give a minority a veto, and
+// fewer could not finish the block. The first two failures halve it, in case the cause is in the links.
+func (w *Window) BlockBytes(failed int, now time.Duration) int {
+	if LeaderWidens {
+		return w.OwnBytes() >> min(failed, 2)
+	}
+	if w.stale {
+		w.agreed, w.stale = w.quorumOffer(now), false
+	}
+	return w.bytesAt(w.agreed) >> min(failed, 2)
+}
+
+// OwnBytes is how much a block might hold if every validator were like this one.
+func (w *Window) OwnBytes() int { return w.bytesAt(w.offered) }
+
+func (w *Window) bytesAt(offer Rate) int {
+	bytes := float64(max(offer/5*4, floorRate)) * w.Pace.Period().Seconds()
+	return min(max(int(bytes), floorBytes), chain.MaxBlockTxBytes)
+}
+
+func (w *Window) quorumOffer(now time.Duration) Rate {
+	type share struct {
+		offer Rate
+		power uint64
+	}
+	set := w.Peers.Members()
+	shares := make([]share, set.Len())
+	for seat, member := range set.Members() {
+		if shares[seat] = (share{usualOffer, member.Power}); seat == w.Peers.Self() {
+			shares[seat].offer = w.offered
+		}
+		for _, p := range w.Peers.At(seat) {
+			if p.Offer > 0 && now-p.OfferedAt <= offerLasts*w.Pace.Period() {
+				shares[seat].offer = p.Offer
+			}
+		}
+	}
+	slices.SortFunc(shares, func(a, b share) int { return cmp.Compare(b.offer, a.offer) })
+	var power uint64
+	for _, s := range shares {
+		if power += s.power; set.IsQuorum(power) {
+			// The leader runs the block too, and no quorum can do without it.
+			return min(s.offer, w.offered)
+		}
+	}
+	return 0
+}
+
+// Work is how long a block will keep this node busy, if it has at least so many bytes.
+func (w *Window) Work(bytes int) time.Duration {
+	return time.Duration(float64(max(bytes, w.lastBytes)) / w.perCore.bytesPerSecond() * float64(time.Second))
+}
+
+// Spare is the part of one core that a node may spend on serving those who are behind.
+func (w *Window) Spare() float64 {
+	const least, most = 0.02, 0.25
+	return min(max(w.granted/2, least), most)
+}
