@@ -66,9 +66,11 @@ func (p *program) runValidator(ctx context.Context, name string, supervised, hel
 		if err := supervisor.Run(ctx, options); !errors.Is(err, supervisor.ErrRestart) {
 			return err
 		}
-		// A devnet starts its supervisors again by itself.
-		if interrupted := ctx.Err() != nil; supervised || interrupted {
-			return nil
+		if supervised {
+			return nil // A devnet starts its supervisors again by itself.
+		}
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The operator has stopped the validator meanwhile, which is no failure.
 		}
 		// The new program takes over this process, so that a terminal or systemd goes on owning it.
 		err := syscall.Exec(self, append([]string{self}, os.Args[1:]...), os.Environ())
