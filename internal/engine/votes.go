@@ -75,10 +75,7 @@ func (e *Engine) othersSkip() bool {
 func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duration) {
 	h := e.height
 	leader := h.rules.Leader()
-	// Validators bench different leaders, so past a few rounds every leader gets its chance.
-	const benchedRounds = 4
-	if h.round.block.State() == roundblock.Invalid || h.round.Round == 0 && h.benched ||
-		h.round.Round > 0 && h.round.Round < benchedRounds && leader != h.rules.Self && e.bench.Holds(h.set.Members()[leader].Name, e.now()) {
+	if h.round.block.State() == roundblock.Invalid || h.round.Round == 0 && h.benched {
 		return consensus.Faulty, 0
 	}
 	if _, skipped := h.tally.Vote(h.skip(), leader); skipped && leader != h.rules.Self {
