@@ -117,10 +117,10 @@ func carefulForger(v *validator, alter func(*ledger.Offer, *ledger.Head)) cheat 
 		if m.Shard != nil {
 			word = &m.Shard.Of
 		}
-		if word.Position.Height <= head.Height {
+		if word.Height <= head.Height {
 			return true
 		}
-		if word.Position.Height > head.Height+1 || leaderOf(head.Schedule(0), word.Position.Round) != v.name {
+		if word.Height > head.Height+1 || leaderOf(head.Schedule(0), word.Round) != v.name {
 			return false
 		}
 		for _, each := range e.owner.ends {
