@@ -12,10 +12,14 @@ type Outcome struct {
 // send to one leader. That is what it can expect to have saved in the time that a transaction needs when
 // nothing waits. More would only be a queue, so it is refused at the door.
 //
-// The node expects what blocks have lately taken from it, or an equal share, and the room that was spare. It
-// believes the leader's word on that only within four times of what it offered for the block itself.
+// The node expects what blocks have lately taken from it, or an equal share, and the room that was spare. A
+// leader that has taken next to nothing is not believed if it says that there was none.
 func (w *Window) OnFinal(last Outcome) (allowance int) {
-	spare := min(max(last.Spare, w.offeredBytes/4-last.Bytes, 0), 4*max(w.offeredBytes, usualOffer))
+	spare := min(max(last.Spare, min(w.offeredBytes/4, usualOffer)-last.Bytes, 0), 4*max(w.offeredBytes, usualOffer))
+	// A leader has room to spare if its forwards are stuck in full links, and more would only add to them.
+	if w.chokedFor > 0 {
+		w.chokedFor, spare = w.chokedFor-1, 0
+	}
 	w.OfferAfterBlock()
 	w.restart()
 	w.concluded, w.offeredBytes, w.lastBytes, w.saved = false, w.OwnBytes(), last.Bytes, max(last.Saved, w.saved*3/4)

@@ -94,6 +94,20 @@ func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 	require.InEpsilon(t, 240_000, r.BlockBytes(0, r.now), 0.01)
 }
 
+func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
+	r := newRig(t)
+	r.work(5, 4*mega, 10*mega)
+	r.Choke()
+	require.EqualValues(t, 2*mega, r.Offered())
+	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}), mega, "the spare room is an illusion")
+	r.work(8, mega, 10*mega)
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	for range 20 {
+		r.Choke()
+	}
+	require.EqualValues(t, usualOffer, r.Offered())
+}
+
 func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 10*mega)

@@ -27,6 +27,7 @@ const (
 	// Whatever is offered, a block may hold floorRate for each second, and floorBytes.
 	floorRate  = 128 << 10
 	floorBytes = 64 << 10
+	mostOffer  = 1 << 30
 	// offerLasts is in periods. A leader hears from every validator within one.
 	offerLasts = 4
 )
@@ -40,6 +41,9 @@ type Window struct {
 	Cores func(used float64) float64
 
 	granted float64
+	// links is what the network is thought to carry, and chokedFor how many blocks it still counts as full.
+	links     float64
+	chokedFor int
 	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
 	offered      Rate
 	offeredBytes int
@@ -54,17 +58,27 @@ type Window struct {
 
 // Start readies a window whose exported fields are set.
 func (w *Window) Start() {
+	w.links = mostOffer
 	w.perCore.current, w.peak.current, w.offered, w.granted, w.stale = usualOffer, usualOffer, usualOffer, 1, true
 }
 
 // OfferAfterBlock returns the offer for the next height, once this one's block has been worked through.
 func (w *Window) OfferAfterBlock() Rate {
 	if !w.concluded {
-		w.concluded = true
+		w.concluded, w.links = true, min(w.links*5/4, mostOffer)
 		w.sample(w.Pace.Period())
 		w.offer(w.bytes, w.Pace.Period())
 	}
 	return w.offered
+}
+
+// Choke takes a block whose parts were still on their way well after its proposal. The links may be full,
+// so the offer falls to half of what blocks have been, and grows back by a quarter with each. A leader that
+// holds back its parts can do no more than that.
+func (w *Window) Choke() {
+	w.chokedFor = 2
+	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, usualOffer)
+	w.offered, w.stale = min(w.offered, Rate(w.links)), true
 }
 
 // Offered returns the newest offer.
@@ -74,7 +88,7 @@ func (w *Window) Offered() Rate { return w.offered }
 func (w *Window) offer(bytes int, span time.Duration) Rate {
 	perCore := w.perCore.bytesPerSecond()
 	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
-	w.offered, w.stale = Rate(min(max(perCore*w.granted, usualOffer), w.peak.bytesPerSecond(), 1<<31)), true
+	w.offered, w.stale = Rate(min(max(perCore*w.granted, usualOffer), w.peak.bytesPerSecond(), w.links)), true
 	return w.offered
 }
 
@@ -102,9 +116,6 @@ func (w *Window) Hear(p *peerset.Peer, offer Rate, now time.Duration) {
 // It is four fifths of what a quorum has offered: to wait for more would give a minority a veto, and
 // fewer could not finish the block. The first two failures halve it, in case the cause is in the links.
 func (w *Window) BlockBytes(failed int, now time.Duration) int {
-	if LeaderWidens {
-		return w.OwnBytes() >> min(failed, 2)
-	}
 	if w.stale {
 		w.agreed, w.stale = w.quorumOffer(now), false
 	}

@@ -79,16 +79,24 @@ type Post struct {
 	Background job.Runner
 }
 
-// Send sends letters in order, apart from those that go in jobs.
+// Send sends letters in order. Those for a job share one.
 func (p Post) Send(letters ...Letter) {
+	var beside []Letter
 	for _, l := range letters {
 		switch {
 		case len(l.To) == 0:
 		case l.InJob:
-			p.Background(func() { p.write(l) }, func() {})
+			beside = append(beside, l)
 		default:
 			p.write(l)
 		}
+	}
+	if len(beside) > 0 {
+		p.Background(func() {
+			for _, l := range beside {
+				p.write(l)
+			}
+		}, func() {})
 	}
 }
 

@@ -38,6 +38,9 @@ func (b *Block) Follow(certified bool, alarm *pace.Alarm) []peerset.Letter {
 	}
 	if b.IsWhole() {
 		b.Stamp(&b.Trace.Whole)
+	} else if alarm.Reached(b.chokesAt) {
+		b.chokesAt = pace.Never
+		b.config.OnChoked()
 	}
 	for b.checking < mostChecking {
 		number, join := b.stream.TakeWhole()

@@ -91,7 +91,10 @@ func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now tim
 	for index, seat := range seats {
 		m := p.shard(index)
 		m.Shard.PassOn = true
-		letters = append(letters, s.Peers.ToSeat(seat).Bulk(m))
+		letter := s.Peers.ToSeat(seat).Bulk(m)
+		// Meanwhile the leader of a large block has forwards to read.
+		letter.InJob = len(data) > wholeTotalBytes
+		letters = append(letters, letter)
 	}
 	return letters, nil
 }

@@ -51,9 +51,10 @@ type Intake struct {
 
 const (
 	// A batch of fullBatch is hardly dearer, for each signature, than a larger one.
-	fullBatch  = 1024
-	mostBatch  = 4096
-	leastShare = 64
+	fullBatch    = 1024
+	mostBatch    = 4096
+	leastShare   = 64
+	backlogBatch = 64 << 10
 	// An arrival of more than this is checked only as fast as a block can use it.
 	smallBytes = 32 << 10
 	// peerBytes bounds what waits from one peer, and queueBytes from all, apart from floorBytes each.
@@ -156,19 +157,24 @@ func (in *Intake) Advance(neededAt time.Duration, appetite Appetite, alarm *pace
 	})
 }
 
-// takeBatch takes an equal share from each peer, so that a backlog holds up nobody else.
+// takeBatch takes an equal share from each peer, so that one's burst holds up nobody else. It takes little
+// of any backlog, since fresh transactions wait for the batch to end.
 func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
+	backlog := 0
 	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool {
 		if !a.isWanted(appetite) {
 			return false
 		}
-		taken := *a
-		count := min(share, len(a.Raw))
-		taken.Raw, a.Raw = a.Raw[:count:count], a.Raw[count:]
-		for _, raw := range taken.Raw {
-			a.bytes -= len(raw) + 32
+		count := 0
+		for ; count < min(share, len(a.Raw)) && (!a.Backlog || backlog < backlogBatch); count++ {
+			if a.bytes -= len(a.Raw[count]) + 32; a.Backlog {
+				backlog += len(a.Raw[count])
+			}
 		}
-		batch = append(batch, &taken)
+		if taken := *a; count > 0 {
+			taken.Raw, a.Raw = a.Raw[:count:count], a.Raw[count:]
+			batch = append(batch, &taken)
+		}
 		return len(a.Raw) == 0
 	})
 	return batch
