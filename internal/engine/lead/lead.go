@@ -9,6 +9,7 @@ package lead
 import (
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/spread"
@@ -128,7 +129,7 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	case isDue || cut.Opens:
 	case l.parts >= mostEarlyParts:
 		return cut, false
-	case waiting >= min(max(fullPart, l.bytes/4), largestPart, l.window/4) || closes && waiting >= closingPart:
+	case waiting >= l.enoughForAPart() || closes && waiting >= closingPart:
 	case !alarm.Reached(l.sentAt + l.pace.Beat()):
 		if l.queue.Bytes() > waiting && alarm.Now < m.Due {
 			alarm.Set(alarm.Now + l.pace.Period()/16)
@@ -152,6 +153,11 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 		cut.Haste = spread.Late
 	}
 	return cut, true
+}
+
+// enoughForAPart is never so little that the largest transaction would fit in neither class's share.
+func (l *Leader) enoughForAPart() int {
+	return max(min(max(fullPart, l.bytes/4), largestPart, l.window/4), 2*chain.MaxTxBytes)
 }
 
 // split shares out some of the room between what is fresh and the backlog.
