@@ -278,6 +278,17 @@ func TestOfTwoSuccessorsThatAreApprovedTogetherOneLapses(t *testing.T) {
 	require.Contains(t, w.Provider.Last().Events(), chain.Event{Kind: provider.EventLapsed, Subject: "second"})
 }
 
+// Once it has lapsed its id means nothing, so a transfer that it had passed to its rival could never be traced.
+func TestATransferToAForestalledSuccessorComesBack(t *testing.T) {
+	w := newWorld(t, 0)
+	w.retire(w.tessel)
+	w.Do("alice", provider.Launch.With(w.NewSuccessor("first", w.tessel)))
+	w.LaunchAs(w.NewSuccessor("second", w.tessel))
+	sent := w.send(w.Provider, "alice", app.SendTransfer.With(app.Remittance{Ledger: 3, To: ledgertest.Address("bob"), Amount: 5}))
+	w.Run(5 * chain.Second)
+	require.Equal(t, transfer.Location{Status: transfer.Returned, Refusal: "destination_not_running"}, w.locate(sent))
+}
+
 func TestAFirstStateThatClaimsALineByItselfGetsNoneOfItsTransfers(t *testing.T) {
 	w := newWorld(t, 0)
 	launch := w.NewSuccessor("impostor", w.tessel)

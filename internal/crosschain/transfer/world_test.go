@@ -109,10 +109,14 @@ func (w *world) line(id chain.LedgerID) transfer.Line {
 
 // heir returns the newest ledger of a line, or nil.
 func (w *world) heir(id chain.LedgerID) *ledgertest.Ledger {
-	if int(id) > len(w.Consumers) {
+	byID := map[chain.LedgerID]*ledgertest.Ledger{}
+	for _, l := range w.ledgers() {
+		byID[l.ID()] = l
+	}
+	if byID[id] == nil {
 		return nil
 	}
-	return w.ledgers()[w.line(id).Heir]
+	return byID[w.line(id).Heir]
 }
 
 func (w *world) locate(t chain.Transfer) transfer.Location {

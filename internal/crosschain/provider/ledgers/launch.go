@@ -154,6 +154,17 @@ func Decide(c *app.Context, signers *chain.Set) (started []*Record, err error) {
 			return nil, err
 		}
 	}
+	if len(started) == 0 || c.Rules < chain.FairRules {
+		return started, nil
+	}
+	// An older rival must not outlast this block, or transfers to its id would reach the successor.
+	for _, r := range listed(c, pending) {
+		if r.isForestalled(c) {
+			if err := r.lapse(c); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return started, nil
 }
 
