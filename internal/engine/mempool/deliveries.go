@@ -3,6 +3,7 @@ package mempool
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"harbor/chain"
@@ -39,24 +40,52 @@ func slotOf(d *chain.Delivery) slot {
 
 // Wants tells whether a delivery is worth trying. One that is no better than what is held is redundant.
 func (p *Deliveries) Wants(d *chain.Delivery) error {
+	_, err := p.placeFor(d)
+	return err
+}
+
+// placeFor returns the index of the delivery that d would replace, or -1 if it would be added.
+func (p *Deliveries) placeFor(d *chain.Delivery) (int, error) {
 	if err := d.Check(); err != nil {
-		return err
+		return -1, err
 	}
-	own, neighbours, sameSigner := slotOf(d), 0, 0
-	for _, held := range p.held {
+	own, neighbours, bySigner := slotOf(d), 0, map[uint16][]int{}
+	for i, held := range p.held {
 		switch other := slotOf(held); {
 		case other == own && (own.evidence || !isBetter(d.Packet, held.Packet)):
-			return ledger.ErrRedundant
-		case other != own && other.ledger == own.ledger:
-			if neighbours++; other.evidence && other.signer == own.signer {
-				sameSigner++
+			return -1, ledger.ErrRedundant
+		case other == own:
+			return i, nil
+		case own.evidence && other.ledger == own.ledger:
+			if neighbours++; other.evidence {
+				bySigner[other.signer] = append(bySigner[other.signer], i)
 			}
 		}
 	}
-	if own.evidence && (neighbours >= evidencePerLedger || sameSigner >= evidencePerSigner) {
-		return ErrFull
+	if neighbours < evidencePerLedger && len(bySigner[own.signer]) < evidencePerSigner {
+		return -1, nil
 	}
-	return nil
+	return p.displaced(own, bySigner)
+}
+
+// displaced makes room where an offender has filled it with its own evidence. The newest piece gives way, of
+// a signer that has more than its share or else of the same one. So the offender can keep a piece out only with
+// older heights, and runs out of those long before that piece is too old.
+func (p *Deliveries) displaced(own slot, bySigner map[uint16][]int) (int, error) {
+	rivals, isFair := bySigner[own.signer], true
+	for _, signer := range slices.Sorted(maps.Keys(bySigner)) {
+		if held := bySigner[signer]; len(held) > max(len(rivals), len(bySigner[own.signer])+1) {
+			rivals, isFair = held, false
+		}
+	}
+	if len(rivals) == 0 {
+		return -1, ErrFull
+	}
+	newest := slices.MaxFunc(rivals, func(a, b int) int { return cmp.Compare(slotOf(p.held[a]).height, slotOf(p.held[b]).height) })
+	if isFair && slotOf(p.held[newest]).height < own.height {
+		return -1, ErrFull
+	}
+	return newest, nil
 }
 
 // isBetter lets no packet without transfers keep out one of the same header that has them.
@@ -68,10 +97,11 @@ func isBetter(packet, held *chain.Packet) bool {
 
 // Add puts a delivery that has been tried in the pool, if the pool still wants it.
 func (p *Deliveries) Add(d *chain.Delivery) error {
-	if err := p.Wants(d); err != nil {
+	at, err := p.placeFor(d)
+	if err != nil {
 		return err
 	}
-	if at := slices.IndexFunc(p.held, func(held *chain.Delivery) bool { return slotOf(held) == slotOf(d) }); at >= 0 {
+	if at >= 0 {
 		p.held[at] = d
 	} else {
 		p.held = append(p.held, d)

@@ -70,6 +70,32 @@ func TestOneKeysHeightsKeepOutNoEvidenceAgainstAnother(t *testing.T) {
 	require.NoError(t, p.Add(other))
 }
 
+// The offender refills the pool as each block ends, and has been in as many seats as it likes.
+func TestAnOffendersLaterHeightsDoNotKeepOutTheOneThatItFears(t *testing.T) {
+	for _, seats := range []uint64{1, 4, 20} {
+		for _, fearedSeat := range []uint16{0, 99} {
+			var p Deliveries
+			feared := evidence(1, 500)
+			feared.Evidence.First.Signer = fearedSeat
+			var taken []*chain.Delivery
+			for block, height := uint64(0), uint64(1000); block < 5; block++ {
+				for range 200 {
+					decoy := evidence(1, height)
+					decoy.Evidence.First.Signer, height = uint16(height%seats), height+1
+					_ = p.Add(decoy)
+				}
+				_ = p.Add(feared)
+				require.LessOrEqual(t, p.Len(), evidencePerLedger)
+				for _, d := range p.Fairest(block)[:evidencePerSigner] {
+					p.Remove(d)
+					taken = append(taken, d)
+				}
+			}
+			require.Contains(t, taken, feared, "%d seats", seats)
+		}
+	}
+}
+
 func TestAPacketWithoutTransfersDoesNotKeepOutOneWithThem(t *testing.T) {
 	var p Deliveries
 	laden := packet(1, 9)
