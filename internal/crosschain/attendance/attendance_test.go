@@ -186,6 +186,16 @@ func TestTheStateChangesOnlyWhenSomeoneComesOrGoes(t *testing.T) {
 	require.Equal(t, watching, c.draft.Root())
 }
 
+func TestTheStateOfALongWindowStaysUntilItsHearing(t *testing.T) {
+	c := newCounter(t, 150)
+	c.run(1, absent)
+	attendance.ChangeWindow(c.context, 10*window, window)
+	c.run(1, absent)
+	watching := c.draft.Root()
+	c.run(4*window, absent)
+	require.Equal(t, watching, c.draft.Root())
+}
+
 func TestEveryReportIsTrueAndNoWholeOutageIsMissed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rules := rapid.SampledFrom([]uint32{chain.AssetRules, chain.FairRules}).Draw(t, "rules")

@@ -31,6 +31,7 @@ func raised(t *testing.T, firstRules, laterRules uint32) *recording {
 	}
 	r.take(t)
 	require.Len(t, r.claims[0].RaisedFrom, 1)
+	require.Equal(t, map[uint32]uint64{chain.AssetRules: 900, chain.FairRules: 1000}[laterRules], r.claims[0].Burned)
 	_, err := r.audit()
 	require.NoError(t, err)
 	r.take(t)
