@@ -82,9 +82,14 @@ func (a *Application) Operation(kind string) AnyOperation {
 	return nil
 }
 
-// Query returns the query of a name, or nil. Every application has Balance, Supply, Assets and TraceTransfer.
+// AllQueries returns Balance, Supply, Assets and TraceTransfer, which every application has, and then its own.
+func (a *Application) AllQueries() []AnyQuery {
+	return append([]AnyQuery{Balance, Supply, Assets, TraceTransfer}, a.Queries...)
+}
+
+// Query returns the one of AllQueries that has a name, or nil.
 func (a *Application) Query(name string) AnyQuery {
-	for _, query := range append([]AnyQuery{Balance, Supply, Assets, TraceTransfer}, a.Queries...) {
+	for _, query := range a.AllQueries() {
 		if query.Name() == name {
 			return query
 		}

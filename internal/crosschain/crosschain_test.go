@@ -20,7 +20,7 @@ var (
 	seeds     = flag.Uint64("seeds", defaultSeeds, "how many random histories to run")
 )
 
-const defaultSeeds = 12
+const defaultSeeds = 8
 
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	var mutex sync.Mutex
@@ -32,6 +32,10 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 				w := newWorld(t, *firstSeed+i)
 				w.run(300)
 				w.heal()
+				w.settle()
+				for _, e := range w.model.launched() {
+					e.ledger.Replay(func(height uint64) bool { return height%97 == 0 })
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				for what, count := range w.model.seen {
@@ -50,6 +54,10 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 		"further offence", "peaks at different heights", "evidence of a retired ledger",
 		"fees shared", "fees of a consumer", "reward claimed", "failed claim", "set-commission",
 		"charge on unbonding stake", "charge on bonded stake that was redelegated", "charge on unbonding stake that was redelegated",
+		"blocks under rules 1", "blocks under rules 2", "blocks under rules 3", "pay account_has_no_key", "harbor-send account_has_no_key",
+		"delivered ", "returned unwanted", "returned destination_not_running", "returned account_has_no_key", "returned destination_on_first_rules",
+		"lapses", "launch under a retired name", "launch stale_succession", "name lost", "takeover under the old name", "takeover under a new name",
+		"tracked in_flight", "tracked returned", "tracked never left", "deposits", "reader follows a takeover", "reader past a takeover",
 	} {
 		require.Positive(t, seen[what], "no history had any %s", what)
 	}

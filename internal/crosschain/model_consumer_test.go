@@ -25,13 +25,11 @@ type consumer struct {
 	signedBy  []uint64
 }
 
-func (m *model) launched(l *ledgertest.Ledger) {
-	launch := l.Genesis.ProviderHeight
-	m.consumers[l.ID()] = &consumer{ledger: l, launch: launch, state: provider.StateRunning, acknowledged: launch, newest: launch, p: launch}
-}
-
 func (m *model) takePacket(packet *chain.Packet) {
-	packet, _ = packet.SplitTransfers()
+	packet, proof := packet.SplitTransfers()
+	if proof != nil && m.network.Provider.Head().Rules >= chain.FairRules {
+		m.byID(packet.Header.Ledger).isProven = true
+	}
 	c := m.consumers[packet.Header.Ledger]
 	require.NotEqual(m.t, provider.StateRetired, c.state)
 	require.LessOrEqual(m.t, packet.After.Length, c.consumed, "block %d skips reports", m.height())
@@ -87,12 +85,6 @@ func (m *model) followLifecycles(block *ledgertest.Block) {
 	s := m.settings
 	for _, l := range m.network.Consumers {
 		c := m.consumers[l.ID()]
-		if c == nil {
-			require.Equal(m.t, m.height(), l.Genesis.ProviderHeight)
-			m.launched(l)
-			m.seen["launches"]++
-			continue
-		}
 		var may, must bool
 		next := provider.StateRetired
 		switch c.state {

@@ -3,7 +3,6 @@ package crosschain
 import (
 	"github.com/stretchr/testify/require"
 
-	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
@@ -38,15 +37,13 @@ func (m *model) checkRewardsShown() {
 	source := m.network.Provider
 	for _, holder := range m.holders {
 		account, shown := ledgertest.Address(holder), map[chain.Asset]uint64{}
-		for _, reward := range ledgertest.Ask(source, provider.RewardsQuery, provider.StakeRequest{Account: account}).Rewards {
+		for _, reward := range ask(m, source, provider.RewardsQuery, provider.StakeRequest{Account: account}).Rewards {
+			require.Equal(m.t, m.byID(reward.AssetID).name, reward.Asset)
 			shown[reward.AssetID] = reward.Amount
 		}
 		require.Equal(m.t, m.stake.Rewards(account), shown, "the rewards of %s after block %d", holder, m.height())
 	}
-	source.Read(app.Namespace, func(v *app.View) {
-		require.Equal(m.t, m.stake.Unclaimed(chain.ProviderID), v.Balance(chain.FeePool))
-		for id := range m.consumers {
-			require.Equal(m.t, m.stake.Unclaimed(id), v.AssetBalance(chain.FeePool, id))
-		}
-	})
+	for _, e := range m.ledgers {
+		require.Equal(m.t, m.stake.Unclaimed(e.id), m.ledgers[0].purses[purse{chain.FeePool, e.id}])
+	}
 }

@@ -1,13 +1,16 @@
 package crosschain
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/crosschain/transfer"
 	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 )
@@ -22,13 +25,25 @@ type model struct {
 
 	stake     *stakemodel.Model
 	holders   []string
-	supply    uint64
 	consumers map[chain.LedgerID]*consumer
 	// offences says what each piece of evidence proves.
 	offences map[chain.Signature]offence
 	// offered is the evidence that the provider's next block has been handed directly.
 	offered []*chain.Evidence
-	seen    tally
+
+	// ledgers are in order of id, and exports has what each transaction that launches a successor takes over.
+	ledgers []*entry
+	lastID  chain.LedgerID
+	exports map[chain.TxID]*export
+	// payees are all accounts that can hold anything.
+	payees []chain.Address
+	// journeys are all transfers, and numbered those that have left.
+	journeys []*journey
+	numbered map[app.TransferID]*journey
+
+	// asked has the queries that were checked since the provider's last block.
+	asked map[string]bool
+	seen  tally
 }
 
 type providerBlock struct {
@@ -42,6 +57,7 @@ type offence struct {
 	validator string
 	// providerHeight is the P of its signers, and anchoredAt that of its anchor's.
 	providerHeight, anchoredAt uint64
+	stake                      uint64
 }
 
 // A tally counts what happened, so that an idle run cannot pass for a good one.
@@ -53,19 +69,24 @@ func position(holder, validator string) stakemodel.Position {
 
 func newModel(t require.TestingT, network *ledgertest.Network, stakes []uint64, holders []string) *model {
 	m := &model{
-		t: t, network: network, settings: network.Provider.Genesis.Settings, holders: holders, supply: uint64(len(holders)) * ledgertest.Funds,
+		t: t, network: network, settings: network.Provider.Genesis.Settings, holders: holders, payees: slices.Clone(strangers),
 		consumers: map[chain.LedgerID]*consumer{}, offences: map[chain.Signature]offence{}, seen: tally{},
+		exports: map[chain.TxID]*export{}, numbered: map[app.TransferID]*journey{}, asked: map[string]bool{},
+	}
+	for _, holder := range holders {
+		m.payees = append(m.payees, ledgertest.Address(holder))
+	}
+	for _, l := range slices.Concat([]*ledgertest.Ledger{network.Provider}, network.Consumers) {
+		m.ledgers, m.lastID = append(m.ledgers, &entry{id: l.ID(), name: l.Genesis.Name, line: l.ID()}), l.ID()
+		m.start(m.ledgers[l.ID()], l)
 	}
 	bonded := map[stakemodel.Position]uint64{}
 	for i, stake := range stakes {
 		bonded[position(ledgertest.Validator(i), ledgertest.Validator(i))] = stake
-		m.supply += stake
+		m.ledgers[0].supply += stake
 	}
 	m.stake = stakemodel.New(network.Provider.Genesis, bonded, func(what string) { m.seen[what]++ })
 	m.remember()
-	for _, l := range network.Consumers {
-		m.launched(l)
-	}
 	return m
 }
 
@@ -82,17 +103,20 @@ func (m *model) observe() {
 	if m.network.Provider.Head().Height == m.height() {
 		m.providerBlock(m.network.Provider.Last())
 	}
-	for _, l := range m.network.Consumers {
-		if c := m.consumers[l.ID()]; l.Head().Height > uint64(len(c.signedBy)) {
-			m.consumerBlock(c, l.Last())
+	for _, e := range m.launched()[1:] {
+		if c := m.consumers[e.id]; e.ledger.Head().Height > uint64(len(c.signedBy)) {
+			m.consumerBlock(c, e.ledger.Last())
+			m.followFunds(e, e.ledger.Last())
+			m.checkFundsShown(e)
 		}
 	}
+	m.checkQueues()
 }
 
 func (m *model) providerBlock(block *ledgertest.Block) {
-	m.seen["provider blocks"]++
 	head := m.network.Provider.Head()
 	check := func(err error) { require.NoError(m.t, err, "provider block %d", head.Height) }
+	m.seen[fmt.Sprint("blocks under rules ", head.Rules)]++
 	m.stake.Begin(head.Time, head.Rules)
 	for _, delivery := range block.Body.Relayed() {
 		if delivery.Packet != nil {
@@ -111,13 +135,17 @@ func (m *model) providerBlock(block *ledgertest.Block) {
 		check(m.stake.Transact(tx, block.Results[i].Failure))
 	}
 	check(m.stake.Settle(block.Events()))
+	m.followFunds(m.ledgers[0], block)
 	m.followLifecycles(block)
+	for _, j := range m.journeys {
+		if j.status == transfer.InFlight {
+			m.noteMiss(j)
+		}
+	}
 	check(m.stake.Release(head.MaturedThrough, m.acknowledged(), block.Events()))
 	check(m.stake.Elect(head.NextSigners))
 	check(m.stake.Share(head.NextSigners, allEvents(block)))
-	m.checkStakeShown()
-	m.checkRewardsShown()
-	m.checkPenaltiesShown()
+	m.checkProviderShown()
 	m.remember()
 }
 
@@ -150,39 +178,5 @@ func (m *model) takeEvidence(evidence *chain.Evidence) bool {
 func (m *model) takeDowntime(c *consumer, report *chain.Downtime) {
 	if report.FirstProviderHeight >= m.stake.UnjailedAt(report.Validator) && report.FirstTime >= m.past[c.launch].time.Add(m.settings.LaunchGrace) {
 		m.stake.Convict(report.Validator, provider.OffenceDowntime, report.ProviderHeight)
-	}
-}
-
-// checkStakeShown holds the provider's state to what its events have told the model.
-func (m *model) checkStakeShown() {
-	source, shown := m.network.Provider, map[stakemodel.Place]uint64{}
-	for _, holder := range m.holders {
-		account := ledgertest.Address(holder)
-		require.Equal(m.t, m.stake.Balance(account, ledgertest.Funds), source.Balance(holder), "the balance of %s after block %d", holder, m.height())
-		for request := (&provider.StakeRequest{Account: account}); request != nil; {
-			page := ledgertest.Ask(source, provider.StakeQuery, *request)
-			for _, d := range page.Delegations {
-				shown[stakemodel.Place{Position: position(holder, d.Validator)}] += d.Amount
-			}
-			for _, w := range page.Withdrawals {
-				shown[stakemodel.Place{Position: position(holder, w.Validator), Left: w.Height}] += w.Amount
-			}
-			request = page.Next
-		}
-	}
-	require.Equal(m.t, m.stake.Places(), shown, "after block %d", m.height())
-	require.Equal(m.t, m.stake.Held(), ledgertest.Ask(source, app.Balance, app.BalanceRequest{Account: provider.StakePool}))
-	require.Equal(m.t, m.supply-m.stake.Burned(), ledgertest.Ask(source, app.Supply, struct{}{}))
-}
-
-func (m *model) checkPenaltiesShown() {
-	records := ledgertest.Ask(m.network.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties
-	require.Len(m.t, records, len(m.stake.Penalties()), "penalties after block %d", m.height())
-	for i, p := range m.stake.Penalties() {
-		r := records[len(records)-1-i]
-		require.Equal(m.t, p.Verdict, stakemodel.Verdict{
-			Validator: r.Validator, Offence: r.Offence, ProviderHeight: r.ProviderHeight, Stake: r.Stake, SlashHeight: r.SlashHeight, Fraction: r.Fraction,
-		})
-		require.Equal(m.t, p.Of(p.Stake), r.Amount)
 	}
 }

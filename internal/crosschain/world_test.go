@@ -4,26 +4,35 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 )
 
 // A world does random things to a network, and shows every block to the model. The validator v0
 // never offends or withdraws, so that there is always one to take a seat.
 type world struct {
 	*ledgertest.Network
+	nodes      *servertest.Network
 	model      *model
+	outsider   *outsider
 	random     *rand.Rand
 	validators []string
 	inFlight   []flight
-	// relayDown holds the consumers whose relays carry nothing at present.
-	relayDown map[chain.LedgerID]bool
-	launches  int
+	// relayDown holds the consumers whose relays carry nothing at present, and severed those whose relays
+	// stay down until all is healed.
+	relayDown, severed map[chain.LedgerID]bool
+	// names counts those given out, earlier has exports from before a ledger's end, and dead the ledgers
+	// that never run again, since their last state was exported.
+	names   int
+	earlier map[*entry]*export
+	dead    map[*ledgertest.Ledger]bool
 	// lastOffender goes on double-signing, so that evidence also comes after its slash.
 	lastOffender string
 	// rewardsRandom chooses the fees, the claims and the commissions.
@@ -36,8 +45,16 @@ type flight struct {
 	due      chain.Time
 }
 
-func newWorld(t require.TestingT, seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), relayDown: map[chain.LedgerID]bool{}}
+var users = []string{"alice", "bob", "carol"}
+
+// founded is in the past, since clients ask for a ledger's successor only when it has been silent.
+const founded chain.Time = 1_600_000_000_000
+
+func newWorld(t testing.TB, seed uint64) *world {
+	w := &world{
+		random: rand.New(rand.NewPCG(seed, 0)), relayDown: map[chain.LedgerID]bool{}, severed: map[chain.LedgerID]bool{},
+		earlier: map[*entry]*export{}, dead: map[*ledgertest.Ledger]bool{},
+	}
 	s := chain.DevnetSettings()
 	s.UnbondingPeriod = w.seconds(12, 40)
 	s.MaturityPeriod, s.TrustPeriod, s.RetireAfter = w.seconds(3, 12), w.seconds(4, 12), w.seconds(15, 60)
@@ -46,18 +63,29 @@ func newWorld(t require.TestingT, seed uint64) *world {
 	s.DowntimeSlash = pick(w, chain.Percent/100, 7*chain.Percent, 60*chain.Percent)
 	s.DowntimeOutcome = pick(w, chain.OutcomeBan, chain.OutcomeJail)
 
-	config := ledgertest.Config{Settings: s, Accounts: []string{"alice", "bob", "carol"}, Consumers: []string{"quill", "tessel", "brightwater"}}
+	config := ledgertest.Config{Start: founded, Settings: s, Application: choosy, Accounts: users, Consumers: []string{"quill", "tessel", "brightwater"}}
 	config.Rules = pick(w, chain.FirstRules, chain.AssetRules, chain.NewestRules)
 	for i := range 10 {
 		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
 	}
 	w.rewardsRandom = rand.New(rand.NewPCG(seed, 1))
 	config.Fee = []uint64{1, 7, 100_003}[w.rewardsRandom.IntN(3)]
-	w.Network = ledgertest.New(t, config)
+	w.nodes = servertest.NewOf(t, config)
+	w.nodes.Edit(func(n *ledgertest.Network) { w.Network = n })
 	// The world's own relays take the place of the harness's.
 	w.Provider.Cut = true
 	w.model = newModel(t, w.Network, config.Stakes, slices.Concat(config.Accounts, w.validators))
+	w.outsider = &outsider{w.model, w.nodes, rand.New(rand.NewPCG(seed, 2)), map[*entry]string{}, map[chain.Asset]client.Cursor{}}
+	w.outsider.serve()
 	return w
+}
+
+// step makes at most one block on each ledger, and checks them.
+func (w *world) step() {
+	w.nodes.Edit((*ledgertest.Network).Step)
+	w.model.observe()
+	w.outsider.serve()
+	w.outsider.check()
 }
 
 func pick[T any](w *world, options ...T) T { return options[w.random.IntN(len(options))] }
@@ -88,7 +116,11 @@ func (w *world) run(steps int) {
 		for range w.random.IntN(4) {
 			w.stake()
 		}
+		for range w.random.IntN(6) {
+			w.trade()
+		}
 		w.govern()
+		w.launch()
 		w.earn()
 		if w.oneIn(45) {
 			w.offend()
@@ -97,8 +129,7 @@ func (w *world) run(steps int) {
 			w.accuse(w.lastOffender)
 		}
 		w.relay()
-		w.Step()
-		w.model.observe()
+		w.step()
 	}
 }
 
@@ -112,7 +143,7 @@ func (w *world) disrupt() {
 		w.model.offered = nil
 	}
 	for _, l := range w.Consumers {
-		l.Stopped, w.relayDown[l.ID()] = w.flip(l.Stopped, 150, 15), w.flip(w.relayDown[l.ID()], 70, 15)
+		l.Stopped, w.relayDown[l.ID()] = w.flip(l.Stopped, 150, 15) || w.dead[l], w.flip(w.relayDown[l.ID()], 70, 15)
 		if down := w.flip(l.Absent != nil, 100, 20); !down {
 			l.Absent = nil
 		} else if l.Absent == nil {
@@ -121,14 +152,11 @@ func (w *world) disrupt() {
 		if w.oneIn(100) {
 			l.Restart()
 		}
-		if w.oneIn(3) && !l.Stopped && !l.Head().Retiring {
-			l.Send("alice", payments.Pay.With(payments.Payment{To: ledgertest.Address("bob"), Amount: 1}))
-		}
 	}
 }
 
 func (w *world) stake() {
-	holder, validator, to := pick(w, "alice", "bob", "carol"), pick(w, w.validators...), pick(w, w.validators...)
+	holder, validator, to := pick(w, users...), pick(w, w.validators...), pick(w, w.validators...)
 	if w.oneIn(8) && validator != "v0" {
 		holder = validator
 	}
@@ -151,35 +179,14 @@ func (w *world) govern() {
 	if w.model.stake.IsJailed(name) || w.oneIn(50) {
 		w.Provider.Send(name, provider.Unjail.With(provider.ValidatorName{Validator: name}))
 	}
-	if w.oneIn(25) {
-		l := pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...)
+	if w.oneIn(20) {
+		l := pick(w, pick(w, w.Consumers...), pick(w, w.Consumers...), pick(w, w.Consumers...), w.Provider)
 		l.MoveTo = pick(w, min(l.Head().Rules+1, chain.NewestRules), chain.NewestRules)
 	}
 	if w.oneIn(20) {
 		key := ledgertest.SigningKey(fmt.Sprint(name, w.Now))
 		proof := provider.ProveKey(key, w.Provider.Genesis.Network, name, ledgertest.Address(name))
 		w.Provider.Send(name, provider.RotateKey.With(provider.KeyRotation{Validator: name, SigningKey: proof}))
-	}
-	secured := w.secured()
-	if len(secured) > 0 && w.oneIn(250) {
-		id := pick(w, secured...).ID()
-		w.model.consumers[id].votedOut = true
-		w.SendFromEach(func(v string) chain.Operation {
-			return provider.Vote.With(provider.Ballot{Validator: v, Motion: provider.Motion{Retire: &id}})
-		})
-	}
-	if len(secured) < 4 && w.oneIn(60) {
-		w.launches++
-		w.Provider.Send("alice", provider.Launch.With(w.NewLedger(fmt.Sprintf("ledger%d", w.launches))))
-	}
-	if w.oneIn(5) {
-		for _, l := range ledgertest.Ask(w.Provider, provider.LedgersQuery, provider.LedgersRequest{}).Ledgers {
-			if l.State == provider.StateLaunching {
-				w.SendFromEach(func(v string) chain.Operation {
-					return provider.Approve.With(provider.Approval{Validator: v, Ledger: l.ID})
-				})
-			}
-		}
 	}
 }
 
@@ -196,13 +203,15 @@ func (w *world) accuse(name string) {
 		l := pick(w, slices.Concat(w.Consumers, []*ledgertest.Ledger{w.Provider})...)
 		head := l.Head()
 		height := head.Height + 1 - min(head.Height, w.random.Uint64N(pick[uint64](w, 1, 10, 10, 60)))
-		set, o := head.NextSigners, offence{name, head.NextProviderHeight, head.NextProviderHeight}
+		set, o := head.NextSigners, offence{validator: name, providerHeight: head.NextProviderHeight, anchoredAt: head.NextProviderHeight}
 		if height <= head.Height {
 			set, o.providerHeight = l.Blocks[height-1].Signers, l.Blocks[height-1].Header.ProviderHeight
 		}
-		if _, seated := set.ByName(name); !seated {
+		seat, seated := set.ByName(name)
+		if !seated {
 			continue
 		}
+		o.stake = set.Members()[seat].Power
 		delivery := l.DoubleSign(name, height)
 		if anchor := delivery.Evidence.Anchor; anchor != nil {
 			o.anchoredAt = anchor.Header.ProviderHeight
@@ -220,7 +229,7 @@ func (w *world) accuse(name string) {
 
 // flee has some of a validator's delegators move their stake elsewhere, and withdraw part of it there.
 func (w *world) flee(validator string) {
-	for _, holder := range []string{"alice", "bob", "carol"} {
+	for _, holder := range users {
 		to := pick(w, w.validators...)
 		if amount := w.model.stake.Bonded(position(holder, validator)) / 2; amount > 1 && to != validator && w.oneIn(2) {
 			w.Provider.Send(holder, ledgertest.Redelegate(validator, to, amount))
@@ -233,7 +242,7 @@ func (w *world) flee(validator string) {
 func (w *world) relay() {
 	for _, l := range w.secured() {
 		for _, route := range [][2]*ledgertest.Ledger{{w.Provider, l}, {l, w.Provider}} {
-			if w.relayDown[l.ID()] || w.oneIn(4) {
+			if w.relayDown[l.ID()] || w.severed[l.ID()] || w.oneIn(4) {
 				continue
 			}
 			for packet := route[0].PacketFor(route[1]); packet != nil; {
@@ -259,14 +268,11 @@ func (w *world) relay() {
 func (w *world) heal() {
 	w.Provider.Stopped, w.Provider.Cut = false, false
 	for _, l := range w.Consumers {
-		l.Stopped, l.Absent = false, nil
+		l.Stopped, l.Absent = w.dead[l], nil
 	}
-	s := w.model.settings
-	bound := max(s.UnbondingPeriod, 2*s.MaturityPeriod+s.RetireAfter+s.TrustPeriod+s.ClockAllowance)
 	// The first step saves what was pooled, and each of the two waits ends in the block after its last.
-	for range bound/s.BlockInterval + 3 {
-		w.Step()
-		w.model.observe()
+	for range w.model.longestWait()/w.model.settings.BlockInterval + 3 {
+		w.step()
 	}
 	for at := range w.model.stake.Places() {
 		require.Zero(w.model.t, at.Left, "%+v is not paid", at)

@@ -24,9 +24,8 @@ type move struct {
 	height, amount uint64
 }
 
-// An account is what has passed between a holder's balance and its stake.
+// An account is what is known of one holder.
 type account struct {
-	spent, paid uint64
 	// losses[h] is what the slashes of block h burned.
 	losses map[uint64]uint64
 }
@@ -117,11 +116,3 @@ func (b *book) Held() (held uint64) {
 
 // Burned returns what all slashes have taken.
 func (b *book) Burned() uint64 { return b.burned }
-
-// Balance returns what staking and fees alone have made of an account's first balance.
-func (b *book) Balance(holder chain.Address, first uint64) uint64 {
-	if a := b.accounts[holder]; a != nil {
-		return first + a.paid - a.spent
-	}
-	return first
-}

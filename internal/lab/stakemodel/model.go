@@ -105,7 +105,6 @@ func (m *Model) Release(horizon, acknowledged uint64, events []chain.Event) erro
 		if at.Left <= m.horizon {
 			m.saw("payout")
 			due = append(due, chain.Event{Kind: provider.EventPayout, To: at.Holder, Amount: amount, Subject: at.Validator})
-			m.accounts[at.Holder].paid += amount
 			delete(m.unbonding, at)
 		}
 	}

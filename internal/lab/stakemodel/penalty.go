@@ -36,6 +36,9 @@ type Verdict struct {
 // Of returns the verdict's fraction of a stake.
 func (v Verdict) Of(stake uint64) uint64 { return stake * uint64(v.Fraction) / uint64(chain.Whole) }
 
+// Paid returns what counts as a holder's payment toward the penalty.
+func (p *Penalty) Paid(holder chain.Address) uint64 { return p.credit[holder] }
+
 // holds reports whether the penalty still needs the stake from before a height, after this block.
 func (m *Model) holds(p *Penalty, height uint64) bool {
 	var needed []uint64

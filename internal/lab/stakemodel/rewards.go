@@ -31,6 +31,8 @@ type purse struct {
 	// held is what has come and is not claimed. Prompt and late are the parts of it that are not shared out.
 	held         uint64
 	prompt, late instalments
+	// local is what was paid in on the provider and is not entered yet, as under version 1 of the rules it never is.
+	local uint64
 	// carried is the steps that no division has given to anyone.
 	carried *big.Int
 	// earned is in grains. The position without a validator has what its holder's last claim left.
@@ -95,6 +97,11 @@ func (c *commission) at(now chain.Time) chain.Fraction {
 	return c.rate
 }
 
+// Commission returns what a validator keeps in the newest block.
+func (m *Model) Commission(validator string) chain.Fraction {
+	return m.standings[validator].commission.at(m.now)
+}
+
 func (m *Model) setCommission(_ chain.Address, change provider.CommissionChange) step {
 	return step{apply: func() {
 		if c := &m.standings[change.Validator].commission; c.target != change.Rate {
@@ -117,9 +124,7 @@ func (m *Model) claim(holder chain.Address, claim provider.RewardClaim) step {
 			}
 			if p.credit(Position{Holder: holder}, rest); units > 0 {
 				m.saw("reward claimed")
-				if p.held -= units; asset == chain.ProviderID {
-					m.accountOf(holder).paid += units
-				}
+				p.held -= units
 				m.claims = append(m.claims, chain.Event{Kind: provider.EventClaim, To: holder, Amount: units, Subject: fmt.Sprint(uint64(asset))})
 			}
 		}
@@ -155,20 +160,13 @@ func (m *Model) Share(set *chain.Set, events []chain.Event) error {
 
 // takeFees enters the consumers' fees, and then what was paid into the pool on the provider.
 func (m *Model) takeFees(events []chain.Event) {
-	local := map[chain.Asset]uint64{}
 	for _, event := range events {
-		if event.Kind == chain.EventFee {
-			m.accountOf(event.From).spent += event.Amount
-			if event.To != chain.FeePool {
-				m.accountOf(event.To).paid += event.Amount
-			}
-		}
 		if event.To != chain.FeePool {
 			continue
 		}
 		switch t, _ := chain.TransferOf(event); {
 		case event.Kind == chain.EventArrived && m.rules >= chain.FairRules && t.From != chain.FeePool:
-			local[t.Asset] += t.Amount
+			m.purse(t.Asset).local += t.Amount
 		case event.Kind == chain.EventArrived:
 			period := 15 * chain.Second
 			if sent := new(chain.Time); sent.UnmarshalText([]byte(t.Memo)) == nil {
@@ -178,14 +176,17 @@ func (m *Model) takeFees(events []chain.Event) {
 			m.purse(t.Asset).receive(m.rules, t.Amount, max(1, uint64(period/m.settings.BlockInterval)))
 		case event.From == chain.Abroad:
 		case event.Kind == chain.EventFee || event.Kind == chain.EventTransfer:
-			local[chain.ProviderID] += event.Amount
+			m.purse(chain.ProviderID).local += event.Amount
 		case event.Kind == chain.EventAssetMoved:
 			asset, _ := strconv.ParseUint(event.Subject, 10, 32)
-			local[chain.Asset(asset)] += event.Amount
+			m.purse(chain.Asset(asset)).local += event.Amount
 		}
 	}
-	for asset, amount := range local {
-		m.purse(asset).receive(m.rules, amount, 1)
+	for _, p := range m.purses {
+		if p.local > 0 && m.rules >= chain.AssetRules {
+			p.receive(m.rules, p.local, 1)
+			p.local = 0
+		}
 	}
 }
 
@@ -228,7 +229,7 @@ func (m *Model) Rewards(holder chain.Address) map[chain.Asset]uint64 {
 // Unclaimed returns what the provider's fee pool must hold of an asset.
 func (m *Model) Unclaimed(asset chain.Asset) uint64 {
 	if p := m.purses[asset]; p != nil {
-		return p.held
+		return p.held + p.local
 	}
 	return 0
 }

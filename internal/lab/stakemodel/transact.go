@@ -68,10 +68,7 @@ func decoded[T any](sender chain.Address, operation chain.Operation, plan func(c
 }
 
 func (m *Model) delegate(holder chain.Address, c provider.StakeChange) step {
-	return step{must: m.standings[c.Validator].banned, apply: func() {
-		m.bond(Position{holder, c.Validator}, c.Amount)
-		m.accounts[holder].spent += c.Amount
-	}}
+	return step{must: m.standings[c.Validator].banned, apply: func() { m.bond(Position{holder, c.Validator}, c.Amount) }}
 }
 
 func (m *Model) undelegate(holder chain.Address, c provider.StakeChange) step {
