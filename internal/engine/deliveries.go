@@ -7,6 +7,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/consensus"
 	"harbor/internal/engine/execute"
+	"harbor/internal/engine/mempool"
 )
 
 // Deliver takes a packet or evidence from a relay, and sends it on toward a leader. Unless the engine
@@ -16,7 +17,13 @@ func (e *Engine) Deliver(delivery *chain.Delivery, done func(error)) {
 		done(ErrCatchingUp)
 		return
 	}
-	e.deliver(delivery, done)
+	e.deliver(delivery, func(err error) {
+		if errors.Is(err, mempool.ErrHeld) {
+			// A relay forgets what is redundant, and the pool may yet lose this.
+			err = nil
+		}
+		done(err)
+	})
 	e.advance()
 }
 

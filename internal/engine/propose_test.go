@@ -106,6 +106,7 @@ func TestEvidenceThatFollowsTheOpeningIsInTheNextBlock(t *testing.T) {
 	offender := c.allBut(leader)[0]
 	// Trying it opens a second draft beside the block's.
 	require.NoError(t, leader.deliver(c.doubleSign(offender)))
+	require.NoError(t, leader.deliver(c.doubleSign(offender)), "a relay must keep evidence that no block has taken")
 	c.requireBlock(4, 0, txs)
 	c.reach(5)
 	_, seated := leader.Head().NextSigners.ByName(ledgertest.Validator(offender))

@@ -3,6 +3,7 @@ package mempool
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,6 +17,9 @@ const evidencePerLedger, evidencePerSigner = 64, 16
 
 // ErrFull means that a delivery should be brought again after the next block.
 var ErrFull = errors.New("too much evidence from that ledger already waits for a block; send it again shortly")
+
+// ErrHeld is ledger.ErrRedundant for a copy of evidence that still waits for a block.
+var ErrHeld = fmt.Errorf("the pool holds that evidence: %w", ledger.ErrRedundant)
 
 // Deliveries is a pool of checked packets and evidence. It keeps the newest packet from each
 // ledger, and one piece of evidence for each offender and height, so copies cost it nothing.
@@ -52,7 +56,9 @@ func (p *Deliveries) placeFor(d *chain.Delivery) (int, error) {
 	own, neighbours, bySigner := slotOf(d), 0, map[uint16][]int{}
 	for i, held := range p.held {
 		switch other := slotOf(held); {
-		case other == own && (own.evidence || !isBetter(d.Packet, held.Packet)):
+		case other == own && own.evidence:
+			return -1, ErrHeld
+		case other == own && !isBetter(d.Packet, held.Packet):
 			return -1, ledger.ErrRedundant
 		case other == own:
 			return i, nil
