@@ -86,6 +86,12 @@ func TestEveryFieldOfAReceiptIsChecked(t *testing.T) {
 		count++
 	})
 	require.Greater(t, count, 100)
+	plain := w.mustPay(quill, 26)
+	require.NoError(t, c.VerifyReceipt(t.Context(), plain))
+	for _, body := range []chain.Bytes{nil, sent.TxBody} {
+		plain.Memo, plain.TxBody = sent.Memo, body
+		require.Error(t, c.VerifyReceipt(t.Context(), plain), "a receipt without a memo cannot be given one")
+	}
 	require.ErrorContains(t, verify(bytes.Replace(text, []byte(`"quill"`), []byte(`"provider"`), 1)), "is from ledger quill")
 	require.Error(t, verify(bytes.Replace(text, []byte(`"amount": 25`), []byte(`"amount": 2500, "Amount": 25`), 1)))
 }
