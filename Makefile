@@ -42,9 +42,10 @@ vector:
 	$(VECTOR) go test -count=1 -run Planted ./internal/lanes/edwards -planted
 	go test -count=1 ./chain ./light ./internal/lanes/... ./internal/consensus/... ./internal/engine/verify
 
-# Each planted bug in a build of its own, which some seed of the simulator must catch.
+# Each planted bug in a build of its own, which some seed of the simulator or of the cross-chain model must catch.
 planted:
 	$(VECTOR) go test -count=1 -timeout 1h -v -run Planted ./internal/lab/sim -planted 2000
+	$(VECTOR) go test -count=1 -timeout 1h -v -run Planted ./internal/crosschain -planted
 
 # A devnet through five kinds of fault, judged from the outside. A run that fails leaves its record.
 witness: build

@@ -3,15 +3,15 @@ package sim
 import (
 	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/internal/lab/planttest"
 )
 
 var plantedRuns = flag.Int("planted", 0, "plant each bug in a build of its own, and allow this many seeds to catch it")
@@ -74,7 +74,6 @@ var bugs = []bug{
 	{"second vote not verified", "light/evidence.go", "{&c.evidence.First, &c.evidence.Second}", "{&c.evidence.First}"},
 }
 
-// The bugs reach the compiler through an overlay, and never touch the source.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if *plantedRuns == 0 {
 		t.Skip("it builds the simulator once for each bug; ask for it with -planted 2000")
@@ -139,13 +138,7 @@ func plantFor(t *testing.T, tests string, bugs []bug) {
 }
 
 func (b bug) overlay(t *testing.T) (path string) {
-	original, folder := must(filepath.Abs(filepath.Join("..", "..", "..", b.file))), t.TempDir()
-	source := string(must(os.ReadFile(original)))
-	require.Equal(t, 1, strings.Count(source, b.right), "the source has changed, and the bug must follow it")
-	changed, path := filepath.Join(folder, "changed.go"), filepath.Join(folder, "overlay.json")
-	require.NoError(t, os.WriteFile(changed, []byte(strings.Replace(source, b.right, b.wrong, 1)), 0o600))
-	require.NoError(t, os.WriteFile(path, must(json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})), 0o600))
-	return path
+	return planttest.Overlay(t, filepath.Join("..", "..", "..", b.file), b.right, b.wrong)
 }
 
 func (b bug) build(t *testing.T) (program string) {

@@ -1,17 +1,14 @@
 package edwards
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/lab/planttest"
 	"harbor/internal/lanes"
 )
 
@@ -64,17 +61,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs(bug.file)
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.right))
-			spoilt, overlay := filepath.Join(t.TempDir(), "spoilt.go"), filepath.Join(t.TempDir(), "overlay.json")
-			replacement, err := json.Marshal(map[string]any{"Replace": map[string]string{path: spoilt}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlay, replacement, 0o600))
-			require.NoError(t, os.WriteFile(spoilt, []byte(strings.Replace(string(source), bug.right, bug.wrong, 1)), 0o600))
-
+			overlay := planttest.Overlay(t, bug.file, bug.right, bug.wrong)
 			for _, c := range bug.foundBy {
 				if err := lanes.Unusable(); err != nil && !slices.Equal(c, proof) {
 					t.Skip(err)
