@@ -35,10 +35,11 @@ race:
 	$(VECTOR) go test -timeout 20m -race -short ./chain ./internal/lanes/... ./internal/shorthash
 
 # What the vector code needs beyond `make test`: the proof of its arithmetic, fuzzing against the library, planted
-# bugs, and the library's path in full. Without AVX-512, only the proof and the library's path are tested.
+# bugs, and the library's path in full. The code for eight lanes is tested only where there is AVX-512.
 vector:
 	go test -tags limbproof ./internal/lanes/field
 	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 15s ./internal/lanes/edwards
+	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 15s ./internal/lanes/avx2/edwards
 	$(VECTOR) go test -count=1 -run Planted ./internal/lanes/edwards -planted
 	go test -count=1 ./chain ./light ./internal/lanes/... ./internal/consensus/... ./internal/engine/verify
 
@@ -66,9 +67,10 @@ lint: $(LINT_DIR)/golangci-lint
 $(LINT_DIR)/golangci-lint:
 	GOBIN=$(LINT_DIR) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_TAG)
 
-# The Go code of the API's schema.
+# The Go code of the API's schema, and the vector code's copy for AVX2.
 generate:
 	$(BUF) generate
+	go generate ./internal/lanes/...
 
 # The TypeScript client with its generated types, and the explorer's committed bundle. The web targets need Node 20.
 web: web/node_modules/.package-lock.json

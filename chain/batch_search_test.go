@@ -34,7 +34,7 @@ func TestPublicVectorsOnEveryPath(t *testing.T) {
 
 // A failed self-test would otherwise pass for a processor without lanes, and every test with it.
 func TestVectorCodeRunsWhereverItMay(t *testing.T) {
-	require.Equal(t, lanes.Unusable(), VectorSignaturesOff())
+	require.Equal(t, lanes.Unusable(4), VectorSignaturesOff())
 }
 
 // A countingEquation takes a digest of zeros for a forgery, and counts the signatures that it is given.

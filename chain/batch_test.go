@@ -15,8 +15,6 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"harbor/internal/lanes/edwards"
 )
 
 // oddPoints are where verifiers disagree: the points of small order, two encodings that are not
@@ -32,8 +30,10 @@ func oddPoints() (points [][32]byte) {
 // equations are those that this build and this processor can run.
 func equations() map[string]equation {
 	all := map[string]equation{"library": holdsInLibrary, "library, votes": votesHoldInLibrary}
-	if edwards.Start() == nil {
-		all["lanes"], all["lanes, votes"] = holdsInLanes, votesHoldInLanes
+	for name, w := range map[string]width{"AVX-512": eightLanes, "AVX2": fourLanes} {
+		if w.start() == nil {
+			all[name], all[name+", votes"] = w.holds, w.votesHold
+		}
 	}
 	return all
 }

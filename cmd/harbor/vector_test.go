@@ -70,13 +70,13 @@ func TestTheProgramRunsOnOlderProcessors(t *testing.T) {
 		t.Skip("it needs amd64 and qemu-user")
 	}
 	s := devnetShell(t)
-	if off := ask[signaturePath](s, "harbor version").VectorOff; off != "" && !strings.Contains(off, "AVX-512") {
+	if off := ask[signaturePath](s, "harbor version").VectorOff; off != "" && !strings.Contains(off, "AVX2") {
 		t.Skip(off)
 	}
 	s.run(smallDevnet + " --detach")
-	for _, processor := range []string{"Haswell", "Nehalem"} {
+	for processor, want := range map[string]signaturePath{"Haswell": {"vector", ""}, "Nehalem": {"library", "the processor lacks AVX2 or FMA"}} {
 		emulated := s.wrap("harbor-"+processor, "qemu-x86_64 -cpu "+processor)
-		require.Equal(t, signaturePath{"library", "the processor lacks AVX-512"}, ask[signaturePath](s, emulated+" version"))
+		require.Equal(t, want, ask[signaturePath](s, emulated+" version"))
 		// The client checks the certificate of its receipt, which is a batch.
 		s.run(emulated + " pay --ledger quill --from alice --to bob --amount 1")
 	}

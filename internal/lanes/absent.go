@@ -7,7 +7,7 @@ import (
 	"runtime"
 )
 
-func unsupported() error {
+func unsupported(int) error {
 	if runtime.GOARCH != "amd64" {
 		return errors.New("there is no vector code for " + runtime.GOARCH)
 	}

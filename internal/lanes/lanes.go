@@ -1,5 +1,5 @@
 // Package lanes decides whether this process may run code that works on several values at once in
-// AVX-512's vector lanes. Such code is Go source on simd/archsimd, in files that begin with
+// vector lanes: eight with AVX-512, or four with AVX2. Such code is Go source on simd/archsimd, in files that begin with
 //
 //	//go:build goexperiment.simd && amd64
 //
@@ -12,24 +12,20 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 )
 
 // Variable names the environment variable with which an operator turns vector code off.
 const Variable = "HARBOR_VECTOR"
 
-// Unusable returns the reason why vector code must not run, or nil if it may. The answer never changes.
-func Unusable() error { return unusable() }
-
-var unusable = sync.OnceValue(func() error {
+// Unusable returns the reason why code for so many lanes must not run, or nil if it may.
+func Unusable(lanes int) error {
 	if err := TurnedOff(); err != nil {
 		return err
 	}
-	return unsupported()
-})
+	return unsupported(lanes)
+}
 
-// TurnedOff is the operator's part of Unusable, for code that needs less than AVX-512 and checks the
-// processor itself.
+// TurnedOff is the operator's part of Unusable, for code that checks the processor itself.
 func TurnedOff() error { return refusal(os.Getenv(Variable)) }
 
 // refusal takes a word that it does not know for "off", since whoever sets the variable distrusts the default.

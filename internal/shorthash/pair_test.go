@@ -3,11 +3,7 @@
 package shorthash
 
 import (
-	"os/exec"
-	"regexp"
 	"simd/archsimd"
-	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,27 +14,4 @@ import (
 // A failed self-test falls back on the library, which every other test would accept.
 func TestPairsAreUsedWhereTheProcessorAllows(t *testing.T) {
 	require.Equal(t, lanes.TurnedOff() == nil && archsimd.X86.AVX2() && archsimd.X86.SHA(), pairsUsable())
-}
-
-// One AVX-512 instruction would kill every node on a processor such as Zen 3, and the compiler is free to choose one.
-// No emulated processor shows it, since QEMU 7 has no SHA instructions. All of AVX-512's begin with the byte 0x62.
-func TestPairsNeedNoAVX512(t *testing.T) {
-	listing, err := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".").CombinedOutput()
-	require.NoError(t, err, string(listing))
-	instruction := regexp.MustCompile(`(?m)^\t0x([0-9a-f]+) \d+ \(.*?\)\t([VK].*)$`)
-	bytes := regexp.MustCompile(`(?m)^\t0x[0-9a-f]+((?: [0-9a-f]{2})+)  `)
-	seen := 0
-	for _, function := range strings.Split(string(listing), " STEXT ") {
-		var code []string
-		for _, line := range bytes.FindAllStringSubmatch(function, -1) {
-			code = append(code, strings.Fields(line[1])...)
-		}
-		for _, line := range instruction.FindAllStringSubmatch(function, -1) {
-			offset, err := strconv.ParseInt(line[1], 16, 0)
-			require.NoError(t, err)
-			require.NotEqual(t, "62", code[offset], line[2])
-			seen++
-		}
-	}
-	require.Positive(t, seen)
 }

@@ -20,9 +20,10 @@ func TestTheWitnessSharesOnlyFormatsWithTheProduct(t *testing.T) {
 		}
 	}
 	// Only the vector build has the field.
-	shared = slices.DeleteFunc(shared, func(path string) bool { return path == "harbor/internal/lanes/field" })
-	// The last three are chain's own signatures and hashes.
+	shared = slices.DeleteFunc(shared, func(path string) bool { return strings.HasSuffix(path, "/field") })
+	// The last four are chain's own signatures and hashes.
 	require.ElementsMatch(t, []string{
-		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards", "harbor/internal/shorthash",
+		"harbor/chain", "harbor/codec", "harbor/internal/lanes", "harbor/internal/lanes/edwards",
+		"harbor/internal/lanes/avx2/edwards", "harbor/internal/shorthash",
 	}, shared)
 }

@@ -5,7 +5,7 @@ package edwards
 import "harbor/internal/lanes"
 
 // Start returns the reason why this build has no vector code.
-func Start() error { return lanes.Unusable() }
+func Start() error { return lanes.Unusable(0) }
 
 // A Prepared is never made in this build.
 type Prepared struct{}

@@ -82,9 +82,9 @@ type sender struct {
 
 // A room holds the vectors. It is so large that the heap aligns it to a page, which a stack would not.
 type room struct {
-	hasher
 	decoder
 	summer
+	hasher
 }
 
 var batches = sync.Pool{New: func() any { return &batch{room: new(room), byKey: map[[32]byte]int{}} }}
@@ -94,6 +94,8 @@ func (b *batch) release() {
 	archsimd.ClearAVXUpperBits()
 	batches.Put(b)
 }
+
+func vectorsFor(points int) int { return (points + laneCount - 1) / laneCount }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
@@ -115,7 +117,7 @@ func (b *batch) bestMethod() method {
 // holds judges b.all by b.challenges.
 func (b *batch) holds(m method) bool {
 	most := 2 * len(b.all)
-	b.points, b.tables = resize(b.points, (most+7)/8), b.tables[:0]
+	b.points, b.tables = resize(b.points, vectorsFor(most)), b.tables[:0]
 	if m.tables {
 		b.tables = resize(b.tables, most)
 	}
@@ -127,8 +129,8 @@ func (b *batch) vanishes(m method) bool {
 	if !b.room.decode(b.points, b.encodings) {
 		return false
 	}
-	for first := 0; m.tables && first < len(b.encodings); first += 8 {
-		b.room.tabulate(b.tables[first:min(first+8, len(b.encodings))], &b.points[first/8])
+	for first := 0; m.tables && first < len(b.encodings); first += laneCount {
+		b.room.tabulate(b.tables[first:min(first+laneCount, len(b.encodings))], &b.points[first/laneCount])
 	}
 	return b.room.vanishes(b.low, b.high, m)
 }
@@ -185,7 +187,7 @@ func (b *batch) senderOf(signed *Signed) *sender {
 func (b *batch) newTerm(encoding *[32]byte) term {
 	index := len(b.encodings)
 	b.encodings = append(b.encodings, encoding)
-	t := term{points: &b.points[index/8], lane: index % 8}
+	t := term{points: &b.points[index/laneCount], lane: index % laneCount}
 	if len(b.tables) > 0 {
 		t.table = &b.tables[index]
 	}

@@ -26,7 +26,7 @@ var setUpOnce = sync.OnceValue(setUp)
 
 // begin leaves out the self-test, so that each test finds a planted bug or misses it by itself.
 func begin(t testing.TB) *batch {
-	if err := lanes.Unusable(); err != nil {
+	if err := lanes.Unusable(laneCount); err != nil {
 		t.Skip(err)
 	}
 	require.True(t, setUpOnce())
@@ -188,7 +188,7 @@ func TestOddPointsAreJudgedAsTheLibraryJudgesThem(t *testing.T) {
 }
 
 func TestDecodingRefusesAPointOffTheCurveInAnyLane(t *testing.T) {
-	b, out := begin(t), make([]affine, 5)
+	b, out := begin(t), make([]affine, vectorsFor(40))
 	for place := range 40 {
 		encodings := slices.Repeat([]*[32]byte{(*[32]byte)(library.ED25519_BASEPOINT_COMPRESSED)}, 40)
 		require.True(t, b.room.decode(out, encodings))
@@ -209,7 +209,7 @@ func TestErrorsThatCancelInAPlainSumDoNotCancelHere(t *testing.T) {
 	}
 }
 
-// The runtime must keep all 32 vector registers and the masks when it interrupts a goroutine.
+// The runtime must keep all vector registers and masks when it interrupts a goroutine.
 func TestBatchesHoldUnderPreemption(t *testing.T) {
 	begin(t)
 	all := signedBy(100, 200)

@@ -4,11 +4,12 @@ package edwards
 
 import (
 	"math/big"
-	"simd/archsimd"
 	"slices"
 
 	"harbor/internal/lanes/field"
 )
+
+const laneCount = field.Lanes
 
 type (
 	tight = field.Tight
@@ -17,7 +18,7 @@ type (
 	uints = field.Uints
 )
 
-func everyInt(n int) ints { return archsimd.BroadcastInt64x8(int64(n)) }
+func everyInt(n int) ints { return field.EveryInt(int64(n)) }
 
 // curve is on the heap, since the linker does not align variables to cache lines.
 var curve *curveConstants
@@ -29,10 +30,10 @@ type curveConstants struct {
 	neutralSpread                     spread
 	neutralBucket                     bucket
 	spreadFormulas
-	// lane[n] is n.
-	lane                [8]uints
-	eight, signBit      ints
-	evenPairs, oddPairs uints
+	// lane[n] chooses lane n for all.
+	lane    [laneCount]field.Choice
+	signBit ints
+	widthConstants
 }
 
 func setUpCurve() {
@@ -42,7 +43,7 @@ func setUpCurve() {
 		var encoded [32]byte
 		var value loose
 		slices.Reverse(n.Mod(n, p).FillBytes(encoded[:]))
-		for lane := range 8 {
+		for lane := range laneCount {
 			value.SetLane(lane, &encoded)
 		}
 		out.Set(&value)
@@ -57,15 +58,16 @@ func setUpCurve() {
 
 	// The neutral point has y = z = 1. In a bucket, their lowest limbs are words 5 and 10.
 	c.neutral = point{y: c.one, z: c.one}
-	*field.Words(&c.neutralSpread[0]) = [8]uint64{1: 1, 2: 1}
-	field.Words(&c.neutralBucket[0])[5], field.Words(&c.neutralBucket[1])[2] = 1, 1
-	c.setUp()
+	*field.Words(&c.neutralSpread[0]) = [laneCount]uint64{1: 1, 2: 1}
+	for _, word := range []int{5, 10} {
+		field.Words(&c.neutralBucket[word/laneCount])[word%laneCount] = 1
+	}
+	c.spreadFormulas.setUp()
+	c.widthConstants.setUp()
 
 	for i := range c.lane {
-		c.lane[i] = archsimd.BroadcastUint64x8(uint64(i))
+		c.lane[i] = field.Choose([laneCount]int(slices.Repeat([]int{i}, laneCount)))
 	}
-	c.eight, c.signBit = everyInt(8), everyInt(-1<<63)
-	*field.Words(&c.evenPairs) = [8]uint64{0, 1, 4, 5, 8, 9, 12, 13}
-	*field.Words(&c.oddPairs) = [8]uint64{2, 3, 6, 7, 10, 11, 14, 15}
+	c.signBit = everyInt(-1 << 63)
 	curve = c
 }

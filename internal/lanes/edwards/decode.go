@@ -8,7 +8,7 @@ import "slices"
 const decodedAtOnce = 4
 
 type (
-	// A coded is eight points on their way in. The curve is v·x² = u, with u = y² − 1 and v = d·y² + 1.
+	// A coded is a vector of points on their way in. The curve is v·x² = u, with u = y² − 1 and v = d·y² + 1.
 	coded struct {
 		x, y loose
 		u, v tight
@@ -23,16 +23,16 @@ type (
 	}
 )
 
-// decode fills out with eight points each, and reports whether all are on the curve. As ZIP-215 demands,
+// decode fills out with a point in each lane, and reports whether all are on the curve. As ZIP-215 demands,
 // it takes a y that is not reduced, and an x of zero with either sign.
 func (r *decoder) decode(out []affine, encodings []*[32]byte) bool {
-	for some := range slices.Chunk(encodings, 8*decodedAtOnce) {
+	for some := range slices.Chunk(encodings, laneCount*decodedAtOnce) {
 		var signs [decodedAtOnce]uint8
-		vectors := r.coded[:(len(some)+7)/8]
-		for i := range 8 * len(vectors) {
+		vectors := r.coded[:vectorsFor(len(some))]
+		for i := range laneCount * len(vectors) {
 			encoding := some[min(i, len(some)-1)] // Spare lanes repeat the last point.
-			vectors[i/8].y.SetLane(i%8, encoding)
-			signs[i/8] |= encoding[31] >> 7 << (i % 8)
+			vectors[i/laneCount].y.SetLane(i%laneCount, encoding)
+			signs[i/laneCount] |= encoding[31] >> 7 << (i % laneCount)
 		}
 		r.guessRoots(vectors)
 		for i := range vectors {
@@ -95,7 +95,7 @@ func (r *decoder) settle(out *affine, p *coded, signs uint8) bool {
 	fits := r.fits(p)
 	r.a.Mul(&r.e, &curve.rootOfMinusOne)
 	p.x.Take(&r.a, ^fits)
-	if r.fits(p) != 0xff {
+	if r.fits(p) != 1<<laneCount-1 {
 		return false
 	}
 	_, odd := r.e.Judge()

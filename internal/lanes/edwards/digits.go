@@ -2,25 +2,18 @@
 
 package edwards
 
-import (
-	"math/bits"
-	"simd/archsimd"
-	"unsafe"
-)
+import "math/bits"
 
 // laneBits is how much of a 128-bit factor falls to each lane.
-const laneBits = 16
+const laneBits = 128 / laneCount
 
-// A cut splits each lane's sixteen bits into digits of these widths, from the lowest. A digit of
+// A cut splits each lane's bits into digits of these widths, from the lowest. A digit of
 // width w is signed, from −2^(w−1) to 2^(w−1) − 1.
 type cut []int
 
 // digits are a factor of 128 bits with a bias added, which is half of each digit's range. So each
 // signed digit is its bits less that half, and no digit borrows from the next.
 type digits [2]uint64
-
-// shares gives each lane its sixteen bits. It loads through a pointer, since Go 1.27 renames archsimd's loads.
-func (d *digits) shares() uints { return (*archsimd.Uint16x8)(unsafe.Pointer(d)).ExtendToUint64() }
 
 // A bias is one word of the bias of a cut. All its words are the same.
 type bias uint64
@@ -31,7 +24,7 @@ func (c cut) bias() bias {
 		end += width
 		lane |= 1 << (end - 1)
 	}
-	return bias(lane) * 0x0001_0001_0001_0001
+	return bias(lane) * ((1<<64 - 1) / (1<<laneBits - 1))
 }
 
 // split returns the digits of a scalar below 2^254. No bias reaches 3·2^254, so nothing is carried out.

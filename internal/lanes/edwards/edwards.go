@@ -5,11 +5,12 @@
 //
 // A batch passes through these files in turn:
 //
-//	sha512.go  hashes eight signatures at once
+//	sha512.go  hashes each signature
 //	batch.go   draws each z, and gives each distinct key one term, with the arithmetic of scalar.go
-//	decode.go  finds the x of eight points at once, which is a square root
+//	decode.go  finds the x of a vector of points at once, which is a square root
 //	sum.go     adds up the multiples, by tables.go if they are few and by buckets.go if they are many
-//	point.go   has the curve's formulas, for eight points and for one point spread over four lanes
+//	point.go   has the curve's formulas, for a vector of points and for one point spread over four lanes
+//	width.go   moves points between lanes
 //
 // Only an acceptance may be believed. Package chain puts every refusal to the library, and
 // journal/vector-signatures.md tells what else guards against a wrong answer.

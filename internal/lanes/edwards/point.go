@@ -12,11 +12,11 @@ import (
 // their letters. They are complete: they hold for equal points, opposite ones and those of small order.
 
 type (
-	// A point is eight points in extended coordinates.
+	// A point is a vector of points in extended coordinates.
 	point struct{ x, y, z, t loose }
-	// An affine is eight points whose z is 1, as y+x, y−x and 2d·x·y.
+	// An affine is a vector of points whose z is 1, as y+x, y−x and 2d·x·y.
 	affine struct{ plus, minus, cross tight }
-	// A cached is eight points that are ready to be added, and whose z need not be 1.
+	// A cached is a vector of points that are ready to be added, and whose z need not be 1.
 	cached struct {
 		affine
 		z tight
@@ -98,7 +98,7 @@ func (r *adder) add(p, q *point) {
 type spreadFormulas struct {
 	toSquare, afterSquare, toMultiply, afterMultiply, toJudge field.Mixture
 	// left and right pair e, f, g and h so that their products are x, y, z and t.
-	left, right uints
+	left, right field.Choice
 }
 
 func (s *spreadFormulas) setUp() {
@@ -107,7 +107,7 @@ func (s *spreadFormulas) setUp() {
 	s.toMultiply = field.NewMixture([4][4]int8{{-1, 1, 0, 0}, {1, 1, 0, 0}, {0, 0, 0, 1}, {0, 0, 1, 0}})
 	s.afterMultiply = field.NewMixture([4][4]int8{{-1, 1, 0, 0}, {0, 0, -1, 2}, {0, 0, 1, 2}, {1, 1, 0, 0}})
 	s.toJudge = field.NewMixture([4][4]int8{{1, 0, 0, 0}, {0, 1, -1, 0}, {0, 0, 1, 0}})
-	*field.Words(&s.left), *field.Words(&s.right) = [8]uint64{0, 2, 1, 0}, [8]uint64{1, 3, 2, 3}
+	s.left, s.right = field.Choose([laneCount]int{0, 2, 1, 0}), field.Choose([laneCount]int{1, 3, 2, 3})
 }
 
 // finishSpread ends a doubling or an addition whose four terms are in the lanes of r.a.
@@ -131,14 +131,14 @@ func (r *adder) double(p *spread, times int) {
 func (r *adder) foldIn(p *spread, neutral bool, q *point) {
 	r.cache(&r.q, q)
 	terms := [4]*tight{&r.q.minus, &r.q.plus, &r.q.cross, &r.q.z}
-	for lane := 7; lane >= 0; lane-- {
+	for lane := laneCount - 1; lane >= 0; lane-- {
 		r.h = tight{}
 		for limb := range r.h {
 			for i := range terms {
 				field.Words(&r.h[limb])[i] = field.Words(&terms[i][limb])[lane]
 			}
 		}
-		if !neutral || lane < 7 {
+		if !neutral || lane < laneCount-1 {
 			r.double(p, laneBits)
 		}
 		r.e.Mix(p, &curve.toMultiply)

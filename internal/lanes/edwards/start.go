@@ -18,7 +18,7 @@ import (
 func Start() error { return start() }
 
 var start = sync.OnceValue(func() error {
-	if err := lanes.Unusable(); err != nil {
+	if err := lanes.Unusable(field.Lanes); err != nil {
 		return err
 	}
 	if !setUp() || !passesSelfTest() {

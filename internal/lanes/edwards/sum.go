@@ -4,8 +4,8 @@ package edwards
 
 import "slices"
 
-// A sum of multiples gives each lane sixteen bits of every factor, so one addition serves one point and
-// eight of its digits, however few the points are. The eight lanes' totals are folded into one at the end.
+// A sum of multiples gives each lane a share of the bits of every factor, so one addition serves one point and
+// several of its digits, however few the points are. The lanes' totals are folded into one at the end.
 
 // A term is a point with a factor.
 type term struct {
@@ -23,8 +23,6 @@ type method struct {
 	// mostTerms is the size of sum up to which it is the quickest, as BenchmarkMethods measures it.
 	mostTerms int
 }
-
-var methods = []method{{cut: tableCut, tables: true, mostTerms: 70}, {cut: cut{5, 5, 6}, mostTerms: 600}, {cut: cut{8, 8}}}
 
 // widestDigit is the largest width in methods.
 const widestDigit = 8
@@ -47,14 +45,13 @@ type summer struct {
 	digit     struct{ shift, mask, half ints }
 
 	// buckets has a row for each size of digit. Nothing reads the row of zero.
-	buckets  [1<<(widestDigit-1) + 1][8]bucket
+	buckets  [1<<(widestDigit-1) + 1][laneCount]bucket
 	run, sum point
 	// rows names the bucket in each lane to which addend goes.
 	addend affine
-	rows   uints
+	rows   ints
 
 	multiples [17]cached
-	turned    [8]ints
 	picked    cached
 }
 

@@ -55,7 +55,7 @@ type chosenSum struct {
 
 func (b *batch) newChosenSum(m method, terms int) *chosenSum {
 	b.encodings, b.low, b.high = nil, nil, nil
-	b.points, b.tables = make([]affine, terms/8+1), make([]table, terms)
+	b.points, b.tables = make([]affine, vectorsFor(terms)), make([]table, terms)
 	return &chosenSum{b, m, library.NewEdwardsPoint().Identity()}
 }
 

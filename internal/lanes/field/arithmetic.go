@@ -3,9 +3,9 @@
 package field
 
 type (
-	// A Tight is eight elements whose limbs are integers within ±tightBound.
+	// A Tight has an element in each lane, whose limbs are integers within ±tightBound.
 	Tight [5]Floats
-	// A Loose is eight elements whose limbs are within ±looseBound.
+	// A Loose has an element in each lane, whose limbs are within ±looseBound.
 	Loose [5]Ints
 )
 
@@ -40,8 +40,8 @@ func SetUp() {
 	k = &constants{
 		high: everyFloat(highMagic), both: everyFloat(highMagic + lowMagic),
 		centre: everyFloat(1<<52 + 1<<50 + carryBias), centre0: everyFloat(1<<52 + 1<<50 + 19*carryBias),
-		nineteen: everyInt(19), bias: everyInt(carryBias<<limbBits + 1<<50),
-		mask: everyInt(limbMask), exponent: everyInt((1023 + 52) << 52),
+		nineteen: EveryInt(19), bias: EveryInt(carryBias<<limbBits + 1<<50),
+		mask: EveryInt(limbMask), exponent: EveryInt((1023 + 52) << 52),
 	}
 	// What the magic numbers add to any product is what they add to 0·0.
 	var zero Tight
@@ -54,18 +54,18 @@ func SetUp() {
 // split returns a·b = high·2^51 + low, each with its magic's bits added. It needs |a·b| ≤ 2^102.
 func split(a, b, hi, both Floats) (high, low Ints) {
 	h := a.MulAdd(b, hi)
-	return h.AsInt64x8(), a.MulAdd(b, both.Sub(h)).AsInt64x8()
+	return Bits(h), Bits(a.MulAdd(b, both.Sub(h)))
 }
 
 // split2 is split for a·b + c·d. It needs |a·b| + |c·d| ≤ 2^102 − 2^51.
 func split2(a, b, c, d, hi, both Floats) (high, low Ints) {
 	g := a.MulAdd(b, hi)
 	h := c.MulAdd(d, g)
-	return h.AsInt64x8(), a.MulAdd(b, both.Sub(g)).Add(c.MulAdd(d, g.Sub(h))).AsInt64x8()
+	return Bits(h), Bits(a.MulAdd(b, both.Sub(g)).Add(c.MulAdd(d, g.Sub(h))))
 }
 
 // fold gives a limb of a product from columns i and i+5, since 2^255 = 19.
-func fold(low, high, excess Ints) Ints { return low.Sub(excess).Add(high.Mul(k.nineteen)) }
+func fold(low, high, excess Ints) Ints { return low.Sub(excess).Add(timesNineteen(high)) }
 
 // Mul sets out to a·b. Column n, in cn, sums the low halves of a[i]·b[n−i] and the high halves of column n−1.
 //
@@ -139,16 +139,16 @@ func (out *Loose) Square(a *Tight) {
 // settle returns a's low 51 bits plus the carry from below, less the biases, as a float.
 // The constants are arguments since the compiler fails on a fused And and Or with a load.
 func settle(a, carry, mask, exponent Ints, centre Floats) Floats {
-	return a.And(mask).Or(exponent).Add(carry).AsFloat64x8().Sub(centre)
+	return FromBits(a.And(mask).Or(exponent).Add(carry)).Sub(centre)
 }
 
 // carry sets out from limbs that are each the sum of at most mostAddends Loose ones.
 func (out *Tight) carry(a0, a1, a2, a3, a4 Ints) {
 	bias, m, e, centre := k.bias, k.mask, k.exponent, k.centre
 	a0, a1, a2, a3, a4 = a0.Add(bias), a1.Add(bias), a2.Add(bias), a3.Add(bias), a4.Add(bias)
-	out[0], out[1], out[2], out[3], out[4] = settle(a0, a4.ShiftAllRight(limbBits).Mul(k.nineteen), m, e, k.centre0),
-		settle(a1, a0.ShiftAllRight(limbBits), m, e, centre), settle(a2, a1.ShiftAllRight(limbBits), m, e, centre),
-		settle(a3, a2.ShiftAllRight(limbBits), m, e, centre), settle(a4, a3.ShiftAllRight(limbBits), m, e, centre)
+	out[0], out[1], out[2], out[3], out[4] = settle(a0, timesNineteen(carryOf(a4)), m, e, k.centre0),
+		settle(a1, carryOf(a0), m, e, centre), settle(a2, carryOf(a1), m, e, centre),
+		settle(a3, carryOf(a2), m, e, centre), settle(a4, carryOf(a3), m, e, centre)
 }
 
 // Set sets out to a.

@@ -1,4 +1,4 @@
-// Package field computes modulo p = 2^255 − 19, on eight elements at once, one in each vector lane.
+// Package field computes modulo p = 2^255 − 19, on several elements at once, one in each vector lane.
 //
 // An element is five signed limbs, of weights 1, 2^51, … 2^204. Go cannot name AVX-512's multiplier of
 // 52-bit integers, so limbs are multiplied as floats: one fused multiply-add rounds a product to its

@@ -4,25 +4,12 @@ package field
 
 import (
 	"encoding/binary"
-	"simd/archsimd"
 	"unsafe"
 )
 
-type (
-	// Floats is one limb of a Tight.
-	Floats = archsimd.Float64x8
-	// Ints is one limb of a Loose.
-	Ints = archsimd.Int64x8
-	// Uints is eight words, or a choice of lane for each lane.
-	Uints = archsimd.Uint64x8
-)
-
-func everyFloat(value float64) Floats { return archsimd.BroadcastFloat64x8(value) }
-func everyInt(value int64) Ints       { return archsimd.BroadcastInt64x8(value) }
-
 // Words gives access to the single lanes of a vector in memory.
-func Words[V Floats | Ints | Uints](vector *V) *[8]uint64 {
-	return (*[8]uint64)(unsafe.Pointer(vector))
+func Words[V Floats | Ints | Uints](vector *V) *[Lanes]uint64 {
+	return (*[Lanes]uint64)(unsafe.Pointer(vector))
 }
 
 // SetLane sets one lane to a little-endian number, without its top bit. The number may exceed p.
@@ -38,14 +25,14 @@ func (out *Loose) SetLane(lane int, number *[32]byte) {
 // Take copies from a the lanes whose bits are set.
 func (out *Loose) Take(a *Loose, lanes uint8) {
 	for i := range a {
-		out[i] = a[i].Merge(out[i], archsimd.Mask64x8FromBits(lanes))
+		out[i] = a[i].Merge(out[i], maskOf(lanes))
 	}
 }
 
 // Negate negates the lanes whose bits are set.
 func (out *Loose) Negate(lanes uint8) {
 	for i := range out {
-		out[i] = Ints{}.Sub(out[i]).Merge(out[i], archsimd.Mask64x8FromBits(lanes))
+		out[i] = Ints{}.Sub(out[i]).Merge(out[i], maskOf(lanes))
 	}
 }
 
@@ -54,45 +41,50 @@ func (out *Loose) Negate(lanes uint8) {
 func (out *Tight) Judge() (zero, odd uint8) {
 	var carry, rest, none Ints
 	for i := range out {
-		limb := out[i].ConvertToInt64().Add(carry)
-		rest, carry = rest.Add(limb.And(k.mask)), limb.ShiftAllRight(limbBits)
+		limb := wholeOf(out[i]).Add(carry)
+		rest, carry = rest.Add(limb.And(k.mask)), signedCarryOf(limb)
 	}
 	// The last carry is −1 in a negative lane and 0 in any other.
-	parity := out[0].ConvertToInt64().Xor(carry).ShiftAllLeft(63)
+	parity := wholeOf(out[0]).Xor(carry).ShiftAllLeft(63)
 	return rest.Or(carry).Equal(none).ToBits(), parity.Less(none).ToBits()
 }
 
 // Shuffle sets each lane of out to the lane of a that from names.
-func (out *Tight) Shuffle(a *Tight, from *Uints) {
+func (out *Tight) Shuffle(a *Tight, from *Choice) {
 	i := *from
-	out[0], out[1], out[2], out[3], out[4] = a[0].Permute(i), a[1].Permute(i), a[2].Permute(i), a[3].Permute(i), a[4].Permute(i)
+	out[0], out[1], out[2], out[3], out[4] = Pick(a[0], i), Pick(a[1], i), Pick(a[2], i), Pick(a[3], i), Pick(a[4], i)
 }
 
 // A Mixture makes each of the first four lanes a sum of small multiples of those lanes, and the rest zero.
 type Mixture struct {
-	from  [3]Uints
-	times [3]Ints
+	from  [3]Choice
+	times [3]multiplier
 }
 
 // NewMixture takes a matrix with a row for each lane of the result. It panics if a row could overflow a limb.
 func NewMixture(rows [4][4]int8) (m Mixture) {
+	var from, times [3][Lanes]int
 	for to, row := range rows {
 		used, addends := 0, 0
-		for from, times := range row {
-			if times != 0 {
-				Words(&m.from[used])[to], Words(&m.times[used])[to] = uint64(from), uint64(times)
-				used, addends = used+1, addends+max(int(times), -int(times))
+		for lane, factor := range row {
+			if factor != 0 {
+				from[used][to], times[used][to] = lane, int(factor)
+				used, addends = used+1, addends+max(int(factor), -int(factor))
 			}
 		}
 		if addends > mostAddends {
 			panic("field: a mixture has too many addends")
 		}
 	}
+	for i := range from {
+		m.from[i], m.times[i] = Choose(from[i]), multiplierOf(times[i])
+	}
 	return m
 }
 
 func (m *Mixture) apply(a Ints) Ints {
-	return a.Permute(m.from[0]).Mul(m.times[0]).Add(a.Permute(m.from[1]).Mul(m.times[1])).Add(a.Permute(m.from[2]).Mul(m.times[2]))
+	f := FromBits(a)
+	return m.times[0].of(Bits(Pick(f, m.from[0]))).Add(m.times[1].of(Bits(Pick(f, m.from[1])))).Add(m.times[2].of(Bits(Pick(f, m.from[2]))))
 }
 
 // Mix sets out to a mixture of a's lanes.

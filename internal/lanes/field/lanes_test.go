@@ -3,6 +3,7 @@
 package field
 
 import (
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,7 @@ import (
 var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
 func rounds(t *testing.T) int {
-	if err := lanes.Unusable(); err != nil {
+	if err := lanes.Unusable(Lanes); err != nil {
 		t.Skip(err)
 	}
 	SetUp()
@@ -38,7 +39,9 @@ func (out *Loose) lane(lane int) *big.Int {
 
 func (out *Loose) asTight() (a Tight) {
 	for i := range a {
-		a[i] = out[i].ConvertToFloat64()
+		for lane, limb := range Words(&out[i]) {
+			Words(&a[i])[lane] = math.Float64bits(float64(int64(limb)))
+		}
 	}
 	return a
 }
@@ -46,7 +49,13 @@ func (out *Loose) asTight() (a Tight) {
 func (out *Tight) asLoose() *Loose {
 	a := new(Loose)
 	for i := range a {
-		a[i] = out[i].ConvertToInt64()
+		for lane, limb := range Words(&out[i]) {
+			value := math.Float64frombits(limb)
+			if value != math.Trunc(value) {
+				panic("a limb is not whole")
+			}
+			Words(&a[i])[lane] = uint64(int64(value))
+		}
 	}
 	return a
 }
@@ -54,15 +63,15 @@ func (out *Tight) asLoose() *Loose {
 // edgy makes limbs within ±most, mostly at the ends.
 func edgy(most int64) *Loose {
 	a := new(Loose)
-	for i := range 40 {
+	for i := range 5 * Lanes {
 		limbs := []int64{0, rand.Int64N(40), 1 << 50, 1<<50 - 1, most, most, most - rand.Int64N(1<<17), rand.Int64N(most)}
-		Words(&a[i/8])[i%8] = uint64(limbs[rand.IntN(len(limbs))] * (1 - 2*rand.Int64N(2)))
+		Words(&a[i/Lanes])[i%Lanes] = uint64(limbs[rand.IntN(len(limbs))] * (1 - 2*rand.Int64N(2)))
 	}
 	return a
 }
 
 func expect(t *testing.T, got *Loose, bound int64, want func(lane int) *big.Int) {
-	for lane := range 8 {
+	for lane := range Lanes {
 		for i := range got {
 			if limb := int64(Words(&got[i])[lane]); limb > bound || limb < -bound {
 				t.Fatalf("limb %d is %d", i, limb)
@@ -91,14 +100,14 @@ func TestArithmeticAgreesWithBigIntegersAtTheBounds(t *testing.T) {
 func TestJudgeSeesThroughEveryFormOfANumber(t *testing.T) {
 	for round := range rounds(t) {
 		a := edgy(looseBound)
-		for i := range 40 * (round % 2) { // Small multiples of p, and their neighbours.
-			limbOfP := []int64{1<<51 - 19, 1<<51 - 1}[min(i/8, 1)]
-			Words(&a[i/8])[i%8] = uint64(int64(i%8-4+round%3)*limbOfP + rand.Int64N(8)/7*(1-2*rand.Int64N(2)))
+		for i := range 5 * Lanes * (round % 2) { // Small multiples of p, and their neighbours.
+			limbOfP := []int64{1<<51 - 19, 1<<51 - 1}[min(i/Lanes, 1)]
+			Words(&a[i/Lanes])[i%Lanes] = uint64(int64(i%Lanes-4+round%7)*limbOfP + rand.Int64N(8)/7*(1-2*rand.Int64N(2)))
 		}
 		var x Tight
 		x.Set(a)
 		zero, odd := x.Judge()
-		for lane := range 8 {
+		for lane := range Lanes {
 			residue := new(big.Int).Mod(a.lane(lane), prime)
 			require.Equal(t, residue.Sign() == 0, zero>>lane&1 == 1, a.lane(lane))
 			require.EqualValues(t, residue.Bit(0), odd>>lane&1, a.lane(lane))
@@ -113,8 +122,8 @@ func TestSetLaneReadsAllBitsButTheTop(t *testing.T) {
 		var a Loose
 		number := new(big.Int).Lsh(big.NewInt(1), uint(bit))
 		slices.Reverse(number.FillBytes(encoded[:]))
-		a.SetLane(bit%8, &encoded)
-		require.Zero(t, number.SetBit(number, 255, 0).Cmp(a.lane(bit%8)), bit)
+		a.SetLane(bit%Lanes, &encoded)
+		require.Zero(t, number.SetBit(number, 255, 0).Cmp(a.lane(bit%Lanes)), bit)
 	}
 }
 

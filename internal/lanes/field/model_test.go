@@ -143,8 +143,8 @@ func (x Floats) MulAdd(y, z Floats) Floats {
 	return rounded(x.value.times(y.value).plus(z.value), min(x.zeros+y.zeros, z.zeros))
 }
 
-// AsInt64x8 counts the steps from 2^e, and adds the exponent's bits less the leading one that is not stored.
-func (x Floats) AsInt64x8() Ints {
+// Bits counts the steps from 2^e, and adds the exponent's bits less the leading one that is not stored.
+func Bits(x Floats) Ints {
 	e := x.value.octave()
 	return Ints{x.value.scaled(power(52 - e)).plus(constant(whole(int64(1023+e-1) << 52)))}
 }
@@ -152,11 +152,12 @@ func (x Floats) AsInt64x8() Ints {
 // Ints is an integer that equals value modulo 2^64.
 type Ints struct{ value polynomial }
 
-func everyInt(value int64) Ints { return Ints{constant(whole(value))} }
+func EveryInt(value int64) Ints { return Ints{constant(whole(value))} }
 
 func (x Ints) Add(y Ints) Ints { return Ints{x.value.plus(y.value)} }
 func (x Ints) Sub(y Ints) Ints { return Ints{x.value.minus(y.value)} }
-func (x Ints) Mul(y Ints) Ints { return Ints{x.value.times(y.value)} }
+
+func timesNineteen(x Ints) Ints { return Ints{x.value.scaled(whole(19))} }
 
 // signed returns the integer as the processor reads it. It must have wrapped equally often for all inputs.
 func (x Ints) signed() polynomial {
@@ -178,8 +179,10 @@ func (x Ints) remainder(bits int) polynomial {
 	return remainders[name]
 }
 
-func (x Ints) ShiftAllRight(bits int) Ints {
-	return Ints{x.signed().minus(x.remainder(bits)).scaled(power(-bits))}
+// carryOf takes no negative number, since AVX2 shifts without a sign.
+func carryOf(x Ints) Ints {
+	mustLie("a limb that is carried", x.signed(), whole(0), whole(1<<63-1))
+	return Ints{x.signed().minus(x.remainder(limbBits)).scaled(power(-limbBits))}
 }
 
 func (x Ints) And(mask Ints) Ints {
@@ -197,8 +200,8 @@ func (x Ints) Or(y Ints) Ints {
 	return x.Add(y)
 }
 
-// AsFloat64x8 takes only the floats from 2^52 to 2^53, which are 1 apart.
-func (x Ints) AsFloat64x8() Floats {
+// FromBits takes only the floats from 2^52 to 2^53, which are 1 apart.
+func FromBits(x Ints) Floats {
 	const exponent = (1023 + 52) << 52
 	// A bound that is a fraction above exponent − 1 will do, since x is whole.
 	mustLie("the bits of a float", x.signed(), new(big.Rat).Add(whole(exponent-1), power(-64)), whole(exponent+1<<52))

@@ -93,7 +93,8 @@ func TestTheModelRefusesWhatAProcessorWouldGetWrong(t *testing.T) {
 	a, huge := anyTight()[0], anyLoose(16)
 	four := a.Add(a).Add(a.Add(a))
 	require.Panics(t, func() { split(four, four, k.high, k.both) }, "a product beyond the magic number's range")
-	require.Panics(t, func() { a.Add(k.high).Sub(a.Add(k.both)).AsInt64x8() }, "the bits of a float of unknown exponent")
-	require.Panics(t, func() { huge[0].Mul(k.nineteen).ShiftAllRight(1) }, "an integer that overflowed")
+	require.Panics(t, func() { Bits(a.Add(k.high).Sub(a.Add(k.both))) }, "the bits of a float of unknown exponent")
+	require.Panics(t, func() { carryOf(timesNineteen(huge[0])) }, "an integer that overflowed")
+	require.Panics(t, func() { carryOf(huge[0]) }, "a negative carry")
 	require.Panics(t, func() { new(Tight).Set(&huge); huge.number() }, "a limb out of bounds")
 }

@@ -1,0 +1,44 @@
+//go:build goexperiment.simd && amd64
+
+package avx2
+
+import (
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// One AVX-512 instruction would kill every node on a processor such as Zen 3, and the compiler is free to choose one.
+// An emulated processor shows only the paths that it takes, and QEMU 7 has no SHA instructions.
+// All of AVX-512's begin with the byte 0x62.
+func TestNoInstructionNeedsAVX512(t *testing.T) {
+	for _, folder := range []string{"./field", "./edwards", "../../shorthash"} {
+		requireNoAVX512(t, folder)
+	}
+}
+
+func requireNoAVX512(t *testing.T, folder string) {
+	listing, err := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", folder).CombinedOutput()
+	require.NoError(t, err, string(listing))
+	instruction := regexp.MustCompile(`(?m)^\t0x([0-9a-f]+) \d+ \(.*?\)\t([VK].*)$`)
+	bytes := regexp.MustCompile(`(?m)^\t0x[0-9a-f]+((?: [0-9a-f]{2})+)  `)
+	seen := 0
+	for _, function := range strings.Split(string(listing), " STEXT ") {
+		var code []string
+		for _, line := range bytes.FindAllStringSubmatch(function, -1) {
+			code = append(code, strings.Fields(line[1])...)
+		}
+		for _, line := range instruction.FindAllStringSubmatch(function, -1) {
+			offset, err := strconv.ParseInt(line[1], 16, 0)
+			require.NoError(t, err)
+			require.NotEqual(t, "62", code[offset], line[2])
+			require.NotEqual(t, byte('K'), line[2][0], line[2])
+			seen++
+		}
+	}
+	require.Positive(t, seen)
+}
