@@ -32,6 +32,7 @@ func SavedStatus(failure string) string {
 
 // The codes of refusal after which another node, or a later try, may succeed.
 const (
+	RefusedTooLate    = "expires_too_soon"
 	RefusedPoolFull   = "pool_full"
 	RefusedHalted     = "halted"
 	RefusedCatchingUp = "catching_up"

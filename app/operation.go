@@ -26,6 +26,8 @@ type Step interface {
 	FirstRules() uint32
 	// IsVital reports whether its operation is marked Vital.
 	IsVital() bool
+	// Spends is what its operation says that it takes from the sender's balance, or 0.
+	Spends(*View) uint64
 	hint(*Hints)
 	// decode replaces the arguments.
 	decode(body []byte) error
@@ -43,6 +45,7 @@ type Operation[T any] struct {
 	vital bool
 	frees bool
 	hints func(*Hints, T)
+	spend func(*View, T) uint64
 }
 
 // NewOperation declares an operation. If apply returns an error or panics, its whole transaction is
@@ -56,6 +59,14 @@ func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[
 // makes it faster in a large state. The function must not change the arguments.
 func (o *Operation[T]) Touching(hints func(*Hints, T)) *Operation[T] {
 	o.hints = hints
+	return o
+}
+
+// Spending gives the operation a function that says how much of the ledger's own currency it takes from
+// the sender. Nodes then accept no more of a sender's transactions than can all pay their fees. It
+// changes no result.
+func (o *Operation[T]) Spending(amount func(*View, T) uint64) *Operation[T] {
+	o.spend = amount
 	return o
 }
 
@@ -121,6 +132,15 @@ func (s *step[T]) FirstRules() uint32 {
 		return max(s.operation.rules, arguments.FirstRules())
 	}
 	return s.operation.rules
+}
+
+func (s *step[T]) Spends(v *View) uint64 {
+	if s.operation.spend == nil {
+		return 0
+	}
+	// A faulty function must not stop the node.
+	defer func() { _ = recover() }()
+	return min(s.operation.spend(v, s.arguments), chain.MaxAmount)
 }
 
 func (s *step[T]) hint(h *Hints) {

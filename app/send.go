@@ -103,7 +103,7 @@ func sendOperation(allow func(*Context, chain.Asset) error) *Operation[Remittanc
 		}
 		_, err := c.Send(c.Sender, r)
 		return err
-	}).SinceRules(AssetRules).Vital()
+	}).SinceRules(AssetRules).Vital().Spending(func(v *View, r Remittance) uint64 { return v.ownPart(r.Asset, r.Amount) })
 }
 
 func payOperation(allow func(*Context, chain.Asset) error) *Operation[AssetPayment] {
@@ -115,5 +115,13 @@ func payOperation(allow func(*Context, chain.Asset) error) *Operation[AssetPayme
 			return err
 		}
 		return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
-	}).SinceRules(AssetRules)
+	}).SinceRules(AssetRules).Spending(func(v *View, p AssetPayment) uint64 { return v.ownPart(p.Asset, p.Amount) })
+}
+
+// ownPart returns how much of an amount is in the ledger's own currency.
+func (v *View) ownPart(asset chain.Asset, amount uint64) uint64 {
+	if v.isOwn(asset) {
+		return amount
+	}
+	return 0
 }

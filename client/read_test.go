@@ -175,7 +175,7 @@ func TestTransactionIsPendingAndThenSaved(t *testing.T) {
 		return found
 	}
 	require.Equal(t, api.StatusUnknown, status().Status)
-	w.good.Submit([][]byte{tx.Raw}, false)
+	w.good.Submit([][]byte{tx.Raw}, false, nil)
 	require.Equal(t, api.StatusPending, status().Status)
 	w.Step()
 	require.Equal(t, api.StatusSucceeded, status().Status)
@@ -242,13 +242,13 @@ func TestFollowerOutlivesItsNode(t *testing.T) {
 	w := runningWorld(t)
 	quill := w.quill()
 	var amounts []uint64
-	w.good.Submit([][]byte{w.payment(quill, 1, 0).Raw}, false)
+	w.good.Submit([][]byte{w.payment(quill, 1, 0).Raw}, false, nil)
 	for page, err := range quill.Events(t.Context(), client.EventFilter{Account: bob, Follow: true}) {
 		require.NoError(t, err)
 		for _, event := range page.Events {
 			amounts = append(amounts, event.Amount)
 			w.bad.Kill()
-			w.good.Submit([][]byte{w.payment(quill, event.Amount+1, 0).Raw}, false)
+			w.good.Submit([][]byte{w.payment(quill, event.Amount+1, 0).Raw}, false, nil)
 		}
 		if len(amounts) == 3 {
 			break

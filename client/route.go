@@ -232,7 +232,7 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	case f.refuser == nil && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.wait(f, now)
-	case mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
+	case refusal.Code == api.RefusedTooLate || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.pause(f, lane, now)
 	default:

@@ -192,6 +192,15 @@ func TestDroppedTransactionIsProvenExpired(t *testing.T) {
 	require.Equal(t, api.StatusExpired, found.Status)
 }
 
+func TestTransactionThatNoNodeCanGetSavedInTimeIsProvenExpired(t *testing.T) {
+	w := runningWorld(t)
+	quill := w.quill()
+	w.bad.Behave(refusing(engine.RefusedTooLate))
+	w.good.Behave(refusing(engine.RefusedTooLate))
+	_, err := quill.Send(t.Context(), w.payment(quill, 1, 500*time.Millisecond))
+	require.ErrorIs(t, err, client.ErrExpired)
+}
+
 func TestTransactionIsNotExpiredByTheClockAlone(t *testing.T) {
 	w := newWorld(t, 0)
 	w.Step()

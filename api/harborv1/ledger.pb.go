@@ -785,10 +785,10 @@ type Refusal struct {
 	// Empty if the transaction could not be read.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// malformed, bad_signature, wrong_ledger, expired, expiry_too_far, unknown_sender, fee_too_low,
-	// invalid_operation, after_failed, pool_full, halted or catching_up.
+	// invalid_operation, after_failed, expires_too_soon, pool_full, halted or catching_up.
 	Code   string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
 	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
-	// With pool_full: when the node expects to have room again.
+	// With pool_full and expires_too_soon: when the node expects its next block to be final.
 	RetryAfterMs  uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

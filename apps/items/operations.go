@@ -137,7 +137,7 @@ var Buy = app.NewOperation("buy", func(c *app.Context, o Offer) error {
 	}
 	handOver(c, item, c.Sender, EventSold, item.Price)
 	return nil
-}).Touching(func(h *app.Hints, o Offer) { hintHandOver(h, o.Item, h.Sender) })
+}).Touching(func(h *app.Hints, o Offer) { hintHandOver(h, o.Item, h.Sender) }).Spending(func(_ *app.View, o Offer) uint64 { return o.Price })
 
 func setPrice(c *app.Context, item Item, price uint64, kind string) {
 	item.Price = price

@@ -45,7 +45,7 @@ var Deposit = app.NewOperation("deposit", func(c *app.Context, s Sum) error {
 	}
 	a.save(c, EventDeposited, s.Amount, nobody)
 	return nil
-}).Touching(ownPosition)
+}).Touching(ownPosition).Spending(func(_ *app.View, s Sum) uint64 { return s.Amount })
 
 // Withdraw takes back a part of the deposit that the debt does not need. Like Repay and Liquidate it is
 // vital, and adds at most a few bytes to a position, and once the treasury's account.

@@ -29,7 +29,7 @@ var Pay = app.NewOperation("pay", func(c *app.Context, p Payment) error {
 		return err
 	}
 	return c.Transfer(c.Sender, p.To, p.Amount)
-}).Touching(func(h *app.Hints, p Payment) { h.Account(p.To) }).FreeingFunds()
+}).Touching(func(h *app.Hints, p Payment) { h.Account(p.To) }).Spending(func(_ *app.View, p Payment) uint64 { return p.Amount }).FreeingFunds()
 
 // Application is the ledger's rules.
 var Application = &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{Pay}}

@@ -26,8 +26,22 @@ type Door struct {
 	machine atomic.Pointer[ledger.Machine]
 	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
 	currentUntil atomic.Int64
-	// nextBlockAt is the uptime at which the next block should be final, and so make room.
-	nextBlockAt atomic.Int64
+	coming       atomic.Pointer[timetable]
+}
+
+// A timetable says when blocks are expected, from the one being decided.
+type timetable struct {
+	// due is an uptime, and stamp the time that the block will bear.
+	due   time.Duration
+	stamp chain.Time
+	// A block is due every interval, and is final after usual.
+	interval, usual time.Duration
+}
+
+// stampAfter returns the time of the first block that is not due yet at an uptime.
+func (t *timetable) stampAfter(uptime time.Duration) chain.Time {
+	missed := (max(uptime-t.due, 0) + t.interval - 1) / t.interval
+	return t.stamp.Add(chain.DurationOf(missed * t.interval))
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from.
@@ -41,21 +55,34 @@ func (d *Door) Pending(id chain.TxID) bool { return d.clients.Has(id) }
 
 func (d *Door) openGate() *ledger.Gate { return d.machine.Load().OpenGate(d.clock.Now()) }
 
+// openSieve returns a sieve for what is at this node now. The caller closes its gate.
+func (d *Door) openSieve() verify.Sieve {
+	sieve := verify.Sieve{Gate: d.openGate()}
+	if coming := d.coming.Load(); coming != nil {
+		sieve.Soonest = coming.stampAfter(d.clock.Uptime())
+	}
+	return sieve
+}
+
 func senderOf(tx *chain.Tx) mempool.Owner { return tx.Signer.Key }
 
 // A Batch is a client's transactions on their way in.
 type Batch struct {
 	// Admissions has one answer for each transaction, and is complete after Engine.Admit.
 	Admissions []Admission
+	// Settle, if set before Engine.Admit, is told of each transaction that this batch adds to the pool, as that
+	// leaves, whether it was saved. It must not block.
+	Settle     func(saved bool)
 	candidates []verify.Candidate
 }
 
 // Check does all the costly work on transactions, signatures included. Engine.Admit does the rest.
 // backlog is the client's word that these have waited long, and may give way to fresh ones.
 func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
-	gate := d.openGate()
+	sieve := d.openSieve()
+	gate := sieve.Gate
 	defer gate.Close()
-	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, gate, d.clients, senderOf, backlog)}
+	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, sieve, d.clients, senderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {
 			if c := &b.candidates[i]; c.Tx != nil && !gate.Saved(c.Tx.ID) {
@@ -67,11 +94,13 @@ func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 	return b
 }
 
-// noRoom is the refusal for a transaction that would only stand in a queue.
-func (d *Door) noRoom() *Refusal {
+// untilRoom is how long it is until the next block should be final.
+func (d *Door) untilRoom() time.Duration {
 	const soonest = 100 * time.Millisecond
-	wait := max(time.Duration(d.nextBlockAt.Load())-d.clock.Uptime(), soonest)
-	return &Refusal{Code: RefusedPoolFull, Detail: mempool.ErrNoRoom.Error(), RetryAfter: wait}
+	if coming := d.coming.Load(); coming != nil {
+		return max(coming.due+coming.usual-d.clock.Uptime(), soonest)
+	}
+	return soonest
 }
 
 func (d *Door) closed(head *ledger.Head) *Refusal {

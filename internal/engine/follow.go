@@ -87,7 +87,7 @@ func (e *Engine) follow(alarm *pace.Alarm) {
 	}
 	if proposal := h.round.block.Proposal(); !h.saving && (proposal == nil || h.blocks[proposal.Vote.Block] == nil) {
 		certified := proposal != nil && h.certified(proposal.Vote.Block) != nil
-		e.post.Send(h.round.block.Follow(certified, alarm)...)
+		e.post.Send(h.round.block.Follow(certified, e.window.CheckedBytes(h.failed), alarm)...)
 	}
 	if h.round.leader == nil && h.round.block.State() == roundblock.Streaming && e.takesPart() {
 		if offer := e.window.Raise(h.rules.RoundStart(), alarm.Now); offer > 0 {

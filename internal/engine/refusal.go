@@ -28,7 +28,7 @@ type Refusal struct {
 	RetryAfter time.Duration
 }
 
-// The codes of a Refusal. After the last three, another node or a later try may succeed.
+// The codes of a Refusal. After the last four, another node or a later try may succeed.
 const (
 	RefusedMalformed     = "malformed"
 	RefusedSignature     = "bad_signature"
@@ -39,6 +39,7 @@ const (
 	RefusedFee           = "fee_too_low"
 	RefusedOperation     = "invalid_operation"
 	RefusedAfter         = "after_failed"
+	RefusedTooLate       = "expires_too_soon"
 	RefusedPoolFull      = "pool_full"
 	RefusedHalted        = "halted"
 	RefusedCatchingUp    = "catching_up"
@@ -55,18 +56,24 @@ var refusalCodes = []struct {
 	code  string
 }{
 	{verify.ErrSignature, RefusedSignature}, {mempool.ErrOrphan, RefusedAfter},
+	{mempool.ErrNoRoom, RefusedPoolFull}, {mempool.ErrPledged, RefusedPoolFull}, {verify.ErrTooLate, RefusedTooLate},
 	{ledger.ErrWrongLedger, RefusedLedger}, {ledger.ErrExpired, RefusedExpired},
 	{ledger.ErrExpiryTooFar, RefusedExpiryTooFar}, {ledger.ErrFeeTooLow, RefusedFee},
 	{ledger.ErrUnknownSender, RefusedUnknownSender}, {ledger.ErrOperation, RefusedOperation},
 }
 
-func refusalOf(err error) *Refusal {
+// refusalOf takes how long it is until the node expects to have room.
+func refusalOf(err error, untilRoom time.Duration) *Refusal {
 	if refusal, is := errors.AsType[*Refusal](err); is || err == nil {
 		return refusal
 	}
 	for _, known := range refusalCodes {
 		if errors.Is(err, known.cause) {
-			return &Refusal{Code: known.code, Detail: err.Error()}
+			refusal := &Refusal{Code: known.code, Detail: err.Error()}
+			if known.code == RefusedPoolFull || known.code == RefusedTooLate {
+				refusal.RetryAfter = untilRoom
+			}
+			return refusal
 		}
 	}
 	return &Refusal{Code: RefusedMalformed, Detail: err.Error()}

@@ -16,12 +16,15 @@ import (
 
 // Admit pools the transactions of a batch that still stand, and sends them on toward a leader.
 func (e *Engine) Admit(b *Batch) {
-	e.pool(e.clients, b.candidates, senderOf)
-	noRoom := e.noRoom()
+	e.pool(e.clients, b.candidates, senderOf, mempool.Entry{Settle: b.Settle})
+	var cause error
+	var refusal *Refusal
 	for i, c := range b.candidates {
-		if b.Admissions[i].Err = noRoom; !errors.Is(c.Err, mempool.ErrNoRoom) {
-			b.Admissions[i].Err = refusalOf(c.Err)
+		// An overload refuses thousands for one cause.
+		if !errors.Is(c.Err, cause) {
+			cause, refusal = c.Err, refusalOf(c.Err, e.untilRoom())
 		}
+		b.Admissions[i].Err = refusal
 		if c.Tx != nil {
 			b.Admissions[i].ID, b.Admissions[i].Copy = c.Tx.ID, c.Copy
 		}
@@ -33,13 +36,15 @@ func (e *Engine) final() mempool.Ledger {
 	return mempool.Ledger{Time: e.head.Time, Saved: e.machine.Load().Saved}
 }
 
-// pool adds the candidates that stand, and returns how many were worth their check. Another signature on
-// a pooled transaction is not. Nor is a client's that is parked, for which nobody is charged later.
-func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner func(*chain.Tx) mempool.Owner) (useful int) {
+// pool adds the candidates that stand, each as an entry like a model, and returns how many were worth their check.
+// Another signature on a pooled transaction is not. Nor is a client's that is parked, for which nobody is charged later.
+func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner func(*chain.Tx) mempool.Owner, model mempool.Entry) (useful int) {
 	final, now := e.final(), e.now()
 	for i := range candidates {
 		if c := &candidates[i]; c.Stands() {
-			entry := &mempool.Entry{Tx: c.Tx, Owner: owner(c.Tx), Arrived: now, Height: e.head.Height + 1, Unfunded: c.Unfunded, Backlog: c.Backlog}
+			entry := new(model)
+			entry.Tx, entry.Owner, entry.Arrived, entry.Height = c.Tx, owner(c.Tx), now, e.head.Height+1
+			entry.Unfunded, entry.Backlog, entry.Pledge = c.Unfunded, c.Backlog, c.Pledge
 			if c.Err = pool.Add(entry, final); entry.IsReady() || entry.IsParked() && pool == e.offers {
 				useful++
 			}
@@ -48,13 +53,31 @@ func (e *Engine) pool(pool *mempool.Pool, candidates []verify.Candidate, owner f
 	return useful
 }
 
-// offer puts checked transactions among the offers, in a member's name.
-func (e *Engine) offer(txs []*chain.Tx, backlog bool, member chain.PublicKey) {
-	candidates := make([]verify.Candidate, len(txs))
-	for i, tx := range txs {
-		candidates[i] = verify.Candidate{Tx: tx, Backlog: backlog}
+// ownedBy says that offers count against the member in a seat.
+func (e *Engine) ownedBy(seat int) func(*chain.Tx) mempool.Owner {
+	member := e.height.set.Members()[seat].Key
+	return func(*chain.Tx) mempool.Owner { return member }
+}
+
+// offerOwn puts transactions of this node's clients among the offers for its own block.
+func (e *Engine) offerOwn(entries []*mempool.Entry) {
+	candidates := make([]verify.Candidate, len(entries))
+	for i, entry := range entries {
+		candidates[i] = verify.Candidate{Tx: entry.Tx, Backlog: entry.Backlog, Pledge: entry.Pledge}
 	}
-	e.pool(e.offers, candidates, func(*chain.Tx) mempool.Owner { return member })
+	e.pool(e.offers, candidates, e.ownedBy(e.height.rules.Self), mempool.Entry{})
+}
+
+// salvage keeps those checked transactions of a skipped block that the next could hold. They are ready
+// for its leader, and are not checked again in it.
+func (e *Engine) salvage(txs []*chain.Tx, leader int) {
+	candidates, sieve := make([]verify.Candidate, len(txs)), e.openSieve()
+	defer sieve.Gate.Close()
+	for i, tx := range txs {
+		candidates[i].Tx = tx
+	}
+	sieve.Sift(candidates, e.offers, e.ownedBy(leader))
+	e.pool(e.offers, candidates, e.ownedBy(leader), mempool.Entry{Salvaged: true})
 }
 
 func (e *Engine) onForward(p *peerset.Peer, m *wire.Forward) {
@@ -74,8 +97,7 @@ func (e *Engine) onForward(p *peerset.Peer, m *wire.Forward) {
 	case p.Seat < 0 || e.height.rules.Self < 0 || !e.CaughtUp():
 		return
 	default:
-		member := e.height.set.Members()[p.Seat].Key
-		arrival.Pool, arrival.Owner = e.offers, func(*chain.Tx) mempool.Owner { return member }
+		arrival.Pool, arrival.Owner = e.offers, e.ownedBy(p.Seat)
 	}
 	if e.affords(p, peerset.CostOfCopy*time.Duration(len(m.Txs))) {
 		e.intake.Add(arrival, e.now())
@@ -87,44 +109,46 @@ func (e *Engine) onChecked(a *verify.Arrival) {
 		e.drop(a.From)
 		return
 	}
-	e.peers.Refund(a.From, peerset.CostOfCopy*time.Duration(e.pool(a.Pool, a.Candidates, a.Owner)))
+	e.peers.Refund(a.From, peerset.CostOfCopy*time.Duration(e.pool(a.Pool, a.Candidates, a.Owner, mempool.Entry{})))
 }
-
-// feeCheckAfter spares the transactions that are merely queued a second look at their sender's funds.
-const feeCheckAfter = 5 * time.Second
 
 // sweepClients drops what no block will hold any more. It returns the bytes that were saved, and raises
 // longest to the longest wait among them.
-func (e *Engine) sweepClients(longest *time.Duration) (saved int) {
-	if e.clients.Len() == 0 {
-		return 0
-	}
+func (e *Engine) sweepClients(longest *time.Duration) (savedBytes int) {
 	now, gate := e.now(), e.openGate()
 	defer gate.Close()
-	e.clients.Sweep(e.final(), func(entry *mempool.Entry) {
-		saved, *longest = saved+len(entry.Raw), max(*longest, now-entry.Arrived)
-	}, func(entry *mempool.Entry) bool {
-		if entry.Unfunded && gate.Saved(*entry.After) {
-			entry.Unfunded = false
-			return gate.Admit(entry.Tx) != nil
+	e.clients.Sweep(e.final(), func(entry *mempool.Entry) bool {
+		if !entry.Unfunded {
+			return gate.Renew(entry.Tx, &entry.Pledge)
 		}
-		// Otherwise one fee would buy any amount of the pool.
-		return e.head.Terms.Fee > 0 && now-entry.Arrived >= feeCheckAfter && errors.Is(gate.Admit(entry.Tx), ledger.ErrFeeTooLow)
+		var err error
+		if gate.Saved(*entry.After) {
+			entry.Unfunded = false
+			entry.Pledge, err = gate.Admit(entry.Tx)
+		}
+		return err == nil
+	}, func(entry *mempool.Entry, saved bool) {
+		if saved {
+			savedBytes, *longest = savedBytes+len(entry.Raw), max(*longest, now-entry.Arrived)
+		}
 	})
-	return saved
+	return savedBytes
 }
 
 // offerHeights is how long an offer is kept. Whoever made it sends it elsewhere once its block has passed.
 const offerHeights = 4
 
+// sweepOffers charges members for the offers that come to nothing. A leader whose block was skipped is not
+// charged: it may have been too large only for validators that the leader could not hear.
 func (e *Engine) sweepOffers() {
-	now := e.now()
-	e.offers.Sweep(e.final(), func(*mempool.Entry) {}, func(entry *mempool.Entry) bool {
-		if entry.Height+offerHeights > e.head.Height && !entry.Unfunded {
-			return false
+	now, gate := e.now(), e.openGate()
+	defer gate.Close()
+	e.offers.Sweep(e.final(), func(entry *mempool.Entry) bool {
+		return entry.Height+offerHeights > e.head.Height && !entry.Unfunded && gate.Renew(entry.Tx, &entry.Pledge)
+	}, func(entry *mempool.Entry, saved bool) {
+		if !saved && !entry.Salvaged {
+			e.peers.ChargeWaste(entry.Owner, peerset.CostOfCheck, now)
 		}
-		e.peers.ChargeWaste(entry.Owner, peerset.CostOfCheck, now)
-		return true
 	})
 }
 
@@ -136,9 +160,7 @@ func (e *Engine) forward(alarm *pace.Alarm) {
 	default:
 		letters, own := e.forwarder.Advance(e.turns(alarm), alarm)
 		e.post.Send(letters...)
-		for _, entry := range own {
-			e.offer([]*chain.Tx{entry.Tx}, entry.Backlog, h.set.Members()[h.rules.Self].Key)
-		}
+		e.offerOwn(own)
 	}
 }
 

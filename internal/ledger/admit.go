@@ -57,13 +57,42 @@ func (g *Gate) Prefetch(senders []chain.Address) {
 	g.version.Prefetch(g.hints.Take())
 }
 
+// A Pledge is the part of its sender's balance that a transaction may take. It is zero for one that pays
+// nothing, since that can be saved whatever else the sender does.
+type Pledge struct {
+	// Amount is the fee, and what the operations say that they spend.
+	Amount uint64
+	// Balance is what the sender held when that was last read.
+	Balance uint64
+}
+
 // Admit tells whether the next block could hold a transaction, leaving aside what it must follow.
-func (g *Gate) Admit(tx *chain.Tx) error {
+func (g *Gate) Admit(tx *chain.Tx) (Pledge, error) {
 	watched := g.machine.rules.Watch.take()
 	defer watched.release()
 	g.decoder.reset()
 	decoded := g.decoder.decode(g.machine.rules.Application, g.Head, tx, &watched)
-	return g.Head.check(g.view, decoded, g.Head.Time+1, g.latest)
+	charge := g.Head.chargeFor(tx)
+	if err := g.Head.check(g.view, decoded, g.Head.Time+1, g.latest); err != nil || charge == 0 {
+		return Pledge{}, err
+	}
+	pledge := Pledge{Amount: charge, Balance: g.view.Balance(tx.Sender)}
+	for _, step := range decoded.steps {
+		pledge.Amount += step.Spends(g.view)
+	}
+	return pledge, nil
+}
+
+// Renew brings up to date the pledge of a transaction that an earlier gate admitted, and reports whether
+// its fee can still be paid.
+func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
+	charge := g.Head.chargeFor(tx)
+	if charge == 0 {
+		*pledge = Pledge{}
+		return true
+	}
+	*pledge = Pledge{Amount: max(pledge.Amount, charge), Balance: g.view.Balance(tx.Sender)}
+	return charge <= min(tx.MaxFee, pledge.Balance)
 }
 
 // Saved is Machine.Saved, which may know of later blocks than Head.
@@ -72,9 +101,11 @@ func (g *Gate) Saved(id chain.TxID) bool { return g.machine.Saved(id) }
 // Close releases the state.
 func (g *Gate) Close() { g.version.Release() }
 
+func (h *Head) chargeFor(tx *chain.Tx) uint64 { return h.Terms.Fee + h.Room.priceOf(len(tx.Raw)) }
+
 // check tells whether a block may hold a transaction.
 func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
-	charge := h.Terms.Fee + h.Room.priceOf(len(tx.Raw))
+	charge := h.chargeFor(tx.Tx)
 	switch expiry := tx.Guard.Expiry; {
 	case tx.Ledger != h.Domain.Ledger:
 		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, h.Domain.Ledger)

@@ -81,7 +81,7 @@ func TestAGateMayBeUsedWhileBlocksAreCommitted(t *testing.T) {
 	clients.Go(func() {
 		for {
 			gate := p.voter.OpenGate(ledgertest.Epoch)
-			if err := gate.Admit(tx); err != nil || gate.Saved(tx.ID) {
+			if _, err := gate.Admit(tx); err != nil || gate.Saved(tx.ID) {
 				t.Errorf("at height %d: %v", gate.Head.Height, err)
 			}
 			gate.Close()

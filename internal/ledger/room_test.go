@@ -145,9 +145,10 @@ func TestALargeTransactionPaysForItsBytesEvenIfItFailsAndNeverTwice(t *testing.T
 	gate := p.voter.OpenGate(p.voter.Head().Time)
 	defer gate.Close()
 	admit := func(from chain.PrivateKey, padding int) error {
-		return gate.Admit(p.pay(from, bob.Address(), 1, func(b *chain.TxBody) {
+		_, err := gate.Admit(p.pay(from, bob.Address(), 1, func(b *chain.TxBody) {
 			b.Operations = []chain.Operation{putPadded.With(padded{Padding: make([]byte, padding)})}
 		}))
+		return err
 	}
 	require.ErrorIs(t, admit(alice, 5120), ledger.ErrFeeTooLow)
 	require.NoError(t, admit(bob, 1))

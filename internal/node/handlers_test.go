@@ -68,7 +68,7 @@ func (f *faulty) metric(name string) (value float64) {
 func TestPanicsAreAllCountedAndOneIsLoggedWithItsStack(t *testing.T) {
 	f := startFaulty(t, func(*app.Context) error { panic("no such bid") }, nil)
 	for salt := range uint32(20) {
-		require.Nil(t, f.Service().Submit([][]byte{f.signRefund(salt)}, false)[0].Err)
+		require.Nil(t, f.Service().Submit([][]byte{f.signRefund(salt)}, false, nil)[0].Err)
 	}
 	require.Eventually(t, func() bool { return f.metric("harbor_handler_panics_total") >= 20 }, patience, poll)
 	require.Regexp(t, `operation \\"refund.*no such bid.*handlers_test.go:`, f.log())
@@ -90,7 +90,7 @@ func TestAnEveryBlockThatRunsOutOfWorkLeavesATrace(t *testing.T) {
 func TestAHandlerThatDoesNotReturnIsNamed(t *testing.T) {
 	release := make(chan struct{})
 	f := startFaulty(t, func(*app.Context) error { <-release; return nil }, nil)
-	go f.Service().Submit([][]byte{f.signRefund(0)}, false)
+	go f.Service().Submit([][]byte{f.signRefund(0)}, false, nil)
 	require.Eventually(t, func() bool { return f.handlers.stuck() != nil }, patience, poll)
 
 	status := f.Service().Status()

@@ -52,10 +52,11 @@ func (s service) Status() (status server.Status) {
 
 func (s service) Changed() <-chan struct{} { return s.caughtUp.next() }
 
-func (s service) Submit(raw [][]byte, backlog bool) []engine.Admission {
+func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []engine.Admission {
 	s.verifying.Lock()
 	batch := s.engine.Check(raw, backlog)
 	s.verifying.Unlock()
+	batch.Settle = settle
 	s.with(func(e *engine.Engine) { e.Admit(batch) })
 	s.metrics.admitted(batch.Admissions)
 	return batch.Admissions

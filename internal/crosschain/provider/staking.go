@@ -49,7 +49,7 @@ var Delegate = app.NewOperation("delegate", func(c *app.Context, change StakeCha
 		return err
 	}
 	return stake.Delegate(c, to, change.Amount)
-}).Touching(hintChange)
+}).Touching(hintChange).Spending(func(_ *app.View, change StakeChange) uint64 { return change.Amount })
 
 // Undelegate starts a withdrawal, which is paid when the horizon reaches this block.
 var Undelegate = app.NewOperation("undelegate", func(c *app.Context, change StakeChange) error {

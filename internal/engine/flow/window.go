@@ -47,6 +47,8 @@ type Window struct {
 	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
 	offered      Rate
 	offeredBytes int
+	// mostOffered is the largest offer that a leader may still go by.
+	mostOffered Rate
 	// lastBytes is the size of the newest block, and saved what blocks have lately held of this node's.
 	lastBytes, saved int
 	// concluded means that the offer for the next height has been made.
@@ -89,6 +91,7 @@ func (w *Window) offer(bytes int, span time.Duration) Rate {
 	perCore := w.perCore.bytesPerSecond()
 	w.granted = w.Cores(float64(bytes) / span.Seconds() / perCore)
 	w.offered, w.stale = Rate(min(max(perCore*w.granted, usualOffer), w.peak.bytesPerSecond(), w.links)), true
+	w.mostOffered = max(w.mostOffered, w.offered)
 	return w.offered
 }
 
@@ -120,6 +123,13 @@ func (w *Window) BlockBytes(failed int, now time.Duration) int {
 		w.agreed, w.stale = w.quorumOffer(now), false
 	}
 	return w.bytesAt(w.agreed) >> min(failed, 2)
+}
+
+// CheckedBytes is how much of another's block this node checks before a quorum has vouched for it: twice what
+// its own recent offers allow. Those whose offers made an honest leader's window check all of that block. The
+// bound doubles after each block at its height that failed, since a minority can offer much and then not vote.
+func (w *Window) CheckedBytes(failed int) int {
+	return 2 * w.bytesAt(max(w.mostOffered, usualOffer)) << min(failed, 8)
 }
 
 // OwnBytes is how much a block might hold if every validator were like this one.

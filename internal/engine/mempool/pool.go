@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/ledger"
 )
 
 // The reasons for which a pool turns a transaction away.
@@ -35,13 +36,19 @@ type Entry struct {
 	// Backlog means that it has waited long, and gives way to fresh ones. A chain follows its first entry
 	// in this, which keeps it in order.
 	Backlog bool
+	// Pledge is what it may take of its sender's balance.
+	Pledge ledger.Pledge
+	// Salvaged means that it comes from a block that was skipped, so its owner did not bring it to this node.
+	Salvaged bool
+	// Settle, unless nil, is told as it leaves the pool whether it was saved.
+	Settle func(saved bool)
 
 	// place is its number in the order of ready entries, and 0 while it is parked.
 	place uint64
 	// lane is whose turn it takes. A whole chain takes its first owner's, which keeps it in order.
 	lane Owner
 	// parked means that it has entered its pool by way of the parking room.
-	parked, gone bool
+	parked, gone, saved bool
 }
 
 // Gone reports whether the entry has left its pool.
@@ -58,7 +65,7 @@ const minWeight = 256
 
 func weight(tx *chain.Tx) int { return max(len(tx.Raw), minWeight) }
 
-// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has, Holds and Room.
+// A Pool is a table of transactions by id. One goroutine changes it, and any may call Has and Holds, or use a Tab.
 //
 // An entry is ready once the transaction that it names as After is saved or is ready itself, and ready
 // entries are kept in an order in which a block can run them. An owner may hold no more than is still
@@ -78,6 +85,8 @@ type Pool struct {
 	places    uint64
 	waiting   map[chain.TxID][]*Entry
 	orphans   orphans
+	pledges   pledges
+	leash     leash
 }
 
 // A room is a list of entries with the bytes that each owner has in it.
@@ -95,10 +104,10 @@ func (r *room) count(e *Entry, sign int) {
 }
 
 // New makes a pool for so many bytes of ready transactions, each of which counts as 256 at least. A
-// floor above 0 is only for owners that are few.
+// floor above 0 is only for owners that are few and answer for their waste, and so need no leash.
 func New(capacity, floor int) *Pool {
 	return &Pool{
-		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, floor: floor, allowance: capacity,
+		byID: map[chain.TxID]*Entry{}, waiting: map[chain.TxID][]*Entry{}, pledges: pledges{}, floor: floor, allowance: capacity,
 		ready:  room{capacity: capacity, byOwner: map[Owner]int{}},
 		parked: room{capacity: capacity / 4, byOwner: map[Owner]int{}},
 	}
@@ -125,14 +134,6 @@ func (p *Pool) Holds(tx *chain.Tx) bool {
 	return held != nil && bytes.Equal(held.Raw, tx.Raw)
 }
 
-// Room reports whether an owner's share has room for a transaction that is ready, behind so many bytes
-// that are about to be added.
-func (p *Pool) Room(owner Owner, tx *chain.Tx, backlog bool, behind int) bool {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.fits(&Entry{Tx: tx, Owner: owner, Backlog: backlog}, behind)
-}
-
 // Allow bounds the bytes of ready transactions that the pool takes from now on, within its capacity.
 func (p *Pool) Allow(bytes int) {
 	p.mutex.Lock()
@@ -147,7 +148,7 @@ const ownersShare = 8
 func (p *Pool) fits(e *Entry, behind int) bool {
 	left := max(p.allowance-p.byClass.total(), p.allowance/2-*p.byClass.of(e)) - behind
 	held := p.ready.byOwner[e.Owner]
-	return held < ownersShare*left && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
+	return held < ownersShare*left && p.leash.lets(e.Owner, held) && held+weight(e.Tx) <= p.ready.capacity-p.ready.used || held+weight(e.Tx) <= p.floor
 }
 
 // Age makes a backlog of the entries that arrived before an uptime.
@@ -179,17 +180,23 @@ func (p *Pool) Add(e *Entry, final Ledger) error {
 	if p.byID[e.ID] != nil || final.Saved(e.ID) {
 		return nil
 	}
-	switch isReady, err := p.judge(e, final); {
+	isReady, err := p.judge(e, final)
+	switch {
 	case err != nil:
-		return err
+	case !p.pledges.cover(e):
+		err = ErrPledged
 	case !isReady:
-		return p.park(e)
+		err = p.park(e)
 	case !p.fits(e, 0):
-		return ErrNoRoom
+		err = ErrNoRoom
+	default:
+		p.byID[e.ID] = e
+		p.release(e)
 	}
-	p.byID[e.ID] = e
-	p.release(e)
-	return nil
+	if err == nil {
+		p.pledges.add(e.Sender, e.Pledge)
+	}
+	return err
 }
 
 // Since returns the ready entries past a mark, in order, and the mark for the next call. The first mark
@@ -202,30 +209,30 @@ func (p *Pool) Since(mark uint64) ([]*Entry, uint64) {
 	return ready[sort.Search(len(ready), func(i int) bool { return ready[i].place > mark }):], p.places
 }
 
-// Sweep brings the pool up to a new block. It removes the entries that are saved, which it shows to
-// saved, those that have expired or never can follow their predecessor, and those for which stale is true.
-func (p *Pool) Sweep(final Ledger, saved func(*Entry), stale func(*Entry) bool) {
+// Sweep brings the pool up to a new block, and shows left each entry that it removes: those that are saved,
+// that have expired, that never can follow their predecessor, whose senders' funds no longer cover them, and
+// for which stands is false. stands renews an entry's pledge.
+func (p *Pool) Sweep(final Ledger, stands func(*Entry) bool, left func(e *Entry, saved bool)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.orphans.forget(final.Time)
-	ready := p.ready.entries
+	if len(p.pledges) > 0 {
+		p.pledges = pledges{}
+	}
+	wasted := 0
 	// A ready entry lies after its predecessor, whose fate is thus known.
-	for _, e := range slices.Concat(ready, p.parked.entries) {
-		if e.gone {
+	for _, e := range slices.Concat(p.ready.entries, slices.DeleteFunc(slices.Clone(p.parked.entries), hasLeftParking)) {
+		if e.saved = final.Saved(e.ID); !e.saved && p.keeps(e, final, stands) {
 			continue
 		}
-		if final.Saved(e.ID) {
-			saved(e)
-			p.remove(e)
-			continue
+		if !e.saved && e.place != 0 {
+			wasted++
 		}
-		isReady, err := p.judge(e, final)
-		switch {
-		case err != nil || e.Guard.Expiry <= final.Time || stale(e) || e.place != 0 && !isReady:
-			p.remove(e)
-		case e.place == 0 && isReady:
-			p.unpark(e)
-		}
+		left(e, e.saved)
+		p.remove(e)
+	}
+	if p.floor == 0 {
+		p.leash.onBlock(p.ready.entries, wasted)
 	}
 	p.ready.entries = slices.DeleteFunc(p.ready.entries, (*Entry).Gone)
 	p.parked.entries = slices.DeleteFunc(p.parked.entries, hasLeftParking)
@@ -236,6 +243,18 @@ func (p *Pool) Sweep(final Ledger, saved func(*Entry), stale func(*Entry) bool) 
 	}
 }
 
+// keeps reports whether an unsaved entry may stay, and makes it ready if it was only parked for the last block.
+func (p *Pool) keeps(e *Entry, final Ledger, stands func(*Entry) bool) bool {
+	isReady, err := p.judge(e, final)
+	if err != nil || e.Guard.Expiry <= final.Time || !stands(e) || e.place != 0 && !isReady || !p.pledges.cover(e) {
+		return false
+	}
+	if p.pledges.add(e.Sender, e.Pledge); e.place == 0 && isReady {
+		p.unpark(e)
+	}
+	return true
+}
+
 func (p *Pool) remove(e *Entry) {
 	if e.place == 0 {
 		p.parked.count(e, -1)
@@ -244,5 +263,7 @@ func (p *Pool) remove(e *Entry) {
 		p.byClass.count(e, -1)
 	}
 	e.gone = true
-	delete(p.byID, e.ID)
+	if delete(p.byID, e.ID); e.Settle != nil {
+		e.Settle(e.saved)
+	}
 }

@@ -60,7 +60,7 @@ func (b *bench) flood(owner byte, after *Entry) (taken int) {
 	return taken
 }
 
-func (b *bench) sweep() { b.Sweep(b.final(), func(*Entry) {}, func(*Entry) bool { return false }) }
+func (b *bench) sweep() { b.Sweep(b.final(), func(*Entry) bool { return true }, func(*Entry, bool) {}) }
 
 func (b *bench) readyOnes() []*Entry {
 	ready, _ := b.Since(0)

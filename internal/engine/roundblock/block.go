@@ -10,6 +10,7 @@ package roundblock
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"harbor/chain"
@@ -79,6 +80,10 @@ type Block struct {
 	// checking counts the parts that are being checked.
 	checking int
 	tab      wire.Tab
+	// txBytes is the size of the transactions in the parts that have been decoded, and excess the parts that took
+	// it past what is checked on the leader's word.
+	txBytes atomic.Int64
+	excess  []decoded
 }
 
 // New starts the block after parent, in a round whose leader has that seat.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/verify"
@@ -31,8 +32,9 @@ func (b *Block) OnPart(word *wire.BlockPart, shard *wire.Shard, from *peerset.Pe
 const mostChecking = 2
 
 // Follow starts to check the parts of another's block that are whole, and returns the requests for those
-// that are overdue. certified means that a quorum has vouched for the proposed block.
-func (b *Block) Follow(certified bool, alarm *pace.Alarm) []peerset.Letter {
+// that are overdue. certified means that a quorum has vouched for the proposed block. Until then, no more than
+// mostBytes of transactions are checked, since a leader can sign any amount that no block could hold.
+func (b *Block) Follow(certified bool, mostBytes int, alarm *pace.Alarm) []peerset.Letter {
 	if b.isOwn || b.run.IsOver() {
 		return nil
 	}
@@ -42,7 +44,16 @@ func (b *Block) Follow(certified bool, alarm *pace.Alarm) []peerset.Letter {
 		b.chokesAt = pace.Never
 		b.config.OnChoked()
 	}
-	for b.checking < mostChecking {
+	if certified {
+		mostBytes = chain.MaxBodyBytes
+	}
+	if b.txBytes.Load() > int64(mostBytes) {
+		return nil
+	}
+	for _, part := range b.excess {
+		b.check(part, certified, mostBytes)
+	}
+	for b.excess = nil; b.checking < mostChecking; {
 		number, join := b.stream.TakeWhole()
 		if number < 0 {
 			break
@@ -50,35 +61,63 @@ func (b *Block) Follow(certified bool, alarm *pace.Alarm) []peerset.Letter {
 		if join == nil {
 			b.run.Put(number, &verify.Part{})
 		} else {
-			b.check(number, join, certified)
+			b.check(decoded{number: number, join: join}, certified, mostBytes)
 		}
 	}
 	return b.stream.Pull(alarm)
 }
 
-func (b *Block) check(number int, join func() ([]byte, error), certified bool) {
+// A decoded is a whole part, whose contents are nil until a job has joined its shards.
+type decoded struct {
+	number   int
+	join     func() ([]byte, error)
+	contents *wire.Contents
+}
+
+func (b *Block) check(whole decoded, certified bool, mostBytes int) {
 	c := &b.config
 	recall := compact.Recall{History: c.Past.history, Read: c.Past.savedBody}
 	var part *verify.Part
 	var err error
 	b.checking++
 	c.Background(func() {
-		var raw []byte
-		if raw, err = join(); err != nil {
-			return
+		if whole.contents == nil {
+			if whole.contents, err = b.decode(whole.join, &recall); err != nil || b.count(whole.contents) > mostBytes {
+				return
+			}
 		}
-		var contents *wire.Contents
-		if contents, err = wire.DecodeContents(raw, &recall, &b.tab); err == nil {
-			c.Work.PartBytes.Add(uint64(len(raw)))
-			c.Work.PartTxs.Add(uint64(len(contents.Txs)))
-			part, err = c.Verifier.Part(contents, b.parent, certified)
-		}
+		part, err = c.Verifier.Part(whole.contents, b.parent, certified)
 	}, func() {
 		c.Past.history = c.Past.history.OrLonger(recall.History)
-		if b.checking--; err != nil {
-			b.run.Fail(fmt.Errorf("part %d: %w", number, err))
-		} else {
-			b.put(number, part)
+		switch b.checking--; {
+		case err != nil:
+			b.run.Fail(fmt.Errorf("part %d: %w", whole.number, err))
+		case part == nil:
+			b.excess = append(b.excess, whole)
+		default:
+			b.put(whole.number, part)
 		}
 	})
+}
+
+func (b *Block) decode(join func() ([]byte, error), recall *compact.Recall) (*wire.Contents, error) {
+	raw, err := join()
+	if err != nil {
+		return nil, err
+	}
+	contents, err := wire.DecodeContents(raw, recall, &b.tab)
+	if err == nil {
+		b.config.Work.PartBytes.Add(uint64(len(raw)))
+		b.config.Work.PartTxs.Add(uint64(len(contents.Txs)))
+	}
+	return contents, err
+}
+
+// count returns the size of the block's transactions so far, with those of one more part.
+func (b *Block) count(contents *wire.Contents) int {
+	bytes := 0
+	for _, raw := range contents.Txs {
+		bytes += len(raw)
+	}
+	return int(b.txBytes.Add(int64(bytes)))
 }

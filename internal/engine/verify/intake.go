@@ -10,7 +10,6 @@ import (
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
-	"harbor/internal/ledger"
 )
 
 // An Arrival is what one peer has forwarded for one pool.
@@ -39,7 +38,7 @@ type Arrival struct {
 type Intake struct {
 	Verifier   *Verifier
 	Background job.Runner
-	OpenGate   func() *ledger.Gate
+	OpenSieve  func() Sieve
 	// OnChecked takes each arrival with its outcome.
 	OnChecked func(*Arrival)
 
@@ -144,11 +143,11 @@ func (in *Intake) Advance(neededAt time.Duration, appetite Appetite, alarm *pace
 	if neededAt-alarm.Now < longestWait {
 		most = fullBatch
 	}
-	batch, gate := in.takeBatch(max(most/arrivals, leastShare), appetite), in.OpenGate()
+	batch, sieve := in.takeBatch(max(most/arrivals, leastShare), appetite), in.OpenSieve()
 	in.busy, in.busySince = true, since
 	in.Background(func() {
-		defer gate.Close()
-		in.Verifier.checkArrivals(batch, gate)
+		defer sieve.Gate.Close()
+		in.Verifier.checkArrivals(batch, sieve)
 	}, func() {
 		in.busy = false
 		for _, a := range batch {
@@ -180,9 +179,9 @@ func (in *Intake) takeBatch(share int, appetite Appetite) (batch []*Arrival) {
 	return batch
 }
 
-func (v *Verifier) checkArrivals(batch []*Arrival, gate *ledger.Gate) {
+func (v *Verifier) checkArrivals(batch []*Arrival, sieve Sieve) {
 	for _, a := range batch {
-		a.Candidates = v.Screen(a.Raw, gate, a.Pool, a.Owner, a.Backlog)
+		a.Candidates = v.Screen(a.Raw, sieve, a.Pool, a.Owner, a.Backlog)
 		a.Forged = slices.ContainsFunc(a.Candidates, func(c Candidate) bool { return c.Tx == nil })
 	}
 	// A client that retries has its transaction forwarded by several nodes at once, and only the first

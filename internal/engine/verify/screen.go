@@ -20,50 +20,75 @@ type Candidate struct {
 	Unfunded bool
 	// Backlog means that whoever brought it says that it has waited long.
 	Backlog bool
+	Pledge  ledger.Pledge
 }
 
 // Stands reports whether the candidate may still enter the pool.
 func (c *Candidate) Stands() bool { return c.Err == nil && !c.Copy }
 
-// Screen makes every test of transactions that is cheaper than their signatures. owner says against
-// whom one counts in the pool. Each keeps a copy of its bytes, and so not the message that brought it.
-func (v *Verifier) Screen(raw [][]byte, gate *ledger.Gate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
+// ErrTooLate turns away a transaction that has not expired, and that a node nearer the leader may still get saved.
+var ErrTooLate = errors.New("the transaction expires before the next block that this node can reach; sign with a later expiry")
+
+// A Sieve is every test of transactions that is cheaper than their signatures.
+type Sieve struct {
+	Gate *ledger.Gate
+	// Soonest is the time of the first block that they can reach.
+	Soonest chain.Time
+}
+
+// Screen parses transactions and sifts them. Each keeps a copy of its bytes, and so not the message that brought it.
+func (v *Verifier) Screen(raw [][]byte, sieve Sieve, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner, backlog bool) []Candidate {
 	v.Work.TxsParsed.Add(uint64(len(raw)))
 	candidates := make([]Candidate, len(raw))
-	senders, taken := make([]chain.Address, 0, min(len(raw), screenedAtOnce)), 0
-	for start := 0; start < len(raw); start += screenedAtOnce {
-		window := candidates[start:min(start+screenedAtOnce, len(raw))]
-		senders = senders[:0]
-		for i := range window {
-			c := &window[i]
-			if c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[start+i])); c.Err != nil {
-				continue
-			}
-			c.Copy, c.Backlog = gate.Saved(c.Tx.ID) || pool.Holds(c.Tx), backlog
-			// In an overload most are refused, so that must cost next to nothing.
-			if c.Stands() && !pool.Room(owner(c.Tx), c.Tx, backlog, taken) {
-				c.Err = mempool.ErrNoRoom
-			} else if c.Stands() {
-				senders, taken = append(senders, c.Tx.Sender), taken+len(c.Tx.Raw)
-			}
-		}
-		gate.Prefetch(senders)
-		for i := range window {
-			if c := &window[i]; c.Stands() {
-				c.admit(gate, pool)
-			}
-		}
+	for i := range candidates {
+		c := &candidates[i]
+		c.Tx, c.Err = chain.ParseTx(v.Domain.Network, slices.Clone(raw[i]))
+		c.Backlog = backlog
 	}
+	sieve.Sift(candidates, pool, owner)
 	return candidates
 }
 
-// screenedAtOnce is enough to keep memory busy, and few enough that what they read stays in the cache.
-const screenedAtOnce = 64
+// siftedAtOnce is enough to keep memory busy, and few enough that what they read stays in the cache.
+const siftedAtOnce = 64
 
-func (c *Candidate) admit(gate *ledger.Gate, pool *mempool.Pool) {
-	c.Err = gate.Admit(c.Tx)
-	if errors.Is(c.Err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After) {
-		c.Err, c.Unfunded = nil, true
+// Sift judges candidates for a pool. owner says against whom one counts there.
+func (s Sieve) Sift(candidates []Candidate, pool *mempool.Pool, owner func(*chain.Tx) mempool.Owner) {
+	senders, tab := make([]chain.Address, 0, min(len(candidates), siftedAtOnce)), pool.OpenTab()
+	for window := range slices.Chunk(candidates, siftedAtOnce) {
+		senders = senders[:0]
+		for i := range window {
+			c := &window[i]
+			if c.Err != nil {
+				continue
+			}
+			// In an overload most are refused, so that must cost next to nothing.
+			if c.Copy = s.Gate.Saved(c.Tx.ID) || pool.Holds(c.Tx); c.Copy {
+				continue
+			}
+			if c.Err = tab.Reserve(owner(c.Tx), c.Tx, c.Backlog); c.Err == nil {
+				senders = append(senders, c.Tx.Sender)
+			}
+		}
+		s.Gate.Prefetch(senders)
+		for i := range window {
+			if c := &window[i]; c.Stands() {
+				c.Err = s.admit(c, pool, tab)
+			}
+		}
+	}
+}
+
+func (s Sieve) admit(c *Candidate, pool *mempool.Pool, tab *mempool.Tab) (err error) {
+	c.Pledge, err = s.Gate.Admit(c.Tx)
+	c.Unfunded = errors.Is(err, ledger.ErrUnknownSender) && c.Tx.After != nil && pool.Has(*c.Tx.After)
+	switch {
+	case err != nil && !c.Unfunded:
+		return err
+	case c.Tx.Guard.Expiry < s.Soonest:
+		return ErrTooLate
+	default:
+		return tab.Pledge(c.Tx.Sender, c.Pledge)
 	}
 }
 

@@ -39,6 +39,9 @@ var hostile = &Scenario{
 		{"state-growth", growState},
 		{"unapproved-launches", launchUnapproved},
 		{"parked-after", parkBehindAfter},
+		{"broke-senders", brokeSenders.play},
+		{"drained-senders", drainedSenders.play},
+		{"short-expiries", shortExpiries.play},
 		{"chain-outage", chainAcrossOutage},
 		{"no-peers", cutOffNode},
 	},
@@ -77,6 +80,8 @@ func playHostile(s *stage) error {
 	if err := s.traffic.Aim(s.ctx, s.net, namesOf(s.victim()), s.Rate); err != nil {
 		return err
 	}
+	// Some steps raise the fee to that.
+	s.traffic.Targets[0].Terms.Fee = 1
 	defer func() { s.step = "" }()
 	for _, step := range s.steps {
 		if len(s.Only) > 0 && !slices.Contains(s.Only, step.name) {

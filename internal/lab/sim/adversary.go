@@ -40,9 +40,13 @@ const (
 	manyNames       = "many names"
 	stakeMover      = "stake mover"
 	framer          = "framer"
+	stuffer         = "stuffer"
 )
 
-var allAdversaries = []adversary{
+// allAdversaries has also those that are too costly to simulate in every random run.
+var allAdversaries = append(slices.Clip(drawnAdversaries), adversary{stuffer, false, stuff})
+
+var drawnAdversaries = []adversary{
 	{equivocator, true, equivocate},
 	{twins, false, runTwice},
 	{withholder, false, withhold},

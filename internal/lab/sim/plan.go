@@ -120,7 +120,7 @@ func (p *plan) drawValidators(rng *rand.Rand) {
 	for _, i := range rng.Perm(len(p.validators))[:pick(rng, 0, 1, 1, 2, 3)] {
 		if p.tolerates(append(cheats, i)) {
 			v := &p.validators[i]
-			v.adversary, v.delegated, v.rotates = pick(rng, allAdversaries...).name, v.ceiling-ownStake, false
+			v.adversary, v.delegated, v.rotates = pick(rng, drawnAdversaries...).name, v.ceiling-ownStake, false
 			cheats = append(cheats, i)
 		}
 	}

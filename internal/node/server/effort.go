@@ -23,8 +23,10 @@ const (
 	readsAtOnce = 250 * time.Microsecond
 	// connectionTime is for accepting a connection, its buffers and its goroutines, and for finding one to give way.
 	connectionTime = time.Millisecond
-	// earnedTime is what a new transaction in the pool earns its caller. Fees and the pool's size bound those.
+	// earnedTime is what a transaction earns its caller once it is saved. Fees and the size of blocks bound those.
 	earnedTime = 400 * time.Microsecond
+	// droppedTime is for one that leaves the pool unsaved, which a leader may have checked too.
+	droppedTime = 100 * time.Microsecond
 )
 
 // newThrottle leaves callers half of the processor, and two cores at most, since a machine has many nodes.
@@ -37,18 +39,27 @@ func (c *call) awaitTurn() bool { return c.throttle.Await(c.caller, callTime, c.
 
 func (c *call) charge(cost time.Duration) { c.throttle.Charge(c.caller, cost) }
 
-// settleUp pays for a request of so many transactions and ids, by what became of them.
+// settleUp pays for a request of so many transactions and ids, and for the forgeries among them.
 func (c *call) settleUp(count int, admissions []engine.Admission) {
-	cost, earned := time.Duration(count)*idTime, time.Duration(0)
+	cost := time.Duration(count) * idTime
 	for _, admission := range admissions {
-		if admission.Err == nil && !admission.Copy {
-			earned += earnedTime
-		} else if admission.Err != nil && admission.Err.Code == engine.RefusedSignature {
+		if admission.Err != nil && admission.Err.Code == engine.RefusedSignature {
 			cost += forgeryTime
 		}
 	}
-	c.caller.Earn(earned)
 	c.charge(cost)
+}
+
+// settleLater returns how the caller earns or pays for a transaction that leaves the pool. That may be after the call.
+func (c *call) settleLater() func(saved bool) {
+	throttle, caller := c.throttle, c.caller
+	return func(saved bool) {
+		if saved {
+			caller.Earn(earnedTime)
+		} else {
+			throttle.Charge(caller, droppedTime)
+		}
+	}
 }
 
 // payForRead waits for the connection's turn now and then. It is false if the connection was cut off.

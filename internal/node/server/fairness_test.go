@@ -55,7 +55,7 @@ func TestReceiptDoesNotWaitForACrowdOfExpiries(t *testing.T) {
 	var reads atomic.Int64
 	node.onRead.Store(new(func() {
 		if reads.Add(1) == 200 {
-			assert.Nil(t, s.node.Submit([][]byte{tx.Raw}, false)[0].Err)
+			assert.Nil(t, s.node.Submit([][]byte{tx.Raw}, false, nil)[0].Err)
 			s.pass(chain.Second)
 		}
 	}))

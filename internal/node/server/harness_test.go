@@ -56,7 +56,7 @@ func (s *served) payment(to chain.Address, amount uint64, lifetime time.Duration
 // save puts transactions in the next block.
 func (s *served) save(txs ...*chain.Tx) {
 	for _, tx := range txs {
-		require.Nil(s.t, s.node.Submit([][]byte{tx.Raw}, false)[0].Err)
+		require.Nil(s.t, s.node.Submit([][]byte{tx.Raw}, false, nil)[0].Err)
 	}
 	s.network.Step()
 }

@@ -35,8 +35,9 @@ type Node interface {
 	Status() Status
 	// Changed returns a channel that closes when Status().CaughtUp may have changed.
 	Changed() <-chan struct{}
-	// Submit checks transactions, signatures included, and answers for each in order.
-	Submit(raw [][]byte, backlog bool) []engine.Admission
+	// Submit checks transactions, signatures included, and answers for each in order. Unless settle is nil,
+	// it is told of each one that this call adds to the pool, as that leaves, whether it was saved.
+	Submit(raw [][]byte, backlog bool, settle func(saved bool)) []engine.Admission
 	// Pending reports whether the pool holds id. A transaction leaves the pool after its block is
 	// in Blocks and before Head announces it, so that a watcher misses none.
 	Pending(id chain.TxID) bool

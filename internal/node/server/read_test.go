@@ -48,7 +48,7 @@ func TestQueryWaitsForItsHeightAndNeverAnswersFromBelow(t *testing.T) {
 	s := serve(t, "quill")
 	request := &harborv1.QueryRequest{Name: "balance", RequestJson: `{"account":"` + bob.String() + `"}`, MinHeight: 2, Prove: true}
 	requireRefusal(t, errorOf(s.Query(t.Context(), request)), connect.CodeUnavailable, "must be from 2 or later")
-	s.node.Submit([][]byte{s.payment(bob, 25, 0).Raw}, false)
+	s.node.Submit([][]byte{s.payment(bob, 25, 0).Raw}, false, nil)
 	defer time.AfterFunc(20*time.Millisecond, s.network.Step).Stop()
 	response, err := s.Query(t.Context(), request)
 	require.NoError(t, err)

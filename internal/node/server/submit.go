@@ -212,7 +212,8 @@ func (s *service) admit(ctx context.Context, w *watcher, request *harborv1.Watch
 	case !hasRoom:
 		admissions = slices.Repeat([]engine.Admission{{Err: &engine.Refusal{Code: engine.RefusedPoolFull, Detail: tooManyWatched}}}, count)
 	case len(request.Transactions) > 0:
-		if err := s.entry.do(ctx, func() error { admissions = s.node.Submit(request.Transactions, request.Backlog); return nil }); err != nil {
+		settle := callOf(ctx).settleLater()
+		if err := s.entry.do(ctx, func() error { admissions = s.node.Submit(request.Transactions, request.Backlog, settle); return nil }); err != nil {
 			return nil, err
 		}
 	}

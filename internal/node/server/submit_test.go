@@ -126,7 +126,7 @@ func TestNodeThatLacksBlocksNeverSaysExpired(t *testing.T) {
 func TestStatusWaitsForTheBlock(t *testing.T) {
 	s := serve(t, "quill")
 	tx := s.payment(bob, 25, 0)
-	s.node.Submit([][]byte{tx.Raw}, false)
+	s.node.Submit([][]byte{tx.Raw}, false, nil)
 	require.Equal(t, api.StatusPending, s.statusOf(tx.ID))
 	defer time.AfterFunc(50*time.Millisecond, s.network.Step).Stop()
 	response, err := s.GetTransaction(t.Context(), &harborv1.GetTransactionRequest{Id: tx.ID.String(), WaitMs: 30_000})

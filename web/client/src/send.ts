@@ -15,7 +15,7 @@ const neglectedMs = 2000;
 const neglectedBlocks = 3n;
 
 /** Refusals that speak of one node or one moment, and not of the transaction. */
-const passingRefusals = new Set(["pool_full", "catching_up", "expired"]);
+const passingRefusals = new Set(["pool_full", "catching_up", "expired", "expires_too_soon"]);
 
 /** One transaction on its way. It stays with a node that is alive and current, and otherwise goes to the next. */
 export class Dispatch {

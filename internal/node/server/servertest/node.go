@@ -172,7 +172,7 @@ func (n *Node) Changed() <-chan struct{} {
 }
 
 // Submit implements server.Node.
-func (n *Node) Submit(raw [][]byte, _ bool) []engine.Admission {
+func (n *Node) Submit(raw [][]byte, _ bool, _ func(saved bool)) []engine.Admission {
 	n.network.mu.Lock()
 	defer n.network.mu.Unlock()
 	n.mu.Lock()
@@ -205,7 +205,7 @@ func (n *Node) admit(tx *chain.Tx) *engine.Refusal {
 	case n.abandons(tx):
 		return &engine.Refusal{Code: engine.RefusedAfter, Detail: "its predecessor can no longer be saved"}
 	}
-	if err := gate.Admit(tx); err != nil {
+	if _, err := gate.Admit(tx); err != nil {
 		return &engine.Refusal{Code: engine.RefusedOperation, Detail: err.Error()}
 	}
 	n.ledger.Pool(tx)

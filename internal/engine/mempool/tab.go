@@ -1,0 +1,51 @@
+package mempool
+
+import (
+	"harbor/chain"
+	"harbor/internal/ledger"
+)
+
+// A Tab is what one batch will take of a pool, once its signatures have been checked. It tells beforehand
+// which of them the pool would turn away. Any one goroutine may use it.
+type Tab struct {
+	pool  *Pool
+	bytes int
+	// byOwner is only kept while the pool's leash is on.
+	byOwner map[Owner]int
+	pledges pledges
+}
+
+// OpenTab starts a batch.
+func (p *Pool) OpenTab() *Tab { return &Tab{pool: p, byOwner: map[Owner]int{}, pledges: pledges{}} }
+
+// Reserve takes room in an owner's share for a transaction that is ready.
+func (t *Tab) Reserve(owner Owner, tx *chain.Tx, backlog bool) error {
+	p := t.pool
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if !p.fits(&Entry{Tx: tx, Owner: owner, Backlog: backlog}, t.bytes) {
+		return ErrNoRoom
+	}
+	if p.leash.isOn() {
+		if !p.leash.lets(owner, p.ready.byOwner[owner]+t.byOwner[owner]) {
+			return ErrNoRoom
+		}
+		t.byOwner[owner] += weight(tx)
+	}
+	t.bytes += len(tx.Raw)
+	return nil
+}
+
+// Pledge takes a part of a sender's balance.
+func (t *Tab) Pledge(sender chain.Address, pledge ledger.Pledge) error {
+	if pledge.Amount == 0 {
+		return nil
+	}
+	t.pool.mutex.RLock()
+	defer t.pool.mutex.RUnlock()
+	if !covers(t.pool.pledges[sender]+t.pledges[sender], pledge) {
+		return ErrPledged
+	}
+	t.pledges.add(sender, pledge)
+	return nil
+}
