@@ -11,8 +11,8 @@ import (
 // certificates of them, and notices double-signing.
 //
 // Signatures are checked late and together: when a quorum is possible, or when two votes conflict.
-// That is sound only because a lone vote is taken from its signer's own link, so a bad one can
-// displace nobody else's.
+// That is sound only for a vote from its signer's own link, where a bad one can displace nobody
+// else's. One that comes any other way is checked at once.
 type Tally struct {
 	domain chain.Domain
 	set    *chain.Set
@@ -87,10 +87,13 @@ func (t *Tally) box(s *chain.Statement) *box {
 
 // Add takes a vote from its signer's own link. The signer must be a member.
 func (t *Tally) Add(vote *chain.Vote) {
-	if vote.Round <= t.round+1 && vote.Round+keptRounds >= t.round && t.forgeries[vote.Signer] < mostForgeries {
+	if t.Keeps(vote.Round) && t.forgeries[vote.Signer] < mostForgeries {
 		t.add(vote, unchecked)
 	}
 }
+
+// Keeps reports whether lone votes of a round are counted.
+func (t *Tally) Keeps(round uint32) bool { return round <= t.round+1 && round+keptRounds >= t.round }
 
 // AddGenuine takes a vote whose signature has been checked.
 func (t *Tally) AddGenuine(vote *chain.Vote) { t.add(vote, genuine) }

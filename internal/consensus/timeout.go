@@ -35,17 +35,27 @@ func (r *Rules) doubtsOthers(s Situation) bool {
 	return r.round == 0 && s.Leader == Present && s.CanBuild
 }
 
+// Expects returns when a leader's first word and its proposal should have come, given the round trip to it
+// and when this validator last worked on its parts.
+func (r *Rules) Expects(roundTrip, workedAt time.Duration) (begun, proposalAt time.Duration) {
+	return r.expects(roundTrip, workedAt, r.wait())
+}
+
+func (r *Rules) expects(roundTrip, workedAt, wait time.Duration) (begun, proposalAt time.Duration) {
+	// The leader may have begun the round a crossing later, and its word takes another.
+	begun = r.current.opened + roundTrip
+	proposalAt = max(r.current.start+roundTrip/2, begun)
+	// A block that keeps this validator busy keeps its leader and the others busy too.
+	return begun, min(max(proposalAt, workedAt), proposalAt+2*wait)
+}
+
 // deadline is when to give up on the current round.
 func (r *Rules) deadline(s Situation) time.Duration {
 	wait, timeout := r.wait(), r.timeout()
 	if s.OthersSkip {
 		wait, timeout = wait/2, timeout/2
 	}
-	// The leader may have begun the round a crossing later, and its word takes another.
-	begun := r.current.opened + s.RoundTrip
-	proposalAt := max(r.current.start+s.RoundTrip/2, begun)
-	// A block that keeps this validator busy keeps its leader and the others busy too.
-	proposalAt = min(max(proposalAt, s.WorkedAt), proposalAt+2*wait)
+	begun, proposalAt := r.expects(s.RoundTrip, s.WorkedAt, wait)
 	switch {
 	case s.Leader == Faulty || r.current.proposal != nil && r.refuses(r.current.proposal):
 		// No waiting would earn it this validator's vote.

@@ -137,13 +137,13 @@ func TestAskingForPartsCostsAValidatorOnlyFurtherAnswers(t *testing.T) {
 	m := c.anyBut(leader)
 	asker := c.anyBut(leader, m)
 	for number, size := range []int{1 << 20, chain.MaxBodyBytes - 2<<20} {
-		word := &wire.BlockPart{Position: firstRound, Number: uint8(number), Whole: make([]byte, size)}
+		word := &wire.BlockPart{Position: firstRound, Number: uint8(greetings + number), Whole: make([]byte, size)}
 		word.Signature = keyOf(leader.index).Sign(chain.PartDigest(c.genesis.Domain, word.Unsigned()))
 		require.NoError(t, m.hear(leader.index, &wire.Message{Part: word}))
 	}
 	isServed := func(part uint8) bool {
 		c.letters = nil
-		require.NoError(t, m.hear(asker.index, &wire.Message{WantShards: &wire.WantShards{Position: firstRound, Part: part}}))
+		require.NoError(t, m.hear(asker.index, &wire.Message{WantShards: &wire.WantShards{Position: firstRound, Part: greetings + part}}))
 		return len(c.letters) > 0
 	}
 	for range 20 {

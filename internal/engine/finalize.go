@@ -81,6 +81,7 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 	if proposal := h.round.block.Proposal(); proposal != nil && proposal.Lock == nil {
 		outcome.Spare = int(proposal.Spare)
 	}
+	e.judgeWay(outcome, final.Took > 0)
 	e.allow(outcome)
 	e.keeper.AfterBlock(machine, executed, commit)
 	e.enterHeight()

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"harbor/chain"
 	"harbor/internal/engine/mempool"
@@ -20,10 +21,22 @@ func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart, shard *wire.Shard
 	if !ok || p.Seat < 0 {
 		return err
 	}
-	block := e.height.round.block
+	block, leader := e.height.round.block, e.height.rules.Leader()
+	stream := block.Stream()
+	held := stream.Holds(word.Number)
 	onward, err := block.OnPart(word, shard, p, e.now())
-	if e.post.Send(onward...); block.Stream().HeardAt != 0 {
-		e.peers.Vouch(e.height.rules.Leader())
+	if e.post.Send(onward...); stream.HeardAt != 0 {
+		e.peers.Vouch(leader)
+	}
+	if p.Seat == leader {
+		e.rider.Heard(&wire.Brought{Part: word})
+	}
+	switch {
+	case shard != nil:
+		e.carryShard(shard, p.Seat)
+	case p.Seat == leader && !held && stream.Holds(word.Number):
+		holds := func() bool { return stream.MayShare(word.Number) }
+		e.post.Send(e.carrier.OnWord(&wire.Brought{Part: word}, len(word.Whole), holds, e.now())...)
 	}
 	return err
 }
@@ -51,10 +64,30 @@ func (e *Engine) onProposal(p *peerset.Peer, proposal *wire.Proposal, arrived ch
 		}
 		return err
 	}
-	switch leader := h.rules.Leader(); {
-	case int(vote.Signer) != leader || !p.SpeaksFor(h.set, leader):
+	if leader := h.rules.Leader(); int(vote.Signer) != leader || !p.SpeaksFor(h.set, leader) {
 		return errors.New("a proposal came from another than the round's leader")
-	case vote.Block != proposal.Header.Hash() || proposal.Lock != nil && proposal.Lock.Kind != chain.KindPrepare:
+	}
+	if err := e.checkProposal(proposal); err != nil {
+		return err
+	}
+	if proposal.Lock != nil {
+		if err := e.checkAndAccept(proposal.Lock); err != nil {
+			return err
+		}
+	}
+	word, key := &wire.Brought{Proposal: proposal}, h.set.Members()[vote.Signer].Key
+	if e.rider.Heard(word); h.round.block.Proposal() == nil {
+		holds := sync.OnceValue(func() bool { return e.bearsSeal(key, proposal.Sealed(), proposal.Seal) })
+		e.post.Send(e.carrier.OnWord(word, sizeOfCertificate(proposal.Lock), holds, e.now())...)
+	}
+	e.takeProposal(proposal, arrived)
+	return nil
+}
+
+// checkProposal checks all of a proposal of the current round but its lock and its seal.
+func (e *Engine) checkProposal(proposal *wire.Proposal) error {
+	h, vote := e.height, &proposal.Vote
+	if vote.Block != proposal.Header.Hash() || proposal.Lock != nil && proposal.Lock.Kind != chain.KindPrepare {
 		return errors.New("a proposal's parts do not match")
 	}
 	if !h.tally.Checked(vote) {
@@ -63,12 +96,6 @@ func (e *Engine) onProposal(p *peerset.Peer, proposal *wire.Proposal, arrived ch
 		}
 		h.tally.AddGenuine(vote)
 	}
-	if proposal.Lock != nil {
-		if err := e.checkAndAccept(proposal.Lock); err != nil {
-			return err
-		}
-	}
-	e.takeProposal(proposal, arrived)
 	return nil
 }
 
@@ -84,14 +111,19 @@ func (e *Engine) follow(alarm *pace.Alarm) {
 	h := e.height
 	if h.rules.Final() == nil {
 		e.post.Send(h.round.route.AskOthers(alarm)...)
+		e.seek(alarm)
 	}
 	if proposal := h.round.block.Proposal(); !h.saving && (proposal == nil || h.blocks[proposal.Vote.Block] == nil) {
 		certified := proposal != nil && h.certified(proposal.Vote.Block) != nil
+		h.round.block.Stream().Carrier = e.rider.Via()
 		e.post.Send(h.round.block.Follow(certified, e.window.CheckedBytes(h.failed), alarm)...)
 	}
 	if h.round.leader == nil && h.round.block.State() == roundblock.Streaming && e.takesPart() {
 		if offer := e.window.Raise(h.rules.RoundStart(), alarm.Now); offer > 0 {
 			e.sendTo(h.rules.Leader(), &wire.Message{Window: &wire.Window{Rate: offer}})
+			if e.rider.Via() != nil {
+				e.attend(h.rules.Leader())
+			}
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // helpers chooses those to whom this validator, as the leader, hands its chores.
 func (e *Engine) helpers(wanted func(name string) bool) peerset.Helpers {
 	h := e.height
-	seats := h.rules.Schedule.Seats(h.round.Round, func(seat int) bool { return wanted(h.set.Members()[seat].Name) })
+	seats := h.rules.Schedule.Seats(h.round.Round, func(seat int) bool { return e.rider.Hears(seat) && wanted(h.set.Members()[seat].Name) })
 	return e.peers.Helpers(seats, e.now())
 }
 

@@ -17,7 +17,7 @@ import (
 	"harbor/internal/storage/blockstore"
 )
 
-// A forgery is a block 4 of a faulty leader's making, in two parts, for a listener that has heard nothing yet.
+// A forgery is a block 4 of a faulty leader's making, in two parts, for a listener that has heard only its greeting.
 type forgery struct {
 	*cluster
 	leader, listener *member
@@ -26,6 +26,9 @@ type forgery struct {
 	// misstate changes the header and the parts after the block has been built.
 	misstate func(*chain.Header, *[2]wire.Contents)
 }
+
+// greetings is how many parts a leader has sent as soon as its round begins.
+const greetings = 1
 
 func newForgery(t testing.TB) *forgery {
 	c := newCluster(t, 4)
@@ -53,10 +56,10 @@ func (f *forgery) build() (*chain.Block, [2]wire.Contents) {
 
 func (f *forgery) messages(header chain.Header, parts ...[]byte) (messages []*wire.Message) {
 	for number, part := range parts {
-		messages = append(messages, &wire.Message{Part: &wire.BlockPart{Position: f.position, Number: uint8(number), Whole: part}})
+		messages = append(messages, &wire.Message{Part: &wire.BlockPart{Position: f.position, Number: uint8(greetings + number), Whole: part}})
 	}
 	vote := f.vote(f.leader.index, chain.Statement{Kind: chain.KindProposal, Position: f.position, Block: header.Hash()})
-	return append(messages, &wire.Message{Proposal: &wire.Proposal{Vote: vote, Header: header, Parts: uint8(len(parts))}})
+	return append(messages, &wire.Message{Proposal: &wire.Proposal{Vote: vote, Header: header, Parts: uint8(greetings + len(parts))}})
 }
 
 func (f *forgery) send() *chain.Block {
@@ -228,7 +231,7 @@ func FuzzParts(f *testing.F) {
 	}
 	f.Add(last, first, uint8(2), uint8(0))
 	f.Add(first, last, uint8(1), uint8(0))
-	f.Add(first, last, uint8(255), uint8(0))
+	f.Add(first, last, uint8(255-greetings), uint8(0))
 	f.Add(last, last, uint8(2), uint8(0))
 	f.Add([]byte{}, (&wire.Contents{Opening: opening, Txs: slices.Concat(parts[0].Txs, parts[1].Txs)}).Encode(nil), uint8(2), uint8(0))
 	for _, stamp := range []chain.Time{0, opening.Time + 1, 1<<63 - 1, chain.EndOfTime} {
@@ -238,7 +241,7 @@ func FuzzParts(f *testing.F) {
 		forged := newForgery(t)
 		block, _ := forged.build()
 		messages := forged.messages(block.Header, one, other)
-		messages[2].Proposal.Parts = count
+		messages[2].Proposal.Parts = greetings + count
 		if messages = slices.Concat(messages[order%3:], messages[:order%3]); order%6 >= 3 {
 			slices.Reverse(messages)
 		}

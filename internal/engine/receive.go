@@ -23,7 +23,7 @@ func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 	if slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return slices.Contains(keys, key) }) {
 		e.sawTwin("it is linked to this one")
 	}
-	e.forwarder.OnLinked(p)
+	e.forwarder.OnNewWay(keys...)
 	e.sendStatus(p, true)
 	e.advance()
 }
@@ -139,6 +139,12 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		return e.onPart(p, m.Part, nil)
 	case m.Proposal != nil:
 		return e.onProposal(p, m.Proposal, arrived)
+	case m.Seek != nil:
+		return e.onSeek(p, m.Seek)
+	case m.Brought != nil:
+		return e.onBrought(p, m.Brought, arrived)
+	case m.Ride != nil:
+		e.onRide(p, m.Ride)
 	case m.WantShards != nil:
 		e.onWantShards(p, m.WantShards)
 	case m.Candidate != nil:

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"slices"
+
 	"harbor/chain"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/standing"
 	"harbor/internal/p2p/wire"
 )
 
@@ -33,25 +36,13 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		return
 	}
 	if status.Position.Height == e.height.rules.Number && p.Seat >= 0 {
-		if e.takesTurnToAnswer(p) {
-			e.sendCertificates(p, status)
-		}
-		if status.Ask {
+		if e.sendCertificates(p, status); status.Ask {
 			e.sendVotes(p)
 		}
 	}
 	if status.Ask {
 		e.sendStatus(p, false)
 	}
-}
-
-// takesTurnToAnswer lets about 16 validators answer one status with certificates. When a block is overdue
-// everyone asks everyone, and a copy from each would swamp a network that is only slow.
-func (e *Engine) takesTurnToAnswer(p *peerset.Peer) bool {
-	const answerers = 16
-	turns := (e.height.set.Len() + answerers - 1) / answerers
-	p.Statuses++
-	return (p.Statuses+p.Seat+e.height.rules.Self)%turns == 0
 }
 
 func (e *Engine) sendCertificates(p *peerset.Peer, status *wire.Status) {
@@ -97,6 +88,17 @@ func (e *Engine) repeat() {
 			}
 		}
 	}
-	e.broadcast(&wire.Message{Status: e.ownStatus(true)})
-	e.sign(h.skip(), e.tellEveryone)
+	few := peerset.To(e.peers.Spread(standing.AskedAtOnce, func(*peerset.Peer) bool { return true })...)
+	e.post.Send(few.Urgent(&wire.Message{Status: e.ownStatus(true)}))
+	e.sign(h.skip(), func(vote chain.Vote) {
+		e.tellEveryone(vote)
+		// If links are so cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
+		if e.height == h {
+			unheard := slices.DeleteFunc(e.comingLeaders(), func(seat int) bool {
+				_, skipped := h.tally.Vote(vote.Statement, seat)
+				return skipped
+			})
+			e.sendOnward(few, &wire.Vote{Vote: vote}, unheard)
+		}
+	})
 }

@@ -19,6 +19,8 @@ type Status struct {
 	// NetworkHeight is the height that over a third of the power claims, to show a sync's progress.
 	NetworkHeight uint64
 	CaughtUp      bool
+	// Stranded means that the ledger goes on without this node's transactions.
+	Stranded bool
 	// Halted means that the lease has run out, and Stalled that blocks have stopped for another reason.
 	Halted  bool
 	Stalled bool
@@ -42,6 +44,8 @@ type health struct {
 	turn, caughtUp bool
 	// twin says how the node learnt that another process uses its key.
 	twin string
+	// passedOver counts the blocks in a row that had room for this node's transactions, and held none.
+	passedOver int
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
 }
@@ -59,7 +63,7 @@ func (e *Engine) Status() Status {
 		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.halted(), Signing: !e.stopped() && e.takesPart() && e.maySign(),
 		Peers: len(e.peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.health.twin,
 	}
-	status.Stalled, status.Absent = !status.Halted && e.stalled(), e.absent()
+	status.Stalled, status.Stranded, status.Absent = !status.Halted && e.stalled(), e.Stranded(), e.absent()
 	if h.rules.Self >= 0 {
 		status.Validator = h.set.Members()[h.rules.Self].Name
 		status.Missed = uint64(e.tallies.Missed(status.Validator))
@@ -69,6 +73,10 @@ func (e *Engine) Status() Status {
 	}
 	return status
 }
+
+// Stranded reports whether the node cannot get its clients' transactions saved. One block that lacks them
+// says more of its leader than of this node.
+func (e *Engine) Stranded() bool { return e.health.passedOver > 1 }
 
 // Turn reports whether the node wants a relay's packets now: it is about to lead, or it is halted.
 func (e *Engine) Turn() bool { return e.health.turn }

@@ -53,7 +53,7 @@ func (e *Engine) askCommitters(alarm *pace.Alarm) {
 	}
 	seats := h.rules.Schedule.Seats(0, func(seat int) bool {
 		_, committed := h.tally.Vote(s.commit, seat)
-		return committed && seat != h.rules.Self && !slices.Contains(s.asked, seat)
+		return committed && seat != h.rules.Self && e.rider.Hears(seat) && !slices.Contains(s.asked, seat)
 	})
 	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(e.peers.TripTo(a), e.peers.TripTo(b)) })
 	var farthest time.Duration

@@ -186,7 +186,7 @@ func (e *Engine) turns(alarm *pace.Alarm) []forward.Turn {
 func (e *Engine) nextLeader() (seat int) {
 	const farthest = 16
 	for ahead := range uint32(farthest) {
-		if seat = e.height.rules.Schedule.Leader(e.height.round.Round + 1 + ahead); e.peers.IsPresent(seat) {
+		if seat = e.height.rules.Schedule.Leader(e.height.round.Round + 1 + ahead); e.mayLead(seat) {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbor/chain"
@@ -23,7 +24,7 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	presence, quietSince := e.leaderPresence()
 	action := h.rules.Next(consensus.Situation{
 		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(), OthersSkip: e.othersSkip(),
-		Leader: presence, QuietSince: quietSince, RoundTrip: e.peers.TripTo(h.rules.Leader()), HeardAt: h.round.block.Stream().HeardAt,
+		Leader: presence, QuietSince: quietSince, RoundTrip: e.rider.TripTo(h.rules.Leader()), HeardAt: h.round.block.Stream().HeardAt,
 		WorkedAt: h.round.block.WorkedAt(alarm.Now), Building: e.builds(), Built: h.round.block.Built(),
 	})
 	switch h.round.givesUpAt = 0; {
@@ -57,19 +58,28 @@ func (h *height) skip() chain.Statement {
 	return chain.Statement{Kind: chain.KindSkip, Position: h.round.Position}
 }
 
-// othersSkip counts the validators out of reach with those that skip, since no quorum can then form.
+// othersSkip counts the validators without a link with those that skip, since no quorum can then form. But
+// where there is a cut they may be alive, and a leader cannot know whom carriers take its block to. It gives
+// up for want of links only if it has no more than a third.
 func (e *Engine) othersSkip() bool {
 	h := e.height
 	power := h.tally.Power(h.skip())
-	if power == 0 {
-		return false
+	if power == 0 || e.rider.SeesCut(e.now()) {
+		return h.set.IsOverThird(power)
 	}
+	var unlinked, gone uint64
 	for seat, member := range h.set.Members() {
-		if _, skipped := h.tally.Vote(h.skip(), seat); !skipped && seat != h.rules.Self && len(e.peers.At(seat)) == 0 {
-			power += member.Power
+		if seat != h.rules.Self && len(e.peers.At(seat)) == 0 {
+			unlinked += member.Power
+			if _, skipped := h.tally.Vote(h.skip(), seat); !skipped {
+				gone += member.Power
+			}
 		}
 	}
-	return h.set.IsOverThird(power)
+	if h.round.leader != nil && h.set.IsOverThird(h.set.Power()-unlinked) {
+		gone = 0
+	}
+	return h.set.IsOverThird(power + gone)
 }
 
 func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duration) {
@@ -81,7 +91,13 @@ func (e *Engine) leaderPresence() (_ consensus.Presence, quietSince time.Duratio
 	if _, skipped := h.tally.Vote(h.skip(), leader); skipped && leader != h.rules.Self {
 		return consensus.Gone, 0
 	}
-	return e.peers.Presence(leader)
+	return e.rider.Presence(leader, e.now())
+}
+
+// mayLead reports whether a seat's turn would be waited for.
+func (e *Engine) mayLead(seat int) bool {
+	presence, _ := e.rider.Presence(seat, e.now())
+	return presence == consensus.Present
 }
 
 // sign hands then a vote at the current position, once that is flushed. The node may have moved on by then.
@@ -111,11 +127,17 @@ func (e *Engine) cast(statement chain.Statement) {
 		if vote.Kind == chain.KindCommit {
 			round.route.Window = e.window.OfferAfterBlock()
 		}
+		// Neighbours that lack shards will lack votes too.
+		if round.block.Stream().Remote {
+			round.route.AskLeader()
+		}
 		e.post.Send(round.route.Cast(vote, e.now())...)
 		if vote.Kind == chain.KindPrepare {
+			e.sendRound(vote, 0, round.route.Seats()...)
 			round.block.Stamp(&round.block.Trace.Prepared)
 			return
 		}
+		e.sendRound(vote, round.route.Window, slices.Concat(h.forecast[0], round.route.Seats())...)
 		// The next leader needs it for the attendance, and with it learns soonest that the block is final.
 		for _, seat := range h.forecast[0] {
 			if h.attended = append(h.attended, h.set.Members()[seat].Key); !round.route.Collects(seat) {
@@ -138,6 +160,7 @@ func (e *Engine) skip() {
 
 func (e *Engine) tellEveryone(vote chain.Vote) {
 	e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
+	e.sendRound(vote, 0, e.comingLeaders()...)
 }
 
 // attend sends a leader this validator's commit of the parent, for the attendance record.
@@ -149,6 +172,7 @@ func (e *Engine) attend(leader int) {
 	if self := e.pen.Signer.Seat(tally.Set()); self >= 0 {
 		if vote, signed := tally.Vote(e.commit.Statement, self); signed {
 			e.sendTo(leader, &wire.Message{Vote: &wire.Vote{Vote: vote, Window: e.window.Offered()}})
+			e.sendRound(vote, e.window.Offered(), leader)
 		}
 	}
 }
@@ -158,7 +182,7 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	if !vote.Kind.IsValid() || vote.Kind == chain.KindSkip && vote.Block != (chain.Hash{}) {
 		return errors.New("a vote is of no known kind")
 	}
-	if m.Window > 0 {
+	if m.Window > 0 && !m.Carried {
 		e.window.Hear(p, m.Window, e.now())
 	}
 	current, err := e.atHeight(p, vote.Height)
@@ -166,10 +190,12 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	switch {
 	case tally == nil:
 		return err
-	case !p.SpeaksFor(tally.Set(), int(vote.Signer)):
+	case int(vote.Signer) >= tally.Set().Len() || !m.Carried && !p.SpeaksFor(tally.Set(), int(vote.Signer)):
 		return fmt.Errorf("a vote of validator %d came from another", vote.Signer)
 	case current && vote.Round > round.Round+1:
 		return errEarly
+	case m.Carried || len(m.Onward) > 0:
+		return e.onCarriedVote(p, m, tally)
 	case !m.Subscribe:
 	case vote.Position == round.Position:
 		if ready := round.route.Subscribe(p, vote, e.height.rules); ready != nil {
@@ -186,18 +212,23 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	if repeated && vote.Kind == chain.KindSkip && vote.Round < round.Round && e.affords(p, peerset.CostOfAnswer) {
 		e.send(p, &wire.Message{Certificate: e.height.rules.Opening()})
 	}
-	if vote.Kind == chain.KindSkip && vote.Round >= round.Round && round.firstSkip == 0 {
-		round.firstSkip = p.HeardAt
-	}
-	if vote.Kind == chain.KindCommit {
-		e.noteCommit(vote.Statement)
-	}
-	e.collect(vote.Statement)
+	e.count(vote.Statement, p.HeardAt)
 	// The vote counts at once, but its request for certificates must wait for its round.
 	if m.Subscribe && vote.Round > round.Round {
 		return errEarly
 	}
 	return nil
+}
+
+// count draws what follows from a vote of the current height, which came at an uptime and is in the tally.
+func (e *Engine) count(statement chain.Statement, at time.Duration) {
+	if round := e.height.round; statement.Kind == chain.KindSkip && statement.Round >= round.Round && round.firstSkip == 0 {
+		round.firstSkip = at
+	}
+	if statement.Kind == chain.KindCommit {
+		e.noteCommit(statement)
+	}
+	e.collect(statement)
 }
 
 // collect makes the certificate for a statement as soon as its votes allow.
@@ -246,6 +277,7 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 			}
 		}
 	}
+	e.carryCertificate(certificate)
 	lock := h.rules.Lock()
 	h.rules.OnCertificate(certificate, e.now())
 	moves := h.rules.Position() != h.round.Position

@@ -151,7 +151,7 @@ func (w *Window) quorumOffer(now time.Duration) Rate {
 		if shares[seat] = (share{usualOffer, member.Power}); seat == w.Peers.Self() {
 			shares[seat].offer = w.offered
 		}
-		for _, p := range w.Peers.At(seat) {
+		for _, p := range w.Peers.Offerers(seat) {
 			if p.Offer > 0 && now-p.OfferedAt <= offerLasts*w.Pace.Period() {
 				shares[seat].offer = p.Offer
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/carry"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -29,6 +30,7 @@ type Turn struct {
 // Config is what a Forwarder works with.
 type Config struct {
 	Peers      *peerset.Set
+	Rider      *carry.Rider
 	Pace       *pace.Pace
 	Pool       *mempool.Pool
 	Deliveries *mempool.Deliveries
@@ -87,9 +89,14 @@ func (f *Forwarder) OnFinal(height uint64, allowance int) {
 	f.via, f.allowance = nil, allowance
 }
 
-// OnLinked sends again what an earlier link to the same validator may have lost.
-func (f *Forwarder) OnLinked(p *peerset.Peer) {
-	isPeer := func(key chain.PublicKey) bool { return slices.Contains(p.Keys, key) }
+// HasSent reports whether fresh transactions have gone to the leaders of a height.
+func (f *Forwarder) HasSent(height uint64) bool {
+	return slices.ContainsFunc(f.sent, func(b *batch) bool { return b.height == height && b.fresh > 0 })
+}
+
+// OnNewWay takes a new link or carrier to the holder of keys, and sends again what the old may have lost.
+func (f *Forwarder) OnNewWay(keys ...chain.PublicKey) {
+	isPeer := func(key chain.PublicKey) bool { return slices.Contains(keys, key) }
 	if slices.ContainsFunc(f.sent, func(b *batch) bool { return slices.ContainsFunc(b.to, isPeer) }) {
 		f.takeBack(func(b *batch) bool { return slices.ContainsFunc(b.to, isPeer) })
 	}
@@ -128,7 +135,7 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.
 	for i, turn := range turns {
 		if !turn.Open || i == len(turns)-1 {
 			for _, seat := range turn.Leaders {
-				letters = f.deliver(letters, f.keyOf(seat), f.Peers.ToSeat(seat), turn.Height)
+				letters = f.deliver(letters, f.keyOf(seat), append(f.Peers.ToSeat(seat), f.carrierTo(seat)...), turn.Height)
 			}
 			break
 		}
@@ -138,7 +145,11 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.
 	}
 	aim, copies, left := f.aim(turns, alarm.Now)
 	entries := f.take(aim.Height, f.keysOf(aim.Leaders))
+	var carrier peerset.Audience
 	for _, seat := range slices.Compact(slices.Concat(copies, aim.Leaders)) {
+		if carrier == nil {
+			carrier = f.carrierTo(seat)
+		}
 		if seat == f.Peers.Self() {
 			own = entries
 		} else {
@@ -146,7 +157,15 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.
 		}
 	}
 	f.pause(left, alarm)
-	return letters, own
+	// A carrier answers for what it passes on, so it takes these as it would a client's.
+	return f.pack(letters, carrier, entries, true), own
+}
+
+func (f *Forwarder) carrierTo(seat int) peerset.Audience {
+	if via := f.Rider.Toward(seat); via != nil {
+		return peerset.To(via)
+	}
+	return nil
 }
 
 func (f *Forwarder) pause(left time.Duration, alarm *pace.Alarm) {
@@ -166,7 +185,7 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 	for _, aim = range turns {
 		var crossing time.Duration
 		for _, seat := range aim.Leaders {
-			crossing = max(crossing, f.Peers.TripTo(seat)/2)
+			crossing = max(crossing, f.Rider.TripTo(seat)/2)
 		}
 		if left = aim.Cutoff - crossing - now; left >= margin {
 			break
@@ -216,7 +235,7 @@ func (f *Forwarder) covers(b *batch, turn Turn) bool {
 }
 
 func (f *Forwarder) pack(letters []peerset.Letter, to peerset.Audience, entries []*mempool.Entry, adopt bool) []peerset.Letter {
-	for len(entries) > 0 {
+	for len(entries) > 0 && len(to) > 0 {
 		m := &wire.Forward{Adopt: adopt, Backlog: entries[0].Backlog}
 		for bytes := 0; len(entries) > 0 && entries[0].Backlog == m.Backlog && bytes < messageBytes && len(m.Txs) < wire.MaxForwardTxs; entries = entries[1:] {
 			m.Txs, bytes = append(m.Txs, entries[0].Raw), bytes+len(entries[0].Raw)

@@ -32,6 +32,8 @@ type Peer struct {
 	Seat int
 	// HeardAt is the uptime of its last message.
 	HeardAt time.Duration
+	// AskedAt is when it was last asked where it stands, and OwesSince when it first left that unanswered, or 0.
+	AskedAt, OwesSince time.Duration
 	// Claimed is the highest height that it has said it is at, or 0 before its first status.
 	Claimed uint64
 	// Rules and Current are from its last status.
@@ -49,12 +51,10 @@ type Peer struct {
 	budget     *budget
 	early      []Early
 	earlyBytes int
-	// Statuses counts those that it sent at this node's height.
-	Statuses int
 }
 
 // Heard takes a sign of life.
-func (p *Peer) Heard(now time.Duration) { p.HeardAt, p.quietSince = now, 0 }
+func (p *Peer) Heard(now time.Duration) { p.HeardAt, p.OwesSince, p.quietSince = now, 0, 0 }
 
 // SeatIn returns the peer's index in some set, or −1.
 func (p *Peer) SeatIn(set *chain.Set) int {
@@ -84,6 +84,8 @@ type Set struct {
 	byPower []int
 	// bySeat repeats byKey for the members, since many duties go through every seat.
 	bySeat [][]*Peer
+	// afar stand for the members whose offers have come by carriers.
+	afar map[chain.PublicKey]*Peer
 
 	// budgets outlive a member's links, or a new link would buy a new one. The second is for another
 	// process with the same key, which must not get the first one's votes held back.
@@ -120,6 +122,7 @@ func (s *Set) Seat(members *chain.Set, self int) {
 		s.bySeat[seat] = s.byKey[member.Key]
 	}
 	s.keepBudgets()
+	s.keepAfar()
 	for _, p := range s.all {
 		s.seat(p)
 	}

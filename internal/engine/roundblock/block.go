@@ -107,7 +107,7 @@ func (b *Block) Run() *execute.Run { return b.run }
 func (b *Block) Proposal() *wire.Proposal { return b.proposal }
 
 // IsBegun reports whether the leader has shown any sign of the block.
-func (b *Block) IsBegun() bool { return b.proposal != nil || b.stream.Len() > 0 }
+func (b *Block) IsBegun() bool { return b.proposal != nil || b.stream.IsBegun() }
 
 // IsOpen reports whether the block's opening is here.
 func (b *Block) IsOpen() bool { return b.run.IsOpen() }
@@ -135,7 +135,7 @@ func (b *Block) WorkedAt(now time.Duration) time.Duration {
 func (b *Block) MayBecome(hash chain.Hash) bool {
 	switch b.state {
 	case Streaming:
-		return b.proposal == nil && b.stream.Len() > 0
+		return b.proposal == nil && b.stream.IsBegun()
 	case Closing:
 		return b.proposal == nil || b.proposal.Vote.Block == hash
 	default:

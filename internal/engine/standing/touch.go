@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,19 +13,32 @@ import (
 //
 // While certificates come in time there is no question. When one is overdue, the node asks around. No
 // block can be final without some of any group that holds over a third of the power, so if such a group
-// answers and is not ahead, the node has missed nothing. Otherwise it is not current.
+// speaks and is not ahead, the node has missed nothing. Otherwise it is not current.
+//
+// It asks a few at a time, and the next few only when those have answered or had their time. So a network
+// that is slow gets its questions slowly.
 type Touch struct {
 	Peers *peerset.Set
 	Pace  *pace.Pace
 	// WholeSet is false for a follower, which goes by the word of any one validator.
 	WholeSet bool
 
-	// Whoever has spoken since heardFrom counts. The others are asked at askAt, and judged at judgeAt.
-	heardFrom, askAt, judgeAt time.Duration
-	askedAt                   time.Duration
-	rounds                    int
-	lost                      bool
+	// Whoever has spoken since heardFrom counts. The next questions are due at askAt.
+	heardFrom, askAt time.Duration
+	// begunAt is when the newest inquiry began, of so many since the last certificate. It goes on while open.
+	begunAt   time.Duration
+	inquiries int
+	open      bool
+	// wave are those who have until judgeAt to answer, or that is 0.
+	wave    []*peerset.Peer
+	judgeAt time.Duration
+	// asked and answered are the power of the waves since the last verdict.
+	asked, answered uint64
+	lost            bool
 }
+
+// AskedAtOnce is how many peers a node asks where they stand.
+const AskedAtOnce = 8
 
 const (
 	askEvery    = time.Second
@@ -35,12 +49,12 @@ const (
 
 // Progress takes a fresh certificate, and when the next is overdue.
 func (t *Touch) Progress(overdueAt time.Duration) {
-	t.heardFrom, t.askAt, t.judgeAt, t.rounds, t.lost = overdueAt-t.Pace.Patience(), overdueAt, 0, 0, false
+	*t = Touch{Peers: t.Peers, Pace: t.Pace, WholeSet: t.WholeSet, heardFrom: overdueAt - t.Pace.Patience(), askAt: overdueAt}
 }
 
 // Skipped takes the node's own skip, after which every live validator speaks within a round trip.
 func (t *Touch) Skipped(now time.Duration) {
-	if at := now + t.farthest() + t.Pace.Patience()/4; t.rounds == 0 && at < t.askAt {
+	if at := now + t.farthest() + t.Pace.Patience()/4; t.inquiries == 0 && at < t.askAt {
 		t.heardFrom, t.askAt = now-t.Pace.Patience()/2, at
 	}
 }
@@ -55,33 +69,68 @@ func (t *Touch) farthest() (trip time.Duration) {
 }
 
 // Watch returns the peers to ask for their status now, at some height.
-func (t *Touch) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
-	if t.lost || t.judgeAt != 0 && alarm.Reached(t.judgeAt) {
-		t.lost, t.judgeAt = !t.hearsEnough(height), 0
+func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
+	if t.lost && t.hearsEnough(height) {
+		t.lost, t.open, t.judgeAt = false, false, 0
 	}
-	if t.judgeAt != 0 || !alarm.Reached(t.askAt) {
+	if t.judgeAt != 0 {
+		owes := func(p *peerset.Peer) bool { return p.OwesSince != 0 }
+		if slices.ContainsFunc(t.wave, owes) && !alarm.Reached(t.judgeAt) {
+			return nil
+		}
+		t.judge(height, alarm.Now)
+	}
+	if !alarm.Reached(t.askAt) {
 		return nil
 	}
-	if t.rounds++; t.rounds > 1 {
-		t.heardFrom = t.askedAt
-	}
+	suits := t.isUnasked
 	// A node that was itself frozen has a queue of old messages to read, which prove nothing.
-	if alarm.Now > t.askAt+longestStall {
-		t.heardFrom, t.lost = alarm.Now, t.askAt != 0
+	if frozen := alarm.Now > t.askAt+longestStall; frozen || !t.open {
+		if t.inquiries++; frozen {
+			t.heardFrom, t.lost = alarm.Now, t.askAt != 0
+		} else if t.inquiries > 1 {
+			t.heardFrom = t.begunAt
+		}
+		// Those who have spoken are asked too at first, since they may hold the certificate.
+		t.begunAt, t.open, t.asked, t.answered, suits = alarm.Now, true, 0, 0, func(*peerset.Peer) bool { return true }
 	}
-	t.askedAt, t.askAt = alarm.Now, alarm.Now+askEvery
-	if !t.lost {
-		t.judgeAt = alarm.Now + t.farthest() + t.Pace.Patience()/2
-		t.askAt = max(alarm.Now+askEvery*time.Duration(min(t.rounds, mostAskGaps)), t.judgeAt)
-		alarm.Set(t.judgeAt)
+	t.wave, t.judgeAt = t.Peers.Spread(AskedAtOnce, suits), alarm.Now+t.farthest()+t.Pace.Patience()/2
+	for _, p := range t.wave {
+		p.AskedAt, p.OwesSince = alarm.Now, cmp.Or(p.OwesSince, alarm.Now)
 	}
-	alarm.Set(t.askAt)
-	for _, p := range t.Peers.All() {
-		if p.Seat >= 0 && (p.HeardAt <= t.heardFrom || !t.WholeSet) {
-			ask = append(ask, p)
+	t.askAt = max(alarm.Now+askEvery*time.Duration(min(t.inquiries, mostAskGaps)), t.judgeAt)
+	alarm.Set(t.judgeAt)
+	return slices.Clone(t.wave)
+}
+
+func (t *Touch) isUnasked(p *peerset.Peer) bool {
+	return p.Seat >= 0 && p.AskedAt < t.begunAt && p.HeardAt <= t.heardFrom
+}
+
+// judge ends a wave. While over a third of those asked answer, the rest may well be there too, and are
+// asked at once. Otherwise the node is lost, and asks on at its leisure.
+func (t *Touch) judge(height uint64, now time.Duration) {
+	for _, p := range t.wave {
+		if p.Seat >= 0 {
+			power := t.Peers.Members().Members()[p.Seat].Power
+			if t.asked += power; t.isLevel(p, height) {
+				t.answered += power
+			}
 		}
 	}
-	return ask
+	t.judgeAt, t.open = 0, slices.ContainsFunc(t.Peers.All(), t.isUnasked)
+	switch {
+	case t.hearsEnough(height):
+		t.lost, t.open = false, false
+	case t.open && t.answered > t.asked/3:
+		t.askAt = now
+	default:
+		t.lost, t.asked, t.answered, t.askAt = true, 0, 0, min(t.askAt, now+askEvery)
+	}
+}
+
+func (t *Touch) isLevel(p *peerset.Peer, height uint64) bool {
+	return p.HeardAt > t.heardFrom && p.Claimed <= height+toleratedLag
 }
 
 func (t *Touch) hearsEnough(height uint64) bool {
@@ -90,7 +139,7 @@ func (t *Touch) hearsEnough(height uint64) bool {
 	for seat, member := range set.Members() {
 		heard := seat == t.Peers.Self()
 		for _, p := range t.Peers.At(seat) {
-			level := p.HeardAt > t.heardFrom && p.Claimed <= height+toleratedLag
+			level := t.isLevel(p, height)
 			if heard = heard || level; level && p.Current && !t.WholeSet {
 				return true
 			}
@@ -102,12 +151,10 @@ func (t *Touch) hearsEnough(height uint64) bool {
 	return set.IsOverThird(power)
 }
 
-// IsSilent reports whether a validator has no link to this node, or has said nothing for longer than Watch
-// leaves a live one unasked. A follower links to few validators, so it calls none silent.
+// IsSilent reports whether a validator has no link to this node, or has long left a question unanswered.
+// A follower links to few validators, so it calls none silent.
 func (t *Touch) IsSilent(seat int, now time.Duration) bool {
-	// A peer that answered is asked again in the round after the next. One more gap lets the answer arrive.
-	longest := (2*mostAskGaps + 1) * askEvery
-	isHeard := func(p *peerset.Peer) bool { return now-p.HeardAt <= longest }
+	isHeard := func(p *peerset.Peer) bool { return p.OwesSince == 0 || now-p.OwesSince <= mostAskGaps*askEvery }
 	return t.WholeSet && seat != t.Peers.Self() && !slices.ContainsFunc(t.Peers.At(seat), isHeard)
 }
 

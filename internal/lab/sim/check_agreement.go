@@ -31,7 +31,7 @@ func newBallots() ballots {
 // votesIn and certificateIn are all that the simulator knows of how votes travel.
 func votesIn(m *wire.Message) []chain.Vote {
 	switch {
-	case m.Vote != nil:
+	case m.Vote != nil && !m.Vote.Carried:
 		return []chain.Vote{m.Vote.Vote}
 	case m.Proposal != nil:
 		return []chain.Vote{m.Proposal.Vote}

@@ -93,7 +93,7 @@ func (c *crowd) judge(e *entry) {
 	if now-e.heardAt > usersPeriod {
 		c.hearOutcomes(e)
 	}
-	e.heardAt, e.benched = now, !e.process.isServing() || c.isBehind(e) && c.hasOtherThan(e)
+	e.heardAt, e.benched = now, !e.process.isServing() || (c.isBehind(e) || e.process.engine.Stranded()) && c.hasOtherThan(e)
 	c.hand(e)
 }
 

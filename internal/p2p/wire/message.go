@@ -34,6 +34,10 @@ type Message struct {
 	Chunk         *Chunk
 
 	Window *Window
+
+	Seek    *Seek
+	Brought *Brought
+	Ride    *Ride
 }
 
 // Status says where a node stands. It is the first message on a link, and since the link is newer
@@ -54,8 +58,8 @@ type Status struct {
 	Rules uint32
 }
 
-// A Proposal ends the round's stream of parts with the header that they lead to. It counts only from
-// the round's leader.
+// A Proposal ends the round's stream of parts with the header that they lead to. It comes from the
+// round's leader, or in a Brought.
 type Proposal struct {
 	Vote   chain.Vote
 	Header chain.Header
@@ -66,6 +70,8 @@ type Proposal struct {
 	Collectors []uint8 `max:"8"`
 	// Spare is the bytes of room for which the leader had no transactions.
 	Spare uint32
+	// Seal is the leader's signature of all that, which lets a carrier bring it.
+	Seal chain.Signature
 }
 
 // A BlockPart is the leader's word on one part of its block, whose bytes are Contents. It holds them
@@ -111,14 +117,21 @@ type WantShards struct {
 	Held []uint8 `max:"255"`
 }
 
-// A Vote carries the sender's own vote.
+// A Vote holds the sender's own vote, unless it is Carried.
 type Vote struct {
 	Vote chain.Vote
 	// Subscribe asks a collector for the certificates of the vote's round.
 	Subscribe bool
 	// Window, with a commit, is the sender's offer to the next leader. See Window.
 	Window uint32
+	// Onward asks the receiver to carry the vote to these validators. Window then needs the signer's Seal.
+	Onward  []chain.PublicKey `max:"16"`
+	Carried bool
+	Seal    *chain.Signature
 }
+
+// MaxOnward is how many validators a Vote may be carried to.
+const MaxOnward = 16
 
 // A Window tells a leader how many bytes of transactions a second the sender can check and run.
 type Window struct{ Rate uint32 }
@@ -127,7 +140,7 @@ type Window struct{ Rate uint32 }
 type Forward struct {
 	Txs      [][]byte `max:"256"`
 	Delivery *chain.Delivery
-	// Adopt, from a node outside the set, asks a validator to forward these as if a client had sent them.
+	// Adopt, from a node outside the set or beyond a cut, asks a validator to forward these as if a client had sent them.
 	Adopt bool
 	// Backlog says that these have waited long, and should get the room that fresh ones leave.
 	Backlog bool

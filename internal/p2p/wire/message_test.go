@@ -33,11 +33,11 @@ func samples() []*Message {
 	wantBlock, wantChunk := WantBlock{Height: 25, Part: PartAll}, WantChunk{Height: 26, Piece: 27}
 	return []*Message{
 		{Status: &Status{Position: position, Locked: 28, First: 29, Final: 30, Snapshots: []uint64{31, 32}, Ask: true, Rules: 33}},
-		{Proposal: &Proposal{Vote: vote, Header: header, Lock: &certificate, Parts: 34, Collectors: []uint8{35}, Spare: 55}},
+		{Proposal: &Proposal{Vote: vote, Header: header, Lock: &certificate, Parts: 34, Collectors: []uint8{35}, Spare: 55, Seal: chain.Signature{58}}},
 		{Part: &part},
 		{Shard: &Shard{Of: part, Index: 36, PassOn: true, Data: []byte{37}}},
 		{WantShards: &WantShards{Position: position, Part: 38, Held: []uint8{39}}},
-		{Vote: &Vote{Vote: vote, Subscribe: true, Window: 56}},
+		{Vote: &Vote{Vote: vote, Subscribe: true, Window: 56, Onward: []chain.PublicKey{{59}}, Seal: &chain.Signature{60}}},
 		{Certificate: &certificate},
 		{Forward: &Forward{Txs: [][]byte{{40}}, Delivery: &chain.Delivery{Evidence: &chain.Evidence{Ledger: 41, First: vote, Anchor: certified}}, Adopt: true}},
 		{WantCandidate: &WantCandidate{Height: 42, Hash: chain.Hash{43}}},
@@ -50,6 +50,9 @@ func samples() []*Message {
 		{WantChunk: &wantChunk},
 		{Chunk: &Chunk{WantChunk: wantChunk, Data: []byte{52}}},
 		{Window: &Window{Rate: 57}},
+		{Seek: &Seek{Position: position, Proposal: true}},
+		{Brought: &Brought{Part: &part}},
+		{Ride: &Ride{Position: position, Hears: []byte{61}, Ends: true}},
 	}
 }
 

@@ -1,0 +1,298 @@
+// Package carry is the way round a cut. A validator that does not hear a round's leader asks a few peers
+// who has, and rides with the first to show the leader's signed word. That carrier passes on the parts,
+// proposals and certificates that the rider would miss, and takes its votes and transactions the other way.
+//
+// All that is carried is signed by its author, and checked at each step. So a carrier can only delay, and
+// one that does is left for another. A Status is never carried.
+package carry
+
+import (
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
+)
+
+const (
+	// rideLasts is for how many periods a ride outlasts the need for it, so that the next leader beyond
+	// the same cut costs no search.
+	rideLasts = 16
+	// mostCarriers reach nearly every leader when links are cut at random.
+	mostCarriers = 3
+	// askedAtOnce, spread by distance, has one in each region.
+	askedAtOnce = 4
+)
+
+// A sign is how much of a leader has been heard in its round.
+type sign uint8
+
+const (
+	nothing sign = iota
+	aPart
+	theProposal
+)
+
+func signOf(word *wire.Brought) sign {
+	switch {
+	case word == nil:
+		return nothing
+	case word.Proposal != nil:
+		return theProposal
+	default:
+		return aPart
+	}
+}
+
+// A Rider is a validator's way to those whom its own links do not reach.
+type Rider struct {
+	Peers *peerset.Set
+	Pace  *pace.Pace
+
+	// carriers has the one that was last needed first.
+	carriers []*carrier
+	// since is when the newest cut was found. Only a link that has spoken since is known to work.
+	since time.Duration
+	// Until cutUntil, a validator without a link may well be alive.
+	cutUntil time.Duration
+	// silent are the leaders of whom no word came in their last turn, and doubted the carriers that failed.
+	silent, doubted []chain.PublicKey
+	search          search
+}
+
+type carrier struct {
+	*peerset.Peer
+	// neededUntil is 0 until it has brought a leader who was not heard in its whole round.
+	neededUntil time.Duration
+}
+
+// A search is one round's attempt to hear its leader.
+type search struct {
+	position  chain.Position
+	leader    int
+	leaderKey chain.PublicKey
+	begunAt   time.Duration
+	// direct is what the leader's own link has given, brought what carriers have, and trusted what
+	// those have that are not doubted.
+	direct, brought, trusted sign
+	via                      *carrier
+	// asked have been asked for wanted, in so many waves. The next is due at againAt.
+	asked   []*peerset.Peer
+	wanted  sign
+	waves   int
+	againAt time.Duration
+}
+
+// Enter starts a round, and returns the letters that renew or end the rides.
+func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (letters []peerset.Letter) {
+	s := &r.search
+	if r.Via() != nil {
+		s.via.neededUntil = now + rideLasts*r.Pace.Period()
+		r.cutUntil = s.via.neededUntil
+	}
+	if position.Height == s.position.Height && max(s.direct, s.brought) == nothing {
+		r.silent = remember(r.silent, s.leaderKey)
+	}
+	*s = search{position: position, leader: leader, leaderKey: r.keyOf(leader), begunAt: now}
+	letters = r.leave(func(c *carrier) bool { return now >= c.neededUntil || !r.Peers.IsMember(c.Peer) })
+	if len(r.carriers) == 0 {
+		return letters
+	}
+	return append(letters, r.Carriers().Urgent(r.ride()))
+}
+
+// remember adds a key to a list that keeps the newest.
+func remember(keys []chain.PublicKey, key chain.PublicKey) []chain.PublicKey {
+	keys = forget(keys, key)
+	return append(keys[max(len(keys)+1-chain.MaxValidators, 0):], key)
+}
+
+func forget(keys []chain.PublicKey, key chain.PublicKey) []chain.PublicKey {
+	return slices.DeleteFunc(keys, func(other chain.PublicKey) bool { return other == key })
+}
+
+func (r *Rider) keyOf(seat int) chain.PublicKey { return r.Peers.Members().Members()[seat].Key }
+
+func (r *Rider) ride() *wire.Message {
+	seats := r.Peers.Members().Len()
+	m := &wire.Ride{Position: r.search.position, Hears: make([]byte, (seats+7)/8)}
+	for seat := range seats {
+		if r.Hears(seat) {
+			m.Hears[seat/8] |= 1 << (seat % 8)
+		}
+	}
+	return &wire.Message{Ride: m}
+}
+
+func (r *Rider) leave(unwanted func(*carrier) bool) (letters []peerset.Letter) {
+	r.carriers = slices.DeleteFunc(r.carriers, func(c *carrier) bool {
+		leaves := unwanted(c)
+		if leaves {
+			letters = append(letters, peerset.To(c.Peer).Urgent(&wire.Message{Ride: &wire.Ride{Ends: true}}))
+		}
+		return leaves
+	})
+	return letters
+}
+
+// Doubt takes the news that the round has gone badly for this validator. Its carrier, if it had one, is kept
+// only until another answers. The fault may be the leader's, so that costs the carrier nothing else.
+func (r *Rider) Doubt() {
+	if via := r.Via(); via != nil {
+		r.doubted = remember(r.doubted, via.Keys[0])
+	}
+}
+
+// Heard takes a part or the proposal from the leader's own link.
+func (r *Rider) Heard(word *wire.Brought) {
+	s := &r.search
+	s.direct, r.silent = max(s.direct, signOf(word)), forget(r.silent, s.leaderKey)
+}
+
+// Expects reports whether a peer has been asked for the leader's word. No other may offer itself.
+func (r *Rider) Expects(p *peerset.Peer) bool {
+	return r.carrierOf(p) != nil || slices.Contains(r.search.asked, p)
+}
+
+func (r *Rider) carrierOf(p *peerset.Peer) *carrier {
+	if at := slices.IndexFunc(r.carriers, func(c *carrier) bool { return c.Peer == p }); at >= 0 {
+		return r.carriers[at]
+	}
+	return nil
+}
+
+// OnBrought takes a genuine word of the leader that a peer has brought. If that is news, the peer is the
+// round's carrier, and changes reports whether it has only now become so.
+func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration) (changes bool, letters []peerset.Letter) {
+	s := &r.search
+	c, last, isDoubted := r.carrierOf(p), r.Toward(s.leader), r.isDoubted(p)
+	boards, isNewCut := c == nil, len(r.carriers) == 0 || s.wanted != nothing && r.Hears(s.leader)
+	if signOf(word) <= max(s.direct, s.trusted) || isDoubted && signOf(word) <= s.brought {
+		return false, nil
+	}
+	if !isDoubted {
+		s.trusted = signOf(word)
+		letters = r.leave(func(c *carrier) bool { return c == s.via && r.isDoubted(c.Peer) })
+	}
+	if boards {
+		c = &carrier{Peer: p}
+	}
+	if isNewCut {
+		r.since = now
+	}
+	s.via, s.brought, r.silent = c, max(s.brought, signOf(word)), forget(r.silent, s.leaderKey)
+	r.carriers = slices.Insert(slices.DeleteFunc(r.carriers, func(other *carrier) bool { return other == c }), 0, c)
+	if boards || isNewCut {
+		letters = append(letters, r.Carriers().Urgent(r.ride()))
+	}
+	if len(r.carriers) > mostCarriers {
+		oldest := r.carriers[mostCarriers]
+		letters = append(letters, r.leave(func(c *carrier) bool { return c == oldest })...)
+	}
+	return last != p, letters
+}
+
+// Vouch takes a fresh vote that a carrier has brought. Unless its signer has a link, that proves a cut.
+func (r *Rider) Vouch(seat int, now time.Duration) {
+	if r.silent = forget(r.silent, r.keyOf(seat)); seat != r.Peers.Self() && len(r.Peers.At(seat)) == 0 {
+		r.cutUntil = now + rideLasts*r.Pace.Period()
+	}
+}
+
+// Seek asks a few more peers for the leader, if its first part or its proposal is overdue. Those were due
+// at two uptimes, and the first may be pace.Never.
+func (r *Rider) Seek(partAt, proposalAt time.Duration, alarm *pace.Alarm) []peerset.Letter {
+	s, slack, wanted := &r.search, r.Pace.Retry()/2, nothing
+	isTrusted := func(c *carrier) bool { return !r.isDoubted(c.Peer) }
+	switch heard := max(s.direct, s.trusted); {
+	case max(heard, s.brought) == theProposal && heard != nothing:
+	case alarm.Reached(proposalAt + slack):
+		wanted = theProposal
+	case heard == aPart:
+	case len(r.Peers.At(s.leader)) == 0 && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+slack)):
+		wanted = aPart
+	case partAt != pace.Never && alarm.Reached(partAt+slack):
+		wanted = aPart
+	}
+	if wanted > s.wanted {
+		s.wanted, s.waves, s.againAt, s.asked = wanted, 0, 0, nil
+	}
+	if wanted == nothing || !alarm.Reached(s.againAt) {
+		return nil
+	}
+	wave := r.Peers.Spread(askedAtOnce, func(p *peerset.Peer) bool {
+		return p.Seat != s.leader && !slices.Contains(s.asked, p) && (s.waves > 0 || !r.isDoubted(p))
+	})
+	var farthest time.Duration
+	for _, p := range wave {
+		farthest = max(farthest, r.Peers.Trip(p))
+	}
+	const mostDoublings = 6
+	s.asked, s.againAt = append(s.asked, wave...), alarm.Now+farthest+slack/2<<min(s.waves, mostDoublings)
+	s.waves++
+	alarm.Set(s.againAt)
+	return []peerset.Letter{peerset.To(wave...).Urgent(&wire.Message{Seek: &wire.Seek{Position: s.position, Proposal: wanted == theProposal}})}
+}
+
+// isDoubted holds for the carriers that failed last, up to a third of the seats.
+func (r *Rider) isDoubted(p *peerset.Peer) bool {
+	return slices.Contains(r.doubted[max(len(r.doubted)-r.Peers.Members().Len()/3, 0):], p.Keys[0])
+}
+
+// Via returns the carrier on which this validator relies for the round's leader, or nil.
+func (r *Rider) Via() *peerset.Peer {
+	if s := &r.search; s.via != nil && s.brought > s.direct {
+		return s.via.Peer
+	}
+	return nil
+}
+
+// Carriers returns all of this validator's.
+func (r *Rider) Carriers() (all peerset.Audience) {
+	for _, c := range r.carriers {
+		all = append(all, c.ID)
+	}
+	return all
+}
+
+// Hears reports whether there is a link to a seat and, during a ride, whether that is known to work.
+func (r *Rider) Hears(seat int) bool {
+	return seat == r.Peers.Self() || slices.ContainsFunc(r.Peers.At(seat), func(p *peerset.Peer) bool {
+		return len(r.carriers) == 0 || p.HeardAt >= r.since
+	})
+}
+
+// Toward returns the carrier for what a seat may not get by its own link, or nil.
+func (r *Rider) Toward(seat int) *peerset.Peer {
+	if len(r.carriers) == 0 || r.Hears(seat) {
+		return nil
+	}
+	return r.carriers[0].Peer
+}
+
+// TripTo returns the round trip to a seat. What lies beyond a carrier is not measured, and is taken to be far.
+func (r *Rider) TripTo(seat int) time.Duration {
+	switch via := r.Toward(seat); {
+	case seat == r.Peers.Self() || via == nil && len(r.Peers.At(seat)) > 0:
+		return r.Peers.TripTo(seat)
+	case via == nil:
+		return pace.LongestTrip / 2
+	default:
+		return min(max(r.Peers.Trip(via)+pace.LongestTrip/3, r.Peers.TripTo(seat)), pace.LongestTrip)
+	}
+}
+
+// SeesCut reports whether some validator has lately been alive and out of this one's hearing.
+func (r *Rider) SeesCut(now time.Duration) bool { return now < r.cutUntil || r.Via() != nil }
+
+// Presence is the peers', but for this: where there is a cut, neither silence nor the lack of a link shows
+// that a validator has gone, until its own turn has passed without a word.
+func (r *Rider) Presence(seat int, now time.Duration) (_ consensus.Presence, quietSince time.Duration) {
+	if r.SeesCut(now) && !slices.Contains(r.silent, r.keyOf(seat)) {
+		return consensus.Present, 0
+	}
+	return r.Peers.Presence(seat)
+}

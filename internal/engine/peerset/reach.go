@@ -1,0 +1,60 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor/chain"
+)
+
+// IsMember reports whether a peer is still linked, and in the set.
+func (s *Set) IsMember(p *Peer) bool { return p.Seat >= 0 && s.byID[p.ID] == p }
+
+// Holding returns the peers that hold a key.
+func (s *Set) Holding(key chain.PublicKey) []*Peer { return s.byKey[key] }
+
+// Spread returns so many members for which suits is true, at all distances alike, and others at each call.
+// Cuts follow geography, so such a few say what asking everyone would.
+func (s *Set) Spread(count int, suits func(*Peer) bool) []*Peer {
+	all := slices.DeleteFunc(slices.Clone(s.all), func(p *Peer) bool { return p.Seat < 0 || !suits(p) })
+	if len(all) <= count {
+		return all
+	}
+	trips := make(map[*Peer]int, len(all))
+	for _, p := range all {
+		trips[p] = int(s.Trip(p))
+	}
+	slices.SortStableFunc(all, func(a, b *Peer) int { return cmp.Compare(trips[a], trips[b]) })
+	s.turn++
+	few := make([]*Peer, count)
+	for i := range few {
+		few[i] = all[(s.turn+i*len(all)/count)%len(all)]
+	}
+	return few
+}
+
+// Afar returns a peer without a link, which holds the offer that carriers have brought from a member.
+func (s *Set) Afar(member chain.PublicKey) *Peer {
+	if s.afar[member] == nil {
+		s.afar[member] = new(Peer)
+	}
+	return s.afar[member]
+}
+
+// Offerers returns whatever may hold a seat's offer. Its own link comes last.
+func (s *Set) Offerers(seat int) []*Peer {
+	if afar := s.afar[s.members.Members()[seat].Key]; afar != nil {
+		return append([]*Peer{afar}, s.At(seat)...)
+	}
+	return s.At(seat)
+}
+
+func (s *Set) keepAfar() {
+	kept := map[chain.PublicKey]*Peer{}
+	for key, p := range s.afar {
+		if _, isMember := s.members.ByKey(key); isMember {
+			kept[key] = p
+		}
+	}
+	s.afar = kept
+}
