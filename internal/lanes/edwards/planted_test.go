@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
