@@ -63,7 +63,7 @@ func (a *Application) Reaction(t *chain.Transfer) func(*Context, chain.Transfer)
 	return a.arrive
 }
 
-// Operation returns the operation of a kind, or nil. Every application has SendTransfer and PayAsset.
+// Operation returns the operation of a kind, or nil. Every application has SendTransfer, PayAsset and Sponsor.
 func (a *Application) Operation(kind string) AnyOperation {
 	for _, operation := range a.Operations {
 		if operation.Kind() == kind {
@@ -82,9 +82,9 @@ func (a *Application) Operation(kind string) AnyOperation {
 	return nil
 }
 
-// AllQueries returns Balance, Supply, Assets and TraceTransfer, which every application has, and then its own.
+// AllQueries returns the queries that every application has, and then its own.
 func (a *Application) AllQueries() []AnyQuery {
-	return append([]AnyQuery{Balance, Supply, Assets, TraceTransfer}, a.Queries...)
+	return append([]AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit}, a.Queries...)
 }
 
 // Query returns the one of AllQueries that has a name, or nil.

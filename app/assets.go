@@ -120,7 +120,7 @@ const AssetsPerPage = 256
 // Assets is a query that every ledger answers.
 var Assets = NewQuery("harbor-assets", func(v *View, r AssetsRequest) (AssetsPage, error) {
 	if r.Account.IsZero() {
-		return AssetsPage{}, ErrInvalid.Because("the request names no account")
+		return AssetsPage{}, errNoAccount
 	}
 	page := AssetsPage{Currency: v.Currency(), Holdings: []Holding{}}
 	for key, amount := range holdings.Within(v.bank(), holdingKey{r.Account, r.From}, 1) {

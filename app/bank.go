@@ -80,11 +80,6 @@ func (c *Context) Burn(from chain.Address, amount uint64) error {
 	return c.move(chain.Event{Kind: chain.EventBurn, From: from, Amount: amount})
 }
 
-// PayFee moves a transaction's fee to the account that collects it.
-func (r *Run) PayFee(c *Context, from, to chain.Address, fee uint64) error {
-	return c.move(chain.Event{Kind: chain.EventFee, From: from, To: to, Amount: fee})
-}
-
 // abroad is a copy that no application can change.
 var abroad = chain.Abroad
 
@@ -99,8 +94,16 @@ func (c *Context) move(event chain.Event) error {
 	return c.moveAny(&event)
 }
 
-// moveAny needs no overflow check: no balance exceeds the supply, which is below 2^53.
+// moveAny keeps an application from spending what backs the accounts' fee credit.
 func (c *Context) moveAny(event *chain.Event) error {
+	if event.From == creditPool && c.Rules >= chain.FairRules {
+		return errCredit
+	}
+	return c.shift(event)
+}
+
+// shift needs no overflow check: no balance exceeds the supply, which is below 2^53.
+func (c *Context) shift(event *chain.Event) error {
 	if event.Amount == 0 {
 		return nil
 	}
@@ -145,11 +148,13 @@ type BalanceRequest struct {
 	Account chain.Address `json:"account"`
 }
 
+var errNoAccount = ErrInvalid.Because("the request names no account")
+
 // Balance and Supply are the queries that every ledger answers.
 var (
 	Balance = NewQuery("balance", func(v *View, r BalanceRequest) (uint64, error) {
 		if r.Account.IsZero() {
-			return 0, ErrInvalid.Because("the request names no account")
+			return 0, errNoAccount
 		}
 		return v.Balance(r.Account), nil
 	})

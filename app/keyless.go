@@ -12,12 +12,14 @@ var ErrNoKey = NewFailure("account_has_no_key")
 // These are copies that no application can change.
 var (
 	feePool = chain.FeePool
-	closed  = [...]chain.Address{abroad, chain.StakePool, chain.DepositPool}
+	closed  = [...]chain.Address{abroad, chain.StakePool, chain.DepositPool, creditPool}
 )
 
 // Serve tells the run whose block it is, so that it knows that application's accounts.
 func (r *Run) Serve(a *Application) *Run {
 	r.isKeyless = a.IsKeyless
+	state := NewUnmeteredView(r.store, Namespace, Moment{})
+	r.hasCredits = state.Rules >= chain.FairRules && state.HasFeeCredits()
 	return r
 }
 

@@ -21,6 +21,8 @@ type Run struct {
 	// growth is the change in the size of the state.
 	growth    int64
 	isKeyless func(*View, chain.Address) bool
+	// hasCredits is false only while no account has fee credit.
+	hasCredits bool
 }
 
 type write struct {

@@ -82,8 +82,8 @@ var (
 	SendTransfer = sendOperation(anyAsset)
 	PayAsset     = payOperation(anyAsset)
 
-	freeOperations    = []AnyOperation{SendTransfer, PayAsset}
-	foreignOperations = []AnyOperation{sendOperation(foreignAsset), payOperation(foreignAsset)}
+	freeOperations    = []AnyOperation{SendTransfer, PayAsset, Sponsor}
+	foreignOperations = []AnyOperation{sendOperation(foreignAsset), payOperation(foreignAsset), Sponsor}
 )
 
 func anyAsset(*Context, chain.Asset) error { return nil }

@@ -26,7 +26,7 @@ func (p Port) succession() chain.Succession {
 
 // IsInheritance reports whether a key belongs to a ledger's dealings with others, which only a successor keeps.
 func IsInheritance(key []byte) bool {
-	return bytes.HasPrefix(key, []byte(BankNamespace)) && !bytes.HasPrefix(key, []byte(balancePrefix)) && string(key) != supplyKey
+	return bytes.HasPrefix(key, []byte(BankNamespace)) && !bytes.HasPrefix(key, []byte(balancePrefix)) && string(key) != supplyKey && !IsCredit(key)
 }
 
 // An Inheritance checks those entries of a first state, which anyone may have made. It is for programs

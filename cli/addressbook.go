@@ -13,7 +13,7 @@ type addressBook map[chain.Address]string
 func (p *program) addressBook() addressBook {
 	book := addressBook{
 		{}: "-", provider.StakePool: "(stake pool)", provider.DepositPool: "(launch deposits)", lending.Pool: "(lending pool)",
-		chain.Abroad: "(other ledgers)",
+		chain.Abroad: "(other ledgers)", chain.CreditPool: "(fee credit)",
 	}
 	names, _ := p.Home.KeyNames()
 	for _, name := range names {

@@ -32,13 +32,16 @@ type Gate struct {
 	latest  chain.Time
 	decoder decoder
 	hints   *app.Hints
+	// hasCredits is false if no account has fee credit.
+	hasCredits bool
 }
 
 // OpenGate takes the newest state, for a next block at about the time of clock. The caller closes it.
 func (m *Machine) OpenGate(clock chain.Time) *Gate {
 	head, version := m.PinHead()
+	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	return &Gate{
-		Head: head, machine: m, version: version, view: app.NewUnmeteredView(version, app.Namespace, head.Moment()),
+		Head: head, machine: m, version: version, view: view, hasCredits: view.HasFeeCredits(),
 		latest: max(clock, head.Time+1).Add(head.Settings.ClockAllowance),
 	}
 }
@@ -62,7 +65,7 @@ func (g *Gate) Prefetch(senders []chain.Address) {
 type Pledge struct {
 	// Amount is the fee, and what the operations say that they spend.
 	Amount uint64
-	// Balance is what the sender held when that was last read.
+	// Balance is what the sender held, with its fee credit, when that was last read.
 	Balance uint64
 }
 
@@ -76,7 +79,7 @@ func (g *Gate) Admit(tx *chain.Tx) (Pledge, error) {
 	if err := g.Head.check(g.view, decoded, g.Head.Time+1, g.latest); err != nil || charge == 0 {
 		return Pledge{}, err
 	}
-	pledge := Pledge{Amount: charge, Balance: g.view.Balance(tx.Sender)}
+	pledge := Pledge{Amount: charge, Balance: g.fundsOf(tx.Sender)}
 	for _, step := range decoded.steps {
 		pledge.Amount += step.Spends(g.view)
 	}
@@ -91,8 +94,15 @@ func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 		*pledge = Pledge{}
 		return true
 	}
-	*pledge = Pledge{Amount: max(pledge.Amount, charge), Balance: g.view.Balance(tx.Sender)}
+	*pledge = Pledge{Amount: max(pledge.Amount, charge), Balance: g.fundsOf(tx.Sender)}
 	return charge <= min(tx.MaxFee, pledge.Balance)
+}
+
+func (g *Gate) fundsOf(sender chain.Address) uint64 {
+	if g.hasCredits {
+		return g.view.Balance(sender) + g.view.FeeCredit(sender)
+	}
+	return g.view.Balance(sender)
 }
 
 // Saved is Machine.Saved, which may know of later blocks than Head.
@@ -121,8 +131,8 @@ func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) 
 		// Whoever has funds has an account, which spares a second look.
 	case !view.HasAccount(tx.Sender):
 		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
-	case charge > 0:
-		return fmt.Errorf("%w: %v holds less than %d", ErrFeeTooLow, tx.Sender, charge)
+	case charge > 0 && view.Balance(tx.Sender)+view.FeeCredit(tx.Sender) < charge:
+		return fmt.Errorf("%w: %v holds less than %d, counting any fee credit", ErrFeeTooLow, tx.Sender, charge)
 	}
 	return nil
 }

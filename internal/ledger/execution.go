@@ -189,7 +189,7 @@ func (x *execution) apply(tx decodedTx) error {
 	}
 	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
 		// The check has seen the funds, so this cannot fail.
-		_ = x.role.Burn(tx.Sender, price)
+		_ = x.run.PayPrice(x.role.Context, tx.Sender, price)
 	}
 	if failure == nil {
 		failure = x.applySteps(tx)

@@ -82,7 +82,7 @@ func (x *execution) chargeGrowth(tx decodedTx, growth int64) error {
 	if cost > tx.MaxFee-x.head.Terms.Fee {
 		return app.ErrStateCost
 	}
-	return x.role.Burn(tx.Sender, cost-min(cost, paid))
+	return x.run.PayPrice(x.role.Context, tx.Sender, cost-min(cost, paid))
 }
 
 // priceOf returns what so many bytes cost beside the fee. A transaction pays for its own, which every

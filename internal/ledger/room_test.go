@@ -41,8 +41,12 @@ type padded struct {
 var putPadded = app.NewOperation("padded", func(c *app.Context, p padded) error { return putBlob(c, p.Blob) })
 
 func newBoundedPair(t *testing.T, terms chain.StateTerms, everyBlock func(*app.Context) error) *pair {
+	return newPairUnder(t, chain.AssetRules, terms, everyBlock)
+}
+
+func newPairUnder(t *testing.T, rules uint32, terms chain.StateTerms, everyBlock func(*app.Context) error) *pair {
 	p := newPair(t)
-	p.genesis.Rules, p.genesis.StateTerms = 2, terms
+	p.genesis.Rules, p.genesis.StateTerms = rules, terms
 	application := &app.Application{Version: 1, Operations: []app.AnyOperation{payments.Pay, put, putVital, putPadded, lending.Deposit, lending.Borrow, lending.Repay}, EveryBlock: everyBlock}
 	for _, machine := range []**ledger.Machine{&p.leader, &p.voter} {
 		tree := state.New()

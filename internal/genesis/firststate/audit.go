@@ -20,7 +20,9 @@ const (
 // up to the supply, and a successor's inheritance. The bank relies on that sum to rule out overflow.
 type audit struct {
 	supply, sum uint64
-	inheritance app.Inheritance
+	// credit is the sum of all fee credit, and backing the balance that must pay it.
+	credit, backing uint64
+	inheritance     app.Inheritance
 	// flaw is the first entry that is not valid.
 	flaw error
 }
@@ -40,6 +42,13 @@ func (a *audit) add(key, value []byte) {
 		if a.sum += balance; a.sum > chain.MaxAmount {
 			err = fmt.Errorf("it takes the sum of the balances past %d", chain.MaxAmount)
 		}
+		if chain.Address(account) == chain.CreditPool {
+			a.backing = balance
+		}
+	case app.IsCredit(key):
+		var credit uint64
+		credit, err = app.ReadCredit(key, value)
+		a.credit = min(a.credit+credit, chain.MaxAmount+1)
 	case app.IsInheritance(key):
 		err = a.inheritance.Add(key, value)
 	default:
@@ -56,6 +65,8 @@ func (a *audit) verdict() (chain.Succession, error) {
 		return chain.Succession{}, a.flaw
 	case a.sum != a.supply:
 		return chain.Succession{}, fmt.Errorf("its balances add up to %d, but its supply is %d", a.sum, a.supply)
+	case a.credit > a.backing:
+		return chain.Succession{}, fmt.Errorf("its accounts have %d of fee credit, and only %d is set aside for it", a.credit, a.backing)
 	}
 	return a.inheritance.Succession()
 }

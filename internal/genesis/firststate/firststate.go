@@ -38,7 +38,7 @@ func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error
 		}
 	}
 	for _, grant := range grants {
-		if slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool}, grant.Account) {
+		if slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool, chain.CreditPool}, grant.Account) {
 			return nil, fmt.Errorf("no key controls %v, so its funds would be lost", grant.Account)
 		}
 		if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {

@@ -65,6 +65,7 @@ func TestAStateThatTheBankCouldNotHaveWrittenIsRefused(t *testing.T) {
 		"a short address":      {entry("b//short", []byte{1}), "neither a balance"},
 		"nobody's balance":     {entry("b//"+string(make([]byte, 20)), []byte{1}), "neither a balance"},
 		"funds beyond supply":  {entry(bobsKey, []byte{1}), "add up to 101"},
+		"unbacked fee credit":  {entry("b/credit/"+string(bob[:]), []byte{1}), "only 0 is set aside"},
 		"supply beyond funds":  {entry("b/supply", []byte{101}), "supply is 101"},
 		"an empty value":       {entry(bobsKey, nil), "not an amount"},
 		"a padded number":      {entry("b/supply", []byte{0x80 + 100, 0}), "not an amount"},
@@ -75,6 +76,17 @@ func TestAStateThatTheBankCouldNotHaveWrittenIsRefused(t *testing.T) {
 		_, err := load(file)
 		require.ErrorContains(t, err, c.want, name)
 	}
+}
+
+func TestFeeCreditGoesWithTheBalancesIntoACopy(t *testing.T) {
+	file, want := fileOf(t, func(store app.Store) error {
+		return app.NewRun(store).Context(app.Namespace, app.Moment{Rules: chain.FairRules}).Sponsor(alice, bob, 7)
+	})
+	original, err := load(file)
+	require.NoError(t, err)
+	copied, err := firststate.Build(nil, firststate.Copy(original.Pin()))
+	require.NoError(t, err)
+	require.Equal(t, want, copied.Root())
 }
 
 func TestAnOversizedOrCutFileIsRefused(t *testing.T) {

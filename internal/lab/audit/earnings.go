@@ -139,7 +139,7 @@ func assetMoved(event chain.Event) (_ chain.Asset, moves bool) {
 	if event.Kind == chain.EventAssetMoved {
 		return assetOf(event), true
 	}
-	return chain.ProviderID, event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn
+	return chain.ProviderID, changesBalance(event)
 }
 
 func assetOf(event chain.Event) chain.Asset {

@@ -55,7 +55,7 @@ func (r *recording) take(t require.TestingT) {
 	r.claims = ledgertest.Ask(r.net.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties
 	for _, l := range append(slices.Clone(r.net.Consumers), r.net.Provider) {
 		first := *r.firsts[l.Genesis.Name]
-		first.balances = maps.Clone(first.balances)
+		first.balances, first.credits = maps.Clone(first.balances), maps.Clone(first.credits)
 		one := &recorded{record: record{genesis: l.Genesis, first: &first, late: stateOf(t, l), history: new(history.Batch), sightings: map[uint64][]sighting{}}}
 		for _, source := range l.Blocks {
 			message := &harborv1.EncodedBlock{Block: api.CertifiedHeader(&source.CertifiedHeader), Body: source.Body.Encode()}

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 
 	"harbor/chain"
 	"harbor/internal/lab/history"
@@ -15,28 +17,68 @@ type funds struct {
 	// supply is the first supply less all that was burned.
 	supply uint64
 	late   *statement
+	// credits is the fee credit that each account has left.
+	credits map[chain.Address]uint64
 }
 
 func newFunds(first, late *statement) *funds {
-	f := &funds{counter: counter{invariant: Supply}, balances: first.balances, late: late}
+	f := &funds{counter: counter{invariant: Supply}, balances: first.balances, credits: first.credits, late: late}
 	for _, balance := range first.balances {
 		f.supply += balance
 	}
 	return f
 }
 
-// paysForSize reports whether an event can be the price of a large transaction's own bytes.
-func paysForSize(tx *chain.Tx, event chain.Event) bool {
+// onlyPays reports whether events can be a transaction's fee and the price of its own bytes.
+func onlyPays(tx *chain.Tx, events []chain.Event) bool {
+	var price uint64
+	for _, event := range events {
+		if event.Kind == chain.EventBurn && (event.From == tx.Sender || event.From == chain.CreditPool) {
+			price += event.Amount
+		} else if event.Kind != chain.EventFee {
+			return false
+		}
+	}
 	priced := uint64(len(tx.Raw)) / chain.PricedBytes
-	return event.Kind == chain.EventBurn && event.From == tx.Sender && priced > 0 && event.Amount%priced == 0 && event.Amount <= tx.MaxFee
+	return price == 0 || priced > 0 && price%priced == 0 && price <= tx.MaxFee
+}
+
+// followCredit checks that fee credit is paid for, and pays nothing but its own account's charges.
+func (f *funds) followCredit(tx *chain.Tx, events []chain.Event) error {
+	for i, event := range events {
+		switch {
+		case event.Kind == chain.EventSponsored && event.Amount > 0:
+			if i == 0 || events[i-1] != (chain.Event{Kind: chain.EventTransfer, From: event.From, To: chain.CreditPool, Amount: event.Amount}) {
+				return fmt.Errorf("%v got fee credit that nobody paid for", event.To)
+			}
+			f.credits[event.To] += event.Amount
+		case event.From != chain.CreditPool || !changesBalance(event):
+		case tx == nil || event.Kind == chain.EventTransfer || f.credits[tx.Sender] < event.Amount:
+			return fmt.Errorf("a %s took %d of fee credit that was not its sender's", event.Kind, event.Amount)
+		default:
+			f.credits[tx.Sender] -= event.Amount
+		}
+	}
+	return nil
+}
+
+func changesBalance(event chain.Event) bool {
+	return event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn
 }
 
 func (f *funds) check(b *block) error {
 	for i, result := range b.results {
+		var tx *chain.Tx
+		if result.Tx != (chain.TxID{}) {
+			tx = b.txs[i]
+		}
+		if result.Failure != "" && tx != nil && !onlyPays(tx, result.Events) {
+			return fmt.Errorf("failed transaction %v did more than pay its fee", result.Tx)
+		}
+		if err := f.followCredit(tx, result.Events); err != nil {
+			return err
+		}
 		for _, event := range result.Events {
-			if result.Failure != "" && result.Tx != (chain.TxID{}) && event.Kind != chain.EventFee && !paysForSize(b.txs[i], event) {
-				return fmt.Errorf("failed transaction %v did more than pay its fee", result.Tx)
-			}
 			if err := f.move(event); err != nil {
 				return err
 			}
@@ -49,7 +91,7 @@ func (f *funds) check(b *block) error {
 }
 
 func (f *funds) move(event chain.Event) error {
-	if event.Kind != chain.EventTransfer && event.Kind != chain.EventFee && event.Kind != chain.EventBurn {
+	if !changesBalance(event) {
 		return nil
 	}
 	held := f.balances[event.From]
@@ -79,6 +121,9 @@ func (f *funds) compare(b *block) error {
 				return fmt.Errorf("%v holds %d, where its events add up to %d", account, f.late.balances[account], f.balances[account])
 			}
 		}
+	}
+	if maps.DeleteFunc(f.credits, func(_ chain.Address, left uint64) bool { return left == 0 }); !maps.Equal(f.credits, f.late.credits) {
+		return errors.New("the accounts' fee credit is not what their events add up to")
 	}
 	f.late = nil
 	return nil

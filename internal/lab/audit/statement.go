@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"maps"
+
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
@@ -16,6 +18,7 @@ type statement struct {
 	root     chain.Hash
 	supply   uint64
 	balances map[chain.Address]uint64
+	credits  map[chain.Address]uint64
 	assets   *assetmodel.State
 	// Only the provider has these. Delegators are by validator.
 	validators []provider.Validator
@@ -26,7 +29,7 @@ type statement struct {
 func readStatement(state app.Reader, root chain.Hash, at app.Moment) (*statement, error) {
 	view := app.NewUnmeteredView(state, app.Namespace, at)
 	s := &statement{height: at.Height, root: root, supply: view.Supply(), balances: map[chain.Address]uint64{}}
-	s.assets = assetmodel.Read(view)
+	s.assets, s.credits = assetmodel.Read(view), maps.Collect(view.FeeCredits())
 	for account, balance := range view.Balances(chain.Address{}) {
 		s.balances[account] = balance
 	}
