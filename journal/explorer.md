@@ -68,10 +68,18 @@ its last forty look healthy.
 | The node lists the validators that it has no link to | Not enough. A frozen process keeps its links, and two healthy validators can lack a link to each other |
 | The node lists who is absent from blocks, or in a stall who does not answer | Chosen |
 
-The node already had both facts. It counts the blocks in a row that each validator has missed, and in a stall it asks every
-validator for its status at least every 6 s, to learn whether it is itself cut off. So `node.absent` costs no message, and the
-page no call, since it reads each status every 2 s anyway. The limit of 7 s follows from that asking, and is not a new timer.
+The node already counts the blocks in a row that each validator has missed. In a stall it also asks a few validators at a time
+for their status, to learn whether it is itself cut off. That alone found only 11 of 14 frozen validators among 40 in half a
+minute. So once a block is 4 s late, it asks each validator that has not spoken since, once, and gives it 3 s to answer. One that
+freezes later in a long stall is found only when its turn to be asked comes. The page needs no new call, since it reads each
+status every 2 s anyway.
 The 5 s of blocks is new. It is a time and not a count, because with short blocks a distant validator misses several in a row.
+
+The first version also called a validator down if it had missed one block and been silent for 7 s. Four validators all hear each
+other, so every small test passed. On a real set of 150 the page at once announced 17 healthy validators as back: votes there go
+through collectors, and most validators never speak to a given node. The second version also
+asked that a question had been put, and then flagged 83 as the ledger stalled, most likely because it counted the silence from before the
+question. Silence now counts from the first question that is unanswered.
 
 A ledger that resumes counts absences from nothing, so a validator that is still dead drops off the list for a block. The page
 calls one back only when three blocks agree. A validator that is jailed for downtime drops off too, so the page checks that it
@@ -85,6 +93,14 @@ Measured in Chromium, from the end of the fault's command to the notice, with on
 | It resumes | 4 | 5.9 s |
 | One killed and one frozen, so that every ledger stalls | 4 | 7.9 s |
 | The killed one restarts | 4 | 2.9 s |
+| One killed | 150 | 1.9 s |
+| It restarts | 150 | 6.4 s |
+| 50 frozen, so that the ledger stalls | 150 | 8.5 s |
+| All 50 resume | 150 | 6.5 s |
+
+All 150 nodes and the browser shared those cores. In the run before, with the second version and an older engine, the last two rows
+were 11.7 s and 21.9 s. In the last run two other validators showed as down for a moment, which was not traced. Starved as they
+were, they may really have missed five blocks.
 
 ## One row for each movement
 

@@ -32,3 +32,41 @@ func TestStatusNamesWhoIsDownWhetherOrNotBlocksGoOn(t *testing.T) {
 		require.Equal(t, len(down) == 2, c.members[0].Status().Stalled)
 	}
 }
+
+// In a large set votes go through collectors, so a node hears nothing from most healthy validators.
+func TestOneMissedBlockDoesNotMakeAValidatorAbsent(t *testing.T) {
+	c := newCluster(t, 40)
+	c.reach(12)
+	watcher := c.members[0]
+	for _, late := range c.members[1:6] {
+		missed := late.Head().Height + 1
+		c.loses = func(l letter, m *wire.Message) bool { return l.from == late.index && m.Vote != nil }
+		c.reach(missed)
+		c.loses = nil
+		c.until(func() bool {
+			require.Empty(t, watcher.Status().Absent)
+			return watcher.Head().Height >= missed+2
+		})
+	}
+}
+
+func TestAStallNamesNoHealthyValidatorAtAnyMoment(t *testing.T) {
+	c := newCluster(t, 40)
+	c.reach(12)
+	var dead []string
+	for index := 26; index < 40; index++ {
+		dead = append(dead, ledgertest.Validator(index))
+	}
+	c.loses = func(l letter, _ *wire.Message) bool { return l.from >= 26 }
+	for range 8 {
+		end := c.now + 2*time.Second
+		c.until(func() bool {
+			// Each step is a moment at which a question may be out and its answer not yet back.
+			require.Subset(t, dead, c.members[0].Status().Absent, "at %v", c.now)
+			return c.now >= end && len(c.letters) == 0
+		})
+		// On a crowded machine every timer is late.
+		c.now += 1500 * time.Millisecond
+	}
+	require.ElementsMatch(t, dead, c.members[0].Status().Absent)
+}

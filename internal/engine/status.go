@@ -140,6 +140,9 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 		if p := e.peers.Next(func(*peerset.Peer) bool { return true }); p != nil {
 			ask = append(ask, p)
 		}
+		if e.stalled() {
+			ask = append(ask, e.touch.RollCall(h.rules.Due, alarm.Now)...)
+		}
 		if len(e.config.Keys) == 0 && len(e.peers.All()) < peerset.FollowerLinks/2 && e.stalled() {
 			e.dial()
 		}

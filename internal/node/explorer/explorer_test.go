@@ -74,7 +74,7 @@ func TestThePageNamesEveryAccountWithoutAKey(t *testing.T) {
 	script := serve(t, http.MethodGet, "/explorer.js", nil).Body.String()
 	for name, account := range map[string]chain.Address{
 		"fee pool": chain.FeePool, "other ledgers": chain.Abroad, "lending pool": lending.Pool,
-		"stake pool": provider.StakePool, "launch deposits": provider.DepositPool,
+		"stake pool": provider.StakePool, "launch deposits": provider.DepositPool, "fee credit": chain.CreditPool,
 	} {
 		require.True(t, strings.Contains(script, fmt.Sprintf(`[%q,{name:%q`, account, name)), name)
 	}

@@ -77,20 +77,30 @@ test("in a real set of 150, one that is down is named, and so are 50 that stop t
   await visitor.page.getByLabel("Filter validators").fill("down");
   await visitor.row(/^Power/, "v149").waitFor({ state: "detached" });
   await visitor.row(/^Power/, "v77").waitFor();
-  await expectAfter(t, ["restart --validator v77"], "v77 is back");
+  await expectAfter(t, ["restart --validator v77"], /v77\b.* back/);
 
   await visitor.open("");
   const third = Array.from({ length: 50 }, (_, index) => `--validator v${100 + index}`);
   await expectAfter(
     t,
     third.map((validator) => `pause ${validator}`),
-    /50 validators \(v100, .* and v149\) are down on provider/,
+    /^v100, .*v107 and 42 more are down on provider/,
   );
   await visitor.notice("Blocks have stopped").waitFor();
   await visitor.photograph("real-150-stalled");
+  assert.doesNotMatch((await visitor.notice("back").allInnerTexts()).join(), /more/);
+  await visitor.page.getByRole("link", { name: "42 more" }).click();
+  await visitor.row(/^Power/, /v149.*down/).waitFor();
+  assert.equal(
+    await visitor
+      .card(/^Power/)
+      .locator("tbody tr")
+      .count(),
+    50,
+  );
   await expectAfter(
     t,
     third.map((validator) => `resume ${validator}`),
-    /v100, .* and v149\) are back/,
+    /v100, .* more are back/,
   );
 });

@@ -20,4 +20,8 @@ export const keylessAccounts = new Map([
     "hb1gr5jg9gx3tnmlvfvyu9ndcr4c42jl5nxgcgc08",
     { name: "other ledgers", purpose: "It stands for the part of a ledger's currency that is held on other ledgers." },
   ],
+  [
+    "hb1xunk6qrq6s69wjupkdeswz3rj2m3k58hu0hvw6",
+    { name: "fee credit", purpose: "It holds what sponsors have put up to pay other accounts' fees." },
+  ],
 ]);

@@ -31,25 +31,19 @@ export function useOutages(live: Ledger[]): Outages {
 
   const down = new Map<string, Ledger[]>();
   for (const [name, heights] of lastAbsent) {
-    for (const [id, height] of heights) {
-      const ledger = live.find((one) => one.id === id);
-      const status = ledger?.status;
-      if (!ledger) heights.delete(id);
-      else if (!status) continue;
-      else if (
-        status.node?.absent.includes(name) ||
-        (status.state === "running" && status.height < height + settlingBlocks)
-      )
-        down.set(
-          name,
-          [...(down.get(name) ?? []), ledger].sort((a, b) => a.id - b.id),
-        );
-      else heights.delete(id);
-    }
+    const affected = live.filter(({ id }) => heights.has(id));
+    const stillAffected = affected.filter(({ id, status }) => {
+      const isSettling = status?.state === "running" && status.height < (heights.get(id) ?? 0n) + settlingBlocks;
+      return !status || isSettling || status.node?.absent.includes(name);
+    });
+    for (const ledger of affected) if (!stillAffected.includes(ledger)) heights.delete(ledger.id);
+    const shown = stillAffected.filter(({ status }) => status);
+    if (shown.length > 0) down.set(name, shown);
     back.delete(name);
-    if (heights.size > 0) continue;
+    if (stillAffected.length > 0) continue;
     lastAbsent.delete(name);
-    back.set(name, Date.now());
+    // A ledger that has retired says nothing of a return.
+    if (affected.length > 0) back.set(name, Date.now());
   }
   for (const [name, at] of back) if (Date.now() - at > newsMs) back.delete(name);
   return { down, back };

@@ -1,10 +1,12 @@
 // Who is down, in words.
 
 import { Fragment } from "preact";
+import { useRef } from "preact/hooks";
 import { type Ledger, useNetwork } from "../data/network.js";
 import { useReading } from "../data/poll.js";
 import { queryAll } from "../data/queries.js";
-import { allListed, counted, listed } from "../format.js";
+import { allListed, listed } from "../format.js";
+import { link } from "../route.js";
 import { Notice } from "./layout.js";
 import { Moment, ValidatorLink } from "./links.js";
 
@@ -30,7 +32,7 @@ export function OutageNotices() {
         <Notice>
           {[...groups].map(([where, names]) => (
             <strong key={where}>
-              <Names names={names} /> down on {where}.{" "}
+              <Names names={names} rest={`${link("validators")}?filter=down`} /> down on {where}.{" "}
             </strong>
           ))}
           {stalled.length > 0 &&
@@ -47,15 +49,19 @@ export function OutageNotices() {
 function Returns({ back }: { back: Map<string, number> }) {
   const { service } = useNetwork().provider;
   // One that is jailed for its downtime stops being absent too.
-  const { value: seated } = useReading([...back].join(), async (call) => {
+  const { value } = useReading([...back].join(), async (call) => {
     const all = (await queryAll(service, "validators", {}, call)).flatMap((page) => page.validators);
     return all.filter(({ name, in_set }) => in_set && back.has(name)).map(({ name }) => name);
   });
-  if (!seated?.length) return null;
+  // The notice stays while the list is read again for one more return.
+  const known = useRef<string[]>([]);
+  known.current = value ?? known.current;
+  const seated = known.current.filter((name) => back.has(name));
+  if (seated.length === 0) return null;
   return (
     <Notice tone="good">
       <strong>
-        <Names names={seated} /> back
+        <Names names={seated} rest={link("validators")} /> back
       </strong>{" "}
       (<Moment at={Math.max(...back.values())} />
       ).
@@ -63,24 +69,22 @@ function Returns({ back }: { back: Map<string, number> }) {
   );
 }
 
-/** Every name as a link, and the verb that they take. A long list starts with its count. */
-function Names({ names }: { names: string[] }) {
+const mostNames = 8;
+
+/** Names as links, and the verb that they take. A long list ends in a link to the rest. */
+function Names({ names, rest }: { names: string[]; rest: string }) {
   const sorted = names.toSorted((a, b) => a.localeCompare(b, "en", { numeric: true }));
-  const links = sorted.map((name, index) => (
-    <Fragment key={name}>
-      {index > 0 && (index === names.length - 1 ? " and " : ", ")}
-      <ValidatorLink name={name} />
-    </Fragment>
-  ));
-  if (names.length <= 4)
-    return (
-      <>
-        {links} {names.length === 1 ? "is" : "are"}
-      </>
-    );
+  const links = sorted.slice(0, mostNames).map((name) => <ValidatorLink key={name} name={name} />);
+  if (names.length > mostNames) links.push(<a href={rest}>{names.length - mostNames} more</a>);
   return (
     <>
-      {counted(names.length, "validator")} ({links}) are
+      {links.map((one, index) => (
+        <Fragment key={index}>
+          {index > 0 && (index === links.length - 1 ? " and " : ", ")}
+          {one}
+        </Fragment>
+      ))}{" "}
+      {names.length === 1 ? "is" : "are"}
     </>
   );
 }
