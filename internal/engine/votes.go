@@ -278,11 +278,15 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 		}
 	}
 	e.carryCertificate(certificate)
-	lock := h.rules.Lock()
+	lock, skipped := h.rules.Lock(), certificate.Position == h.round.Position && h.rules.Signed(chain.KindSkip)
 	h.rules.OnCertificate(certificate, e.now())
 	moves := h.rules.Position() != h.round.Position
 	if moves {
 		e.enterRound()
+	}
+	// Peers take whoever is silent through a skipped round for dead, until its next word.
+	if moves && !skipped && e.takesPart() {
+		e.broadcast(&wire.Message{Status: e.ownStatus(false)})
 	}
 	// A lock may come after this validator's skip. A leader that lacks it would waste its round on a new block.
 	if now := h.rules.Lock(); now != nil && now.Round < h.round.Round && (moves || now != lock) && e.takesPart() {

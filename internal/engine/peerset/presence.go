@@ -11,10 +11,11 @@ import (
 	"harbor/internal/p2p/peer"
 )
 
-// NoteSkipped ends a round in which every live validator should have spoken since the first skip.
-func (s *Set) NoteSkipped(firstSkip time.Duration) {
+// NoteSkipped ends a round in which every live validator should have spoken since the first skip, or
+// has skipped it.
+func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) {
 	for _, p := range s.all {
-		if p.HeardAt < firstSkip && p.quietSince == 0 {
+		if p.HeardAt < firstSkip && p.quietSince == 0 && (p.Seat < 0 || !skipped(p.Seat)) {
 			p.quietSince = firstSkip
 		}
 	}
