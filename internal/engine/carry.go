@@ -22,6 +22,9 @@ import (
 
 func (e *Engine) enterRide() {
 	round, leader, now := e.height.round, e.height.rules.Leader(), e.now()
+	if e.rider.Via() != nil {
+		e.config.Work.RoundsCarried.Add(1)
+	}
 	e.carrier.Enter(round.Position, leader, now)
 	if letters := e.rider.Enter(round.Position, leader, now); !e.claims.Behind {
 		e.post.Send(letters...)
@@ -52,7 +55,9 @@ func (e *Engine) seek(alarm *pace.Alarm) {
 		// Helpers have brought a part that left after the greeting.
 		begun = min(begun, heardAt-e.pace.Retry()/4)
 	}
-	e.post.Send(e.rider.Seek(begun, proposalAt, alarm)...)
+	questions := e.rider.Seek(begun, proposalAt, alarm)
+	e.config.Work.Seeks.Add(uint64(len(questions)))
+	e.post.Send(questions...)
 }
 
 func (e *Engine) onSeek(p *peerset.Peer, seek *wire.Seek) error {
@@ -112,7 +117,6 @@ func (e *Engine) onBrought(p *peerset.Peer, word *wire.Brought, arrived chain.Ti
 	}
 	changes, letters := e.rider.OnBrought(p, word, e.now())
 	if e.post.Send(letters...); changes {
-		e.forwarder.OnNewWay(h.set.Members()[h.rules.Leader()].Key)
 		e.attend(h.rules.Leader())
 	}
 	return nil

@@ -23,7 +23,7 @@ func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 	if slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return slices.Contains(keys, key) }) {
 		e.sawTwin("it is linked to this one")
 	}
-	e.forwarder.OnNewWay(keys...)
+	e.forwarder.OnLinked(p)
 	e.sendStatus(p, true)
 	e.advance()
 }

@@ -56,6 +56,8 @@ type batch struct {
 	height  uint64
 	to      []chain.PublicKey
 	entries []*mempool.Entry
+	// carrier has had them too, unless it is nil.
+	carrier *peerset.Peer
 	// fresh and backlog are their bytes.
 	fresh, backlog int
 }
@@ -94,9 +96,9 @@ func (f *Forwarder) HasSent(height uint64) bool {
 	return slices.ContainsFunc(f.sent, func(b *batch) bool { return b.height == height && b.fresh > 0 })
 }
 
-// OnNewWay takes a new link or carrier to the holder of keys, and sends again what the old may have lost.
-func (f *Forwarder) OnNewWay(keys ...chain.PublicKey) {
-	isPeer := func(key chain.PublicKey) bool { return slices.Contains(keys, key) }
+// OnLinked sends again what an earlier link to the same validator may have lost.
+func (f *Forwarder) OnLinked(p *peerset.Peer) {
+	isPeer := func(key chain.PublicKey) bool { return slices.Contains(p.Keys, key) }
 	if slices.ContainsFunc(f.sent, func(b *batch) bool { return slices.ContainsFunc(b.to, isPeer) }) {
 		f.takeBack(func(b *batch) bool { return slices.ContainsFunc(b.to, isPeer) })
 	}
@@ -135,7 +137,10 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.
 	for i, turn := range turns {
 		if !turn.Open || i == len(turns)-1 {
 			for _, seat := range turn.Leaders {
-				letters = f.deliver(letters, f.keyOf(seat), append(f.Peers.ToSeat(seat), f.carrierTo(seat)...), turn.Height)
+				letters = f.deliver(letters, f.keyOf(seat), f.Peers.ToSeat(seat), turn.Height)
+			}
+			if carrier := f.carrierTo(turn.Leaders); carrier != nil {
+				letters = f.deliver(letters, carrier.Keys[0], peerset.To(carrier), turn.Height)
 			}
 			break
 		}
@@ -144,26 +149,30 @@ func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.
 		return letters, nil
 	}
 	aim, copies, left := f.aim(turns, alarm.Now)
-	entries := f.take(aim.Height, f.keysOf(aim.Leaders))
-	var carrier peerset.Audience
-	for _, seat := range slices.Compact(slices.Concat(copies, aim.Leaders)) {
-		if carrier == nil {
-			carrier = f.carrierTo(seat)
-		}
+	leaders := slices.Compact(slices.Concat(copies, aim.Leaders))
+	carrier := f.carrierTo(leaders)
+	entries := f.take(aim.Height, f.keysOf(aim.Leaders), carrier)
+	for _, seat := range leaders {
 		if seat == f.Peers.Self() {
 			own = entries
 		} else {
 			letters = f.pack(letters, f.Peers.ToSeat(seat), entries, false)
 		}
 	}
-	f.pause(left, alarm)
 	// A carrier answers for what it passes on, so it takes these as it would a client's.
-	return f.pack(letters, carrier, entries, true), own
+	if carrier != nil {
+		letters = f.pack(letters, peerset.To(carrier), entries, true)
+	}
+	f.pause(left, alarm)
+	return letters, own
 }
 
-func (f *Forwarder) carrierTo(seat int) peerset.Audience {
-	if via := f.Rider.Toward(seat); via != nil {
-		return peerset.To(via)
+// carrierTo returns a carrier if one of the seats may need it, and otherwise nil.
+func (f *Forwarder) carrierTo(seats []int) *peerset.Peer {
+	for _, seat := range seats {
+		if carrier := f.Rider.Toward(seat); carrier != nil {
+			return carrier
+		}
 	}
 	return nil
 }
@@ -202,10 +211,10 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 }
 
 // take moves entries to the record of a height, the fresh first.
-func (f *Forwarder) take(height uint64, to []chain.PublicKey) []*mempool.Entry {
-	at := slices.IndexFunc(f.sent, func(b *batch) bool { return b.height == height && slices.Equal(b.to, to) })
+func (f *Forwarder) take(height uint64, to []chain.PublicKey, carrier *peerset.Peer) []*mempool.Entry {
+	at := slices.IndexFunc(f.sent, func(b *batch) bool { return b.height == height && slices.Equal(b.to, to) && b.carrier == carrier })
 	if at < 0 {
-		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to})
+		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to, carrier: carrier})
 	}
 	b := f.sent[at]
 	take := func(line *mempool.Line, sent *int) []*mempool.Entry {
@@ -231,6 +240,9 @@ func (f *Forwarder) keysOf(seats []int) (keys []chain.PublicKey) {
 }
 
 func (f *Forwarder) covers(b *batch, turn Turn) bool {
+	if carrier := f.carrierTo(turn.Leaders); carrier != nil && carrier != b.carrier {
+		return false
+	}
 	return !slices.ContainsFunc(turn.Leaders, func(seat int) bool { return !slices.Contains(b.to, f.keyOf(seat)) })
 }
 

@@ -23,7 +23,7 @@ func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []peerset.L
 	via := peerset.To(f.via)
 	letters := f.deliver(nil, f.via.Keys[0], via, height)
 	if f.unsent.Bytes() > 0 && alarm.Reached(f.notBefore) {
-		letters = f.pack(letters, via, f.take(height, f.via.Keys), true)
+		letters = f.pack(letters, via, f.take(height, f.via.Keys, nil), true)
 		f.pause(4*shortestPause, alarm)
 	}
 	return letters

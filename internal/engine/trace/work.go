@@ -22,6 +22,8 @@ type Work struct {
 	PartBytes, PartTxs, Unread atomic.Uint64
 	// Forwards counts the messages sent to leaders, and TxsForwarded the transactions in them.
 	Forwards, TxsForwarded atomic.Uint64
+	// Seeks counts the requests for a carrier, and RoundsCarried the rounds whose leader was heard only through one.
+	Seeks, RoundsCarried atomic.Uint64
 	// Ignored counts the messages passed over because their peer had spent its budget.
 	Ignored atomic.Uint64
 }
@@ -48,6 +50,8 @@ func (w *Work) Counts() []Count {
 		{"blocks_unread", "Blocks that were fetched whole, since their parts referred to older blocks that the node lacked.", w.Unread.Load()},
 		{"forwards", "Messages with transactions sent to leaders.", w.Forwards.Load()},
 		{"transactions_forwarded", "Transactions sent to leaders, repeats included.", w.TxsForwarded.Load()},
+		{"carriers_sought", "Times that a few peers were asked for a leader that was not heard.", w.Seeks.Load()},
+		{"rounds_carried", "Rounds whose leader was heard only through another validator. Many mean that links are cut.", w.RoundsCarried.Load()},
 		{"peer_messages_ignored", "Messages passed over because their peer had spent its budget.", w.Ignored.Load()},
 	}
 }

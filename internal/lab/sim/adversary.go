@@ -32,6 +32,7 @@ const (
 	badSyncPeer     = "bad sync peer"
 	snapshotDangler = "snapshot dangler"
 	garbler         = "garbage sender"
+	badCarrier      = "bad carrier"
 	mute            = "mute"
 	confessor       = "confessor"
 	lateLeader      = "late leader"
@@ -57,6 +58,7 @@ var drawnAdversaries = []adversary{
 	{badSyncPeer, false, serveLies},
 	{snapshotDangler, false, dangleSnapshot},
 	{garbler, false, garble},
+	{badCarrier, false, carryBadly},
 	{mute, false, keepSilent},
 	{confessor, false, confess},
 	{lateLeader, false, leadLate},
