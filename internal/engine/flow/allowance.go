@@ -27,6 +27,7 @@ func (w *Window) OnFinal(last Outcome) (allowance int) {
 
 	// A burst earns a larger window while it streams, so spare room counts for more than it is.
 	expected := max(w.saved, last.Bytes/w.Peers.Members().Len(), 1) + 4*spare
-	blocksUnderWay := 1 + 2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds()
-	return int(float64(expected) * min(max(blocksUnderWay, 1.5), 4))
+	// Blocks differ, so a queue of nearly one more must not cost anyone a refusal.
+	blocksUnderWay := 1.75 + 2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds()
+	return int(float64(expected) * min(blocksUnderWay, 4))
 }

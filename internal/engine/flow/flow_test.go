@@ -165,8 +165,8 @@ func TestAnEntryNodeHoldsLittleMoreThanFullBlocksTakeFromIt(t *testing.T) {
 	for range 7 {
 		r.Pace.Observe(200 * time.Millisecond)
 	}
-	require.Equal(t, 150_000, r.OnFinal(Outcome{Bytes: mega}), "a node that had nothing gets an equal share")
-	require.Equal(t, 450_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}))
+	require.Equal(t, 215_000, r.OnFinal(Outcome{Bytes: mega}), "a node that had nothing gets an equal share")
+	require.Equal(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}))
 	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}), 300_000, "one leader that leaves it out has shut the door")
 	require.Greater(t, r.OnFinal(Outcome{}), mega, "a leader that takes nothing has shut the door")
 }

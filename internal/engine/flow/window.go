@@ -173,6 +173,9 @@ func (w *Window) Work(bytes int) time.Duration {
 	return time.Duration(float64(max(bytes, w.lastBytes)) / w.perCore.bytesPerSecond() * float64(time.Second))
 }
 
+// HasSecondCore reports whether the ledger may do other work beside running a block.
+func (w *Window) HasSecondCore() bool { return w.granted >= 2 }
+
 // Spare is the part of one core that a node may spend on serving those who are behind.
 func (w *Window) Spare() float64 {
 	const least, most = 0.02, 0.25

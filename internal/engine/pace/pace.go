@@ -104,7 +104,7 @@ func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
 
 // Lead is how long before its block is due a leader sends the opening, if the block is so much work.
 // No transaction can run before that, and no packet or evidence joins the block after it.
-func Lead(work time.Duration) time.Duration { return leastLead + work }
+func Lead(work time.Duration) time.Duration { return leastLead + 2*work }
 
 // Due returns how long from now the block after head should be proposed.
 //

@@ -70,7 +70,7 @@ func (c *coreShare) grant(used float64) float64 {
 }
 
 // report tells the supervisor what the ledger uses, until done closes. It also gives a busy ledger more
-// threads, within its share. An idle thread spins, so they go again afterwards.
+// threads, since the window keeps it within its share. An idle thread spins, so they go again afterwards.
 func (c *coreShare) report(parent *child.Link, done <-chan struct{}) {
 	usual := runtime.GOMAXPROCS(0)
 	for threads := usual; ; {
@@ -79,7 +79,7 @@ func (c *coreShare) report(parent *child.Link, done <-chan struct{}) {
 			return
 		}
 		// Blocks are about half of a busy node's work, and come in bursts.
-		if wanted := max(usual, int(min(math.Ceil(4*used), math.Ceil(c.machine.Load().Grant(used))))); wanted != threads {
+		if wanted := max(usual, int(min(math.Ceil(6*used), c.machine.Load().Cores))); wanted != threads {
 			threads = wanted
 			runtime.GOMAXPROCS(threads)
 		}
