@@ -23,7 +23,6 @@ func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart, shard *wire.Shard
 	}
 	block, leader := e.height.round.block, e.height.rules.Leader()
 	stream := block.Stream()
-	held := stream.Holds(word.Number)
 	onward, err := block.OnPart(word, shard, p, e.now())
 	if e.post.Send(onward...); stream.HeardAt != 0 {
 		e.peers.Vouch(leader)
@@ -34,9 +33,10 @@ func (e *Engine) onPart(p *peerset.Peer, word *wire.BlockPart, shard *wire.Shard
 	switch {
 	case shard != nil:
 		e.carryShard(shard, p.Seat)
-	case p.Seat == leader && !held && stream.Holds(word.Number):
-		holds := func() bool { return stream.MayShare(word.Number) }
-		e.post.Send(e.carrier.OnWord(&wire.Brought{Part: word}, len(word.Whole), holds, e.now())...)
+	case p.Seat == leader:
+		if held, holds := stream.CarryWord(word.Number); held != nil {
+			e.post.Send(e.carrier.OnWord(&wire.Brought{Part: held}, len(held.Whole), holds, e.now())...)
+		}
 	}
 	return err
 }
@@ -76,10 +76,9 @@ func (e *Engine) onProposal(p *peerset.Peer, proposal *wire.Proposal, arrived ch
 		}
 	}
 	word, key := &wire.Brought{Proposal: proposal}, h.set.Members()[vote.Signer].Key
-	if e.rider.Heard(word); h.round.block.Proposal() == nil {
-		holds := sync.OnceValue(func() bool { return e.bearsSeal(key, proposal.Sealed(), proposal.Seal) })
-		e.post.Send(e.carrier.OnWord(word, sizeOfCertificate(proposal.Lock), holds, e.now())...)
-	}
+	holds := sync.OnceValue(func() bool { return e.bearsSeal(key, proposal.Sealed(), proposal.Seal) })
+	e.rider.Heard(word)
+	e.post.Send(e.carrier.OnWord(word, sizeOfCertificate(proposal.Lock), holds, e.now())...)
 	e.takeProposal(proposal, arrived)
 	return nil
 }

@@ -76,7 +76,10 @@ func (c *Carrier) OnSeek(p *peerset.Peer, seek *wire.Seek, now time.Duration) []
 // OnWord takes a part or the proposal from the current leader's own link, and passes it on.
 func (c *Carrier) OnWord(word *wire.Brought, bytes int, holds func() bool, now time.Duration) []peerset.Letter {
 	h := &c.current
-	if signOf(word) < signOf(h.newest) {
+	if signOf(h.newest) == theProposal {
+		if word.Proposal != nil {
+			return nil
+		}
 		// The proposal has overtaken this part, and stays the answer to a Seek.
 		h = &hearing{leader: h.leader}
 	}

@@ -58,7 +58,7 @@ type Rider struct {
 	since time.Duration
 	// Until cutUntil, a validator without a link may well be alive.
 	cutUntil time.Duration
-	// silent are the leaders of whom no word came in their last turn, and doubted the carriers that failed.
+	// silent are the leaders of whom no word came in their last turn during a cut, and doubted the carriers that failed.
 	silent, doubted []chain.PublicKey
 	search          search
 }
@@ -93,7 +93,9 @@ func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (l
 		s.via.neededUntil = now + rideLasts*r.Pace.Period()
 		r.cutUntil = s.via.neededUntil
 	}
-	if position.Height == s.position.Height && max(s.direct, s.brought) == nothing {
+	if !r.SeesCut(now) {
+		r.silent = nil
+	} else if position.Height == s.position.Height && max(s.direct, s.brought) == nothing {
 		r.silent = remember(r.silent, s.leaderKey)
 	}
 	*s = search{position: position, leader: leader, leaderKey: r.keyOf(leader), begunAt: now}
