@@ -29,13 +29,33 @@ func (p *program) lineOf(ctx context.Context, name string) (transfer.Line, error
 	return askProvider(ctx, p, transfer.LineQuery, transfer.LineRequest{Ledger: record.ID})
 }
 
+// remembered returns the id and the currency of a ledger, if the profile knows them.
+func (p *program) remembered(request provider.LedgerRequest) (_ chain.LedgerID, _ chain.Asset, isKnown bool) {
+	if request.Matches(chain.ProviderName, chain.ProviderID) {
+		return chain.ProviderID, chain.ProviderID, true
+	}
+	if c, err := p.Connect(); err == nil {
+		for name, known := range c.Profile().Ledgers {
+			if request.Matches(name, known.ID) {
+				return known.ID, known.Currency, known.Currency != 0
+			}
+		}
+	}
+	return 0, 0, false
+}
+
 // asset returns the currency of the ledger that --asset names.
 func (p *program) asset(ctx context.Context, name string) (chain.Asset, error) {
 	request, err := provider.ParseLedger(name)
 	if err != nil {
 		return 0, fmt.Errorf("--asset: %w", err)
 	}
-	if request.Name == "" {
+	_, currency, isKnown := p.remembered(request)
+	if !isKnown && request.Name == "" {
+		// An asset's own id serves offline. Only a successor's needs the provider to translate it.
+		currency, isKnown = request.ID, true
+	}
+	if isKnown {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, offlineAfter)
 		defer cancel()
@@ -44,9 +64,8 @@ func (p *program) asset(ctx context.Context, name string) (chain.Asset, error) {
 	switch {
 	case err == nil:
 		return line.Currency, nil
-	case request.Name == "" && !errors.Is(err, app.ErrNotFound):
-		// An asset's own id serves offline. Only a successor's needs the provider to translate it.
-		return request.ID, nil
+	case isKnown && !errors.Is(err, app.ErrNotFound):
+		return currency, nil
 	}
 	return 0, fmt.Errorf("--asset: %w", err)
 }

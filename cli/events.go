@@ -17,6 +17,7 @@ func (p *program) eventsCommand() *cobra.Command {
 		Use:   "events",
 		Short: "List what has happened on a ledger, or follow it",
 		Long: `List a ledger's events in order. Each is verified, and none can be left out.
+For one account's past, ` + "`harbor history`" + ` is far quicker, on a node with an index.
 Store an event's cursor together with its effect and resume with --after, and each
 event takes effect exactly once. With --after or --follow, the events of a ledger
 that has been taken over go on with those of its successor.`,
@@ -64,11 +65,7 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 		}
 		count += len(page.Events)
 		err = console.PrintLines(p.Console, page.Events, func(event client.Event) string {
-			text := fmt.Sprintf("%-12v %v  %s", event.Cursor, event.Time, describeEvent(event.Event, book))
-			if event.Deposit != nil && event.Memo != "" {
-				text += fmt.Sprintf(", memo %q", event.Memo)
-			}
-			return text
+			return fmt.Sprintf("%-12v %v  %s", event.Cursor, event.Time, describeWithMemo(event, book))
 		})
 		if err != nil {
 			return err
@@ -78,6 +75,14 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 		p.Progress("There are no such events on %s yet.", ledger.Name())
 	}
 	return nil
+}
+
+func describeWithMemo(event client.Event, book addressBook) string {
+	text := describeEvent(event.Event, book)
+	if event.Deposit != nil && event.Memo != "" {
+		text += fmt.Sprintf(", memo %q", event.Memo)
+	}
+	return text
 }
 
 func describeEvent(event chain.Event, book addressBook) string {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/genesis/network"
@@ -165,6 +166,9 @@ func (p *program) exportNetwork(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	if err := p.learnLedgers(ctx, c); err != nil {
+		return err
+	}
 	profile := c.Profile()
 	shorten(&profile)
 	profile.Providers, profile.Published = urls, urls
@@ -173,6 +177,17 @@ func (p *program) exportNetwork(ctx context.Context, path string) error {
 		return err
 	}
 	return p.describeNetwork(file, fmt.Sprintf("Wrote %s, for `harbor network join`.", path))
+}
+
+// learnLedgers puts every ledger that has launched in the profile, which is all that signing and verifying need offline.
+func (p *program) learnLedgers(ctx context.Context, c *client.Client) error {
+	records, err := p.ledgerRecords(ctx)
+	for _, record := range records {
+		if record.ID != chain.ProviderID && record.State != provider.StateLaunching && err == nil {
+			_, err = c.Open(record.Name, record.ID, record.Slot).Currency(ctx)
+		}
+	}
+	return err
 }
 
 func (p *program) describeNetwork(file *network.File, summary string) error {

@@ -27,6 +27,7 @@ type nodeFlags struct {
 	ledger, api string
 	seeds       []string
 	keepBlocks  uint64
+	index       bool
 }
 
 func (p *program) nodeCommand() *cobra.Command {
@@ -56,6 +57,8 @@ with no relay and no restarts; ` + "`harbor validator run`" + ` does both, for e
 	run.Flags().StringVar(&flags.api, "api", "", "the `host:port` for a follower's API (default a free port on loopback)")
 	run.Flags().StringArrayVar(&flags.seeds, "seed", nil, "a validator's `host:port` for a follower to try too (repeatable)")
 	run.Flags().Uint64Var(&flags.keepBlocks, "keep-blocks", 0, "how many of the newest blocks a follower keeps (default all)")
+	run.Flags().BoolVar(&flags.index, "index", false, "have a follower keep an index of accounts, for harbor history; it keeps every block")
+	run.MarkFlagsMutuallyExclusive("index", "keep-blocks")
 	console.Require(run, "ledger")
 	supervisedFlag(run, &supervised)
 	return console.Group("node", "Run a single node", run)
@@ -102,7 +105,7 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 
 func nodeConfig(site supervisor.Site, genesis *chain.Genesis, flags nodeFlags) (config node.Config, err error) {
 	switch own, err := supervisor.LoadConfig(site.Home); {
-	case err == nil && (flags.api != "" || len(flags.seeds) > 0 || flags.keepBlocks > 0):
+	case err == nil && (flags.api != "" || len(flags.seeds) > 0 || flags.keepBlocks > 0 || flags.index):
 		return config, fmt.Errorf("a validator's node takes its settings from %s; for a follower, use another --home", supervisor.ConfigPath(site.Home))
 	case err == nil:
 		return site.Validator(genesis, own)
@@ -123,7 +126,7 @@ func nodeConfig(site supervisor.Site, genesis *chain.Genesis, flags nodeFlags) (
 	if err != nil {
 		return config, fmt.Errorf("the API cannot be served (%w); pass another host:port to --api", err)
 	}
-	config.APIListen, config.KeepBlocks = trial.Addr().String(), flags.keepBlocks
+	config.APIListen, config.KeepBlocks, config.Index = trial.Addr().String(), flags.keepBlocks, flags.index
 	return config, trial.Close()
 }
 

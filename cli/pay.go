@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,14 +18,33 @@ import (
 
 func (p *program) payCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "pay",
-		Short:   "Pay another account, on any ledger",
-		Example: "  harbor pay --ledger quill --from alice --to bob --amount 25\n  harbor pay --ledger tessel --asset quill --from bob --to carol --amount 5",
+		Use:   "pay",
+		Short: "Pay another account, on any ledger",
+		Long: `Pay another account, on any ledger.
+
+With --batch, pay each row of a table of accounts and amounts. Running the same file again from the
+same home finishes what was left, and pays nobody twice. Another --memo makes it another batch.`,
+		Example: `  harbor pay --ledger quill --from alice --to bob --amount 25
+  harbor pay --ledger tessel --asset quill --from bob --to carol --amount 5
+  harbor pay --ledger quill --from alice --batch payouts.csv`,
 	}
 	s, ledger, asset := p.sending(command), ledgerFlag(command), assetFlag(command)
-	to := requiredFlag(command, "to", "the `account` to pay: a key's name or an address")
-	amount := amountFlag(command, "amount", "how much to pay")
+	to, amount := command.Flags().String("to", "", "the `account` to pay: a key's name or an address"), new(uint64)
+	command.Flags().Var(number{amount, 1}, "amount", "how much to pay")
+	batch := command.Flags().String("batch", "", "pay each row of this CSV `file` of accounts and amounts")
+	single := []string{"to", "amount", "sign-only", "after", "expires-at"}
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		if !command.Flags().Changed("batch") {
+			console.Require(command, "to", "amount")
+		}
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("batch") {
+			if i := slices.IndexFunc(single, command.Flags().Changed); i >= 0 {
+				return fmt.Errorf("--%s is for a single payment; leave it out with --batch", single[i])
+			}
+			return s.payBatch(command.Context(), *batch, *ledger, *asset)
+		}
 		recipient, err := p.Home.Account(*to)
 		if err != nil {
 			return err

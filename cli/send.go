@@ -11,6 +11,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/sleep"
 )
 
 // A sending is the flags and the steps that every transaction command shares.
@@ -19,6 +20,7 @@ type sending struct {
 	command  *cobra.Command
 	from     string
 	after    string
+	expiry   string
 	draft    client.Draft
 	signOnly bool
 }
@@ -31,6 +33,8 @@ func (p *program) sending(command *cobra.Command) *sending {
 	flags.StringVar(&s.draft.Memo, "memo", "", "public `text` to save with the transaction")
 	flags.StringVar(&s.after, "after", "", "run only after the transaction with this `id` has succeeded")
 	flags.DurationVar(&s.draft.Lifetime, "expires-in", client.DefaultLifetime, "how long the transaction stays valid, at most 2m")
+	flags.StringVar(&s.expiry, "expires-at", "", "the `time` at which it expires, such as 2027-03-01T12:00:00Z; it is valid for the two minutes before")
+	command.MarkFlagsMutuallyExclusive("expires-in", "expires-at")
 	flags.Var(number{&s.draft.MaxFee, 0}, "max-fee", "the highest fee to accept (default the ledger's fee, and its price for the state that this is likely to add)")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "print the signed transaction, for harbor tx send, and do not send it")
 	return s
@@ -89,7 +93,7 @@ func (s *sending) submit(ctx context.Context, ledgerName string, operations ...c
 func (s *sending) completeDraft(operations []chain.Operation) error {
 	switch {
 	case s.draft.Lifetime <= 0 || s.draft.Lifetime > chain.MaxTxLifetime.Std():
-		return fmt.Errorf("--expires-in must be above zero and at most %v", chain.MaxTxLifetime)
+		return fmt.Errorf("--expires-in must be above zero and at most %v; to sign for later, use --expires-at", chain.MaxTxLifetime)
 	case len(s.draft.Memo) > chain.MaxMemoBytes:
 		return fmt.Errorf("--memo has %d bytes, over the limit of %d; shorten it", len(s.draft.Memo), chain.MaxMemoBytes)
 	case !utf8.ValidString(s.draft.Memo):
@@ -100,7 +104,18 @@ func (s *sending) completeDraft(operations []chain.Operation) error {
 			return fmt.Errorf("--after: %w; copy the id from a receipt", err)
 		}
 	}
-	s.draft.Operations = operations
+	if s.draft.Operations = operations; !s.command.Flags().Changed("expires-at") {
+		return nil
+	}
+	at, err := time.Parse(time.RFC3339, s.expiry)
+	switch s.draft.Expiry = chain.TimeOf(at); {
+	case err != nil:
+		return fmt.Errorf("--expires-at takes a time with its zone, such as 2027-03-01T12:00:00Z, not %.40q", s.expiry)
+	case time.Until(at) <= 0:
+		return fmt.Errorf("--expires-at %s has passed, since it is now %v; pass a later time", s.expiry, chain.TimeOf(time.Now()))
+	case s.draft.Expiry >= chain.EndOfTime:
+		return fmt.Errorf("--expires-at %s is later than any ledger can run; pass an earlier time", s.expiry)
+	}
 	return nil
 }
 
@@ -119,7 +134,9 @@ func (s *sending) sign(ctx context.Context, ledger *client.Ledger, key chain.Pri
 	if status, err := ledger.Status(brief); err == nil {
 		s.draft.MaxFee = status.MaxFee(s.draft.Operations)
 	} else {
-		s.p.Progress("No node told the fee, so this transaction accepts none. If %s charges one, pass --max-fee.", ledger.Name())
+		// Any guess could be too low by the time that it is sent. Only a quorum's vote can raise a fee.
+		s.draft.MaxFee = chain.MaxAmount
+		s.p.Progress("No node told the fee, so this transaction accepts whatever %s charges when it is sent. --max-fee sets a limit.", ledger.Name())
 	}
 	return client.Sign(ledger.Domain(), key, s.draft)
 }
@@ -130,6 +147,9 @@ const slowAfter = 5 * time.Second
 // transact sends a signed transaction and returns its receipt if it succeeded. A script also gets
 // the receipt of one that failed, since that proves it can never succeed.
 func (p *program) transact(ctx context.Context, ledger *client.Ledger, tx *chain.Tx) (*client.Receipt, error) {
+	if err := p.awaitValidity(ctx, ledger, tx); err != nil {
+		return nil, err
+	}
 	notice := time.AfterFunc(slowAfter, func() {
 		p.Progress("Still waiting for transaction %v, which can be saved until %v.", tx.ID, tx.Guard.Expiry)
 	})
@@ -145,6 +165,28 @@ func (p *program) transact(ctx context.Context, ledger *client.Ledger, tx *chain
 		err = p.Print(receipt, nil)
 	}
 	return nil, errors.Join(explainFailure(receipt), err)
+}
+
+// awaitValidity waits until a block could hold a transaction, by this clock or by the ledger's. Asking for
+// headers meanwhile also keeps the checkpoint young.
+func (p *program) awaitValidity(ctx context.Context, ledger *client.Ledger, tx *chain.Tx) error {
+	const longestNap = time.Minute
+	from := client.ValidFrom(tx.ID)
+	for told := false; time.Until(from.Std()) > 0; told = true {
+		brief, cancel := context.WithTimeout(ctx, offlineAfter)
+		newest, err := ledger.Header(brief, 0)
+		if cancel(); err == nil && newest.Header.Time >= from {
+			break
+		}
+		if !told {
+			// A script's log should show this too, since the wait may be days.
+			fmt.Fprintf(p.Err, "The transaction is not valid yet. Waiting %v, until %v.\n", time.Until(from.Std()).Round(time.Second), from)
+		}
+		if !sleep.For(ctx, min(time.Until(from.Std()), longestNap)) {
+			return fmt.Errorf("the transaction was not sent, since it is valid only from %v; send it again by %v", from, tx.Guard.Expiry)
+		}
+	}
+	return nil
 }
 
 func (p *program) printReceipt(receipt *client.Receipt, summary string) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,11 @@ returned, exactly once. The memo travels with them, and may have 64 bytes.`,
 		if remittance.To, err = p.Home.Account(*to); err != nil {
 			return err
 		}
-		if err := p.address(ctx, &remittance, *ledger, *destination, *asset); err != nil {
+		address := p.address
+		if s.signOnly && p.isOffline(ctx) {
+			address = p.addressOffline
+		}
+		if err := address(ctx, &remittance, *ledger, *destination, *asset); err != nil {
 			return err
 		}
 		receipt, err := s.submit(ctx, *ledger, app.SendTransfer.With(remittance))
@@ -105,6 +110,34 @@ func (p *program) address(ctx context.Context, r *app.Remittance, from, to, asse
 		r.Asset, err = p.asset(ctx, asset)
 	}
 	return err
+}
+
+func (p *program) isOffline(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, offlineAfter)
+	defer cancel()
+	_, err := p.ledgerRecord(ctx, chain.ProviderName)
+	return err != nil
+}
+
+// addressOffline is address from what the profile remembers. A transfer to a ledger that has retired since comes back.
+func (p *program) addressOffline(_ context.Context, r *app.Remittance, from, to, asset string) error {
+	var ids [3]chain.LedgerID
+	var currencies [3]chain.Asset
+	for i, name := range []string{from, to, cmp.Or(asset, from)} {
+		request, err := provider.ParseLedger(name)
+		if err != nil {
+			return err
+		}
+		var isKnown bool
+		if ids[i], currencies[i], isKnown = p.remembered(request); !isKnown {
+			return fmt.Errorf("no node answers, and this home does not know ledger %s; join again with a fresh file from `harbor network export`", name)
+		}
+	}
+	if currencies[0] == currencies[1] {
+		return fmt.Errorf("the funds are on %s already; use `harbor pay`", to)
+	}
+	r.Ledger, r.Asset = ids[1], currencies[2]
+	return r.Check()
 }
 
 // stallOf says why a transfer to a ledger will wait, or nothing if that ledger is making blocks.

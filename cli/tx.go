@@ -56,7 +56,8 @@ func (p *program) txSendCommand() *cobra.Command {
 		Use:   "send FILE",
 		Short: "Send a transaction that was signed with --sign-only",
 		Long: `Send a transaction that was signed with --sign-only. FILE may be - for standard input.
-Sending the same file again is safe: it applies once, and gives the same receipt.`,
+Sending the same file again is safe: it applies once, and gives the same receipt.
+If it was signed with --expires-at and is not valid yet, this waits until it is.`,
 		Example: `  harbor tx send payment.json
   harbor pay --ledger quill --from alice --to bob --amount 25 --sign-only | harbor tx send -`,
 		Args: console.Arguments("FILE"),

@@ -18,7 +18,7 @@ func builtInApplications() []*app.Application {
 func (p *program) userCommands() []*cobra.Command {
 	return []*cobra.Command{
 		p.statusCommand(), p.payCommand(), p.balanceCommand(), p.transferCommand(), p.txCommand(), p.queryCommand(),
-		p.eventsCommand(), p.receiptCommand(), p.itemCommand(), p.loanCommand(),
+		p.eventsCommand(), p.historyCommand(), p.receiptCommand(), p.itemCommand(), p.loanCommand(),
 		p.stakeCommand(), p.consumerCommand(), p.settingsCommand(), p.evidenceCommand(),
 	}
 }

@@ -164,6 +164,9 @@ func (l *Ledger) Currency(ctx context.Context) (chain.Asset, error) {
 		currency = own.Value.Currency
 	}
 	l.seen.currency.Store(&currency)
+	l.client.update(func(p *Profile) bool {
+		return p.Ledgers[l.name].ID == l.domain.Ledger && p.learn(l.name, Known{ID: l.domain.Ledger, Slot: l.slot, Currency: currency})
+	})
 	return currency, nil
 }
 

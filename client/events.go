@@ -13,7 +13,7 @@ import (
 // An Event is a proven event and its place.
 type Event struct {
 	// Cursor resumes after this event.
-	Cursor Cursor         `json:"cursor"`
+	Cursor Cursor         `json:"cursor,omitzero"`
 	Ledger chain.LedgerID `json:"ledger_id"`
 	Height uint64         `json:"height"`
 	Time   chain.Time     `json:"time"`

@@ -14,8 +14,8 @@ import (
 // more. It is safe to sign afresh.
 var ErrExpired = errors.New("the transaction expired without being saved; it is safe to send a new one")
 
-// validFrom is the time of the earliest block that could hold a transaction.
-func validFrom(id chain.TxID) chain.Time {
+// ValidFrom is the time of the earliest block that could hold a transaction.
+func ValidFrom(id chain.TxID) chain.Time {
 	return id.Expiry() - min(id.Expiry(), chain.Time(chain.MaxTxLifetime))
 }
 
@@ -45,7 +45,7 @@ func (l *Ledger) search(ctx context.Context, ids []chain.TxID, newest *Header) (
 	earliest, latest := chain.EndOfTime, chain.Time(0)
 	for _, id := range ids {
 		found[id] = nil
-		earliest, latest = min(earliest, validFrom(id)), max(latest, id.Expiry())
+		earliest, latest = min(earliest, ValidFrom(id)), max(latest, id.Expiry())
 	}
 	if earliest > newest.Header.Time {
 		return found, nil

@@ -38,6 +38,8 @@ type Known struct {
 	// without a time counts for nothing: release 0.1.0 wrote those, and could be given a false one.
 	Height uint64     `json:"height"`
 	Time   chain.Time `json:"time,omitzero"`
+	// Currency is the ledger's own asset, or zero if the profile has not learned it.
+	Currency chain.Asset `json:"currency,omitempty"`
 }
 
 // Check refuses a profile that a client could not start from.
@@ -94,7 +96,14 @@ func (p *Profile) Follow(published []string) {
 // learn keeps the newest ledger of a name, which has the highest id, and reports any change.
 func (p *Profile) learn(name string, news Known) bool {
 	old, had := p.Ledgers[name]
+	var currency chain.Asset
+	if news.ID == old.ID {
+		currency = cmp.Or(old.Currency, news.Currency)
+	}
 	if had && cmp.Or(cmp.Compare(news.ID, old.ID), cmp.Compare(news.Time, old.Time), cmp.Compare(news.Height, old.Height)) <= 0 {
+		news = old
+	}
+	if news.Currency = cmp.Or(currency, news.Currency); had && news == old {
 		return false
 	}
 	if p.Ledgers == nil {

@@ -67,7 +67,7 @@ func (l *Ledger) isLive() bool {
 // rulesOut reports whether a transaction became valid only after every lease had ended. It must have
 // expired as well: an id does not name its ledger, and the right one could still save it.
 func (r *retirement) rulesOut(id chain.TxID) bool {
-	return validFrom(id) > r.At && id.Expiry() < r.asOf
+	return ValidFrom(id) > r.At && id.Expiry() < r.asOf
 }
 
 // decide settles ids by what a search up to newest found, or without it if it failed with unread. Its

@@ -24,6 +24,9 @@ type Draft struct {
 	MaxFee uint64
 	// Lifetime is from now to the expiry, up to chain.MaxTxLifetime. Zero is DefaultLifetime.
 	Lifetime time.Duration
+	// Expiry, unless zero, takes the place of Lifetime. However far ahead it is, a block can hold the
+	// transaction only in the chain.MaxTxLifetime before it.
+	Expiry chain.Time
 }
 
 // Sign signs a draft without any node. Each call makes a different transaction.
@@ -39,7 +42,7 @@ func Sign(domain chain.Domain, key chain.PrivateKey, draft Draft) (*chain.Tx, er
 	}
 	return chain.SignTx(domain.Network, key, chain.TxBody{
 		Ledger: domain.Ledger,
-		Guard:  chain.Guard{Expiry: chain.TimeOf(time.Now().Add(lifetime)), Salt: rand.Uint32()},
+		Guard:  chain.Guard{Expiry: cmp.Or(draft.Expiry, chain.TimeOf(time.Now().Add(lifetime))), Salt: rand.Uint32()},
 		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations,
 	})
 }

@@ -134,7 +134,7 @@ func (l *Ledger) keep(header *Header, checkpoint light.Checkpoint) {
 		before := p.Checkpoint
 		p.Checkpoint = before.Merge(checkpoint)
 		// A ledger that is still proving its name is not remembered yet.
-		return l.name != "" && p.learn(l.name, Known{l.domain.Ledger, l.slot, header.Header.Height, header.Header.Time}) || p.Checkpoint != before
+		return l.name != "" && p.learn(l.name, Known{ID: l.domain.Ledger, Slot: l.slot, Height: header.Header.Height, Time: header.Header.Time}) || p.Checkpoint != before
 	})
 	l.client.headers.Add(header.Header.Hash(), header)
 }

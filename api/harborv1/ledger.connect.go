@@ -74,6 +74,9 @@ const (
 	// LedgerServiceStreamEventsProcedure is the fully-qualified name of the LedgerService's
 	// StreamEvents RPC.
 	LedgerServiceStreamEventsProcedure = "/harbor.v1.LedgerService/StreamEvents"
+	// LedgerServiceGetHistoryProcedure is the fully-qualified name of the LedgerService's GetHistory
+	// RPC.
+	LedgerServiceGetHistoryProcedure = "/harbor.v1.LedgerService/GetHistory"
 	// LedgerServiceGetLogProcedure is the fully-qualified name of the LedgerService's GetLog RPC.
 	LedgerServiceGetLogProcedure = "/harbor.v1.LedgerService/GetLog"
 	// LedgerServiceGetTransfersProcedure is the fully-qualified name of the LedgerService's
@@ -129,6 +132,8 @@ type LedgerServiceClient interface {
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 	// Events in order, from a cursor.
 	StreamEvents(context.Context, *StreamEventsRequest) (*connect.ServerStreamForClient[StreamEventsResponse], error)
+	// On a node that keeps an index: a page of the results that name an account.
+	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 	// Entries of the provider's update log, or of a consumer's outbox.
 	GetLog(context.Context, *GetLogRequest) (*GetLogResponse, error)
 	// A proof of the transfers that wait here for another ledger.
@@ -254,6 +259,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("StreamEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		getHistory: connect.NewClient[GetHistoryRequest, GetHistoryResponse](
+			httpClient,
+			baseURL+LedgerServiceGetHistoryProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		getLog: connect.NewClient[GetLogRequest, GetLogResponse](
 			httpClient,
 			baseURL+LedgerServiceGetLogProcedure,
@@ -323,6 +334,7 @@ type ledgerServiceClient struct {
 	getAttendance  *connect.Client[GetAttendanceRequest, GetAttendanceResponse]
 	query          *connect.Client[QueryRequest, QueryResponse]
 	streamEvents   *connect.Client[StreamEventsRequest, StreamEventsResponse]
+	getHistory     *connect.Client[GetHistoryRequest, GetHistoryResponse]
 	getLog         *connect.Client[GetLogRequest, GetLogResponse]
 	getTransfers   *connect.Client[GetTransfersRequest, GetTransfersResponse]
 	getInbox       *connect.Client[GetInboxRequest, GetInboxResponse]
@@ -461,6 +473,15 @@ func (c *ledgerServiceClient) StreamEvents(ctx context.Context, req *StreamEvent
 	return c.streamEvents.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// GetHistory calls harbor.v1.LedgerService.GetHistory.
+func (c *ledgerServiceClient) GetHistory(ctx context.Context, req *GetHistoryRequest) (*GetHistoryResponse, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetLog calls harbor.v1.LedgerService.GetLog.
 func (c *ledgerServiceClient) GetLog(ctx context.Context, req *GetLogRequest) (*GetLogResponse, error) {
 	response, err := c.getLog.CallUnary(ctx, connect.NewRequest(req))
@@ -555,6 +576,8 @@ type LedgerServiceHandler interface {
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 	// Events in order, from a cursor.
 	StreamEvents(context.Context, *StreamEventsRequest, *connect.ServerStream[StreamEventsResponse]) error
+	// On a node that keeps an index: a page of the results that name an account.
+	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 	// Entries of the provider's update log, or of a consumer's outbox.
 	GetLog(context.Context, *GetLogRequest) (*GetLogResponse, error)
 	// A proof of the transfers that wait here for another ledger.
@@ -676,6 +699,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("StreamEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetLogHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetLogProcedure,
 		svc.GetLog,
@@ -758,6 +787,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceQueryHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamEventsProcedure:
 			ledgerServiceStreamEventsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetHistoryProcedure:
+			ledgerServiceGetHistoryHandler.ServeHTTP(w, r)
 		case LedgerServiceGetLogProcedure:
 			ledgerServiceGetLogHandler.ServeHTTP(w, r)
 		case LedgerServiceGetTransfersProcedure:
@@ -845,6 +876,10 @@ func (UnimplementedLedgerServiceHandler) Query(context.Context, *QueryRequest) (
 
 func (UnimplementedLedgerServiceHandler) StreamEvents(context.Context, *StreamEventsRequest, *connect.ServerStream[StreamEventsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.StreamEvents is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetHistory is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetLog(context.Context, *GetLogRequest) (*GetLogResponse, error) {

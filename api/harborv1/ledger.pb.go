@@ -2677,6 +2677,192 @@ func (x *PlacedEvent) GetMemo() string {
 	return ""
 }
 
+type GetHistoryRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The first height and the last. 0 is the ledger's start, and its newest block.
+	FromHeight    uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	ToHeight      uint64 `protobuf:"varint,3,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *GetHistoryRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetToHeight() uint64 {
+	if x != nil {
+		return x.ToHeight
+	}
+	return 0
+}
+
+type GetHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in the page from the ledger's start: what the account held then, and a proof of that under
+	// the first state that the genesis names.
+	OpeningBalance uint64          `protobuf:"varint,1,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
+	OpeningProof   []byte          `protobuf:"bytes,2,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
+	Blocks         []*HistoryBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The last height that the page covers. Go on from the next.
+	ToHeight      uint64 `protobuf:"varint,4,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *GetHistoryResponse) GetOpeningBalance() uint64 {
+	if x != nil {
+		return x.OpeningBalance
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetOpeningProof() []byte {
+	if x != nil {
+		return x.OpeningProof
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetBlocks() []*HistoryBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetToHeight() uint64 {
+	if x != nil {
+		return x.ToHeight
+	}
+	return 0
+}
+
+type HistoryBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The block's results with an event from or to the account, in the compact form.
+	Results *Receipts `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
+	// The signed transaction of each, for its memo. The block's own result, which is last, has none.
+	Transactions  [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryBlock) Reset() {
+	*x = HistoryBlock{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryBlock) ProtoMessage() {}
+
+func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
+func (*HistoryBlock) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *HistoryBlock) GetResults() *Receipts {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *HistoryBlock) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
 type GetLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many entries to pass over.
@@ -2689,7 +2875,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2887,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2900,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -2746,7 +2932,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2944,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2957,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -2815,7 +3001,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +3013,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +3026,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetTransfersRequest) GetToLedgerId() uint32 {
@@ -2879,7 +3065,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3077,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3090,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetTransfersResponse) GetSent() uint64 {
@@ -2946,7 +3132,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3144,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3157,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -3017,7 +3203,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3215,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3228,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -3146,7 +3332,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3344,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3357,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -3191,7 +3377,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3389,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3402,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -3240,7 +3426,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3438,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3451,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -3306,7 +3492,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3504,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3517,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -3381,7 +3567,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3579,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3592,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -3431,7 +3617,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3629,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3642,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 type GetFirstStateRequest struct {
@@ -3468,7 +3654,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3666,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3679,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -3513,7 +3699,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3711,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3724,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -3559,7 +3745,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3757,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3770,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -3606,7 +3792,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3804,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3817,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -3864,7 +4050,20 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12&\n" +
 	"\x05event\x18\x04 \x01(\v2\x10.harbor.v1.EventR\x05event\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memo\";\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\"k\n" +
+	"\x11GetHistoryRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
+	"\vfrom_height\x18\x02 \x01(\x04R\n" +
+	"fromHeight\x12\x1b\n" +
+	"\tto_height\x18\x03 \x01(\x04R\btoHeight\"\xb0\x01\n" +
+	"\x12GetHistoryResponse\x12'\n" +
+	"\x0fopening_balance\x18\x01 \x01(\x04R\x0eopeningBalance\x12#\n" +
+	"\ropening_proof\x18\x02 \x01(\fR\fopeningProof\x12/\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x17.harbor.v1.HistoryBlockR\x06blocks\x12\x1b\n" +
+	"\tto_height\x18\x04 \x01(\x04R\btoHeight\"a\n" +
+	"\fHistoryBlock\x12-\n" +
+	"\aresults\x18\x01 \x01(\v2\x13.harbor.v1.ReceiptsR\aresults\x12\"\n" +
+	"\ftransactions\x18\x02 \x03(\fR\ftransactions\";\n" +
 	"\rGetLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\x92\x01\n" +
@@ -3928,7 +4127,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\xf6\r\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\xc1\x0e\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -3946,7 +4145,9 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rGetValidators\x12\x1f.harbor.v1.GetValidatorsRequest\x1a .harbor.v1.GetValidatorsResponse\x12R\n" +
 	"\rGetAttendance\x12\x1f.harbor.v1.GetAttendanceRequest\x1a .harbor.v1.GetAttendanceResponse\x12:\n" +
 	"\x05Query\x12\x17.harbor.v1.QueryRequest\x1a\x18.harbor.v1.QueryResponse\x12Q\n" +
-	"\fStreamEvents\x12\x1e.harbor.v1.StreamEventsRequest\x1a\x1f.harbor.v1.StreamEventsResponse0\x01\x12=\n" +
+	"\fStreamEvents\x12\x1e.harbor.v1.StreamEventsRequest\x1a\x1f.harbor.v1.StreamEventsResponse0\x01\x12I\n" +
+	"\n" +
+	"GetHistory\x12\x1c.harbor.v1.GetHistoryRequest\x1a\x1d.harbor.v1.GetHistoryResponse\x12=\n" +
 	"\x06GetLog\x12\x18.harbor.v1.GetLogRequest\x1a\x19.harbor.v1.GetLogResponse\x12O\n" +
 	"\fGetTransfers\x12\x1e.harbor.v1.GetTransfersRequest\x1a\x1f.harbor.v1.GetTransfersResponse\x12C\n" +
 	"\bGetInbox\x12\x1a.harbor.v1.GetInboxRequest\x1a\x1b.harbor.v1.GetInboxResponse\x12@\n" +
@@ -3968,7 +4169,7 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
@@ -4008,124 +4209,131 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*StreamEventsRequest)(nil),    // 35: harbor.v1.StreamEventsRequest
 	(*StreamEventsResponse)(nil),   // 36: harbor.v1.StreamEventsResponse
 	(*PlacedEvent)(nil),            // 37: harbor.v1.PlacedEvent
-	(*GetLogRequest)(nil),          // 38: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 39: harbor.v1.GetLogResponse
-	(*GetTransfersRequest)(nil),    // 40: harbor.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 41: harbor.v1.GetTransfersResponse
-	(*GetInboxRequest)(nil),        // 42: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 43: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 44: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 45: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 46: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 47: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 48: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 49: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 50: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 51: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 52: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 53: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 54: harbor.v1.Terms
-	(*Settings)(nil),               // 55: harbor.v1.Settings
-	(*Genesis)(nil),                // 56: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 57: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 58: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 59: harbor.v1.Validator
-	(*Result)(nil),                 // 60: harbor.v1.Result
-	(*Event)(nil),                  // 61: harbor.v1.Event
-	(*Certificate)(nil),            // 62: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 63: harbor.v1.LogEnd
+	(*GetHistoryRequest)(nil),      // 38: harbor.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 39: harbor.v1.GetHistoryResponse
+	(*HistoryBlock)(nil),           // 40: harbor.v1.HistoryBlock
+	(*GetLogRequest)(nil),          // 41: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 42: harbor.v1.GetLogResponse
+	(*GetTransfersRequest)(nil),    // 43: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 44: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 45: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 46: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 47: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 48: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 49: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 50: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 51: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 52: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 53: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 54: harbor.v1.GetFirstStateResponse
+	(*ExportRequest)(nil),          // 55: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 56: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 57: harbor.v1.Terms
+	(*Settings)(nil),               // 58: harbor.v1.Settings
+	(*Genesis)(nil),                // 59: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 60: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 61: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 62: harbor.v1.Validator
+	(*Result)(nil),                 // 63: harbor.v1.Result
+	(*Event)(nil),                  // 64: harbor.v1.Event
+	(*Certificate)(nil),            // 65: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 66: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	54, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	55, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	57, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	58, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
-	56, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	59, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
 	8,  // 4: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
 	9,  // 5: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	57, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	58, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	60, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	61, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
 	12, // 8: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	58, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	57, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	61, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	60, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
 	13, // 11: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	57, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	57, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	57, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	60, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	60, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	60, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
 	24, // 15: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	57, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	59, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	57, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	60, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	62, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	60, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
 	12, // 19: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	60, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	61, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	62, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	59, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	63, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	64, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	65, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	62, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
 	31, // 24: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	57, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	60, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
 	34, // 26: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
 	37, // 27: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
 	34, // 28: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
 	34, // 29: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	61, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	63, // 31: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	63, // 32: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	63, // 33: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	59, // 34: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	55, // 35: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	57, // 36: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 37: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	3,  // 38: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	5,  // 39: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	6,  // 40: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	6,  // 41: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	10, // 42: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	14, // 43: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	16, // 44: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	18, // 45: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
-	20, // 46: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
-	22, // 47: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	25, // 48: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	27, // 49: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	29, // 50: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	32, // 51: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	35, // 52: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	38, // 53: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	40, // 54: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
-	42, // 55: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	44, // 56: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	46, // 57: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	48, // 58: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	50, // 59: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	52, // 60: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 61: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	4,  // 62: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	7,  // 63: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	7,  // 64: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	7,  // 65: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	11, // 66: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	15, // 67: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	17, // 68: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	19, // 69: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	21, // 70: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	23, // 71: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	26, // 72: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	28, // 73: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	30, // 74: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	33, // 75: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	36, // 76: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	39, // 77: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	41, // 78: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	43, // 79: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	45, // 80: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	47, // 81: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	49, // 82: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	51, // 83: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	53, // 84: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	61, // [61:85] is the sub-list for method output_type
-	37, // [37:61] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	64, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	40, // 31: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
+	9,  // 32: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
+	66, // 33: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	66, // 34: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	66, // 35: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	62, // 36: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	58, // 37: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	60, // 38: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 39: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	3,  // 40: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	5,  // 41: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	6,  // 42: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	6,  // 43: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	10, // 44: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	14, // 45: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	16, // 46: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	18, // 47: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	20, // 48: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	22, // 49: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	25, // 50: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	27, // 51: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	29, // 52: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	32, // 53: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	35, // 54: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	38, // 55: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
+	41, // 56: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	43, // 57: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	45, // 58: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	47, // 59: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	49, // 60: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	51, // 61: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	53, // 62: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	55, // 63: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 64: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	4,  // 65: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	7,  // 66: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	7,  // 67: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	7,  // 68: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	11, // 69: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	15, // 70: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	17, // 71: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	19, // 72: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	21, // 73: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	23, // 74: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	26, // 75: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	28, // 76: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	30, // 77: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	33, // 78: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	36, // 79: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	39, // 80: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	42, // 81: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	44, // 82: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	46, // 83: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	48, // 84: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	50, // 85: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	52, // 86: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	54, // 87: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	56, // 88: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	64, // [64:89] is the sub-list for method output_type
+	39, // [39:64] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
@@ -4140,7 +4348,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

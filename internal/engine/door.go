@@ -40,8 +40,8 @@ type timetable struct {
 
 // stampAfter returns the time of the first block that is not due yet at an uptime.
 func (t *timetable) stampAfter(uptime time.Duration) chain.Time {
-	missed := (max(uptime-t.due, 0) + t.interval - 1) / t.interval
-	return t.stamp.Add(chain.DurationOf(missed * t.interval))
+	late := max(uptime-t.due, 0)
+	return t.stamp.Add(chain.DurationOf((late + t.interval - 1).Truncate(t.interval)))
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from.

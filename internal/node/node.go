@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
@@ -51,6 +53,8 @@ type Config struct {
 	Liable light.Liable
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
 	KeepBlocks uint64
+	// Index keeps an index of accounts, for their histories. It needs every block.
+	Index bool
 	// FirstStates is the folder from which a provider node serves new ledgers' first states.
 	FirstStates string
 	// Cores, if set, takes how many of its validator's cores the ledger uses, and returns how many it may.
@@ -70,6 +74,7 @@ type Node struct {
 	handlers *handlerWatch
 	trace    trace.Log
 	api      *server.Server
+	indexing errgroup.Group
 
 	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
 	// which spares a hand-over to another for each message.
@@ -248,12 +253,10 @@ func (n *Node) Done() <-chan struct{} { return n.done }
 
 // Err returns why the node stopped by itself, once Done is closed, and otherwise nil.
 func (n *Node) Err() error {
-	select {
-	case <-n.done:
-		return n.err
-	default:
+	if n.isRunning() {
 		return nil
 	}
+	return n.err
 }
 
 // Close stops the node. Nothing is lost by killing it instead.
@@ -267,6 +270,7 @@ func (n *Node) Close() error {
 	if n.api != nil {
 		errs = append(errs, n.api.Close())
 	}
+	errs = append(errs, n.indexing.Wait())
 	n.with((*engine.Engine).Stop)
 	if n.mesh != nil {
 		n.mesh.Close()
@@ -278,8 +282,14 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) startAPI() (err error) {
+	var history *server.History
+	if n.config.Index {
+		if history, err = n.startIndex(); err != nil {
+			return err
+		}
+	}
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
+		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, History: history, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err
 }

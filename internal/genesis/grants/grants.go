@@ -1,4 +1,4 @@
-// Package grants reads who is to hold how much on a new ledger, as a person types it or a
+// Package grants reads who is to get how much, on a new ledger or in a batch of payments, as a person types it or a
 // spreadsheet saves it.
 package grants
 
@@ -45,10 +45,32 @@ func parseGrant(account, amount string, resolve Resolver) (grant firststate.Gran
 	return grant, err
 }
 
-// Read reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
+// Read is ReadRows for a table in which no account may repeat.
+func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
+	rows, err := ReadRows(file, resolve)
+	if err != nil {
+		return nil, err
+	}
+	grants, funded := make([]firststate.Grant, len(rows)), make(map[chain.Address]int, len(rows))
+	for i, r := range rows {
+		if earlier, repeated := funded[r.Account]; repeated {
+			return nil, fmt.Errorf("row %d: row %d funds the same account; keep one row, with its whole amount", r.Number, earlier)
+		}
+		grants[i], funded[r.Account] = r.Grant, r.Number
+	}
+	return grants, nil
+}
+
+// A Row is an account and an amount, with the number of its line.
+type Row struct {
+	firststate.Grant
+	Number int
+}
+
+// ReadRows reads a table of accounts and amounts, as any spreadsheet saves one. Without a header
 // it has just those two columns. With one, it may have others, in any order, and a title above.
 // What could be read in two ways is refused, with its row.
-func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
+func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, decoder), maxFileBytes+1))
 	switch {
@@ -69,22 +91,17 @@ func Read(file io.Reader, resolve Resolver) ([]firststate.Grant, error) {
 		return nil, err
 	}
 
-	grants := make([]firststate.Grant, 0, len(rows))
-	funded := make(map[chain.Address]int, len(rows))
+	grants := make([]Row, 0, len(rows))
 	var total uint64
 	for _, r := range rows {
 		grant, err := layout.grant(r, resolve)
 		if err != nil {
 			return nil, fmt.Errorf("row %d: %w", r.number, err)
 		}
-		if earlier, repeated := funded[grant.Account]; repeated {
-			return nil, fmt.Errorf("row %d: row %d funds the same account; keep one row, with its whole amount", r.number, earlier)
-		}
 		if total += grant.Amount; total > chain.MaxAmount {
 			return nil, fmt.Errorf("row %d: the total passes the limit of %d on a ledger's supply", r.number, chain.MaxAmount)
 		}
-		funded[grant.Account] = r.number
-		grants = append(grants, grant)
+		grants = append(grants, Row{grant, r.number})
 	}
 	if len(grants) == 0 {
 		return nil, errors.New("the file has no row with an account and an amount, such as alice,1000")

@@ -111,7 +111,11 @@ func (s *stage) fire(volleys []volley, start time.Time) error {
 			break
 		}
 		running.Go(func() {
-			submit(nodes[0], v.first)
+			if len(v.first) > 0 {
+				// It must reach the leader before the rest, or those would be saved and paid for.
+				submit(nodes[0], v.first)
+				time.Sleep(400 * time.Millisecond)
+			}
 			for _, url := range nodes[1:] {
 				running.Go(func() { submit(url, v.rest) })
 			}

@@ -91,6 +91,9 @@ func (l *Ledger) Head() *ledger.Head { return l.machine.Head() }
 // Machine returns what runs the ledger, until its next Restart.
 func (l *Ledger) Machine() *ledger.Machine { return l.machine }
 
+// FirstState returns a copy of the state that the ledger started from.
+func (l *Ledger) FirstState() *state.Tree { return l.network.load(l.firstState) }
+
 // Rules returns the ledger's role and application.
 func (l *Ledger) Rules() ledger.Rules { return l.rules }
 

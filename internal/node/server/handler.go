@@ -20,6 +20,8 @@ type Options struct {
 	FirstStates string
 	// Scratch is where an export is written while it is sent. The default is the system's.
 	Scratch string
+	// History is nil unless the node keeps an index.
+	History *History
 	// Metrics is served at /metrics, and Root at every path that is not the API's.
 	Metrics prometheus.Gatherer
 	Root    http.Handler

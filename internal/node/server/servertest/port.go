@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbor/internal/node/server"
+	"harbor/internal/storage/accountindex"
 )
 
 // A Port is a node's API on a loopback address, which closes when the test ends.
@@ -34,11 +35,25 @@ type Port struct {
 // Serve adds a node of a ledger that holds every block, and serves it.
 func (n *Network) Serve(name string) *Port { return n.NewNode(name, 1).Serve() }
 
+// ServeIndexed is Serve for a node with an index, which covers the blocks up to a height.
+func (n *Network) ServeIndexed(name string, through uint64) *Port {
+	node := n.NewNode(name, 1)
+	index, err := accountindex.Open(n.t.TempDir())
+	require.NoError(n.t, err)
+	for height := uint64(1); height <= through; height++ {
+		results, err := node.Blocks().Results(height)
+		require.NoError(n.t, errors.Join(err, index.Add(results)))
+	}
+	return node.serve(&server.History{Index: index, FirstState: node.ledger.FirstState()})
+}
+
 // Serve serves the node's API.
-func (n *Node) Serve() *Port {
+func (n *Node) Serve() *Port { return n.serve(nil) }
+
+func (n *Node) serve(history *server.History) *Port {
 	t := n.network.t
 	p := &Port{Node: n, FirstStates: t.TempDir(), thaw: func() {}}
-	handler := server.New(n, server.Options{FirstStates: p.FirstStates, Scratch: t.TempDir()})
+	handler := server.New(n, server.Options{FirstStates: p.FirstStates, Scratch: t.TempDir(), History: history})
 	p.http = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		p.Calls.Add(1)
 		if lie := p.lie.Load(); lie != nil {

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"harbor/client"
+	"harbor/internal/host/console"
+)
+
+func (p *program) historyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "history ACCOUNT",
+		Short: "List all that an account has done, from its opening balance",
+		Long: `List an account's opening balance, and then each of its events with the balance after it.
+This needs a node that keeps an index: start one with ` + "`harbor node run --index`" + `, and pass its URL to --node.
+Each line is verified, and the command fails unless they add up to the account's balance.`,
+		Example: "  harbor history bob --ledger quill --node http://127.0.0.1:8080",
+		Args:    console.Arguments("ACCOUNT"),
+	}
+	name := ledgerFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		account, err := p.Home.Account(args[0])
+		if err != nil {
+			return err
+		}
+		ledger, err := p.ledger(command.Context(), *name)
+		if err != nil {
+			return err
+		}
+		book := p.addressBook()
+		for entries, err := range ledger.History(command.Context(), account) {
+			if err == nil {
+				err = console.PrintLines(p.Console, entries, func(entry client.Entry) string {
+					return fmt.Sprintf("%-8d %v  %s; balance %s", entry.Height, entry.Time, describeWithMemo(entry.Event, book), console.Amount(entry.Balance))
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return command
+}

@@ -1,0 +1,235 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/genesis/grants"
+	"harbor/internal/host/console"
+	"harbor/internal/host/home"
+	"harbor/internal/host/payouts"
+)
+
+// A batchRun is one run of `pay --batch`.
+type batchRun struct {
+	*sending
+	path, asset string
+	key         chain.PrivateKey
+	ledger      *client.Ledger
+	pay         func(to chain.Address, amount uint64) chain.Operation
+	order       payouts.Order
+	batch       *payouts.Batch
+}
+
+type batchReport struct {
+	Ledger   string         `json:"ledger"`
+	LedgerID chain.LedgerID `json:"ledger_id"`
+	// Paid counts the rows that are, of which PaidBefore were known to be as this run began. Amount is their sum.
+	Rows       int                `json:"rows"`
+	Paid       int                `json:"paid"`
+	PaidBefore int                `json:"paid_before"`
+	Amount     uint64             `json:"amount"`
+	Payments   []*payouts.Payment `json:"payments"`
+}
+
+func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err error) {
+	r := &batchRun{sending: s, path: path, asset: asset}
+	if err := r.prepare(ctx, ledger); err != nil {
+		return err
+	}
+	if r.batch, err = payouts.Open(s.p.Home, r.order); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.batch.Close()) }()
+	marker, err := r.markUnfinished()
+	if err != nil {
+		return err
+	}
+	before := r.report(0).Paid
+	err = r.payRest(ctx)
+	report := r.report(before)
+	if report.Paid == report.Rows || !slices.ContainsFunc(r.batch.Payments, (*payouts.Payment).MayBePaid) {
+		err = errors.Join(err, os.Remove(marker))
+	}
+	if report.Paid < report.Rows {
+		err = fmt.Errorf("%d of %d rows are paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, cmp.Or(err, r.firstFailure()))
+	}
+	return errors.Join(err, s.p.Print(report, func(w io.Writer) { r.describe(w, report) }))
+}
+
+func (r *batchRun) prepare(ctx context.Context, ledger string) (err error) {
+	if r.order.Payments, err = r.readPayments(); err != nil {
+		return err
+	}
+	if r.key, err = r.sending.key(); err != nil {
+		return err
+	}
+	if err := r.completeDraft(nil); err != nil {
+		return err
+	}
+	if r.ledger, err = r.p.ledger(ctx, ledger); err != nil {
+		return err
+	}
+	if r.pay, err = r.p.paymentIn(ctx, ledger, r.asset); err != nil {
+		return err
+	}
+	o := &r.order
+	o.Network, o.From, o.Memo = r.ledger.Domain().Network, r.key.Address(), r.draft.Memo
+	if o.Currency, err = r.ledger.Currency(ctx); err != nil {
+		return err
+	}
+	if o.Asset = o.Currency; r.asset != "" && r.asset != ledger {
+		o.Asset, err = r.p.asset(ctx, r.asset)
+	}
+	return err
+}
+
+func (r *batchRun) readPayments() ([]payouts.Payment, error) {
+	file, err := os.Open(r.path)
+	if err != nil {
+		return nil, fmt.Errorf("--batch: %w", err)
+	}
+	// A key's name may repeat in every row, and each look-up reads a file.
+	resolved := map[string]chain.Address{}
+	rows, err := grants.ReadRows(file, func(text string) (account chain.Address, err error) {
+		if account = resolved[text]; account.IsZero() {
+			account, err = r.p.Home.Account(text)
+			resolved[text] = account
+		}
+		return account, err
+	})
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("%s: %w", r.path, err)
+	}
+	if len(rows) > payouts.MostPayments {
+		return nil, fmt.Errorf("%s has %d rows, over the limit of %d; split it", r.path, len(rows), payouts.MostPayments)
+	}
+	payments := make([]payouts.Payment, len(rows))
+	for i, row := range rows {
+		if row.Amount == 0 {
+			return nil, fmt.Errorf("%s: row %d: the amount is 0; remove that row", r.path, row.Number)
+		}
+		payments[i] = payouts.Payment{Row: row.Number, To: row.Account, Amount: row.Amount}
+	}
+	return payments, nil
+}
+
+// markUnfinished notes which batch the file stands for, and returns the note's path. A file that is
+// changed halfway would be a new batch, which would pay its first rows again.
+func (r *batchRun) markUnfinished() (marker string, _ error) {
+	path, err := filepath.Abs(r.path)
+	if err != nil {
+		return "", err
+	}
+	marker = r.p.Home.Path("batches", fmt.Sprintf("unfinished-%x", sha256.Sum256([]byte(path))))
+	switch earlier, err := os.ReadFile(marker); {
+	case errors.Is(err, fs.ErrNotExist):
+		return marker, home.WriteFile(marker, []byte(r.batch.Name))
+	case err == nil && string(earlier) != r.batch.Name:
+		return "", fmt.Errorf("%s was partly paid with other rows or flags, so this run could pay some twice; "+
+			"run it as it was, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
+	default:
+		return marker, err
+	}
+}
+
+func (r *batchRun) payRest(ctx context.Context) error {
+	if err := r.batch.Settle(ctx, r.ledger); err != nil {
+		return err
+	}
+	unpaid := r.batch.Unpaid()
+	if len(unpaid) == 0 {
+		return nil
+	}
+	status, err := r.ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if !r.command.Flags().Changed("max-fee") {
+		r.draft.MaxFee = status.MaxFee([]chain.Operation{r.pay(chain.Address{}, chain.MaxAmount)})
+	}
+	if err := r.checkFunds(ctx, unpaid, status.Terms.Fee); err != nil {
+		return err
+	}
+	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {
+		r.draft.Operations = []chain.Operation{r.pay(payment.To, payment.Amount)}
+		return client.Sign(r.ledger.Domain(), r.key, r.draft)
+	}, func() {
+		if report := r.report(0); report.Paid < report.Rows {
+			r.p.Progress("%s of %s rows are paid.", console.Amount(uint64(report.Paid)), console.Amount(uint64(report.Rows)))
+		}
+	})
+}
+
+// checkFunds refuses to begin what the sender cannot finish.
+func (r *batchRun) checkFunds(ctx context.Context, unpaid []*payouts.Payment, fee uint64) error {
+	if r.draft.MaxFee < fee {
+		return fmt.Errorf("the ledger's fee is %d, so raise --max-fee", fee)
+	}
+	needed := map[chain.Asset]uint64{r.order.Currency: min(fee, chain.MaxAmount/uint64(len(unpaid))+1) * uint64(len(unpaid))}
+	for _, payment := range unpaid {
+		needed[r.order.Asset] += payment.Amount
+	}
+	for _, asset := range slices.Compact([]chain.Asset{r.order.Asset, r.order.Currency}) {
+		var name string
+		if asset != r.order.Currency {
+			name = r.asset
+		}
+		held, err := r.p.balance(ctx, byID(r.ledger.Domain().Ledger), r.order.From, name)
+		if err != nil {
+			return err
+		}
+		if held.Balance < needed[asset] {
+			return fmt.Errorf("the unpaid rows need %s with their fees, and %s holds %s, so fund it first",
+				describeFunds(needed[asset], name), r.from, console.Amount(held.Balance))
+		}
+	}
+	return nil
+}
+
+func (r *batchRun) firstFailure() error {
+	first := r.batch.Unpaid()[0]
+	return fmt.Errorf("row %d has %s", first.Row, describeOutcome(first.Outcome))
+}
+
+func describeOutcome(o payouts.Outcome) string {
+	if o.Status == api.StatusFailed {
+		return fmt.Sprintf("failed (%s)", o.Failure)
+	}
+	return o.Status
+}
+
+func (r *batchRun) report(paidBefore int) batchReport {
+	report := batchReport{Ledger: r.ledger.Name(), LedgerID: r.ledger.Domain().Ledger, Rows: len(r.batch.Payments), PaidBefore: paidBefore, Payments: r.batch.Payments}
+	for _, payment := range r.batch.Payments {
+		if payment.IsPaid() {
+			report.Paid, report.Amount = report.Paid+1, report.Amount+payment.Amount
+		}
+	}
+	return report
+}
+
+func (r *batchRun) describe(w io.Writer, report batchReport) {
+	if report.PaidBefore == report.Rows {
+		fmt.Fprintf(w, "Every row of %s was paid before, so nothing was paid now. To make the same payments once more, give another --memo.\n", r.path)
+		return
+	}
+	fmt.Fprintf(w, "%s of %s rows are paid and verified: %s from %s on %s.\n",
+		console.Amount(uint64(report.Paid)), console.Amount(uint64(report.Rows)), describeFunds(report.Amount, r.asset), r.from, report.Ledger)
+	for _, payment := range r.batch.Unpaid() {
+		if payment.Status == api.StatusFailed || payment.Status == api.StatusExpired {
+			fmt.Fprintf(w, "Row %d has %s.\n", payment.Row, describeOutcome(payment.Outcome))
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/app"
+	"harbor/chain"
+)
+
+// OpeningBalance is the kind of a history's first entry, whose amount is what the account held as the ledger started.
+const OpeningBalance = "opening_balance"
+
+// An Entry is a proven event from or to an account. Its cursor is zero, since only all of a block's results prove that.
+type Entry struct {
+	Event
+	// Balance is what the account then holds of the ledger's own currency.
+	Balance uint64 `json:"balance"`
+}
+
+// History yields all that an account has done on this ledger, a page at a time, from a node that keeps an index.
+//
+// The opening balance and each entry are proven, and it ends in an error unless they add up to the proven
+// balance of today. A node could still leave out entries that cancel each other, which Events rules out.
+func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
+	return func(yield func([]Entry, error) bool) {
+		if err := l.readHistory(ctx, account, func(page []Entry) bool { return yield(page, nil) }); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (l *Ledger) readHistory(ctx context.Context, account chain.Address, take func([]Entry) bool) error {
+	closing, err := Query(ctx, l, app.Balance, app.BalanceRequest{Account: account})
+	if err != nil {
+		return err
+	}
+	var balance uint64
+	for from := uint64(1); from <= closing.Height; {
+		request := &harborv1.GetHistoryRequest{Account: account.String(), FromHeight: from, ToHeight: closing.Height}
+		page, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (historyPage, error) { return l.askHistory(ctx, n, account, request) })
+		if err != nil {
+			return err
+		}
+		for i := range page.entries {
+			balance = page.entries[i].applyTo(balance, account)
+			page.entries[i].Balance = balance
+		}
+		if from = page.last + 1; !take(page.entries) {
+			return nil
+		}
+	}
+	if balance != closing.Value {
+		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so the node has left something out; "+
+			"if it is yours, delete its index folder and start it again", int64(balance), closing.Value, closing.Height)
+	}
+	return nil
+}
+
+// applyTo returns an account's balance after the entry.
+func (e *Entry) applyTo(balance uint64, account chain.Address) uint64 {
+	if e.Kind != chain.EventTransfer && e.Kind != chain.EventFee && e.Kind != chain.EventBurn && e.Height > 0 {
+		return balance
+	}
+	if e.From == account {
+		balance -= e.Amount
+	}
+	if e.To == account {
+		balance += e.Amount
+	}
+	return balance
+}
+
+// A historyPage covers the heights up to last.
+type historyPage struct {
+	entries []Entry
+	last    uint64
+}
+
+func (l *Ledger) askHistory(ctx context.Context, n *node, account chain.Address, request *harborv1.GetHistoryRequest) (page historyPage, _ error) {
+	response, err := n.service().GetHistory(ctx, request)
+	if err != nil {
+		return page, err
+	}
+	if page.last = response.ToHeight; page.last < request.FromHeight || page.last > request.ToHeight {
+		return page, errors.New("it sent the history of other blocks than were asked for")
+	}
+	if request.FromHeight == 1 {
+		opening, err := l.believeOpening(ctx, account, response.OpeningProof)
+		if err != nil {
+			return page, err
+		}
+		page.entries = append(page.entries, opening)
+	}
+	previous := request.FromHeight - 1
+	for _, block := range response.Blocks {
+		header, err := l.believe(ctx, n, block.GetResults().GetBlock())
+		if err != nil {
+			return page, err
+		}
+		if header.Header.Height <= previous || header.Header.Height > page.last {
+			return page, errors.New("it sent a history whose blocks are out of order")
+		}
+		previous = header.Header.Height
+		events, err := l.believeHistoryBlock(ctx, &header.Header, block, account)
+		if err != nil {
+			return page, err
+		}
+		for _, event := range events {
+			page.entries = append(page.entries, Entry{Event: event})
+		}
+	}
+	return page, nil
+}
+
+func (l *Ledger) believeOpening(ctx context.Context, account chain.Address, proof []byte) (Entry, error) {
+	genesis, err := l.Genesis(ctx)
+	if err != nil {
+		return Entry{}, err
+	}
+	held, err := runOverProof(&chain.Header{Domain: l.domain, State: genesis.FirstState}, proof, app.Balance.Name(),
+		func(view *app.View) (uint64, error) { return view.Balance(account), nil })
+	opening := chain.Event{Kind: OpeningBalance, To: account, Amount: held.Value}
+	return Entry{Event: Event{Ledger: l.domain.Ledger, Time: genesis.Time, Event: opening}}, err
+}
+
+func (l *Ledger) believeHistoryBlock(ctx context.Context, header *chain.Header, block *harborv1.HistoryBlock, account chain.Address) ([]Event, error) {
+	results, err := api.VerifyCompactReceipts(block.Results, header)
+	if err != nil {
+		return nil, fmt.Errorf("it sent false results for block %d: %w", header.Height, err)
+	}
+	var matches []match
+	for place, result := range results {
+		if result.Tx != (chain.TxID{}) && place >= len(block.Transactions) {
+			return nil, fmt.Errorf("it sent a result of block %d without its transaction", header.Height)
+		}
+		for i, event := range result.Events {
+			if event.From == account || event.To == account {
+				placed := Event{Ledger: header.Ledger, Height: header.Height, Time: header.Time, Tx: result.Tx, Event: event}
+				matches = append(matches, match{placed, place, result.Events[i:]})
+			}
+		}
+	}
+	return l.complete(ctx, &Block{Body: &chain.Body{Txs: block.Transactions}}, matches)
+}

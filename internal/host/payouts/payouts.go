@@ -1,0 +1,177 @@
+// Package payouts makes many payments exactly once each, however often the process is killed and run again.
+//
+// Each payment is one transaction, whose bytes are flushed to a journal before any node sees them. A later run sends
+// those same bytes, and signs afresh only for a payment whose transaction is proven to have failed or expired.
+package payouts
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/host/home"
+)
+
+// MostPayments keeps a batch's journal well within its limit, with room for every payment to be tried several times.
+const MostPayments = 250_000
+
+// StatusUnsent is the status of a payment for which nothing has been signed.
+const StatusUnsent = "unsent"
+
+// A Payment is one row of a batch.
+type Payment struct {
+	Row    int           `json:"row"`
+	To     chain.Address `json:"to"`
+	Amount uint64        `json:"amount"`
+	Outcome
+
+	place int
+	// open is its newest transaction, while that has no proven outcome.
+	open *chain.Tx
+}
+
+// An Outcome is what became of a payment's newest transaction.
+type Outcome struct {
+	// Status is StatusUnsent, or a transaction's.
+	Status  string     `json:"status"`
+	ID      chain.TxID `json:"id,omitzero"`
+	Height  uint64     `json:"height,omitempty"`
+	Failure string     `json:"failure,omitempty"`
+}
+
+// IsPaid reports whether the payment is proven to have been made.
+func (p *Payment) IsPaid() bool { return p.Status == api.StatusSucceeded }
+
+// MayBePaid reports whether the payment has been made, or could still be without another run.
+func (p *Payment) MayBePaid() bool { return p.IsPaid() || p.open != nil }
+
+// An Order is all that makes a batch the same one. Currency names the ledger, since its successors share that.
+type Order struct {
+	Network         chain.Hash
+	Currency, Asset chain.Asset
+	From            chain.Address
+	Memo            string
+	Payments        []Payment
+}
+
+// name does not depend on the order of the rows, which a spreadsheet changes at a click. It sorts them.
+func (o *Order) name() string {
+	slices.SortStableFunc(o.Payments, func(a, b Payment) int {
+		return cmp.Or(slices.Compare(a.To[:], b.To[:]), cmp.Compare(a.Amount, b.Amount))
+	})
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%x %d %d %x %q\n", o.Network[:], o.Currency, o.Asset, o.From[:], o.Memo)
+	for _, p := range o.Payments {
+		fmt.Fprintf(hash, "%x %d\n", p.To[:], p.Amount)
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil)[:16])
+}
+
+// A Batch is an order with what is known of each payment.
+type Batch struct {
+	// Name is that of its folder in the home.
+	Name string
+	// Payments are in the order of their rows.
+	Payments []*Payment
+	record   *record
+}
+
+// Open takes up an order where its last run in this home stopped. The caller closes the batch.
+func Open(h home.Home, order Order) (_ *Batch, err error) {
+	order.Payments = slices.Clone(order.Payments)
+	b := &Batch{Name: order.name()}
+	for i := range order.Payments {
+		p := &order.Payments[i]
+		p.place, p.Status, b.Payments = i, StatusUnsent, append(b.Payments, p)
+	}
+	slices.SortFunc(b.Payments, func(a, b *Payment) int { return cmp.Compare(a.Row, b.Row) })
+	b.record, err = openRecord(h.Path("batches", b.Name), order.Network, order.Payments)
+	return b, err
+}
+
+// Close lets another process take up the batch.
+func (b *Batch) Close() error { return b.record.close() }
+
+// Unpaid returns the payments that are not proven to have been made.
+func (b *Batch) Unpaid() []*Payment {
+	return slices.DeleteFunc(slices.Clone(b.Payments), (*Payment).IsPaid)
+}
+
+// Settle proves what became of the transactions that an earlier run left open, by sending them again.
+func (b *Batch) Settle(ctx context.Context, ledger *client.Ledger) error {
+	open := slices.DeleteFunc(slices.Clone(b.Payments), func(p *Payment) bool { return p.open == nil })
+	if len(open) > 0 && open[0].open.Ledger != ledger.Domain().Ledger {
+		return fmt.Errorf("%d payments were sent to ledger %d, which had this currency before; run the batch with that id first, to learn their fate",
+			len(open), open[0].open.Ledger)
+	}
+	return b.send(ctx, ledger, open)
+}
+
+const (
+	// atOnce is how many payments share a flush of the journal. Even the slowest ledger saves them before they expire.
+	atOnce = 8192
+	// mostTries bounds how often one run signs for a payment whose transactions expire.
+	mostTries = 3
+)
+
+// Pay makes each unpaid payment, after Settle has succeeded. One that fails is left for another run. It calls progress after each group.
+func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error), progress func()) error {
+	due := slices.DeleteFunc(slices.Clone(b.Payments), (*Payment).MayBePaid)
+	for range mostTries {
+		for group := range slices.Chunk(due, atOnce) {
+			for _, p := range group {
+				tx, err := sign(p)
+				if err != nil {
+					return err
+				}
+				p.open, p.Outcome = tx, Outcome{Status: api.StatusUnknown, ID: tx.ID}
+			}
+			if err := b.record.note(group); err != nil {
+				return err
+			}
+			if err := b.send(ctx, ledger, group); err != nil {
+				return err
+			}
+			progress()
+		}
+		due = slices.DeleteFunc(due, func(p *Payment) bool { return p.Status != api.StatusExpired })
+	}
+	return nil
+}
+
+// send notes the proven outcomes of some open payments. It fails if any stays open.
+func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment) error {
+	if len(open) == 0 {
+		return nil
+	}
+	sender := ledger.NewSender(client.SenderOptions{Persist: true})
+	defer sender.Close()
+	defer context.AfterFunc(ctx, sender.Close)()
+	var waiting sync.WaitGroup
+	sendings, failures := make([]client.Sending, len(open)), make([]error, len(open))
+	for i, p := range open {
+		waiting.Add(1)
+		sendings[i] = client.Sending{Tx: p.open, Entry: client.AnyNode, Done: func(receipt *client.Receipt, err error) {
+			defer waiting.Done()
+			switch {
+			case receipt != nil:
+				p.open, p.Outcome = nil, Outcome{receipt.Status, receipt.ID, receipt.Height, receipt.Failure}
+			case errors.Is(err, client.ErrExpired):
+				p.open, p.Status = nil, api.StatusExpired
+			default:
+				failures[i] = fmt.Errorf("row %d: %w", p.Row, err)
+			}
+		}}
+	}
+	sender.SendAll(sendings)
+	waiting.Wait()
+	decided := slices.DeleteFunc(slices.Clone(open), func(p *Payment) bool { return p.open != nil })
+	return cmp.Or(b.record.note(decided), context.Cause(ctx), cmp.Or(failures...))
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"harbor/internal/node/server"
+	"harbor/internal/storage/accountindex"
+	"harbor/internal/storage/blockstore"
+)
+
+// startIndex returns what the API needs to give accounts' histories, and keeps that up to date until the node stops.
+func (n *Node) startIndex() (*server.History, error) {
+	first, err := n.loadFirstState()
+	if err != nil {
+		return nil, fmt.Errorf("an index needs the ledger's first state, for opening balances: %w", err)
+	}
+	index, err := accountindex.Open(filepath.Join(n.config.Dir, "index"))
+	if err != nil {
+		return nil, fmt.Errorf("the index cannot be opened: %w", err)
+	}
+	n.indexing.Go(func() error {
+		n.keepIndexed(index)
+		return index.Close()
+	})
+	return &server.History{Index: index, FirstState: first}, nil
+}
+
+func (n *Node) keepIndexed(index *accountindex.Index) {
+	const retryAfter = time.Minute
+	for n.isRunning() {
+		head, next := service{n}.Head()
+		var retry <-chan time.Time
+		if height := index.Through() + 1; height <= head.Height {
+			results, err := n.engine.Blocks().Results(height)
+			if err == nil {
+				err = index.Add(results)
+			}
+			if err == nil {
+				continue
+			}
+			// A block that is absent is still being fetched.
+			if !errors.Is(err, blockstore.ErrAbsent) {
+				n.config.Log.Error("the index has stopped, and is tried again in a minute", "height", height, "cause", err)
+				next, retry = nil, time.After(retryAfter)
+			}
+		}
+		select {
+		case <-next:
+		case <-retry:
+		case <-n.done:
+		}
+	}
+}
+
+func (n *Node) isRunning() bool {
+	select {
+	case <-n.done:
+		return false
+	default:
+		return true
+	}
+}

@@ -1,0 +1,102 @@
+package accountindex
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/codec"
+)
+
+func account(number uint64) (a chain.Address) {
+	binary.BigEndian.PutUint64(a[:], (number+1)*0x9e3779b97f4a7c15)
+	return a
+}
+
+func payment(from, to uint64) []byte {
+	return codec.Encode(&chain.Result{Events: []chain.Event{{Kind: chain.EventTransfer, From: account(from), To: account(to), Amount: 1}}})
+}
+
+// extend adds blocks in which account n of 1 to 20 pays account 0 at each height that n divides.
+func extend(t *testing.T, x *Index, through uint64) {
+	for height := x.Through() + 1; height <= through; height++ {
+		var results [][]byte
+		for payer := uint64(1); payer <= 20; payer++ {
+			if height%payer == 0 {
+				results = append(results, payment(payer, 0))
+			}
+		}
+		require.NoError(t, x.Add(results))
+	}
+}
+
+func requireAllFound(t *testing.T, x *Index) {
+	for _, payer := range []uint64{1, 7, 20, 21} {
+		var want, got []uint64
+		for height := payer; payer <= 20 && height <= x.Through(); height += payer {
+			want = append(want, height)
+		}
+		for from := uint64(1); from <= x.Through(); {
+			page, searched, err := x.Heights(account(payer), from, 100)
+			require.NoError(t, err)
+			got, from = append(got, page...), searched+1
+		}
+		require.Equal(t, want, got)
+	}
+}
+
+func TestEveryBlockOfAnAccountIsFoundAcrossMergesAndRestarts(t *testing.T) {
+	dir := t.TempDir()
+	for _, through := range []uint64{10, 3000, 9000, 11_000} {
+		x, err := Open(dir)
+		require.NoError(t, err)
+		extend(t, x, through)
+		requireAllFound(t, x)
+		require.Less(t, len(x.runs), mergedAtOnce)
+		require.NoError(t, x.Close())
+	}
+}
+
+func TestWhatACrashOrDamageLeavesIsDroppedAndMadeAgain(t *testing.T) {
+	dir := t.TempDir()
+	x, err := Open(dir)
+	require.NoError(t, err)
+	extend(t, x, 11_000)
+	torn := x.runs[1]
+	require.NoError(t, x.Close())
+	require.NoError(t, os.Truncate(torn.file.Name(), 5))
+	for _, leftover := range []string{span{1, mostRecentBlocks, 0}.name(), ".pending"} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, leftover), nil, 0o600))
+	}
+	x, err = Open(dir)
+	require.NoError(t, err)
+	require.Equal(t, torn.first-1, x.Through())
+	files, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	extend(t, x, 11_000)
+	requireAllFound(t, x)
+	require.NoError(t, x.Close())
+}
+
+// BenchmarkLoadedBlock then searches all that it has added. Set their number with -benchtime, such as 3600x.
+func BenchmarkLoadedBlock(b *testing.B) {
+	const accounts, payments = 1_000_000, 2000
+	x, err := Open(b.TempDir())
+	require.NoError(b, err)
+	for results, next := make([][]byte, payments), uint64(0); b.Loop(); {
+		for i := range results {
+			results[i], next = payment(next%accounts, (next+1)%accounts), next+2
+		}
+		require.NoError(b, x.Add(results))
+	}
+	began := time.Now()
+	_, _, err = x.Heights(account(1), 1, 256)
+	require.NoError(b, err)
+	b.ReportMetric(float64(time.Since(began)), "ns/search")
+}
