@@ -1,0 +1,31 @@
+# An account's history
+
+## The problem
+
+`harbor events --account` reads every result of every block, since only that proves that none was left out. That takes minutes for each day of a loaded
+ledger. It also starts from nothing, so an account that was funded at the launch never adds up.
+
+## What we chose
+
+**A command of its own.** An index is a node's word on which blocks matter, and deposits must not rest on that. So `events` is unchanged, and
+`history` proves what it can: each line, the opening balance under the first state's root, and that they add up to today's balance. Deriving the
+opening balance backwards would have needed no first state, but then an omitted deposit would only shift the first line.
+
+**The index holds heights, not events.** That is 13 bytes for each account in each block, about 50 KB for a loaded block. Each block that matches is then
+read and hashed for its proof. Storing events would be quicker for a busy account, but they could not be verified.
+
+**Sorted files, merged eight at a time.** The index is only appended to, is read by prefix, and can always be made again. So it needs no log, no
+deletes and no transactions, and takes about 350 lines. We did not try an embedded database, which every validator's program would have had to carry.
+
+## Figures
+
+From a devnet of four validators and a follower that shared three cores, after 100,000 payments and a minute at 2,000 tx/s:
+
+| History | Time |
+| --- | --- |
+| 2 payments | 0.05 s |
+| 56 payments, nearly all in loaded blocks of their own | 0.18 s |
+| 100,000 payments in about 20 blocks | 1.2 s |
+
+So the time follows the account and not the ledger: about 3 ms for each loaded block that names it. An account in more than 300 such blocks takes over a second.
+`BenchmarkLoadedBlock` indexed an hour of loaded blocks in 17 s, and a search of that took 2 ms. We have not run an index of a whole day.
