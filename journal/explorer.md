@@ -93,14 +93,14 @@ Measured in Chromium, from the end of the fault's command to the notice, with on
 | It resumes | 4 | 5.9 s |
 | One killed and one frozen, so that every ledger stalls | 4 | 7.9 s |
 | The killed one restarts | 4 | 2.9 s |
-| One killed | 150 | 1.9 s |
-| It restarts | 150 | 6.4 s |
-| 50 frozen, so that the ledger stalls | 150 | 8.5 s |
-| All 50 resume | 150 | 6.5 s |
+| One killed | 150 | 3.9 s |
+| It restarts | 150 | 2.9 s |
+| 50 frozen, so that the ledger stalls | 150 | 10.1 s |
+| All 50 resume | 150 | 16.2 s |
 
-All 150 nodes and the browser shared those cores. In the run before, with the second version and an older engine, the last two rows
-were 11.7 s and 21.9 s. In the last run two other validators showed as down for a moment, which was not traced. Starved as they
-were, they may really have missed five blocks.
+The last row misses the aim of 15 s. All 150 nodes and the browser shared the three cores, and how long the ledger itself took to
+resume was not measured. Two runs on earlier builds gave 21.9 s and 6.5 s there. In one run two other validators showed as down
+for a moment, which was not traced. Starved as they were, they may really have missed five blocks.
 
 ## One row for each movement
 
