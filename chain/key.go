@@ -66,11 +66,12 @@ func (k PublicKey) CheckStrong() error {
 
 // Address returns the account that the key controls.
 func (k PublicKey) Address() Address {
-	tagged := [1 + len(k)]byte{byte(SchemeEd25519)}
-	copy(tagged[1:], k[:])
-	digest := sha256.Sum256(tagged[:])
+	digest := sha256.Sum256(append(append(make([]byte, 0, 1+len(k)), addressTag...), k[:]...))
 	return Address(digest[:len(Address{})])
 }
+
+// addressTag comes before a key in what is hashed for its address.
+var addressTag = []byte{byte(SchemeEd25519)}
 
 // KeyClaim is the digest that a key signs to show that its holder agrees to a use of it, such as
 // serving one validator or one peer link.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 
 	"harbor/codec"
 )
@@ -92,24 +93,59 @@ func SignTx(network Hash, key PrivateKey, body TxBody) (*Tx, error) {
 }
 
 // ParseTx decodes a transaction, which keeps raw. It does not check the signature.
-func ParseTx(network Hash, raw []byte) (*Tx, error) { return new(txSpace).parse(&network, raw) }
+func ParseTx(network Hash, raw []byte) (*Tx, error) {
+	tx, err := new(txSpace).decode(raw)
+	if err == nil {
+		tx.name(txDigest(network, tx.signedBytes()), tx.Signer.Key.Address())
+	}
+	return tx, err
+}
 
 // ParseTxs is ParseTx for transactions that live and end together, as those of a block do. They share
 // their memory, so whoever keeps one keeps its neighbours too.
 func ParseTxs(network Hash, raw [][]byte) (txs []*Tx, err error) {
 	txs = make([]*Tx, len(raw))
+	batch, prefix := hashBatches.Get().(*hashBatch), txPrefix(network)
+	defer hashBatches.Put(batch)
 	var spaces []txSpace
 	for i := range raw {
 		if len(spaces) == 0 {
 			spaces = make([]txSpace, min(len(raw)-i, txsPerAllocation))
 		}
-		if txs[i], err = spaces[0].parse(&network, raw[i]); err != nil {
+		if txs[i], err = spaces[0].decode(raw[i]); err != nil {
 			return nil, err
 		}
-		spaces = spaces[1:]
+		if spaces = spaces[1:]; (i+1)%hashBatchSize == 0 || i+1 == len(raw) {
+			nameAll(batch, prefix, txs[i-i%hashBatchSize:i+1])
+		}
 	}
 	return txs, nil
 }
+
+var hashBatches = sync.Pool{New: func() any { return new(hashBatch) }}
+
+// nameAll gives a batch of transactions their ids and senders.
+func nameAll(batch *hashBatch, prefix []byte, txs []*Tx) {
+	for i, tx := range txs {
+		batch.put(i, addressTag, tx.Signer.Key[:])
+	}
+	batch.sum(len(txs))
+	var senders [hashBatchSize]Hash
+	for i, tx := range txs {
+		senders[i] = batch.digest(i)
+		batch.put(i, prefix, tx.signedBytes())
+	}
+	batch.sum(len(txs))
+	for i, tx := range txs {
+		tx.name(batch.digest(i), Address(senders[i][:]))
+	}
+}
+
+func (tx *Tx) name(digest Hash, sender Address) {
+	tx.digest, tx.Sender, tx.ID = digest, sender, newTxID(tx.Guard.Expiry, digest)
+}
+
+func (tx *Tx) signedBytes() []byte { return tx.Raw[:len(tx.Raw)-len(Signature{})] }
 
 // txsPerAllocation bounds what a list of malformed transactions can make a node allocate.
 const txsPerAllocation = 256
@@ -122,7 +158,8 @@ type txSpace struct {
 
 var txCodec = codec.For[TxBody]()
 
-func (s *txSpace) parse(network *Hash, raw []byte) (*Tx, error) {
+// decode does all but the hashing.
+func (s *txSpace) decode(raw []byte) (*Tx, error) {
 	tx := &s.tx
 	tx.Raw, tx.Operations = raw, s.operations[:0]
 	size := len(raw) - len(Signature{})
@@ -147,9 +184,6 @@ func (s *txSpace) parse(network *Hash, raw []byte) (*Tx, error) {
 	case tx.MaxFee > MaxAmount:
 		return nil, fmt.Errorf("the transaction's fee is over the limit of %d", MaxAmount)
 	}
-	tx.digest = txDigest(*network, raw[:size])
-	tx.Sender = tx.Signer.Key.Address()
-	tx.ID = newTxID(tx.Guard.Expiry, tx.digest)
 	return tx, nil
 }
 
@@ -165,8 +199,10 @@ func newTxID(expiry Time, digest Hash) (id TxID) {
 }
 
 func txDigest(network Hash, body []byte) Hash {
-	return sha256.Sum256(append(append(labelled("tx"), network[:]...), body...))
+	return sha256.Sum256(append(txPrefix(network), body...))
 }
+
+func txPrefix(network Hash) []byte { return append(labelled("tx"), network[:]...) }
 
 // Signed returns the transaction's signature, ready to check.
 func (tx *Tx) Signed() Signed {
@@ -174,21 +210,21 @@ func (tx *Tx) Signed() Signed {
 }
 
 // VerifyTxs checks the signatures of txs and returns the indexes of the bad ones, in order.
-func VerifyTxs(txs []*Tx) (bad []int) { return VerifyAll(signaturesOf(txs)) }
+func VerifyTxs(txs []*Tx) (bad []int) { return VerifyTxsSkipping(txs, theNext) }
 
 // VerifyTxsSkipping is VerifyTxs for a caller to whom one bad signature condemns those that follow it,
 // such as the rest of a message. After each bad one it goes on from the later index that resume gives.
 func VerifyTxsSkipping(txs []*Tx, resume func(bad int) int) (bad []int) {
-	return forgeries(signaturesOf(txs), anyKeys, resume)
+	all := signatureLists.Get().(*[]Signed)
+	defer signatureLists.Put(all)
+	*all = (*all)[:0]
+	for _, tx := range txs {
+		*all = append(*all, tx.Signed())
+	}
+	return forgeries(*all, anyKeys, resume)
 }
 
-func signaturesOf(txs []*Tx) []Signed {
-	all := make([]Signed, len(txs))
-	for i, tx := range txs {
-		all[i] = tx.Signed()
-	}
-	return all
-}
+var signatureLists = sync.Pool{New: func() any { return new([]Signed) }}
 
 // Expiry returns the time of the last block that may hold the transaction.
 func (id TxID) Expiry() Time { return Time(binary.BigEndian.Uint64(id[:]) >> 16) }
