@@ -60,8 +60,7 @@ type packer struct {
 	accounts accounts
 	out      []byte
 
-	// senders and others go by the first eight bytes, which is quicker. Where those mislead, an account is listed again.
-	senders, others map[uint64]int32
+	senders, others places
 	words           map[string]int
 	// common is the first words, which are quicker to compare than to hash. Most blocks have no others.
 	common []string
@@ -77,13 +76,13 @@ type packer struct {
 }
 
 var packers = sync.Pool{New: func() any {
-	return &packer{senders: map[uint64]int32{}, others: map[uint64]int32{}, words: map[string]int{}}
+	return &packer{words: map[string]int{}}
 }}
 
 func newPacker(domain chain.Domain, time chain.Time) *packer {
 	p := packers.Get().(*packer)
-	clear(p.senders)
-	clear(p.others)
+	p.senders.reset()
+	p.others.reset()
 	clear(p.words)
 	p.accounts = accounts{Senders: p.accounts.Senders[:0], Others: p.accounts.Others[:0]}
 	p.out, p.addresses, p.common = p.out[:0], p.addresses[:0], p.common[:0]
@@ -132,20 +131,11 @@ func (p *packer) addTx(tx, result []byte, isFirst bool) bool {
 }
 
 func (p *packer) addSender(key chain.PublicKey) {
-	place := placeOf(p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[:]))
+	place := placeOf(&p.senders, &p.accounts.Senders, key, binary.LittleEndian.Uint64(key[:]))
 	if place == len(p.addresses) {
 		p.addresses = append(p.addresses, key.Address())
 	}
 	p.out, p.sender = fields.AppendNumber(p.out, place), p.addresses[place]
-}
-
-// placeOf returns the place of an account in a list, at whose end it goes if it is new.
-func placeOf[T comparable](places map[uint64]int32, list *[]T, account T, start uint64) int {
-	if place, known := places[start]; known && (*list)[place] == account {
-		return int(place)
-	}
-	places[start], *list = int32(len(*list)), append(*list, account)
-	return len(*list) - 1
 }
 
 // addResult leaves out the id.
@@ -171,7 +161,7 @@ func (p *packer) addAccount(address chain.Address) {
 	case p.sender:
 		p.out = append(p.out, theSender)
 	default:
-		place := placeOf(p.others, &p.accounts.Others, address, binary.LittleEndian.Uint64(address[:]))
+		place := placeOf(&p.others, &p.accounts.Others, address, binary.LittleEndian.Uint64(address[:]))
 		p.out = fields.AppendNumber(p.out, firstOther+place)
 		if len(p.sought) < maxSought && !slices.Contains(p.sought, place) {
 			p.sought = append(p.sought, place)
