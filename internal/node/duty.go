@@ -75,7 +75,11 @@ func (a *keyAlarm) look() {
 	if time.Since(a.loggedAt) < logEvery {
 		return
 	}
-	if status := a.node.Service().Status(); status.WrongKey {
+	status := a.node.Service().Status()
+	if status.Problem == "" {
+		return
+	}
+	if status.WrongKey {
 		a.loggedAt = time.Now()
 		a.node.config.Log.Error(status.Problem)
 	}

@@ -4,7 +4,7 @@ import "harbor/internal/engine/clockcheck"
 
 // Clocks returns what the links know of the other validators' clocks. It visits every seat.
 func (s *Set) Clocks() clockcheck.Survey {
-	survey := clockcheck.Survey{Power: s.members.Power()}
+	survey := clockcheck.Survey{Power: s.members.Power(), Witnesses: make([]clockcheck.Witness, 0, len(s.bySeat))}
 	for seat, holders := range s.bySeat {
 		if seat == s.self || len(holders) == 0 {
 			continue
