@@ -42,7 +42,7 @@ func Decode(list []byte, past Past) ([][]byte, error) {
 		d.nextTx()
 		txs[i] = slices.Clip(d.out[start:])
 	}
-	switch {
+	switch d.fillGaps(); {
 	case d.unknown:
 		return nil, ErrUnknown
 	case !d.in.Done() || len(d.out) != d.size:
@@ -64,12 +64,43 @@ type decoder struct {
 	// references has the place in out of each value that was given by its distance.
 	references []uint32
 	patterns   []pattern[[]byte]
+	// gaps are the first waiting of the referred values, which are yet to be copied.
+	gaps    [64]gap
+	waiting int
+	fetched byte
 }
 
-// put is the only way into out, and so holds it to the size that was claimed.
+// A gap is a place in out, and the bytes that belong there. Those of old blocks are in no cache, and
+// many can be fetched in the time of one.
+type gap struct {
+	at    int
+	value []byte
+}
+
+// fillGaps goes in order, since a value may be an earlier gap.
+func (d *decoder) fillGaps() {
+	gaps, sum := d.gaps[:d.waiting], d.fetched
+	for i := range gaps {
+		sum += gaps[i].value[0] + gaps[i].value[len(gaps[i].value)-1]
+	}
+	for i := range gaps {
+		copy(d.out[gaps[i].at:], gaps[i].value)
+	}
+	d.waiting, d.fetched = 0, sum
+}
+
+// grow is the only way to lengthen out, and so holds it to the size that was claimed.
+func (d *decoder) grow(size int) (at int, ok bool) {
+	if d.in.Require(size <= d.size-len(d.out)); d.in.Failed() {
+		return 0, false
+	}
+	d.out = d.out[:len(d.out)+size]
+	return len(d.out) - size, true
+}
+
 func (d *decoder) put(data []byte) {
-	if d.in.Require(len(data) <= d.size-len(d.out)); !d.in.Failed() {
-		d.out = append(d.out, data...)
+	if at, ok := d.grow(len(data)); ok {
+		copy(d.out[at:], data)
 	}
 }
 
@@ -140,5 +171,10 @@ func (d *decoder) putReferred(reference, size int) {
 		value = d.out[from : from+size]
 	}
 	d.in.Require(value != nil)
-	d.put(value)
+	if at, ok := d.grow(size); ok {
+		d.gaps[d.waiting] = gap{at, value}
+		if d.waiting++; d.waiting == len(d.gaps) {
+			d.fillGaps()
+		}
+	}
 }
