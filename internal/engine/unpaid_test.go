@@ -107,6 +107,13 @@ func TestPaymentsThatOverspendAreStillSavedAsFailed(t *testing.T) {
 	require.Equal(t, 2, c.txsIn(4)+c.txsIn(5))
 }
 
+func TestAPaymentOverTheWholeBalanceHoldsUpNoneOfItsSendersOthers(t *testing.T) {
+	c := newFeeCluster(t, 100)
+	txs := slices.Concat(c.signedBy(0, 5, paying(1)), c.signedBy(0, 1, paying(500)), c.signedBy(0, 5, paying(1)))
+	c.members[0].take(txs...)
+	c.requireBlock(4, 0, txs)
+}
+
 func TestAnEntryNodeIsNotInDebtForClientsThatSpendWithoutSayingSo(t *testing.T) {
 	c := newFeeCluster(t, 2*floodTxs)
 	entry, taken := c.members[0], 0

@@ -79,11 +79,21 @@ func (g *Gate) Admit(tx *chain.Tx) (Pledge, error) {
 	if err := g.Head.check(g.view, decoded, g.Head.Time+1, g.latest); err != nil || charge == 0 {
 		return Pledge{}, err
 	}
-	pledge := Pledge{Amount: charge, Balance: g.fundsOf(tx.Sender)}
+	amount := charge
 	for _, step := range decoded.steps {
-		pledge.Amount += step.Spends(g.view)
+		amount += step.Spends(g.view)
 	}
-	return pledge, nil
+	return g.pledge(tx.Sender, charge, amount), nil
+}
+
+// pledge counts only the charge of a transaction that overspends. That one will fail, and must not hold up
+// its sender's others.
+func (g *Gate) pledge(sender chain.Address, charge, amount uint64) Pledge {
+	funds := g.fundsOf(sender)
+	if amount > funds {
+		amount = charge
+	}
+	return Pledge{Amount: amount, Balance: funds}
 }
 
 // Renew brings up to date the pledge of a transaction that an earlier gate admitted, and reports whether
@@ -94,7 +104,7 @@ func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 		*pledge = Pledge{}
 		return true
 	}
-	*pledge = Pledge{Amount: max(pledge.Amount, charge), Balance: g.fundsOf(tx.Sender)}
+	*pledge = g.pledge(tx.Sender, charge, max(pledge.Amount, charge))
 	return charge <= min(tx.MaxFee, pledge.Balance)
 }
 
