@@ -53,7 +53,8 @@ A stolen key can sign for each of 1.8 million heights, and each is now news. Fou
 - **Holders may leave during a sweep.** The freeze would have lasted as long as the key liked. It stays only for stake that
   joins a jailed validator, which would lengthen the sweep.
 - **A block takes 16 heights of one key, and a pool 16 for each ledger.** Each costs a certificate. The offender can fill that room to keep
-  the real evidence out, but it has one height for each block until the real one lapses, and spends 16 a block.
+  the real evidence out, but it has one height for each block until the real one lapses, and spends 16 a block. That overlooked the heights above the
+  real one, which [now give way](one-history.md#trying-to-break-the-third-rules).
 
 In a test with sweeps of 8 blocks and an unbonding period of 60, the key confesses to the oldest height that it may as each sweep begins. Without the
 cutoff it delayed a withdrawal by 302 blocks, and with it by 7. My first version of that test confessed in every block, and passed without the cutoff too:

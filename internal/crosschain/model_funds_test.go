@@ -156,12 +156,9 @@ func (m *model) send(e *entry, from chain.Address, number uint64, r app.Remittan
 	j := &journey{sender: e, sentAt: e.ledger.Head().Height, status: transfer.InFlight, Transfer: chain.Transfer{
 		Origin: e.line, Number: number, Destination: r.Ledger, Asset: r.Asset, From: from, To: r.To, Amount: r.Amount, Memo: r.Memo,
 	}}
-	if to := m.destination(j); to != nil {
-		j.mayBeEarly = to.ledger.Genesis.Rules < chain.AssetRules && !to.isProven
-	}
 	require.Nil(m.t, m.numbered[j.id()], "two transfers have one number")
 	m.journeys, m.numbered[j.id()] = append(m.journeys, j), j
-	m.noteMiss(j)
+	m.noteExcuses(j)
 }
 
 // destination returns the ledger that would now take a transfer, or nil.
@@ -172,10 +169,11 @@ func (m *model) destination(j *journey) *entry {
 	return nil
 }
 
-func (m *model) noteMiss(j *journey) {
-	if to := m.destination(j); to == nil || to.line == j.Origin || m.state(to) != provider.StateRunning {
-		j.mayMiss = true
-	}
+// noteExcuses records what could make the provider return a transfer now.
+func (m *model) noteExcuses(j *journey) {
+	to := m.destination(j)
+	j.mayMiss = j.mayMiss || to == nil || to.line == j.Origin || m.state(to) != provider.StateRunning
+	j.mayBeEarly = j.mayBeEarly || to != nil && to.ledger.Genesis.Rules < chain.AssetRules && !to.isProven
 }
 
 func (m *model) end(e *entry, told chain.Transfer) {
@@ -198,6 +196,10 @@ func (m *model) end(e *entry, told chain.Transfer) {
 		}
 		j.status = transfer.Delivered
 	} else {
+		// A successor starts on the provider's rules, which may be older than those that refused the transfer.
+		reasons[app.FailureCode(app.ErrNoKey)] = to != nil && isClosed(to, j.To) && m.find(func(other *entry) bool {
+			return other.ledger != nil && other.line == to.line && other.ledger.Head().Rules >= chain.FairRules
+		}) != nil
 		require.True(m.t, e.line == j.Origin && reasons[j.Refusal], "%+v came back to %v", told, e)
 		if j.status, d.To, d.Returned, d.Refusal = transfer.Returned, j.From, true, j.Refusal; !isFair {
 			d.Memo = ""

@@ -139,7 +139,7 @@ func (m *model) providerBlock(block *ledgertest.Block) {
 	m.followLifecycles(block)
 	for _, j := range m.journeys {
 		if j.status == transfer.InFlight {
-			m.noteMiss(j)
+			m.noteExcuses(j)
 		}
 	}
 	check(m.stake.Release(head.MaturedThrough, m.acknowledged(), block.Events()))

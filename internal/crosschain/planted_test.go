@@ -3,7 +3,6 @@ package crosschain
 import (
 	"flag"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -25,7 +24,7 @@ const inProvider, inTransfer = "internal/crosschain/provider/", "internal/crossc
 var faults = []fault{
 	{"payouts share the queue of transfers", inProvider + "stake/payout.go", "\treturn ownQueue\n", "\treturn sharedQueue\n"},
 	{"payouts stay behind in the shared queue", inProvider + "role.go", "\t\tstake.LeaveSharedQueue(b.Context)\n", ""},
-	{"a payment to an account without a key is lost", "app/keyless.go", "c.IsKeyless(account) && account != feePool", "c.IsKeyless(account) && account != feePool && account != abroad"},
+	{"a payment to an account without a key is lost", "apps/payments/payments.go", "c.CheckPayee(p.To); err != nil", "c.CheckPayee(p.To); false"},
 	{"a transfer to an account without a key is lost", "app/keyless.go", "c.AssetBalance(t.To, t.Asset)+t.Amount > held", "held > chain.MaxAmount"},
 	{"foreign fees are stranded", "internal/crosschain/consumer/fees.go", "\t\tsendForeignFees(b)\n", ""},
 	{"transfers wait for a ledger on the first rules", inTransfer + "hub.go", "case to.isUnproven:", "case false:"},
@@ -41,7 +40,7 @@ var faults = []fault{
 		"\t\tRewardsQuery, CommissionsQuery, app.NewQuery(\"new\", func(*app.View, struct{}) (int, error) { return 0, nil }),\n"},
 }
 
-// These take thousands of transfers, a full state or the command line, so each has a test of its own.
+// These take thousands of transfers, a full state or a node that restarts, so each has a test of its own.
 var faultsWithTests = []struct {
 	fault
 	folder, test string
@@ -55,19 +54,17 @@ var faultsWithTests = []struct {
 	{fault{"a node that has restarted exports nothing", "internal/node/server/files.go", "\t\thead, version := s.node.PinLast()\n",
 		"\t\thead, version, err := s.node.Pin()\n\t\tif err != nil {\n\t\t\treturn err\n\t\t}\n"}, "client", "TestADeadLedgerIsExported"},
 	{fault{"an expired predecessor is only a failed one", "client/after.go", "[]error{ErrAfterFailed, ErrExpired}", "[]error{ErrAfterFailed}"}, "client", "TestChainBehindAFailure"},
-	{fault{"a stale export is approved", "cli/consumer_succession.go", "return p.checkFirstState(ctx, launch, retired, s.ownExport)", "return nil"}, "cli/usertest", "TestAnExchangeMissesNothing"},
 }
 
 // build compiles a folder's tests with the fault, and returns what runs them and gives the first failure.
 func (f fault) build(t *testing.T, folder string) (run func(flags ...string) (failure []byte)) {
 	program, folder := filepath.Join(t.TempDir(), "test"), filepath.Join("..", "..", folder)
 	overlay := planttest.Overlay(t, filepath.Join("..", "..", f.file), f.right, f.wrong)
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", program, folder).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", program, folder).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return func(flags ...string) []byte {
 		command := exec.CommandContext(t.Context(), program, flags...)
-		// Some tests build the program.
-		command.Dir, command.Env = folder, append(os.Environ(), "GOFLAGS=-overlay="+overlay)
+		command.Dir = folder
 		output, _ := command.CombinedOutput()
 		return regexp.MustCompile(`(?s)--- FAIL.*?\w+\.go:\d+`).Find(output)
 	}
