@@ -52,7 +52,7 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 		"payout", "failed redelegate", "launches", provider.StateRetired, "hand-overs", "old packets",
 		"penalty for double_sign", "penalty for downtime", "evidence by outbox", "heavier evidence", "graver offence", "late evidence",
 		"further offence", "peaks at different heights", "evidence of a retired ledger",
-		"fees shared", "fees of a consumer", "reward claimed", "failed claim", "set-commission",
+		"fees paid from credit", "fees shared", "fees of a consumer", "reward claimed", "failed claim", "set-commission",
 		"charge on unbonding stake", "charge on bonded stake that was redelegated", "charge on unbonding stake that was redelegated",
 		"blocks under rules 1", "blocks under rules 2", "blocks under rules 3", "pay account_has_no_key", "harbor-send account_has_no_key",
 		"delivered ", "returned unwanted", "returned destination_not_running", "returned account_has_no_key", "returned destination_on_first_rules",

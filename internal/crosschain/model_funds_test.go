@@ -1,6 +1,7 @@
 package crosschain
 
 import (
+	"math"
 	"slices"
 	"strconv"
 
@@ -24,6 +25,9 @@ type purse struct {
 	account chain.Address
 	asset   chain.Asset
 }
+
+// feeCredit stands for an asset in the purse that holds an account's credit.
+const feeCredit chain.Asset = math.MaxUint32
 
 // A journey is a transfer as its sender meant it, and how it stands.
 type journey struct {
@@ -49,7 +53,7 @@ func arguments[T any](m *model, operation chain.Operation) T {
 
 // isClosed reports whether funds would be lost in an account.
 func isClosed(e *entry, account chain.Address) bool {
-	return slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool}, account) || account == escrow && e.id != chain.ProviderID
+	return slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool, chain.CreditPool}, account) || account == escrow && e.id != chain.ProviderID
 }
 
 // move takes the funds of a deposit from an account, and gives them to its To.
@@ -71,17 +75,27 @@ func (m *model) followFunds(e *entry, block *ledgertest.Block) {
 		tx, err := chain.ParseTx(block.Header.Network, raw)
 		require.NoError(m.t, err)
 		result := &block.Results[i]
-		fee := result.Events[0]
-		require.Equal(m.t, chain.Event{Kind: chain.EventFee, From: tx.Sender, To: fee.To, Amount: e.ledger.Genesis.Terms.Fee}, fee)
-		require.True(m.t, fee.To == chain.FeePool || e.ledger.Head().Rules < chain.AssetRules)
-		e.purses[purse{tx.Sender, e.line}] -= fee.Amount
-		e.purses[purse{fee.To, e.line}] += fee.Amount
+		m.payFee(e, tx.Sender, result.Events[0].To)
 		m.followEvents(e, result.Events, false)
 		m.transact(e, tx, result)
 	}
 	m.followEvents(e, block.Events(), true)
 	_, err := e.account.Observe(block.Header.Time, allEvents(block))
 	require.NoError(m.t, err)
+}
+
+func (m *model) payFee(e *entry, sender, collector chain.Address) {
+	require.True(m.t, collector == chain.FeePool || e.ledger.Head().Rules < chain.AssetRules)
+	fee := e.ledger.Genesis.Terms.Fee
+	var sponsored uint64
+	if e.ledger.Head().Rules >= chain.FairRules {
+		sponsored = min(fee, e.purses[purse{sender, feeCredit}])
+	}
+	e.purses[purse{sender, feeCredit}] -= sponsored
+	e.purses[purse{chain.CreditPool, e.line}] -= sponsored
+	e.purses[purse{sender, e.line}] -= fee - sponsored
+	e.purses[purse{collector, e.line}] += fee
+	m.seen["fees paid from credit"] += int(min(sponsored, 1))
 }
 
 // transact relies on the world's transactions having one operation each.
@@ -115,6 +129,12 @@ func (m *model) transact(e *entry, tx *chain.Tx, result *chain.Result) {
 		if r := arguments[app.Remittance](m, operation); allows(r, isClosed(m.ledgers[0], r.To)) {
 			numbered, _ := chain.TransferOf(result.Events[len(result.Events)-1])
 			m.send(e, tx.Sender, numbered.Number, r)
+		}
+	case app.Sponsor.Kind():
+		s := arguments[app.Sponsorship](m, operation)
+		if allows(app.Remittance{To: s.Account, Asset: e.line, Amount: s.Amount}, isClosed(e, s.Account) || s.Account == chain.FeePool) {
+			e.pay(tx.Sender, chain.CreditPool, e.line, s.Amount)
+			e.purses[purse{s.Account, feeCredit}] += s.Amount
 		}
 	case provider.Delegate.Kind():
 		// What the pool holds is the model of stake's to say.
@@ -267,6 +287,9 @@ func (m *model) checkFundsShown(e *entry) {
 			own, supply = own+m.stake.Held(), supply-m.stake.Burned()
 		}
 		require.Equal(m.t, own, ask(m, e.ledger, app.Balance, app.BalanceRequest{Account: account}), "the balance of %v on %v", account, e)
+		if credit := ask(m, e.ledger, app.FeeCredit, app.BalanceRequest{Account: account}); e.ledger.Head().Rules >= chain.FairRules {
+			require.Equal(m.t, e.purses[purse{account, feeCredit}], credit)
+		}
 		want := app.AssetsPage{Currency: e.line, Holdings: []app.Holding{}}
 		for _, other := range m.ledgers {
 			if amount := e.purses[purse{account, other.id}]; amount > 0 && other.id != e.line && account != chain.Abroad {

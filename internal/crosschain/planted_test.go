@@ -74,11 +74,13 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	if !*planted {
 		t.Skip("it builds the tests once for each fault; ask for it with -planted")
 	}
+	// A history that fails anyway would seem to catch them all.
+	TestRandomHistoriesAgreeWithTheModel(t)
 	for _, f := range faults {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			run := f.build(t, "internal/crosschain")
-			for seed := range 2 * defaultSeeds {
+			for seed := range defaultSeeds {
 				if failure := run("-test.run", "RandomHistories", "-seeds", "1", "-first-seed", fmt.Sprint(seed+1)); failure != nil {
 					t.Logf("%s", failure)
 					return

@@ -15,7 +15,7 @@ var (
 	errUnwanted = app.NewFailure("unwanted")
 	escrow      = chain.ReservedAddress("escrow")
 	// strangers are the accounts that only ever receive.
-	strangers = []chain.Address{ledgertest.Address("dave"), chain.FeePool, chain.StakePool, chain.DepositPool, chain.Abroad, escrow}
+	strangers = []chain.Address{ledgertest.Address("dave"), chain.FeePool, chain.StakePool, chain.DepositPool, chain.CreditPool, chain.Abroad, escrow}
 )
 
 // choosy is what every consumer runs. It does with a transfer what the memo says.
@@ -33,7 +33,7 @@ var choosy = &app.Application{
 	},
 }
 
-// trade has a user pay or transfer any asset to any account, on any ledger or on none.
+// trade has a user sponsor any account, or pay or transfer it any asset, on any ledger or on none.
 func (w *world) trade() {
 	all, user := w.model.launched(), pick(w, users...)
 	from := w.model.heir(pick(w, all...).line)
@@ -50,6 +50,8 @@ func (w *world) trade() {
 	}
 	switch {
 	case from.ledger.Stopped:
+	case w.oneIn(20) && r.Asset == from.line:
+		from.ledger.Send(user, app.Sponsor.With(app.Sponsorship{Account: r.To, Amount: r.Amount}))
 	case w.oneIn(5) && r.Asset == from.line:
 		from.ledger.Send(user, payments.Pay.With(payments.Payment{To: r.To, Amount: r.Amount}))
 	case r.To == chain.Abroad:

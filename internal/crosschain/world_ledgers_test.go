@@ -3,6 +3,7 @@ package crosschain
 import (
 	"fmt"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
@@ -20,6 +21,7 @@ func (w *world) launch() {
 		if e := m.byID(id); w.oneIn(2) {
 			// What it sends from now on cannot leave, so a successor may start from here.
 			w.severed[id], w.earlier[e] = true, m.export(e)
+			e.ledger.Send("bob", app.SendTransfer.With(app.Remittance{To: watched, Asset: e.line, Amount: 9}))
 		}
 		w.SendFromEach(func(v string) chain.Operation {
 			return provider.Vote.With(provider.Ballot{Validator: v, Motion: provider.Motion{Retire: &id}})
