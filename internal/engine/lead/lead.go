@@ -123,10 +123,12 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	if m.Scarce && !l.opened && !cut.Opens {
 		waiting = 0
 	}
-	closes := !l.closing && l.opened && alarm.Reached(m.Due-closingLead)
+	// So near the end, an opening of its own would only hold up the last part at the helpers.
+	nearsEnd := alarm.Reached(m.Due - closingLead)
+	closes := !l.closing && l.opened && nearsEnd
 	l.closing = l.closing || closes
 	switch {
-	case isDue || cut.Opens:
+	case isDue || cut.Opens && !nearsEnd:
 	case l.parts >= mostEarlyParts:
 		return cut, false
 	case waiting >= l.enoughForAPart() || closes && waiting >= closingPart:
@@ -147,7 +149,7 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	cut.Ends = isDue && (bytes == 0 || waiting <= largestPart || l.parts >= mostEarlyParts)
 	l.parts, l.sentAt, l.opened, l.ended = l.parts+1, alarm.Now, l.opened || cut.Opens, cut.Ends
 	switch {
-	case isDue || closes:
+	case nearsEnd:
 		cut.Haste = spread.Last
 	case m.Due-alarm.Now < lateWithin:
 		cut.Haste = spread.Late

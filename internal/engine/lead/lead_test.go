@@ -110,3 +110,20 @@ func TestABacklogDoesNotStarve(t *testing.T) {
 	require.Greater(t, fresh, 800)
 	require.Greater(t, old, 100)
 }
+
+func TestABlockThatIsBegunJustBeforeItIsDueIsOnePart(t *testing.T) {
+	p, pool := pace.New(), mempool.New(64<<20, 0)
+	p.SetInterval(250 * time.Millisecond)
+	tx := &chain.Tx{Raw: make([]byte, 1000)}
+	require.NoError(t, pool.Add(&mempool.Entry{Tx: tx}, mempool.Ledger{Saved: func(chain.TxID) bool { return false }}))
+	leader, m := New(p, 0), Moment{Due: 5 * time.Millisecond, Window: 1 << 20, Work: instant}
+
+	alarm := pace.NewAlarm(0)
+	_, due := leader.Next(pool, m, &alarm)
+	require.False(t, due)
+	alarm = pace.NewAlarm(alarm.At)
+	cut, _ := leader.Next(pool, m, &alarm)
+	require.True(t, cut.Opens && cut.Ends)
+	require.Equal(t, spread.Last, cut.Haste)
+	require.Len(t, cut.Entries, 1)
+}
