@@ -20,9 +20,7 @@ type Height struct {
 	// Patience is how long the first round waits for what is overdue.
 	Patience time.Duration
 	// Beat is the longest that a leader stays silent before its proposal.
-	Beat time.Duration
-	// Gather is how long the leader of a later round lets transactions reach it.
-	Gather         time.Duration
+	Beat           time.Duration
 	ClockAllowance chain.Duration
 	LeaseEnd       chain.Time
 }
@@ -104,7 +102,7 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 	case chain.KindPrepare:
 		r.lock = c
 	case chain.KindSkip: // C5
-		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now+r.Gather, r.Due)}
+		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now, r.Due)}
 	default: // C4
 		r.final = c
 	}

@@ -33,8 +33,6 @@ const (
 	// proposal has as far to go.
 	leastLead = 80 * time.Millisecond
 
-	// Gather lets the transactions that were meant for a skipped leader reach the next.
-	Gather = 50 * time.Millisecond
 	// AttendanceWait lets the commits of the most distant validators reach a leader.
 	AttendanceWait = 200 * time.Millisecond
 	// RelayLead is how long before its proposal a leader wants the relay's packets. On a busy machine

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
 	"harbor/internal/ledger/ledgertest"
@@ -68,7 +67,7 @@ func TestWhatWaitsToBeCheckedIsBoundedAndLeavesEveryPeerSomeRoom(t *testing.T) {
 	message, held := [][]byte{make([]byte, 64<<10)}, 0
 	for range 20 {
 		from, before := new(peerset.Peer), held
-		for in.Add(Arrival{From: from, Raw: message}, pace.Gather) {
+		for in.Add(Arrival{From: from, Raw: message}, 0) {
 			held += len(message[0])
 		}
 		require.GreaterOrEqual(t, held-before, floorBytes)
