@@ -129,7 +129,7 @@ func TestAPacketEndsAHaltInTheFirstRound(t *testing.T) {
 }
 
 func TestAPatientLeaderRecordsALateCommit(t *testing.T) {
-	const patientAt, distant = 8, 0
+	const patientAt, distant = 12, 0
 	c := newCluster(t, 7)
 	var delayed []letter
 	c.loses = func(l letter, m *wire.Message) bool {
