@@ -26,6 +26,6 @@ func (e *Engine) hasJustSigned(name string) bool {
 	return signs
 }
 
-// isAround is less strict. When blocks are short a distant region misses most of them, and without
-// collectors of its own it would miss all.
+// isAround is less strict, and is for collectors. When blocks are short a distant region misses most of
+// them, and without collectors of its own it would miss all.
 func (e *Engine) isAround(name string) bool { return e.head.Rota == nil || !e.head.Rota.IsAway(name) }

@@ -80,9 +80,6 @@ func (p *Pace) Usual() time.Duration { return p.usual }
 // Period is the time between blocks, which is longer than the interval where distance forces that.
 func (p *Pace) Period() time.Duration { return max(p.interval, min(p.usual, LongestTrip)) }
 
-// IsShort reports whether a block takes most of the period.
-func (p *Pace) IsShort() bool { return p.usual > p.Period()/2 }
-
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
 func (p *Pace) Patience() time.Duration {
