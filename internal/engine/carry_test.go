@@ -177,6 +177,12 @@ func TestAnOverdueCertificateSetsOffFewQuestions(t *testing.T) {
 	require.False(t, c.members[0].CaughtUp())
 	require.Positive(t, asked)
 	require.Less(t, asked, len(c.members)-1)
+	// It goes on so: a few for its standing, one in turn, and now and then a few with its repeated skip.
+	for range 10 {
+		asked = 0
+		c.pass(time.Second)
+		require.LessOrEqual(t, asked, 2*standing.AskedAtOnce+1)
+	}
 }
 
 func TestAStalledLedgerOfManyStaysReadable(t *testing.T) {
