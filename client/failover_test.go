@@ -139,9 +139,10 @@ func TestNothingIsCopiedWhileItsNodeIsWellAndTheLedgerStalls(t *testing.T) {
 
 func TestEverythingMovesInOrderFromANodeThatFailsAfterTakingIt(t *testing.T) {
 	for name, spoil := range map[string]func(*servertest.Port){
-		"freezes":            (*servertest.Port).Freeze,
-		"dies":               (*servertest.Port).Kill,
-		"says it is cut off": func(p *servertest.Port) { p.Behave(notCurrent) },
+		"freezes":             (*servertest.Port).Freeze,
+		"dies":                (*servertest.Port).Kill,
+		"says it is cut off":  func(p *servertest.Port) { p.Behave(notCurrent) },
+		"says it is stranded": func(p *servertest.Port) { p.Behave(servertest.Conduct{Stranded: true}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := stalledWorld(t)

@@ -36,6 +36,7 @@ const (
 
 var (
 	errBehind     = errors.New("it is behind the other nodes")
+	errStranded   = errors.New("it cannot get its transactions to the leaders")
 	errCatchingUp = &Refusal{api.RefusedCatchingUp, "the node is behind, or cut off from the validators"}
 )
 
@@ -127,6 +128,8 @@ func (s *Sender) hear(lane *lane, progress *harborv1.Progress, now time.Time) {
 	switch newest := s.ledger.seen.newest.Load(); {
 	case progress.CatchingUp || slices.ContainsFunc(progress.Refusals, func(r *harborv1.Refusal) bool { return r.Code == api.RefusedCatchingUp }):
 		fault = errCatchingUp
+	case progress.Stranded && s.hasOtherThan(lane):
+		fault = errStranded
 	case newest != nil && newest.Header.Height-1 > progress.Height && newest.Header.Time.Since(chain.Time(progress.TimeMs)) > behindAfter &&
 		s.hasOtherThan(lane):
 		fault = errBehind

@@ -672,7 +672,10 @@ type Progress struct {
 	CatchingUp bool `protobuf:"varint,9,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// Ids that this call handed in, and that have left the node's pool unsaved. The call awaits them
 	// no longer. Hand one in again to learn why.
-	Dropped       []string `protobuf:"bytes,10,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []string `protobuf:"bytes,10,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The node is current, but the last two blocks had room for what it holds and took none of it. Prefer
+	// another node, if one works. A stream gets a message as soon as this changes.
+	Stranded      bool `protobuf:"varint,11,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +778,13 @@ func (x *Progress) GetDropped() []string {
 		return x.Dropped
 	}
 	return nil
+}
+
+func (x *Progress) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 // Why a node did not take a transaction.
@@ -3896,7 +3906,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12!\n" +
 	"\fheartbeat_ms\x18\x03 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\acompact\x18\x04 \x01(\bR\acompact\x12\x18\n" +
-	"\abacklog\x18\x05 \x01(\bR\abacklog\"\xd0\x02\n" +
+	"\abacklog\x18\x05 \x01(\bR\abacklog\"\xec\x02\n" +
 	"\bProgress\x12'\n" +
 	"\x0fanswers_request\x18\x01 \x01(\bR\x0eanswersRequest\x12\x1a\n" +
 	"\baccepted\x18\x02 \x03(\tR\baccepted\x12.\n" +
@@ -3909,7 +3919,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\vcatching_up\x18\t \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
 	"\adropped\x18\n" +
-	" \x03(\tR\adropped\"\x81\x01\n" +
+	" \x03(\tR\adropped\x12\x1a\n" +
+	"\bstranded\x18\v \x01(\bR\bstranded\"\x81\x01\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +

@@ -20,8 +20,8 @@ type feed struct {
 	mu        sync.Mutex
 	heartbeat time.Duration
 	sentAt    time.Time
-	// saidBehind is what the last message said of the node.
-	saidBehind bool
+	// said is what the last message said of the node.
+	said condition
 }
 
 func newFeed(w *watcher, write func(*harborv1.Progress) error) *feed {
@@ -45,19 +45,20 @@ func (f *feed) answer(request *harborv1.WatchRequest, progress *harborv1.Progres
 func (f *feed) send(progress *harborv1.Progress) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	says := condition{progress.CatchingUp, progress.Stranded}
 	switch f.sentAt = time.Now(); {
-	case progress.AnswersRequest && progress.CatchingUp != f.saidBehind:
+	case progress.AnswersRequest && says != f.said:
 		// The node may have changed back since the answer was made.
 		f.alarm.Reset(0)
 	case f.heartbeat > 0:
 		f.alarm.Reset(f.heartbeat)
 	}
-	f.saidBehind = progress.CatchingUp
+	f.said = says
 	return f.write(progress)
 }
 
 // owesWord reports whether a message is due though there are no outcomes. None precedes the first answer.
-func (f *feed) owesWord(current, awaiting bool) bool {
+func (f *feed) owesWord(now condition, awaiting bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.sentAt.IsZero() {
@@ -67,5 +68,5 @@ func (f *feed) owesWord(current, awaiting bool) bool {
 	if f.heartbeat > quiet {
 		f.alarm.Reset(f.heartbeat - quiet)
 	}
-	return current == f.saidBehind || awaiting && f.heartbeat > 0 && quiet >= f.heartbeat
+	return now != f.said || awaiting && f.heartbeat > 0 && quiet >= f.heartbeat
 }

@@ -37,8 +37,8 @@ type hub struct {
 	lookups workers
 	// emptied lets that goroutine end without waiting for a block.
 	emptied sleep.Bell
-	// currentUntil holds the node's Changed channel from when it was last found caught up.
-	currentUntil atomic.Value
+	// wellUntil holds the node's Changed channel from when it was last found well.
+	wellUntil atomic.Value
 
 	mu       sync.Mutex
 	watching map[chain.TxID][]*watcher
@@ -191,17 +191,21 @@ func (h *hub) forget(id chain.TxID, ends func(*watcher) bool) {
 	}
 }
 
-// isCurrent reports whether the node is caught up. While it is, all messages share one look at its status.
-func (h *hub) isCurrent() bool {
+// A condition is what every Progress says of the node. The zero value is well.
+type condition struct{ behind, stranded bool }
+
+// condition looks at the node's status. While that is well, all messages share one look.
+func (h *hub) condition() condition {
 	changed := h.node.Changed()
-	if h.currentUntil.Load() == changed {
-		return true
+	if h.wellUntil.Load() == changed {
+		return condition{}
 	}
-	current := h.node.Status().CaughtUp
-	if current {
-		h.currentUntil.Store(changed)
+	status := h.node.Status()
+	c := condition{!status.CaughtUp, status.Stranded}
+	if c == (condition{}) {
+		h.wellUntil.Store(changed)
 	}
-	return current
+	return c
 }
 
 // take returns up to limit of a watcher's outcomes, and whether it then awaits no others.

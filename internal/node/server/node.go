@@ -33,7 +33,7 @@ type Node interface {
 	// PinLast is Pin whether or not the node is current. The state is certified, but may be old.
 	PinLast() (*ledger.Head, *state.Version)
 	Status() Status
-	// Changed returns a channel that closes when Status().CaughtUp may have changed.
+	// Changed returns a channel that closes when Status().CaughtUp or Stranded may have changed.
 	Changed() <-chan struct{}
 	// Submit checks transactions, signatures included, and answers for each in order. Unless settle is nil,
 	// it is told of each one that this call adds to the pool, as that leaves, whether it was saved.

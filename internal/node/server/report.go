@@ -13,7 +13,8 @@ import (
 // the memory that it has paid for them.
 func (s *service) report(ctx context.Context, progress *harborv1.Progress, news []outcome) (paid int, _ error) {
 	head, _ := s.node.Head()
-	progress.Height, progress.TimeMs, progress.CatchingUp = head.Height, uint64(head.Time), !s.watchers.isCurrent()
+	now := s.watchers.condition()
+	progress.Height, progress.TimeMs, progress.CatchingUp, progress.Stranded = head.Height, uint64(head.Time), now.behind, now.stranded
 	slices.SortStableFunc(news, func(a, b outcome) int { return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.index, b.index)) })
 	var indexes []uint32
 	for i, o := range news {

@@ -151,7 +151,7 @@ func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-
 		if err != nil {
 			return err
 		}
-		if len(news) > 0 || out.owesWord(s.watchers.isCurrent(), !done) {
+		if len(news) > 0 || out.owesWord(s.watchers.condition(), !done) {
 			progress := new(harborv1.Progress)
 			paid, err := s.report(ctx, progress, news)
 			if w.call.release(len(news) * portionBytes); err == nil {

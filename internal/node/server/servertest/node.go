@@ -22,8 +22,8 @@ import (
 type Conduct struct {
 	// Lagging takes no new block, and CatchingUp admits to being behind.
 	Lagging, CatchingUp bool
-	// Swallowing accepts transactions, calls them pending, and brings them to no leader.
-	Swallowing bool
+	// Swallowing accepts transactions, calls them pending, and brings them to no leader. Stranded admits to that.
+	Swallowing, Stranded bool
 	// Refusal is given to every transaction.
 	Refusal *engine.Refusal
 	// Wanted and Evidence are what a relay is told.
@@ -162,7 +162,7 @@ func (n *Node) Status() server.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	halted := n.conduct.Refusal != nil && n.conduct.Refusal.Code == engine.RefusedHalted
-	return server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Halted: halted, PoolTxs: len(n.pool)}}
+	return server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Stranded: n.conduct.Stranded, Halted: halted, PoolTxs: len(n.pool)}}
 }
 
 // Changed implements server.Node.
