@@ -175,7 +175,12 @@ func (e *Engine) turns(alarm *pace.Alarm) []forward.Turn {
 	case h.rules.Final() != nil || e.claims.Behind || h.rules.Lock() != nil:
 	case doubted:
 		from = max(alarm.Now, h.rules.Due)
-		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{e.nextLeader()}, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
+		leaders := []int{e.nextLeader()}
+		// The others may not share this validator's doubt, as when it alone has benched the leader.
+		if round.block.Stream().Len() > 0 && round.block.Proposal() == nil && h.rules.Leader() != leaders[0] {
+			leaders = append(leaders, h.rules.Leader())
+		}
+		turns = append(turns, forward.Turn{Height: round.Height, Leaders: leaders, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
 	case round.block.Proposal() == nil && (round.leader == nil || !round.leader.Ended()):
 		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{h.rules.Leader()}, Cutoff: from, Open: round.block.IsOpen()})
 	}
