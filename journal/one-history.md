@@ -10,14 +10,14 @@ name, because no history had both. Nothing checked what a client says, and most 
 The test of transfers is gone, and its model is part of [the one of stake](cross-chain-model.md). Three choices mattered.
 
 - **Every balance comes from what users signed.** The model decodes each block's transactions, says how each payment, transfer and
-  launch must end, and keeps a purse for every account, the five without a key included. A return must have a reason that
+  launch must end, and keeps a purse for every account, those without a key included. A return must have a reason that
   the model knows of. The old test excused any return to a ledger that had ever been retiring.
 - **A takeover may start from an earlier block.** The model then undoes what followed: payments vanish, arrivals are in flight
   again, and some transfers never left. At first no history had one of those, since the provider had always read
   the ledger to its end. Now half of the retirements also cut the ledger's relays.
 - **The clients are the real ones, through the real API.** Calling `Sightings.Locate` directly is far cheaper, but would have left
   out the routes, the cursors and the names, where most wrong answers were. So each step tracks one transfer and reads one line's
-  deposits. That is about half of a seed's 9 s of one core.
+  deposits. That is about half of a seed's 4 to 9 s of one core, as the machine is idle or busy.
 
 The client reads the wall clock, and a history jumps by days. In the future no ledger looks silent, so a reader never asks for a successor. In
 the past no set looks liable, so a lagging consumer cannot be verified. The history is in the past, and each visit makes a new client that
@@ -25,12 +25,13 @@ meets the headers in the order of their sets. The test therefore says nothing of
 
 ## Result
 
-Seeds 1 to 168 agree with the model. The last 160 of them had 58,890 provider blocks, 9,291 of those under earlier rules, and 162,966 consumer
-blocks, with 821 penalties, 15,626 payouts, 888 takeovers, 19,534 deliveries, 11,009 returns and 118 transfers that never left. The client tracked
-61,299 times, and read 18,696 deposits. The histories found no fault in the product. Seeds 49 and 150 found two in the model, which knew too
+Seeds 1 to 150 agree with the model. They have 56,152 provider blocks, 8,261 of them under earlier rules, and 160,481 consumer blocks, with 736
+penalties, 15,044 payouts, 825 takeovers, 18,320 deliveries, 9,784 returns and 192 transfers that never left. The client tracked 58,161 times,
+and read 17,545 deposits. The histories found no fault in the product. An earlier run of 160 found two in the model, which knew too
 few reasons for a return: a successor may start on older rules than its predecessor had, and a destination may launch while a transfer is on its way.
+When fee credit came, its query failed the test until the model knew sponsors.
 
-`make planted` plants 15 faults for it. Thirteen fall to seed 1, stranded foreign fees to seed 2, and a user who dates its own fees to seed 4.
+`make planted` plants 15 faults for it. Twelve fall to the first seed, and the others by the third.
 My first plant of a payment to `chain.Abroad` passed 16 seeds: the bank refuses that address a second time, so it was no fault.
 
 Eight more need thousands of transfers, a full state or a restarted node, and are planted for the tests that their fixes came with. The
