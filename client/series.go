@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"harbor/chain"
+)
+
+// What is under way behind a failure may still be charged its fee. So a series starts with few at once,
+// and earns one more with each success.
+const firstUnderWay, mostUnderWay = 64, 4096
+
+// A SeriesError says why a series stopped. Every draft before Index has succeeded.
+type SeriesError struct {
+	Index int
+	// Receipt is that of the draft at Index, if it was saved as failed. Otherwise Err is what Ledger.Send
+	// would have returned for it, or why it could not be signed.
+	Receipt *Receipt
+	Err     error
+	// Signed has the transactions from Index on that were signed. After a Receipt or ErrExpired, none of them
+	// can take effect. After an *Undecided, send these again before you sign their drafts afresh.
+	Signed []*chain.Tx
+}
+
+func (e *SeriesError) Error() string {
+	if e.Receipt != nil {
+		return fmt.Sprintf("the series stopped at transaction %d, counted from 0, which failed (%s)", e.Index, e.Receipt.Failure)
+	}
+	return fmt.Sprintf("the series stopped at transaction %d, counted from 0: %v", e.Index, e.Err)
+}
+
+func (e *SeriesError) Unwrap() error { return e.Err }
+
+// SendSeries signs and sends drafts so that they take effect in order, each only if all before it have
+// succeeded. Many go into one block, and each is signed when its turn comes, so a series may be of any
+// length. It returns the receipts of those that succeeded, and a *SeriesError unless all did.
+func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []Draft) ([]*Receipt, error) {
+	for i := 1; i < len(drafts); i++ {
+		if drafts[i].After != nil {
+			return nil, &SeriesError{Err: fmt.Errorf("draft %d has an After, which only the first of a series may have", i)}
+		}
+	}
+	prices, err := l.Status(ctx)
+	if err != nil {
+		return nil, &SeriesError{Err: l.blameRetirement(ctx, err)}
+	}
+	s := series{sender: l.NewSender(SenderOptions{Persist: true}), key: key, prices: prices}
+	defer s.sender.Close()
+	receipts := make([]*Receipt, 0, len(drafts))
+	for len(receipts) < len(drafts) {
+		var unsent error
+		for next := len(receipts) + len(s.signed); unsent == nil && next < min(len(drafts), len(receipts)+min(firstUnderWay+len(receipts), mostUnderWay)); next++ {
+			unsent = s.send(drafts[next])
+		}
+		if len(s.signed) == 0 {
+			return receipts, &SeriesError{Index: len(receipts), Err: unsent}
+		}
+		receipt, err := s.awaitFirst(ctx)
+		if err != nil || !receipt.Succeeded() {
+			return receipts, &SeriesError{len(receipts), receipt, l.blameRetirement(ctx, err), s.signed}
+		}
+		receipts, s.signed, s.outcomes = append(receipts, receipt), s.signed[1:], s.outcomes[1:]
+	}
+	return receipts, nil
+}
+
+// A series is the transactions that are under way, oldest first.
+type series struct {
+	sender   *Sender
+	key      chain.PrivateKey
+	prices   *Status
+	signed   []*chain.Tx
+	outcomes []chan conclusion
+}
+
+func (s *series) send(draft Draft) error {
+	if draft.MaxFee == 0 {
+		draft.MaxFee = s.prices.MaxFee(draft.Operations)
+	}
+	// One that is known to have succeeded is not named, since a ledger forgets ids after a while.
+	if len(s.signed) > 0 {
+		draft.After = &s.signed[len(s.signed)-1].ID
+	}
+	tx, err := Sign(s.sender.ledger.domain, s.key, draft)
+	if err != nil {
+		return err
+	}
+	outcome := make(chan conclusion, 1)
+	if err := s.sender.Send(tx, AnyNode, func(receipt *Receipt, err error) { outcome <- conclusion{receipt: receipt, err: err} }); err != nil {
+		return err
+	}
+	s.signed, s.outcomes = append(s.signed, tx), append(s.outcomes, outcome)
+	return nil
+}
+
+func (s *series) awaitFirst(ctx context.Context) (*Receipt, error) {
+	select {
+	case outcome := <-s.outcomes[0]:
+		return outcome.receipt, outcome.err
+	case <-ctx.Done():
+		return nil, &Undecided{s.signed[0].ID, context.Cause(ctx)}
+	}
+}
