@@ -1,4 +1,4 @@
-// Package staking lets a Go program delegate stake, and read the provider with verified queries.
+// Package staking lets a Go program delegate stake, run a validator, launch a ledger, and read the provider with verified queries.
 //
 //	change := staking.StakeChange{Validator: "v1", Amount: 1000}
 //	tx, err := c.Provider().Sign(ctx, key, client.Draft{Operations: []chain.Operation{staking.Delegate.With(change)}})
@@ -9,10 +9,16 @@
 // that code. The rest of it, which founds a network and runs blocks, is not public.
 package staking
 
-import "harbor/internal/crosschain/provider"
+import (
+	"harbor/apps/payments"
+	"harbor/internal/crosschain/provider"
+)
 
-// Application finds any of the provider's operations and queries by name, those of validators too.
+// Application finds any of the provider's operations and queries by name.
 var Application = provider.Application
+
+// Pay is the payment of every ledger, which the provider has too.
+var Pay = payments.Pay
 
 // The operations of a delegator.
 var (

@@ -45,16 +45,21 @@ func TestStakeIsDelegatedAndReadBackVerified(t *testing.T) {
 	require.Equal(t, []staking.Delegation{{Validator: name, Amount: 10}}, stake.Value.Delegations)
 }
 
-func TestEveryQueryAndEveryTypeInOneHasAPublicName(t *testing.T) {
-	file, err := parser.ParseFile(token.NewFileSet(), "queries.go", nil, parser.SkipObjectResolution)
-	require.NoError(t, err)
+func TestEveryOperationAndQueryAndEveryTypeInOneHasAPublicName(t *testing.T) {
 	declared := map[string]bool{}
-	ast.Inspect(file, func(node ast.Node) bool {
-		if name, ok := node.(*ast.Ident); ok {
-			declared[strings.ToLower(name.Name)] = true
-		}
-		return true
-	})
+	for _, name := range []string{"queries.go", "staking.go", "validators.go"} {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.SkipObjectResolution)
+		require.NoError(t, err)
+		ast.Inspect(file, func(node ast.Node) bool {
+			switch spec := node.(type) {
+			case *ast.TypeSpec:
+				declared[strings.ToLower(spec.Name.Name)] = true
+			case *ast.ValueSpec:
+				declared[strings.ToLower(spec.Names[0].Name)] = true
+			}
+			return true
+		})
+	}
 	// A Deadline is called a Point where it is defined.
 	declared["point"] = declared["deadline"]
 
@@ -69,6 +74,10 @@ func TestEveryQueryAndEveryTypeInOneHasAPublicName(t *testing.T) {
 				visit(field.Type)
 			}
 		}
+	}
+	for _, operation := range staking.Application.Operations {
+		require.True(t, declared[strings.ReplaceAll(operation.Kind(), "-", "")], "the operation %s has no public name", operation.Kind())
+		visit(reflect.ValueOf(operation).MethodByName("With").Type().In(0))
 	}
 	for _, query := range staking.Application.Queries {
 		require.True(t, declared[strings.ReplaceAll(query.Name(), "-", "")+"query"], "the query %s has no public name", query.Name())
