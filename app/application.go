@@ -70,16 +70,19 @@ func (a *Application) Operation(kind string) AnyOperation {
 			return operation
 		}
 	}
-	common := foreignOperations
-	if slices.ContainsFunc(a.Operations, freesFunds) {
-		common = freeOperations
-	}
-	for _, operation := range common {
+	for _, operation := range a.commonOperations() {
 		if operation.Kind() == kind {
 			return operation
 		}
 	}
 	return nil
+}
+
+func (a *Application) commonOperations() []AnyOperation {
+	if slices.ContainsFunc(a.Operations, freesFunds) {
+		return freeOperations
+	}
+	return foreignOperations
 }
 
 // AllQueries returns the queries that every application has, and then its own.

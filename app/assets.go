@@ -104,7 +104,7 @@ func (c *Context) moveAsset(from, to chain.Address, asset chain.Asset, amount ui
 // An AssetsRequest asks for an account's balances of other ledgers' currencies, from one asset on.
 type AssetsRequest struct {
 	Account chain.Address `json:"account"`
-	From    chain.Asset   `json:"from"`
+	From    chain.Asset   `json:"from,omitempty"`
 }
 
 // An AssetsPage has at most 256 holdings. If it is full, more may follow its last.

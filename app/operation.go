@@ -3,6 +3,7 @@ package app
 import (
 	"encoding/json"
 
+	"harbor/app/schema"
 	"harbor/chain"
 	"harbor/codec"
 )
@@ -17,6 +18,8 @@ type AnyOperation interface {
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
 	FromJSON(text []byte) (chain.Operation, error)
 	ToJSON(body []byte) ([]byte, error)
+	// Describe gives the form of the arguments, for programs that lack the operation's code.
+	Describe() schema.Operation
 }
 
 // A Step is a decoded operation.

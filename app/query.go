@@ -2,6 +2,8 @@ package app
 
 import (
 	"encoding/json"
+
+	"harbor/app/schema"
 )
 
 // AnyQuery is a Query of any types.
@@ -9,6 +11,8 @@ type AnyQuery interface {
 	Name() string
 	// AnswerJSON runs the query on a request in JSON, and answers in JSON.
 	AnswerJSON(view *View, request []byte) ([]byte, error)
+	// Describe gives the forms of the request and the answer, for programs that lack the query's code.
+	Describe() schema.Query
 }
 
 // A Query reads state. A node sends a proof of all that the query read, and a client runs the same

@@ -39,6 +39,9 @@ const (
 	// LedgerServiceGetGenesisProcedure is the fully-qualified name of the LedgerService's GetGenesis
 	// RPC.
 	LedgerServiceGetGenesisProcedure = "/harbor.v1.LedgerService/GetGenesis"
+	// LedgerServiceGetApplicationProcedure is the fully-qualified name of the LedgerService's
+	// GetApplication RPC.
+	LedgerServiceGetApplicationProcedure = "/harbor.v1.LedgerService/GetApplication"
 	// LedgerServiceSubmitProcedure is the fully-qualified name of the LedgerService's Submit RPC.
 	LedgerServiceSubmitProcedure = "/harbor.v1.LedgerService/Submit"
 	// LedgerServiceWatchProcedure is the fully-qualified name of the LedgerService's Watch RPC.
@@ -104,6 +107,8 @@ type LedgerServiceClient interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// What the ledger started from.
 	GetGenesis(context.Context, *GetGenesisRequest) (*GetGenesisResponse, error)
+	// The application's operations and queries, and the forms of their arguments. It is not proven.
+	GetApplication(context.Context, *GetApplicationRequest) (*GetApplicationResponse, error)
 	// Hands in transactions, and with wait_ms waits for their receipts.
 	Submit(context.Context, *SubmitRequest) (*Progress, error)
 	// Hands in transactions or names ids, and reports on them until each has an outcome.
@@ -173,6 +178,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetGenesisProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetGenesis")),
+			connect.WithClientOptions(opts...),
+		),
+		getApplication: connect.NewClient[GetApplicationRequest, GetApplicationResponse](
+			httpClient,
+			baseURL+LedgerServiceGetApplicationProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetApplication")),
 			connect.WithClientOptions(opts...),
 		),
 		submit: connect.NewClient[SubmitRequest, Progress](
@@ -320,6 +331,7 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type ledgerServiceClient struct {
 	getStatus      *connect.Client[GetStatusRequest, GetStatusResponse]
 	getGenesis     *connect.Client[GetGenesisRequest, GetGenesisResponse]
+	getApplication *connect.Client[GetApplicationRequest, GetApplicationResponse]
 	submit         *connect.Client[SubmitRequest, Progress]
 	watch          *connect.Client[WatchRequest, Progress]
 	pipeline       *connect.Client[WatchRequest, Progress]
@@ -357,6 +369,15 @@ func (c *ledgerServiceClient) GetStatus(ctx context.Context, req *GetStatusReque
 // GetGenesis calls harbor.v1.LedgerService.GetGenesis.
 func (c *ledgerServiceClient) GetGenesis(ctx context.Context, req *GetGenesisRequest) (*GetGenesisResponse, error) {
 	response, err := c.getGenesis.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetApplication calls harbor.v1.LedgerService.GetApplication.
+func (c *ledgerServiceClient) GetApplication(ctx context.Context, req *GetApplicationRequest) (*GetApplicationResponse, error) {
+	response, err := c.getApplication.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -548,6 +569,8 @@ type LedgerServiceHandler interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// What the ledger started from.
 	GetGenesis(context.Context, *GetGenesisRequest) (*GetGenesisResponse, error)
+	// The application's operations and queries, and the forms of their arguments. It is not proven.
+	GetApplication(context.Context, *GetApplicationRequest) (*GetApplicationResponse, error)
 	// Hands in transactions, and with wait_ms waits for their receipts.
 	Submit(context.Context, *SubmitRequest) (*Progress, error)
 	// Hands in transactions or names ids, and reports on them until each has an outcome.
@@ -613,6 +636,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetGenesisProcedure,
 		svc.GetGenesis,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetGenesis")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetApplicationHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetApplicationProcedure,
+		svc.GetApplication,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetApplication")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceSubmitHandler := connect.NewUnaryHandlerSimple(
@@ -759,6 +788,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetGenesisProcedure:
 			ledgerServiceGetGenesisHandler.ServeHTTP(w, r)
+		case LedgerServiceGetApplicationProcedure:
+			ledgerServiceGetApplicationHandler.ServeHTTP(w, r)
 		case LedgerServiceSubmitProcedure:
 			ledgerServiceSubmitHandler.ServeHTTP(w, r)
 		case LedgerServiceWatchProcedure:
@@ -820,6 +851,10 @@ func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *GetStatusRe
 
 func (UnimplementedLedgerServiceHandler) GetGenesis(context.Context, *GetGenesisRequest) (*GetGenesisResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetGenesis is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetApplication(context.Context, *GetApplicationRequest) (*GetApplicationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetApplication is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Submit(context.Context, *SubmitRequest) (*Progress, error) {

@@ -423,6 +423,87 @@ func (x *NodeStatus) GetAbsent() []string {
 	return nil
 }
 
+type GetApplicationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetApplicationRequest) Reset() {
+	*x = GetApplicationRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetApplicationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetApplicationRequest) ProtoMessage() {}
+
+func (x *GetApplicationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetApplicationRequest.ProtoReflect.Descriptor instead.
+func (*GetApplicationRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+type GetApplicationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// docs/api.md gives its form.
+	DescriptionJson string `protobuf:"bytes,1,opt,name=description_json,json=descriptionJson,proto3" json:"description_json,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetApplicationResponse) Reset() {
+	*x = GetApplicationResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetApplicationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetApplicationResponse) ProtoMessage() {}
+
+func (x *GetApplicationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetApplicationResponse.ProtoReflect.Descriptor instead.
+func (*GetApplicationResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetApplicationResponse) GetDescriptionJson() string {
+	if x != nil {
+		return x.DescriptionJson
+	}
+	return ""
+}
+
 type GetGenesisRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -431,7 +512,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +524,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +537,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type GetGenesisResponse struct {
@@ -468,7 +549,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +561,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +574,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetGenesisResponse) GetGenesis() *Genesis {
@@ -517,7 +598,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +610,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +623,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -587,7 +668,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +680,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +693,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetTransactions() [][]byte {
@@ -682,7 +763,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +775,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +788,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetAnswersRequest() bool {
@@ -806,7 +887,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +899,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +912,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetIndex() uint32 {
@@ -887,7 +968,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +980,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +993,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipts) GetBlock() *CertifiedHeader {
@@ -961,7 +1042,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1054,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1067,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransactionRequest) GetId() string {
@@ -1017,7 +1098,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1110,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1123,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTransactionResponse) GetStatus() string {
@@ -1091,7 +1172,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1184,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1197,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transaction) GetId() string {
@@ -1186,7 +1267,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1279,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1292,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Operation) GetKind() string {
@@ -1242,7 +1323,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1335,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1348,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1300,7 +1381,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1393,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1406,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHeaderResponse) GetBlock() *CertifiedHeader {
@@ -1345,7 +1426,7 @@ type StreamHeadersRequest struct {
 
 func (x *StreamHeadersRequest) Reset() {
 	*x = StreamHeadersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1438,7 @@ func (x *StreamHeadersRequest) String() string {
 func (*StreamHeadersRequest) ProtoMessage() {}
 
 func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1451,7 @@ func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersRequest.ProtoReflect.Descriptor instead.
 func (*StreamHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamHeadersRequest) GetFromHeight() uint64 {
@@ -1389,7 +1470,7 @@ type StreamHeadersResponse struct {
 
 func (x *StreamHeadersResponse) Reset() {
 	*x = StreamHeadersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1482,7 @@ func (x *StreamHeadersResponse) String() string {
 func (*StreamHeadersResponse) ProtoMessage() {}
 
 func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1495,7 @@ func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersResponse.ProtoReflect.Descriptor instead.
 func (*StreamHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamHeadersResponse) GetBlock() *CertifiedHeader {
@@ -1433,7 +1514,7 @@ type GetMilestoneRequest struct {
 
 func (x *GetMilestoneRequest) Reset() {
 	*x = GetMilestoneRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1526,7 @@ func (x *GetMilestoneRequest) String() string {
 func (*GetMilestoneRequest) ProtoMessage() {}
 
 func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1539,7 @@ func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneRequest.ProtoReflect.Descriptor instead.
 func (*GetMilestoneRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetMilestoneRequest) GetHeight() uint64 {
@@ -1481,7 +1562,7 @@ type GetMilestoneResponse struct {
 
 func (x *GetMilestoneResponse) Reset() {
 	*x = GetMilestoneResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1574,7 @@ func (x *GetMilestoneResponse) String() string {
 func (*GetMilestoneResponse) ProtoMessage() {}
 
 func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1587,7 @@ func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneResponse.ProtoReflect.Descriptor instead.
 func (*GetMilestoneResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetMilestoneResponse) GetBlock() *CertifiedHeader {
@@ -1534,7 +1615,7 @@ type GetAncestorsRequest struct {
 
 func (x *GetAncestorsRequest) Reset() {
 	*x = GetAncestorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1627,7 @@ func (x *GetAncestorsRequest) String() string {
 func (*GetAncestorsRequest) ProtoMessage() {}
 
 func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1640,7 @@ func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAncestorsRequest) GetHeight() uint64 {
@@ -1586,7 +1667,7 @@ type GetAncestorsResponse struct {
 
 func (x *GetAncestorsResponse) Reset() {
 	*x = GetAncestorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1679,7 @@ func (x *GetAncestorsResponse) String() string {
 func (*GetAncestorsResponse) ProtoMessage() {}
 
 func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1692,7 @@ func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAncestorsResponse) GetHeaders() [][]byte {
@@ -1639,7 +1720,7 @@ type GetBlocksRequest struct {
 
 func (x *GetBlocksRequest) Reset() {
 	*x = GetBlocksRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1732,7 @@ func (x *GetBlocksRequest) String() string {
 func (*GetBlocksRequest) ProtoMessage() {}
 
 func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1745,7 @@ func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBlocksRequest) GetFromHeight() uint64 {
@@ -1720,7 +1801,7 @@ type GetBlocksResponse struct {
 
 func (x *GetBlocksResponse) Reset() {
 	*x = GetBlocksResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1813,7 @@ func (x *GetBlocksResponse) String() string {
 func (*GetBlocksResponse) ProtoMessage() {}
 
 func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1826,7 @@ func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBlocksResponse) GetBlocks() []*EncodedBlock {
@@ -1777,7 +1858,7 @@ type EncodedBlock struct {
 
 func (x *EncodedBlock) Reset() {
 	*x = EncodedBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1870,7 @@ func (x *EncodedBlock) String() string {
 func (*EncodedBlock) ProtoMessage() {}
 
 func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1883,7 @@ func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedBlock.ProtoReflect.Descriptor instead.
 func (*EncodedBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EncodedBlock) GetBlock() *CertifiedHeader {
@@ -1846,7 +1927,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1939,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1952,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -1913,7 +1994,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2006,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2019,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBlockResponse) GetBlock() *CertifiedHeader {
@@ -1993,7 +2074,7 @@ type GetValidatorsRequest struct {
 
 func (x *GetValidatorsRequest) Reset() {
 	*x = GetValidatorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2086,7 @@ func (x *GetValidatorsRequest) String() string {
 func (*GetValidatorsRequest) ProtoMessage() {}
 
 func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2099,7 @@ func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetValidatorsRequest) GetHeight() uint64 {
@@ -2039,7 +2120,7 @@ type GetValidatorsResponse struct {
 
 func (x *GetValidatorsResponse) Reset() {
 	*x = GetValidatorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2132,7 @@ func (x *GetValidatorsResponse) String() string {
 func (*GetValidatorsResponse) ProtoMessage() {}
 
 func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2145,7 @@ func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetValidatorsResponse) GetHeight() uint64 {
@@ -2091,7 +2172,7 @@ type GetAttendanceRequest struct {
 
 func (x *GetAttendanceRequest) Reset() {
 	*x = GetAttendanceRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2184,7 @@ func (x *GetAttendanceRequest) String() string {
 func (*GetAttendanceRequest) ProtoMessage() {}
 
 func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2197,7 @@ func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAttendanceRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetAttendanceRequest) GetCount() uint32 {
@@ -2138,7 +2219,7 @@ type GetAttendanceResponse struct {
 
 func (x *GetAttendanceResponse) Reset() {
 	*x = GetAttendanceResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2231,7 @@ func (x *GetAttendanceResponse) String() string {
 func (*GetAttendanceResponse) ProtoMessage() {}
 
 func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2244,7 @@ func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAttendanceResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetAttendanceResponse) GetFromHeight() uint64 {
@@ -2201,7 +2282,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2294,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2307,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Attendance) GetName() string {
@@ -2273,7 +2354,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2366,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2379,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueryRequest) GetName() string {
@@ -2352,7 +2433,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2445,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2458,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryResponse) GetAnswerJson() string {
@@ -2444,7 +2525,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2537,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2550,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -2506,7 +2587,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2599,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2612,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamEventsRequest) GetAfter() *Cursor {
@@ -2566,7 +2647,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2659,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2672,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*PlacedEvent {
@@ -2624,7 +2705,7 @@ type PlacedEvent struct {
 
 func (x *PlacedEvent) Reset() {
 	*x = PlacedEvent{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2717,7 @@ func (x *PlacedEvent) String() string {
 func (*PlacedEvent) ProtoMessage() {}
 
 func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2730,7 @@ func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacedEvent.ProtoReflect.Descriptor instead.
 func (*PlacedEvent) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PlacedEvent) GetCursor() *Cursor {
@@ -2699,7 +2780,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2792,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2805,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetHistoryRequest) GetAccount() string {
@@ -2763,7 +2844,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2856,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2869,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetHistoryResponse) GetOpeningBalance() uint64 {
@@ -2831,7 +2912,7 @@ type HistoryBlock struct {
 
 func (x *HistoryBlock) Reset() {
 	*x = HistoryBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2924,7 @@ func (x *HistoryBlock) String() string {
 func (*HistoryBlock) ProtoMessage() {}
 
 func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2937,7 @@ func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
 func (*HistoryBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HistoryBlock) GetResults() *Receipts {
@@ -2885,7 +2966,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2978,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2991,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -2942,7 +3023,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3035,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3048,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -3011,7 +3092,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3104,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3117,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetTransfersRequest) GetToLedgerId() uint32 {
@@ -3075,7 +3156,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3168,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3181,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetTransfersResponse) GetSent() uint64 {
@@ -3142,7 +3223,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3235,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3248,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -3213,7 +3294,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3306,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3319,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -3342,7 +3423,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3435,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3448,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -3387,7 +3468,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3480,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3493,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -3436,7 +3517,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3529,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3542,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -3502,7 +3583,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3595,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3608,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -3577,7 +3658,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3670,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3683,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -3627,7 +3708,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3720,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3733,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 type GetFirstStateRequest struct {
@@ -3664,7 +3745,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3757,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3770,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -3709,7 +3790,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3802,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3815,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -3755,7 +3836,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3848,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3861,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -3802,7 +3883,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3895,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3908,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -3893,7 +3974,10 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rwindow_missed\x18\v \x01(\x04R\fwindowMissed\x12'\n" +
 	"\x0fwindow_attended\x18\f \x01(\x04R\x0ewindowAttended\x12\x1b\n" +
 	"\twrong_key\x18\r \x01(\bR\bwrongKey\x12\x16\n" +
-	"\x06absent\x18\x0e \x03(\tR\x06absent\"\x13\n" +
+	"\x06absent\x18\x0e \x03(\tR\x06absent\"\x17\n" +
+	"\x15GetApplicationRequest\"C\n" +
+	"\x16GetApplicationResponse\x12)\n" +
+	"\x10description_json\x18\x01 \x01(\tR\x0fdescriptionJson\"\x13\n" +
 	"\x11GetGenesisRequest\"B\n" +
 	"\x12GetGenesisResponse\x12,\n" +
 	"\agenesis\x18\x01 \x01(\v2\x12.harbor.v1.GenesisR\agenesis\"w\n" +
@@ -4138,11 +4222,12 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\xc1\x0e\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\x98\x0f\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
-	"GetGenesis\x12\x1c.harbor.v1.GetGenesisRequest\x1a\x1d.harbor.v1.GetGenesisResponse\x127\n" +
+	"GetGenesis\x12\x1c.harbor.v1.GetGenesisRequest\x1a\x1d.harbor.v1.GetGenesisResponse\x12U\n" +
+	"\x0eGetApplication\x12 .harbor.v1.GetApplicationRequest\x1a!.harbor.v1.GetApplicationResponse\x127\n" +
 	"\x06Submit\x12\x18.harbor.v1.SubmitRequest\x1a\x13.harbor.v1.Progress\x127\n" +
 	"\x05Watch\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress0\x01\x12<\n" +
 	"\bPipeline\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress(\x010\x01\x12U\n" +
@@ -4180,168 +4265,172 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
 	(*NodeStatus)(nil),             // 2: harbor.v1.NodeStatus
-	(*GetGenesisRequest)(nil),      // 3: harbor.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),     // 4: harbor.v1.GetGenesisResponse
-	(*SubmitRequest)(nil),          // 5: harbor.v1.SubmitRequest
-	(*WatchRequest)(nil),           // 6: harbor.v1.WatchRequest
-	(*Progress)(nil),               // 7: harbor.v1.Progress
-	(*Refusal)(nil),                // 8: harbor.v1.Refusal
-	(*Receipts)(nil),               // 9: harbor.v1.Receipts
-	(*GetTransactionRequest)(nil),  // 10: harbor.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil), // 11: harbor.v1.GetTransactionResponse
-	(*Transaction)(nil),            // 12: harbor.v1.Transaction
-	(*Operation)(nil),              // 13: harbor.v1.Operation
-	(*GetHeaderRequest)(nil),       // 14: harbor.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),      // 15: harbor.v1.GetHeaderResponse
-	(*StreamHeadersRequest)(nil),   // 16: harbor.v1.StreamHeadersRequest
-	(*StreamHeadersResponse)(nil),  // 17: harbor.v1.StreamHeadersResponse
-	(*GetMilestoneRequest)(nil),    // 18: harbor.v1.GetMilestoneRequest
-	(*GetMilestoneResponse)(nil),   // 19: harbor.v1.GetMilestoneResponse
-	(*GetAncestorsRequest)(nil),    // 20: harbor.v1.GetAncestorsRequest
-	(*GetAncestorsResponse)(nil),   // 21: harbor.v1.GetAncestorsResponse
-	(*GetBlocksRequest)(nil),       // 22: harbor.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),      // 23: harbor.v1.GetBlocksResponse
-	(*EncodedBlock)(nil),           // 24: harbor.v1.EncodedBlock
-	(*GetBlockRequest)(nil),        // 25: harbor.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),       // 26: harbor.v1.GetBlockResponse
-	(*GetValidatorsRequest)(nil),   // 27: harbor.v1.GetValidatorsRequest
-	(*GetValidatorsResponse)(nil),  // 28: harbor.v1.GetValidatorsResponse
-	(*GetAttendanceRequest)(nil),   // 29: harbor.v1.GetAttendanceRequest
-	(*GetAttendanceResponse)(nil),  // 30: harbor.v1.GetAttendanceResponse
-	(*Attendance)(nil),             // 31: harbor.v1.Attendance
-	(*QueryRequest)(nil),           // 32: harbor.v1.QueryRequest
-	(*QueryResponse)(nil),          // 33: harbor.v1.QueryResponse
-	(*Cursor)(nil),                 // 34: harbor.v1.Cursor
-	(*StreamEventsRequest)(nil),    // 35: harbor.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),   // 36: harbor.v1.StreamEventsResponse
-	(*PlacedEvent)(nil),            // 37: harbor.v1.PlacedEvent
-	(*GetHistoryRequest)(nil),      // 38: harbor.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 39: harbor.v1.GetHistoryResponse
-	(*HistoryBlock)(nil),           // 40: harbor.v1.HistoryBlock
-	(*GetLogRequest)(nil),          // 41: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 42: harbor.v1.GetLogResponse
-	(*GetTransfersRequest)(nil),    // 43: harbor.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 44: harbor.v1.GetTransfersResponse
-	(*GetInboxRequest)(nil),        // 45: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 46: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 47: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 48: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 49: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 50: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 51: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 52: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 53: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 54: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 55: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 56: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 57: harbor.v1.Terms
-	(*Settings)(nil),               // 58: harbor.v1.Settings
-	(*Genesis)(nil),                // 59: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 60: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 61: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 62: harbor.v1.Validator
-	(*Result)(nil),                 // 63: harbor.v1.Result
-	(*Event)(nil),                  // 64: harbor.v1.Event
-	(*Certificate)(nil),            // 65: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 66: harbor.v1.LogEnd
+	(*GetApplicationRequest)(nil),  // 3: harbor.v1.GetApplicationRequest
+	(*GetApplicationResponse)(nil), // 4: harbor.v1.GetApplicationResponse
+	(*GetGenesisRequest)(nil),      // 5: harbor.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 6: harbor.v1.GetGenesisResponse
+	(*SubmitRequest)(nil),          // 7: harbor.v1.SubmitRequest
+	(*WatchRequest)(nil),           // 8: harbor.v1.WatchRequest
+	(*Progress)(nil),               // 9: harbor.v1.Progress
+	(*Refusal)(nil),                // 10: harbor.v1.Refusal
+	(*Receipts)(nil),               // 11: harbor.v1.Receipts
+	(*GetTransactionRequest)(nil),  // 12: harbor.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil), // 13: harbor.v1.GetTransactionResponse
+	(*Transaction)(nil),            // 14: harbor.v1.Transaction
+	(*Operation)(nil),              // 15: harbor.v1.Operation
+	(*GetHeaderRequest)(nil),       // 16: harbor.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),      // 17: harbor.v1.GetHeaderResponse
+	(*StreamHeadersRequest)(nil),   // 18: harbor.v1.StreamHeadersRequest
+	(*StreamHeadersResponse)(nil),  // 19: harbor.v1.StreamHeadersResponse
+	(*GetMilestoneRequest)(nil),    // 20: harbor.v1.GetMilestoneRequest
+	(*GetMilestoneResponse)(nil),   // 21: harbor.v1.GetMilestoneResponse
+	(*GetAncestorsRequest)(nil),    // 22: harbor.v1.GetAncestorsRequest
+	(*GetAncestorsResponse)(nil),   // 23: harbor.v1.GetAncestorsResponse
+	(*GetBlocksRequest)(nil),       // 24: harbor.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),      // 25: harbor.v1.GetBlocksResponse
+	(*EncodedBlock)(nil),           // 26: harbor.v1.EncodedBlock
+	(*GetBlockRequest)(nil),        // 27: harbor.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),       // 28: harbor.v1.GetBlockResponse
+	(*GetValidatorsRequest)(nil),   // 29: harbor.v1.GetValidatorsRequest
+	(*GetValidatorsResponse)(nil),  // 30: harbor.v1.GetValidatorsResponse
+	(*GetAttendanceRequest)(nil),   // 31: harbor.v1.GetAttendanceRequest
+	(*GetAttendanceResponse)(nil),  // 32: harbor.v1.GetAttendanceResponse
+	(*Attendance)(nil),             // 33: harbor.v1.Attendance
+	(*QueryRequest)(nil),           // 34: harbor.v1.QueryRequest
+	(*QueryResponse)(nil),          // 35: harbor.v1.QueryResponse
+	(*Cursor)(nil),                 // 36: harbor.v1.Cursor
+	(*StreamEventsRequest)(nil),    // 37: harbor.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),   // 38: harbor.v1.StreamEventsResponse
+	(*PlacedEvent)(nil),            // 39: harbor.v1.PlacedEvent
+	(*GetHistoryRequest)(nil),      // 40: harbor.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 41: harbor.v1.GetHistoryResponse
+	(*HistoryBlock)(nil),           // 42: harbor.v1.HistoryBlock
+	(*GetLogRequest)(nil),          // 43: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 44: harbor.v1.GetLogResponse
+	(*GetTransfersRequest)(nil),    // 45: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 46: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 47: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 48: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 49: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 50: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 51: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 52: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 53: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 54: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 55: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 56: harbor.v1.GetFirstStateResponse
+	(*ExportRequest)(nil),          // 57: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 58: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 59: harbor.v1.Terms
+	(*Settings)(nil),               // 60: harbor.v1.Settings
+	(*Genesis)(nil),                // 61: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 62: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 63: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 64: harbor.v1.Validator
+	(*Result)(nil),                 // 65: harbor.v1.Result
+	(*Event)(nil),                  // 66: harbor.v1.Event
+	(*Certificate)(nil),            // 67: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 68: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	57, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	58, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	59, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	60, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
-	59, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
-	8,  // 4: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
-	9,  // 5: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	60, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	61, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
-	12, // 8: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	61, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	60, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
-	13, // 11: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	60, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	60, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	60, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
-	24, // 15: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	60, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	62, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	60, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	12, // 19: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	63, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	64, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	65, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	62, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	31, // 24: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	60, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	34, // 26: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	37, // 27: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	34, // 28: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	34, // 29: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	64, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	40, // 31: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
-	9,  // 32: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
-	66, // 33: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	66, // 34: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	66, // 35: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	62, // 36: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	58, // 37: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	60, // 38: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	61, // 3: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	10, // 4: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
+	11, // 5: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
+	62, // 6: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	63, // 7: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	14, // 8: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
+	63, // 9: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	62, // 10: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	15, // 11: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
+	62, // 12: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	62, // 13: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	62, // 14: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	26, // 15: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
+	62, // 16: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	64, // 17: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	62, // 18: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	14, // 19: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	65, // 20: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	66, // 21: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	67, // 22: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	64, // 23: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	33, // 24: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	62, // 25: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	36, // 26: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	39, // 27: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	36, // 28: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	36, // 29: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	66, // 30: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	42, // 31: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
+	11, // 32: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
+	68, // 33: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	68, // 34: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	68, // 35: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	64, // 36: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	60, // 37: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	62, // 38: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
 	0,  // 39: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	3,  // 40: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	5,  // 41: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	6,  // 42: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	6,  // 43: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	10, // 44: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	14, // 45: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	16, // 46: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	18, // 47: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
-	20, // 48: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
-	22, // 49: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	25, // 50: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	27, // 51: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	29, // 52: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	32, // 53: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	35, // 54: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	38, // 55: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
-	41, // 56: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	43, // 57: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
-	45, // 58: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	47, // 59: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	49, // 60: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	51, // 61: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	53, // 62: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	55, // 63: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 64: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	4,  // 65: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	7,  // 66: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	7,  // 67: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	7,  // 68: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	11, // 69: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	15, // 70: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	17, // 71: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	19, // 72: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	21, // 73: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	23, // 74: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	26, // 75: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	28, // 76: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	30, // 77: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	33, // 78: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	36, // 79: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	39, // 80: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
-	42, // 81: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	44, // 82: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	46, // 83: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	48, // 84: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	50, // 85: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	52, // 86: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	54, // 87: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	56, // 88: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	64, // [64:89] is the sub-list for method output_type
-	39, // [39:64] is the sub-list for method input_type
+	5,  // 40: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	3,  // 41: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
+	7,  // 42: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	8,  // 43: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	8,  // 44: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	12, // 45: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	16, // 46: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	18, // 47: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	20, // 48: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	22, // 49: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	24, // 50: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	27, // 51: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	29, // 52: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	31, // 53: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	34, // 54: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	37, // 55: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	40, // 56: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
+	43, // 57: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	45, // 58: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	47, // 59: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	49, // 60: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	51, // 61: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	53, // 62: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	55, // 63: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	57, // 64: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 65: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	6,  // 66: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	4,  // 67: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
+	9,  // 68: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	9,  // 69: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	9,  // 70: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	13, // 71: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	17, // 72: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	19, // 73: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	21, // 74: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	23, // 75: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	25, // 76: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	28, // 77: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	30, // 78: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	32, // 79: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	35, // 80: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	38, // 81: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	41, // 82: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	44, // 83: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	46, // 84: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	48, // 85: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	50, // 86: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	52, // 87: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	54, // 88: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	56, // 89: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	58, // 90: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	65, // [65:91] is the sub-list for method output_type
+	39, // [39:65] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name
@@ -4359,7 +4448,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

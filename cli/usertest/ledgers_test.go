@@ -115,9 +115,9 @@ func giveBadInput(sh shell) {
 		"consumer launch nova --app items --from alice --fund bo": "alice=1000",
 		"settings vote trust_period=1h --from v0":                 "trust_period",
 		"events --ledger quill --after yesterday":                 "not a cursor",
-		`tx call pay {"amout":1} --ledger quill --from alice`:     `their form is {"to":"","amount":0}`,
+		`tx call pay {"amout":1} --ledger quill --from alice`:     `field "amout": there is no such field; their form is {"to": address, "amount": uint64}`,
 		"events --ledger quill --after 999999:1":                  "past the newest block",
-		"query weather --ledger tessel":                           "balance, supply, item, items",
+		"query weather --ledger tessel":                           "item, items",
 		"evidence submit " + sh.file(`{"first": 1}`):              "not evidence",
 		"receipt verify " + os.DevNull:                            "not a receipt",
 	} {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,17 +49,20 @@ type service struct {
 	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
 	headerReads chan struct{}
+	description func() ([]byte, error)
 }
 
 func newService(node Node, options Options) *service {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	// Only a size below one is an error.
 	attendance, _ := lru.New[uint64, *attendanceRecord](2 * api.MaxAttendanceBlocks)
-	return &service{
+	s := &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
 	}
+	s.description = sync.OnceValues(s.describe)
+	return s
 }
 
 func refuse(code connect.Code, format string, arguments ...any) error {

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"harbor/app"
+	"harbor/app/schema"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/console"
+)
+
+// applicationOf returns the application that a ledger runs, or nil if this program does not hold it.
+func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger) (*app.Application, error) {
+	if ledger.Domain().Ledger == chain.ProviderID {
+		return provider.Application, nil
+	}
+	genesis, err := ledger.Genesis(ctx)
+	if err != nil || !slices.Contains(p.applicationNames(), genesis.Terms.Application) {
+		return nil, err
+	}
+	return p.application(genesis.Terms.Application)
+}
+
+// A describedLedger is a ledger whose operations and queries can be used by name.
+type describedLedger struct {
+	*client.Ledger
+	description *schema.Application
+	// code is nil if this program lacks the application, and has the description from the nodes.
+	code *app.Application
+}
+
+func (p *program) describedLedger(ctx context.Context, name string) (l describedLedger, err error) {
+	if l.Ledger, err = p.ledger(ctx, name); err != nil {
+		return l, err
+	}
+	switch l.code, err = p.applicationOf(ctx, l.Ledger); {
+	case err != nil:
+	case l.code != nil:
+		l.description = l.code.Describe()
+	default:
+		l.description, err = l.Describe(ctx)
+	}
+	return l, err
+}
+
+func (l describedLedger) operation(kind string, arguments []byte) (chain.Operation, error) {
+	described, err := l.description.Operation(kind)
+	if err != nil {
+		return chain.Operation{}, err
+	}
+	if !json.Valid(arguments) {
+		return chain.Operation{}, fmt.Errorf("the arguments of %s are not JSON; put them in single quotes, as in '{\"amount\": 5}'", kind)
+	}
+	operation, err := l.encode(described, arguments)
+	if err != nil {
+		return operation, fmt.Errorf("the arguments of %s are refused: %w; their form is %v", kind, err, described.Arguments)
+	}
+	return operation, nil
+}
+
+func (l describedLedger) encode(described schema.Operation, arguments []byte) (chain.Operation, error) {
+	if l.code == nil {
+		body, err := described.Arguments.Encode(arguments)
+		return chain.Operation{Kind: described.Name, Body: body}, err
+	}
+	if err := described.Arguments.Check(arguments); err != nil {
+		return chain.Operation{}, err
+	}
+	declared := l.code.Operation(described.Name)
+	operation, err := declared.FromJSON(arguments)
+	if err == nil {
+		_, err = declared.Decode(operation.Body)
+	}
+	return operation, err
+}
+
+// query verifies the answer if it has the code to run over a proof.
+func (l describedLedger) query(ctx context.Context, name string, request []byte) (none client.Answer[json.RawMessage], _ error) {
+	described, err := l.description.Query(name)
+	if err != nil {
+		return none, err
+	}
+	if len(request) == 0 && described.Request.Kind == schema.Struct {
+		request = []byte("{}")
+	}
+	if len(request) > 0 {
+		if err := described.Request.Check(request); err != nil {
+			return none, fmt.Errorf("the request of %s is refused: %w; its form is %v", name, err, described.Request)
+		}
+	}
+	if code := l.queryCode(name); code != nil {
+		return l.QueryJSON(ctx, code, request)
+	}
+	return l.QueryUnverified(ctx, name, request)
+}
+
+// queryCode returns nil for a query that this program cannot run. It can run those that every ledger has.
+func (l describedLedger) queryCode(name string) app.AnyQuery {
+	return cmp.Or(l.code, new(app.Application)).Query(name)
+}
+
+func (p *program) appCommand() *cobra.Command {
+	show := &cobra.Command{
+		Use:     "show",
+		Short:   "List a ledger's operations and queries, with the forms of their JSON",
+		Example: "  harbor app show --ledger tessel",
+	}
+	name := ledgerFlag(show)
+	show.RunE = func(command *cobra.Command, _ []string) error {
+		ledger, err := p.describedLedger(command.Context(), *name)
+		if err != nil {
+			return err
+		}
+		return p.Print(ledger.description, func(w io.Writer) {
+			fmt.Fprintf(w, "%s runs %s. A field with ? may be left out.\n\n", ledger.Name(), console.Text(ledger.description.Name))
+			console.Row(w, "OPERATION", "ARGUMENTS, FOR harbor tx call")
+			for _, operation := range ledger.description.Operations {
+				console.Row(w, operation.Name, operation.Arguments)
+			}
+			fmt.Fprintln(w)
+			console.Row(w, "QUERY", "REQUEST, FOR harbor query")
+			for _, query := range ledger.description.Queries {
+				console.Row(w, query.Name, query.Request)
+			}
+		})
+	}
+	return console.Group("app", "See what a ledger's application can do", show)
+}
