@@ -51,6 +51,8 @@ func TestTheBuildersGuideLaunchesALedgerFromOutsideTheRepository(t *testing.T) {
 	require.Contains(t, output, `"bid": 40`)
 	require.Contains(t, output, "bob holds 960 on bazaar")
 	require.Contains(t, output, "opened [vase] from alice")
+	require.Regexp(t, `(?s)harbor app show.*\nbid +\{"lot": string, "amount": uint64\}\n`, output)
+	require.Regexp(t, `(?s)harbor query lot.*one node's word.*"bid": 0`, output)
 }
 
 func TestTheExamplePassesItsTestWhereItStands(t *testing.T) {

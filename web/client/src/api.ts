@@ -25,4 +25,5 @@ export function shiftPort(url: string, slots: number): string | undefined {
   shifted.port = String(port);
   return shifted.origin;
 }
+export { checkRequest, type Description, formOf } from "./schema.js";
 export * from "./transfers.js";

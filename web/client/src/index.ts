@@ -1,5 +1,6 @@
 // A client that verifies what nodes tell it. docs/typescript.md is the guide.
 
+export type { Application } from "./application.js";
 export { formatAddress, parseAddress } from "./chain/address.js";
 export { Writer } from "./chain/codec.js";
 export type { Certificate, Domain, Header, SignedHeader } from "./chain/header.js";
@@ -17,4 +18,5 @@ export type { NodeOptions } from "./nodes.js";
 export * from "./operations.js";
 export type { PlacedEvent } from "./placed.js";
 export type { Receipt } from "./receipt.js";
+export { ArgumentError, type Description, describedOperation, type Type } from "./schema.js";
 export { type Transfer, type TransferStatus, transferAt, transferOf } from "./transfers.js";

@@ -1,4 +1,5 @@
 import type { GetStatusResponse } from "./api.js";
+import { Application, fetchDescription } from "./application.js";
 import type { Domain, SignedHeader } from "./chain/header.js";
 import type { Key } from "./chain/key.js";
 import { type Draft, sign, type Transaction } from "./chain/transaction.js";
@@ -8,6 +9,7 @@ import type { History } from "./history.js";
 import type { Lineage } from "./lineage.js";
 import type { Nodes } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
+import type { Description } from "./schema.js";
 import { Dispatch } from "./send.js";
 
 /** What every call takes. */
@@ -37,6 +39,11 @@ export class Ledger {
   /** What `sign` needs in order to sign without a node. */
   get domain(): Domain {
     return this.#history.domain;
+  }
+
+  /** Returns the ledger's operations and queries by name. Without a `description` of your own, two nodes must agree on one. */
+  async application({ description, signal }: Cancellable & { description?: Description } = {}): Promise<Application> {
+    return new Application(this, description ?? (await fetchDescription(this.#nodes, this.domain, signal)));
   }
 
   /** Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. */
@@ -85,7 +92,7 @@ export class Ledger {
   }
 
   /** Runs an application's query, on one node's word. An honest node's answer is no older than any receipt so far. */
-  async queryUnverified<T>(name: string, request: object = {}, { signal }: Cancellable = {}): Promise<T> {
+  async queryUnverified<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
     const message = { name, requestJson: JSON.stringify(request), minHeight: BigInt(this.#history.highest) };
     const answer = await this.#nodes.ask(({ service, options }) => service.query(message, options), signal);
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);

@@ -1,4 +1,4 @@
-// The operations of the built-in applications. For another, write its arguments with a Writer in the order of its Go struct.
+// The operations of the built-in applications. Ledger.application has those of any other.
 
 import { parseAddress, parseParty } from "./chain/address.js";
 import { Writer } from "./chain/codec.js";
@@ -10,6 +10,10 @@ function operation(kind: string, write: (out: Writer) => Writer): Operation {
 
 /** Pays an account, on any ledger. */
 export const pay = (to: string, amount: number) => operation("pay", (out) => out.raw(parseAddress(to)).uint(amount));
+
+/** Opens an account, and adds to its fee credit, which pays its fees and nothing else. Every ledger has it. */
+export const sponsor = (account: string, amount: number) =>
+  operation("harbor-sponsor", (out) => out.raw(parseAddress(account)).uint(amount));
 
 /** The operations on any ledger's currency, which every ledger has. An asset is the id of the ledger that issued it. */
 export const assets = {

@@ -7,6 +7,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import {
+  GetApplicationResponseSchema,
   GetBlockResponseSchema,
   GetBlocksResponseSchema,
   GetGenesisResponseSchema,
@@ -28,6 +29,7 @@ import {
   type Profile,
   pay,
   type Receipt,
+  sponsor,
   stake,
   transferOf,
   UndecidedError,
@@ -94,6 +96,33 @@ async function eventsOf(ledger: Ledger, account: string, after?: string): Promis
   for await (const page of ledger.events({ account, after })) events.push(...page.events);
   return events;
 }
+
+test("a founder opens an account and pays its fee, and the player acts by name", async () => {
+  await devnet.run("harbor consumer launch arcade --app items --fee 2 --from alice --fund alice=100");
+  const [arcade, player] = [await open("arcade"), Key.generate()];
+  const game = await arcade.application();
+  const mint = game.operation("mint", { item: 7, attributes: { rarity: "epic", kind: "sword" } });
+  assert.deepEqual(mint, items.mint(7, { attributes: { rarity: "epic", kind: "sword" } }));
+  assert.throws(() => game.operation("give", { item: player.address, to: 7 }), {
+    name: "ArgumentError",
+    field: "item",
+  });
+  await assert.rejects(game.queryUnverified("item", {}), /field "item": it is missing/);
+
+  await send(arcade, sponsor(player.address, 5));
+  assert.equal((await arcade.send(await arcade.sign(player, { operations: [mint] }))).status, "succeeded");
+  assert.equal((await game.queryUnverified<{ owner: string }>("item", { item: 7 })).owner, player.address);
+  assert.equal(await game.queryUnverified("harbor-credit", { account: player.address }), 3);
+});
+
+test("one node cannot change what an operation's fields mean", async () => {
+  let answers = 0;
+  const liar = lying("GetApplication", GetApplicationResponseSchema, (answer) => {
+    if (answers++ === 0) answer.descriptionJson = answer.descriptionJson.replaceAll('"price"', '"cost"');
+  });
+  const game = await (await open("tessel", liar)).application();
+  assert.deepEqual(game.operation("sell", { price: 2, item: 1 }), items.sell(1, 2));
+});
 
 test("a payment is saved once however often it is sent, and harbor verifies its receipt", async () => {
   const [quill, bob] = [await open("quill"), Key.generate()];

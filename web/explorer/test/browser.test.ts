@@ -93,6 +93,22 @@ test("the client library signs, sends and verifies in the browser too", async ()
   await other.close();
 });
 
+test("a ledger's page lists its operations, and runs a query by name", async () => {
+  await visitor.open("ledger/tessel");
+  await visitor.row("Operations", '{"item": uint64, "price": uint64}').waitFor();
+  await visitor.card("Queries").getByRole("button", { name: "balance", exact: true }).click();
+  const ask = async (request: object) => {
+    await page.getByLabel("Request in JSON").fill(JSON.stringify(request));
+    await page.keyboard.press("Enter");
+  };
+  await ask({ acount: alice });
+  await visitor.notice('field "acount": there is no such field').waitFor();
+  await ask({ account: alice });
+  await visitor.card("Queries").getByText("999987655", { exact: true }).waitFor();
+  await page.reload();
+  await visitor.card("Queries").getByText("999987655", { exact: true }).waitFor();
+});
+
 test("search opens names and heights, and says when nothing matches", async () => {
   for (const [text, name] of [
     ["v2", "v2"],

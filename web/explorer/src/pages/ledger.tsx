@@ -3,6 +3,7 @@ import { type Ledger, useNetwork } from "../data/network.js";
 import { type Beat, paceOf, readBeats } from "../data/pace.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
 import { counted, exact, percent } from "../format.js";
+import { Application } from "../parts/application.js";
 import { Badge, Card, Facts, Heading, Loaded, Notice, Table } from "../parts/layout.js";
 import { BlockLink, LedgerLink, Moment, ValidatorLink } from "../parts/links.js";
 import { Behind, Lease } from "../parts/standing.js";
@@ -108,6 +109,7 @@ export function LedgerPage({ ledger }: { ledger: Ledger }) {
       {state !== "launching" && state !== "retired" && (
         <NewestBlocks ledger={ledger} intervalMs={Number((status ?? home).settings?.blockIntervalMs)} />
       )}
+      {status && <Application ledger={ledger} />}
       {!isConsumer && (
         <Card title="Settings">
           <Loaded reading={overview}>{({ settings }) => <Facts of={settings} />}</Loaded>

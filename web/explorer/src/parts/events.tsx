@@ -13,6 +13,7 @@ const kindNames = new Map([
   ["asset:sent", "transfer sent"],
   ["asset:arrived", "transfer arrived"],
   ["asset:returned", "transfer returned"],
+  ["fee:sponsored", "fee credit given"],
 ]);
 
 /** Returns the currency of an event that names one. Any other amount is in its ledger's own. */
