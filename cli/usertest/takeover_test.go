@@ -122,7 +122,7 @@ func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *te
 	agreed := filepath.Join(t.TempDir(), "agreed")
 	sh.run(send + " --wait")
 	sh.await("the provider has confirmed it", func() bool {
-		return sh.json(`query harbor-transfer {} --ledger quill`)["answer"].(map[string]any)["confirmed"] == 1.0
+		return sh.json(`query harbor-transfer {"origin":0,"number":0} --ledger quill`)["answer"].(map[string]any)["confirmed"] == 1.0
 	})
 	sh.control(supervisor.Control.PauseRelay, "quill")
 	sh.run("consumer export quill --out", agreed)
