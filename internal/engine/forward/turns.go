@@ -32,11 +32,12 @@ func ForecastAfter(head *ledger.Head, isPresent func(seat int) bool) (forecast F
 	return forecast
 }
 
-// Turns returns the blocks that follow the current one, which is due or was proposed at from. None can
-// be proposed before its parent is final, which takes usual.
+// Turns returns the blocks that follow the current one, which is due or was proposed at from, and whose
+// place on the grid is at due. Each falls on the next point of the grid, so after a late block they come
+// sooner than an interval apart. But none can be proposed before its parent is final, which takes usual.
 func (f *Forecast) Turns(into []Turn, height uint64, due, from, interval, usual time.Duration) []Turn {
 	for _, leaders := range f {
-		height, due = height+1, due+interval
+		height, due = height+1, due+(max(from-due, 0)/interval+1)*interval
 		from = max(due, from+usual*3/4)
 		into = append(into, Turn{Height: height, Leaders: leaders, Cutoff: from})
 	}

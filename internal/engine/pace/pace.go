@@ -101,17 +101,18 @@ func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
 // No transaction can run before that, and no packet or evidence joins the block after it.
 func Lead(work time.Duration) time.Duration { return leastLead + 2*work }
 
-// Due returns how long from now the block after head should be proposed.
+// Due returns how long from now the block after head should be proposed, and how long until its place on the
+// grid, which may have passed.
 //
 // Blocks fall on a fixed grid of the wall clock, so delays do not add up. Each ledger's grid has its
 // own offset, so that the nodes on one validator's machine take turns at the processor.
-func Due(head *ledger.Head, slot uint8, clock chain.Time) time.Duration {
+func Due(head *ledger.Head, slot uint8, clock chain.Time) (due, place time.Duration) {
 	interval := uint64(head.Settings.BlockInterval)
 	offset := interval * (uint64(slot) * 382 % 1000) / 1000
 	earliest := uint64(head.Time) + interval/5
 	onGrid := chain.Time(earliest + interval - (earliest+interval-offset)%interval)
 	// The upper bound keeps a parent from the future, or a slow clock, from stopping the ledger. The
 	// lower gives nearby commits a moment to join the attendance.
-	wait := min(onGrid.Since(clock), chain.Duration(interval+interval/5))
-	return max(wait.Std(), head.Settings.BlockInterval.Std()/50)
+	place = min(onGrid.Since(clock), chain.Duration(interval+interval/5)).Std()
+	return max(place, head.Settings.BlockInterval.Std()/50), place
 }
