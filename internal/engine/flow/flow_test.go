@@ -108,6 +108,20 @@ func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
 	require.EqualValues(t, usualOffer, r.Offered())
 }
 
+func TestLatePartsOfASkippedRoundLeaveNoMark(t *testing.T) {
+	r := newRig(t)
+	r.work(5, 4*mega, 10*mega)
+	r.Choke()
+	r.OnSkipped()
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	require.Greater(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}), 10*mega)
+
+	r.Choke()
+	r.OnFinal(Outcome{Bytes: mega})
+	r.OnSkipped()
+	require.Less(t, r.Offered(), Rate(mega), "a block that became final counts")
+}
+
 func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 10*mega)

@@ -44,6 +44,8 @@ type Window struct {
 	// links is what the network is thought to carry, and chokedFor how many blocks it still counts as full.
 	links     float64
 	chokedFor int
+	// unchoke takes back the current round's Choke, or is nil.
+	unchoke func()
 	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
 	offered      Rate
 	offeredBytes int
@@ -78,9 +80,20 @@ func (w *Window) OfferAfterBlock() Rate {
 // so the offer falls to half of what blocks have been, and grows back by a quarter with each. A leader that
 // holds back its parts can do no more than that.
 func (w *Window) Choke() {
+	links, chokedFor, offered := w.links, w.chokedFor, w.offered
+	w.unchoke = func() { w.links, w.chokedFor, w.offered, w.stale = links, chokedFor, offered, true }
 	w.chokedFor = 2
 	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, usualOffer)
 	w.offered, w.stale = min(w.offered, Rate(w.links)), true
+}
+
+// OnSkipped takes the end of a round without a block. Its late parts then count only against this height,
+// through BlockBytes, or a leader that sends nothing would shrink the honest blocks that follow.
+func (w *Window) OnSkipped() {
+	if w.unchoke != nil {
+		w.unchoke()
+		w.unchoke = nil
+	}
 }
 
 // Offered returns the newest offer.
