@@ -122,6 +122,14 @@ func TestLatePartsOfASkippedRoundLeaveNoMark(t *testing.T) {
 	require.Less(t, r.Offered(), Rate(mega), "a block that became final counts")
 }
 
+func TestLatePartsOfSmallBlocksShutNoDoor(t *testing.T) {
+	r := newRig(t)
+	r.work(5, 300_000, 10*mega)
+	r.Choke()
+	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
+	require.Greater(t, r.OnFinal(Outcome{Bytes: 300_000, Spare: 5 * mega}), 5*mega)
+}
+
 func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
 	r := newRig(t)
 	r.work(5, mega, 10*mega)

@@ -80,6 +80,10 @@ func (w *Window) OfferAfterBlock() Rate {
 // so the offer falls to half of what blocks have been, and grows back by a quarter with each. A leader that
 // holds back its parts can do no more than that.
 func (w *Window) Choke() {
+	// While blocks are small the cause is a dead helper or a faulty leader, and a smaller block cures neither.
+	if w.lastBytes < w.bytesAt(usualOffer)*3/4 {
+		return
+	}
 	links, chokedFor, offered := w.links, w.chokedFor, w.offered
 	w.unchoke = func() { w.links, w.chokedFor, w.offered, w.stale = links, chokedFor, offered, true }
 	w.chokedFor = 2
