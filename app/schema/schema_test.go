@@ -72,7 +72,7 @@ func TestADescriptionEncodesAsTheGoTypeDoesOrNamesTheField(t *testing.T) {
 	for _, bad := range [][2]string{
 		{"name", `"x":1`}, {"name", `"name":1,"x":"a"`}, {"name", `"name":"nééé","x":1`}, {"x", `"name":"a","x":null`},
 		{"x", `"name":"a","x":65536`}, {"x", `"name":"a","x":-1`}, {"x", `"name":"a","x":1.5`}, {"x", `"name":"a","x":"1"`},
-		{"nmae", `"nmae":"a","x":1`}, {"fast", `"name":"a","x":1,"fast":1`}, {"to", `"name":"a","x":1,"to":"bob"`},
+		{"title", `"title":"a","x":1`}, {"fast", `"name":"a","x":1,"fast":1`}, {"to", `"name":"a","x":1,"to":"bob"`},
 		{"at", `"name":"a","x":1,"at":"2027-02-30T00:00:00Z"`}, {"lasts", `"name":"a","x":1,"lasts":5`}, {"share", `"name":"a","x":1,"share":"101%"`},
 		{"seal", `"name":"a","x":1,"seal":"00"`}, {"data", `"name":"a","x":1,"data":"000000"`}, {"dice", `"name":"a","x":1,"dice":[1]`},
 		{"path[1].x", `"name":"a","x":1,"path":[{"x":1},{}]`}, {"traits.a", `"name":"a","x":1,"traits":{"a":1}`},

@@ -134,8 +134,9 @@ type (
 	Loss = provider.Loss
 	// A Deadline is the time and the provider height at which a ledger's state changes.
 	Deadline = provider.Deadline
-	// A Relative is a ledger's ID, Name and State, and a Handover one with the Height of a takeover.
+	// A Relative is a ledger's ID, Name and State.
 	Relative = provider.Relative
+	// A Handover is a Relative with the Height of a takeover.
 	Handover = provider.Handover
 	// A Tally is a Motion with its Voters and their Power.
 	Tally = provider.Tally
