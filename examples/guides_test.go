@@ -73,6 +73,7 @@ func TestEveryCommandInTheUsersGuideWorks(t *testing.T) {
 		`go build -C "$HARBOR" -o "$PWD/harbor" ./cmd/harbor`,
 		`export PATH="$PWD:$PATH" HARBOR_HOME="$PWD/home"`,
 		"harbor devnet up --detach",
+		`printf "account,amount\nbob,5\ncarol,7\n" > payouts.csv`,
 	}
 	output := follow(t, append(setUp, excerpts(t, "../docs/using.md", "(?m)^    (harbor .*)$")...), "home")
 	require.Contains(t, output, "dave holds 25 on quill")
