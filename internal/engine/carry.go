@@ -240,7 +240,7 @@ func (e *Engine) onCarriedVote(p *peerset.Peer, m *wire.Vote, tally *consensus.T
 	if err := e.takeOffer(p, m, tally.Set().Members()[vote.Signer].Key); err != nil {
 		return err
 	}
-	if !m.Carried && e.affords(p, peerset.CostOfMessage*time.Duration(len(m.Onward))) {
+	if !m.Carried && e.carrier.TakesVote(p, vote.Kind) && e.affords(p, peerset.CostOfMessage*time.Duration(len(m.Onward))) {
 		var to []*peerset.Peer
 		for _, key := range m.Onward {
 			to = append(to, e.peers.Holding(key)...)
@@ -266,7 +266,9 @@ func distinct(peers []*peerset.Peer) (once []*peerset.Peer) {
 
 // takeOffer checks the seal on a window that is to be carried, or has been carried to a coming leader.
 func (e *Engine) takeOffer(p *peerset.Peer, m *wire.Vote, signer chain.PublicKey) error {
-	if m.Window == 0 || m.Carried && (m.Vote.Height < e.head.Height || e.height.round.leader == nil && !e.leadsSoon()) {
+	h := e.height
+	leads := h.round.leader != nil || slices.Contains(h.forecast[0], h.rules.Self)
+	if m.Window == 0 || m.Carried && (m.Vote.Height < e.head.Height || !leads) {
 		return nil
 	}
 	e.charge(p, peerset.CostOfAnswer/2)

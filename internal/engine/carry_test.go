@@ -14,9 +14,9 @@ import (
 
 // newCutCluster returns four validators, of which the leader of block 5 is cut from two. No quorum forms
 // without one of those. sever makes the cut between two members.
-func newCutCluster(t *testing.T, sever func(c *cluster, a, b *member)) (c *cluster, leader, hub, rider *member) {
+func newCutCluster(t *testing.T, sever func(c *cluster, a, b *member)) (c *cluster, hub, rider *member) {
 	c = newCluster(t, 4)
-	leader = c.leaderAt(5)
+	leader := c.leaderAt(5)
 	hub = c.comingLeader()
 	if hub == leader {
 		hub = c.anyBut(leader)
@@ -24,7 +24,7 @@ func newCutCluster(t *testing.T, sever func(c *cluster, a, b *member)) (c *clust
 	rider = c.anyBut(leader, hub)
 	sever(c, leader, rider)
 	sever(c, leader, c.anyBut(leader, hub, rider))
-	return c, leader, hub, rider
+	return c, hub, rider
 }
 
 // alsoLose adds to the letters that the cluster loses.
@@ -59,7 +59,7 @@ func TestALeaderBeyondACutKeepsItsTurnAndGetsTheTransactions(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, _, _, rider := newCutCluster(t, sever)
+			c, _, rider := newCutCluster(t, sever)
 			c.reach(4)
 			txs := c.payments(3)
 			rider.take(txs...)
@@ -82,7 +82,7 @@ func TestCalmCarriesNothing(t *testing.T) {
 }
 
 func TestARideEndsSomeTimeAfterItsCut(t *testing.T) {
-	c, _, _, _ := newCutCluster(t, kill)
+	c, _, _ := newCutCluster(t, kill)
 	c.reach(6)
 	c.loses = nil
 	c.reach(30)
@@ -123,7 +123,7 @@ func TestACarrierThatFailsIsChanged(t *testing.T) {
 }
 
 func TestWhatACarrierAltersIsRefusedAndHarmsNobodyElse(t *testing.T) {
-	c, _, hub, rider := newCutCluster(t, kill)
+	c, hub, rider := newCutCluster(t, kill)
 	tried := map[string]bool{}
 	try := func(name string, l letter, alter func(*wire.Message)) {
 		if m := c.open(l); !tried[name] && l.from == hub.index {
@@ -150,7 +150,7 @@ func TestWhatACarrierAltersIsRefusedAndHarmsNobodyElse(t *testing.T) {
 
 func TestACarrierPassesOnNoForgedVote(t *testing.T) {
 	c := newCluster(t, 4)
-	vote := c.vote(0, chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}})
+	vote := c.vote(0, chain.Statement{Kind: chain.KindSkip, Position: firstRound})
 	genuine := vote
 	vote.Signature[0]++
 	onward := []chain.PublicKey{keyOf(2).Public()}
@@ -161,6 +161,19 @@ func TestACarrierPassesOnNoForgedVote(t *testing.T) {
 	require.False(t, c.isOnItsWay(isCarried))
 	require.NoError(t, c.members[3].hear(0, &wire.Message{Vote: &wire.Vote{Vote: genuine, Onward: onward}}))
 	require.True(t, c.isOnItsWay(isCarried))
+}
+
+func TestARiderCannotRunUpItsCarriersDebtWithOthers(t *testing.T) {
+	c := newCluster(t, 4)
+	carrier := c.members[1]
+	require.NoError(t, carrier.hear(0, &wire.Message{Ride: &wire.Ride{Position: firstRound}}))
+	vote := c.vote(0, chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}})
+	c.letters = nil
+	for range 1000 {
+		require.NoError(t, carrier.hear(0, &wire.Message{Vote: &wire.Vote{Vote: vote, Onward: []chain.PublicKey{keyOf(2).Public()}}}))
+	}
+	require.NotEmpty(t, c.letters)
+	require.Less(t, len(c.letters), 10)
 }
 
 func TestAnOverdueCertificateSetsOffFewQuestions(t *testing.T) {

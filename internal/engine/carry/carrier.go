@@ -39,6 +39,8 @@ type hearing struct {
 	// holds reports whether others will believe newest. It is called only if somebody wants that.
 	holds   func() bool
 	seekers []seeker
+	// votes counts those that each seat has had carried.
+	votes map[int]int
 }
 
 type seeker struct {
@@ -48,7 +50,7 @@ type seeker struct {
 
 // Enter starts a round.
 func (c *Carrier) Enter(position chain.Position, leader int, now time.Duration) {
-	c.previous, c.current = c.current, hearing{position: position, leader: leader}
+	c.previous, c.current = c.current, hearing{position: position, leader: leader, votes: map[int]int{}}
 	c.rides = slices.DeleteFunc(c.rides, func(r *ride) bool { return now > r.until || !c.Peers.IsMember(r.peer) })
 }
 
@@ -128,6 +130,19 @@ func (c *Carrier) rank(p *peerset.Peer) int {
 
 func (c *Carrier) hasRoomFor(p *peerset.Peer) bool {
 	return len(c.rides) < MostRiders || c.rank(p) <= c.rank(c.rides[MostRiders-1].peer)
+}
+
+// votesARound covers a rider's prepare, commit and skip, and the repeats of its commit for new leaders.
+const votesARound = 6
+
+// TakesVote reports whether to carry one more vote of a member. The receivers charge the carrier for each,
+// so faulty members must not be able to run up its debt. One that is no rider gets a skip a round.
+func (c *Carrier) TakesVote(p *peerset.Peer, kind chain.Kind) bool {
+	c.current.votes[p.Seat]++
+	if slices.ContainsFunc(c.rides, func(r *ride) bool { return r.peer == p }) {
+		return c.current.votes[p.Seat] <= votesARound
+	}
+	return kind == chain.KindSkip && c.current.votes[p.Seat] == 1
 }
 
 // Nobody is the seat of a message's sender when no rider has had it from there.
