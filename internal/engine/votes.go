@@ -127,10 +127,6 @@ func (e *Engine) cast(statement chain.Statement) {
 		if vote.Kind == chain.KindCommit {
 			round.route.Window = e.window.OfferAfterBlock()
 		}
-		// Neighbours that lack shards will lack votes too.
-		if round.block.Stream().Remote {
-			round.route.AskLeader()
-		}
 		e.post.Send(round.route.Cast(vote, e.now())...)
 		if vote.Kind == chain.KindPrepare {
 			e.sendRound(vote, 0, round.route.Seats()...)
