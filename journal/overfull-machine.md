@@ -19,3 +19,5 @@ and in a collapse none does. The kernel's count of runnable threads is known at 
 
 **Not known.** The last change was not run without the two before it, nor without AVX-512, nor more than once. The wide runs came before all three. A validator with 13 nodes on
 two cores may pass the threshold when all wake together, and would then skip a dead leader later.
+
+**Since then.** Nodes [ask a few peers at a time](a-way-round-a-cut.md#questions-a-few-at-a-time), and the last two changes of the table are gone.

@@ -1,7 +1,7 @@
 // Package wire defines the messages between the nodes of one ledger.
 //
 // A link proves which validator is at its far end, and a message speaks for that validator alone.
-// Only what must convince a third party, votes and certificates, carries signatures.
+// Only what must convince a third party carries signatures, and only that may go through a carrier.
 package wire
 
 import (
