@@ -42,3 +42,23 @@ func requireNoAVX512(t *testing.T, folder string) {
 	}
 	require.Positive(t, seen)
 }
+
+// Zen 3 and Haswell save all vector registers at each switch between SSE's instructions and AVX's. One SSE
+// instruction in a carry made this code slower than the library there, and Zen 5 showed nothing of it.
+func TestInnerLoopsHaveNoSSE(t *testing.T) {
+	inner := regexp.MustCompile(`\.\(\*(Tight|Loose|adder|decoder)\)\.|\.(aim|pick|gather|scatter|addFromTables|addFromBuckets|hash96)$`)
+	outer := regexp.MustCompile(`foldIn$|\(\*batch\)`)
+	sse := regexp.MustCompile(`(?m)^\t0x\S+ \d+ \(.*?\)\t[^VK]\w+\t.*\bX\d+\b.*$`)
+	for _, folder := range []string{"./field", "./edwards", "../field", "../edwards"} {
+		listing, err := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", folder).CombinedOutput()
+		require.NoError(t, err, string(listing))
+		seen := 0
+		for _, function := range strings.Split(string(listing), "\nharbor/") {
+			if name, _, isCode := strings.Cut(function, " STEXT "); isCode && inner.MatchString(name) && !outer.MatchString(name) {
+				require.Empty(t, sse.FindString(function), name)
+				seen++
+			}
+		}
+		require.Greater(t, seen, 5)
+	}
+}

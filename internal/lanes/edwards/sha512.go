@@ -19,7 +19,8 @@ type shaConstants struct {
 	start [8]uints
 	// padding ends a message of 96 bytes.
 	padding [4]uints
-	// by[n] is n. Go 1.27 turns a rotation by a constant into three instructions.
+	// by[n] is n. Go 1.27 turns a rotation by a constant into three instructions, and Go 1.26 passes a
+	// shift's through an SSE instruction.
 	by [64]uints
 }
 
@@ -96,8 +97,8 @@ func hash96(out *[8]uints, w *[80]uints) {
 	for i := range 80 {
 		if i < 64 {
 			x, y := w[i+1], w[i+14]
-			x = x.RotateRight(by[1]).Xor(x.RotateRight(by[8])).Xor(x.ShiftAllRight(7))
-			y = y.RotateRight(by[19]).Xor(y.RotateRight(by[61])).Xor(y.ShiftAllRight(6))
+			x = x.RotateRight(by[1]).Xor(x.RotateRight(by[8])).Xor(x.ShiftRight(by[7]))
+			y = y.RotateRight(by[19]).Xor(y.RotateRight(by[61])).Xor(y.ShiftRight(by[6]))
 			w[i+16] = w[i].Add(w[i+9]).Add(x).Add(y)
 		}
 		t := w[i].Add(sha.round[i]).Add(h).Add(f.Xor(g).And(e).Xor(g)).Add(e.RotateRight(by[14]).Xor(e.RotateRight(by[18])).Xor(e.RotateRight(by[41])))

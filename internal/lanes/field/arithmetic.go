@@ -32,6 +32,7 @@ var k *constants
 type constants struct {
 	high, both, centre, centre0    Floats
 	nineteen, bias, mask, exponent Ints
+	limbWidth                      Ints
 	mulExcess, squareExcess        Loose
 }
 
@@ -41,7 +42,7 @@ func SetUp() {
 		high: everyFloat(highMagic), both: everyFloat(highMagic + lowMagic),
 		centre: everyFloat(1<<52 + 1<<50 + carryBias), centre0: everyFloat(1<<52 + 1<<50 + 19*carryBias),
 		nineteen: EveryInt(19), bias: EveryInt(carryBias<<limbBits + 1<<50),
-		mask: EveryInt(limbMask), exponent: EveryInt((1023 + 52) << 52),
+		limbWidth: EveryInt(limbBits), mask: EveryInt(limbMask), exponent: EveryInt((1023 + 52) << 52),
 	}
 	// What the magic numbers add to any product is what they add to 0·0.
 	var zero Tight

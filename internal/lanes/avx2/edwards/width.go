@@ -46,7 +46,7 @@ func (r *summer) deal(out []table) {
 func (r *summer) pick(t *table, places ints) {
 	r.rows = places.And(curve.placeMask)
 	at := field.Words(&r.rows)
-	gather(r.picked.limbs(), &[4]*bucket{&t[at[0]], &t[at[1]], &t[at[2]], &t[at[3]]})
+	gather(r.picked.limbs(), &t[at[0]], &t[at[1]], &t[at[2]], &t[at[3]])
 }
 
 // aim finds a term's rows, and puts its point in every lane of r.addend, negated where the digit is negative.
@@ -68,12 +68,11 @@ func (r *summer) aim(t *term) {
 
 func (p *point) limbs() *[cachedLimbs]ints { return (*[cachedLimbs]ints)(unsafe.Pointer(p)) }
 
-func (r *summer) gather(b *[4]*bucket)  { gather(r.in.limbs(), b) }
+func (r *summer) gather(b *[4]*bucket)  { gather(r.in.limbs(), b[0], b[1], b[2], b[3]) }
 func (r *summer) scatter(b *[4]*bucket) { scatter(b, r.in.limbs()) }
 
 // gather puts each lane's bucket into limbs.
-func gather(limbs *[cachedLimbs]ints, from *[4]*bucket) {
-	a, b, c, d := from[0], from[1], from[2], from[3]
+func gather(limbs *[cachedLimbs]ints, a, b, c, d *bucket) {
 	for i := range a {
 		limbs[4*i], limbs[4*i+1], limbs[4*i+2], limbs[4*i+3] = transpose(a[i], b[i], c[i], d[i])
 	}

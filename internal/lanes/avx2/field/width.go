@@ -37,8 +37,9 @@ func FromBits(x Ints) Floats { return x.AsFloat64x4() }
 
 func timesNineteen(x Ints) Ints { return x.Add(x).Add(x.Add(x.ShiftAllLeft(4))) }
 
-// carryOf needs x ≥ 0, which the proof shows.
-func carryOf(x Ints) Ints { return x.AsUint64x4().ShiftAllRight(limbBits).AsInt64x4() }
+// carryOf needs x ≥ 0, which the proof shows. Go would pass a constant count through an SSE instruction, and
+// one of those among AVX2's costs Zen 3 hundreds of cycles.
+func carryOf(x Ints) Ints { return x.AsUint64x4().ShiftRight(k.limbWidth.AsUint64x4()).AsInt64x4() }
 
 // signedCarryOf needs |x| ≤ looseBound.
 func signedCarryOf(x Ints) Ints {
