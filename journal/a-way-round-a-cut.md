@@ -20,6 +20,8 @@ and forwards vanished into links that were dead but would stay open for five mor
 | With `--ledgers 6 --cores 1`: A and B; C | | 1,535 to 2,159; 2,271 to 3,055 |
 | With `--block-interval 250ms --scale 20`, the worst region | | 1,071 to 2,159 |
 
+With `--validators 150` and seed 2, `cable-cut` gave 1,295 in A and B and 1,703 in C.
+
 Users in A and B now wait a little longer, since C's leaders keep their turns and their blocks cross B twice. Calm and the seven usual phases did not move beyond
 the spread between seeds. What is left of the tail is the one block during which the cut begins. Its forwards are lost, and they go in the next.
 
@@ -59,10 +61,19 @@ to shrink a block. Both now have a seal.
 their time. A repeated skip asks eight too, where it asked all. That let the turn-taking among those who answer go. A stall's roll call, which names the frozen validators, runs
 only on a node that is in touch. The 1,950 nodes have not been run again with this.
 
+## What is left
+
+Of 150 random exams from seed 1000, 148 pass. Seeds 1023 and 1053 are each late by two transactions, at the start of a one-way cut among adversaries. In 1023 the
+cut began after the proposal had passed, and took the votes with it. An overdue certificate is no cause to seek a carrier, so that costs the round. It was left so, since on a slow
+network every certificate is overdue, and rides would add to its load.
+
+A link that loses only what a validator sends to the leader is not noticed by itself. Under TCP the other direction stops within a round trip and 200 ms, for want of acknowledgements.
+If it did not, the node would say that it is stranded.
+
 ## What went wrong
 
-- **Leaving a failed carrier at once.** The rider then had none, fell a block behind, and was behind again when it next looked. C's p99 was 5.7 s. A doubted carrier now stays until another answers.
-- **The seal covered the signer's seat,** which was filled in after the sealing. So no carrier ever brought a proposal, and no test failed: the exam still improved by half, from the carried parts and transactions.
+- **Leaving a failed carrier at once.** The rider then had none, fell a block behind, and was behind again when it next looked. Together with the next fault, that left C's p99 at 5.7 s. A doubted carrier now stays until another answers.
+- **The seal covered the signer's seat,** which was filled in after the sealing. So no carrier ever brought a proposal. The exam improved all the same, from the carried parts and transactions, and only a trace of every message showed it.
 - **A leader that had missed its turn as the network started** still counted as gone in a cut, long afterwards.
 - **Wrong guess: that charging the rider is enough.** Receivers charge the carrier for each vote that it brings. Fifty faulty riders, each within its own budget, could have had an honest
   carrier's link paused. Hence the six votes a round.
