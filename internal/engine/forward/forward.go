@@ -199,8 +199,7 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 		if left = aim.Cutoff - crossing - now; left >= margin {
 			break
 		}
-		// A leader that has not even opened its block is late, or waits for a packet.
-		if left > -margin || !aim.Open && aim.Cutoff+crossing < now {
+		if left > -margin {
 			copies = append(copies, aim.Leaders...)
 		}
 	}
