@@ -37,7 +37,8 @@ func ForecastAfter(head *ledger.Head, isPresent func(seat int) bool) (forecast F
 // sooner than an interval apart. But none can be proposed before its parent is final, which takes usual.
 func (f *Forecast) Turns(into []Turn, height uint64, due, from, interval, usual time.Duration) []Turn {
 	for _, leaders := range f {
-		height, due = height+1, due+(max(from-due, 0)/interval+1)*interval
+		late := max(from-due, 0)
+		height, due = height+1, due+late-late%interval+interval
 		from = max(due, from+usual*3/4)
 		into = append(into, Turn{Height: height, Leaders: leaders, Cutoff: from})
 	}
