@@ -54,7 +54,7 @@ one where the frame happened to lie on a cache line. Aligning the stack was the 
 A factor of a full 128 bits seemed to need a seventeenth signed digit, and the prototype settled for 126. Drawing the
 digits themselves, and letting the factor be negative, gives 2^128 values at no cost.
 
-Not built: AVX2, with half the lanes and no 64-bit multiplication; and sending each point's x, which gave 5.6 in the prototype
+AVX2 [came later](four-lanes.md). Not built: sending each point's x, which gave 5.6 in the prototype
 for up to 64 more bytes a transaction.
 
 ## Why a wrong answer is unlikely

@@ -23,7 +23,7 @@ func (r *summer) fill(terms []term, shift, width int) {
 	r.digit.shift, r.digit.mask, r.digit.half = everyInt(shift), everyInt(2*half-1), everyInt(half)
 	for row := range half + 1 {
 		for lane := range laneCount {
-			for i := range curve.neutralBucket {
+			for i := range curve.neutralBucket { //nolint:staticcheck // Go would copy the whole array with SSE instructions.
 				r.buckets[row][lane][i] = curve.neutralBucket[i]
 			}
 		}
