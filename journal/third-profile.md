@@ -8,7 +8,8 @@ than `0438178`. The changes below gain 2.6%, and other work since the release se
 
 Those two figures are from devnets of seven validators that ran side by side on a shared Zen 5, with a million accounts and 2,000 payments a second.
 They are of five nodes without clients, in three windows of 60 s: 1.0, −0.1 and 1.1% against the release, and 3.2, 2.2 and 2.7% against
-the commit before the changes. An idle node cost 3% more than the release's there. Nothing was run on separate machines.
+the commit before the changes. An idle node cost 3% more than the release's there.
+On 150 separate machines with 13 ledgers, the median validator took 0.86 of a core in one run of `e8d1dbc`.
 
 ## Where the time goes
 
@@ -69,4 +70,7 @@ These were turned down on paper, since each trades something that was not for sa
 
 **That the root waits for memory in a way that layout can cure.** Three layouts and three orders of loads and stores moved a block by a few percent, mostly the wrong way.
 
-**That fresh pages are a quarter of the kernel's time.** Page faults were 4% of a node in its first half minute under load, while the heap grows, and 1% later.
+**That one machine shows what fresh pages cost.** There page faults were 4% of a node while its heap grew, and 1% later. But on one of the 150
+separate machines the kernel's preparing of new pages, `post_alloc_hook`, was the largest single function, at 2.4 times the field's multiplication. That
+would be about 15% of a node. Its callers were not traced. The guess is that the page cache of the log and the snapshots grows into memory which the
+virtual machine's host has yet to supply. If so, dropping those pages once they are flushed is the next thing to try, and its price is a slower restart.
