@@ -20,7 +20,9 @@ type Height struct {
 	// Patience is how long the first round waits for what is overdue.
 	Patience time.Duration
 	// Beat is the longest that a leader stays silent before its proposal.
-	Beat           time.Duration
+	Beat time.Duration
+	// Gather is how long the leader of a later round lets transactions reach it.
+	Gather         time.Duration
 	ClockAllowance chain.Duration
 	LeaseEnd       chain.Time
 }
@@ -102,7 +104,7 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 	case chain.KindPrepare:
 		r.lock = c
 	case chain.KindSkip: // C5
-		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now, r.Due)}
+		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now+r.Gather, r.Due)}
 	default: // C4
 		r.final = c
 	}

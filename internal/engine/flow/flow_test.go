@@ -105,7 +105,7 @@ func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
 	for range 20 {
 		r.Choke()
 	}
-	require.EqualValues(t, usualOffer, r.Offered())
+	require.EqualValues(t, thinOffer, r.Offered())
 }
 
 func TestLatePartsOfASkippedRoundLeaveNoMark(t *testing.T) {
@@ -128,6 +128,14 @@ func TestLatePartsOfSmallBlocksShutNoDoor(t *testing.T) {
 	r.Choke()
 	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
 	require.Greater(t, r.OnFinal(Outcome{Bytes: 300_000, Spare: 5 * mega}), 5*mega)
+}
+
+func TestABacklogGetsOnlyWhatTheShareOfTheCoresAffords(t *testing.T) {
+	r := newRig(t)
+	r.machine = Machine{Cores: 2, Ledgers: 13, Others: 2}
+	r.work(5, 300_000, 3*mega)
+	require.EqualValues(t, usualOffer, r.Offered())
+	require.InEpsilon(t, 3*mega*2/13/2*4/5, r.ShareBytes(), 0.01)
 }
 
 func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {

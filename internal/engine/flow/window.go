@@ -21,9 +21,11 @@ import (
 type Rate = uint32
 
 const (
-	// usualOffer, for about 3,600 payments a second, stands for an offer that has not come. No share of the
-	// cores counts as less, since on a machine that is nearly full a job's waits would be counted twice.
-	usualOffer = 640 << 10
+	// usualOffer, for about 7,300 payments a second, stands for an offer that has not come. No share of the
+	// cores counts as less, so that the block after a skipped round can take all that has waited.
+	usualOffer = 1280 << 10
+	// thinOffer is what any link is taken to carry.
+	thinOffer = usualOffer / 2
 	// Whatever is offered, a block may hold floorRate for each second, and floorBytes.
 	floorRate  = 128 << 10
 	floorBytes = 64 << 10
@@ -81,13 +83,13 @@ func (w *Window) OfferAfterBlock() Rate {
 // holds back its parts can do no more than that.
 func (w *Window) Choke() {
 	// While blocks are small the cause is a dead helper or a faulty leader, and a smaller block cures neither.
-	if w.lastBytes < w.bytesAt(usualOffer)*3/4 {
+	if w.lastBytes < w.bytesAt(thinOffer)*3/4 {
 		return
 	}
 	links, chokedFor, offered := w.links, w.chokedFor, w.offered
 	w.unchoke = func() { w.links, w.chokedFor, w.offered, w.stale = links, chokedFor, offered, true }
 	w.chokedFor = 2
-	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, usualOffer)
+	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, thinOffer)
 	w.offered, w.stale = min(w.offered, Rate(w.links)), true
 }
 
@@ -147,6 +149,12 @@ func (w *Window) BlockBytes(failed int, now time.Duration) int {
 // bound doubles after each block at its height that failed, since a minority can offer much and then not vote.
 func (w *Window) CheckedBytes(failed int) int {
 	return 2 * w.bytesAt(max(w.mostOffered, usualOffer)) << min(failed, 8)
+}
+
+// ShareBytes is how far a backlog may fill a block. Every ledger has one when a region returns, so that goes
+// by the share of the cores alone. Half of those is left for the links, whose work no job shows.
+func (w *Window) ShareBytes() int {
+	return w.bytesAt(Rate(min(w.perCore.bytesPerSecond()*w.granted/2, mostOffer)))
 }
 
 // OwnBytes is how much a block might hold if every validator were like this one.

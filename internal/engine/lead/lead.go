@@ -31,8 +31,6 @@ const (
 	shares = 8
 	// lateWithin is how near the due time a part has no time for a second crossing.
 	lateWithin = 300 * time.Millisecond
-	// graceForChecks is how long a block that is due waits for what came in time and is being checked.
-	graceForChecks = 30 * time.Millisecond
 	// Parts that hold nothing are few, so this leaves room for the opening and the last.
 	mostEarlyParts = spread.MaxParts - 32
 )
@@ -44,7 +42,9 @@ type Leader struct {
 
 	// window is the block's limit, and room what it may take just now, as reckoned at roomAt.
 	window, room int
-	roomAt       time.Duration
+	// share is how much the block may hold by now before a backlog must wait.
+	share  int
+	roomAt time.Duration
 
 	begunAt, sentAt                 time.Duration
 	parts, bytes                    int
@@ -60,6 +60,8 @@ type Moment struct {
 	Due, OpenFrom time.Duration
 	// Window is how many bytes the block may hold, which can change while it streams.
 	Window int
+	// Share is how far a backlog may fill it, which is less where other ledgers need the cores.
+	Share int
 	// Work tells how long a block of so many bytes keeps a validator busy.
 	Work func(bytes int) time.Duration
 	// Checking means that transactions which came by Due are not in the pool yet.
@@ -82,7 +84,7 @@ func (l *Leader) Ended() bool { return l.ended }
 // Appetite says of which kind the block will soon want more than what waits for it.
 func (l *Leader) Appetite() verify.Appetite {
 	soon, fresh := min(l.room+l.window/shares, l.window-l.bytes), l.queue.Fresh.Bytes()
-	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < max(soon-fresh, soon/shares)}
+	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < max(l.share-l.bytes-fresh, 0)+l.window/shares/2}
 }
 
 // Bytes returns the size of the transactions that have been cut.
@@ -118,7 +120,7 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	l.accrue(m, alarm.Now)
 	fresh, backlog := l.split(l.room)
 	waiting := fresh + backlog
-	isDue := alarm.Reached(m.Due) && (!m.Checking || alarm.Reached(m.Due+graceForChecks))
+	isDue := alarm.Reached(m.Due) && (!m.Checking || alarm.Reached(m.Due+l.graceForChecks()))
 	cut.Opens = !l.opened && alarm.Reached(l.opensAt(m))
 	if m.Scarce && !l.opened && !cut.Opens {
 		waiting = 0
@@ -157,6 +159,10 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	return cut, true
 }
 
+// graceForChecks is how long a block that is due waits for what came in time and is being checked. Whatever
+// misses it waits ten times as long.
+func (l *Leader) graceForChecks() time.Duration { return min(l.pace.Period()/10, 100*time.Millisecond) }
+
 // enoughForAPart is never so little that the largest transaction would fit in neither class's share.
 func (l *Leader) enoughForAPart() int {
 	return max(min(max(fullPart, l.bytes/4), largestPart, l.window/4), 2*chain.MaxTxBytes)
@@ -165,7 +171,7 @@ func (l *Leader) enoughForAPart() int {
 // split shares out some of the room between what is fresh and the backlog.
 func (l *Leader) split(room int) (fresh, backlog int) {
 	fresh = min(l.queue.Fresh.Bytes(), room)
-	unclaimed := min(room, l.room-l.window/shares) - fresh
+	unclaimed := min(room, l.share-l.bytes) - fresh
 	backlog = min(l.queue.Backlog.Bytes(), max(unclaimed, fresh/shares, 0))
 	return min(fresh, room-backlog), backlog
 }
@@ -183,5 +189,6 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/period), until
 	}
 	l.window = m.Window
+	l.share = int(time.Duration(min(m.Share, m.Window)/shares*(shares-1)) * max(period-(m.Due-until), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }

@@ -26,6 +26,7 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 		p.SetInterval(100*time.Millisecond + duration("interval", 10*time.Second))
 		m := Moment{Due: duration("due", p.Period()), Checking: rapid.Bool().Draw(t, "checking"), Scarce: rapid.Bool().Draw(t, "scarce")}
 		m.Window, m.Work = rapid.IntRange(64<<10, chain.MaxBlockTxBytes).Draw(t, "window"), instant
+		m.Share = rapid.IntRange(0, m.Window).Draw(t, "share")
 		m.OpenFrom = duration("open from", m.Due)
 		leader, raw := New(p, 0), make([]byte, chain.MaxTxBytes)
 		var now, sentAt, arrivesAt time.Duration
@@ -62,7 +63,7 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 		require.Equal(t, 1, openings)
 		require.LessOrEqual(t, bytes, m.Window)
 		require.GreaterOrEqual(t, now, m.Due)
-		require.LessOrEqual(t, now, m.Due+graceForChecks)
+		require.LessOrEqual(t, now, m.Due+leader.graceForChecks())
 	})
 }
 
@@ -81,7 +82,7 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 		}
 	}
 	add(backlog, true)
-	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Work: instant}
+	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Share: 1000 * size, Work: instant}
 	for now := 10 * time.Millisecond; !leader.Ended(); now += 10 * time.Millisecond {
 		add(freshEach, false)
 		alarm := pace.NewAlarm(now)

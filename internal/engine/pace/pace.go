@@ -94,6 +94,10 @@ func (p *Pace) Retry() time.Duration { return min(p.Patience(), leastPatience*3/
 // round or two have held up keeps its place.
 func (p *Pace) BacklogAfter() time.Duration { return max(3*p.Period(), 5*time.Second) }
 
+// Gather is how long a leader waits for the transactions that a skipped round has held up. Those that miss
+// its block would wait for a whole one more.
+func (p *Pace) Gather() time.Duration { return min(p.interval/14, 70*time.Millisecond) }
+
 // Beat is the longest that a leader stays silent.
 func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
 
