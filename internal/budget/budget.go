@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harbor/internal/sockopt"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 // A Budget is an amount that callers take from and give back to.
 type Budget struct {
 	limit int
+	// sparesUnread is for a listener's places, which a connection holds before anything reads it.
+	sparesUnread bool
 
 	mu      sync.Mutex
 	used    int
@@ -119,7 +123,13 @@ func (b *Budget) takeOrChoose(c *Caller, amount int) (taken bool, waiting *taker
 		}
 		return true, waiting, nil
 	}
-	if loser = b.chooseLoser(c, amount); loser != nil {
+	loser = b.chooseLoser(c, amount)
+	// One whose request lies unread is kept waiting by the process. A whole crowd can be, so a taker spares only one.
+	if loser != nil && b.sparesUnread && loser.Idle() && sockopt.HasInput(loser.socket) {
+		loser.ExcuseWait()
+		loser = b.chooseLoser(c, amount)
+	}
+	if loser != nil {
 		b.owe(loser, b.callers[loser])
 		b.add(loser, -b.callers[loser])
 	}

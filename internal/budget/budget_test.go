@@ -189,6 +189,37 @@ func TestConnectionPastTheLimitTakesAnIdleOnesPlaceOrIsToldSo(t *testing.T) {
 	require.Empty(t, lastWords(first))
 }
 
+func TestARequestThatLiesUnreadOutlastsAnyNumberOfSilentConnections(t *testing.T) {
+	const places = 4
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := Limit(inner, places)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	enter := func(request string) *Conn {
+		socket, err := net.Dial("tcp", inner.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, socket.Close()) })
+		_, err = io.WriteString(socket, request)
+		require.NoError(t, err)
+		c, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, c.Close()) })
+		// A read returns once the request has come, and leaves the rest of it.
+		_, err = io.CopyN(io.Discard, c, int64(len(request)/2))
+		require.NoError(t, err)
+		return c.(*Conn)
+	}
+	honest := enter("GET /")
+	for range 10 * places {
+		enter("")
+	}
+	require.False(t, honest.isCut())
+	for range 10 * places {
+		enter("G /")
+	}
+	require.True(t, honest.isCut(), "a crowd that sends something must not be able to keep the places")
+}
+
 func TestAHostsLineHoldsUpNoOtherHostAndServesBothItsEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admitted := make(chan *Conn, 1000)

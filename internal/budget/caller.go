@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,9 @@ import (
 // A Caller is one connection from outside. It holds parts of budgets, and can be cut off to free them.
 type Caller struct {
 	host netip.Addr
-	cut  func()
+	// socket is nil unless a Listener let it in.
+	socket net.Conn
+	cut    func()
 	// gone is closed by cut.
 	gone chan struct{}
 	// waitingSince is when the process began to wait for the caller, or nil if it does not.

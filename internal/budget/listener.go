@@ -37,8 +37,9 @@ const (
 
 // Limit bounds a listener to its FileShare of most.
 func Limit(listener net.Listener, most int) *Listener {
-	places := FileShare(most)
-	return &Listener{Listener: listener, places: New(places), gap: min(fastestTurnover/time.Duration(max(places, 1)), widestGap)}
+	places := New(FileShare(most))
+	places.sparesUnread = true
+	return &Listener{Listener: listener, places: places, gap: min(fastestTurnover/time.Duration(max(places.limit, 1)), widestGap)}
 }
 
 const tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\ntoo many connections; try again, or ask another node\n"
@@ -58,6 +59,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 			_ = socket.Close() // A socket that fails to close is gone all the same.
 			l.places.Give(c.Caller, 1)
 		})
+		c.socket = socket
 		if l.places.Take(c.Caller, 1) {
 			return c, nil
 		}

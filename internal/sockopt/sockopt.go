@@ -1,8 +1,9 @@
-// Package sockopt sets options on sockets.
+// Package sockopt sets options on sockets, and looks into them.
 package sockopt
 
 import (
 	"errors"
+	"net"
 	"syscall"
 )
 
@@ -17,4 +18,17 @@ func Set(raw syscall.RawConn, level, option, value int) error {
 	var refusal error
 	err := raw.Control(func(fd uintptr) { refusal = syscall.SetsockoptInt(int(fd), level, option, value) })
 	return errors.Join(err, refusal)
+}
+
+// HasInput reports whether bytes have arrived that nobody has read. It takes none, and never waits.
+func HasInput(connection net.Conn) (found bool) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		count, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		found = err == nil && count > 0
+	}) == nil && found
 }
