@@ -87,6 +87,18 @@ func TestABlockTakesFourFifthsOfWhatExactlyAQuorumOffers(t *testing.T) {
 	require.Equal(t, usualOffer*4/5, r.BlockBytes(0, r.now), "old offers are forgotten")
 }
 
+func TestWhateverIsOfferedABlockFitsTheLargestTransactionAndTheProtocolsLimit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t)
+		r.Pace.SetInterval(time.Duration(rapid.IntRange(10, 10_000).Draw(t, "interval")) * time.Millisecond)
+		r.work(5, mega, rapid.Float64Range(1000, 1000*mega).Draw(t, "speed"))
+		r.hear(slices.Repeat([]Rate{rapid.Uint32().Draw(t, "offer")}, 9)...)
+		bytes := r.BlockBytes(rapid.IntRange(0, 100).Draw(t, "failed"), r.now)
+		require.GreaterOrEqual(t, bytes, chain.MaxTxBytes)
+		require.LessOrEqual(t, bytes, chain.MaxBlockTxBytes)
+	})
+}
+
 func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 	r := newRig(t)
 	r.work(5, 200_000, 300_000)

@@ -177,7 +177,8 @@ func TestFirstRoundsSucceedWhenEveryBlockIsOfTheLargestSize(t *testing.T) {
 	for i, batch := range slices.Collect(slices.Chunk(orders, 500)) {
 		entry := c.nodes[i%len(c.nodes)]
 		s.await("there is room", func() bool { return i*500-len(c.savedAt) < waiting && entry.process.head == c.height() })
-		for !entry.take(batch...) {
+		for tries := 0; !entry.take(batch...); tries++ {
+			require.Less(t, tries, blocks, "the door stays shut, though these blocks could take all that waits")
 			s.grow(c, 1)
 		}
 	}
