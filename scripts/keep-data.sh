@@ -48,6 +48,10 @@ harbor devnet up --detach
 
 harbor item buy --ledger tessel --from carol --item 7 --price 100
 harbor item burn --ledger tessel --from carol --item 7
+# The sponsored account has no funds, so its credit pays the fee.
+harbor keys new player
+harbor sponsor add --ledger tessel --from alice --to player --amount 10
+harbor item mint --ledger tessel --from player --item 8
 harbor stake undelegate --from alice --validator v0 --amount 500
 harbor settings vote retire_after=never --from v0
 harbor consumer launch brightwater --app lending --from carol --fund alice=1000 --interest-rate 10%

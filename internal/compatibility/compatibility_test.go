@@ -46,14 +46,20 @@ var kept = map[string]struct {
 	"brightwater": {lending.Application, false, []string{"loan_deposited", "loan_borrowed", "loan_interest", "loan_repaid"}},
 }
 
+// releases has the version of the rules that each archive's ledgers run.
+var releases = map[string]uint32{"0.1.0": chain.FirstRules, "segment-2": chain.FirstRules, "rules-2": chain.AssetRules, "0.2.0": chain.FairRules}
+
+// rulesOf takes a test that eachRelease runs.
+func rulesOf(t *testing.T) uint32 { return releases[strings.Split(t.Name(), "/")[1]] }
+
 func eachRelease(t *testing.T, test func(*testing.T, home.Home)) {
 	archives, err := filepath.Glob("testdata/*.tar.gz")
 	require.NoError(t, err)
-	require.NotEmpty(t, archives)
-	for _, archive := range archives {
-		t.Run(strings.TrimSuffix(filepath.Base(archive), ".tar.gz"), func(t *testing.T) {
+	require.Len(t, archives, len(releases))
+	for name := range releases {
+		t.Run(name, func(t *testing.T) {
 			folder := t.TempDir()
-			output, err := exec.Command("tar", "-xzof", archive, "-C", folder).CombinedOutput()
+			output, err := exec.Command("tar", "-xzof", "testdata/"+name+".tar.gz", "-C", folder).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			test(t, home.Home(folder))
 		})
@@ -145,19 +151,32 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 		resumed, err := ledger.Resume(config.Rules, config.Genesis, tree, &last.Header)
 		require.NoError(t, err)
 		require.Equal(t, resumed.Head().Room, machine.Head().Room, "the size that was counted is the one that is measured")
+		require.Equal(t, rulesOf(t), machine.Head().Rules)
 		before := waitingIn(t, machine)
 		requireMovesToNewestRules(t, machine, &last.Certificate)
 		require.Equal(t, before, waitingIn(t, machine))
-		if strings.Contains(t.Name(), "/rules-2/") {
+		if rulesOf(t) >= chain.AssetRules {
 			require.Equal(t, keptWaiting[config.Genesis.Name], before)
 		}
+		if rulesOf(t) >= chain.FairRules && config.Genesis.Name == "tessel" {
+			require.Equal(t, []uint64{9}, creditsIn(machine), "a sponsor gave 10, which has paid one fee")
+		}
 	})
+}
+
+func creditsIn(machine *ledger.Machine) (amounts []uint64) {
+	version := machine.Pin()
+	defer version.Release()
+	for _, amount := range app.NewView(version, app.Namespace, machine.Head().Moment()).FeeCredits() {
+		amounts = append(amounts, amount)
+	}
+	return amounts
 }
 
 // waiting has the amounts that wait in a ledger's queues.
 type waiting struct{ transfers, withdrawals []uint64 }
 
-// keptWaiting is what the archive of version 2 holds, in which the provider's two queues had one name.
+// keptWaiting is what each archive holds from version 2 of the rules, in which the provider's two queues had one name.
 var keptWaiting = map[string]waiting{"provider": {[]uint64{11}, []uint64{500, 300}}, "tessel": {transfers: []uint64{13}}}
 
 func waitingIn(t *testing.T, machine *ledger.Machine) (w waiting) {
