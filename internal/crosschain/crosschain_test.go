@@ -20,7 +20,7 @@ var (
 	seeds     = flag.Uint64("seeds", defaultSeeds, "how many random histories to run")
 )
 
-const defaultSeeds = 8
+const defaultSeeds = 12
 
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	var mutex sync.Mutex

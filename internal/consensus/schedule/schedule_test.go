@@ -291,6 +291,25 @@ func TestBeforeFairRulesTheAbsentArePassedOverInTheFirstRoundOnly(t *testing.T) 
 	require.InDelta(t, 25, later, 3)
 }
 
+func TestBeforeFairRulesTurnsFollowPowerAndACensoringThirdLeadsUnderHalf(t *testing.T) {
+	set, led := setOf(t, 500, 300, 150, 49, 1), make([]float64, 5)
+	for height := range uint64(1000) {
+		led[ByAttendance(3, height+1, set, nil).Leader(0)]++
+	}
+	require.InDeltaSlice(t, []float64{500, 300, 150, 49, 1}, led, 3)
+
+	set, censored := setOf(t, equal(100)...), 0
+	var absent []string
+	for height := range uint64(3000) {
+		leader := ByAttendance(0, height+1, set, absent).Leader(0)
+		if absent = nil; leader < 33 {
+			censored++
+			absent = names(67, 100)
+		}
+	}
+	require.Less(t, censored, 1500)
+}
+
 func BenchmarkABlockOf150(b *testing.B) {
 	l, absent := newLedger(setOf(b, equal(150)...)), names(0, 45)
 	for b.Loop() {

@@ -81,6 +81,7 @@ func TestABlockTakesFourFifthsOfWhatExactlyAQuorumOffers(t *testing.T) {
 	require.Equal(t, usualOffer*4/5, r.BlockBytes(0, r.now), "nobody has offered anything")
 	r.hear(1*mega, 2*mega, 3*mega, 5*mega, 6*mega, 7*mega, 8*mega, 9*mega, 10*mega)
 	require.Equal(t, 4*mega, r.BlockBytes(0, r.now))
+	require.Equal(t, 2*mega, r.BlockBytes(1, r.now))
 	require.Equal(t, 1*mega, r.BlockBytes(100, r.now))
 	r.now += time.Minute
 	r.work(1, mega, 100*mega)

@@ -121,19 +121,21 @@ func TestALockThatComesAfterTheSkipGoesToTheNextLeader(t *testing.T) {
 	require.Equal(t, first.Round+1, second.Round)
 	hide()
 
-	// Otherwise a lock travels only with its holder's next skip, to everyone.
-	firstTold := map[string]string{}
+	// Otherwise a lock travels only with its holder's next skip, to everyone. So the next leader must get one
+	// copy more than the other node that is left.
+	copiesAhead := map[string]int{}
 	stop := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
-		if certifies(m, chain.KindPrepare) && m != hidden && firstTold[from.name] == "" {
-			firstTold[from.name] = to.name
+		if certifies(m, chain.KindPrepare) && m != hidden {
+			copiesAhead[from.name] += map[bool]int{true: 1, false: -1}[to == next]
 		}
 		return m.Status != nil || m.Proposal != nil || castsVote(m, chain.KindSkip)
 	})
 	for _, e := range next.process.ends {
 		e.post(hidden)
 	}
-	s.await("the lock is passed on", func() bool { return len(firstTold) > 1 })
-	require.Equal(t, []string{next.name, next.name}, slices.Collect(maps.Values(firstTold)))
+	s.await("the lock is passed on", func() bool { return len(copiesAhead) > 1 })
+	s.pass(100 * time.Millisecond)
+	require.Equal(t, []int{1, 1}, slices.Collect(maps.Values(copiesAhead)))
 	stop()
 	leader.start()
 	s.recovers()
