@@ -31,7 +31,7 @@ also costs its child's body.
 ## Figures of version 1
 
 150 validators, made-up blocks, a real disk with a warm cache, on a busy 32-core AMD EPYC virtual machine. The range
-of four runs of `go test ./internal/blockstore -run '^$' -bench . -cpu 2`:
+of four runs of `go test ./internal/storage/blockstore -run '^$' -bench . -cpu 2`:
 
 | | Idle | 2,000 payments |
 | --- | --- | --- |

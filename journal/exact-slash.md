@@ -41,7 +41,7 @@ another validator is not frozen.
 
 ## What it costs
 
-Measured with the benchmarks in `internal/provider`, with `GOMAXPROCS=2`, on a 32-core AMD EPYC virtual
+Measured with the benchmarks in `internal/crosschain/provider`, with `GOMAXPROCS=2`, on a 32-core AMD EPYC virtual
 machine that was busy with other work. There are 150 validators, a million accounts and a million
 delegations. A time is a whole block, with its state root and commit but without signatures. These are
 single runs; the median for stake changes ranged from 166 to 209 ms on the final design.

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The audit and the Go client were written with the ledgers, and share their reading of the design. A
-mistake in that reading would pass all of them. So `lab/witness` was written from the manual, the schema
+mistake in that reading would pass all of them. So `internal/lab/witness` was written from the manual, the schema
 and answers on the wire, without reading the audit, the load, the client, `light`, or the provider's and
 consumers' rules. From the product it imports `chain` and `codec`, for the formats and to sign. It hashes
 headers, checks certificates with `crypto/ed25519`, and builds the results tree (top down, where the
@@ -46,7 +46,7 @@ holds withdrawals; one validator cut off; two halves; a wipe; a rollback; the wh
 started; and a double-sign on three consumers with the relays cut. In the middle of each outage one more
 validator crashes. There is one standby, whom stake moves in and out of the set.
 
-| `go run ./lab/witness` | Calls | Blocks | Transactions | Receipts | Result |
+| `harbor-lab witness` | Calls | Blocks | Transactions | Receipts | Result |
 | --- | --- | --- | --- | --- | --- |
 | `-seed 1` | 81,240 | 794 | 167,390 | 32,931 | Passed, after the two corrections below |
 | `-seed 2` | 75,881 | 843 | 163,709 | 32,851 | Passed, after the first of them |
@@ -178,5 +178,5 @@ whole, the validators were split in halves, one was wiped and one rolled back, a
 These runs did not check downtime, retirement and takeover, full queues, a change of commission, rewards across a slash, how
 soon fees are shared, a checkpoint's expiry, the loss of unflushed writes, or the full size.
 
-After [the last change to the engine](overfull-machine.md), another reader ran two fresh seeds of the witness for 130 s each, and one of `chaos` for 90 s. All passed, with
+After [the last change to the engine](overfull-machine.md), two fresh seeds of the witness were run for 130 s each, and one of `chaos` for 90 s. All passed, with
 128,652 receipts, 3,085 payouts, one slash and 7,079 transfers. They reached no returned transfer and no sharing of fees.

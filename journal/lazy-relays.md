@@ -6,7 +6,7 @@ Every validator has a relay built in. The question was when it should act.
 
 A packet is checked by every node of the ledger that takes it, and nearly all of that is the certificate.
 With 150 validators who all sign, on one core of a busy shared machine (three runs of
-`go test ./internal/consumer -run '^$' -bench . -cpu 1 -count 3`):
+`go test ./internal/crosschain/consumer -run '^$' -bench . -cpu 1 -count 3`):
 
 | A consumer node's work | Time | Bytes |
 | --- | --- | --- |

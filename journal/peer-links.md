@@ -7,7 +7,7 @@ paying twice.
 
 ## What a message costs
 
-The benchmarks in `internal/peer/cost_test.go` run one node against 149 peers in a second process.
+The benchmarks in `internal/p2p/peer/cost_test.go` run one node against 149 peers in a second process.
 The node sends each peer a shard every second, and gets them back all together or spread over 200 ms.
 The figures are the node's CPU in ms/s: median and range of three 10 s runs, on loopback in a shared
 32-core AMD EPYC virtual machine, with `GOMAXPROCS=1`. The first two rows were one-line variants of the third.

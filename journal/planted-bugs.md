@@ -1,10 +1,10 @@
 # Planted bugs
 
 The simulator's first 5,000 seeds all passed, which shows either a sound product or checkers that cannot
-fail. So each promise got bugs of its own. `lab/sim/planted_test.go` lists them as one replacement in
+fail. So each promise got bugs of its own. `internal/lab/sim/planted_test.go` lists them as one replacement in
 one file. Each reaches the compiler through `go build -overlay`, so none is ever in the source.
 
-    go test ./lab/sim -run Planted -v -timeout 1h -planted 2000
+    go test ./internal/lab/sim -run Planted -v -timeout 1h -planted 2000
 
 All 28 are caught. *Seeds* is the first seed, counting from 1, that fails. The figures are of commit
 `debe8b4`, and of `22cab26` for the parcel; any change to the engine or the simulator shifts them, and one figure is a single draw.

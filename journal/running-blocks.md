@@ -16,7 +16,7 @@ mostly by under 2%. Times are ms a block, without signatures.
 
 | Column | Benchmark | Work |
 | --- | --- | --- |
-| Stake | `internal/provider`, `ABlockOf5000StakeChanges` | Build and commit; median of 40 |
+| Stake | `internal/crosschain/provider`, `ABlockOf5000StakeChanges` | Build and commit; median of 40 |
 | Zipf | `internal/ledger`, `Execute/certified` | A voter's run of 2,000 payments with a fee; mean of 130 |
 | Pay, Give, Borrow | `apps`, `Block` | Build and commit of 2,000, spread evenly; mean of 130 |
 

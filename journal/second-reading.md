@@ -1,6 +1,6 @@
 # A second reading of the fixes for liability, penalties and outages
 
-The fixes of 0.2.0 were read by a reviewer that had written none of them, with one question: what else can a stranger or a
+The fixes of 0.2.0 were read by a model that had written none of them, with one question: what else can a stranger or a
 small validator do, of the same kinds? Each finding below has a test that fails without its fix.
 
 ## What was read

@@ -2,7 +2,7 @@
 
 The promises must hold through orders of events that real processes meet once in months, and a failure is
 of little use unless it can be had again. So the engine has no goroutine, socket or clock, and
-`lab/sim` runs whole networks of it from a seed.
+`internal/lab/sim` runs whole networks of it from a seed.
 
 ## Choices
 

@@ -71,4 +71,4 @@ keys, cut by size alone. That costs 3 bytes an entry, and a manifest that is tru
 
 A million accounts make a file of 34 MB. Writing it first took 296 to 415 ms, mostly waiting for memory. Reading
 eight levels ahead brought that to 170 to 200 ms, in 1.2 MB. Loading takes 0.53 s, and checking and loading chunks
-from peers 1.0 s (`go test ./internal/snapshot -run '^$' -bench . -benchmem -cpu 2`).
+from peers 1.0 s (`go test ./internal/storage/snapshot -run '^$' -bench . -benchmem -cpu 2`).

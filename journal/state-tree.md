@@ -30,7 +30,7 @@ with that tree and two minutes of transaction ids peaked at 133 MB.
 
 The guess was that SHA-256 would be over half of the cost. The first profile had the hash function's core at 13% of
 the benchmark; most of the rest was waiting for memory, one node at a time. Times below are ms from
-`go test ./internal/state -run '^$' -bench Block -cpu 2`, on a shared AMD EPYC virtual machine whose speed
+`go test ./internal/storage/state -run '^$' -bench Block -cpu 2`, on a shared AMD EPYC virtual machine whose speed
 varied twofold within minutes. Compare within a column only: its rows ran one after another.
 
 | Version | Uniform | Zipf 1.1 | Zipf, a busier minute: three rounds |

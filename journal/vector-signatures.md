@@ -87,8 +87,8 @@ first forgery. It used to stop at the failed batch, so a refusal can now cost it
 
 ## The review
 
-A reader who had not written the code went through `internal/lanes`, `internal/shorthash` and their callers line by line, and
-derived the bounds of `scalar.go`, `digits.go` and `Judge` again by hand. This was a model's review, not an audit by a cryptographer.
+A model that had not written the code went through `internal/lanes`, `internal/shorthash` and their callers line by line, and
+derived the bounds of `scalar.go`, `digits.go` and `Judge` again. This was no audit by a cryptographer.
 **It found no input on which the vector code and the library disagree.** It found four other faults.
 
 **Blaming a peer cost up to sixteen batches, where a comment promised three.** The engine halved the peers' groups, and `chain`

@@ -54,7 +54,7 @@ filtered stream is for those who run their own node.
 
 ## One stream for each entry node
 
-With 150 entry nodes, each sees single transactions. `go test ./internal/server -run '^$' -bench Receipt -cpu 1` fetches
+With 150 entry nodes, each sees single transactions. `go test ./internal/node/server -run '^$' -bench Receipt -cpu 1` fetches
 one receipt, both ends together:
 
 | | Time | Allocations |

@@ -9,7 +9,7 @@ The starting design, called the baseline, is commit `1f1daad`. On one machine it
 
 ## How it was measured, and what that leaves out
 
-At first 150 separate machines could not be had. The first two steps were timed in emulation: `lab/regions` joins three
+At first 150 separate machines could not be had. The first two steps were timed in emulation: `internal/lab/regions` joins three
 network namespaces through a program that delays packets, and `scripts/three-regions.sh` runs a network across
 them. TCP's windows and round trips are real. Loss, bandwidth, and a validator's own cores are not.
 
