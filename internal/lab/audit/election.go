@@ -7,7 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"harbor/app"
+	"harbor/apps/payments"
 	"harbor/chain"
+	"harbor/codec"
 )
 
 // election checks that the provider's next set is the top of the book, and extends the timeline.
@@ -67,11 +70,48 @@ type pool struct {
 	funds   *funds
 	account chain.Address
 	late    *statement
+	// gifts is what users paid in before chain.FairRules refused that. It stays there, and is nobody's stake.
+	gifts uint64
+}
+
+// giftsIn reads payments from the signed operations, so that a delegation which takes too much is no gift.
+func (p *pool) giftsIn(b *block) (sum uint64) {
+	for i, tx := range b.txs {
+		for _, operation := range tx.Operations {
+			if paid := paymentOf(operation); b.results[i].Failure == "" && paid.To == p.account {
+				sum += paid.Amount
+			}
+		}
+	}
+	for _, event := range b.ownEvents() {
+		if event.Kind == chain.EventTransfer && event.From == chain.Abroad && event.To == p.account {
+			sum += event.Amount
+		}
+	}
+	return sum
+}
+
+// paymentOf returns what an operation pays in the provider's currency, which may be nothing.
+func paymentOf(operation chain.Operation) payments.Payment {
+	switch operation.Kind {
+	case payments.Pay.Kind():
+		if paid, err := codec.DecodeShared[payments.Payment](operation.Body); err == nil {
+			return paid
+		}
+	case app.PayAsset.Kind():
+		if paid, err := codec.DecodeShared[app.AssetPayment](operation.Body); err == nil && paid.Asset == chain.ProviderID {
+			return payments.Payment{To: paid.To, Amount: paid.Amount}
+		}
+	}
+	return payments.Payment{}
 }
 
 func (p *pool) check(b *block) error {
-	if held := p.funds.balances[p.account]; held != p.book.total {
-		return fmt.Errorf("the pool of stake holds %d, and all stake adds up to %d", held, p.book.total)
+	if b.rules < chain.FairRules {
+		p.gifts += p.giftsIn(b)
+	}
+	if held := p.funds.balances[p.account]; held != p.book.total+p.gifts {
+		return fmt.Errorf("the pool of stake holds %d, and all stake adds up to %d, besides %d of gifts", held, p.book.total, p.gifts)
 	}
 	if p.late == nil || p.late.height != b.Height {
 		return nil
