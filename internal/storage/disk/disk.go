@@ -66,8 +66,8 @@ func CutTo(file File, size int64) error {
 	return file.Sync()
 }
 
-// reserveStep is how far ahead Extend takes room.
-const reserveStep = 2 << 20
+// reserveStep is how far ahead Extend takes room, and cachedBytes how much behind it stays in memory.
+const reserveStep, cachedBytes = 2 << 20, 16 << 20
 
 // Extend writes at the end of a file that grows by many flushed writes. It takes room in large steps.
 // Otherwise files that grow side by side interleave, and each flush has more places to write to.
@@ -75,6 +75,7 @@ func Extend(file File, data []byte, end int64) error {
 	roundUp := func(size int64) int64 { return (size + reserveStep - 1) / reserveStep * reserveStep }
 	if had, needs := roundUp(end), roundUp(end+int64(len(data))); had < needs {
 		file.Reserve(had, needs-had)
+		evict(file, had-cachedBytes, needs-cachedBytes)
 	}
 	_, err := file.WriteAt(data, end)
 	return err

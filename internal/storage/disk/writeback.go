@@ -13,6 +13,17 @@ func StartFlush(file File) error {
 	return nil
 }
 
+// An evicter can give back the memory that holds what has reached the device.
+type evicter interface{ evict(offset, length int64) }
+
+// evict lets the next writes use the same pages again. Otherwise the system's cache grows into memory that has
+// never been touched, which a virtual machine must first get from its host.
+func evict(file File, from, to int64) {
+	if cache, can := file.(evicter); can && to > 0 {
+		cache.evict(max(from, 0), to-max(from, 0))
+	}
+}
+
 // trickleBytes is how much of a large file a flush of another may find ahead of it.
 const trickleBytes = 512 << 10
 
@@ -29,7 +40,10 @@ func (t *trickle) Write(data []byte) (int, error) {
 	written, err := t.file.WriteAt(data, t.size)
 	t.size += int64(written)
 	if early, can := t.file.(earlyWriter); can && err == nil && t.size-t.sent >= trickleBytes {
+		// A page that the last step left half full is only now complete.
+		from := t.sent - trickleBytes
 		t.sent, err = t.size, early.writeBack(true)
+		evict(t.file, from, t.size)
 	}
 	return written, err
 }

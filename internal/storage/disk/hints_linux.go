@@ -6,3 +6,8 @@ import "golang.org/x/sys/unix"
 func (f file) Reserve(offset, length int64) {
 	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
+
+// evict may fail freely too, and spares any page that is not on the device yet.
+func (f file) evict(offset, length int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED)
+}
