@@ -144,7 +144,8 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, do cal
 			if isPassing(r.err) {
 				outcome = worthRetrying
 			}
-			if isVerdict(r.err) {
+			// However many nodes have pruned a block, the next may keep it.
+			if isVerdict(r.err) && connect.CodeOf(r.err) != connect.CodeOutOfRange {
 				if verdicts++; verdicts == opinions {
 					return none, hopeless
 				}

@@ -39,10 +39,18 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 			found, err = l.lookUp(ctx, id, left)
 		}
 	}
-	if err != nil || found.Status != api.StatusExpired {
-		return found, err
+	switch {
+	case err != nil:
+		return nil, err
+	case found.Status == api.StatusExpired:
+		return l.proveFate(ctx, id)
+	case found.Status == api.StatusUnknown && id.Expiry() < chain.TimeOf(time.Now()):
+		// The few nodes that were asked may have pruned its blocks, which another still has.
+		if proven, err := l.proveFate(ctx, id); err == nil {
+			return proven, nil
+		}
 	}
-	return l.proveFate(ctx, id)
+	return found, nil
 }
 
 // Holds reports whether some node proves that a transaction is saved. False proves nothing, which
