@@ -68,7 +68,9 @@ func (p *program) submitEvidence(ctx context.Context, evidence *chain.Evidence) 
 		return nil, err
 	}
 	charge, err := proveCharge(ctx, ledger, evidence)
-	if err != nil {
+	if _, unserved := errors.AsType[*client.NodeError](err); unserved {
+		return nil, fmt.Errorf("the evidence cannot be checked: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the evidence is refused: %w; submit it as it was written", err)
 	}
 	v := &verdict{Status: "duplicate", Validator: charge.Offender.Name}

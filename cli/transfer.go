@@ -264,8 +264,10 @@ func (p *program) receiptOf(ctx context.Context, ledgerName, idText string) (*cl
 	switch {
 	case err != nil:
 		return nil, err
+	case found.Status == api.StatusExpired:
+		return nil, fmt.Errorf("transaction %v has expired on %v, so no transfer has left it; check --ledger", id, ledger)
 	case found.Receipt == nil:
-		return nil, fmt.Errorf("transaction %v is %s on %v, so no transfer has left; check --ledger, and see `harbor tx show`", id, found.Status, ledger)
+		return nil, fmt.Errorf("transaction %v is %s on %v, which is not final, so do not send the funds afresh; check --ledger, and see `harbor tx show`", id, found.Status, ledger)
 	case !found.Receipt.Succeeded():
 		return nil, explainFailure(found.Receipt)
 	}

@@ -52,6 +52,10 @@ func TestADelegatorSeesWhyAWithdrawalWaitsAndWhatASlashTook(t *testing.T) {
 	require.Empty(t, sh.json("stake slashes bob").list("slashes"))
 	require.Subset(t, sh.json("stake show alice").list("delegations")[0], object{"validator": "v1", "amount": 1900.0})
 	require.Equal(t, "v2", sh.json("validator list").list("validators")[0]["name"])
+
+	evidence.Second.Signature[0] ^= 1
+	sh.control(supervisor.Control.Hold, "provider")
+	sh.refuse("the evidence cannot be checked", submit())
 }
 
 func TestEvidenceOnAGraverStakeRaisesThePenaltyThatIsShown(t *testing.T) {

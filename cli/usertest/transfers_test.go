@@ -29,7 +29,7 @@ func TestFundsMoveBetweenLedgersAndOutliveOne(t *testing.T) {
 	sh.refuse("insufficient funds", "pay --ledger tessel --asset quill --from bob --to carol --amount 21")
 	sh.refuse("no ledger", send+" --asset qill")
 	sh.refuse("harbor pay", "transfer send --ledger quill --to-ledger quill --from alice --to bob --amount 1")
-	sh.refuse("no transfer has left", "transfer show "+first+" --ledger tessel")
+	sh.refuse("is unknown on tessel (id 2), which is not final", "transfer show "+first+" --ledger tessel")
 
 	state := filepath.Join(t.TempDir(), "tessel.state")
 	const launch = "consumer launch heir --app items --from alice --wait 0 --state "
