@@ -240,6 +240,7 @@ func TestAHostsLineHoldsUpNoOtherHostAndServesBothItsEnds(t *testing.T) {
 		require.Same(t, enter("192.0.2.2:1"), <-admitted)
 		crowd[100].Cut()
 		time.Sleep(time.Hour)
+		synctest.Wait()
 		var order []*Conn
 		for len(admitted) > 0 {
 			order = append(order, <-admitted)

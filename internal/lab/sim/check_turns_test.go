@@ -59,14 +59,25 @@ func TestNoFramerGetsAnHonestValidatorReportedEvenInTheShortestWindow(t *testing
 }
 
 func TestALeaderThatIsKeptFromTheLastBlockStillLeadsItsTurn(t *testing.T) {
+	t.Run("with help", func(t *testing.T) { keepLeadersFromTheLastBlock(t, true) })
+	// Those that it asks to carry for it may be cheats too, and the leader need not name it a collector of prepares.
+	t.Run("alone", func(t *testing.T) { keepLeadersFromTheLastBlock(t, false) })
+}
+
+func keepLeadersFromTheLastBlock(t *testing.T, helped bool) {
 	s, c := newSteadyScript(t, calmPlan(7, 0))
+	defer s.mesh.sieves.add(func(_, _ *node, m *wire.Message) bool { return !helped && (m.Seek != nil || m.Ride != nil) })()
 	for range 10 {
 		head := c.nodes[0].process.engine.Head()
 		first, next := leaderOf(head.Schedule(0), 0), leaderOf(head.Schedule(1), 0)
 		stop := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
 			// Two commits that it lacks, and its own, leave it short of a quorum.
 			isCheat := from.validator.name == first || from == except(c.nodes, to, s.validatorNamed(first).nodes[0])[0]
-			return to.validator.name == next && isCheat && c.height() <= head.Height+1 && !castsVote(m, chain.KindPrepare)
+			isHidden := isCheat
+			if castsVote(m, chain.KindPrepare) {
+				isHidden = !helped && first != next && c.height() == head.Height
+			}
+			return to.validator.name == next && isHidden && c.height() <= head.Height+1
 		})
 		s.grow(c, 2)
 		stop()

@@ -85,7 +85,7 @@ func (s script) backlog(c *chronicle, each int) (count int) {
 func TestFastPathAfterAFullBlockABacklogBuriesNoLeader(t *testing.T) {
 	s, c := newSteadyScript(t, calmPlan(10, 0))
 	forwarded := func(w *trace.Work) *atomic.Uint64 { return &w.TxsForwarded }
-	s.backlog(c, 400)
+	count := s.backlog(c, 400)
 	s.nextVote(c, chain.KindProposal)
 	before := c.total(forwarded)
 	s.grow(c, 1)
@@ -93,6 +93,7 @@ func TestFastPathAfterAFullBlockABacklogBuriesNoLeader(t *testing.T) {
 	offered := c.total(forwarded) - before
 	s.grow(c, 1)
 	require.Less(t, offered, 3*len(c.newest().txs))
+	require.Less(t, offered, count/2, "most of the backlog was sent again")
 }
 
 func TestFastPathBlocksGrowOnlyStepByStep(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -57,7 +58,7 @@ var bugs = []bug{
 	{"transfer lost at the provider", "internal/crosschain/transfer/hub.go", "\tdefault:\n\t\th.deposit(to, &t)", "\tcase t.Amount%8 > 0:\n\t\th.deposit(to, &t)"},
 
 	// No early release.
-	{"release one block early", "internal/crosschain/provider/role.go", "stake.PayOut(c, horizon)", "stake.PayOut(c, horizon+1)"},
+	{"release one block early", "internal/crosschain/provider/role.go", ".advance(c, settings))", ".advance(c, settings)+1)"},
 	{"first consumer not awaited", "internal/crosschain/provider/gate.go", "for _, r := range g.consumers {", "for _, r := range g.consumers[1:] {"},
 	{"unbonding by time alone", "internal/crosschain/provider/history/blocks.go", "end > c.Time || blocks > 0", "end > c.Time && blocks >= 0"},
 	{"maturity by time alone", "internal/crosschain/consumer/maturity.go", " || b.Height-m.Height < blocks", " || blocks == 0"},
@@ -102,7 +103,7 @@ var slowdowns = []bug{
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
 	{"no allowance for forwards", "internal/engine/forward/forward.go", "f.via, f.allowance = nil, allowance", "f.via = nil"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
-	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "proposalAt"},
+	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "max(proposalAt, begun)"},
 	{"no beat sent", "internal/engine/lead/lead.go", "l.sentAt + l.pace.Beat()", "l.sentAt + time.Hour"},
 	{"no bench", "internal/engine/pace/bench.go", "return r != nil && now < r.until", "return r != nil && false"},
 	{"no limit on a block's size", "internal/engine/flow/window.go", "max(int(bytes), floorBytes)", "max(int(bytes), chain.MaxBlockTxBytes)"},
@@ -118,7 +119,14 @@ var usurpations = []bug{
 }
 
 func TestPlantedUsurpationsAreCaught(t *testing.T) {
-	plantFor(t, "^TestAdversariesWithThirtyPercent", usurpations)
+	plantFor(t, "^TestAdversariesWithThirtyPercent|^TestALeaderThatIsKept", usurpations)
+}
+
+// Planting takes minutes, so without this a change would learn late that it had left a bug behind.
+func TestEveryBugStillFitsTheSource(t *testing.T) {
+	for _, b := range slices.Concat(bugs, slowdowns, usurpations) {
+		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
+	}
 }
 
 // plantFor demands that each bug fails one of some tests.
