@@ -16,6 +16,8 @@ type fetch struct {
 	hash  chain.Hash
 	at    time.Duration
 	tries int
+	// teller sent the newest certificate, so its link works and it hears a quorum. It may be nil.
+	teller *peerset.Peer
 }
 
 // addCandidate records a valid block of the current height.
@@ -58,7 +60,7 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 		return
 	}
 	if h.fetch.hash != hash {
-		if h.fetch = (fetch{hash: hash}); h.round.block.MayBecome(hash) {
+		if h.fetch = (fetch{hash: hash, teller: h.fetch.teller}); h.round.block.MayBecome(hash) {
 			h.fetch.at = alarm.Now + e.pace.Patience()
 		}
 	}
@@ -68,7 +70,9 @@ func (e *Engine) fetchCandidate(alarm *pace.Alarm) {
 	certificate := h.certified(hash)
 	// Only the signers are sure to hold it, but they are the largest validators, and may be far or gone.
 	p := e.peers.NextNearby(alarm.Now)
-	if h.fetch.tries%2 == 1 || p == nil {
+	if teller := h.fetch.teller; h.fetch.tries == 0 && teller != nil {
+		p = teller
+	} else if h.fetch.tries%2 == 1 || p == nil {
 		anyone := h.fetch.tries%4 == 3
 		p = e.peers.Next(func(p *peerset.Peer) bool { return anyone || p.Seat >= 0 && certificate.Has(p.Seat) })
 	}

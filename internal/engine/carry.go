@@ -168,9 +168,6 @@ func (e *Engine) carryDealt(letters []peerset.Letter) {
 
 // carryCertificate passes on one that is news here. Skips have no collectors, so theirs go both ways.
 func (e *Engine) carryCertificate(certificate *chain.Certificate) {
-	if !e.height.rules.Needs(certificate.Statement) || e.claims.Behind {
-		return
-	}
 	to := e.carrier.For(carry.Nobody, sizeOfCertificate(certificate), e.now())
 	if certificate.Kind == chain.KindSkip {
 		to = append(to, e.rider.Carriers()...)

@@ -29,32 +29,50 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	for _, key := range p.Keys {
 		e.recovery.OnAnswer(key, status.Position)
 	}
+	isGreeting := p.Claimed == 0
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
 	e.sync.OnStatus(p.ID, status, e.sync.PowerOf(e.head, p.Keys))
 	e.weighClaims()
 	if !e.affords(p, peerset.CostOfAnswer) {
 		return
 	}
-	if status.Position.Height == e.height.rules.Number && p.Seat >= 0 {
-		if e.sendCertificates(p, status); status.Ask {
+	switch at := status.Position; {
+	case p.Seat < 0:
+	case at.Height == e.height.rules.Number:
+		lock := e.height.rules.Lock()
+		if e.sendCertificates(p, at.Round, lock != nil && status.Locked > lock.Round); status.Ask {
 			e.sendVotes(p)
 		}
+		// At a height that is overdue the question stays open, so a certificate that one node makes reaches all who
+		// are stuck. The one with which a link begins goes to everyone, and so does not.
+		if status.Ask && !isGreeting && e.isOverdue() {
+			e.height.round.route.Subscribe(p)
+		}
+	case status.Ask:
+		e.sendDecision(p, at.Height)
 	}
 	if status.Ask {
 		e.sendStatus(p, false)
 	}
 }
 
-func (e *Engine) sendCertificates(p *peerset.Peer, status *wire.Status) {
+func (e *Engine) isOverdue() bool {
+	h := e.height
+	return h.round.Round > 0 || h.rules.Signed(chain.KindSkip) || e.now() > h.rules.Due+e.pace.Patience()
+}
+
+// sendCertificates gives a peer that is in some round of the current height what it lacks.
+func (e *Engine) sendCertificates(p *peerset.Peer, round uint32, hasLock bool) {
 	rules := e.height.rules
-	if lock := rules.Lock(); lock != nil && status.Locked <= lock.Round {
-		e.send(p, &wire.Message{Certificate: lock})
-	}
-	if opening := rules.Opening(); opening != nil && status.Position.Round <= opening.Round {
-		e.send(p, &wire.Message{Certificate: opening})
-	}
 	if final := rules.Final(); final != nil {
 		e.send(p, &wire.Message{Certificate: final})
+		return
+	}
+	if lock := rules.Lock(); lock != nil && !hasLock {
+		e.send(p, &wire.Message{Certificate: lock})
+	}
+	if opening := rules.Opening(); opening != nil && round <= opening.Round {
+		e.send(p, &wire.Message{Certificate: opening})
 	}
 }
 
@@ -90,15 +108,21 @@ func (e *Engine) repeat() {
 	}
 	few := peerset.To(e.peers.Spread(standing.AskedAtOnce, func(*peerset.Peer) bool { return true })...)
 	e.post.Send(few.Urgent(&wire.Message{Status: e.ownStatus(true)}))
-	e.sign(h.skip(), func(vote chain.Vote) {
-		e.tellEveryone(vote)
-		// If links are so cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
-		if e.height == h {
-			unheard := slices.DeleteFunc(e.comingLeaders(), func(seat int) bool {
-				_, skipped := h.tally.Vote(vote.Statement, seat)
-				return skipped
-			})
-			e.sendOnward(few, &wire.Vote{Vote: vote}, unheard)
-		}
-	})
+	e.sign(h.skip(), e.tellEveryone)
+	e.skipRound(few)
+}
+
+// skipRound has a few peers carry this validator's skip to the coming leaders whose own it lacks. If links are so
+// cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
+func (e *Engine) skipRound(few peerset.Audience) {
+	h := e.height
+	if h.rules.Self < 0 {
+		return
+	}
+	if vote, skipped := h.tally.Vote(h.skip(), h.rules.Self); skipped {
+		e.sendOnward(few, &wire.Vote{Vote: vote}, slices.DeleteFunc(e.comingLeaders(), func(seat int) bool {
+			_, heard := h.tally.Vote(vote.Statement, seat)
+			return heard
+		}))
+	}
 }

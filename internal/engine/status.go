@@ -48,8 +48,6 @@ type health struct {
 	passedOver int
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
-	// laggedAt is when the node was last several blocks behind.
-	laggedAt time.Duration
 }
 
 const (
@@ -101,7 +99,6 @@ func (e *Engine) weighClaims() {
 	number := e.height.rules.Number
 	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
 	if e.claims.NetworkHeight > number+1 {
-		e.health.laggedAt = e.now()
 		e.sync.NetworkHolds(e.claims.NetworkHeight - 2)
 	}
 	// Peers sent no lock or vote while this node stood at an older height.
@@ -121,6 +118,9 @@ func (e *Engine) isReplaying() bool {
 func (e *Engine) watch(alarm *pace.Alarm) {
 	h, s := e.height, &e.health
 	ask, until := e.touch.Watch(h.rules.Number, alarm), time.Duration(0)
+	if len(ask) > 0 {
+		e.skipRound(peerset.To(ask...))
+	}
 	if e.claims.CaughtUp() {
 		until = e.touch.Until()
 	}

@@ -193,13 +193,13 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	case m.Carried || len(m.Onward) > 0:
 		return e.onCarriedVote(p, m, tally)
 	case !m.Subscribe:
-	case vote.Position == round.Position:
-		if ready := round.route.Subscribe(p, vote, e.height.rules); ready != nil {
-			e.send(p, &wire.Message{Certificate: ready})
+	case current && vote.Round <= round.Round:
+		if round.route.Subscribe(p) {
+			e.sendCertificates(p, vote.Round, vote.Kind == chain.KindCommit)
 		}
-	case e.commit != nil && vote.Position == e.commit.Position && vote.Kind == chain.KindPrepare && e.affords(p, peerset.CostOfAnswer):
+	case !current && vote.Kind == chain.KindPrepare:
 		// Whoever sends a commit has most likely asked with its prepare, and been answered.
-		e.send(p, &wire.Message{Certificate: e.commit})
+		e.sendDecision(p, vote.Height)
 	}
 	_, repeated := tally.Vote(vote.Statement, int(vote.Signer))
 	if tally.Add(vote); !current {
@@ -240,6 +240,9 @@ func (e *Engine) onCertificate(p *peerset.Peer, certificate *chain.Certificate) 
 	if ok, err := e.atHeight(p, certificate.Height); !ok {
 		return err
 	}
+	if certificate.Kind != chain.KindSkip && e.height.rules.Needs(certificate.Statement) {
+		e.height.fetch.teller = p
+	}
 	return e.checkAndAccept(certificate)
 }
 
@@ -264,16 +267,17 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 		if self := h.rules.Self; self >= 0 && certificate.Has(self) && !h.rules.Signed(certificate.Kind) && e.takesPart() && e.maySign() {
 			e.sawTwin("a certificate holds a vote that this one did not cast")
 		}
-		if certificate.Kind != chain.KindSkip && h.rules.Needs(certificate.Statement) && !e.claims.Behind {
-			e.post.Send(round.route.Publish(certificate, h.tally))
-			if certificate.Kind == chain.KindPrepare {
-				round.block.Stamp(&round.block.Trace.Locked)
-			} else {
-				round.block.Stamp(&round.block.Trace.Certified)
-			}
+		switch certificate.Kind {
+		case chain.KindPrepare:
+			round.block.Stamp(&round.block.Trace.Locked)
+		case chain.KindCommit:
+			round.block.Stamp(&round.block.Trace.Certified)
 		}
 	}
-	e.carryCertificate(certificate)
+	if h.rules.Needs(certificate.Statement) && !e.claims.Behind {
+		e.post.Send(h.round.route.Publish(certificate, h.tally))
+		e.carryCertificate(certificate)
+	}
 	lock, skipped := h.rules.Lock(), certificate.Position == h.round.Position && h.rules.Signed(chain.KindSkip)
 	h.rules.OnCertificate(certificate, e.now())
 	moves := h.rules.Position() != h.round.Position

@@ -214,7 +214,7 @@ func (r *Rider) Seek(partAt, proposalAt time.Duration, alarm *pace.Alarm) []peer
 	case alarm.Reached(proposalAt + slack):
 		wanted = theProposal
 	case heard == aPart:
-	case len(r.Peers.At(s.leader)) == 0 && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+slack)):
+	case !r.Peers.IsPresent(s.leader) && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+slack)):
 		wanted = aPart
 	case partAt != pace.Never && alarm.Reached(partAt+slack):
 		wanted = aPart

@@ -22,7 +22,6 @@ func (w *Window) OnFinal(last Outcome) (allowance int) {
 	}
 	w.OfferAfterBlock()
 	w.restart()
-	w.unchoke = nil
 	w.mostOffered = max(w.offered, w.mostOffered/8*7)
 	w.concluded, w.offeredBytes, w.lastBytes, w.saved = false, w.OwnBytes(), last.Bytes, max(last.Saved, w.saved*3/4)
 

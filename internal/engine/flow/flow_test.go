@@ -22,7 +22,16 @@ type rig struct {
 	Window
 	now     time.Duration
 	machine Machine
+	network network
 }
+
+// A network has messages waiting for its first so many peers.
+type network struct {
+	peerset.Network
+	stalled int
+}
+
+func (n *network) Queued(id peer.ID) int { return max(n.stalled-int(id[0]), 0) }
 
 func newRig(t require.TestingT) *rig {
 	var members []chain.Validator
@@ -34,7 +43,7 @@ func newRig(t require.TestingT) *rig {
 	require.NoError(t, err)
 	r := &rig{machine: Machine{Cores: 1, Ledgers: 1}}
 	r.Window = Window{
-		Gauge: Gauge{Uptime: func() time.Duration { return r.now }}, Peers: peerset.New(nil, 0), Pace: pace.New(),
+		Gauge: Gauge{Uptime: func() time.Duration { return r.now }}, Peers: peerset.New(&r.network, 0), Pace: pace.New(),
 		Cores: func(used float64) float64 { return r.machine.Grant(used) },
 	}
 	r.Start()
@@ -110,6 +119,7 @@ func TestSlowMachinesGetSmallBlocks(t *testing.T) {
 func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
 	r := newRig(t)
 	r.work(5, 4*mega, 10*mega)
+	r.network.stalled = 6
 	r.Choke()
 	require.EqualValues(t, 2*mega, r.Offered())
 	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}), mega, "the spare room is an illusion")
@@ -121,26 +131,13 @@ func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
 	require.EqualValues(t, thinOffer, r.Offered())
 }
 
-func TestLatePartsOfASkippedRoundLeaveNoMark(t *testing.T) {
+func TestLatePartsLeaveNoMarkUnlessTheNodesOwnUplinkIsFull(t *testing.T) {
 	r := newRig(t)
 	r.work(5, 4*mega, 10*mega)
+	r.network.stalled = 5
 	r.Choke()
-	r.OnSkipped()
 	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
 	require.Greater(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}), 10*mega)
-
-	r.Choke()
-	r.OnFinal(Outcome{Bytes: mega})
-	r.OnSkipped()
-	require.Less(t, r.Offered(), Rate(mega), "a block that became final counts")
-}
-
-func TestLatePartsOfSmallBlocksShutNoDoor(t *testing.T) {
-	r := newRig(t)
-	r.work(5, 300_000, 10*mega)
-	r.Choke()
-	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
-	require.Greater(t, r.OnFinal(Outcome{Bytes: 300_000, Spare: 5 * mega}), 5*mega)
 }
 
 func TestABacklogGetsOnlyWhatTheShareOfTheCoresAffords(t *testing.T) {

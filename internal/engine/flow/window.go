@@ -46,8 +46,6 @@ type Window struct {
 	// links is what the network is thought to carry, and chokedFor how many blocks it still counts as full.
 	links     float64
 	chokedFor int
-	// unchoke takes back the current round's Choke, or is nil.
-	unchoke func()
 	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
 	offered      Rate
 	offeredBytes int
@@ -78,28 +76,16 @@ func (w *Window) OfferAfterBlock() Rate {
 	return w.offered
 }
 
-// Choke takes a block whose parts were still on their way well after its proposal. The links may be full,
-// so the offer falls to half of what blocks have been, and grows back by a quarter with each. A leader that
-// holds back its parts can do no more than that.
+// Choke takes a block whose parts were still on their way well after its proposal. A faulty leader or a cut can
+// cause that, so it counts only if this node's own messages are queueing too. Then the offer falls to half of what
+// blocks have been, and grows back by a quarter with each.
 func (w *Window) Choke() {
-	// While blocks are small the cause is a dead helper or a faulty leader, and a smaller block cures neither.
-	if w.lastBytes < w.bytesAt(thinOffer)*3/4 {
+	if !w.Peers.IsUplinkFull() {
 		return
 	}
-	links, chokedFor, offered := w.links, w.chokedFor, w.offered
-	w.unchoke = func() { w.links, w.chokedFor, w.offered, w.stale = links, chokedFor, offered, true }
 	w.chokedFor = 2
 	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, thinOffer)
 	w.offered, w.stale = min(w.offered, Rate(w.links)), true
-}
-
-// OnSkipped takes the end of a round without a block. Its late parts then count only against this height,
-// through BlockBytes, or a leader that sends nothing would shrink the honest blocks that follow.
-func (w *Window) OnSkipped() {
-	if w.unchoke != nil {
-		w.unchoke()
-		w.unchoke = nil
-	}
 }
 
 // Offered returns the newest offer.

@@ -1,0 +1,108 @@
+package engine_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/p2p/wire"
+)
+
+// sendsCertificate reports whether one for a statement is on its way from one member to another.
+func (c *cluster) sendsCertificate(from, to int, statement chain.Statement) bool {
+	return slices.ContainsFunc(c.letters, func(l letter) bool {
+		certificate := c.open(l).Certificate
+		return l.from == from && l.to == to && certificate != nil && certificate.Statement == statement
+	})
+}
+
+func TestWhoeverIsStuckGetsTheCertificatesThatFollow(t *testing.T) {
+	prepare := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
+	for name, request := range map[string]func(*cluster) *wire.Message{
+		"it asks where others stand": func(*cluster) *wire.Message {
+			return &wire.Message{Status: &wire.Status{Position: firstRound, Ask: true}}
+		},
+		"it asks with a vote": func(c *cluster) *wire.Message {
+			return &wire.Message{Vote: &wire.Vote{Vote: c.vote(0, prepare), Subscribe: true}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			asked := c.members[1]
+			c.loses = func(letter, *wire.Message) bool { return true }
+			c.until(func() bool { return asked.isCasting(chain.KindSkip) })
+			require.NoError(t, asked.hear(0, request(c)))
+			// The second is of a round that has by then ended here.
+			for _, statement := range []chain.Statement{
+				{Kind: chain.KindSkip, Position: firstRound}, {Kind: chain.KindCommit, Position: firstRound, Block: prepare.Block},
+			} {
+				require.NoError(t, asked.hear(2, &wire.Message{Certificate: c.certify(statement, 1, 2, 3)}))
+				require.True(t, c.sendsCertificate(1, 0, statement), statement.Kind)
+			}
+		})
+	}
+}
+
+func TestAValidatorThatWasLeftInAnEarlierRoundIsToldHowTheHeightEnded(t *testing.T) {
+	c := newCluster(t, 4)
+	c.skipTo(secondRound)
+	c.reach(4)
+	commit := must(c.members[1].Blocks().Header(4)).Certificate.Statement
+	require.Equal(t, secondRound, commit.Position)
+	for _, request := range []*wire.Message{
+		{Status: &wire.Status{Position: firstRound, Ask: true}},
+		{Vote: &wire.Vote{Vote: c.vote(0, chain.Statement{Kind: chain.KindPrepare, Position: firstRound}), Subscribe: true}},
+	} {
+		c.letters = nil
+		require.NoError(t, c.members[1].hear(0, request))
+		require.True(t, c.sendsCertificate(1, 0, commit))
+	}
+}
+
+func TestSkipsGoRoundACutBeforeTheyAreRepeated(t *testing.T) {
+	c := newCluster(t, 7)
+	c.reach(12)
+	// Two are dead, so a quorum takes all the others, and none of those hears all.
+	leader, next := c.leaderOf(0), c.leaderOf(1)
+	dead := []*member{leader, c.anyBut(leader, next)}
+	alive := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return slices.Contains(dead, m) })
+	c.loses = func(l letter, _ *wire.Message) bool { return slices.Contains(dead, c.members[l.from]) }
+	kill(c, alive[0], alive[1])
+	kill(c, alive[2], alive[3])
+	kill(c, alive[3], alive[4])
+	c.until(func() bool { return next.isCasting(chain.KindSkip) })
+	c.pass(400 * time.Millisecond)
+	for _, m := range alive {
+		require.True(t, m.Status().Round > 0 || m.Head().Height > 12)
+	}
+}
+
+func TestABlockIsFetchedFromWhoeverBroughtItsCertificate(t *testing.T) {
+	c := newCluster(t, 7)
+	m := c.anyBut(c.leaderAt(4), c.leaderAt(5))
+	commit := c.certify(chain.Statement{Kind: chain.KindCommit, Position: firstRound, Block: chain.Hash{1}}, c.allBut(m)...)
+	// All the others are nearer, and may be beyond the same cut.
+	teller := c.anyBut(m)
+	m.far = []int{teller.index}
+	require.NoError(t, m.hear(teller.index, &wire.Message{Certificate: commit}))
+	require.True(t, slices.ContainsFunc(c.letters, func(l letter) bool { return l.to == teller.index && c.open(l).WantCandidate != nil }))
+}
+
+func TestAValidatorThatHasJustCaughtUpTakesItsTurn(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.anyBut(c.leaderAt(4), c.leaderAt(5), c.leaderAt(6))
+	c.loses = func(l letter, _ *wire.Message) bool { return l.from == m.index || l.to == m.index }
+	c.until(func() bool { return c.anyBut(m).Head().Height >= 6 })
+	c.loses = nil
+	for _, other := range c.allBut(m) {
+		require.NoError(t, m.hear(other, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 7}, Final: 6}}))
+	}
+	c.until(func() bool {
+		c.reach(c.members[0].Head().Height + 1)
+		return c.comingLeader() == m
+	})
+	c.requireBlock(m.Head().Height+1, 0, nil)
+}
