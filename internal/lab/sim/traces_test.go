@@ -113,7 +113,8 @@ func TestALockThatComesAfterTheSkipGoesToTheNextLeader(t *testing.T) {
 			hidden = m
 			return true
 		}
-		return to != leader && castsVote(m, chain.KindPrepare)
+		// Whoever has asked where others stand is sent every certificate anyway.
+		return m.Status != nil || to != leader && castsVote(m, chain.KindPrepare)
 	})
 	s.await("the leader alone is locked", func() bool { return hidden != nil })
 	leader.kill()
@@ -125,7 +126,7 @@ func TestALockThatComesAfterTheSkipGoesToTheNextLeader(t *testing.T) {
 	// copy more than the other node that is left.
 	copiesAhead := map[string]int{}
 	stop := s.mesh.sieves.add(func(from, to *node, m *wire.Message) bool {
-		if certifies(m, chain.KindPrepare) && m != hidden {
+		if certifies(m, chain.KindPrepare) && m != hidden && from != next {
 			copiesAhead[from.name] += map[bool]int{true: 1, false: -1}[to == next]
 		}
 		return m.Status != nil || m.Proposal != nil || castsVote(m, chain.KindSkip)
