@@ -63,7 +63,7 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 		err = errors.Join(err, os.Remove(marker))
 	}
 	if report.Paid < report.Rows {
-		err = fmt.Errorf("%d of %d rows are paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, cmp.Or(err, r.firstFailure()))
+		err = fmt.Errorf("%d of %d rows are known to be paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, cmp.Or(err, r.firstFailure()))
 	}
 	return errors.Join(err, s.p.Print(report, func(w io.Writer) { r.describe(w, report) }))
 }

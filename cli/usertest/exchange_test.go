@@ -55,7 +55,7 @@ func payBadBatches(sh shell) {
 
 	path := sh.file(fmt.Sprintf("shop,5\n%v,5\n", chain.Abroad))
 	for range 2 {
-		report := sh.parse(sh.refuse("1 of 2 rows are paid: row 2 has failed", pay, path))
+		report := sh.parse(sh.refuse("1 of 2 rows are known to be paid: row 2 has failed", pay, path))
 		require.Equal(sh, "succeeded", report.list("payments")[0]["status"])
 	}
 	require.NoError(sh, os.WriteFile(path, []byte("shop,5\nshop,5\n"), 0o600))
