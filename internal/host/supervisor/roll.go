@@ -53,7 +53,8 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 		return err
 	}
 	old, running := s.config.Load(), s.program.Load()
-	if len(ledgers) < len(s.all()) && (config.apiListen() != old.apiListen() || config.Data != old.Data) {
+	whole := len(ledgers) >= len(s.all())
+	if !whole && (config.apiListen() != old.apiListen() || config.Data != old.Data) {
 		return errors.New("the API's address or the data folder has changed for all nodes; restart them all")
 	}
 	if installed.Links != 0 && installed.Links != running.Links {
@@ -77,7 +78,11 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	if rotating {
 		return nil
 	}
-	return s.settle(ctx, rolled...)
+	if err := s.settle(ctx, rolled...); err != nil || !whole {
+		return err
+	}
+	// A provider that has only now caught up may name ledgers that had no node to restart.
+	return s.settleAll(ctx)
 }
 
 func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) error {
