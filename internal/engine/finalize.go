@@ -91,7 +91,7 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 // allow sets how much the node takes from its clients, and sends to a leader, until the next block.
 func (e *Engine) allow(last flow.Outcome) {
 	allowance := e.window.OnFinal(last)
-	e.clients.Allow(allowance)
+	e.clients.Allow(allowance.Bytes)
 	e.clients.Age(e.now() - e.pace.BacklogAfter())
 	e.forwarder.OnFinal(e.head.Height, allowance)
 }

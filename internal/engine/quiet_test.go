@@ -42,3 +42,28 @@ func TestAValidatorThatWasNotNeededForASkipIsNotTakenForDead(t *testing.T) {
 	c.pass(0)
 	require.Equal(t, 1, forwarded)
 }
+
+// A region that returns is linked at once, and needs seconds to catch up.
+func TestALeaderThatSaysItIsBehindIsNotWaitedForUntilItAttends(t *testing.T) {
+	for _, attends := range []bool{false, true} {
+		c := newCluster(t, 7)
+		c.reach(6)
+		var height uint64
+		c.until(func() bool {
+			height = c.members[0].Head().Height + 3
+			return len(c.letters) == 0 && c.leaderAt(height) != c.leaderAt(height-1) && c.leaderAt(height) != c.leaderAt(height-2)
+		})
+		trailer, witness := c.leaderAt(height), c.leaderAt(height-2)
+		c.loses = func(l letter, _ *wire.Message) bool { return l.from == trailer.index && !attends }
+		c.reach(height - 2)
+		for _, seat := range c.allBut(trailer) {
+			require.NoError(t, c.members[seat].hear(trailer.index, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 1}}}))
+		}
+
+		c.until(func() bool { return witness.Head().Height == height-1 })
+		entered := c.now
+		c.until(func() bool { return witness.Status().Round > 0 || witness.Head().Height == height })
+		require.Equal(t, attends, witness.Head().Height == height, "whether it kept its turn")
+		require.Equal(t, attends, c.now > entered, "whether the others waited")
+	}
+}

@@ -157,6 +157,7 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 // later one shows that its sender has blocks that this node lacks.
 func (e *Engine) atHeight(p *peerset.Peer, number uint64) (bool, error) {
 	current := e.height.rules.Number
+	p.Trails = p.Trails && number < current
 	if number > current && number > p.Claimed {
 		p.Claimed = number
 		e.sync.Holds(p.ID, number-1)

@@ -31,6 +31,7 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	}
 	isGreeting := p.Claimed == 0
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
+	p.Trails = standing.Trails(status.Position.Height, e.height.rules.Number)
 	e.sync.OnStatus(p.ID, status, e.sync.PowerOf(e.head, p.Keys))
 	e.weighClaims()
 	if !e.affords(p, peerset.CostOfAnswer) {

@@ -293,7 +293,7 @@ func (r *Rider) SeesCut(now time.Duration) bool { return now < r.cutUntil || r.V
 // Presence is the peers', but for this: where there is a cut, neither silence nor the lack of a link shows
 // that a validator has gone, until its own turn has passed without a word.
 func (r *Rider) Presence(seat int, now time.Duration) (_ consensus.Presence, quietSince time.Duration) {
-	if r.SeesCut(now) && !slices.Contains(r.silent, r.keyOf(seat)) {
+	if r.SeesCut(now) && !slices.Contains(r.silent, r.keyOf(seat)) && !r.Peers.Trails(seat) {
 		return consensus.Present, 0
 	}
 	return r.Peers.Presence(seat)

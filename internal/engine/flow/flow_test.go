@@ -122,7 +122,7 @@ func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
 	r.network.stalled = 6
 	r.Choke()
 	require.EqualValues(t, 2*mega, r.Offered())
-	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}), mega, "the spare room is an illusion")
+	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}).Bytes, mega, "the spare room is an illusion")
 	r.work(8, mega, 10*mega)
 	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
 	for range 20 {
@@ -137,15 +137,7 @@ func TestLatePartsLeaveNoMarkUnlessTheNodesOwnUplinkIsFull(t *testing.T) {
 	r.network.stalled = 5
 	r.Choke()
 	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
-	require.Greater(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}), 10*mega)
-}
-
-func TestABacklogGetsOnlyWhatTheShareOfTheCoresAffords(t *testing.T) {
-	r := newRig(t)
-	r.machine = Machine{Cores: 2, Ledgers: 13, Others: 2}
-	r.work(5, 300_000, 3*mega)
-	require.EqualValues(t, usualOffer, r.Offered())
-	require.InEpsilon(t, 3*mega*2/13/2*4/5, r.ShareBytes(), 0.01)
+	require.Greater(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}).Bytes, 10*mega)
 }
 
 func TestOneOddBlockLowersAnOfferOnceAndNeverRaisesIt(t *testing.T) {
@@ -205,8 +197,17 @@ func TestAnEntryNodeHoldsLittleMoreThanFullBlocksTakeFromIt(t *testing.T) {
 	for range 7 {
 		r.Pace.Observe(200 * time.Millisecond)
 	}
-	require.Equal(t, 215_000, r.OnFinal(Outcome{Bytes: mega}), "a node that had nothing gets an equal share")
-	require.Equal(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}))
-	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}), 300_000, "one leader that leaves it out has shut the door")
-	require.Greater(t, r.OnFinal(Outcome{}), mega, "a leader that takes nothing has shut the door")
+	require.Equal(t, 215_000, r.OnFinal(Outcome{Bytes: mega}).Bytes, "a node that had nothing gets an equal share")
+	require.Equal(t, 645_000, r.OnFinal(Outcome{Bytes: mega, Saved: 300_000}).Bytes)
+	require.Greater(t, r.OnFinal(Outcome{Bytes: mega}).Bytes, 300_000, "one leader that leaves it out has shut the door")
+	require.Greater(t, r.OnFinal(Outcome{}).Bytes, mega, "a leader that takes nothing has shut the door")
+}
+
+func TestOnlyAsMuchOfABacklogIsSentAsBlocksCanTake(t *testing.T) {
+	r := newRig(t)
+	r.work(5, mega, 10*mega)
+	full, light := r.OnFinal(Outcome{Bytes: mega, Spare: 3 * mega}), r.OnFinal(Outcome{Bytes: mega, Spare: 7 * mega})
+	require.Greater(t, full.Bytes, 3*mega)
+	require.Less(t, full.Backlog, mega)
+	require.Greater(t, light.Backlog, mega)
 }

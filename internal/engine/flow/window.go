@@ -137,12 +137,6 @@ func (w *Window) CheckedBytes(failed int) int {
 	return 2 * w.bytesAt(max(w.mostOffered, usualOffer)) << min(failed, 8)
 }
 
-// ShareBytes is how far a backlog may fill a block. Every ledger has one when a region returns, so that goes
-// by the share of the cores alone. Half of those is left for the links, whose work no job shows.
-func (w *Window) ShareBytes() int {
-	return w.bytesAt(Rate(min(w.perCore.bytesPerSecond()*w.granted/2, mostOffer)))
-}
-
 // OwnBytes is how much a block might hold if every validator were like this one.
 func (w *Window) OwnBytes() int { return w.bytesAt(w.offered) }
 

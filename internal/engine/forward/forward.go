@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/carry"
+	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -45,8 +46,7 @@ type Forwarder struct {
 	// delivered is who has had which delivery at this height.
 	delivered map[delivered]bool
 	notBefore time.Duration
-	// allowance bounds the fresh bytes sent for one block, and those of a backlog.
-	allowance int
+	allowance flow.Allowance
 	// via is the validator through which a node outside the set goes at this height.
 	via *peerset.Peer
 }
@@ -81,11 +81,11 @@ const (
 
 // New returns a forwarder that has sent nothing.
 func New(config Config) *Forwarder {
-	return &Forwarder{Config: config, allowance: chain.MaxBlockTxBytes, delivered: map[delivered]bool{}}
+	return &Forwarder{Config: config, allowance: flow.Allowance{Bytes: chain.MaxBlockTxBytes}, delivered: map[delivered]bool{}}
 }
 
 // OnFinal takes a final block, and how much may go to one leader from now on.
-func (f *Forwarder) OnFinal(height uint64, allowance int) {
+func (f *Forwarder) OnFinal(height uint64, allowance flow.Allowance) {
 	f.takeBack(func(b *batch) bool { return b.height <= height })
 	clear(f.delivered)
 	f.via, f.allowance = nil, allowance
@@ -216,15 +216,15 @@ func (f *Forwarder) take(height uint64, to []chain.PublicKey, carrier *peerset.P
 		at, f.sent = len(f.sent), append(f.sent, &batch{height: height, to: to, carrier: carrier})
 	}
 	b := f.sent[at]
-	take := func(line *mempool.Line, sent *int) []*mempool.Entry {
-		if *sent >= f.allowance {
+	take := func(line *mempool.Line, sent *int, most int) []*mempool.Entry {
+		if *sent >= max(most, 1) {
 			return nil
 		}
-		entries := line.Take(max(f.allowance-*sent, chain.MaxTxBytes))
+		entries := line.Take(max(most-*sent, chain.MaxTxBytes))
 		*sent += mempool.BytesOf(entries)
 		return entries
 	}
-	entries := append(take(&f.unsent.Fresh, &b.fresh), take(&f.unsent.Backlog, &b.backlog)...)
+	entries := append(take(&f.unsent.Fresh, &b.fresh, f.allowance.Bytes), take(&f.unsent.Backlog, &b.backlog, f.allowance.Backlog)...)
 	b.entries = append(b.entries, entries...)
 	return entries
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/spread"
@@ -26,8 +27,7 @@ const (
 	// closingPart is the least that is worth sending closingLead before the end, to shrink the last part.
 	closingPart = 12 << 10
 	closingLead = 30 * time.Millisecond
-	// A backlog leaves one share of the window for fresh transactions that are yet to come, and gets one
-	// share of each part however many have.
+	// However much is fresh, a backlog gets one byte for each of shares, so that it cannot starve.
 	shares = 8
 	// lateWithin is how near the due time a part has no time for a second crossing.
 	lateWithin = 300 * time.Millisecond
@@ -42,9 +42,9 @@ type Leader struct {
 
 	// window is the block's limit, and room what it may take just now, as reckoned at roomAt.
 	window, room int
-	// share is how much the block may hold by now before a backlog must wait.
-	share  int
-	roomAt time.Duration
+	// backlog is the bytes that a backlog has had. It may fill the block to lowWater, which rises until the due time.
+	backlog, lowWater int
+	roomAt            time.Duration
 
 	begunAt, sentAt                 time.Duration
 	parts, bytes                    int
@@ -60,8 +60,6 @@ type Moment struct {
 	Due, OpenFrom time.Duration
 	// Window is how many bytes the block may hold, which can change while it streams.
 	Window int
-	// Share is how far a backlog may fill it, which is less where other ledgers need the cores.
-	Share int
 	// Work tells how long a block of so many bytes keeps a validator busy.
 	Work func(bytes int) time.Duration
 	// Checking means that transactions which came by Due are not in the pool yet.
@@ -84,14 +82,16 @@ func (l *Leader) Ended() bool { return l.ended }
 // Appetite says of which kind the block will soon want more than what waits for it.
 func (l *Leader) Appetite() verify.Appetite {
 	soon, fresh := min(l.room+l.window/shares, l.window-l.bytes), l.queue.Fresh.Bytes()
-	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < max(l.share-l.bytes-fresh, 0)+l.window/shares/2}
+	return verify.Appetite{Fresh: fresh < soon, Backlog: l.queue.Backlog.Bytes() < l.backlogRoom(fresh)+l.window/shares/2}
 }
 
 // Bytes returns the size of the transactions that have been cut.
 func (l *Leader) Bytes() int { return l.bytes }
 
-// Spare returns the room for which the leader has nothing, checked or not.
-func (l *Leader) Spare(unchecked int) int { return max(l.window-l.bytes-l.queue.Bytes()-unchecked, 0) }
+// Spare returns the room for which the leader has nothing fresh, checked or not.
+func (l *Leader) Spare(unchecked int) int {
+	return max(l.window-l.bytes-l.queue.Fresh.Bytes()-unchecked, 0)
+}
 
 // NeededAt returns when the leader will next want all that has reached it.
 func (l *Leader) NeededAt(m Moment) time.Duration {
@@ -144,7 +144,8 @@ func (l *Leader) Next(pool *mempool.Pool, m Moment, alarm *pace.Alarm) (cut Cut,
 	}
 	if waiting > 0 {
 		fresh, backlog = l.split(min(l.room, largestPart))
-		cut.Entries = append(l.queue.Fresh.Take(fresh), l.queue.Backlog.Take(backlog)...)
+		old := l.queue.Backlog.Take(backlog)
+		cut.Entries, l.backlog = append(l.queue.Fresh.Take(fresh), old...), l.backlog+mempool.BytesOf(old)
 	}
 	bytes := mempool.BytesOf(cut.Entries)
 	l.room, l.bytes = l.room-bytes, l.bytes+bytes
@@ -171,9 +172,12 @@ func (l *Leader) enoughForAPart() int {
 // split shares out some of the room between what is fresh and the backlog.
 func (l *Leader) split(room int) (fresh, backlog int) {
 	fresh = min(l.queue.Fresh.Bytes(), room)
-	unclaimed := min(room, l.share-l.bytes) - fresh
-	backlog = min(l.queue.Backlog.Bytes(), max(unclaimed, fresh/shares, 0))
+	backlog = min(l.queue.Backlog.Bytes(), l.backlogRoom(fresh), room)
 	return min(fresh, room-backlog), backlog
+}
+
+func (l *Leader) backlogRoom(fresh int) int {
+	return max((l.bytes-l.backlog+fresh)/shares-l.backlog, l.lowWater-l.bytes-fresh, 0)
 }
 
 // accrue lets out the window over the period that ends when the block is due. A leader that starts late has
@@ -189,6 +193,6 @@ func (l *Leader) accrue(m Moment, now time.Duration) {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/period), until
 	}
 	l.window = m.Window
-	l.share = int(time.Duration(min(m.Share, m.Window)/shares*(shares-1)) * max(period-(m.Due-until), 0) / period)
+	l.lowWater = int(time.Duration(flow.BacklogRoom(m.Window)) * max(period-(m.Due-until), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }

@@ -26,7 +26,6 @@ func TestWhateverArrivesABlockIsOpenedOnceAndEndsOnTimeWithinItsLimits(t *testin
 		p.SetInterval(100*time.Millisecond + duration("interval", 10*time.Second))
 		m := Moment{Due: duration("due", p.Period()), Checking: rapid.Bool().Draw(t, "checking"), Scarce: rapid.Bool().Draw(t, "scarce")}
 		m.Window, m.Work = rapid.IntRange(64<<10, chain.MaxBlockTxBytes).Draw(t, "window"), instant
-		m.Share = rapid.IntRange(0, m.Window).Draw(t, "share")
 		m.OpenFrom = duration("open from", m.Due)
 		leader, raw := New(p, 0), make([]byte, chain.MaxTxBytes)
 		var now, sentAt, arrivesAt time.Duration
@@ -82,7 +81,7 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 		}
 	}
 	add(backlog, true)
-	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Share: 1000 * size, Work: instant}
+	leader, m := New(p, 0), Moment{Due: time.Second, Window: 1000 * size, Work: instant}
 	for now := 10 * time.Millisecond; !leader.Ended(); now += 10 * time.Millisecond {
 		add(freshEach, false)
 		alarm := pace.NewAlarm(now)
@@ -99,11 +98,13 @@ func stream(backlog, freshEach int) (fresh, old, last int) {
 	return fresh, old, last
 }
 
-func TestABacklogGetsTheRoomThatIsLeftAndCostsNothingFreshABlock(t *testing.T) {
-	fresh, old, last := stream(5000, 3)
-	require.Equal(t, 300, fresh)
-	require.Greater(t, old, 500)
-	require.Less(t, last, 100, "the votes wait for the last part")
+func TestABacklogFillsAQuarterOfTheWindowAndCostsNothingFreshABlock(t *testing.T) {
+	for freshEach, share := range map[int]int{0: 250, 1: 150, 3: 37} {
+		fresh, old, last := stream(5000, freshEach)
+		require.Equal(t, 100*freshEach, fresh)
+		require.InDelta(t, share, old, 1)
+		require.Less(t, last, 100, "the votes wait for the last part")
+	}
 }
 
 func TestABacklogDoesNotStarve(t *testing.T) {

@@ -39,6 +39,8 @@ type Peer struct {
 	// Rules and Current are from its last status.
 	Rules   uint32
 	Current bool
+	// Trails means that it has said that it is several blocks behind, and has not been seen to catch up.
+	Trails bool
 	// Offer is the bytes a second that it said, at OfferedAt, that it can take.
 	Offer     uint32
 	OfferedAt time.Duration

@@ -24,7 +24,22 @@ func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) 
 // Vouch takes a sign of a validator's life that another has brought.
 func (s *Set) Vouch(seat int) {
 	for _, p := range s.At(seat) {
-		p.quietSince = 0
+		p.quietSince, p.Trails = 0, false
+	}
+}
+
+// Trails reports whether the validator in a seat is behind by its own word. It talks, but can do no duty.
+func (s *Set) Trails(seat int) bool {
+	peers := s.At(seat)
+	return seat != s.self && len(peers) > 0 && !slices.ContainsFunc(peers, func(p *Peer) bool { return !p.Trails })
+}
+
+// NoteAttendance takes the sorted names that the newest block leaves out. Everyone else has caught up.
+func (s *Set) NoteAttendance(absent []string) {
+	for _, p := range s.all {
+		if p.Trails && p.Seat >= 0 {
+			_, p.Trails = slices.BinarySearch(absent, s.members.Members()[p.Seat].Name)
+		}
 	}
 }
 
@@ -72,11 +87,11 @@ func (s *Set) IsTrusted(seat int, now time.Duration) bool { return s.doubtOf(sea
 // Presence tells whether the validator in a seat is alive and, if it is quiet, since when.
 func (s *Set) Presence(seat int) (_ consensus.Presence, quietSince time.Duration) {
 	peers := s.At(seat)
+	if seat != s.self && len(peers) == 0 || s.Trails(seat) {
+		return consensus.Gone, 0
+	}
 	if seat == s.self || slices.ContainsFunc(peers, func(p *Peer) bool { return p.quietSince == 0 }) {
 		return consensus.Present, 0
-	}
-	if len(peers) == 0 {
-		return consensus.Gone, 0
 	}
 	return consensus.Quiet, peers[0].quietSince
 }

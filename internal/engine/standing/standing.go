@@ -14,6 +14,9 @@ import (
 // toleratedLag is how many blocks a node may trail by and still answer.
 const toleratedLag = 3
 
+// Trails reports whether a node at one height is too far behind another to answer, or to take a turn.
+func Trails(height, other uint64) bool { return other > height && other-height > toleratedLag }
+
 // Claims weighs what peers say of their heights. Less than a third of the power cannot make a node
 // think that it is behind.
 type Claims struct {
@@ -102,4 +105,4 @@ func (c *Claims) isLevel() bool {
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from, by what peers have said.
-func (c *Claims) CaughtUp() bool { return c.joined && c.NetworkHeight <= c.height+toleratedLag }
+func (c *Claims) CaughtUp() bool { return c.joined && !Trails(c.height, c.NetworkHeight) }

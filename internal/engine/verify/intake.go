@@ -104,10 +104,12 @@ func (in *Intake) DropOffers() {
 	in.queue = slices.DeleteFunc(in.queue, func(a *Arrival) bool { return !a.Adopted })
 }
 
-// Bytes returns the size of what waits to be checked.
-func (in *Intake) Bytes() (bytes int) {
+// FreshBytes returns the size of what waits to be checked, and is no backlog.
+func (in *Intake) FreshBytes() (bytes int) {
 	for _, a := range in.queue {
-		bytes += a.bytes
+		if !a.Backlog {
+			bytes += a.bytes
+		}
 	}
 	return bytes
 }
