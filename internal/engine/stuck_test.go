@@ -106,3 +106,57 @@ func TestAValidatorThatHasJustCaughtUpTakesItsTurn(t *testing.T) {
 	})
 	c.requireBlock(m.Head().Height+1, 0, nil)
 }
+
+func TestNobodyIsTakenForDeadByAValidatorThatHeardNoQuorumSkip(t *testing.T) {
+	c := newCluster(t, 7)
+	leader := c.leaderOf(1)
+	m := c.anyBut(c.leaderOf(0), leader)
+	near := c.anyBut(c.leaderOf(0), leader, m)
+	c.loses = func(letter, *wire.Message) bool { return true }
+	c.pass(10 * time.Millisecond)
+	skip := chain.Statement{Kind: chain.KindSkip, Position: firstRound}
+	require.NoError(t, m.hear(near.index, &wire.Message{Vote: &wire.Vote{Vote: c.vote(near.index, skip)}}))
+	c.pass(400 * time.Millisecond)
+	require.NoError(t, m.hear(near.index, &wire.Message{Certificate: c.certify(skip, slices.DeleteFunc(c.allBut(leader), func(i int) bool { return i == m.index })...)}))
+	require.EqualValues(t, 1, m.Status().Round)
+	require.False(t, m.isCasting(chain.KindSkip), "the silent are too many to be dead, so they are beyond a cut")
+}
+
+func TestDuringACutThoseWhoseTurnPassedWithoutAWordCountAsSkipping(t *testing.T) {
+	c := newCluster(t, 7)
+	dead, leader := []*member{c.leaderOf(1), c.leaderOf(2)}, c.leaderOf(3)
+	m := c.anyBut(dead[0], dead[1], leader, c.leaderOf(0))
+	far := c.anyBut(dead[0], dead[1], leader, m)
+	carrier := c.anyBut(dead[0], dead[1], leader, m, far)
+	skipOf := func(signer *member, round uint32) *wire.Vote {
+		return &wire.Vote{Vote: c.vote(signer.index, chain.Statement{Kind: chain.KindSkip, Position: chain.Position{Height: 4, Round: round}})}
+	}
+	// A carried vote shows that one without a link is alive, so there is a cut.
+	c.unlink(m, far)
+	carried := skipOf(far, 0)
+	carried.Carried = true
+	require.NoError(t, m.hear(carrier.index, &wire.Message{Vote: carried}))
+	c.unlink(m, dead[0])
+	c.unlink(m, dead[1])
+	for round := range uint32(3) {
+		skip := skipOf(m, round).Vote.Statement
+		require.NoError(t, m.hear(carrier.index, &wire.Message{Certificate: c.certify(skip, c.allBut(m)...)}))
+	}
+	c.letters = nil
+	require.NoError(t, m.hear(carrier.index, &wire.Message{Vote: skipOf(carrier, 3)}))
+	require.True(t, m.isCasting(chain.KindSkip), "no quorum is left, and a long outage has made the timeout long")
+}
+
+func TestALeaderThatWasSilentThroughASkippedRoundIsSoughtAtOnce(t *testing.T) {
+	c := newCluster(t, 7)
+	m := c.anyBut(c.leaderOf(0), c.leaderOf(1))
+	kill(c, m, c.leaderOf(1))
+	c.pass(10 * time.Millisecond)
+	skip := chain.Statement{Kind: chain.KindSkip, Position: firstRound}
+	for _, from := range c.allBut(m) {
+		if from != c.leaderOf(1).index {
+			require.NoError(t, m.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, skip)}}))
+		}
+	}
+	require.True(t, c.isOnItsWay(func(from int, message *wire.Message) bool { return from == m.index && message.Seek != nil }))
+}

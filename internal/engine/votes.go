@@ -58,18 +58,17 @@ func (h *height) skip() chain.Statement {
 	return chain.Statement{Kind: chain.KindSkip, Position: h.round.Position}
 }
 
-// othersSkip counts the validators without a link with those that skip, since no quorum can then form. But
-// where there is a cut they may be alive, and a leader cannot know whom carriers take its block to. It gives
-// up for want of links only if it has no more than a third.
+// othersSkip counts the validators that are gone with those that skip, since no quorum can then form. A leader
+// cannot know whom carriers take its block to, so it gives up for want of links only if it has no more than a third.
 func (e *Engine) othersSkip() bool {
 	h := e.height
 	power := h.tally.Power(h.skip())
-	if power == 0 || e.rider.SeesCut(e.now()) {
-		return h.set.IsOverThird(power)
+	if power == 0 {
+		return false
 	}
 	var unlinked, gone uint64
 	for seat, member := range h.set.Members() {
-		if seat != h.rules.Self && len(e.peers.At(seat)) == 0 {
+		if presence, _ := e.rider.Presence(seat, e.now()); presence == consensus.Gone {
 			unlinked += member.Power
 			if _, skipped := h.tally.Vote(h.skip(), seat); !skipped {
 				gone += member.Power

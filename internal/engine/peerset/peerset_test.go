@@ -105,7 +105,10 @@ func TestOneWhoKeepsSilentThroughASkipIsQuietUntilItSpeaks(t *testing.T) {
 	s, _ := newSet(t)
 	silent := s.Add(peer.ID{1}, keyOf(1), 0)
 	s.Add(peer.ID{2}, keyOf(2), 0).Heard(6)
+	leaver := s.Add(peer.ID{3}, keyOf(3), 0)
+	leaver.Heard(6)
 	s.NoteSkipped(5, func(int) bool { return false })
+	s.Remove(leaver)
 	for seat, want := range []consensus.Presence{consensus.Present, consensus.Quiet, consensus.Present, consensus.Gone} {
 		presence, _ := s.Presence(seat)
 		require.Equal(t, want, presence, "seat %d", seat)

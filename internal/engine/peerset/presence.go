@@ -12,8 +12,17 @@ import (
 )
 
 // NoteSkipped ends a round in which every live validator should have spoken since the first skip, or
-// has skipped it.
+// has skipped it. A quorum has, so if this node has heard from less, silence shows only that it is cut off.
 func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) {
+	var heard uint64
+	for seat, member := range s.members.Members() {
+		if seat == s.self || slices.ContainsFunc(s.At(seat), func(p *Peer) bool { return p.HeardAt >= firstSkip }) {
+			heard += member.Power
+		}
+	}
+	if !s.members.IsQuorum(heard) {
+		return
+	}
 	for _, p := range s.all {
 		if p.HeardAt < firstSkip && p.quietSince == 0 && (p.Seat < 0 || !skipped(p.Seat)) {
 			p.quietSince = firstSkip

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -137,4 +138,20 @@ func TestSeedsDrawEveryFaultAndCanBeReplayedFromText(t *testing.T) {
 	require.InDelta(t, seeds/3, cheating, seeds/8)
 	require.Greater(t, promising, seeds*3/4)
 	require.Less(t, promising, seeds)
+}
+
+// Each of these seeds once broke Waits. journal/random-exam.md says how.
+func TestRandomExamsPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes several seconds")
+	}
+	for _, seed := range []uint64{2138, 2244, 2256, 2317, 2381, 3521} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			report, err := DrawExam(seed).Run(t.Context(), nil)
+			require.NoError(t, err)
+			require.Empty(t, report.Verdict.Broken)
+			require.Greater(t, report.Verdict.Judged, report.Verdict.Sent/2)
+		})
+	}
 }
