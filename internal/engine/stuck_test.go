@@ -107,7 +107,7 @@ func TestAValidatorThatHasJustCaughtUpTakesItsTurn(t *testing.T) {
 	c.requireBlock(m.Head().Height+1, 0, nil)
 }
 
-func TestNobodyIsTakenForDeadByAValidatorThatHeardNoQuorumSkip(t *testing.T) {
+func TestNobodyIsTakenForDeadByAValidatorThatHeardFewSkip(t *testing.T) {
 	c := newCluster(t, 7)
 	leader := c.leaderOf(1)
 	m := c.anyBut(c.leaderOf(0), leader)
@@ -159,4 +159,27 @@ func TestALeaderThatWasSilentThroughASkippedRoundIsSoughtAtOnce(t *testing.T) {
 		}
 	}
 	require.True(t, c.isOnItsWay(func(from int, message *wire.Message) bool { return from == m.index && message.Seek != nil }))
+}
+
+func TestACutExcusesOnlyTheSilenceOfThoseBeyondIt(t *testing.T) {
+	c := newCluster(t, 7)
+	leader := c.leaderOf(1)
+	m := c.anyBut(c.leaderOf(0), leader)
+	far := c.anyBut(c.leaderOf(0), leader, m)
+	skip := chain.Statement{Kind: chain.KindSkip, Position: firstRound}
+	c.loses = func(letter, *wire.Message) bool { return true }
+	c.pass(10 * time.Millisecond)
+	c.unlink(m, far)
+	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Vote: &wire.Vote{Vote: c.vote(far.index, skip), Carried: true}}))
+	c.pass(400 * time.Millisecond)
+	for _, from := range c.allBut(m) {
+		if from != leader.index && from != far.index {
+			require.NoError(t, m.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, skip)}}))
+		}
+	}
+	c.pass(10 * time.Millisecond)
+	require.EqualValues(t, 1, m.Status().Round)
+	c.letters = nil
+	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Status: &wire.Status{Position: secondRound, Ask: true}}))
+	require.True(t, m.isCasting(chain.KindSkip), "its link worked during the cut, so the leader has fallen silent since")
 }

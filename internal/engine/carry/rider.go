@@ -262,9 +262,16 @@ func (r *Rider) Carriers() (all peerset.Audience) {
 
 // Hears reports whether there is a link to a seat and, during a ride, whether that is known to work.
 func (r *Rider) Hears(seat int) bool {
-	return seat == r.Peers.Self() || slices.ContainsFunc(r.Peers.At(seat), func(p *peerset.Peer) bool {
-		return len(r.carriers) == 0 || p.HeardAt >= r.since
-	})
+	return seat == r.Peers.Self() || len(r.carriers) == 0 && len(r.Peers.At(seat)) > 0 || r.isOnThisSide(seat)
+}
+
+// isOnThisSide reports whether a seat's link has spoken since the newest cut was found.
+func (r *Rider) isOnThisSide(seat int) bool {
+	return slices.ContainsFunc(r.Peers.At(seat), func(p *peerset.Peer) bool { return p.HeardAt >= r.since })
+}
+
+func (r *Rider) isBeyond(seat int) bool {
+	return !r.isOnThisSide(seat) || seat == r.search.leader && r.Via() != nil
 }
 
 // Toward returns the carrier for what a seat may not get by its own link, or nil.
@@ -290,10 +297,10 @@ func (r *Rider) TripTo(seat int) time.Duration {
 // SeesCut reports whether some validator has lately been alive and out of this one's hearing.
 func (r *Rider) SeesCut(now time.Duration) bool { return now < r.cutUntil || r.Via() != nil }
 
-// Presence is the peers', but for this: where there is a cut, neither silence nor the lack of a link shows
-// that a validator has gone, until its own turn has passed without a word.
+// Presence is the peers', but for this: beyond a cut, neither silence nor the lack of a link shows that a
+// validator has gone, until its own turn has passed without a word.
 func (r *Rider) Presence(seat int, now time.Duration) (_ consensus.Presence, quietSince time.Duration) {
-	if r.SeesCut(now) && !slices.Contains(r.silent, r.keyOf(seat)) && !r.Peers.Trails(seat) {
+	if r.SeesCut(now) && r.isBeyond(seat) && !slices.Contains(r.silent, r.keyOf(seat)) && !r.Peers.Trails(seat) {
 		return consensus.Present, 0
 	}
 	return r.Peers.Presence(seat)

@@ -18,9 +18,9 @@ type source struct {
 	// weight is what its word counts for where sources disagree. Anyone can open many links, but not with stake.
 	weight    uint64
 	roundTrip time.Duration
-	// benchedUntil is when a source that failed gets its next turn.
-	benchedUntil time.Duration
-	failures     int
+	// benchedUntil is when a source that failed at benchedAt gets its next turn.
+	benchedAt, benchedUntil time.Duration
+	failures                int
 	// answerBytes is the size of its last answer, and so the best guess at its next.
 	answerBytes int
 	// trialAt is its place in the queue of those whose newest header is tried as an anchor.
@@ -135,7 +135,7 @@ func (a *asker) hasChunkFrom(s *source) bool {
 func (a *asker) wakeBy(at time.Duration) { a.wake = min(a.wake, at) }
 
 func (a *asker) bench(s *source) {
-	s.benchedUntil = a.now + min(firstBench<<min(s.failures, 10), longestBench)
+	s.benchedAt, s.benchedUntil = a.now, a.now+min(firstBench<<min(s.failures, 10), longestBench)
 	s.failures++
 }
 
@@ -144,7 +144,7 @@ func (a *asker) begin(now time.Duration) {
 	for _, q := range a.questions {
 		if q.wanted = false; q.message == nil && !q.late && now >= q.overdue {
 			// One silence counts once, however many questions it leaves open.
-			if q.late = true; now >= q.source.benchedUntil {
+			if q.late = true; now >= min(q.source.benchedUntil, q.source.benchedAt+longestAnswerWait) {
 				q.source.failures += 3
 				a.bench(q.source)
 			}
@@ -198,6 +198,8 @@ func (a *asker) pick(suits func(*source) bool) (best *source) {
 	for _, s := range a.sources {
 		total += s.weight
 	}
+	// If all have failed, the fault was most likely in this node's own link, which may since have mended.
+	allFailed := !slices.ContainsFunc(a.sources, func(s *source) bool { return suits(s) && a.now >= s.benchedUntil })
 	var least time.Duration
 	a.turn++
 	for i := range a.sources {
@@ -205,8 +207,12 @@ func (a *asker) pick(suits func(*source) bool) (best *source) {
 		if !suits(s) {
 			continue
 		}
-		if a.now < s.benchedUntil {
-			a.wakeBy(s.benchedUntil)
+		until := s.benchedUntil
+		if allFailed {
+			until = min(until, s.benchedAt+longestAnswerWait)
+		}
+		if a.now < until {
+			a.wakeBy(until)
 			continue
 		}
 		open := a.openWith(s)

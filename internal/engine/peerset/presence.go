@@ -12,7 +12,8 @@ import (
 )
 
 // NoteSkipped ends a round in which every live validator should have spoken since the first skip, or
-// has skipped it. A quorum has, so if this node has heard from less, silence shows only that it is cut off.
+// has skipped it. A quorum has, though its certificate may overtake the last few. So if this node has not heard from
+// over half of the power, silence shows only that it is cut off.
 func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) {
 	var heard uint64
 	for seat, member := range s.members.Members() {
@@ -20,7 +21,7 @@ func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) 
 			heard += member.Power
 		}
 	}
-	if !s.members.IsQuorum(heard) {
+	if heard <= s.members.Power()/2 {
 		return
 	}
 	for _, p := range s.all {
