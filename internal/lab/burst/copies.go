@@ -51,7 +51,15 @@ func Copies(ctx context.Context, ledgers []netview.Ledger, evidence []*chain.Evi
 		if variant%5 == 4 {
 			to = scenes[which]
 		}
-		group.Go(func() error { return deliver(running, to.Ledger, i, &chain.Delivery{Evidence: &piece}) })
+		group.Go(func() error {
+			delivery := &chain.Delivery{Evidence: &piece}
+			err := deliver(running, to.Ledger, i, delivery)
+			// A consumer refuses an offence that has matured, which the provider still takes.
+			if connect.CodeOf(err) == connect.CodeFailedPrecondition && to.Record.ID != chain.ProviderID {
+				return deliver(running, ledgers[0].Ledger, i, delivery)
+			}
+			return err
+		})
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }
