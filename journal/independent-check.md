@@ -180,3 +180,85 @@ soon fees are shared, a checkpoint's expiry, the loss of unflushed writes, or th
 
 After [the last change to the engine](overfull-machine.md), two fresh seeds of the witness were run for 130 s each, and one of `chaos` for 90 s. All passed, with
 128,652 receipts, 3,085 payouts, one slash and 7,079 transfers. They reached no returned transfer and no sharing of fees.
+
+## Release 0.2.0
+
+The witness is older than most of this release. So a model that wrote none of its code listed the promises from the manual, and
+wrote a second recorder and judge in Python, which are not in the repository. They sign their own transactions and votes, speak
+plain JSON to every node, and run `harbor` as a user would. Every block is copied as it is made, and the judge works from that record
+alone. It checks no certificates or proofs, which the witness does.
+
+### The plays
+
+Each has a network of real processes, in a network namespace of its own. All but `links` deal random kills, pauses, partitions, relay
+cuts, wipes and rollbacks. Throughout, twelve accounts pay, transfer, sponsor, move stake and claim, with a fee and with lives as short as 0.2 s.
+
+| Play | Validators | Trouble |
+| --- | --- | --- |
+| `links` | 7 | nftables drops packets on single links: both ways, one way, only those with data, all but a bridge, or a tenth of all. Two validators shun a third for three downtime windows. Then one is really absent, is jailed, and returns |
+| `penalty` | 7 | Two validators double-sign at 36 past heights of three ledgers, one of them retired. The evidence comes shuffled and repeated, while the provider fails |
+| `takeover` | 4 | Two ledgers are retired with transfers in flight, one with evidence in its outbox. Successors take over |
+| `overload` | 4 | Bursts of 30,000 payments to one node, and 25,000 a second through the Go client, beside series, batches that are killed, and an index that is killed |
+| `upgrade` | 5 | Validators move one by one from `0438178` under load, with a penalty under way and a ledger retiring, which is then taken over |
+| `pruning` | 4 | Three validators prune. Old receipts and transactions are asked for, and a batch that was killed is finished after its blocks are pruned |
+
+To cut one link on loopback, each validator runs under a group id of its own, by which nftables learns its sockets.
+
+### The promises
+
+The counts are comparisons, at `dc0cdbf` with seed 2958113. All held, as did `witness`, `chaos`, `evidence-flood` and `downtime` with that seed.
+
+| Promise | Check | Count |
+| --- | --- | --- |
+| One block at each height | One chain of parents, and sampled headers of every node | 15,324 |
+| Saved stays saved, once | Every receipt and final status against the blocks | 851,256 |
+| Refused or expired is never saved | No block has what every node asked refused, or any called expired. Each `pool_full` has a `retry_after_ms` | 1,190,879 |
+| Operations do what was signed | Each outcome and each balance that a node gave | 123,733 |
+| Fee credit pays only fees | Each account's credit, and the pool | 4,693 |
+| `after` and series keep order | What succeeded is a prefix, and is what the client reported | 50,626 |
+| A batch pays each row once | The saved payments against the file | 351,070 |
+| Power equals stake | Every block's set against a book of stake | 26,161 |
+| Updates in order, or a halt | P never falls, and nothing is saved past the lease | 8,675 |
+| No early release | Each payout's amount, age and acknowledgements | 5,301 |
+| One exact penalty | Each holder's loss against its peak over all proven heights | 555 |
+| Evidence of a retired ledger counts | Each piece that is in time is proven | 14 |
+| Only the absent are reported | Who was jailed, and the attendance of the window | 30 |
+| Fair turns | Blocks led against power, within a half and 1.7 times. The shunned validator led 58 for a share of 57 | 8 |
+| A cut link stops no ledger | No gap of 8 s. The longest between block times was 647 ms, at an interval of 500 | 14 |
+| A transfer ends once, in order | Every departure against its arrival or return, across takeovers | 220,090 |
+| Assets are conserved | What left home against what others hold | 17 |
+| `transfer show` is true | A sample, against the events | 480 |
+| `events` gives each deposit once | A follower that is killed, and resumes from its cursor | 827 |
+| A takeover starts from the last state | The successor's balances against its predecessor's events | 139 |
+| Fees go to the stakers | Each holder's earnings, block by block, across slashes | 4,286 |
+| An account's history | Its lines against the blocks | 2,162 |
+| Pruning and the upgrade lose nothing | Old receipts and transactions, an old client, and the audit | 55 |
+| A fault costs only time | Every node is back within 90 s, and none panics | 73 |
+
+All held again at `503366e`, with seed 6104459. The judge caught all of 26 doctored records.
+
+### What they found
+
+No ledger broke a promise. The client, three messages and the audit were wrong, and tests now cover each.
+
+| Fault | Cause | Cure |
+| --- | --- | --- |
+| `transfer show` said of a delivered transfer that "no transfer has left", which invites a second one | It took `unknown` for a no | Only `expired` says so |
+| That transaction was `unknown` although one node kept every block. `events` gave up in the same way | The client took three nodes' "pruned" as a verdict on the request | A read passes any number of pruned nodes, and an expired id that is `unknown` is looked for in the blocks |
+| `evidence submit` said "the evidence is refused" while the provider was down, and `pay --batch` that "0 of 3000 rows are paid" while it could not prove them | Both stated more than they knew | They say what is known |
+| The audit called an upgraded network's supply broken | Earlier rules let users pay into the pool of stake, and the audit expected only stake there | It counts those payments, from the signed operations |
+
+The witness runs neither the client nor pruning nor old rules, so none of these was its to catch.
+
+### Where this check was wrong
+
+- It required that only the validator which it meant to be absent is jailed. On a busy machine another's restart outlasted the window
+  of 40 blocks, and that one was rightly jailed too. The judge now allows that only for a validator that the play had killed or
+  silenced, and recounts the attendance of every window that is reported.
+- It expected `events --follow` to wait if it is started during an outage. It fails at once, and loses nothing. Once started, it never ended.
+- It took `duplicate` to mean that the height is proven. Evidence that is too old gets the same answer if its validator is already
+  punished, as the manual now says.
+- Beside the other plays, its floods expired before they were sent. `overload` now runs alone, and must see 2,000 refusals for lack of room.
+
+It does not check the loss of unflushed writes, delay on links, validators that lie, wrong clocks, a checkpoint's expiry, a change
+of commission, full queues of transfers, the TypeScript client, or the full size.
