@@ -155,3 +155,20 @@ func TestANewLinkWithinARoundRenewsTheRequest(t *testing.T) {
 	require.True(t, asked)
 	require.EqualValues(t, 4, voter.Head().Height)
 }
+
+func TestOneWhoseCollectorsFailedAsksTheNextLeadersFromTheStart(t *testing.T) {
+	c, _ := newWideCluster(t, allFar)
+	height := c.members[0].Head().Height + 1
+	m := c.anyBut(c.leaderAt(height), c.leaderAt(height+1))
+	// The leaders are farther than any collector, and only they hear a quorum.
+	m.far = []int{c.leaderAt(height).index, c.leaderAt(height + 1).index}
+	c.loses = func(l letter, message *wire.Message) bool {
+		return l.to == m.index && (message.Vote != nil || !slices.Contains(m.far, l.from) && message.Certificate != nil)
+	}
+	c.reach(height)
+	c.until(func() bool { return m.isCasting(chain.KindPrepare) })
+	require.True(t, slices.ContainsFunc(c.letters, func(l letter) bool {
+		vote := c.open(l).Vote
+		return l.from == m.index && l.to == m.far[1] && vote != nil && vote.Vote.Height == height+1 && vote.Subscribe
+	}))
+}
