@@ -63,7 +63,7 @@ only on a node that is in touch. The 1,950 nodes have not been run again with th
 
 ## What is left
 
-Of 150 random exams from seed 1000, 148 pass. Seeds 1023 and 1053 are each late by two transactions, at the start of a one-way cut among adversaries. In 1023 the
+[The random exam](random-exam.md#what-the-search-found) has the later count and cures. At first, of 150 exams from seed 1000, 148 passed. Seeds 1023 and 1053 are each late by two transactions, at the start of a one-way cut among adversaries. In 1023 the
 cut began after the proposal had passed, and took the votes with it. An overdue certificate is no cause to seek a carrier, so that costs the round. It was left so, since on a slow
 network every certificate is overdue, and rides would add to its load.
 

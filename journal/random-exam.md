@@ -76,6 +76,83 @@ At `f1af6e3`, 29 of 80 seeds failed, and each was cut down by deleting faults. T
 The other two were the judge's own mistake: two adversaries pick other validators at the founding than the exam had named, so it took cheats for
 sound leaders. With that mended, 69 of 70 exams with adversaries and no faults passed, and the one was the withholders' again.
 
+## What the search found
+
+At `2e15c96`, with the window and the way round a cut in place, 13 of seeds 2000 to 2399 failed, all by Waits. We read each one's
+messages in order. Most came down to one thing: a cut began in the middle of a round, and a validator then waited for a timer although a peer held what it needed.
+
+| Seeds | Cause | Cure |
+| --- | --- | --- |
+| 2092, 2138, 2244 | A validator was left in a round that had ended. It asked once, a moment too soon, and next asked a second later. A certificate of an earlier round went to nobody | A request for certificates lasts for its height, and covers every kind. One that comes after the height gets its commit certificate |
+| 2106, 2337 | With a bare quorum and links cut at random, nobody heard all the skips. They went round the cut only when repeated, a second later | They go with the first questions, a round trip after the skip |
+| 2317 | A node had the certificate, and asked its neighbours for the block. They were beyond the same cut | It first asks whoever sent the certificate |
+| 2256, 2287 | A validator that had just caught up passed its turn, and said so only when the block was due | That rule is deleted |
+| 2271, 2381 | Parts that a cut or a withholder had made late halved the window | [Below](#late-parts) |
+| 2138 | Each side of a cut took the other's leaders for dead, and skipped them at once | A node that heard from no more than half of the power takes nobody for dead. A quiet leader is sought through carriers at once |
+| 3521 | After an outage a round's timeout was 10 s. No quorum was left in it, but during a cut nobody counted as gone | Whoever's turn has passed without a word counts as gone there too |
+| 6099 | A node's own thin link made every peer seem slow, and it then asked none of them for blocks for 9 s | If all have failed, each is asked again after 2 s |
+
+Two more came from machines. If a cable is cut while the next few leaders are all in the region between, nobody misses a leader and so nobody rides. The far region's
+own collectors then get no quorum, and each block reached it 0.3 to 0.8 s late. A validator whose nearest collectors have failed now also asks the leader, for six heights.
+That took `--validators 30 --ledgers 3 --cores 2 --scale 100 --placement far --phases cable-cut:6s` from 3,405 ms to 2,056, over eight seeds.
+
+And a region fell silent 12 s after a cable had healed, and its leaders got 0.7 s each, where they should share one wait.
+We infer that the old cut still excused everyone's silence. It now excuses only those whose link has not spoken since it was found.
+
+Any change to the engine shifts every later event, so a seed that passes proves little. Each cure has a test of single messages that fails without it, most in
+`internal/engine/stuck_test.go`. The first four rows and the window went in together, so they have no figures of their own. These are the mean over some seeds of the p99 in ms,
+in the worst region that reaches a quorum. The last cure came after them, and the last two rows are of earlier builds:
+
+| Case | Seeds | `2e15c96` | With the cures |
+| --- | --- | --- | --- |
+| Region B is heard again: `--placement far --phases unheard:12s,healed:10s` | 4 | 2,643 | 1,347 |
+| `--placement far --phases cable-cut:15s` | 6 | 1,796 | 1,672 |
+| `--validators 12 --phases links-cut:20s` | 8 | 1,804 | 1,790 |
+| Three frozen leaders | 6 | 2,079 | 2,156 |
+| `cable-cut:10s` with `--ledgers 6 --cores 1` | 30 | 2,642 | 2,782 |
+| Overload: saved a second | 20 | 9,864 | 9,704 |
+
+The last three rows are within the spread between seeds, but all lean the wrong way. At `27af074` ten seeds gave 2,588 ms and 9,416 a second. A node that is stuck now gets more certificates, which a full machine pays for.
+
+### Late parts
+
+A receiver cannot tell full links from a leader that holds back its parts, or from a cut. But it can see its own uplink. Late parts now count only if its own messages
+to over half of the power are queueing too. That replaced two exceptions, for small blocks and for skipped rounds.
+
+| Late parts halve the offer | Withholders at 6,000 tx/s: p99, mean of 4 | 20 Mbit/s and 25,000 tx/s: saved a second, mean of 3 | 45 validators, 50 Mbit/s and 20,000 tx/s: the same, 2 seeds |
+| --- | --- | --- | --- |
+| Always, with the two exceptions | 5,931 ms | 995 | 1,575 and 9,433 |
+| Never | 3,115 | 482 | 2,625 and 3,708 |
+| In the second late block in a row | 2,967 | 482 | |
+| But not below what has come on time | 3,191 | 868 | 3,283 and 12,391 |
+| If the uplink is full, with no exception. Kept | 3,115 | 2,506 | 8,516 and 10,775 |
+
+### What failed
+
+| Tried | Outcome |
+| --- | --- |
+| A block whose place on the grid has passed follows its late parent at once | It cured two seeds and gained nothing in the named cases. Blocks of 250 ms among 150 validators took 755 ms against 719 |
+| The same, only after a skipped round | Under overload 9,376 a second were saved, against 9,704 |
+| Asking twice as many collectors each time that a certificate is overdue | No gain, and one run in ten on busy machines took 14 s |
+
+## What is left
+
+At `27af074`, 498 of 500 seeds that had never been run passed: 11000 to 11499, played once. No promise of safety broke, and neither did Turns or No mark. Seed 11262 has a burst on one
+core while one validator is the only way between two regions, and waited 10.7 s. Seed 11372 is 0.2 s late in the probe, on one core among senders of garbage. Neither was traced.
+
+These kinds still failed on the last builds that played them. Seeds 2078, 3137, 3236, 3444, 4051, 4230, 5084, 5153, 6057, 6075 and 6141 each failed on some build too, and have no cure of their own.
+
+| Kind | Seeds | Why it stays |
+| --- | --- | --- |
+| A burst on one core, during a cut or with an adversary | 2030, 2106, 6040 | Waits reach 13 s. In 2030 one validator carries all the others. The bound counts neither that work nor the time to clear a backlog |
+| A transaction misses two blocks as a cut begins, or its carrier is faulty | 1023, 2092, 2337, 4091 | Each miss costs a period, and the bound allows one round. Most are late by under 1.5 s |
+| A validator restarts while its own links reach no quorum | 2398 | It may not sign, since a `Status` is never carried. The judge counts it as healthy |
+
+The judge was not changed for any of these.
+
+Six ledgers on one core remain too near full. When a region returns, the others' p99 was 2.1 s over ten seeds at `7598b2f`, 3.6 s at `068227a` and 5.6 s at `27af074`, the
+last two with single runs of 13 to 16 s. Thirteen ledgers on three cores took 1.5 and 2.2 s.
+
 ## Cost
 
 A run took 12 s at first. The profile is flat: copying and hashing the padding take a quarter, and real signatures another quarter. Nothing in the

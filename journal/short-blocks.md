@@ -70,8 +70,8 @@ is usual. We take those to be leading the provider at the same moment, which the
 
 At 500 ms no forward misses. The slowest transaction takes 100 ms to its leader, just misses a block, and is final 260 ms after the next is due.
 
-A leader that holds back its parts, but not so long that it is skipped, still shrinks the next blocks. A receiver cannot tell that from full links. So
-withholders with 23% still cost 2.6 to 7.8 s at 6,000 tx/s on one core, where `0438178` took 2.3 to 2.8.
+A leader that held back its parts, but not so long that it was skipped, still shrank the next blocks. So withholders with 23% cost 2.6 to 7.8 s at
+6,000 tx/s on one core, where `0438178` took 2.3 to 2.8. [The random exam](random-exam.md#late-parts) has the cure.
 
     harbor-lab sim exam --adversary withholder --cheats v2,v3,v8,v9 --regions ABBCCAACCABACAB --round-trips 108,39,124 \
       --cores 1 --even-entries --scale 100 --rate 1000 --burst 6000 --phases calm:12s,burst:25s
