@@ -38,18 +38,17 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		return
 	}
 	switch at := status.Position; {
-	case p.Seat < 0:
+	case p.Seat < 0 || !status.Ask:
 	case at.Height == e.height.rules.Number:
 		lock := e.height.rules.Lock()
-		if e.sendCertificates(p, at.Round, lock != nil && status.Locked > lock.Round); status.Ask {
-			e.sendVotes(p)
-		}
+		e.sendCertificates(p, at.Round, lock != nil && status.Locked > lock.Round)
+		e.sendVotes(p)
 		// At a height that is overdue the question stays open, so a certificate that one node makes reaches all who
 		// are stuck. The one with which a link begins goes to everyone, and so does not.
-		if status.Ask && !isGreeting && e.isOverdue() {
+		if !isGreeting && e.isOverdue() {
 			e.height.round.route.Subscribe(p)
 		}
-	case status.Ask:
+	default:
 		e.sendDecision(p, at.Height)
 	}
 	if status.Ask {
