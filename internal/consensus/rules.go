@@ -45,6 +45,8 @@ type round struct {
 	opened, start time.Duration
 	proposal      *proposal
 	signed        [chain.KindSkip + 1]bool
+	// skippedAt is when this validator gave the round up, or 0.
+	skippedAt time.Duration
 	// repeatAt is when a validator that has skipped next sends again what peers may have missed.
 	repeatAt    time.Duration
 	repeatAfter time.Duration
@@ -104,6 +106,7 @@ func (r *Rules) OnCertificate(c *chain.Certificate, now time.Duration) {
 	case chain.KindPrepare:
 		r.lock = c
 	case chain.KindSkip: // C5
+		r.Patience = max(r.Patience, r.SkipTook(now))
 		r.round, r.opening, r.current = c.Round+1, c, round{opened: now, start: max(now+r.Gather, r.Due)}
 	default: // C4
 		r.final = c

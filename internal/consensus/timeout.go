@@ -8,6 +8,7 @@ import (
 
 const (
 	maxWait       = 10 * time.Second
+	mostSkipTook  = 3 * time.Second
 	firstRepeat   = time.Second
 	slowestRepeat = 4 * time.Second
 	// Past freeRounds, each round must last paceStep longer than the one before, up to slowestPace.
@@ -24,6 +25,15 @@ func (r *Rules) wait() time.Duration {
 		wait += wait / 2
 	}
 	return min(wait, maxWait)
+}
+
+// SkipTook is how long this validator has waited for a quorum to join its skip, or 0. Skips go straight to
+// everyone, so no round can be quicker than that.
+func (r *Rules) SkipTook(now time.Duration) time.Duration {
+	if r.current.skippedAt == 0 {
+		return 0
+	}
+	return min(now-r.current.skippedAt, mostSkipTook)
 }
 
 // timeout is how long the current round lasts once it has a proposal.
@@ -98,10 +108,10 @@ func (r *Rules) skip(s Situation) Action {
 	case !current.signed[chain.KindSkip]:
 		return r.sign(chain.KindSkip, chain.Hash{})
 	case current.repeatAfter == 0:
-		current.repeatAfter = max(firstRepeat, r.Patience/3)
+		current.skippedAt, current.repeatAfter = s.Now, max(firstRepeat, r.wait())
 		current.repeatAt = s.Now + current.repeatAfter
 	case s.Now >= current.repeatAt:
-		current.repeatAfter = min(2*current.repeatAfter, max(slowestRepeat, r.Patience))
+		current.repeatAfter = min(2*current.repeatAfter, max(slowestRepeat, r.wait()))
 		current.repeatAt = s.Now + current.repeatAfter
 		return Action{Repeat: true}
 	}

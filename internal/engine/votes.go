@@ -275,6 +275,9 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 		e.post.Send(h.round.route.Publish(certificate, h.tally))
 		e.carryCertificate(certificate)
 	}
+	if took := h.rules.SkipTook(e.now()); certificate.Kind == chain.KindSkip && h.rules.Needs(certificate.Statement) && took > e.pace.Patience() {
+		e.pace.Observe(took)
+	}
 	lock, skipped := h.rules.Lock(), certificate.Position == h.round.Position && h.rules.Signed(chain.KindSkip)
 	h.rules.OnCertificate(certificate, e.now())
 	moves := h.rules.Position() != h.round.Position
