@@ -78,6 +78,7 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 	e.sweepOffers()
 	e.sweepDeliveries(executed.Body.Relayed())
 	outcome := flow.Outcome{Bytes: txBytes, Saved: saved, Spare: chain.MaxBlockTxBytes}
+	outcome.LeftFresh, outcome.LeftBacklog = e.forwarder.Unsaved(e.head.Height)
 	if proposal := h.round.block.Proposal(); proposal != nil && proposal.Lock == nil {
 		outcome.Spare = int(proposal.Spare)
 	}

@@ -7,7 +7,7 @@ func BacklogRoom(window int) int { return window / 4 }
 // An Allowance is how many bytes an entry node may hold for its clients, and send to one leader.
 type Allowance struct {
 	Bytes int
-	// Backlog is how much of a backlog is worth sending to one leader.
+	// Backlog is how much of a backlog is worth sending at one height, to however many leaders in turn.
 	Backlog int
 }
 
@@ -15,6 +15,8 @@ type Allowance struct {
 type Outcome struct {
 	// Bytes is the size of the block's transactions, of which Saved came from this node.
 	Bytes, Saved int
+	// LeftFresh and LeftBacklog are what this node sent to its leaders, and it lacks.
+	LeftFresh, LeftBacklog int
 	// Spare is the room for which its leader says that it had nothing fresh.
 	Spare int
 }
@@ -26,10 +28,8 @@ type Outcome struct {
 // leader that has taken next to nothing is not believed if it says that there was none.
 func (w *Window) OnFinal(last Outcome) Allowance {
 	spare := min(max(last.Spare, min(w.offeredBytes/4, usualOffer)-last.Bytes, 0), 4*max(w.offeredBytes, usualOffer))
-	// A leader has room to spare if its forwards are stuck in full links, and more would only add to them.
-	if w.chokedFor > 0 {
-		w.chokedFor, spare = w.chokedFor-1, 0
-	}
+	backlogSpare := w.backlogLeftOut.believed(max(BacklogRoom(last.Bytes+spare)-last.Bytes, 0), last.LeftBacklog > last.Saved)
+	spare = w.freshLeftOut.believed(spare, last.LeftFresh > last.Saved)
 	w.OfferAfterBlock()
 	w.restart()
 	w.mostOffered = max(w.offered, w.mostOffered/8*7)
@@ -41,5 +41,20 @@ func (w *Window) OnFinal(last Outcome) Allowance {
 		// A burst earns a larger window while it streams, so spare room counts for more than it is.
 		return int(float64(max(w.saved, last.Bytes/w.Peers.Members().Len(), 1)+4*spare) * blocksUnderWay)
 	}
-	return Allowance{Bytes: given(spare), Backlog: given(max(BacklogRoom(last.Bytes+spare)-last.Bytes, 0))}
+	return Allowance{Bytes: given(spare), Backlog: given(backlogSpare)}
+}
+
+// leftOut counts the blocks in a row that lacked most of what this node sent for them.
+type leftOut int
+
+// believed returns as much of the spare room as is real. A leader has room too if forwards are stuck on their
+// way, and if every node then sent more, that would bury the largest validators. One leader alone may be faulty.
+func (count *leftOut) believed(spare int, lacksMost bool) int {
+	if *count++; !lacksMost {
+		*count = 0
+	}
+	if *count > 1 {
+		return 0
+	}
+	return spare
 }

@@ -47,6 +47,8 @@ type Forwarder struct {
 	delivered map[delivered]bool
 	notBefore time.Duration
 	allowance flow.Allowance
+	// backlogSent counts for all of a height, since a backlog can wait out a bad one.
+	backlogSent int
 	// via is the validator through which a node outside the set goes at this height.
 	via *peerset.Peer
 }
@@ -58,8 +60,8 @@ type batch struct {
 	entries []*mempool.Entry
 	// carrier has had them too, unless it is nil.
 	carrier *peerset.Peer
-	// fresh and backlog are their bytes.
-	fresh, backlog int
+	// fresh is the bytes of those that are no backlog.
+	fresh int
 }
 
 type delivered struct {
@@ -88,12 +90,28 @@ func New(config Config) *Forwarder {
 func (f *Forwarder) OnFinal(height uint64, allowance flow.Allowance) {
 	f.takeBack(func(b *batch) bool { return b.height <= height })
 	clear(f.delivered)
-	f.via, f.allowance = nil, allowance
+	f.via, f.allowance, f.backlogSent = nil, allowance, 0
 }
 
 // HasSent reports whether fresh transactions have gone to the leaders of a height.
 func (f *Forwarder) HasSent(height uint64) bool {
 	return slices.ContainsFunc(f.sent, func(b *batch) bool { return b.height == height && b.fresh > 0 })
+}
+
+// Unsaved returns the bytes that went to the leaders of a height, and still wait.
+func (f *Forwarder) Unsaved(height uint64) (fresh, backlog int) {
+	for _, b := range f.sent {
+		for _, entry := range b.entries {
+			switch {
+			case b.height != height || entry.Gone():
+			case entry.Backlog:
+				backlog += len(entry.Raw)
+			default:
+				fresh += len(entry.Raw)
+			}
+		}
+	}
+	return fresh, backlog
 }
 
 // OnLinked sends again what an earlier link to the same validator may have lost.
@@ -220,11 +238,14 @@ func (f *Forwarder) take(height uint64, to []chain.PublicKey, carrier *peerset.P
 		if *sent >= max(most, 1) {
 			return nil
 		}
-		entries := line.Take(max(most-*sent, chain.MaxTxBytes))
+		entries := line.Take(most - *sent)
+		if len(entries) == 0 && *sent == 0 {
+			entries = line.Take(chain.MaxTxBytes)
+		}
 		*sent += mempool.BytesOf(entries)
 		return entries
 	}
-	entries := append(take(&f.unsent.Fresh, &b.fresh, f.allowance.Bytes), take(&f.unsent.Backlog, &b.backlog, f.allowance.Backlog)...)
+	entries := append(take(&f.unsent.Fresh, &b.fresh, f.allowance.Bytes), take(&f.unsent.Backlog, &f.backlogSent, f.allowance.Backlog)...)
 	b.entries = append(b.entries, entries...)
 	return entries
 }
