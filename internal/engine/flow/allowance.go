@@ -15,8 +15,8 @@ type Allowance struct {
 type Outcome struct {
 	// Bytes is the size of the block's transactions, of which Saved came from this node.
 	Bytes, Saved int
-	// LeftFresh and LeftBacklog are what this node sent to its leaders, and it lacks.
-	LeftFresh, LeftBacklog int
+	// Left is what this node sent to its leaders as fresh, and it lacks.
+	Left int
 	// Spare is the room for which its leader says that it had nothing fresh.
 	Spare int
 }
@@ -28,8 +28,13 @@ type Outcome struct {
 // leader that has taken next to nothing is not believed if it says that there was none.
 func (w *Window) OnFinal(last Outcome) Allowance {
 	spare := min(max(last.Spare, min(w.offeredBytes/4, usualOffer)-last.Bytes, 0), 4*max(w.offeredBytes, usualOffer))
-	backlogSpare := w.backlogLeftOut.believed(max(BacklogRoom(last.Bytes+spare)-last.Bytes, 0), last.LeftBacklog > last.Saved)
-	spare = w.freshLeftOut.believed(spare, last.LeftFresh > last.Saved)
+	// A leader has room to spare too if forwards are stuck on their way to it. If every node then sent more, that
+	// would bury the largest validators. One leader alone may be faulty.
+	if w.leftOut++; last.Left <= last.Saved {
+		w.leftOut = 0
+	} else if w.leftOut > 1 {
+		spare = 0
+	}
 	w.OfferAfterBlock()
 	w.restart()
 	w.mostOffered = max(w.offered, w.mostOffered/8*7)
@@ -37,24 +42,11 @@ func (w *Window) OnFinal(last Outcome) Allowance {
 
 	// Blocks differ, so a queue of nearly one more must not cost anyone a refusal.
 	blocksUnderWay := min(1.75+2*w.Pace.Usual().Seconds()/w.Pace.Period().Seconds(), 4)
-	given := func(spare int) int {
+	expected := max(w.saved, last.Bytes/w.Peers.Members().Len(), 1)
+	return Allowance{
 		// A burst earns a larger window while it streams, so spare room counts for more than it is.
-		return int(float64(max(w.saved, last.Bytes/w.Peers.Members().Len(), 1)+4*spare) * blocksUnderWay)
+		Bytes: int(float64(expected+4*spare) * blocksUnderWay),
+		// Where one node has a backlog, many do, so each starts from its share and doubles what is taken.
+		Backlog: int(float64(max(expected, BacklogRoom(last.Bytes+spare)/w.Peers.Members().Len())) * blocksUnderWay),
 	}
-	return Allowance{Bytes: given(spare), Backlog: given(backlogSpare)}
-}
-
-// leftOut counts the blocks in a row that lacked most of what this node sent for them.
-type leftOut int
-
-// believed returns as much of the spare room as is real. A leader has room too if forwards are stuck on their
-// way, and if every node then sent more, that would bury the largest validators. One leader alone may be faulty.
-func (count *leftOut) believed(spare int, lacksMost bool) int {
-	if *count++; !lacksMost {
-		*count = 0
-	}
-	if *count > 1 {
-		return 0
-	}
-	return spare
 }

@@ -45,8 +45,8 @@ type Window struct {
 	granted float64
 	// links is what the network is thought to carry.
 	links float64
-
-	freshLeftOut, backlogLeftOut leftOut
+	// leftOut counts the blocks in a row that lacked most of what this node sent for them.
+	leftOut int
 	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
 	offered      Rate
 	offeredBytes int

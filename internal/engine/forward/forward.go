@@ -98,20 +98,16 @@ func (f *Forwarder) HasSent(height uint64) bool {
 	return slices.ContainsFunc(f.sent, func(b *batch) bool { return b.height == height && b.fresh > 0 })
 }
 
-// Unsaved returns the bytes that went to the leaders of a height, and still wait.
-func (f *Forwarder) Unsaved(height uint64) (fresh, backlog int) {
+// Unsaved returns the bytes of fresh transactions that went to the leaders of a height, and still wait.
+func (f *Forwarder) Unsaved(height uint64) (bytes int) {
 	for _, b := range f.sent {
 		for _, entry := range b.entries {
-			switch {
-			case b.height != height || entry.Gone():
-			case entry.Backlog:
-				backlog += len(entry.Raw)
-			default:
-				fresh += len(entry.Raw)
+			if b.height == height && !entry.Backlog && !entry.Gone() {
+				bytes += len(entry.Raw)
 			}
 		}
 	}
-	return fresh, backlog
+	return bytes
 }
 
 // OnLinked sends again what an earlier link to the same validator may have lost.
