@@ -77,7 +77,7 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 	e.peers.PayForBlock(len(executed.Block.Body))
 	e.sweepOffers()
 	e.sweepDeliveries(executed.Body.Relayed())
-	outcome := flow.Outcome{Bytes: txBytes, Saved: saved, Left: e.forwarder.Unsaved(e.head.Height), Spare: chain.MaxBlockTxBytes}
+	outcome := flow.Outcome{Bytes: txBytes, Saved: saved, Spare: chain.MaxBlockTxBytes}
 	if proposal := h.round.block.Proposal(); proposal != nil && proposal.Lock == nil {
 		outcome.Spare = int(proposal.Spare)
 	}

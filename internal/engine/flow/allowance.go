@@ -15,8 +15,6 @@ type Allowance struct {
 type Outcome struct {
 	// Bytes is the size of the block's transactions, of which Saved came from this node.
 	Bytes, Saved int
-	// Left is what this node sent to its leaders as fresh, and it lacks.
-	Left int
 	// Spare is the room for which its leader says that it had nothing fresh.
 	Spare int
 }
@@ -28,12 +26,9 @@ type Outcome struct {
 // leader that has taken next to nothing is not believed if it says that there was none.
 func (w *Window) OnFinal(last Outcome) Allowance {
 	spare := min(max(last.Spare, min(w.offeredBytes/4, usualOffer)-last.Bytes, 0), 4*max(w.offeredBytes, usualOffer))
-	// A leader has room to spare too if forwards are stuck on their way to it. If every node then sent more, that
-	// would bury the largest validators. One leader alone may be faulty.
-	if w.leftOut++; last.Left <= last.Saved {
-		w.leftOut = 0
-	} else if w.leftOut > 1 {
-		spare = 0
+	// A leader has room to spare if its forwards are stuck in full links, and more would only add to them.
+	if w.chokedFor > 0 {
+		w.chokedFor, spare = w.chokedFor-1, 0
 	}
 	w.OfferAfterBlock()
 	w.restart()

@@ -122,6 +122,7 @@ func TestLatePartsHalveAnOfferWhichThenGrowsBack(t *testing.T) {
 	r.network.stalled = 6
 	r.Choke()
 	require.EqualValues(t, 2*mega, r.Offered())
+	require.Less(t, r.OnFinal(Outcome{Bytes: mega, Spare: 10 * mega}).Bytes, mega, "the spare room is an illusion")
 	r.work(8, mega, 10*mega)
 	require.InEpsilon(t, 10*mega, r.Offered(), 0.01)
 	for range 20 {
@@ -209,13 +210,4 @@ func TestABacklogIsSentByANodesShareAndByWhatBlocksTake(t *testing.T) {
 	require.Greater(t, first.Bytes, 7*mega)
 	require.Equal(t, 574_000, first.Backlog, "ten such nodes send under three blocks' room")
 	require.Equal(t, 1_148_000, r.OnFinal(Outcome{Bytes: mega, Saved: 400_000, Spare: 7 * mega}).Backlog)
-}
-
-func TestSpareRoomIsAnIllusionWhileBlocksLackWhatWasSentForThem(t *testing.T) {
-	r := newRig(t)
-	r.work(5, mega, 10*mega)
-	stuck := Outcome{Bytes: mega, Saved: 1000, Left: 2000, Spare: 10 * mega}
-	require.Greater(t, r.OnFinal(stuck).Bytes, 10*mega, "one leader has shut the door")
-	require.Less(t, r.OnFinal(stuck).Bytes, mega)
-	require.Greater(t, r.OnFinal(Outcome{Bytes: mega, Saved: 1000, Left: 500, Spare: 10 * mega}).Bytes, 10*mega)
 }

@@ -43,10 +43,9 @@ type Window struct {
 	Cores func(used float64) float64
 
 	granted float64
-	// links is what the network is thought to carry.
-	links float64
-	// leftOut counts the blocks in a row that lacked most of what this node sent for them.
-	leftOut int
+	// links is what the network is thought to carry, and chokedFor how many blocks it still counts as full.
+	links     float64
+	chokedFor int
 	// offered is this node's newest offer, and offeredBytes the block that it first offered to take at this height.
 	offered      Rate
 	offeredBytes int
@@ -84,6 +83,7 @@ func (w *Window) Choke() {
 	if !w.Peers.IsUplinkFull() {
 		return
 	}
+	w.chokedFor = 2
 	w.links = max(min(w.links, float64(max(w.bytes, w.lastBytes))/w.Pace.Period().Seconds())/2, thinOffer)
 	w.offered, w.stale = min(w.offered, Rate(w.links)), true
 }

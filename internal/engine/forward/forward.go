@@ -98,18 +98,6 @@ func (f *Forwarder) HasSent(height uint64) bool {
 	return slices.ContainsFunc(f.sent, func(b *batch) bool { return b.height == height && b.fresh > 0 })
 }
 
-// Unsaved returns the bytes of fresh transactions that went to the leaders of a height, and still wait.
-func (f *Forwarder) Unsaved(height uint64) (bytes int) {
-	for _, b := range f.sent {
-		for _, entry := range b.entries {
-			if b.height == height && !entry.Backlog && !entry.Gone() {
-				bytes += len(entry.Raw)
-			}
-		}
-	}
-	return bytes
-}
-
 // OnLinked sends again what an earlier link to the same validator may have lost.
 func (f *Forwarder) OnLinked(p *peerset.Peer) {
 	isPeer := func(key chain.PublicKey) bool { return slices.Contains(p.Keys, key) }
