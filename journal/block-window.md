@@ -36,7 +36,7 @@ that, so none needs a reading of its own. It is also a closed loop: larger block
 | One speed, over the time in which either stage was at work | It misses that checking and running overlap on two cores. The window stayed at 50,000 to 60,000, no more than the burst |
 | That times the share of cores, capped by the slower stage alone | 75,000 to 85,000. Kept |
 | The median of five blocks | An idle ledger's blocks are all waits between jobs, so a burst met the floor for three blocks. Blocks now weigh by their size |
-| A floor of 512 KiB a second | On a machine that holds less than that, rounds were skipped and each signature was checked 2.2 times. The floor is now 128 KiB. A share of cores never counts as less than 640 KiB, since on a nearly full machine the waits would be counted twice, once in the speed and once in the share |
+| A floor of 512 KiB a second | On a machine that holds less than that, rounds were skipped and each signature was checked 2.2 times. The floor is now 128 KiB. A share of cores never counts as less than 640 KiB, [later doubled](a-regions-return.md#a-later-rounds-block), since on a nearly full machine the waits would be counted twice, once in the speed and once in the share |
 | No term for the links | With 20 Mbit/s everywhere and 25,000 tx/s, 1,240 a second were saved at 0.2 blocks |
 | Parts that are still missing 200 to 300 ms after the proposal halve the offer, and shut the door for two blocks | 1,960 at 0.47 blocks, and the longest gap fell from 8.2 s to 2.5. **This is eased, not cured:** forwards that were sent before the first late block still fill the links |
 
@@ -46,6 +46,9 @@ A small block stands for 16 KiB more than it holds. That is a guess at its fixed
 ledgers that has a gain of 0.8(*k* − 1), and so swings from three on. The proportional rule lends no more than there is, and a burst beside twelve calm ledgers goes from a
 thirteenth to a third and then to two thirds. A validator whose offer has grown tells the leader at once, so those steps fall within one block. A shared page of memory would have spared
 the messages to the supervisor, but a page of a file can stall on a slow disk. Steady ledgers send nothing anyway.
+
+**Are there fewer rules?** Not by count. The five above became five: the offer, the window, a halving, the backlog and the door. The gain is that none reads the host or goes by one machine.
+With the way round a cut, `docs/consensus.md` has about as many timing rules as before.
 
 ## The door
 

@@ -21,3 +21,26 @@ and in a collapse none does. The kernel's count of runnable threads is known at 
 two cores may pass the threshold when all wake together, and would then skip a dead leader later.
 
 **Since then.** Nodes [ask a few peers at a time](a-way-round-a-cut.md#questions-a-few-at-a-time), and the last two changes of the table are gone.
+
+## The same collapse on separate machines
+
+Two-core machines cannot carry 13 ledgers at 2,000 tx/s: a validator with its tunnels needs 1.6 cores, and such a machine gives about 1.5. At `503366e`, with the meter of the run queue gone, they did worse than
+stall. The worst ledger made 0.07 blocks a second and 30% of the load was saved, where `0438178` had made 0.43. One run of 1,950 nodes on one machine in three collapsed too.
+
+The simulator was too slow at 150 validators, so we overloaded 150 one-core machines and counted the messages of each kind. Each row is one run of 45 s, with the changes above it.
+
+| Change | Ledgers | Saved of sent | What remained |
+| --- | --- | --- | --- |
+| A lock goes to the next leader, not to everyone. Only a `Status` that asks is sent certificates | 7 | 9% | Heights took seven to nine rounds, since each began with a patience of 200 ms |
+| A skipped round counts toward the median, if its block was opened. Dropped | 7 | 10% | The same |
+| A round waits at least as long as the last one's skips took to add up, and repeats no sooner | 6 | 31% | Two or three rounds. The median machine had time to spare, and the largest validators were 5 s late |
+| Spare room is doubted after two blocks in a row that lacked most of what was sent. Dropped | 6 | 34% | Forwards still grew to 200 KB/s a node, all of it aimed at the coming leaders |
+| A backlog is sent once a height, and not to each round's leader | 6 | 37% | 0.2 blocks a second |
+
+The unchanged engine was not run on these machines, and the third row also has a ledger less, so no gain here is exact. The first change saves 150 MB for each skipped round with a lock, by arithmetic.
+After the last row, a backlog's allowance was cut to the node's share of a block. That was measured only [at a region's return](a-regions-return.md).
+
+**The doubt about spare room was a rule that a minority could bend.** Two leaders in a row that took nothing shut an honest node's door. The random exam failed on 6 of 500 seeds with it, and four of the six pass without it.
+
+**This is eased, not cured.** The offers measure a node's jobs, and here the links are what is full. Leaders' duties fall on the same few large validators that every quorum needs, and a skip from all to all costs as
+many packets as a block. Collecting skips as other votes are collected is the design that is left to try. It would add a crossing to every failover.

@@ -150,8 +150,7 @@ These kinds still failed on the last builds that played them. Seeds 2078, 3137, 
 
 The judge was not changed for any of these.
 
-Six ledgers on one core remain too near full. When a region returns, the others' p99 was 2.1 s over ten seeds at `7598b2f`, 3.6 s at `068227a` and 5.6 s at `27af074`, the
-last two with single runs of 13 to 16 s. Thirteen ledgers on three cores took 1.5 and 2.2 s.
+Six ledgers on one core are nearly full, and a region's return there has [its own entry](a-regions-return.md).
 
 ## Cost
 
