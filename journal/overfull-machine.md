@@ -42,5 +42,8 @@ After the last row, a backlog's allowance was cut to the node's share of a block
 
 **The doubt about spare room was a rule that a minority could bend.** Two leaders in a row that took nothing shut an honest node's door. The random exam failed on 6 of 500 seeds with it, and four of the six pass without it.
 
+**An outage looked like a slow network.** The first form timed the skips until they made a quorum. When a third lost power for 5 s, the next rounds then waited 4.5 s and more, and the random exam found a wait of 11.6 s.
+Now the time runs until half of the power has skipped. The table is of the first form.
+
 **This is eased, not cured.** The offers measure a node's jobs, and here the links are what is full. Leaders' duties fall on the same few large validators that every quorum needs, and a skip from all to all costs as
 many packets as a block. Collecting skips as other votes are collected is the design that is left to try. It would add a crossing to every failover.

@@ -96,6 +96,8 @@ func (l *lesson) play(words []string) {
 		l.situation.OthersSkip = false
 	case line == "a third skips":
 		l.situation.OthersSkip = true
+	case line == "half skips":
+		l.situation.OthersSkip, l.situation.HalfSkips = true, true
 	case words[0] == "leader":
 		l.situation.QuietSince = l.situation.Now
 		l.situation.Leader = map[string]Presence{"present": Present, "quiet": Quiet, "gone": Gone}[last]

@@ -45,8 +45,8 @@ type round struct {
 	opened, start time.Duration
 	proposal      *proposal
 	signed        [chain.KindSkip + 1]bool
-	// skippedAt is when this validator gave the round up, or 0.
-	skippedAt time.Duration
+	// skippedAt is when this validator gave the round up, and joinedAt when over half of the power had too. Either may be 0.
+	skippedAt, joinedAt time.Duration
 	// repeatAt is when a validator that has skipped next sends again what peers may have missed.
 	repeatAt    time.Duration
 	repeatAfter time.Duration
@@ -154,7 +154,9 @@ type Situation struct {
 	// OthersSkip means that some have sent skip for this round, and that they and those out of
 	// reach hold over a third of the power.
 	OthersSkip bool
-	Leader     Presence
+	// HalfSkips means that over half of the power has skipped the round.
+	HalfSkips bool
+	Leader    Presence
 	// RoundTrip is that to the leader, and HeardAt when its newest part of this round came.
 	RoundTrip, HeardAt time.Duration
 	// WorkedAt is when this validator last worked on those parts.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"harbor/chain"
@@ -27,13 +28,13 @@ func (r *Rules) wait() time.Duration {
 	return min(wait, maxWait)
 }
 
-// SkipTook is how long this validator has waited for a quorum to join its skip, or 0. Skips go straight to
-// everyone, so no round can be quicker than that.
+// SkipTook is how long this validator has waited for half of the power to join its skip, or 0. Skips go straight
+// to everyone, so no round can be quicker than that. A wait for the rest of a quorum may be an outage instead.
 func (r *Rules) SkipTook(now time.Duration) time.Duration {
 	if r.current.skippedAt == 0 {
 		return 0
 	}
-	return min(now-r.current.skippedAt, mostSkipTook)
+	return min(cmp.Or(r.current.joinedAt, now)-r.current.skippedAt, mostSkipTook)
 }
 
 // timeout is how long the current round lasts once it has a proposal.
@@ -102,6 +103,9 @@ func (r *Rules) pace() time.Duration {
 // skip sends skip once, and from then on repeats at growing intervals until the round ends.
 func (r *Rules) skip(s Situation) Action {
 	current := &r.current
+	if s.HalfSkips && current.signed[chain.KindSkip] && current.joinedAt == 0 {
+		current.joinedAt = s.Now
+	}
 	switch {
 	case !current.signed[chain.KindSkip] && s.Now < current.opened+r.pace():
 		return Action{Wake: current.opened + r.pace()}

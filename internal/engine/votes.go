@@ -23,7 +23,8 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	h := e.height
 	presence, quietSince := e.leaderPresence()
 	action := h.rules.Next(consensus.Situation{
-		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(), OthersSkip: e.othersSkip(),
+		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(),
+		OthersSkip: e.othersSkip(), HalfSkips: h.tally.Power(h.skip()) > h.set.Power()/2,
 		Leader: presence, QuietSince: quietSince, RoundTrip: e.rider.TripTo(h.rules.Leader()), HeardAt: h.round.block.Stream().HeardAt,
 		WorkedAt: h.round.block.WorkedAt(alarm.Now), Building: e.builds(), Built: h.round.block.Built(),
 	})
