@@ -100,6 +100,51 @@ the baseline's 1,463, 1,463 and 1,503 ms, it gave 1,287, 1,303 and 1,311. `3c22c
 1,479, 1,495 and 1,543, and then 1,311 three times against 1,495, 1,511 and 1,519, beside CometBFT's 3,764, 4,198 and 5,652.
 [The manual](../docs/performance.md#one-machine) has the newest runs.
 
+## Without the meter of the run queue
+
+These runs are from quiet virtual machines with 32 AMD EPYC cores (Zen 3, no AVX-512). **The full network can still collapse there.**
+First, `scripts/one-machine.sh full` ran on the release and on `dc0cdbf` in turn. All six runs passed their audits.
+
+| Build | Up in, s | Slowest ledger, blocks a second | p99, ms | Saved of 25,350 |
+| --- | --- | --- | --- | --- |
+| `0438178` | 75 | 0.47 | 9,151 | All |
+| `dc0cdbf` | 43 | 0.60 | 3,807 | All |
+| `0438178` | 37 | 0.60 | 4,895 | All |
+| `dc0cdbf` | 42 | 0.60 | 3,615 | All |
+| `0438178` | 36 | 0.67 | 4,415 | All |
+| `dc0cdbf` | 32 | **0.03** | 60,159 | 25,253 |
+
+In the collapse, socket buffers held 1.2 GiB. We guessed at the lock that went with every skip, 7 KB from all to all, and tried two
+changes on `27af074`. The first sends a lock to the next leader alone, and certificates only to those who ask. The second also counts a
+skipped round's length towards the patience, which is a draft of `04c41fc`. Three runs had every process frozen for 2 s under load.
+
+| Build, one run each | Frozen | Blocks a second | p99, ms | Saved | Most in socket buffers, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `27af074`, which took 102 s to start on a busy host | Yes | 0.30 | 13,503 | All | 161 |
+| With the first change | Yes | **0.03** | Endless | 24,673 | 660 |
+| With both | Yes | 0.20 | 22,271 | All | 545 |
+| With both | No | 0.17 | 25,855 | All | 448 |
+
+So the lock was not the whole cause. In the last three runs, traffic rose from 150,000 packets a second to over 700,000 within seconds of the load's
+start, before any freeze. With both changes it subsided after about 30 s. Its messages were not counted by kind, and later commits were not run.
+
+## Overload on two cores
+
+Seven validators with one consumer ran the build with both changes, on the same type of machine, with the load on other cores. They were either pinned to two
+cores, or given a cgroup quota of two cores with all 32 visible. Each row is one run, measured over 20 s after 5 s of warm-up, and not audited.
+A changed copy of `harbor-lab load` counted receipts as they arrived, and timed each final refusal from the planned send time.
+
+| Limit | Offered, tx/s | Refused clients | Saved a second | Blocks a second | p99 of the saved, ms | p99 of a refusal, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pinned | 12,000 | None | 12,011 | 1.00 | 1,194 | |
+| Pinned | 36,000 | Give up | 19,810 | 1.00 | 6,857 | 435 |
+| Pinned | 36,000 | Try again | 19,978 | 1.00 | 18,614 | |
+| Quota | 12,000 | None | 11,998 | 1.00 | 1,068 | |
+| Quota | 36,000 | Give up | 14,449 | 1.05 | 10,085 | 1,776 |
+| Quota | 36,000 | Try again | 14,492 | 1.05 | 19,088 | |
+
+The slowest refusal took 660 ms when pinned, and 2,124 ms under the quota.
+
 ## Wrong guesses
 
 - **That acknowledgements were the cause.** By arithmetic they double a provider node's cost, but only one
