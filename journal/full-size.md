@@ -36,7 +36,7 @@ was skipped just as its lock formed. The next leader had not seen the lock and b
 waited out their timeout before saying so. The rules were safe, and the simulator's seeds pass through this case, but none of them times it.
 Now a validator sends its lock to the next leader, and skips at once a block that its lock forbids. Without that one block the calm p99 was 1,319 to 1,415 ms.
 
-`ce84e69` has that fix. It ran in the far placement, calm for 180 s; [the manual](../docs/performance.md#three-regions) has every phase. The near placement was not run again.
+`ce84e69` has that fix. It ran in the far placement, calm for 180 s. The near placement was not run again.
 
 | Worst ledger | Goal | `5d3b21d` | `ce84e69` | What the trace shows |
 | --- | --- | --- | --- | --- |
