@@ -31,7 +31,7 @@ The simulator was too slow at 150 validators, so we overloaded 150 one-core mach
 
 | Change | Ledgers | Saved of sent | What remained |
 | --- | --- | --- | --- |
-| A lock goes to the next leader, not to everyone. Only a `Status` that asks is sent certificates | 7 | 9% | Heights took seven to nine rounds, since each began with a patience of 200 ms |
+| A lock goes to the next leader, not to everyone. Only a `Status` that asks is sent certificates, and a repeated skip is not answered. Taken back | 7 | 9% | Heights took seven to nine rounds, since each began with a patience of 200 ms |
 | A skipped round counts toward the median, if its block was opened. Dropped | 7 | 10% | The same |
 | A round waits at least as long as the last one's skips took to add up, and repeats no sooner | 6 | 31% | Two or three rounds. The median machine had time to spare, and the largest validators were 5 s late |
 | Spare room is doubted after two blocks in a row that lacked most of what was sent. Dropped | 6 | 34% | Forwards still grew to 200 KB/s a node, all of it aimed at the coming leaders |
@@ -39,6 +39,9 @@ The simulator was too slow at 150 validators, so we overloaded 150 one-core mach
 
 The unchanged engine was not run on these machines, and the third row also has a ledger less, so no gain here is exact. The first change saves 150 MB for each skipped round with a lock, by arithmetic.
 After the last row, a backlog's allowance was cut to the node's share of a block. That was measured only [at a region's return](a-regions-return.md).
+
+**The first change, `8f5ffcd`, was taken back.** It showed no gain here or [on one machine](one-machine.md#without-the-meter-of-the-run-queue), and two fault tests failed with it. In one, validators stayed in
+round 1 for 10 s. Its three parts were not tried apart. Every later row of the table, and the runs at full size, still had it.
 
 **The doubt about spare room was a rule that a minority could bend.** Two leaders in a row that took nothing shut an honest node's door. The random exam failed on 6 of 500 seeds with it, and four of the six pass without it.
 

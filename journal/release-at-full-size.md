@@ -1,7 +1,7 @@
 # Release 0.2.0 at full size
 
 The goals are for 150 four-core machines in three regions, with 13 ledgers at 2,000 tx/s. [The manual](../docs/performance.md#three-regions) has every phase of both placements. The far one
-ran `a80ee64`, the near one `fe4698b`, and the burst `ee1ca4d`. The first two precede [two small corrections](overfull-machine.md#the-same-collapse-on-separate-machines), and were not run again.
+ran `a80ee64`, the near one `fe4698b`, and the burst `ee1ca4d`. [Three corrections](overfull-machine.md#the-same-collapse-on-separate-machines) came between and after them, and none was run again. The last sends locks to everyone once more, as `0438178` did.
 Each is one run. All 20.8 million transactions were saved, and every audit passed.
 
 | Worst ledger | Goal | Near | Far | What the traces show |

@@ -38,17 +38,18 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		return
 	}
 	switch at := status.Position; {
-	case p.Seat < 0 || !status.Ask:
+	case p.Seat < 0:
 	case at.Height == e.height.rules.Number:
 		lock := e.height.rules.Lock()
-		e.sendCertificates(p, at.Round, lock != nil && status.Locked > lock.Round)
-		e.sendVotes(p)
+		if e.sendCertificates(p, at.Round, lock != nil && status.Locked > lock.Round); status.Ask {
+			e.sendVotes(p)
+		}
 		// At a height that is overdue the question stays open, so a certificate that one node makes reaches all who
 		// are stuck. The one with which a link begins goes to everyone, and so does not.
-		if !isGreeting && e.isOverdue() {
+		if status.Ask && !isGreeting && e.isOverdue() {
 			e.height.round.route.Subscribe(p)
 		}
-	default:
+	case status.Ask:
 		e.sendDecision(p, at.Height)
 	}
 	if status.Ask {

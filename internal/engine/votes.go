@@ -146,11 +146,9 @@ func (e *Engine) cast(statement chain.Statement) {
 func (e *Engine) skip() {
 	h := e.height
 	// The next leader starts as soon as the skips add up, so what it needs goes ahead of them.
-	next := h.rules.Schedule.Leader(h.round.Round + 1)
-	e.attend(next)
-	// The others learn of a lock from its proposal. Sent by all to all, it would weigh as much as several blocks.
+	e.attend(h.rules.Schedule.Leader(h.round.Round + 1))
 	if lock := h.rules.Lock(); lock != nil {
-		e.post.Send(append(e.peers.ToSeat(next), e.rider.Carriers()...).Urgent(&wire.Message{Certificate: lock}))
+		e.broadcast(&wire.Message{Certificate: lock})
 	}
 	e.touch.Skipped(e.now())
 	e.sign(h.skip(), e.tellEveryone)
@@ -203,8 +201,12 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 		// Whoever sends a commit has most likely asked with its prepare, and been answered.
 		e.sendDecision(p, vote.Height)
 	}
+	_, repeated := tally.Vote(vote.Statement, int(vote.Signer))
 	if tally.Add(vote); !current {
 		return nil
+	}
+	if repeated && vote.Kind == chain.KindSkip && vote.Round < round.Round && e.affords(p, peerset.CostOfAnswer) {
+		e.send(p, &wire.Message{Certificate: e.height.rules.Opening()})
 	}
 	e.count(vote.Statement, p.HeardAt)
 	// The vote counts at once, but its request for certificates must wait for its round.

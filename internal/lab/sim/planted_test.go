@@ -101,7 +101,7 @@ var slowdowns = []bug{
 	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
 	{"a block goes to the vote journal too", "internal/engine/votes.go", "h.round.block.Draft()", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
-	{"no allowance for forwards", "internal/engine/forward/forward.go", "f.via, f.allowance = nil, allowance", "f.via = nil"},
+	{"no allowance for forwards", "internal/engine/forward/forward.go", "f.via, f.allowance, f.backlogSent = nil, allowance, 0", "f.via, f.backlogSent, f.allowance.Backlog = nil, 0, chain.MaxBlockTxBytes"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
 	{"no beat awaited", "internal/consensus/timeout.go", "min(proposalAt, max(begun, s.HeardAt)+r.Beat)", "max(proposalAt, begun)"},
 	{"no beat sent", "internal/engine/lead/lead.go", "l.sentAt + l.pace.Beat()", "l.sentAt + time.Hour"},
