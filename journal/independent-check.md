@@ -262,3 +262,7 @@ The witness runs neither the client nor pruning nor old rules, so none of these 
 
 It does not check the loss of unflushed writes, delay on links, validators that lie, wrong clocks, a checkpoint's expiry, a change
 of commission, full queues of transfers, the TypeScript client, or the full size.
+
+## The last repeat
+
+The same recorder and judge ran unchanged at `be7175b`, the last change to the product, with seed 7714203. All 30 verdicts held. This time the engine's author started the run, and nobody listed the promises afresh.

@@ -140,6 +140,8 @@ to over half of the power are queueing too. That replaced two exceptions, for sm
 At `27af074`, 498 of 500 seeds that had never been run passed: 11000 to 11499, played once. No promise of safety broke, and neither did Turns or No mark. Seed 11262 has a burst on one
 core while one validator is the only way between two regions, and waited 10.7 s. Seed 11372 is 0.2 s late in the probe, on one core among senders of garbage. Neither was traced.
 
+Those two were a lucky draw. Another 500 failed eight times on the same engine. At `be7175b`, **494 of 500** fresh seeds passed, from 6383657307581530 on. All six failures break Waits alone, and none was traced.
+
 These kinds still failed on the last builds that played them. Seeds 2078, 3137, 3236, 3444, 4051, 4230, 5084, 5153, 6057, 6075 and 6141 each failed on some build too, and have no cure of their own.
 
 | Kind | Seeds | Why it stays |
