@@ -103,3 +103,27 @@ func TestALeaderThatTakesNothingCostsOneBlock(t *testing.T) {
 	c.loses = nil
 	require.Equal(t, 300, c.txsIn(6))
 }
+
+func TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes(t *testing.T) {
+	c := newCluster(t, 4)
+	first, second := c.leaderOf(0), c.leaderOf(1)
+	entry, txs := c.anyBut(first, second), c.payments(2000)
+	counts := entry.countForwards()
+	c.alsoLose(func(_ letter, m *wire.Message) bool { return m.Proposal != nil })
+	batch := entry.Check(rawOf(txs), true)
+	entry.Admit(batch)
+	for _, admission := range batch.Admissions {
+		require.Nil(t, admission.Err)
+	}
+	c.until(func() bool { return entry.Status().Round == 2 })
+	require.Positive(t, counts[first.index])
+	require.Less(t, counts[first.index], len(txs), "a node sends only its share")
+	require.Len(t, counts, 1)
+
+	c.loses = nil
+	saved := 0
+	for height := uint64(4); height < 9; height++ {
+		saved += c.txsIn(height)
+	}
+	require.Equal(t, len(txs), saved)
+}

@@ -183,3 +183,30 @@ func TestACutExcusesOnlyTheSilenceOfThoseBeyondIt(t *testing.T) {
 	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Status: &wire.Status{Position: secondRound, Ask: true}}))
 	require.True(t, m.isCasting(chain.KindSkip), "its link worked during the cut, so the leader has fallen silent since")
 }
+
+func TestASkipBringsItsSendersLockToEveryone(t *testing.T) {
+	c := newCluster(t, 7)
+	m := c.anyBut(c.leaderOf(0), c.leaderOf(1))
+	lock := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
+	c.loses = func(letter, *wire.Message) bool { return true }
+	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Certificate: c.certify(lock, c.allBut(m)...)}))
+	c.until(func() bool { return m.isCasting(chain.KindSkip) })
+	for _, other := range c.allBut(m) {
+		require.True(t, c.sendsCertificate(m.index, other, lock), "to %d", other)
+	}
+}
+
+func TestWhoeverShowsThatItIsInAnEarlierRoundIsSentTheOpeningUnasked(t *testing.T) {
+	c := newCluster(t, 4)
+	c.loses = func(letter, *wire.Message) bool { return true }
+	c.skipTo(secondRound)
+	skip := chain.Statement{Kind: chain.KindSkip, Position: firstRound}
+	for name, sign := range map[string]*wire.Message{
+		"a status":        {Status: &wire.Status{Position: firstRound}},
+		"a repeated skip": {Vote: &wire.Vote{Vote: c.vote(0, skip)}},
+	} {
+		c.letters = nil
+		require.NoError(t, c.members[1].hear(0, sign))
+		require.True(t, c.sendsCertificate(1, 0, skip), name)
+	}
+}
