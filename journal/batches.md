@@ -14,6 +14,12 @@ file pays nobody until it has another `--memo`. The command says so, and that is
 The likeliest slip is to mend a failed row and run the file again, which makes it a new batch. So the home also notes the path of a file that is
 partly paid, and refuses it with other rows.
 
+**A damaged journal paid rows again.** A journal takes its first bad record for a torn write and drops the rest, so one flipped bit made all later rows
+look unsent. A second file now holds the journal's size as of the last sending, and a journal that is shorter is refused.
+
+Rows that are alike and are signed in one millisecond differ only by a salt of 32 bits. Two could have shared a transaction, and both counted as paid.
+A run now signs again if an id repeats.
+
 Each row is one transaction. Sixteen rows could share a fee, but one bad row would fail the other fifteen.
 
 On a devnet of four validators on three cores, 3 rows took 0.7 s. A file of 100,000 was killed after 4 s, and the rest took 14 s. Its journal has 55 MB.

@@ -81,12 +81,14 @@ type Batch struct {
 	// Payments are in the order of their rows.
 	Payments []*Payment
 	record   *record
+	// signed has the transactions of this run.
+	signed map[chain.TxID]bool
 }
 
 // Open takes up an order where its last run in this home stopped. The caller closes the batch.
 func Open(h home.Home, order Order) (_ *Batch, err error) {
 	order.Payments = slices.Clone(order.Payments)
-	b := &Batch{Name: order.name()}
+	b := &Batch{Name: order.name(), signed: map[chain.TxID]bool{}}
 	for i := range order.Payments {
 		p := &order.Payments[i]
 		p.place, p.Status, b.Payments = i, StatusUnsent, append(b.Payments, p)
@@ -126,14 +128,7 @@ func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payme
 	due := slices.DeleteFunc(slices.Clone(b.Payments), (*Payment).MayBePaid)
 	for range mostTries {
 		for group := range slices.Chunk(due, atOnce) {
-			for _, p := range group {
-				tx, err := sign(p)
-				if err != nil {
-					return err
-				}
-				p.open, p.Outcome = tx, Outcome{Status: api.StatusUnknown, ID: tx.ID}
-			}
-			if err := b.record.note(group); err != nil {
+			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
 			if err := b.send(ctx, ledger, group); err != nil {
@@ -144,6 +139,23 @@ func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payme
 		due = slices.DeleteFunc(due, func(p *Payment) bool { return p.Status != api.StatusExpired })
 	}
 	return nil
+}
+
+// prepare gives each payment a transaction of its own, which may then be sent.
+func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)) error {
+	for _, p := range group {
+		tx, err := sign(p)
+		// Rows that are alike differ only by a random salt, and one receipt would count for both.
+		for err == nil && b.signed[tx.ID] {
+			tx, err = sign(p)
+		}
+		if err != nil {
+			return err
+		}
+		b.signed[tx.ID] = true
+		p.open, p.Outcome = tx, Outcome{Status: api.StatusUnknown, ID: tx.ID}
+	}
+	return b.record.noteSending(group)
 }
 
 // send notes the proven outcomes of some open payments. It fails if any stays open.

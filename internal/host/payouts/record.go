@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/internal/host/home"
 	"harbor/internal/storage/disk"
 )
 
@@ -22,11 +25,14 @@ type note struct {
 type record struct {
 	dir     *disk.Dir
 	journal *disk.Journal
+	// sentPath is a file with the journal's size as transactions were last sent. A journal takes damage
+	// for a torn write and drops all that follows, so nothing else would show that it had lost any.
+	sentPath string
 }
 
 // openRecord brings payments up to what earlier runs have noted.
 func openRecord(path string, network chain.Hash, payments []Payment) (_ *record, err error) {
-	r := new(record)
+	r := &record{sentPath: filepath.Join(path, "sent")}
 	if r.dir, err = disk.OpenDir(path); errors.Is(err, disk.ErrLocked) {
 		return nil, errors.New("another process is paying this batch; wait for it to end")
 	} else if err != nil {
@@ -36,12 +42,27 @@ func openRecord(path string, network chain.Hash, payments []Payment) (_ *record,
 	if r.journal, notes, err = disk.OpenJournal(r.dir, "journal"); err != nil {
 		return nil, errors.Join(err, r.dir.Close())
 	}
+	if err := r.checkWhole(); err != nil {
+		return nil, errors.Join(fmt.Errorf("the record of this batch in %s is damaged (%w), so this run could pay some twice; "+
+			"find what was paid with `harbor events --account`, and put the other rows in a file of another name", path, err), r.close())
+	}
 	for _, text := range notes {
 		if err := apply(text, network, payments); err != nil {
 			return nil, errors.Join(fmt.Errorf("the record of this batch in %s cannot be read: %w", path, err), r.close())
 		}
 	}
 	return r, nil
+}
+
+func (r *record) checkWhole() error {
+	sent, err := home.ReadJSON[int64](r.sentPath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && r.journal.Size() < *sent:
+		return errors.New("it has lost payments that were sent")
+	}
+	return err
 }
 
 func apply(text []byte, network chain.Hash, payments []Payment) (err error) {
@@ -73,6 +94,14 @@ func (r *record) note(payments []*Payment) error {
 		}
 	}
 	return r.journal.Append(notes...)
+}
+
+// noteSending is note for payments whose transactions no node has seen yet.
+func (r *record) noteSending(payments []*Payment) error {
+	if err := r.note(payments); err != nil {
+		return err
+	}
+	return home.WriteJSON(r.sentPath, r.journal.Size())
 }
 
 func (r *record) close() error { return errors.Join(r.journal.Close(), r.dir.Close()) }
