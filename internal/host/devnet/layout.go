@@ -75,7 +75,9 @@ func (p *Plan) write(h home.Home, validators []int) error {
 		group.Go(func() error { return h.SaveGenesis(genesis) })
 	}
 	for name, key := range keys {
-		group.Go(func() error { return h.AddKey(name, key) })
+		if !h.HasKey(name, key.Public()) {
+			group.Go(func() error { return h.AddKey(name, key) })
+		}
 	}
 	for _, i := range validators {
 		group.Go(func() error { return p.writeValidator(h, i, keys[Name(i)], geneses, profile) })

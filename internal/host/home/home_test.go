@@ -116,3 +116,18 @@ func FuzzParseKey(f *testing.F) {
 		}
 	})
 }
+
+func TestAddingAKeyAgainSucceedsOnlyIfThatVeryFileIsStored(t *testing.T) {
+	h, key := home.Home(t.TempDir()), chain.NewPrivateKey()
+	backup, err := home.NewKeyFile(key, "correct horse")
+	require.NoError(t, err)
+	require.NoError(t, h.AddKeyFile("vault", backup))
+	require.NoError(t, h.AddKeyFile("vault", backup))
+
+	text, err := os.ReadFile(h.KeyPath("vault"))
+	require.NoError(t, err)
+	text[len(text)/2] ^= 1
+	require.NoError(t, os.WriteFile(h.KeyPath("vault"), text, 0o600))
+	require.ErrorContains(t, h.AddKeyFile("vault", backup), "move that file away", "the damaged file is still the stored one")
+	require.ErrorContains(t, h.AddKey("vault", key), "move that file away", "as it is if its passphrase was lost")
+}

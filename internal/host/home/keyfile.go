@@ -154,10 +154,10 @@ func readKeyFile(path string) (KeyFile, error) {
 	return file, nil
 }
 
-// create makes a file that only its owner can read. If one is there with another key, or with this one
-// in plain where f is encrypted, the error is fs.ErrExist.
+// create makes a file that only its owner can read. If any other is there, the error is fs.ErrExist. That
+// goes for the same key in another form too, since that file may be damaged or its passphrase lost.
 func (f KeyFile) create(path string) error {
-	if old, err := readKeyFile(path); err == nil && old.Public == f.Public && (old.Encrypted() || !f.Encrypted()) {
+	if old, err := readKeyFile(path); err == nil && bytes.Equal(old.text(), f.text()) {
 		return nil
 	}
 	folder := filepath.Dir(path)

@@ -61,16 +61,25 @@ func (h Home) AddKey(name string, key chain.PrivateKey) error {
 	return h.AddKeyFile(name, plainKeyFile(key))
 }
 
-// AddKeyFile stores a key under a name. It never replaces a different key.
+// AddKeyFile stores a key under a name. It never replaces a file.
 func (h Home) AddKeyFile(name string, file KeyFile) error {
 	if err := chain.CheckName(name); err != nil {
 		return fmt.Errorf("key %w", err)
 	}
 	err := file.create(h.KeyPath(name))
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("a key named %q is already in %s; choose another name", name, h)
+	switch {
+	case !errors.Is(err, fs.ErrExist):
+		return err
+	case h.HasKey(name, file.Public):
+		return fmt.Errorf("%s has this key in another form, and was left as it is; to store this one, move that file away first", h.KeyPath(name))
 	}
-	return err
+	return fmt.Errorf("a key named %q is already in %s; choose another name", name, h)
+}
+
+// HasKey reports whether a name stands for a key, in any form.
+func (h Home) HasKey(name string, key chain.PublicKey) bool {
+	file, err := h.KeyFile(name)
+	return err == nil && file.Public == key
 }
 
 // ReplaceKeyFile stores the key of a name in another form.
