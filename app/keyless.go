@@ -15,6 +15,9 @@ var (
 	closed  = [...]chain.Address{abroad, chain.StakePool, chain.DepositPool, creditPool}
 )
 
+// IsClosed reports whether an account is one of Harbor's own that no user may put funds in, on any ledger.
+func IsClosed(account chain.Address) bool { return slices.Contains(closed[:], account) }
+
 // Serve tells the run whose block it is, so that it knows that application's accounts.
 func (r *Run) Serve(a *Application) *Run {
 	r.isKeyless = a.IsKeyless
@@ -27,7 +30,7 @@ func (r *Run) Serve(a *Application) *Run {
 // It is false before version 3 of Harbor's rules.
 func (c *Context) IsKeyless(account chain.Address) bool {
 	return c.Rules >= chain.FairRules &&
-		(account == feePool || slices.Contains(closed[:], account) || c.run.isKeyless != nil && c.run.isKeyless(&c.View, account))
+		(account == feePool || IsClosed(account) || c.run.isKeyless != nil && c.run.isKeyless(&c.View, account))
 }
 
 // CheckPayee refuses an account in which a user's payment would be lost. That is any without a key but

@@ -3,7 +3,6 @@ package app
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"unicode/utf8"
 
 	"harbor/chain"
@@ -45,7 +44,7 @@ func (c *Context) Send(from chain.Address, r Remittance) (number uint64, _ error
 		return 0, errAbroad
 	case c.isOwn(r.Ledger):
 		return 0, ErrInvalid.Because("the transfer is to its own ledger; make a payment")
-	case c.Rules >= chain.FairRules && slices.Contains(closed[:], r.To):
+	case c.Rules >= chain.FairRules && IsClosed(r.To):
 		return 0, errNoKey(r.To)
 	case !c.hasExit(&port, from, r.Ledger):
 		return 0, ErrTransfersFull.Because("too many transfers of this sender or to this destination are under way; try again in a few seconds")

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -38,7 +37,7 @@ func Build(grants []Grant, prepare ...func(app.Store) error) (*state.Tree, error
 		}
 	}
 	for _, grant := range grants {
-		if slices.Contains([]chain.Address{chain.Abroad, chain.StakePool, chain.DepositPool, chain.CreditPool}, grant.Account) {
+		if app.IsClosed(grant.Account) {
 			return nil, fmt.Errorf("no key controls %v, so its funds would be lost", grant.Account)
 		}
 		if err := app.Fund(draft, grant.Account, grant.Amount); err != nil {
