@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/lab/netview"
 	"harbor/internal/sleep"
 )
@@ -54,8 +56,8 @@ func Copies(ctx context.Context, ledgers []netview.Ledger, evidence []*chain.Evi
 		group.Go(func() error {
 			delivery := &chain.Delivery{Evidence: &piece}
 			err := deliver(running, to.Ledger, i, delivery)
-			// A consumer refuses an offence that has matured, which the provider still takes.
-			if connect.CodeOf(err) == connect.CodeFailedPrecondition && to.Record.ID != chain.ProviderID {
+			// A consumer refuses an offence that has matured, which the provider still takes. No other refusal is excused.
+			if err != nil && strings.Contains(err.Error(), consumer.ErrTooOld.Error()) {
 				return deliver(running, ledgers[0].Ledger, i, delivery)
 			}
 			return err
