@@ -55,6 +55,15 @@ that has been taken over go on with those of its successor.`,
 
 func (p *program) printEvents(ctx context.Context, name string, filter client.EventFilter) error {
 	ledger, err := p.ledger(ctx, name)
+	if filter.Follow && client.IsOutage(err) {
+		p.Progress("Waiting, since %v.", err)
+		err = poll(ctx, func() (bool, error) {
+			if ledger, err = p.ledger(ctx, name); client.IsOutage(err) {
+				return false, nil
+			}
+			return true, err
+		})
+	}
 	if err != nil {
 		return err
 	}

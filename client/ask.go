@@ -46,6 +46,12 @@ func (e *NodeError) Error() string {
 
 func (e *NodeError) Unwrap() error { return e.Err }
 
+// IsOutage reports whether a call failed only because no node served it, so that it may succeed later.
+func IsOutage(err error) bool {
+	_, unserved := errors.AsType[*NodeError](err)
+	return unserved && !errors.Is(err, ErrCheckpointTooOld)
+}
+
 var errSilent = errors.New("it did not answer in time")
 
 // isVerdict reports whether a node says that the request, rather than the node, is at fault.

@@ -56,22 +56,34 @@ type eventReader struct {
 	successor *provider.Handover
 }
 
-func (r *eventReader) start(ctx context.Context, l *Ledger) (err error) {
-	if l.byName {
-		r.name = l.name
+func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
+	if asked.byName {
+		r.name = asked.name
 	}
-	after := r.filter.After
+	for {
+		switch l, err := asked.ledgerOf(ctx, r.filter.After); {
+		case err == nil:
+			return r.enter(ctx, l, r.filter.After)
+		case !r.waitsOut(err):
+			return err
+		case !sleep.For(ctx, retryAfter):
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (r *eventReader) waitsOut(err error) bool { return r.filter.Follow && IsOutage(err) }
+
+// ledgerOf returns the ledger that a cursor is on.
+func (l *Ledger) ledgerOf(ctx context.Context, cursor Cursor) (*Ledger, error) {
 	switch {
-	case l.domain.Ledger == chain.ProviderID && after.Ledger == chain.ProviderID:
-	case after.Ledger == 0 && after != Cursor{} && l.byName:
-		err = l.checkNameIsItsOwn(ctx, after)
-	case after.Ledger != 0 && after.Ledger != l.domain.Ledger:
-		l, err = l.relative(ctx, after)
+	case cursor.Ledger == l.domain.Ledger:
+	case cursor.Ledger != 0:
+		return l.relative(ctx, cursor)
+	case cursor != Cursor{} && l.byName:
+		return l, l.checkNameIsItsOwn(ctx, cursor)
 	}
-	if err != nil {
-		return err
-	}
-	return r.enter(ctx, l, after)
+	return l, nil
 }
 
 // checkNameIsItsOwn refuses a cursor without an id if it could be that of another ledger of the name.
@@ -118,9 +130,8 @@ func (c *Client) checkUnpinned(next *Ledger) error {
 	return fmt.Errorf("the next events are on %v, which the node at %s does not serve; ask without naming a node", next, c.options.Node)
 }
 
-// enter moves to a place on a ledger. A successor's nodes may still be starting, which a follower waits for.
+// enter moves to a place on a ledger. A follower does so even if the ledger's nodes are down, or still starting.
 func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error {
-	isFirst := r.ledger == nil
 	r.ledger, r.successor, r.last = l, nil, 0
 	r.filter.After = Cursor{max(after.Height, 1), after.Index, l.domain.Ledger}
 	newest, silence := l.Header(ctx, 0)
@@ -130,7 +141,7 @@ func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error 
 	switch err := r.askForSuccessor(ctx); {
 	case err != nil || r.successor != nil:
 		return err
-	case silence != nil && (isFirst || !r.filter.Follow):
+	case silence != nil && !r.waitsOut(silence):
 		return silence
 	case !r.filter.Follow && after.Height > r.last+1:
 		// Saying nothing would let an exchange with another ledger's cursor miss every deposit.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 )
 
@@ -128,4 +129,24 @@ func readHistory(sh shell) {
 		got = append(got, fmt.Sprintf("%v %v %v %v", line["kind"], line["amount"], line["balance"], line["memo"]))
 	}
 	require.Equal(sh, []string{"opening_balance 500 500 ", "transfer 25 525 invoice-7", "fee 2 523 ", "transfer 10 513 "}, got)
+}
+
+func TestAFollowerOfEventsMayStartDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 1 --consumers 1")
+	sh.run("pay --ledger quill --from alice --to bob --amount 3")
+	nodes, err := devnet.Control(sh.home, "v0").Nodes(t.Context())
+	require.NoError(t, err)
+	sh.run("devnet down")
+	var followers []func() object
+	// These need, in turn, only the ledger, the provider's word on the name's past, and the node's word on what it serves.
+	for _, flags := range []string{"", "--after 1:0", "--node " + nodes[1].API} {
+		followers = append(followers, sh.follow("--ledger quill "+flags))
+	}
+	sh.refuse("did not serve quill", "events --ledger quill")
+	sh.run("devnet up --detach")
+	for _, next := range followers {
+		require.EqualValues(t, 3, next()["amount"])
+	}
+	sh.refuse("there is no ledger", "events --follow --ledger nowhere")
 }
