@@ -13,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/node"
 )
 
 // An operatorOrder is one of a supervisor's controls, for some ledgers or for all.
@@ -72,8 +73,9 @@ func (p *program) validatorStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [NAME]",
 		Short: "Show how this validator's nodes are doing, and which may stop",
-		Long: `Show how this validator's nodes are doing, and which may stop. It also fails if a node has a problem
-that will not pass by itself, such as the wrong signing key.`,
+		Long: `Show how this validator's nodes are doing, and which may stop. It also fails if a node has a problem,
+such as the wrong signing key. The only problem that --wait waits out is that of incompatible peers,
+which passes once enough validators have upgraded.`,
 		Example: `  harbor validator status
   harbor validator status --wait 10m`,
 		Args: cobra.MaximumNArgs(1),
@@ -83,7 +85,10 @@ that will not pass by itself, such as the wrong signing key.`,
 				return err
 			}
 			status, err := h.await(command.Context(), wait, "at work", func(status *supervisor.Status) bool {
-				return wait == 0 || status.Ready || status.Problem() != nil
+				if problem := status.Problem(); problem != nil {
+					return wait == 0 || !strings.Contains(problem.Error(), node.IncompatiblePeers)
+				}
+				return wait == 0 || status.Ready
 			})
 			if err != nil {
 				return err
@@ -108,6 +113,8 @@ func (h *host) await(ctx context.Context, patience time.Duration, goal string, r
 			continue
 		case err != nil:
 			return nil, err
+		case status.Problem() != nil:
+			return nil, fmt.Errorf("not every node was %s after %v; %w", goal, patience, status.Problem())
 		}
 		return nil, fmt.Errorf("not every node was %s after %v; %s", goal, patience, cmp.Or(status.Advice(), "see `harbor validator status`"))
 	}

@@ -141,6 +141,30 @@ func TestALoneValidatorIsReadyForSystemdIsAdvisedAndRestartsOnlyOnceItHasCaughtU
 	require.Contains(t, restart.output(), `"ready":true`)
 }
 
+// A node of another network, at south's address, stands for one that has not upgraded yet.
+func TestStatusWaitsOutIncompatiblePeers(t *testing.T) {
+	hosts := found(t, "north", "south")
+	north, south, stranger := hosts[0], hosts[1], newShell(t)
+	config, err := supervisor.LoadConfig(south.home)
+	require.NoError(t, err)
+	stranger.run(fmt.Sprintf("harbor validator init south --address %v --api %v --out south.json", config.Address, config.API))
+	stranger.run("harbor network init south.json")
+	stranger.run("harbor network join network.json")
+	old := stranger.start("harbor validator run")
+	north.start("harbor validator run")
+	eventually(t, "north names the problem", func() bool {
+		_, err := north.try("harbor validator status")
+		return err != nil && strings.Contains(err.Error(), "INCOMPATIBLE PEERS")
+	})
+
+	waiting := north.start("harbor validator status --wait " + patience.String())
+	north.refused("harbor validator status --wait 1s", "after 1s; the node of provider: INCOMPATIBLE PEERS")
+	require.NoError(t, old.stop(syscall.SIGTERM))
+	south.start("harbor validator run")
+	<-waiting.done
+	require.NoError(t, waiting.err)
+}
+
 func TestAValidatorOutlivesTheReaderOfItsLog(t *testing.T) {
 	s := found(t, "north")[0]
 	reader, log, err := os.Pipe()

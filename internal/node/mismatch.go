@@ -7,6 +7,9 @@ import (
 	"harbor/internal/p2p/peer"
 )
 
+// IncompatiblePeers begins the one problem that other validators can end, by upgrading too.
+const IncompatiblePeers = "INCOMPATIBLE PEERS"
+
 // mismatchProblem says why a node is out of touch, if the cause is peers that it cannot link with: either
 // the other validators are no quorum, or there is no other peer. A few laggards are their own operators' problem.
 func mismatchProblem(set *chain.Set, mismatches map[peer.Target]error, links int) string {
@@ -23,6 +26,6 @@ func mismatchProblem(set *chain.Set, mismatches map[peer.Target]error, links int
 	if len(mismatches) == 0 || links > 0 && set.IsQuorum(set.Power()-min(power, set.Power())) {
 		return ""
 	}
-	return fmt.Sprintf("INCOMPATIBLE PEERS: %d, with %.0f%% of the power, cannot link with this node. At %s, %v",
+	return fmt.Sprintf(IncompatiblePeers+": %d, with %.0f%% of the power, cannot link with this node. At %s, %v",
 		len(mismatches), 100*float64(power)/float64(set.Power()), first.Address, mismatches[first])
 }
