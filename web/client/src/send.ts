@@ -117,7 +117,9 @@ export class Dispatch {
       firstHeight ??= progress.height;
       // If no blocks pass, the ledger may have stalled, and then a copy would not help.
       const isPassedBy = progress.height >= firstHeight + neglectedBlocks;
-      if (Date.now() - started > (isPassedBy ? patienceMs : 3 * patienceMs)) {
+      // Only the first node is left on its own word: if leaders censor, every node says that it is stranded.
+      const isStranded = progress.stranded && this.#neglects === 0 && this.nodes.count > 1;
+      if (isStranded || Date.now() - started > (isPassedBy ? patienceMs : 3 * patienceMs)) {
         this.#neglects++;
         break;
       }

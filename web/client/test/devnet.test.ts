@@ -341,6 +341,17 @@ test("a node that falls silent, or says that it is cut off, is left before its r
   }
 });
 
+test("a node that says that it is stranded is left, and a payment is saved although all say so", async () => {
+  const liar = lying("Watch", ProgressSchema, (answer) => Object.assign(answer, { stranded: true }));
+  const asked = new Set<string>();
+  const counting: typeof fetch = (url, init) => {
+    if (String(url).endsWith("/Watch")) asked.add(String(url));
+    return (liar.fetch ?? fetch)(url, init);
+  };
+  assert.equal((await send(await open("quill", { fetch: counting }), pay(alice.address, 1))).status, "succeeded");
+  assert.ok(asked.size > 1);
+});
+
 test("a frozen entry node costs nothing but a retry", async () => {
   const quill = await open("quill");
   const tx = await quill.sign(alice, { operations: [pay(alice.address, 1)] });
