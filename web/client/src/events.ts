@@ -96,21 +96,23 @@ function nextBlocks(
 
 /** Asks about a ledger that has fallen silent. If the provider is silent too, the reader stays where it is and loses nothing. */
 async function findTakeover(
-  { id, name, history }: Source,
+  source: Source,
   lineage: Lineage,
   { follow, signal }: EventOptions,
 ): Promise<Takeover | undefined> {
+  const { id, name, history } = source;
   const { time } = history.seen;
   if (id === 0 || (time && Date.now() - parseTime(time) < liveMs)) return undefined;
   const brief = AbortSignal.any([AbortSignal.timeout(briefMs), ...(signal ? [signal] : [])]);
-  const { successor, namesakes: [newest] = [] } = (await lineage.hint(id, brief).catch(() => undefined)) ?? {};
-  if (successor) return lineage.takeover(id, successor.id, signal);
-  if (follow && newest && newest.id > id) {
-    throw new Error(
-      `ledger ${id} is retired, and the name ${name} has passed to ledger ${newest.id}, which has another currency`,
-    );
-  }
-  return undefined;
+  const heirToName = ([newest]: { id: number }[]) => (follow && newest && newest.id > id ? newest.id : undefined);
+  const hint = await lineage.hint(id, brief).catch(() => undefined);
+  if (!hint || !(hint.successor || heirToName(hint.namesakes))) return undefined;
+  const { takeover, namesakes } = await lineage.relativesOf(source, signal);
+  const heir = heirToName(namesakes);
+  if (takeover || !heir) return takeover;
+  throw new Error(
+    `ledger ${id} is retired, and the name ${name} has passed to ledger ${heir}, which has another currency`,
+  );
 }
 
 /** Returns the ledger that a cursor is on, and its place there. */
@@ -128,11 +130,12 @@ async function startOf(asked: Source, lineage: Lineage, { after = "0:0", signal 
 }
 
 /** Refuses a cursor without an id if it could be that of an earlier ledger of the name. */
-async function checkNameIsItsOwn({ id, name, nodes }: Source, lineage: Lineage, cursor: string, signal?: AbortSignal) {
+async function checkNameIsItsOwn(source: Source, lineage: Lineage, cursor: string, signal?: AbortSignal) {
+  const { id, name, nodes } = source;
   const { genesis } = await nodes.ask(({ service, options }) => service.getGenesis({}, options), signal);
   // A founding ledger is the first of its name, and so can be read while the provider is down.
   if (!genesis?.providerHeight) return;
-  const earlier = (await lineage.hint(id, signal)).namesakes.find((other) => other.id < id);
+  const earlier = (await lineage.relativesOf(source, signal)).namesakes.find((other) => other.id < id);
   if (!earlier) return;
   throw new RangeError(
     `cursor ${cursor} has no ledger's id, and ledgers ${earlier.id} and ${id} have both had the name ${name}; ` +

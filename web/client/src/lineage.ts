@@ -29,6 +29,17 @@ export interface Takeover {
   lastHeight?: number;
 }
 
+/** A ledger's takeover, if it has had one, and the other ledgers that have launched under its name, newest first. */
+interface Relatives extends Pick<Hint, "namesakes"> {
+  takeover?: Takeover;
+}
+
+async function askHint({ service, options }: Attempt, id: number): Promise<Hint> {
+  const answer = await service.query({ name: "lineage", requestJson: JSON.stringify({ id }) }, options);
+  if (answer.failure) throw new Error(answer.detail);
+  return JSON.parse(answer.answerJson) as Hint;
+}
+
 function keyOf(collection: string, id?: number): Uint8Array {
   const suffix = new Uint8Array(id === undefined ? 0 : 4);
   if (id !== undefined) new DataView(suffix.buffer).setUint32(0, id);
@@ -48,6 +59,13 @@ async function prove({ history }: Source, attempt: Attempt, name: string, reques
   };
 }
 
+/** Returns the name in the provider's record of a ledger, if that has launched. */
+function launchedName(read: (key: Uint8Array) => Reader | undefined, id: number): string | undefined {
+  const record = read(keyOf("a/ledger", id));
+  const [, name, state] = [record?.uint(), record?.string(), record?.string()];
+  return state === "launching" ? undefined : name;
+}
+
 /** The lines of ledgers in one network. */
 export class Lineage {
   readonly #currencies = new Map([[0, 0]]);
@@ -65,7 +83,8 @@ export class Lineage {
       return read(keyOf("b/port"))?.uint() || id;
     };
     // The last nodes of a dead ledger serve its blocks, but may answer no query.
-    const askProvider = async () => (await this.#claimOf(id, signal))?.currency ?? id;
+    const askProvider = () =>
+      this.provider.nodes.ask(async (attempt) => (await this.#claimOf(attempt, id))?.currency ?? id, signal);
     const currency = this.#currencies.get(id) ?? (await nodes.askOnce(askOwn, signal).catch(askProvider));
     this.#currencies.set(id, currency);
     return currency;
@@ -73,31 +92,34 @@ export class Lineage {
 
   /** Returns what the provider says of a ledger's relatives, on one node's word. */
   hint(id: number, signal?: AbortSignal): Promise<Hint> {
-    return this.provider.nodes.ask(async ({ service, options }) => {
-      const answer = await service.query({ name: "lineage", requestJson: JSON.stringify({ id }) }, options);
-      if (answer.failure) throw new Error(answer.detail);
-      return JSON.parse(answer.answerJson) as Hint;
-    }, signal);
+    return this.provider.nodes.ask((attempt) => askHint(attempt, id), signal);
   }
 
-  /** Proves that a ledger's launch takes over another. */
-  async takeover(predecessor: number, successor: number, signal?: AbortSignal): Promise<Takeover> {
-    const claim = await this.#claimOf(successor, signal);
-    if (claim?.predecessor !== predecessor) {
-      throw new Error(`a node of the provider falsely named ledger ${successor} as the successor of ${predecessor}`);
-    }
-    return { successor, lastHeight: claim.lastHeight };
-  }
-
-  #claimOf(id: number, signal?: AbortSignal) {
+  /** Is hint with proof of each relative. A node can keep quiet about one, but loses its turn if it names a false one. */
+  relativesOf({ id, name }: Source, signal?: AbortSignal): Promise<Relatives> {
     return this.provider.nodes.ask(async (attempt) => {
+      const { successor, namesakes } = await askHint(attempt, id);
       const read = await prove(this.provider, attempt, "lineage", { id });
-      // Otherwise a state from before the launch would show that it took over nothing.
-      if (!read(keyOf("a/ledger", id))) throw new Error(`it does not know ledger ${id}`);
-      const claim = read(keyOf("a/succession", id));
-      if (!claim) return undefined;
-      const [currency, , , predecessor] = [claim.uint(), claim.uint(), claim.uint(), claim.uint()];
-      return { currency, predecessor, lastHeight: read(keyOf("a/handover", id))?.uint() };
+      for (const other of namesakes) {
+        if (launchedName(read, other.id) !== name)
+          throw new Error(`it falsely gave ledger ${other.id} the name ${name}`);
+      }
+      if (!successor) return { namesakes };
+      const claim = await this.#claimOf(attempt, successor.id);
+      if (claim?.predecessor !== id)
+        throw new Error(`it falsely named ledger ${successor.id} as the successor of ${id}`);
+      return { namesakes, takeover: { successor: successor.id, lastHeight: claim.lastHeight } };
     }, signal);
+  }
+
+  /** Proves what a ledger has taken over. */
+  async #claimOf(attempt: Attempt, id: number) {
+    const read = await prove(this.provider, attempt, "lineage", { id });
+    // A launch that waits may claim anything, and a state from before it would show that it took over nothing.
+    if (!launchedName(read, id)) throw new Error(`it does not show that ledger ${id} has launched`);
+    const claim = read(keyOf("a/succession", id));
+    if (!claim) return undefined;
+    const [currency, , , predecessor] = [claim.uint(), claim.uint(), claim.uint(), claim.uint()];
+    return { currency, predecessor, lastHeight: read(keyOf("a/handover", id))?.uint() };
   }
 }

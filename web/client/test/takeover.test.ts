@@ -23,6 +23,7 @@ const deposit = (amount: number) =>
   devnet.run(`harbor pay --ledger tessel --from alice --to ${account} --amount ${amount} --memo m${amount}`);
 let profile: Profile;
 let followed: PlacedEvent[];
+let readDuringLaunch: unknown;
 let early: Transfer;
 let late: Transfer;
 
@@ -42,6 +43,20 @@ async function read(ledger: Ledger, options: EventOptions = {}): Promise<PlacedE
   return events;
 }
 
+/** Returns a client to which some nodes of the provider give a false lineage. */
+function misled(liars: readonly string[], lie: object): Client {
+  const misleading: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/Query") || !liars.includes(new URL(String(url)).origin) || !response.ok)
+      return response;
+    const answer = fromBinary(QueryResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    if (answer.answerJson.includes('"namesakes"'))
+      answer.answerJson = JSON.stringify({ ...JSON.parse(answer.answerJson), ...lie });
+    return new Response(toBinary(QueryResponseSchema, answer), { headers: { "Content-Type": "application/proto" } });
+  };
+  return new Client(profile, { fetch: misleading });
+}
+
 before(async () => {
   const periods = "--set trust_period=10s --set maturity_period=10s --set unbonding_period=20s";
   await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 ${periods}`);
@@ -55,6 +70,8 @@ before(async () => {
   const takeOver = async () => {
     await devnet.retire("tessel");
     await devnet.proposeSuccessor("tessel");
+    const retired = await misled(profile.providers.slice(0, 1), { successor: { id: 3 } }).ledger(2);
+    readDuringLaunch = await read(retired).catch((error) => error);
     await devnet.approveSuccessor("tessel");
     await deposit(2);
     late = await sendAbroad();
@@ -86,15 +103,16 @@ test("a name means the successor, also to an old profile, and a cursor keeps its
 });
 
 test("nodes cannot name a false successor", async () => {
-  const misleading: typeof fetch = async (url, init) => {
-    const response = await fetch(url, init);
-    if (!String(url).endsWith("/Query") || !response.ok) return response;
-    const answer = fromBinary(QueryResponseSchema, new Uint8Array(await response.arrayBuffer()));
-    answer.answerJson = answer.answerJson.replace('"successor":{"id":3', '"successor":{"id":1');
-    return new Response(toBinary(QueryResponseSchema, answer), { headers: { "Content-Type": "application/proto" } });
-  };
-  const retired = await new Client(profile, { fetch: misleading }).ledger(2);
+  const retired = await misled(profile.providers, { successor: { id: 1 } }).ledger(2);
   await assert.rejects(read(retired), /falsely named ledger 1/);
+});
+
+test("one node that names a false relative, or a launch that waits, does not stop a reader", async () => {
+  assert.deepEqual(readDuringLaunch, followed.slice(0, 1));
+  const liars = profile.providers.slice(0, 1);
+  assert.deepEqual(await read(await misled(liars, { successor: { id: 1 } }).ledger(2)), followed);
+  const quill = await misled(liars, { namesakes: [{ id: 3 }] }).ledger(1);
+  assert.equal((await quill.events({ follow: true }).next()).value?.cursor, "2:0@1");
 });
 
 test("a transfer is not mistaken for the successor's that has its number", async () => {
