@@ -142,7 +142,7 @@ func TestALoneValidatorIsReadyForSystemdIsAdvisedAndRestartsOnlyOnceItHasCaughtU
 }
 
 // A node of another network, at south's address, stands for one that has not upgraded yet.
-func TestStatusWaitsOutIncompatiblePeers(t *testing.T) {
+func TestStatusAndRestartWaitOutIncompatiblePeers(t *testing.T) {
 	hosts := found(t, "north", "south")
 	north, south, stranger := hosts[0], hosts[1], newShell(t)
 	config, err := supervisor.LoadConfig(south.home)
@@ -159,10 +159,15 @@ func TestStatusWaitsOutIncompatiblePeers(t *testing.T) {
 
 	waiting := north.start("harbor validator status --wait " + patience.String())
 	north.refused("harbor validator status --wait 1s", "after 1s; the node of provider: INCOMPATIBLE PEERS")
+	restart := north.start("harbor validator restart")
+	// Any other problem ends a restart's wait after 15 s.
+	north.refused("harbor validator status --wait 18s", "after 18s")
 	require.NoError(t, old.stop(syscall.SIGTERM))
 	south.start("harbor validator run")
 	<-waiting.done
 	require.NoError(t, waiting.err)
+	<-restart.done
+	require.NoError(t, restart.err)
 }
 
 func TestAValidatorOutlivesTheReaderOfItsLog(t *testing.T) {

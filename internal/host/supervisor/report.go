@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/node"
 )
 
 // askTimeout is how long a node has to report before it counts as paused or still starting.
@@ -56,6 +58,11 @@ func (r *Report) settled() bool {
 // lost reports whether a node has not caught up, and knows of no block to catch up on and of no other cause.
 func (r *Report) lost() bool {
 	return r != nil && !r.CaughtUp && !r.Ended && r.Problem == "" && r.NetworkHeight <= r.Height
+}
+
+// needsOperator reports whether a node has a problem that only its own operator can end.
+func (r *Report) needsOperator() bool {
+	return r.Problem != "" && !strings.HasPrefix(r.Problem, node.IncompatiblePeers)
 }
 
 // warnAfterBlocks is long enough that a restart says nothing, and a sliver of a real window.

@@ -160,7 +160,7 @@ func (s *supervisor) await(ctx context.Context, id chain.LedgerID, judge func(*R
 		if !report.CaughtUp && report.Height > height {
 			height, progressed = report.Height, time.Now()
 		}
-		if waited := time.Since(progressed); waited > rollTimeout || waited > adviseAfter && report.Problem != "" {
+		if waited := time.Since(progressed); waited > rollTimeout || waited > adviseAfter && report.needsOperator() {
 			state.describe(&node)
 			return fmt.Errorf("the node of %s is not back at work (%s)", name, cmp.Or(node.Advice, node.Condition()))
 		}
