@@ -209,5 +209,6 @@ func TestABacklogIsSentByANodesShareAndByWhatBlocksTake(t *testing.T) {
 	first := r.OnFinal(Outcome{Bytes: mega, Spare: 7 * mega})
 	require.Greater(t, first.Bytes, 7*mega)
 	require.Equal(t, 574_000, first.Backlog, "ten such nodes send under three blocks' room")
+	require.Equal(t, 287_000, r.OnFinal(Outcome{Bytes: mega, Spare: 3 * mega}).Backlog, "the leader had half the room")
 	require.Equal(t, 1_148_000, r.OnFinal(Outcome{Bytes: mega, Saved: 400_000, Spare: 7 * mega}).Backlog)
 }
