@@ -49,13 +49,14 @@ func (e *Engine) seek(alarm *pace.Alarm) {
 		return
 	}
 	begun, proposalAt := h.rules.Expects(e.peers.TripTo(h.rules.Leader()), h.round.block.WorkedAt(alarm.Now))
+	heardAt := h.round.block.Stream().HeardAt
 	if !e.greets() {
 		begun = pace.Never
-	} else if heardAt := h.round.block.Stream().HeardAt; heardAt != 0 {
+	} else if heardAt != 0 {
 		// Helpers have brought a part that left after the greeting.
 		begun = min(begun, heardAt-e.pace.Retry()/4)
 	}
-	questions := e.rider.Seek(begun, proposalAt, alarm)
+	questions := e.rider.Seek(begun, heardAt+e.pace.Beat(), proposalAt, alarm)
 	e.config.Work.Seeks.Add(uint64(len(questions)))
 	e.post.Send(questions...)
 }

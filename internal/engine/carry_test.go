@@ -221,3 +221,24 @@ func TestANodeWhoseTransactionsArePassedOverSaysSo(t *testing.T) {
 	c.reach(7)
 	require.False(t, m.Status().Stranded)
 }
+
+func TestALateAnswerToAnEarlierSearchStillFindsACarrier(t *testing.T) {
+	c := newCluster(t, crowd)
+	c.loses = func(_ letter, message *wire.Message) bool { return message.Part != nil && message.Part.Height == 5 }
+	c.reach(4)
+	m := c.anyBut(c.comingLeader())
+	var asked [2][]int
+	c.loses = func(l letter, message *wire.Message) bool {
+		if seek := message.Seek; seek != nil && l.from == m.index && seek.Proposal {
+			asked[1] = append(asked[1], l.to)
+		} else if seek != nil && l.from == m.index {
+			asked[0] = append(asked[0], l.to)
+		}
+		return l.to == m.index || message.Vote != nil
+	}
+	_, _, proposal := c.nextProposal()
+	c.until(func() bool { return len(asked[1]) > 0 && len(c.letters) == 0 })
+	slow := slices.DeleteFunc(asked[0], func(index int) bool { return slices.Contains(asked[1], index) })[0]
+	require.NoError(t, m.hear(slow, &wire.Message{Brought: &wire.Brought{Proposal: proposal}}))
+	require.Equal(t, []int{slow}, m.receivers(func(message *wire.Message) bool { return message.Ride != nil }))
+}

@@ -60,7 +60,7 @@ func TestWithoutCollectorsOneWhoHasNotPreparedGetsTheCommitCertificateFromTheLea
 		if l.to == deaf.index && m.Certificate != nil {
 			senders[m.Certificate.Kind] = append(senders[m.Certificate.Kind], l.from)
 		}
-		return l.to == deaf.index && (m.Proposal != nil || m.Part != nil || m.Vote != nil)
+		return l.to == deaf.index && (m.Proposal != nil || m.Part != nil || m.Brought != nil || m.Vote != nil)
 	}
 	c.requireFinalAtOnce()
 	require.Equal(t, map[chain.Kind][]int{chain.KindCommit: {leader.index}}, senders)

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +127,21 @@ func TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes(t *testing.T) {
 		saved += c.txsIn(height)
 	}
 	require.Equal(t, len(txs), saved)
+}
+
+func TestWhatAnOverdueBlockMayLackGoesToTheNextLeaderBeforeItIsFinal(t *testing.T) {
+	c := newCluster(t, 7)
+	leader, next := c.leaderAt(4), c.leaderAt(5)
+	entry, tx := c.anyBut(leader, next, c.leaderOf(1)), c.payments(1)
+	counts := entry.countForwards()
+	c.alsoLose(func(_ letter, m *wire.Message) bool {
+		return m.Forward != nil || m.Vote != nil && m.Vote.Vote.Kind != chain.KindPrepare
+	})
+	entry.take(tx...)
+	c.nextProposal()
+	c.until(func() bool { return len(c.letters) == 0 })
+	require.Equal(t, map[int]int{leader.index: 1}, counts, "a block that is on time is waited for")
+	c.pass(3 * time.Second)
+	require.EqualValues(t, 3, entry.Head().Height)
+	require.Equal(t, 1, counts[next.index])
 }

@@ -290,7 +290,8 @@ func rawOf(txs []*chain.Tx) (raw [][]byte) {
 }
 
 func (c *cluster) vote(signer int, statement chain.Statement) chain.Vote {
-	return chain.SignVote(c.genesis.Domain, keyOf(signer), signer, statement)
+	seat, _ := c.set.ByKey(keyOf(signer).Public())
+	return chain.SignVote(c.genesis.Domain, keyOf(signer), seat, statement)
 }
 
 func (c *cluster) certify(statement chain.Statement, signers ...int) *chain.Certificate {
@@ -342,7 +343,9 @@ var firstRound, secondRound = chain.Position{Height: 4}, chain.Position{Height: 
 func (c *cluster) comingLeader() *member { return c.leaderOf(0) }
 
 func (c *cluster) leaderOf(round uint32) *member {
-	return c.members[c.members[0].Head().Schedule(0).Leader(round)]
+	// From eleven validators on, seats are not in the members' order.
+	key := c.set.Members()[c.members[0].Head().Schedule(0).Leader(round)].Key
+	return c.members[slices.IndexFunc(c.members, func(m *member) bool { return slices.Contains(m.keys, key) })]
 }
 
 func (c *cluster) payments(count int) (txs []*chain.Tx) {

@@ -7,6 +7,18 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
+func TestACutThatBeginsAfterTheGreetingCostsNoBlock(t *testing.T) {
+	c := newCluster(t, 7)
+	leader := c.leaderAt(5)
+	rider := c.anyBut(leader, c.comingLeader())
+	// reach ends once all letters have arrived, and so after the greeting.
+	c.reach(4)
+	kill(c, leader, rider)
+	txs := c.payments(3)
+	rider.take(txs...)
+	c.requireBlock(5, 0, txs)
+}
+
 func TestShardsComeFromAfarWhenTheLeaderAndTheNeighboursFail(t *testing.T) {
 	c := newCluster(t, 7)
 	leader, txs := c.comingLeader(), c.payments(400)

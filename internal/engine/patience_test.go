@@ -10,10 +10,10 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// waitAfterSlowSkips returns how long a validator waits for a silent leader, after a height of four skipped rounds.
-// In each, so many of the six others joined its skip at once, and the rest after 4 s.
-func waitAfterSlowSkips(t *testing.T, prompt int) time.Duration {
-	c := newCluster(t, 7)
+// afterSlowSkips returns a validator that faces a silent leader, after a height of four skipped rounds.
+// In each, so many of the others joined its skip at once, and the rest after 4 s.
+func afterSlowSkips(t *testing.T, validators, prompt int) *member {
+	c := newCluster(t, validators)
 	c.reach(12)
 	loseAll := func(letter, *wire.Message) bool { return true }
 	c.loses = loseAll
@@ -31,15 +31,48 @@ func waitAfterSlowSkips(t *testing.T, prompt int) time.Duration {
 	c.reach(13)
 	require.NotSame(t, m, c.comingLeader())
 	c.loses = loseAll
-	entered := c.now
-	c.until(func() bool { return m.isCasting(chain.KindSkip) })
-	return c.now - entered
+	return m
+}
+
+// secondsToSkip returns how long a validator goes on waiting.
+func (m *member) secondsToSkip() float64 {
+	from := m.cluster.now
+	m.cluster.until(func() bool { return m.isCasting(chain.KindSkip) })
+	return (m.cluster.now - from).Seconds()
 }
 
 func TestSlowSkipsMakeTheNextHeightPatientWithinABound(t *testing.T) {
-	require.InDelta(t, 3.25, waitAfterSlowSkips(t, 2).Seconds(), 0.05, "a beat and the most patience")
+	require.InDelta(t, 3.25, afterSlowSkips(t, 7, 2).secondsToSkip(), 0.05, "a beat and the most patience")
 }
 
 func TestSkipsThatOnlyLackedAQuorumLeaveThePatienceAlone(t *testing.T) {
-	require.InDelta(t, 0.45, waitAfterSlowSkips(t, 3).Seconds(), 0.05, "a beat and the least patience")
+	require.InDelta(t, 0.45, afterSlowSkips(t, 7, 3).secondsToSkip(), 0.05, "a beat and the least patience")
+}
+
+func TestASlowNetworkIsNotTakenForACut(t *testing.T) {
+	m := afterSlowSkips(t, 7, 2)
+	c, entered := m.cluster, m.cluster.now
+	c.until(func() bool {
+		return c.isOnItsWay(func(from int, message *wire.Message) bool { return from == m.index && message.Seek != nil })
+	})
+	require.Greater(t, c.now-entered, 1400*time.Millisecond, "half the patience")
+}
+
+func TestANodeThatRunsLateIsPatientAtOnceAndSoonForgets(t *testing.T) {
+	c := newCluster(t, 7)
+	c.reach(12)
+	m := c.anyBut(c.comingLeader())
+	loseAll := func(letter, *wire.Message) bool { return true }
+	c.loses = loseAll
+	c.until(func() bool { return len(c.letters) == 0 })
+	entered := c.now
+	c.now = m.wake + 200*time.Millisecond
+	late := (c.now - entered).Seconds()
+	require.InDelta(t, 1.85, late+m.secondsToSkip(), 0.05, "a beat and eight times its delay")
+
+	c.loses = nil
+	c.reach(17)
+	m = c.anyBut(c.comingLeader())
+	c.loses = loseAll
+	require.InDelta(t, 0.45, m.secondsToSkip(), 0.05, "a beat and the least patience")
 }

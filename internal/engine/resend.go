@@ -47,7 +47,7 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		// At a height that is overdue the question stays open, so a certificate that one node makes reaches all who
 		// are stuck. The one with which a link begins goes to everyone, and so does not.
 		if status.Ask && !isGreeting && e.isOverdue() {
-			e.height.round.route.Subscribe(p)
+			e.height.round.route.KeepQuestion(p)
 		}
 	case status.Ask:
 		e.sendDecision(p, at.Height)
@@ -109,7 +109,7 @@ func (e *Engine) repeat() {
 	}
 	few := peerset.To(e.peers.Spread(standing.AskedAtOnce, func(*peerset.Peer) bool { return true })...)
 	e.post.Send(few.Urgent(&wire.Message{Status: e.ownStatus(true)}))
-	e.sign(h.skip(), e.tellEveryone)
+	e.sign(h.skip(), func(vote chain.Vote) { e.sendSkip(few, &wire.Vote{Vote: vote, Subscribe: true}) })
 	e.skipRound(few)
 }
 

@@ -137,14 +137,11 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 	if s.caughtUp {
 		overdue = max(overdue, h.rules.Due)
 	}
-	if alarm.Reached(overdue + askEvery) {
+	if gap := max(askEvery, e.pace.Patience()); alarm.Reached(overdue + gap) {
 		s.askedAt = alarm.Now
-		alarm.Set(alarm.Now + askEvery)
+		alarm.Set(alarm.Now + gap)
 		if p := e.peers.Next(func(*peerset.Peer) bool { return true }); p != nil {
 			ask = append(ask, p)
-		}
-		if e.stalled() {
-			ask = append(ask, e.touch.RollCall(h.rules.Due, alarm.Now)...)
 		}
 		if len(e.config.Keys) == 0 && len(e.peers.All()) < peerset.FollowerLinks/2 && e.stalled() {
 			e.dial()

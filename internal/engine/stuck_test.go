@@ -184,7 +184,7 @@ func TestACutExcusesOnlyTheSilenceOfThoseBeyondIt(t *testing.T) {
 	require.True(t, m.isCasting(chain.KindSkip), "its link worked during the cut, so the leader has fallen silent since")
 }
 
-func TestASkipBringsItsSendersLockToEveryone(t *testing.T) {
+func TestInASmallSetASkipBringsItsSendersLockToEveryone(t *testing.T) {
 	c := newCluster(t, 7)
 	m := c.anyBut(c.leaderOf(0), c.leaderOf(1))
 	lock := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
@@ -196,14 +196,14 @@ func TestASkipBringsItsSendersLockToEveryone(t *testing.T) {
 	}
 }
 
-func TestWhoeverShowsThatItIsInAnEarlierRoundIsSentTheOpeningUnasked(t *testing.T) {
+func TestWhoeverShowsThatItIsInAnEarlierRoundIsSentTheOpening(t *testing.T) {
 	c := newCluster(t, 4)
 	c.loses = func(letter, *wire.Message) bool { return true }
 	c.skipTo(secondRound)
 	skip := chain.Statement{Kind: chain.KindSkip, Position: firstRound}
 	for name, sign := range map[string]*wire.Message{
 		"a status":        {Status: &wire.Status{Position: firstRound}},
-		"a repeated skip": {Vote: &wire.Vote{Vote: c.vote(0, skip)}},
+		"a repeated skip": {Vote: &wire.Vote{Vote: c.vote(0, skip), Subscribe: true}},
 	} {
 		c.letters = nil
 		require.NoError(t, c.members[1].hear(0, sign))

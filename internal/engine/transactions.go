@@ -184,7 +184,9 @@ func (e *Engine) turns(alarm *pace.Alarm) []forward.Turn {
 	case round.block.Proposal() == nil && (round.leader == nil || !round.leader.Ended()):
 		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{h.rules.Leader()}, Cutoff: from, Open: round.block.IsOpen()})
 	}
-	return h.forecast.Turns(turns, round.Height, h.onGrid, from, e.head.Settings.BlockInterval.Std(), e.pace.Usual())
+	turns = h.forecast.Turns(turns, round.Height, h.onGrid, from, e.head.Settings.BlockInterval.Std(), e.pace.Usual())
+	turns[0].Delayed = h.rules.Lock() != nil && h.rules.Final() == nil && e.isOverdue()
+	return turns
 }
 
 // nextLeader returns the first leader of a later round that seems to be alive.

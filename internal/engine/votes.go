@@ -12,6 +12,7 @@ import (
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/roundblock"
+	"harbor/internal/engine/standing"
 	"harbor/internal/p2p/wire"
 )
 
@@ -21,6 +22,8 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 		return false
 	}
 	h := e.height
+	// This node may have begun to run late since it entered the height.
+	h.rules.Patience = max(h.rules.Patience, e.pace.Patience())
 	presence, quietSince := e.leaderPresence()
 	action := h.rules.Next(consensus.Situation{
 		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(),
@@ -146,17 +149,20 @@ func (e *Engine) cast(statement chain.Statement) {
 func (e *Engine) skip() {
 	h := e.height
 	// The next leader starts as soon as the skips add up, so what it needs goes ahead of them.
-	e.attend(h.rules.Schedule.Leader(h.round.Round + 1))
+	next := h.rules.Schedule.Leader(h.round.Round + 1)
+	e.attend(next)
 	if lock := h.rules.Lock(); lock != nil {
-		e.broadcast(&wire.Message{Certificate: lock})
+		// From all to all, a lock would weigh as much as hundreds of blocks. If many hold it, a few each reach the rest.
+		few := e.peers.Spread(standing.AskedAtOnce, func(p *peerset.Peer) bool { return p.Seat != next })
+		e.post.Send(append(e.peers.ToSeat(next), peerset.To(few...)...).Urgent(&wire.Message{Certificate: lock}))
 	}
 	e.touch.Skipped(e.now())
-	e.sign(h.skip(), e.tellEveryone)
+	e.sign(h.skip(), func(vote chain.Vote) { e.sendSkip(e.peers.Everyone(), &wire.Vote{Vote: vote}) })
 }
 
-func (e *Engine) tellEveryone(vote chain.Vote) {
-	e.broadcast(&wire.Message{Vote: &wire.Vote{Vote: vote}})
-	e.sendRound(vote, 0, e.comingLeaders()...)
+func (e *Engine) sendSkip(to peerset.Audience, skip *wire.Vote) {
+	e.post.Send(to.Urgent(&wire.Message{Vote: skip}))
+	e.sendRound(skip.Vote, 0, e.comingLeaders()...)
 }
 
 // attend sends a leader this validator's commit of the parent, for the attendance record.
@@ -201,12 +207,8 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 		// Whoever sends a commit has most likely asked with its prepare, and been answered.
 		e.sendDecision(p, vote.Height)
 	}
-	_, repeated := tally.Vote(vote.Statement, int(vote.Signer))
 	if tally.Add(vote); !current {
 		return nil
-	}
-	if repeated && vote.Kind == chain.KindSkip && vote.Round < round.Round && e.affords(p, peerset.CostOfAnswer) {
-		e.send(p, &wire.Message{Certificate: e.height.rules.Opening()})
 	}
 	e.count(vote.Statement, p.HeardAt)
 	// The vote counts at once, but its request for certificates must wait for its round.

@@ -7,6 +7,7 @@
 package carry
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -27,13 +28,13 @@ const (
 	askedAtOnce = 4
 )
 
-// A sign is how much of a leader has been heard in its round.
-type sign uint8
+// A sign is how much of a leader has been heard in its round. Each part counts for one more than the last.
+type sign uint16
 
 const (
-	nothing sign = iota
-	aPart
-	theProposal
+	nothing     sign = 0
+	aPart       sign = 1
+	theProposal sign = math.MaxUint16
 )
 
 func signOf(word *wire.Brought) sign {
@@ -43,7 +44,7 @@ func signOf(word *wire.Brought) sign {
 	case word.Proposal != nil:
 		return theProposal
 	default:
-		return aPart
+		return aPart + sign(word.Part.Number)
 	}
 }
 
@@ -79,8 +80,9 @@ type search struct {
 	// those have that are not doubted.
 	direct, brought, trusted sign
 	via                      *carrier
-	// asked have been asked for wanted, in so many waves. The next is due at againAt.
-	asked   []*peerset.Peer
+	// asked has what each peer was last asked for. An answer to an earlier question is as welcome as any.
+	asked map[*peerset.Peer]sign
+	// wanted has been asked for in so many waves. The next is due at againAt.
 	wanted  sign
 	waves   int
 	againAt time.Duration
@@ -98,7 +100,7 @@ func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (l
 	} else if position.Height == s.position.Height && max(s.direct, s.brought) == nothing {
 		r.silent = remember(r.silent, s.leaderKey)
 	}
-	*s = search{position: position, leader: leader, leaderKey: r.keyOf(leader), begunAt: now}
+	*s = search{position: position, leader: leader, leaderKey: r.keyOf(leader), begunAt: now, asked: map[*peerset.Peer]sign{}}
 	letters = r.leave(func(c *carrier) bool { return now >= c.neededUntil || !r.Peers.IsMember(c.Peer) })
 	if len(r.carriers) == 0 {
 		return letters
@@ -156,7 +158,7 @@ func (r *Rider) Heard(word *wire.Brought) {
 
 // Expects reports whether a peer has been asked for the leader's word. No other may offer itself.
 func (r *Rider) Expects(p *peerset.Peer) bool {
-	return r.carrierOf(p) != nil || slices.Contains(r.search.asked, p)
+	return r.carrierOf(p) != nil || r.search.asked[p] != nothing
 }
 
 func (r *Rider) carrierOf(p *peerset.Peer) *carrier {
@@ -204,36 +206,39 @@ func (r *Rider) Vouch(seat int, now time.Duration) {
 	}
 }
 
-// Seek asks a few more peers for the leader, if its first part or its proposal is overdue. Those were due
-// at two uptimes, and the first may be pace.Never.
-func (r *Rider) Seek(partAt, proposalAt time.Duration, alarm *pace.Alarm) []peerset.Letter {
-	s, slack, wanted := &r.search, r.Pace.Retry()/2, nothing
+// Seek asks a few more peers for the leader, if its first part, its next or its proposal is overdue. Those were
+// due at three uptimes, and the first may be pace.Never.
+func (r *Rider) Seek(firstAt, nextAt, proposalAt time.Duration, alarm *pace.Alarm) []peerset.Letter {
+	s, slack, wanted := &r.search, r.Pace.Patience()/2, nothing
 	isTrusted := func(c *carrier) bool { return !r.isDoubted(c.Peer) }
 	switch heard := max(s.direct, s.trusted); {
 	case max(heard, s.brought) == theProposal && heard != nothing:
 	case alarm.Reached(proposalAt + slack):
 		wanted = theProposal
-	case heard == aPart:
+	case heard != nothing:
+		if alarm.Reached(nextAt + slack) {
+			wanted = aPart
+		}
 	case !r.Peers.IsPresent(s.leader) && (!slices.ContainsFunc(r.carriers, isTrusted) || alarm.Reached(s.begunAt+slack)):
 		wanted = aPart
-	case partAt != pace.Never && alarm.Reached(partAt+slack):
+	case firstAt != pace.Never && alarm.Reached(firstAt+slack):
 		wanted = aPart
 	}
 	if wanted > s.wanted {
-		s.wanted, s.waves, s.againAt, s.asked = wanted, 0, 0, nil
+		s.wanted, s.waves, s.againAt = wanted, 0, 0
 	}
 	if wanted == nothing || !alarm.Reached(s.againAt) {
 		return nil
 	}
 	wave := r.Peers.Spread(askedAtOnce, func(p *peerset.Peer) bool {
-		return p.Seat != s.leader && !slices.Contains(s.asked, p) && (s.waves > 0 || !r.isDoubted(p))
+		return p.Seat != s.leader && s.asked[p] < s.wanted && (s.waves > 0 || !r.isDoubted(p))
 	})
 	var farthest time.Duration
 	for _, p := range wave {
-		farthest = max(farthest, r.Peers.Trip(p))
+		s.asked[p], farthest = s.wanted, max(farthest, r.Peers.Trip(p))
 	}
 	const mostDoublings = 6
-	s.asked, s.againAt = append(s.asked, wave...), alarm.Now+farthest+slack/2<<min(s.waves, mostDoublings)
+	s.againAt = alarm.Now + farthest + slack/2<<min(s.waves, mostDoublings)
 	s.waves++
 	alarm.Set(s.againAt)
 	return []peerset.Letter{peerset.To(wave...).Urgent(&wire.Message{Seek: &wire.Seek{Position: s.position, Proposal: wanted == theProposal}})}

@@ -26,6 +26,9 @@ type Turn struct {
 	Cutoff time.Duration
 	// Open means that the leader has begun to run it, so a delivery would come too late.
 	Open bool
+	// Delayed means that its parent is overdue, and can take nothing more. It will follow that at once, so it is
+	// sent all that waits, whatever its cutoff says: to learn first what the parent lacks would be to miss it too.
+	Delayed bool
 }
 
 // Config is what a Forwarder works with.
@@ -131,7 +134,9 @@ func (f *Forwarder) HasWork() bool { return f.Pool.Len()+f.Deliveries.Len() > 0 
 func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.Letter, own []*mempool.Entry) {
 	f.unsent.Fill(f.Pool)
 	for _, turn := range turns {
-		misses := func(b *batch) bool { return b.height == turn.Height && !f.covers(b, turn) }
+		misses := func(b *batch) bool {
+			return b.height == turn.Height && !f.covers(b, turn) || b.height < turn.Height && turn.Delayed
+		}
 		if slices.ContainsFunc(f.sent, misses) {
 			f.takeBack(misses)
 		}
@@ -201,7 +206,7 @@ func (f *Forwarder) aim(turns []Turn, now time.Duration) (aim Turn, copies []int
 		if left = aim.Cutoff - crossing - now; left >= margin {
 			break
 		}
-		if left > -margin {
+		if left > -margin || aim.Delayed {
 			copies = append(copies, aim.Leaders...)
 		}
 	}

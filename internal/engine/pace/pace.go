@@ -32,6 +32,9 @@ const (
 	// leastLead covers passing the opening on and checking it. Distance adds nothing, since the
 	// proposal has as far to go.
 	leastLead = 80 * time.Millisecond
+	// stepsOfBlock is how often a block waits for some node to wake: for three crossings, three flushes, its
+	// check and its run.
+	stepsOfBlock = 8
 
 	// AttendanceWait lets the commits of the most distant validators reach a leader.
 	AttendanceWait = 200 * time.Millisecond
@@ -50,6 +53,8 @@ type Pace struct {
 	took  [7]time.Duration
 	count int
 	usual time.Duration
+	// lag is what a block would take if every node were as late as this one has lately been, as of wokeAt.
+	lag, wokeAt time.Duration
 }
 
 // New returns the pace of a node that has seen nothing, and is therefore patient.
@@ -74,6 +79,12 @@ func (p *Pace) Observe(took time.Duration) {
 	p.usual = sorted[len(sorted)/2]
 }
 
+// Woke takes a timer that was due at one uptime and ran at another. A node that runs late cannot tell a late
+// leader from its own delay. It knows that at once, and would learn from slow blocks only once they end.
+func (p *Pace) Woke(due, now time.Duration) {
+	p.lag, p.wokeAt = max(min((now-due)*stepsOfBlock, mostPatience), p.lag-(now-p.wokeAt)/2), now
+}
+
 // Usual is the time from due to final.
 func (p *Pace) Usual() time.Duration { return p.usual }
 
@@ -83,12 +94,12 @@ func (p *Pace) Period() time.Duration { return max(p.interval, min(p.usual, Long
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
 func (p *Pace) Patience() time.Duration {
-	return min(max(leastPatience, p.usual*5/4), mostPatience)
+	return min(max(leastPatience, p.usual*5/4, p.lag), mostPatience)
 }
 
 // Retry is how long to wait for a helper before turning to another. It hardly grows with the patience,
 // or helpers that withhold would make blocks slow, and slow blocks make their withholding dearer.
-func (p *Pace) Retry() time.Duration { return min(p.Patience(), leastPatience*3/2) }
+func (p *Pace) Retry() time.Duration { return min(p.Patience(), max(leastPatience*3/2, p.lag)) }
 
 // BacklogAfter is the wait from which a pooled transaction gives way to fresh ones. One that only a skipped
 // round or two have held up keeps its place.

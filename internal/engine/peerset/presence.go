@@ -14,7 +14,7 @@ import (
 // NoteSkipped ends a round in which every live validator should have spoken since the first skip, or
 // has skipped it. A quorum has, though its certificate may overtake the last few. So if this node has not heard from
 // over half of the power, silence shows only that it is cut off.
-func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) {
+func (s *Set) NoteSkipped(firstSkip, now time.Duration, skipped func(seat int) bool) {
 	var heard uint64
 	for seat, member := range s.members.Members() {
 		if seat == s.self || slices.ContainsFunc(s.At(seat), func(p *Peer) bool { return p.HeardAt >= firstSkip }) {
@@ -26,7 +26,8 @@ func (s *Set) NoteSkipped(firstSkip time.Duration, skipped func(seat int) bool) 
 	}
 	for _, p := range s.all {
 		if p.HeardAt < firstSkip && p.quietSince == 0 && (p.Seat < 0 || !skipped(p.Seat)) {
-			p.quietSince = firstSkip
+			// Where the skips themselves were slow, the last may well be on their way.
+			p.quietSince = max(firstSkip, now-pace.LongestTrip)
 		}
 	}
 }

@@ -40,9 +40,6 @@ type Touch struct {
 // AskedAtOnce is how many peers a node asks where they stand.
 const AskedAtOnce = 8
 
-// calledAtOnce gets a roll call through a set of 150 in five seconds.
-const calledAtOnce = 32
-
 const (
 	askEvery    = time.Second
 	mostAskGaps = 3
@@ -152,20 +149,6 @@ func (t *Touch) hearsEnough(height uint64) bool {
 		}
 	}
 	return set.IsOverThird(power)
-}
-
-// RollCall returns some of the validators that have not spoken since a stopped ledger's block was due.
-// Watch asks only until it has heard enough, and would find the frozen ones by chance. Each is asked once.
-// A node that is out of touch calls nobody, since the cause may be a network too slow for its questions.
-func (t *Touch) RollCall(due, now time.Duration) []*peerset.Peer {
-	if t.lost {
-		return nil
-	}
-	unheard := t.Peers.Spread(calledAtOnce, func(p *peerset.Peer) bool { return p.Seat >= 0 && p.HeardAt < due && p.OwesSince == 0 })
-	for _, p := range unheard {
-		p.OwesSince = now
-	}
-	return unheard
 }
 
 // IsSilent reports whether a validator has no link to this node, or has long left a question unanswered.

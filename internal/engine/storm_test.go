@@ -1,0 +1,102 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/p2p/wire"
+)
+
+// A height that is slow for everyone must not make everyone talk to everyone, or it makes the next slower still.
+// Only the first skip of a round does.
+
+const crowd = 40
+
+// stuckInCrowd returns a validator of a large set that hears nothing.
+func stuckInCrowd(t *testing.T) (*cluster, *member) {
+	c := newCluster(t, crowd)
+	c.loses = func(letter, *wire.Message) bool { return true }
+	c.until(func() bool { return len(c.letters) == 0 })
+	return c, c.anyBut(c.leaderOf(0), c.leaderOf(1))
+}
+
+// receivers returns to whom a member has messages of some kind on their way.
+func (m *member) receivers(isWanted func(*wire.Message) bool) (to []int) {
+	for _, l := range m.cluster.letters {
+		if l.from == m.index && isWanted(m.cluster.open(l)) {
+			to = append(to, l.to)
+		}
+	}
+	return to
+}
+
+func holdsCertificate(m *wire.Message) bool { return m.Certificate != nil }
+
+func TestALockGoesWithASkipToTheNextLeaderAndAFew(t *testing.T) {
+	c, m := stuckInCrowd(t)
+	lock := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
+	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Certificate: c.certify(lock, c.allBut(m)...)}))
+	c.until(func() bool { return m.isCasting(chain.KindSkip) })
+	require.Len(t, m.receivers(holdsCertificate), 9)
+	require.Contains(t, m.receivers(holdsCertificate), c.leaderOf(1).index)
+}
+
+func TestASkipGoesToEveryoneOnceAndIsRepeatedToAFew(t *testing.T) {
+	c, m := stuckInCrowd(t)
+	c.until(func() bool { return m.isCasting(chain.KindSkip) })
+	isSkip := func(message *wire.Message) bool {
+		return message.Vote != nil && message.Vote.Vote.Kind == chain.KindSkip && len(message.Vote.Onward) == 0
+	}
+	require.Len(t, m.receivers(isSkip), crowd-1)
+	c.letters = nil
+	c.until(func() bool { return len(m.receivers(isSkip)) > 0 })
+	require.Len(t, m.receivers(isSkip), 8)
+	require.Equal(t, m.receivers(isSkip), m.receivers(func(message *wire.Message) bool { return message.Vote != nil && message.Vote.Subscribe }))
+}
+
+func TestASkipThatItsCertificateHasOvertakenIsNotAnswered(t *testing.T) {
+	c, m := stuckInCrowd(t)
+	skip, others := chain.Statement{Kind: chain.KindSkip, Position: firstRound}, c.allBut(m)
+	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(skip, others...)}))
+	c.letters = nil
+	for _, from := range others {
+		require.NoError(t, m.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, skip)}}))
+	}
+	require.Empty(t, m.receivers(holdsCertificate))
+}
+
+func TestOnlyTheNewestQuestionsStayOpen(t *testing.T) {
+	c, m := stuckInCrowd(t)
+	c.until(func() bool { return m.isCasting(chain.KindSkip) })
+	others := c.allBut(m)
+	for range 2 {
+		for _, from := range others {
+			require.NoError(t, m.hear(from, &wire.Message{Status: &wire.Status{Position: firstRound, Ask: true}}))
+		}
+	}
+	c.letters = nil
+	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(chain.Statement{Kind: chain.KindSkip, Position: firstRound}, others...)}))
+	require.ElementsMatch(t, others[len(others)-8:], m.receivers(holdsCertificate))
+}
+
+func TestAStallIsNoCauseToAskEveryone(t *testing.T) {
+	m := afterSlowSkips(t, crowd, 2)
+	c := m.cluster
+	// It has the proposal, and waits long for the votes. The others say nothing but what they are asked.
+	c.loses = func(l letter, message *wire.Message) bool {
+		if status := message.Status; status != nil {
+			return status.Ask != (l.from == m.index)
+		}
+		return message.Proposal == nil && message.Part == nil
+	}
+	end := c.now + 8*time.Second
+	c.until(func() bool {
+		asked := m.receivers(func(message *wire.Message) bool { return message.Status != nil && message.Status.Ask })
+		require.Less(t, len(asked), crowd/3, "at %v", c.now)
+		return c.now > end
+	})
+	require.True(t, m.Status().Stalled)
+}
