@@ -135,12 +135,61 @@ to over half of the power are queueing too. That replaced two exceptions, for sm
 | The same, only after a skipped round | Under overload 9,376 a second were saved, against 9,704 |
 | Asking twice as many collectors each time that a certificate is overdue | No gain, and one run in ten on busy machines took 14 s |
 
+## The second search
+
+At `bae3bbe`, 6 of the 500 seeds from 6383657307581530 failed, and 7 of the 500 from 700000, all by Waits. We read the messages that the late entry node sent and received in twelve of them.
+Seed 700052 is classed by its schedule alone. A seed of three digits stands for one of the first series.
+
+| Seeds | Cause | Cure |
+| --- | --- | --- |
+| 542 | The link died after the leader's greeting. Nothing more was expected of it until the proposal, so the transactions missed that block too | A validator also seeks a carrier when the next part is overdue. A later part from a carrier counts as news |
+| 569, 700077 | A validator that a bare quorum needed lacked shards. It asked only its neighbours and the leader or carrier, who lacked them or were gone. Others had them | From the third request on, three validators at all distances take the neighbour's turns. In 569 the round is still too slow |
+| 566, 700052, 700290, 700339 | A validator restarted while its own links reached no quorum. It follows the blocks, but neither signs nor serves until the cut ends | None: see [below](#what-is-left) |
+| 700087 | The cut began as the proposal left, and no collector got a quorum's votes. The round timed out | None. This is [seed 1023's kind](a-way-round-a-cut.md#what-is-left) |
+| 686 | A rider left an honest carrier, which had come too late for its first block, for a withholder. It then asked withholders for a block, 1.1 to 1.5 s each | None kept |
+| 700485, 536 | One leader after another was beyond the cut, and each search for a carrier ended after that leader's block | None |
+| 700143 | At 500 ms a block, a node fell a block behind as the cut began. It sought no carrier for heights that had ended, and its region's leaders lost their turns | None |
+| 758 | A burst on one core, with a bare quorum and one validator as the only way between two regions | None |
+
+Failures are too rare to compare two builds by. So a temporary change to the draw gave short exams that begin with a partial cut, and each was scored by its worst wait as a share of the bound.
+
+| 700 such exams | Mean of the worst share | Exams over 0.8 | Over 1 | Failed |
+| --- | --- | --- | --- | --- |
+| `bae3bbe` | 0.612 | 76 | 13 | 4 |
+| Seeking when the next part is overdue | 0.597 | 52 | 7 | 5 |
+| And a draft of asking afar for shards | 0.593 | 47 | 4 | 3 |
+
+The first step is four standard errors, and the second two. The named cases did not move beyond the spread between seeds. These are means of the p99 in ms on the worst ledger, in the worst region that reaches a quorum:
+
+| Case | Seeds | `bae3bbe` | With both cures |
+| --- | --- | --- | --- |
+| `--ledgers 6 --cores 2 --scale 100 --placement far --phases calm:3s,cable-cut:5s` | 16 | 2,240 | 2,226 |
+| `--ledgers 6 --cores 1 --scale 100 --placement far --phases unheard:10s,healed:8s`: heard again | 16 | 4,453 | 4,422 |
+| `--validators 12 --phases links-cut:15s` | 8 | 1,730 | 1,772 |
+| Withholders at 6,000 tx/s | 8 | 2,667 | 2,431 |
+| Seven validators on two cores, overloaded: saved a second | 8 | 9,067 | 9,229 |
+| Six ledgers on one core, overloaded: saved a second | 24 | 7,479 | 7,205 |
+
+The last row leans the wrong way, by 1.2 standard errors. A calm network now has a few false alarms: 15 validators in the far placement sent 84 `Seek` messages in 30 s, where they had sent none. None led to a ride.
+
+| Also tried | Outcome |
+| --- | --- |
+| Sending a later round's leader what had already gone to the next height's | No gain, though 569 and 700087 have such transactions |
+| Sending on what a block lacks once it has been run, and not when it is final | No gain |
+| The same, once the leader turns out to be beyond a cut | No gain |
+| Not doubting a carrier that came after the proposal | No gain |
+| Asking peers that are a height ahead for the certificate, before fetching the block | No gain |
+
+**A region that is heard again** costs the others 4.4 s in the case above. The median machine then uses 0.89 of its core and the busiest 0.99, and blocks take up to a second. The returning
+nodes keep sending to a leader for a second after its block has closed. In the one run that we read, the slowest transaction was sent to three leaders before a fourth saved it. Why each left it out was not found.
+
 ## What is left
 
 At `27af074`, 498 of 500 seeds that had never been run passed: 11000 to 11499, played once. No promise of safety broke, and neither did Turns or No mark. Seed 11262 has a burst on one
 core while one validator is the only way between two regions, and waited 10.7 s. Seed 11372 is 0.2 s late in the probe, on one core among senders of garbage. Neither was traced.
 
-Those two were a lucky draw. Another 500 failed eight times on the same engine. At `be7175b`, **494 of 500** fresh seeds passed, from 6383657307581530 on. All six failures break Waits alone, and none was traced.
+Those two were a lucky draw. Another 500 failed eight times on the same engine. At `be7175b`, 494 of 500 fresh seeds passed, from 6383657307581530 on. With the second search's cures, 496 of the same 500 pass. Seeds 566, 569 and 758 still fail, and so does 643, which was not traced.
+Of 500 fresh seeds from 7534383370886273, played once, **499** passed. Seed 7534383370886350 was not traced. Counts this small do not show that the rate has fallen.
 
 These kinds still failed on the last builds that played them. Seeds 2078, 3137, 3236, 3444, 4051, 4230, 5084, 5153, 6057, 6075 and 6141 each failed on some build too, and have no cure of their own.
 
@@ -148,7 +197,7 @@ These kinds still failed on the last builds that played them. Seeds 2078, 3137, 
 | --- | --- | --- |
 | A burst on one core, during a cut or with an adversary | 2030, 2106, 6040 | Waits reach 13 s. In 2030 one validator carries all the others. The bound counts neither that work nor the time to clear a backlog |
 | A transaction misses two blocks as a cut begins, or its carrier is faulty | 1023, 2092, 2337, 4091 | Each miss costs a period, and the bound allows one round. Most are late by under 1.5 s |
-| A validator restarts while its own links reach no quorum | 2398 | It may not sign, since a `Status` is never carried. The judge counts it as healthy |
+| A validator restarts while its own links reach no quorum | 2398, and four of the second search's thirteen | It may neither sign nor serve, since a `Status` is never carried. The judge counts it as healthy. A cure needs a fresh, signed answer that a carrier can bring, and so a change to R1 and R2 |
 
 The judge was not changed for any of these.
 
