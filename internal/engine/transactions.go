@@ -185,7 +185,7 @@ func (e *Engine) turns(alarm *pace.Alarm) []forward.Turn {
 		turns = append(turns, forward.Turn{Height: round.Height, Leaders: []int{h.rules.Leader()}, Cutoff: from, Open: round.block.IsOpen()})
 	}
 	turns = h.forecast.Turns(turns, round.Height, h.onGrid, from, e.head.Settings.BlockInterval.Std(), e.pace.Usual())
-	turns[0].Delayed = h.rules.Lock() != nil && h.rules.Final() == nil && e.isOverdue()
+	turns[0].Delayed = h.rules.Lock() != nil && h.rules.Final() == nil && e.isOverdue() && alarm.Reached(turns[0].Cutoff-pace.LongestTrip/2)
 	return turns
 }
 

@@ -26,7 +26,7 @@ type Turn struct {
 	Cutoff time.Duration
 	// Open means that the leader has begun to run it, so a delivery would come too late.
 	Open bool
-	// Delayed means that its parent is overdue, and can take nothing more. It will follow that at once, so it is
+	// Delayed means that its time has come, while its parent is overdue and can take nothing more. It is then
 	// sent all that waits, whatever its cutoff says: to learn first what the parent lacks would be to miss it too.
 	Delayed bool
 }
