@@ -5,9 +5,11 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { assets, Client, items, Key, type Operation, pay, stake } from "@harbor/client";
+import { GetTransactionResponseSchema, QueryResponseSchema } from "@harbor/client/api";
 import type { Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
 import { Visitor } from "./chromium.js";
+import { changed } from "./enlarge.js";
 
 const feePool = "hb1lxgctd6x6zqg4jda4q6g2r844wsetzz0v0e4sz";
 const devnet = new Devnet();
@@ -254,4 +256,34 @@ test("an account's page shows the rewards that its claim then pays, and a valida
   assert.equal(await visitor.card("Events").locator("tbody tr").filter({ hasNotText: /^fee/ }).count(), shown.length);
   await visitor.open("validator/v1");
   await visitor.card("Record").getByText("10%, rising to 12%").waitFor();
+});
+
+// No built-in application has a number so large, so these are put into the node's answers.
+test("a builder's numbers past 2^53 are shown and asked for exactly", async () => {
+  const argumentsJson = String.raw`{"serial":9007199254740993,"parts":[18446744073709551615,7],"note":"a \" 1"}`;
+  const { id } = await save("tessel", "alice", pay(feePool, 1));
+  await page.route(/\/(GetTransaction|Query)$/, async (route) => {
+    const response = await route.fetch();
+    const [asked, body] = [route.request().postData() ?? "", await response.body()];
+    if (route.request().url().endsWith("Query")) {
+      const echo = { failure: "", answerJson: /{"item":\d+}/.exec(asked)?.[0] };
+      const echoed = changed(QueryResponseSchema, body, (answer) => echo.answerJson && Object.assign(answer, echo));
+      return route.fulfill({ response, body: echoed });
+    }
+    const enlarged = changed(GetTransactionResponseSchema, body, ({ transaction }) => {
+      for (const operation of transaction?.operations ?? []) operation.argumentsJson = argumentsJson;
+    });
+    return route.fulfill({ response, body: enlarged });
+  });
+  await visitor.open(`ledger/tessel/tx/${id}`);
+  assert.equal(
+    await page.locator(".arguments", { hasText: "serial" }).textContent(),
+    'serial 9,007,199,254,740,993parts [18446744073709551615,7]note a " 1',
+  );
+  await visitor.open("ledger/tessel");
+  await visitor.card("Queries").getByRole("button", { name: "item", exact: true }).click();
+  await page.getByLabel("Request in JSON").fill('{"item":9007199254740993}');
+  await page.keyboard.press("Enter");
+  assert.equal(await visitor.card("Queries").locator("pre").textContent(), '{\n  "item": 9007199254740993\n}');
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

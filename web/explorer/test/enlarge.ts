@@ -14,7 +14,8 @@ import type { Page } from "playwright-core";
 const realSlots = 4;
 const names = Array.from({ length: 150 }, (_, index) => `validator-${index}`);
 
-function changed<Schema extends DescMessage>(
+/** Returns an answer's bytes after a change to it. */
+export function changed<Schema extends DescMessage>(
   schema: Schema,
   body: Buffer,
   change: (answer: MessageShape<Schema>) => void,

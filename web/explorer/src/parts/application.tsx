@@ -3,6 +3,7 @@
 import { checkRequest, type Description, formOf } from "@harbor/client/api";
 import type { Ledger } from "../data/network.js";
 import { type Call, slowPeriodMs, useReading } from "../data/poll.js";
+import { parseExact, stringifyExact } from "../json.js";
 import { choice, choose } from "../route.js";
 import { Card, Loaded, Table } from "./layout.js";
 import { UserText } from "./links.js";
@@ -71,10 +72,10 @@ function Queries({ ledger, description }: Described) {
 
 function Answer({ ledger, description, name, request }: Described & { name: string; request: string }) {
   const read = async (call: Call) => {
-    checkRequest(description, name, JSON.parse(request));
+    checkRequest(description, name, parseExact(request));
     const { answerJson, failure, detail } = await ledger.service.query({ name, requestJson: request }, call);
     if (failure) throw new Error(detail);
-    return JSON.stringify(JSON.parse(answerJson), undefined, 2);
+    return stringifyExact(parseExact(answerJson), 2);
   };
   const reading = useReading(`${ledger.key} ${name} ${request}`, read, slowPeriodMs);
   return <Loaded reading={reading}>{(answer) => <pre class="form">{answer}</pre>}</Loaded>;

@@ -2,6 +2,7 @@ import { type Event, type Operation, transferOf } from "@harbor/client/api";
 import { type Entry, joined } from "../data/entries.js";
 import type { Ledger } from "../data/network.js";
 import { exact, worded } from "../format.js";
+import { parseExact, stringifyExact } from "../json.js";
 import { type Column, Table } from "./layout.js";
 import { AccountLink, Currency, ItemLink, LedgerLink, UserText } from "./links.js";
 
@@ -96,12 +97,13 @@ export function Events({ ledger, events }: { ledger: Ledger; events: Event[] }) 
 
 /** An operation's arguments, with each address, item and currency as a link. */
 export function Arguments({ ledger, operation }: { ledger: Ledger; operation: Operation }) {
-  const parsed: unknown = JSON.parse(operation.argumentsJson || "null");
+  const parsed = parseExact(operation.argumentsJson || "null");
   if (typeof parsed !== "object" || parsed === null) return <UserText text={operation.argumentsJson} />;
   const shown = (name: string, value: unknown) => {
     if (typeof value === "string")
       return /^hb1[a-z0-9]{38}$/.test(value) ? <AccountLink address={value} /> : <UserText text={value} />;
-    if (typeof value !== "number") return <UserText text={JSON.stringify(value)} />;
+    if (typeof value === "bigint") return exact(value);
+    if (typeof value !== "number") return <UserText text={stringifyExact(value)} />;
     if (ledger.application === "items" && name === "item") return <ItemLink ledger={ledger} item={value} />;
     if (operation.kind.startsWith("harbor-") && name === "asset") return <Currency asset={value} />;
     return exact(value);
