@@ -15,7 +15,12 @@ opening balance backwards would have needed no first state, but then an omitted 
 read and hashed for its proof. Storing events would be quicker for a busy account, but they could not be verified.
 
 **Sorted files, merged eight at a time.** The index is only appended to, is read by prefix, and can always be made again. So it needs no log, no
-deletes and no transactions, and takes about 350 lines. We did not try an embedded database, which every validator's program would have had to carry.
+deletes and no transactions, and takes about 440 lines. We did not try an embedded database, which every validator's program would have had to carry.
+
+**A checksum for each 256 postings.** The first format had none, and one flipped bit made a search return none of an account's 85 blocks, with no error.
+One checksum for a whole file would have had every start read the whole index, and would miss later damage. So a search checks each page
+that it reads, including those that only steer its bisection. A damaged file is dropped with all later ones, and the node indexes those blocks again.
+`BenchmarkLoadedBlock` over 3,600 blocks, once each: 4.8 ms a block before and 4.5 ms after, and 2.2 ms for the search in both.
 
 ## Figures
 

@@ -31,6 +31,9 @@ func (n *Node) startIndex() (*server.History, error) {
 func (n *Node) keepIndexed(index *accountindex.Index) {
 	const retryAfter = time.Minute
 	for n.isRunning() {
+		if cause := index.DropDamaged(); cause != nil {
+			n.config.Log.Warn("part of the index is made again from the blocks", "from", index.Through()+1, "cause", cause)
+		}
 		head, next := service{n}.Head()
 		var retry <-chan time.Time
 		if height := index.Through() + 1; height <= head.Height {
@@ -50,6 +53,7 @@ func (n *Node) keepIndexed(index *accountindex.Index) {
 		select {
 		case <-next:
 		case <-retry:
+		case <-index.Damaged():
 		case <-n.done:
 		}
 	}

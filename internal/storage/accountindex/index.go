@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor/chain"
 	"harbor/codec"
@@ -58,6 +59,10 @@ type Index struct {
 	// recent is of the heights after the last run's, up to through, in their order.
 	recent  []posting
 	through uint64
+
+	// damaged holds the first damage that was found since the last repair.
+	damaged atomic.Pointer[damage]
+	alarm   chan struct{}
 }
 
 // Open opens or starts the index in a folder. It drops whatever a crash has left over or cut off.
@@ -75,7 +80,7 @@ func Open(dir string) (*Index, error) {
 		spans[i] = spanOf(file.Name())
 	}
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last)) })
-	x := &Index{dir: dir}
+	x := &Index{dir: dir, alarm: make(chan struct{}, 1)}
 	for _, s := range spans {
 		if s.first != x.through+1 {
 			continue
@@ -144,19 +149,56 @@ func (x *Index) tidy() error {
 		old := slices.Clone(x.runs[at:])
 		merged, err := mergeRuns(x.dir, old)
 		if err != nil {
-			return err
+			return x.noted(err)
 		}
 		x.mutex.Lock()
 		x.runs = append(x.runs[:at], merged)
 		x.mutex.Unlock()
-		for _, r := range old {
-			err = errors.Join(err, r.file.Close(), os.Remove(r.file.Name()))
-		}
-		if err != nil {
+		if err := remove(old); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func remove(runs []*run) (err error) {
+	for _, r := range runs {
+		err = errors.Join(err, r.file.Close(), os.Remove(r.file.Name()))
+	}
+	return err
+}
+
+// noted returns an error as it is. If that is damage to a file in use, it asks for DropDamaged.
+func (x *Index) noted(err error) error {
+	if d := (*damage)(nil); errors.As(err, &d) && slices.Contains(x.runs, d.run) && x.damaged.CompareAndSwap(nil, d) {
+		select {
+		case x.alarm <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+// Damaged wakes the goroutine that adds when DropDamaged has something to do.
+func (x *Index) Damaged() <-chan struct{} { return x.alarm }
+
+// DropDamaged takes Through back to before a file in which damage was found, and returns what was wrong with it.
+// It returns nil if there is none. Only the goroutine that adds may call it.
+func (x *Index) DropDamaged() error {
+	d := x.damaged.Swap(nil)
+	if d == nil {
+		return nil
+	}
+	x.mutex.Lock()
+	at := slices.Index(x.runs, d.run)
+	if at < 0 {
+		x.mutex.Unlock()
+		return nil
+	}
+	dropped := slices.Clone(x.runs[at:])
+	x.runs, x.recent, x.through = x.runs[:at], x.recent[:0], d.run.first-1
+	x.mutex.Unlock()
+	return errors.Join(d, remove(dropped))
 }
 
 // Heights returns the blocks from a height on that may name an account, up to so many, and the last height that it searched.
@@ -166,7 +208,7 @@ func (x *Index) Heights(account chain.Address, from uint64, most int) (heights [
 	for _, r := range x.runs {
 		if r.last >= from && len(heights) < most {
 			if heights, err = r.appendHeights(heights, account, from, most); err != nil {
-				return nil, 0, fmt.Errorf("the index cannot be read: %w", err)
+				return nil, 0, fmt.Errorf("the index cannot be read: %w", x.noted(err))
 			}
 		}
 	}

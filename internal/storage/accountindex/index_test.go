@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,55 @@ func TestWhatACrashOrDamageLeavesIsDroppedAndMadeAgain(t *testing.T) {
 	require.NoError(t, x.Close())
 }
 
+func TestDamageThatASearchOrAMergeFindsIsRepaired(t *testing.T) {
+	for name, find := range map[string]func(*Index) error{
+		"search": func(x *Index) (err error) {
+			for payer := uint64(0); payer <= 20 && err == nil; payer++ {
+				_, _, err = x.Heights(account(payer), 1, int(x.Through()))
+			}
+			return err
+		},
+		"merge": func(x *Index) error { return x.Add(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, err := Open(t.TempDir())
+			require.NoError(t, err)
+			extend(t, x, mergedAtOnce*mostRecentBlocks)
+			path := x.runs[2].file.Name()
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			data[len(data)/2] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+
+			require.ErrorContains(t, find(x), path+" is damaged")
+			require.Len(t, x.Damaged(), 1)
+			require.ErrorContains(t, x.DropDamaged(), path+" is damaged")
+			require.EqualValues(t, 2*mostRecentBlocks, x.Through())
+			extend(t, x, 9000)
+			requireAllFound(t, x)
+			require.NoError(t, x.DropDamaged())
+			require.NoError(t, x.Close())
+		})
+	}
+}
+
+func TestAFileMayEndAtAPagesEdge(t *testing.T) {
+	for _, count := range []uint64{0, pagePostings - 1, pagePostings, pagePostings + 1, 2 * pagePostings} {
+		var sorted []posting
+		for height := range count {
+			sorted = append(sorted, postingOf(account(1), height+1))
+		}
+		r, err := writeRun(t.TempDir(), span{1, mostRecentBlocks, 0}, sorted)
+		require.NoError(t, err)
+		for from := uint64(1); from <= count+1; from++ {
+			heights, err := r.appendHeights(nil, account(1), from, mostRecentBlocks)
+			require.NoError(t, err)
+			require.Len(t, heights, int(count+1-from))
+		}
+		require.NoError(t, r.file.Close())
+	}
+}
+
 // BenchmarkLoadedBlock then searches all that it has added. Set their number with -benchtime, such as 3600x.
 func BenchmarkLoadedBlock(b *testing.B) {
 	const accounts, payments = 1_000_000, 2000
@@ -99,4 +149,39 @@ func BenchmarkLoadedBlock(b *testing.B) {
 	_, _, err = x.Heights(account(1), 1, 256)
 	require.NoError(b, err)
 	b.ReportMetric(float64(time.Since(began)), "ns/search")
+}
+
+func TestNoFlippedBitOrCutGivesAShortHistory(t *testing.T) {
+	dir := t.TempDir()
+	x, err := Open(dir)
+	require.NoError(t, err)
+	extend(t, x, mostRecentBlocks+1)
+	path := x.runs[0].file.Name()
+	require.NoError(t, x.Close())
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	try := func(damaged []byte) {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		x, err := Open(dir)
+		require.NoError(t, err)
+		for payer := uint64(1); payer <= 20; payer++ {
+			heights, searched, err := x.Heights(account(payer), 1, 2*mostRecentBlocks)
+			if err != nil {
+				require.ErrorContains(t, err, path+" is damaged")
+				continue
+			}
+			require.Equal(t, int(searched/payer), len(heights))
+		}
+		require.NoError(t, x.Close())
+	}
+	for at := 0; at < len(whole); at += 499 {
+		flipped := slices.Clone(whole)
+		flipped[at] ^= 1 << (at % 8)
+		try(flipped)
+	}
+	for size := int64(0); size < int64(len(whole)); size += pageBytes {
+		for _, more := range []int64{0, 4, 13, 17} {
+			try(whole[:size+more])
+		}
+	}
 }
