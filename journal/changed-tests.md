@@ -41,3 +41,35 @@ still there.
 | A node that is catching up serves an export | On purpose, and the test demands a refusal if the state is older than was asked for |
 
 No other timeout, tolerance, workload or seed was eased.
+
+## Since `503366e`
+
+A model that wrote none of the changes read them up to `02da08c`, and planted 16 bugs in the code under them. Three survived, and are now caught.
+
+| Test | Verdict | Now |
+| --- | --- | --- |
+| `burst.Copies`, which `evidence-flood` uses | **Weakened.** It was meant to excuse evidence that a consumer finds too old, and excused any refusal. A consumer that refused all evidence passed | Only that refusal is excused, and such a consumer fails |
+| `TestOnlyAsMuchOfABacklogIsSentAsBlocksCanTake`, replaced by `TestABacklogIsSentByANodesShareAndByWhatBlocksTake` | **Weakened.** The old test tried two amounts of spare room, and the new one only one. A backlog that ignores the leader's room passed the tests of `flow`, the engine and the fast paths | It tries both amounts again |
+| The lesson `2-skipping` | As strict: the old wait of 1,050 ms is still demanded, where skips add up quickly. But its slow skips take exactly the 3 s that they may count for, so no test showed that bound | A case with longer skips shows it |
+| The planted bug "no allowance for forwards" | As strict. The new text lifts the backlog's limit as well, which makes a grosser bug, but the old one is still caught by the same test | |
+| `TestLatePartsHalveAnOfferWhichThenGrowsBack` | One assertion was dropped with its rule and came back with it. The test of the rule in between went with that rule | |
+| `TestOneWhoKeepsSilentThroughASkipIsQuietUntilItSpeaks` | It asserts the same. The new rule needs half of the power heard, so a third peer speaks and then leaves | |
+| `TestABacklogIsSentOnceAHeightHoweverManyRoundsThatTakes`, and the tests of patience | New. They catch a backlog that is counted for each leader or reset by a skip, skips that are not timed, and an outage that counts as slowness | |
+| The two tests of where a lock and a round's opening go | They follow changed rules: a lock goes to nine peers, and a repeated skip is answered only if it asks. Tests among 40 validators catch a lock that misses the next leader or the eight, a repeat that does not ask, and a question that is dropped | |
+| `TestWithoutCollectorsOneWhoHasNotPreparedGetsTheCommitCertificateFromTheLeader` | It loses one more kind of message, so that its validator still cannot prepare. It asserts the same | |
+| The TypeScript test of a false successor | It moved its lie into a helper. All nodes still lie, and it demands the same error | |
+
+No test changed when the roll call of a stalled ledger was removed, and none noticed. The tests of who is down have at most 40 validators, and
+[the loss shows among 150](independent-check.md#power-cuts-and-exact-downtime).
+
+### The judgement of downtime
+
+[The check of release 0.2.0](independent-check.md#where-this-check-was-wrong) first allowed only the planned jailing, and then that of any validator
+which it had killed or silenced. That easing was right, since the promise is about attendance and not about what a test meant. Its
+code is not kept, and as described it is still looser than the promise in three ways:
+
+- A kill excuses a validator whether or not it fell within the reported window.
+- It recounts attendance, but not whether the leaders that left the validator out hold over a third of the power. The audit does.
+- It recounts only the windows that were reported, as the audit does. A missing report shows only for the one planned absence.
+
+[The check with power cuts](independent-check.md#power-cuts-and-exact-downtime) closes all three.

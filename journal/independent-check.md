@@ -266,3 +266,50 @@ of commission, full queues of transfers, the TypeScript client, or the full size
 ## The last repeat
 
 The same recorder and judge ran unchanged at `be7175b`, the last change to the product, with seed 7714203. All 30 verdicts held. This time the engine's author started the run, and nobody listed the promises afresh.
+
+## Power cuts and exact downtime
+
+A model that wrote none of the code listed the promises afresh, and wrote a third recorder and judge in Python. They are not in the repository.
+The recorder signs its own transactions and votes, and the judge decodes every block and checks its certificates.
+
+Seven validators and a standby run three ledgers of half-second blocks on four cores, with 100 transactions a second of `harbor-lab load` on each. Beside that, 17 accounts pay, chain
+payments, transfer, move stake and claim, and operators set their commissions. A run takes nine minutes, and its seed orders these faults:
+
+| Fault | How |
+| --- | --- |
+| Power cuts of a minority, a majority and everyone, also during recovery | Each validator has an ext4 disk in an image file, which is copied once its processes are killed. The copy lacks the page cache. In most cuts each node then starts cut off, and must show the newest block for which it gave a receipt |
+| Kills, pauses, a wipe, an old disk and full disks | Signals, and the same images |
+| Cuts | nftables drops packets: both ways, either way, on random links, between halves with and without a bridge, and a tenth of all |
+| No relays, past the lease | Meanwhile one account sends 12,000 transfers, more than its share of the queue |
+| Downtime | One validator is absent, is jailed and returns, while two others shun a third |
+| A double-sign | A validator rotates its key, and a twin runs with the same keys. Evidence under the old key and the new then comes 1,108 times, through a power cut |
+
+All 30 verdicts held at `02da08c`, with seed 4414406, in one run. They had also held at `5332b62` with seed 4372882, and at `022ca2d` with seed 2128301.
+
+| Promise | Looked at, at `02da08c` |
+| --- | --- |
+| One block at each height, under a quorum | 2,204 blocks, as all 24 nodes hold them |
+| Saved stays saved, once; expired never is | 46,296 transactions of its own, each to a final status |
+| A receipt leaves after a flush | 174 nodes that came back alone. Each of the 71 disks that lost power lost an unflushed file |
+| Series keep order, and answers are true | 7,410 chained payments, and 7,277 answers about balances and stake |
+| Updates in order, or a halt; power equals stake | Every block, with 6 hand-overs past a lease |
+| No early release | 2,436 payouts |
+| One exact penalty | A ban over 14 heights and 25 holders, and a jailing with 18 holders |
+| Downtime | Every seat of every block. The reports must be just those that the attendance and its leaders give, and fall within a real outage |
+| A transfer ends once, in order | 20,584 transfers, of which 593 came back. A full queue turned away 1,095 more |
+| Rewards | Each claim to the unit, across 61 settings of a commission and both slashes |
+| A minority stops no ledger | The longest gap between blocks was 608 ms |
+
+The judge catches all of 29 doctored records. A build without `fdatasync` fails all 21 checks of a flushed receipt.
+
+**One promise of the manual was broken, and reading found it.** [The explorer](../docs/explorer.md#who-is-down) names a validator within 15 s of its going down. `d275f1a` removed the
+roll call that did so on a stalled ledger. In the engine's harness, with 55 of 150 validators frozen, a node at `02da08c` names 41 after 15 s, 51 after 30 s, and all within a minute.
+At `729dbae` it named all within 15 s.
+
+The check itself was wrong twice in its trial run. It gave a restarted node only a second to replay its log before it asked for that block, and it
+redelegated from a validator to itself.
+
+The twin never caused evidence. In the earlier runs it noticed the other process and stopped signing. In the last it did not catch up in time, probably because it alone wrote to the machine's
+busy disk: on a disk in memory, the same program caught up from the same height in 2 s.
+
+It does not check torn writes or a drive's own cache, delay on links, wrong clocks, leaders that lie, a checkpoint's expiry, retirement, the TypeScript client, or the full size.
