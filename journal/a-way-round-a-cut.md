@@ -58,8 +58,8 @@ to shrink a block. Both now have a seal.
 ## Questions, a few at a time
 
 [The collapse of 1,950 nodes](overfull-machine.md) began with every node asking every other. Now a node asks eight, and the next eight only when those have answered or had
-their time. A repeated skip asks eight too, where it asked all. That let the turn-taking among those who answer go. A stall's roll call, which names the frozen validators, runs
-only on a node that is in touch. The 1,950 nodes have not been run again with this.
+their time. A repeated skip asks eight too, where it asked all. That let the turn-taking among those who answer go. [That was not enough](skip-storms.md): a stall's roll call
+still asked everyone.
 
 ## What is left
 

@@ -126,7 +126,7 @@ skipped round's length towards the patience, which is a draft of `04c41fc`. Thre
 | With both | No | 0.17 | 25,855 | All | 448 |
 
 So the lock was not the whole cause. In the last three runs, traffic rose from 150,000 packets a second to over 700,000 within seconds of the load's
-start, before any freeze. With both changes it subsided after about 30 s. Its messages were not counted by kind, and later commits were not run.
+start, before any freeze. With both changes it subsided after about 30 s. [Counting them by kind](skip-storms.md) found the causes.
 
 ## Overload on two cores
 

@@ -49,4 +49,4 @@ round 1 for 10 s. Its three parts were not tried apart. Every later row of the t
 Now the time runs until half of the power has skipped. The table is of the first form.
 
 **This is eased, not cured.** The offers measure a node's jobs, and here the links are what is full. Leaders' duties fall on the same few large validators that every quorum needs, and a skip from all to all costs as
-many packets as a block. Collecting skips as other votes are collected is the design that is left to try. It would add a crossing to every failover.
+many packets as a block. [Counting the messages on one machine](skip-storms.md) later found six more causes, and their cures have not been run on separate machines.

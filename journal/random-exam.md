@@ -183,6 +183,20 @@ The last row leans the wrong way, by 1.2 standard errors. A calm network now has
 **A region that is heard again** costs the others 4.4 s in the case above. The median machine then uses 0.89 of its core and the busiest 0.99, and blocks take up to a second. The returning
 nodes keep sending to a leader for a second after its block has closed. In the one run that we read, the slowest transaction was sent to three leaders before a fourth saved it. Why each left it out was not found.
 
+### One seed that passed by luck
+
+Seed 2138 is a test, and it failed with [the cure for skip storms](skip-storms.md). Its blocks came at nearly the same times as before. The draws had shifted, so that a few users now sent at the worst moment
+of a cut. Each of these causes had been there all along:
+
+| Cause | Cure |
+| --- | --- |
+| A search that went on from a part to the proposal forgot whom it had asked, and dropped their answers | It remembers each peer's question |
+| Transactions lost in the cut were sent again only once their block was final, and by then had missed the next too | When a prepared block is still open as the next one's cutoff nears, all that waits goes to the next leader |
+
+Sending as soon as the block was overdue cost 4% of p99 on busy cores, 1,438 ms against 1,380 over 72 seeds. Taking back only what had gone to a later round's leader did not cure the seed.
+Asking the leader for certificates whenever a neighbour had failed to supply a shard gave that seed more margin, and failed the same 7 of seeds 700000 to 700499, so it was dropped.
+Without the second search's cure for a silent leader, the two cures also fail 7 of those 500, as the engine did before. The late transactions fell from 261 to 156.
+
 ## What is left
 
 At `27af074`, 498 of 500 seeds that had never been run passed: 11000 to 11499, played once. No promise of safety broke, and neither did Turns or No mark. Seed 11262 has a burst on one

@@ -152,7 +152,7 @@ func (e *Engine) skip() {
 	next := h.rules.Schedule.Leader(h.round.Round + 1)
 	e.attend(next)
 	if lock := h.rules.Lock(); lock != nil {
-		// From all to all, a lock would weigh as much as hundreds of blocks. If many hold it, a few each reach the rest.
+		// From all to all, a lock would weigh as much as several full blocks. If many hold it, a few each reach the rest.
 		few := e.peers.Spread(standing.AskedAtOnce, func(p *peerset.Peer) bool { return p.Seat != next })
 		e.post.Send(append(e.peers.ToSeat(next), peerset.To(few...)...).Urgent(&wire.Message{Certificate: lock}))
 	}
