@@ -21,7 +21,7 @@ any hiccup, that took three seconds. The patience was 200 ms, and the next round
 | A skip that came after its round's certificate was taken for a repeat, since the certificate had put it in the tally. It was answered with that certificate | 130 MB/s | Only a skip that asks is answered |
 | A lock went with every skip, to everyone | 65 MB/s | To the next leader and eight others |
 | A repeated skip went to everyone | Not counted apart | To eight, which it asks for certificates |
-| After 4 s of stall, a roll call asked every validator for its status, so that the explorer could name the frozen ones | 13,000 questions a second, and 83 MB/s of answers | Deleted. A skip already goes to everyone, and a link that leaves it unanswered is pinged and closed |
+| After 4 s of stall, a roll call asked every validator for its status, so that the explorer could name the frozen ones | 13,000 questions a second, and 83 MB/s of answers | Eight at a time, and only once the node has given up on the round |
 | A question stayed open for its height, so everyone came to send each certificate to everyone | 170 MB/s | The newest eight stay open |
 | A greeting 150 ms late set off a search for a carrier, however slow the network was | 7,000 searches a second, and rides on sound links | The wait is half the patience |
 
@@ -64,6 +64,16 @@ It costs little where machines have time. These are means over seeds of the wors
 | A cable is cut, six ledgers on one core | 18 | 2,948 | 2,639 |
 | Withholders | 9 | 2,839 | 2,893 |
 | Overload: saved a second | 18 | 9,320 | 9,478 |
+
+## What a review found
+
+A reader who had not written the change tried it on sets of 150, and found three faults. All were cured after the runs above.
+
+| Fault | Cure |
+| --- | --- |
+| The roll call had been deleted outright. With 51 frozen, a node named only 26 to 40 of them after 15 s | It asks eight unheard validators at a time. One that freezes in the middle of a stall can still go unnamed for over a minute |
+| With 60 alive, a stalled ledger was readable for 41% of its first 30 s, against 99%. The repeats to everyone had hidden that a wave of questions to frozen peers looks like a cut | Those who owe an answer are asked last, which gives 90%. With half alive it was never under 99% |
+| A repeated skip's request lasted for the whole height, and so went round the limit of eight | It counts among the eight |
 
 ## What was not chosen
 

@@ -70,3 +70,18 @@ func TestAStallNamesNoHealthyValidatorAtAnyMoment(t *testing.T) {
 	}
 	require.ElementsMatch(t, dead, c.members[0].Status().Absent)
 }
+
+// docs/explorer.md promises 15 s, and a few questions at random find the last of many only after a minute.
+func TestAStallAmongManyNamesAllWhoAreFrozenInTime(t *testing.T) {
+	const validators, alive = 150, 90
+	c := newCluster(t, validators)
+	var frozen []string
+	for index := alive; index < validators; index++ {
+		frozen = append(frozen, ledgertest.Validator(index))
+	}
+	c.loses = func(l letter, _ *wire.Message) bool { return l.from >= alive || l.to >= alive }
+	c.pass(15 * time.Second)
+	for _, m := range c.members[:alive] {
+		require.ElementsMatch(t, frozen, m.Status().Absent)
+	}
+}

@@ -242,3 +242,17 @@ func TestALateAnswerToAnEarlierSearchStillFindsACarrier(t *testing.T) {
 	require.NoError(t, m.hear(slow, &wire.Message{Brought: &wire.Brought{Proposal: proposal}}))
 	require.Equal(t, []int{slow}, m.receivers(func(message *wire.Message) bool { return message.Ride != nil }))
 }
+
+func TestAStalledLedgerStaysReadableThoughMostAreFrozen(t *testing.T) {
+	const validators, alive = 150, 60
+	c := newCluster(t, validators)
+	c.loses = func(l letter, _ *wire.Message) bool { return l.from >= alive || l.to >= alive }
+	// Until it knows who is frozen, a node may take a wave of those for a cut.
+	c.pass(20 * time.Second)
+	for range 20 {
+		c.pass(500 * time.Millisecond)
+		for _, m := range c.members[:alive] {
+			require.True(t, m.CaughtUp(), "member %d at %v", m.index, c.now)
+		}
+	}
+}

@@ -100,3 +100,17 @@ func TestAStallIsNoCauseToAskEveryone(t *testing.T) {
 	})
 	require.True(t, m.Status().Stalled)
 }
+
+func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
+	c, m := stuckInCrowd(t)
+	c.until(func() bool { return m.isCasting(chain.KindSkip) })
+	skip, others := chain.Statement{Kind: chain.KindSkip, Position: firstRound}, c.allBut(m)
+	// These are too few to end the round, and in a long stall each comes to repeat its skip to everyone.
+	stuck := others[:crowd/2]
+	for _, from := range stuck {
+		require.NoError(t, m.hear(from, &wire.Message{Vote: &wire.Vote{Vote: c.vote(from, skip), Subscribe: true}}))
+	}
+	c.letters = nil
+	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(skip, others...)}))
+	require.ElementsMatch(t, stuck[len(stuck)-8:], m.receivers(holdsCertificate))
+}

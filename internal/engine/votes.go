@@ -199,6 +199,11 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	case m.Carried || len(m.Onward) > 0:
 		return e.onCarriedVote(p, m, tally)
 	case !m.Subscribe:
+	case current && vote.Round <= round.Round && vote.Kind == chain.KindSkip:
+		// A skip is repeated to one peer after another, with a status that asks for the lock.
+		if round.route.KeepQuestion(p); e.affords(p, peerset.CostOfAnswer) {
+			e.sendCertificates(p, vote.Round, true)
+		}
 	case current && vote.Round <= round.Round:
 		if round.route.Subscribe(p) {
 			e.sendCertificates(p, vote.Round, vote.Kind == chain.KindCommit)

@@ -94,7 +94,11 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
 		// Those who have spoken are asked too at first, since they may hold the certificate.
 		t.begunAt, t.open, t.asked, t.answered, suits = alarm.Now, true, 0, 0, func(*peerset.Peer) bool { return true }
 	}
-	t.wave, t.judgeAt = t.Peers.Spread(AskedAtOnce, suits), alarm.Now+t.farthest()+t.Pace.Patience()/2
+	// Those who owe an answer come last. Where many are frozen, a wave of mostly those would pass for a cut.
+	if t.wave = t.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool { return p.OwesSince == 0 && suits(p) }); len(t.wave) == 0 {
+		t.wave = t.Peers.Spread(AskedAtOnce, suits)
+	}
+	t.judgeAt = alarm.Now + t.farthest() + t.Pace.Patience()/2
 	for _, p := range t.wave {
 		p.AskedAt, p.OwesSince = alarm.Now, cmp.Or(p.OwesSince, alarm.Now)
 	}
@@ -149,6 +153,19 @@ func (t *Touch) hearsEnough(height uint64) bool {
 		}
 	}
 	return set.IsOverThird(power)
+}
+
+// Unheard returns a few validators to ask that have not spoken since an overdue block was due. Watch would find
+// the frozen ones only by chance. Each is asked once, and none by a node that is out of touch.
+func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
+	if t.lost || !t.WholeSet {
+		return nil
+	}
+	unheard := t.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool { return p.HeardAt < due && p.OwesSince == 0 })
+	for _, p := range unheard {
+		p.OwesSince = now
+	}
+	return unheard
 }
 
 // IsSilent reports whether a validator has no link to this node, or has long left a question unanswered.
