@@ -15,7 +15,7 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of several parts", "block of 100 KiB or more"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of 100 KiB or more"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 	require.Zero(t, counts.Reached["honest peer held back"])
@@ -30,6 +30,7 @@ func TestEveryPromiseHoldsWithLargeBlocks(t *testing.T) {
 			counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
 			require.Nil(t, violation)
 			require.Zero(t, counts.Reached["honest peer held back"])
+			require.Positive(t, counts.Reached["block of several parts"], "seed %d", seed)
 			runs, large = runs+1, large+counts.Reached["block of 100 KiB or more"]
 		}
 	}
