@@ -25,5 +25,6 @@ export function shiftPort(url: string, slots: number): string | undefined {
   shifted.port = String(port);
   return shifted.origin;
 }
+export { parseExact, stringifyExact } from "./json.js";
 export { checkRequest, type Description, formOf } from "./schema.js";
 export * from "./transfers.js";

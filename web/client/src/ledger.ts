@@ -6,6 +6,7 @@ import { type Draft, sign, type Transaction } from "./chain/transaction.js";
 import { QueryError } from "./errors.js";
 import { type EventOptions, type EventPage, readEvents } from "./events.js";
 import type { History } from "./history.js";
+import { parseExact, stringifyExact } from "./json.js";
 import type { Lineage } from "./lineage.js";
 import type { Nodes } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
@@ -93,10 +94,10 @@ export class Ledger {
 
   /** Runs an application's query, on one node's word. An honest node's answer is no older than any receipt so far. */
   async queryUnverified<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
-    const message = { name, requestJson: JSON.stringify(request), minHeight: BigInt(this.#history.highest) };
+    const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(this.#history.highest) };
     const answer = await this.#nodes.ask(({ service, options }) => service.query(message, options), signal);
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
-    return JSON.parse(answer.answerJson) as T;
+    return parseExact(answer.answerJson) as T;
   }
 }
 

@@ -12,6 +12,7 @@ import {
   GetBlocksResponseSchema,
   GetGenesisResponseSchema,
   ProgressSchema,
+  QueryResponseSchema,
   RefusalSchema,
 } from "../src/api.js";
 import {
@@ -113,6 +114,16 @@ test("a founder opens an account and pays its fee, and the player acts by name",
   assert.equal((await arcade.send(await arcade.sign(player, { operations: [mint] }))).status, "succeeded");
   assert.equal((await game.queryUnverified<{ owner: string }>("item", { item: 7 })).owner, player.address);
   assert.equal(await game.queryUnverified("harbor-credit", { account: player.address }), 3);
+});
+
+test("a query's whole numbers stay exact, however large", async () => {
+  const large = 2n ** 53n + 1n;
+  const builders = lying("Query", QueryResponseSchema, (answer) => {
+    if (/^\d+$/.test(answer.answerJson)) answer.answerJson = `[${large},7]`;
+  });
+  const quill = await open("quill", builders);
+  assert.deepEqual(await quill.queryUnverified("balance", { account: Key.generate().address }), [large, 7]);
+  await assert.rejects((await open("tessel")).queryUnverified("item", { item: large }), new RegExp(`${large}`));
 });
 
 test("one node cannot change what an operation's fields mean", async () => {

@@ -1,9 +1,8 @@
 // What a ledger's application can do, from its own description.
 
-import { checkRequest, type Description, formOf } from "@harbor/client/api";
+import { checkRequest, type Description, formOf, parseExact, stringifyExact } from "@harbor/client/api";
 import type { Ledger } from "../data/network.js";
 import { type Call, slowPeriodMs, useReading } from "../data/poll.js";
-import { parseExact, stringifyExact } from "../json.js";
 import { choice, choose } from "../route.js";
 import { Card, Loaded, Table } from "./layout.js";
 import { UserText } from "./links.js";

@@ -1,8 +1,7 @@
-import { type Event, type Operation, transferOf } from "@harbor/client/api";
+import { type Event, type Operation, parseExact, stringifyExact, transferOf } from "@harbor/client/api";
 import { type Entry, joined } from "../data/entries.js";
 import type { Ledger } from "../data/network.js";
 import { exact, worded } from "../format.js";
-import { parseExact, stringifyExact } from "../json.js";
 import { type Column, Table } from "./layout.js";
 import { AccountLink, Currency, ItemLink, LedgerLink, UserText } from "./links.js";
 
