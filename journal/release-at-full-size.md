@@ -53,5 +53,20 @@ The log and the snapshots now give their cached pages back. The kernel's prepari
 
 ## Not run
 
-The three scenarios at full size, and a rolling restart, a replaced machine and power loss on separate machines, have not been run on this engine. Nor have the older commits and CometBFT been timed in turn with it.
+The three scenarios at full size, and a rolling restart, a replaced machine and power loss on separate machines, have not been run on this engine.
 Two-core machines [collapsed](overfull-machine.md#the-same-collapse-on-separate-machines) at `503366e`, and were not tried after the changes that followed.
+The engine has since gained [a cure for skip storms](skip-storms.md) and [four for cuts](random-exam.md#what-the-search-found), which no separate machines have run.
+
+## In their place, on one machine
+
+These show that the promises hold among 150 validators, and say little about speed: the nodes shared 22 cores, and the disk with other work. Each is one run of `02da08c` with
+`harbor-lab scenario NAME --validators 150 --rate 200`. Every audit passed.
+
+| Scenario | Nodes | Held | Missed |
+| --- | --- | --- | --- |
+| `update-storm`, three consumers | 600 | All four bounds. 5,000 changes landed in one block, and the backlog of 180 updates in one | The provider's p99 was 2,047 ms, against the goal of 2,000 |
+| `slow-consumer`, three consumers | 600 | 100,000 withdrawals were paid in 51 blocks, on time, with no gap over 1.0 s | The other ledgers had a gap of 3.3 s, against 2 s, and the provider's p99 was 2,911 ms. Not traced |
+| `evidence-flood` | 1,950 | One exact penalty, and the ban within two blocks | The machine was overfull, at 0.38 blocks a second. The worst consumer's p99 rose from 4.8 to 13.3 s. The provider made no block for 39 s when all its nodes restarted, and 3% of its transactions were not saved |
+
+With seven validators under load, the provider made blocks again 8.6 s after all nodes were killed, against a goal of 8 s. It replayed about 140 blocks. Alone, loading a million
+delegations takes about 1 s and that replay 0.85 s, so the rest of the time is not accounted for.
