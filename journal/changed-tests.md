@@ -62,6 +62,26 @@ A model that wrote none of the changes read them up to `02da08c`, and planted 16
 No test changed when the roll call of a stalled ledger was removed, and none noticed. The tests of who is down have at most 40 validators, and
 [the loss shows among 150](independent-check.md#power-cuts-and-exact-downtime).
 
+### Blocks of several parts
+
+After `697c1c5`, none of the 16 seeds of `TestEveryPromiseHoldsOnAFixedSetOfSeeds` reached a block of several parts. That demand moved to the three heavy seeds of
+`TestEveryPromiseHoldsWithLargeBlocks`. A model that made neither change found the old test wrong, and the new one as strict.
+
+The old test depended on luck. None of its seeds has a heavy load, and only one such seed in five gets there. So about one change in 50 that reshuffles the runs would fail it.
+
+| | `02da08c` | `4ea10b6` |
+| --- | --- | --- |
+| Seeds that get there, of the first 115 without a heavy load | 24 | 25 |
+| Seeds that get there, of the first 120 with one | 104 | 103 |
+| Times that the test's own seeds get there | 9 | 38 |
+| Planted: a leader sends no transaction before its block is due | Caught | Caught |
+| Planted: the counter never counts | Caught | Caught |
+| Planted: early transactions leave only with the opening | Missed | Missed, but the tests of `lead` catch it |
+
+`1cb0c34` first demanded it of each heavy seed, and seed 28 does not get there. So the test adds up the three.
+
+The engine's three new tests in `697c1c5` each fail without that commit's cures.
+
 ### The judgement of downtime
 
 [The check of release 0.2.0](independent-check.md#where-this-check-was-wrong) first allowed only the planned jailing, and then that of any validator

@@ -285,6 +285,8 @@ payments, transfer, move stake and claim, and operators set their commissions. A
 | A double-sign | A validator rotates its key, and a twin runs with the same keys. Evidence under the old key and the new then comes 1,108 times, through a power cut |
 
 All 30 verdicts held at `02da08c`, with seed 4414406, in one run. They had also held at `5332b62` with seed 4372882, and at `022ca2d` with seed 2128301.
+Another model ran the same check once at `4ea10b6`, after the last change to the engine, with seed 7320774. All 30 held again, over 2,196 blocks, 46,094 transactions
+of its own and 71 disks that lost power.
 
 | Promise | Looked at, at `02da08c` |
 | --- | --- |
@@ -306,10 +308,21 @@ The judge catches all of 29 doctored records. A build without `fdatasync` fails 
 roll call that did so on a stalled ledger. In the engine's harness, with 55 of 150 validators frozen, a node at `02da08c` names 41 after 15 s, 51 after 30 s, and all within a minute.
 At `729dbae` it named all within 15 s.
 
+`697c1c5` cures that case, but the 15 s still do not hold in every stall among 150. The harness gave these, once each:
+
+| Frozen, of 150 | Live nodes that name all of them after 15 s, at `4ea10b6` | All nodes do after | At `729dbae` |
+| --- | --- | --- | --- |
+| 55 | 95 of 95 | 15 s | 15 s, on the one node that was asked |
+| 75 | 75 of 75 | 15 s | Not run |
+| 95 | 44 of 55 | 20 s | 15 s |
+| 120 | 0 of 30 | 30 s | 30 s |
+| 5 more, 20 s into a stall with 55 | 14 of 90 | 60 s | No node's count was right after 60 s |
+
 The check itself was wrong twice in its trial run. It gave a restarted node only a second to replay its log before it asked for that block, and it
 redelegated from a validator to itself.
 
-The twin never caused evidence. In the earlier runs it noticed the other process and stopped signing. In the last it did not catch up in time, probably because it alone wrote to the machine's
+The twin never caused evidence. In three runs it noticed the other process and stopped signing. At `02da08c` it did not catch up in time, probably because it alone wrote to the machine's
 busy disk: on a disk in memory, the same program caught up from the same height in 2 s.
 
 It does not check torn writes or a drive's own cache, delay on links, wrong clocks, leaders that lie, a checkpoint's expiry, retirement, the TypeScript client, or the full size.
+Nor does it check shares of turns, a client's proofs, the pace of a commission's rise, how soon fees are shared, or a vote that shortens a period.
