@@ -3,6 +3,40 @@
 The manual mixed figures from a quiet machine and an overloaded one, taken at many commits. Everything that fits one machine was timed again on
 idle virtual machines with 32 AMD EPYC cores (Zen 3, no AVX-512) and 128 GiB. [The manual](../docs/performance.md#one-machine) has the results.
 
+## Four programs, 150 validators
+
+`scripts/one-machine.sh busy` ran with each commit's own `harbor` and `harbor-lab`, through `BIN`. The rows ran in this order, three times over, on one machine.
+All had 10,000 accounts but the last. Every transaction was saved, and Harbor's audits passed. The worst run is in bold.
+
+| Program | p50, ms | p99, ms | A consumer node, ms of CPU a second | Its memory, MB |
+| --- | --- | --- | --- | --- |
+| `1f1daad`, the baseline | 995, 959, 959 | **1,511**, 1,487, 1,471 | **93.5**, 85.9, 85.9 | 51 |
+| `5d3b21d` | 711, 707, 703 | **1,295**, 1,287, 1,271 | **67.3**, 66.9, 67.2 | 56 |
+| `02da08c` | 607, 599, 603 | **1,103**, 1,095, 1,103 | **45.3**, 42.1, 44.0 | 70 |
+| CometBFT v0.40.1 | 4,264, 2,670, 2,648 | **6,276**, 3,628, 3,733 | **191**, 181, 181 | 273 |
+| `02da08c`, a million accounts | 611, 603, 611 | **1,111**, 1,103, 1,111 | **51.8**, 47.3, 47.7 | 184 |
+
+The goal was half of CometBFT's p99 and half of its processor time. Harbor's worst run has 30% of the p99 and 25% of the time of CometBFT's best.
+Memory went the other way: a node takes 19 MB more than the baseline's.
+
+CometBFT had six peers a node, `GOMAXPROCS=1`, `GOGC=400`, 100 ms of gossip sleep and a flush throttle of 30 ms. Its launcher lowered `timeout_commit` to 10 ms, and blocks
+still came 2.07, 1.22 and 1.26 s apart. A rehearsal on another machine gave one run each of 1,527, 1,279, 1,103 (`6d1695d`) and 5,665 ms.
+
+## 1,950 nodes
+
+The goal is to start within two minutes, and then make a block a second on every ledger. **The pace is met in one run of three.**
+`scripts/one-machine.sh full` ran in turn with `0438178`, on two machines. Every transaction was saved, and every audit passed.
+
+| Machine | Build | Up in, s | Slowest ledger, blocks a second | p50, ms | p99, ms | Longest gap, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | `0438178` | 51, 33, 35 | 0.57, 0.67, 0.63 | 2,719, 2,319, 2,495 | 3,887, 3,679, 4,223 | 2.2, 1.7, 2.0 |
+| First | `632df94` | 37, 39, 41 | 0.13, 0.10, 0.17 | 15,807, 12,223, 10,367 | 30,079, 29,439, 24,959 | 17.7, 15.9, 15.2 |
+| Second | `0438178` | 42, 35, 35 | 0.63, 0.63, 0.63 | 2,943, 2,527, 2,383 | 6,239, 4,287, 3,807 | 2.7, 2.1, 1.8 |
+| Second | `02da08c` | 31, 38, 34 | 0.87, 1.00, 0.90 | 999, 979, 983 | 5,951, 2,079, 4,671 | 5.2, 1.8, 2.4 |
+
+`632df94` was far worse than `0438178` in every run, and `6d1695d` made 0.30 blocks a second in its one run. [The cure for skip storms](skip-storms.md) came between those and `02da08c`.
+That is ahead of `0438178` in pace and in the median wait. Its p99 is no better, and its longest gap is worse. Those slow heights were not traced.
+
 ## Features
 
 `5332b62` ran three times, through the command line. Balances were checked after payments, transfers, launches and the batch. `events --account` and `history`
@@ -19,7 +53,10 @@ The earlier figures are single runs on six cores of the same type of machine, so
 | `consumer export` | 2.6 s | 2.6, 2.7, 2.8 s |
 | The audit of 250,000 receipts | 13 s | 11.3, 12.3, 12.5 s |
 
+The launch looked like a regression, and is none against `0438178`. In turn on a small idle devnet, that took 9.6 and 9.8 s, and `6d1695d` 9.4 and 9.5 s.
+The earlier 6.9 s was not reproduced. The wiped node was not timed in turn.
+
 All 21 restarts took either 1.4 or 2.4 s. They were 17 s apart, so each came at the same moment between two blocks, and other moments will give other times.
 
-No idle machine with AVX-512 was at hand, so the manual's Zen 5 signatures are from `9bf2316`. At that commit the vector code saved a quarter of a loaded node's time:
+No idle machine with AVX-512 was at hand, so the manual's Zen 5 signatures are from `9bf2316`. At `095991f` the vector code saved a quarter of a loaded node's time:
 72 ms a second against 96 for payments, and 82 against 106 for items. Nodes have become cheaper since, so the manual no longer gives those figures.
