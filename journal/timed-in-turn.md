@@ -24,8 +24,8 @@ still came 2.07, 1.22 and 1.26 s apart. A rehearsal on another machine gave one 
 
 ## 1,950 nodes
 
-The goal is to start within two minutes, and then make a block a second on every ledger. **The pace is met in one run of three.**
-`scripts/one-machine.sh full` ran in turn with `0438178`, on two machines. Every transaction was saved, and every audit passed.
+The goal is to start within two minutes, and then make a block a second on every ledger. **The pace is met in one run of six.**
+`scripts/one-machine.sh full` ran in turn with `0438178` on two machines, and alone on a third. Every transaction was saved, and every audit passed.
 
 | Machine | Build | Up in, s | Slowest ledger, blocks a second | p50, ms | p99, ms | Longest gap, s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -33,9 +33,13 @@ The goal is to start within two minutes, and then make a block a second on every
 | First | `632df94` | 37, 39, 41 | 0.13, 0.10, 0.17 | 15,807, 12,223, 10,367 | 30,079, 29,439, 24,959 | 17.7, 15.9, 15.2 |
 | Second | `0438178` | 42, 35, 35 | 0.63, 0.63, 0.63 | 2,943, 2,527, 2,383 | 6,239, 4,287, 3,807 | 2.7, 2.1, 1.8 |
 | Second | `02da08c` | 31, 38, 34 | 0.87, 1.00, 0.90 | 999, 979, 983 | 5,951, 2,079, 4,671 | 5.2, 1.8, 2.4 |
+| Third | `04ce707` | 59, 47, 42 | 0.70, 0.67, 0.60 | 2,239, 2,543, 2,543 | 3,375, 8,767, 4,351 | 2.3, 6.1, 2.7 |
 
 `632df94` was far worse than `0438178` in every run, and `6d1695d` made 0.30 blocks a second in its one run. [The cure for skip storms](skip-storms.md) came between those and `02da08c`.
 That is ahead of `0438178` in pace and in the median wait. Its p99 is no better, and its longest gap is worse. Those slow heights were not traced.
+
+`04ce707` adds one change to the engine, `697c1c5`, and was slower. But the third machine's host was busy: its cores waited 169 to 329 s in all during a run, against at most 24 s for a pair
+of runs on the second. The two builds did not run in turn, so a loss from that change is not ruled out.
 
 ## Features
 
@@ -56,7 +60,9 @@ The earlier figures are single runs on six cores of the same type of machine, so
 The launch looked like a regression, and is none against `0438178`. In turn on a small idle devnet, that took 9.6 and 9.8 s, and `6d1695d` 9.4 and 9.5 s.
 The earlier 6.9 s was not reproduced. The wiped node was not timed in turn.
 
-All 21 restarts took either 1.4 or 2.4 s. They were 17 s apart, so each came at the same moment between two blocks, and other moments will give other times.
+After `5dd82b2` changed the account index, `04ce707` repeated the restarts, `events`, `history` and the batch three times. No figure moved by much.
+
+All 42 restarts took either 1.4 or 2.4 s. They were 17 s apart, so each came at the same moment between two blocks, and other moments will give other times.
 
 No idle machine with AVX-512 was at hand, so the manual's Zen 5 signatures are from `9bf2316`. At `095991f` the vector code saved a quarter of a loaded node's time:
 72 ms a second against 96 for payments, and 82 against 106 for items. Nodes have become cheaper since, so the manual no longer gives those figures.
