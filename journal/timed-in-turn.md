@@ -39,7 +39,8 @@ The goal is to start within two minutes, and then make a block a second on every
 That is ahead of `0438178` in pace and in the median wait. Its p99 is no better, and its longest gap is worse. Those slow heights were not traced.
 
 `04ce707` adds one change to the engine, `697c1c5`, and was slower. But the third machine's host was busy: its cores waited 169 to 329 s in all during a run, against at most 24 s for a pair
-of runs on the second. The two builds did not run in turn, so a loss from that change is not ruled out.
+of runs on the second. So the two builds then ran in turn on 26 cores of a Zen 5, which they overfill. `02da08c` made 0.57, 0.30 and 0.53 blocks a second, and the later engine
+0.40, 0.47 and 0.53. That shows no loss, within a wide spread. All was saved and audited, but p99 was 8 to 14 s, and so was each run's longest gap: a machine that is too small is still slow.
 
 ## Features
 
