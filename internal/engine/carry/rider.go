@@ -233,12 +233,11 @@ func (r *Rider) Seek(firstAt, nextAt, proposalAt time.Duration, alarm *pace.Alar
 	wave := r.Peers.Spread(askedAtOnce, func(p *peerset.Peer) bool {
 		return p.Seat != s.leader && s.asked[p] < s.wanted && (s.waves > 0 || !r.isDoubted(p))
 	})
-	var farthest time.Duration
 	for _, p := range wave {
-		s.asked[p], farthest = s.wanted, max(farthest, r.Peers.Trip(p))
+		s.asked[p] = s.wanted
 	}
 	const mostDoublings = 6
-	s.againAt = alarm.Now + farthest + slack/2<<min(s.waves, mostDoublings)
+	s.againAt = alarm.Now + r.Peers.Farthest(wave) + slack/2<<min(s.waves, mostDoublings)
 	s.waves++
 	alarm.Set(s.againAt)
 	return []peerset.Letter{peerset.To(wave...).Urgent(&wire.Message{Seek: &wire.Seek{Position: s.position, Proposal: wanted == theProposal}})}

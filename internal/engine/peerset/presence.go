@@ -116,6 +116,14 @@ func (s *Set) IsPresent(seat int) bool {
 // Trip returns the round trip to a peer.
 func (s *Set) Trip(p *Peer) time.Duration { return min(s.network.RoundTrip(p.ID), pace.LongestTrip) }
 
+// Farthest returns the longest round trip to any of some peers, after which all should have answered.
+func (s *Set) Farthest(peers []*Peer) (trip time.Duration) {
+	for _, p := range peers {
+		trip = max(trip, s.Trip(p))
+	}
+	return trip
+}
+
 // TripTo returns the round trip to a seat, which is 0 without a link.
 func (s *Set) TripTo(seat int) time.Duration {
 	if peers := s.At(seat); seat != s.self && len(peers) > 0 {
