@@ -9,8 +9,11 @@ const (
 	AssetRules uint32 = 2
 	// FairRules brought turns that no minority can take, a penalty that every backer pays once, and an
 	// owner for every unit.
-	FairRules   uint32 = 3
-	NewestRules        = FairRules
+	FairRules uint32 = 3
+	// StrictRules keep a retired ledger verifiable, and close the ways in which a vote or a fault could
+	// release, freeze or spare stake.
+	StrictRules uint32 = 4
+	NewestRules        = StrictRules
 )
 
 // EventRules is the kind of the event in a block that moves its ledger to newer rules. Its Subject

@@ -64,7 +64,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	s.DowntimeOutcome = pick(w, chain.OutcomeBan, chain.OutcomeJail)
 
 	config := ledgertest.Config{Start: founded, Settings: s, Application: choosy, Accounts: users, Consumers: []string{"quill", "tessel", "brightwater"}}
-	config.Rules = pick(w, chain.FirstRules, chain.AssetRules, chain.NewestRules)
+	config.Rules = pick(w, chain.FirstRules, chain.AssetRules, chain.FairRules, chain.NewestRules)
 	for i := range 10 {
 		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
 	}
