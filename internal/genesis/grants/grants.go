@@ -90,6 +90,9 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := layout.checkRivals(rows, resolve); err != nil {
+		return nil, err
+	}
 
 	grants := make([]Row, 0, len(rows))
 	var total uint64

@@ -18,7 +18,11 @@ var (
 )
 
 // A layout says which columns of a table matter, and how many it has.
-type layout struct{ account, amount, width int }
+type layout struct {
+	account, amount, width int
+	// header has no cells if the table has none.
+	header row
+}
 
 // findLayout returns the layout and the rows that hold grants.
 func findLayout(rows []row) (layout, []row, error) {
@@ -31,7 +35,7 @@ func findLayout(rows []row) (layout, []row, error) {
 			return layout{}, nil, fmt.Errorf("row %d: several columns could be the account or the amount; keep one of each", r.number)
 		}
 		if len(accounts) == 1 && len(amounts) == 1 {
-			return layout{accounts[0], amounts[0], len(r.cells)}, rows[i+1:], nil
+			return layout{accounts[0], amounts[0], len(r.cells), r}, rows[i+1:], nil
 		}
 		if slices.ContainsFunc(r.cells, looksLikeNumber) {
 			// This is a grant and no title, so what follows cannot be the header.
@@ -46,7 +50,7 @@ func findLayout(rows []row) (layout, []row, error) {
 		margin = slices.IndexFunc(rows[0].cells, func(cell string) bool { return cell != "" })
 		margin = min(margin, max(len(rows[0].cells)-2, 0))
 	}
-	return layout{margin, margin + 1, margin + 2}, rows, nil
+	return layout{margin, margin + 1, margin + 2, row{}}, rows, nil
 }
 
 func columnsTitled(r row, titles []string) (columns []int) {
