@@ -23,7 +23,8 @@ func (p *program) payCommand() *cobra.Command {
 		Long: `Pay another account, on any ledger.
 
 With --batch, pay each row of a table of accounts and amounts. Running the same file again from the
-same home finishes what was left, and pays nobody twice. Another --memo makes it another batch.`,
+same home finishes what was left, and pays nobody twice. A file that repeats a row of an earlier
+batch is refused, unless it has another --memo.`,
 		Example: `  harbor pay --ledger quill --from alice --to bob --amount 25
   harbor pay --ledger tessel --asset quill --from bob --to carol --amount 5
   harbor pay --ledger quill --from alice --batch payouts.csv`,

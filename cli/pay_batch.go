@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"harbor/api"
 	"harbor/chain"
@@ -48,21 +49,37 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	if err := r.prepare(ctx, ledger); err != nil {
 		return err
 	}
-	if r.batch, err = payouts.Open(s.p.Home, r.order); err != nil {
+	waiting := func() {
+		s.p.Progress("Waiting for another process, which is paying a batch with the same sender and memo.")
+	}
+	if r.batch, err = payouts.Open(ctx, s.p.Home, r.order, waiting); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.batch.Close()) }()
-	marker, err := r.markUnfinished()
+	markers, err := r.markUnfinished()
 	if err != nil {
 		return err
 	}
-	before := r.report(0).Paid
-	err = r.payRest(ctx)
+	wasPaid := slices.DeleteFunc(slices.Clone(r.batch.Payments), func(p *payouts.Payment) bool { return !p.IsPaid() })
+	c, err := s.p.Connect()
+	if err != nil {
+		return err
+	}
+	err = r.batch.Settle(ctx, c, r.ledger)
+	// A takeover may have undone some.
+	before := len(slices.DeleteFunc(wasPaid, func(p *payouts.Payment) bool { return !p.IsPaid() }))
+	if err == nil {
+		err = r.payRest(ctx, c)
+	} else if before == len(r.batch.Payments) {
+		return err
+	}
 	report := r.report(before)
 	if report.Paid == report.Rows || !slices.ContainsFunc(r.batch.Payments, (*payouts.Payment).MayBePaid) {
-		err = errors.Join(err, os.Remove(marker))
+		for _, marker := range markers {
+			err = errors.Join(err, os.RemoveAll(marker))
+		}
 	}
-	if report.Paid < report.Rows {
+	if report.Paid < report.Rows && !errors.Is(err, payouts.ErrOverlap) {
 		err = fmt.Errorf("%d of %d rows are known to be paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, cmp.Or(err, r.firstFailure()))
 	}
 	return errors.Join(err, s.p.Print(report, func(w io.Writer) { r.describe(w, report) }))
@@ -125,35 +142,42 @@ func (r *batchRun) readPayments() ([]payouts.Payment, error) {
 	return payments, nil
 }
 
-// markUnfinished notes which batch the file stands for, and returns the note's path. A file that is
-// changed halfway would be a new batch, which would pay its first rows again.
-func (r *batchRun) markUnfinished() (marker string, _ error) {
-	path, err := filepath.Abs(r.path)
+// markUnfinished notes which batch the file stands for, and returns where such notes may be. A file that is
+// changed halfway would be a new batch, which would pay a row again whose amount was corrected.
+func (r *batchRun) markUnfinished() (markers []string, _ error) {
+	spelled, err := filepath.Abs(r.path)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	marker = r.p.Home.Path("batches", fmt.Sprintf("unfinished-%x", sha256.Sum256([]byte(path))))
-	switch earlier, err := os.ReadFile(marker); {
-	case errors.Is(err, fs.ErrNotExist):
-		return marker, home.WriteFile(marker, []byte(r.batch.Name))
-	case err == nil && string(earlier) != r.batch.Name:
-		return "", fmt.Errorf("%s was partly paid with other rows or flags, so this run could pay some twice; "+
-			"run it as it was, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
-	default:
-		return marker, err
+	// A pipe has no other path. Earlier releases went by the path as it was spelled.
+	resolved, _ := filepath.EvalSymlinks(spelled)
+	for _, path := range []string{cmp.Or(resolved, spelled), spelled} {
+		marker := r.p.Home.Path("batches", fmt.Sprintf("unfinished-%x", sha256.Sum256([]byte(path))))
+		switch earlier, err := os.ReadFile(marker); {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return nil, err
+		case err == nil && string(earlier) != r.batch.Name:
+			return nil, fmt.Errorf("%s was partly paid with other rows or flags, so this run could pay some twice; "+
+				"run it as it was, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
+		}
+		markers = append(markers, marker)
 	}
+	return markers, home.WriteFile(markers[0], []byte(r.batch.Name))
 }
 
-func (r *batchRun) payRest(ctx context.Context) error {
-	if err := r.batch.Settle(ctx, r.ledger); err != nil {
-		return err
-	}
+func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	unpaid := r.batch.Unpaid()
 	if len(unpaid) == 0 {
 		return nil
 	}
+	if err := r.batch.CheckOverlap(ctx, c); err != nil {
+		return err
+	}
 	status, err := r.ledger.Status(ctx)
 	if err != nil {
+		return err
+	}
+	if err := payouts.CheckClock(status, time.Now().Add(r.draft.Lifetime)); err != nil {
 		return err
 	}
 	if !r.command.Flags().Changed("max-fee") {

@@ -10,8 +10,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"harbor/api"
 	"harbor/chain"
@@ -35,6 +39,8 @@ type Payment struct {
 	place int
 	// open is its newest transaction, while that has no proven outcome.
 	open *chain.Tx
+	// ledger is the one that its newest transaction was for.
+	ledger chain.LedgerID
 }
 
 // An Outcome is what became of a payment's newest transaction.
@@ -61,13 +67,18 @@ type Order struct {
 	Payments        []Payment
 }
 
+// group is all of an order but its rows. No row is paid by two batches of one group.
+func (o *Order) group() string {
+	return fmt.Sprintf("%x %d %d %x %q", o.Network[:], o.Currency, o.Asset, o.From[:], o.Memo)
+}
+
 // name does not depend on the order of the rows, which a spreadsheet changes at a click. It sorts them.
 func (o *Order) name() string {
 	slices.SortStableFunc(o.Payments, func(a, b Payment) int {
 		return cmp.Or(slices.Compare(a.To[:], b.To[:]), cmp.Compare(a.Amount, b.Amount))
 	})
 	hash := sha256.New()
-	fmt.Fprintf(hash, "%x %d %d %x %q\n", o.Network[:], o.Currency, o.Asset, o.From[:], o.Memo)
+	fmt.Fprintln(hash, o.group())
 	for _, p := range o.Payments {
 		fmt.Fprintf(hash, "%x %d\n", p.To[:], p.Amount)
 	}
@@ -80,40 +91,79 @@ type Batch struct {
 	Name string
 	// Payments are in the order of their rows.
 	Payments []*Payment
-	record   *record
+	order    Order
+	// folder holds all of the home's batches.
+	folder string
+	// turn is held by one batch of a group at a time, so that each sees all that the others have sent.
+	turn   *flock.Flock
+	record *record
 	// signed has the transactions of this run.
 	signed map[chain.TxID]bool
 }
 
-// Open takes up an order where its last run in this home stopped. The caller closes the batch.
-func Open(h home.Home, order Order) (_ *Batch, err error) {
+// Open takes up an order where its last run in this home stopped. If another process is paying a batch of
+// the same group, it calls waiting, and waits. The caller closes the batch.
+func Open(ctx context.Context, h home.Home, order Order, waiting func()) (_ *Batch, err error) {
 	order.Payments = slices.Clone(order.Payments)
-	b := &Batch{Name: order.name(), signed: map[chain.TxID]bool{}}
+	b := &Batch{Name: order.name(), order: order, folder: h.Path("batches"), signed: map[chain.TxID]bool{}}
 	for i := range order.Payments {
 		p := &order.Payments[i]
 		p.place, p.Status, b.Payments = i, StatusUnsent, append(b.Payments, p)
 	}
 	slices.SortFunc(b.Payments, func(a, b *Payment) int { return cmp.Compare(a.Row, b.Row) })
-	b.record, err = openRecord(h.Path("batches", b.Name), order.Network, order.Payments)
-	return b, err
+	path := filepath.Join(b.folder, b.Name)
+	if err := home.WriteFile(filepath.Join(path, groupFile), []byte(order.group())); err != nil {
+		return nil, err
+	}
+	if err := b.awaitTurn(ctx, waiting); err != nil {
+		return nil, err
+	}
+	if b.record, err = resume(ctx, path, order.Network, order.Payments); err != nil {
+		return nil, errors.Join(err, b.turn.Close())
+	}
+	return b, nil
+}
+
+func (b *Batch) awaitTurn(ctx context.Context, waiting func()) error {
+	b.turn = flock.New(filepath.Join(b.folder, fmt.Sprintf("turn-%x", sha256.Sum256([]byte(b.order.group())))))
+	locked, err := b.turn.TryLock()
+	if err == nil && !locked {
+		waiting()
+		_, err = b.turn.TryLockContext(ctx, lockPoll)
+	}
+	return err
 }
 
 // Close lets another process take up the batch.
-func (b *Batch) Close() error { return b.record.close() }
+func (b *Batch) Close() error { return errors.Join(b.record.close(), b.turn.Close()) }
 
 // Unpaid returns the payments that are not proven to have been made.
 func (b *Batch) Unpaid() []*Payment {
 	return slices.DeleteFunc(slices.Clone(b.Payments), (*Payment).IsPaid)
 }
 
+// due returns the payments that need a new transaction.
+func (b *Batch) due() []*Payment {
+	return slices.DeleteFunc(slices.Clone(b.Payments), (*Payment).MayBePaid)
+}
+
+func stillOpen(payments []*Payment) []*Payment {
+	return slices.DeleteFunc(slices.Clone(payments), func(p *Payment) bool { return p.open == nil })
+}
+
 // Settle proves what became of the transactions that an earlier run left open, by sending them again.
-func (b *Batch) Settle(ctx context.Context, ledger *client.Ledger) error {
-	open := slices.DeleteFunc(slices.Clone(b.Payments), func(p *Payment) bool { return p.open == nil })
-	if len(open) > 0 && open[0].open.Ledger != ledger.Domain().Ledger {
-		return fmt.Errorf("%d payments were sent to ledger %d, which had this currency before; run the batch with that id first, to learn their fate",
-			len(open), open[0].open.Ledger)
+func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Ledger) error {
+	if err := b.settleTakeovers(ctx, c, ledger.Domain().Ledger); err != nil {
+		return err
 	}
-	return b.send(ctx, ledger, open)
+	open := stillOpen(b.Payments)
+	err := b.send(ctx, ledger, open, isExpiry)
+	for _, p := range stillOpen(open) {
+		if from := client.ValidFrom(p.ID); time.Until(from.Std()) > 0 {
+			return fmt.Errorf("row %d was signed by a clock that was ahead, and can neither be saved nor replaced before %v: %w", p.Row, from, err)
+		}
+	}
+	return err
 }
 
 const (
@@ -123,15 +173,15 @@ const (
 	mostTries = 3
 )
 
-// Pay makes each unpaid payment, after Settle has succeeded. One that fails is left for another run. It calls progress after each group.
+// Pay makes each unpaid payment, after Settle and CheckOverlap have succeeded. One that fails is left for another run. It calls progress after each group.
 func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error), progress func()) error {
-	due := slices.DeleteFunc(slices.Clone(b.Payments), (*Payment).MayBePaid)
+	due := b.due()
 	for range mostTries {
 		for group := range slices.Chunk(due, atOnce) {
 			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
-			if err := b.send(ctx, ledger, group); err != nil {
+			if err := b.send(ctx, ledger, group, isExpiry); err != nil {
 				return err
 			}
 			progress()
@@ -153,13 +203,16 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 			return err
 		}
 		b.signed[tx.ID] = true
-		p.open, p.Outcome = tx, Outcome{Status: api.StatusUnknown, ID: tx.ID}
+		p.open, p.ledger, p.Outcome = tx, tx.Ledger, Outcome{Status: api.StatusUnknown, ID: tx.ID}
 	}
 	return b.record.noteSending(group)
 }
 
-// send notes the proven outcomes of some open payments. It fails if any stays open.
-func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment) error {
+func isExpiry(err error) bool { return errors.Is(err, client.ErrExpired) }
+
+// send notes the proven outcomes of some open payments. It fails if any stays open. provesUnpaid tells
+// which errors rule a payment out.
+func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment, provesUnpaid func(error) bool) error {
 	if len(open) == 0 {
 		return nil
 	}
@@ -175,7 +228,7 @@ func (b *Batch) send(ctx context.Context, ledger *client.Ledger, open []*Payment
 			switch {
 			case receipt != nil:
 				p.open, p.Outcome = nil, Outcome{receipt.Status, receipt.ID, receipt.Height, receipt.Failure}
-			case errors.Is(err, client.ErrExpired):
+			case provesUnpaid(err):
 				p.open, p.Status = nil, api.StatusExpired
 			default:
 				failures[i] = fmt.Errorf("row %d: %w", p.Row, err)

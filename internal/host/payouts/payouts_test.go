@@ -43,7 +43,7 @@ func TestABatchWhoseJournalHasLostSentPaymentsIsNotTakenUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := home.Home(t.TempDir())
-			b, err := Open(h, twins(3))
+			b, err := Open(t.Context(), h, twins(3), nil)
 			require.NoError(t, err)
 			require.NoError(t, b.prepare(b.Payments, salted(1, 2, 3)))
 			require.NoError(t, b.Close())
@@ -53,7 +53,7 @@ func TestABatchWhoseJournalHasLostSentPaymentsIsNotTakenUp(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, c.harm(text), 0o600))
 
 			for range 2 {
-				if b, err = Open(h, twins(3)); c.refused {
+				if b, err = Open(t.Context(), h, twins(3), nil); c.refused {
 					require.ErrorContains(t, err, "could pay some twice")
 					continue
 				}
@@ -66,7 +66,7 @@ func TestABatchWhoseJournalHasLostSentPaymentsIsNotTakenUp(t *testing.T) {
 }
 
 func TestRowsThatAreAlikeNeverShareATransaction(t *testing.T) {
-	b, err := Open(home.Home(t.TempDir()), twins(3))
+	b, err := Open(t.Context(), home.Home(t.TempDir()), twins(3), nil)
 	require.NoError(t, err)
 	require.NoError(t, b.prepare(b.Payments[:2], salted(1, 1, 2)))
 	require.NoError(t, b.prepare(b.Payments[2:], salted(2, 3)))

@@ -1,15 +1,18 @@
 package payouts
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/sleep"
 	"harbor/internal/storage/disk"
 )
 
@@ -30,24 +33,48 @@ type record struct {
 	sentPath string
 }
 
-// openRecord brings payments up to what earlier runs have noted.
-func openRecord(path string, network chain.Hash, payments []Payment) (_ *record, err error) {
+const (
+	journalFile = "journal"
+	// lockPoll spaces the tries for a lock that another process holds.
+	lockPoll = 100 * time.Millisecond
+)
+
+// openRecord returns a batch's record and its notes, once no other process has it open.
+func openRecord(ctx context.Context, path string) (_ *record, _ []note, err error) {
 	r := &record{sentPath: filepath.Join(path, "sent")}
-	if r.dir, err = disk.OpenDir(path); errors.Is(err, disk.ErrLocked) {
-		return nil, errors.New("another process is paying this batch; wait for it to end")
-	} else if err != nil {
-		return nil, err
+	for r.dir, err = disk.OpenDir(path); errors.Is(err, disk.ErrLocked); r.dir, err = disk.OpenDir(path) {
+		if !sleep.For(ctx, lockPoll) {
+			return nil, nil, context.Cause(ctx)
+		}
 	}
-	var notes [][]byte
-	if r.journal, notes, err = disk.OpenJournal(r.dir, "journal"); err != nil {
-		return nil, errors.Join(err, r.dir.Close())
+	if err != nil {
+		return nil, nil, err
+	}
+	var texts [][]byte
+	if r.journal, texts, err = disk.OpenJournal(r.dir, journalFile); err != nil {
+		return nil, nil, errors.Join(err, r.dir.Close())
+	}
+	notes := make([]note, len(texts))
+	for i, text := range texts {
+		if err := json.Unmarshal(text, &notes[i]); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("the record of the batch in %s cannot be read: %w", path, err), r.close())
+		}
+	}
+	return r, notes, nil
+}
+
+// resume opens a batch's record, and brings its payments up to what earlier runs have noted.
+func resume(ctx context.Context, path string, network chain.Hash, payments []Payment) (*record, error) {
+	r, notes, err := openRecord(ctx, path)
+	if err != nil {
+		return nil, err
 	}
 	if err := r.checkWhole(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the record of this batch in %s is damaged (%w), so this run could pay some twice; "+
-			"find what was paid with `harbor events --account`, and put the other rows in a file of another name", path, err), r.close())
+			"find what was paid with `harbor events --account`, and pay the other rows from a file of another name, with another --memo", path, err), r.close())
 	}
-	for _, text := range notes {
-		if err := apply(text, network, payments); err != nil {
+	for _, n := range notes {
+		if err := n.apply(network, payments); err != nil {
 			return nil, errors.Join(fmt.Errorf("the record of this batch in %s cannot be read: %w", path, err), r.close())
 		}
 	}
@@ -65,17 +92,15 @@ func (r *record) checkWhole() error {
 	return err
 }
 
-func apply(text []byte, network chain.Hash, payments []Payment) (err error) {
-	var n note
-	if err := json.Unmarshal(text, &n); err != nil {
-		return err
-	}
+func (n *note) apply(network chain.Hash, payments []Payment) (err error) {
 	if n.Payment < 0 || n.Payment >= len(payments) {
 		return errors.New("it is of another batch")
 	}
 	p := &payments[n.Payment]
 	if p.Outcome, p.open = n.Outcome, nil; n.Status == api.StatusUnknown {
-		p.open, err = chain.ParseTx(network, n.Signed)
+		if p.open, err = chain.ParseTx(network, n.Signed); err == nil {
+			p.ledger = p.open.Ledger
+		}
 	}
 	return err
 }
