@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/host/console"
 )
 
@@ -113,7 +114,7 @@ func (p *program) readDocument(path string) (text []byte, err error) {
 	return text, err
 }
 
-// decodeExactly reads one JSON value that has no field which T lacks.
+// decodeExactly reads one JSON value that has no field which T lacks, and none twice.
 func decodeExactly[T any](text []byte) (*T, error) {
 	value := new(T)
 	decoder := json.NewDecoder(bytes.NewReader(text))
@@ -126,7 +127,7 @@ func decodeExactly[T any](text []byte) (*T, error) {
 	case len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0:
 		return nil, errors.New("more text follows the first value")
 	}
-	return value, nil
+	return value, client.CheckDistinctFields(text)
 }
 
 // optional returns a command's one optional argument.

@@ -43,12 +43,13 @@ func (p *program) verifyReceipt(ctx context.Context, path string) error {
 		return fmt.Errorf("%w; do not rely on it, and see `harbor tx show`", err)
 	}
 	return p.Print(struct {
-		Valid  bool       `json:"valid"`
-		ID     chain.TxID `json:"id"`
-		Status string     `json:"status"`
-		Memo   string     `json:"memo,omitempty"`
+		Valid  bool          `json:"valid"`
+		ID     chain.TxID    `json:"id"`
+		Status string        `json:"status"`
+		Memo   string        `json:"memo,omitempty"`
+		Events []chain.Event `json:"events"`
 		reading
-	}{true, receipt.ID, receipt.Status, receipt.Memo, reading{receipt.Ledger, receipt.Header.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
+	}{true, receipt.ID, receipt.Status, receipt.Memo, receipt.Events, reading{receipt.Ledger, receipt.Header.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
 		fmt.Fprintf(w, "The receipt is valid: transaction %v %s in block %d of %s.\n", receipt.ID, receipt.Status, receipt.Height, receipt.Ledger)
 		if receipt.Memo != "" {
 			fmt.Fprintf(w, "  memo %q\n", receipt.Memo)

@@ -116,7 +116,7 @@ func verifyResult(result *chain.ProvenResult, header *chain.Header) error {
 }
 
 // ParseReceipt reads a receipt's JSON. It refuses anything that a reader could see in the text and
-// that VerifyReceipt would not, such as an added field or one in other capitals.
+// that VerifyReceipt would not, such as an added or repeated field, or one in other capitals.
 func ParseReceipt(text []byte) (*Receipt, error) {
 	receipt := new(Receipt)
 	if err := json.Unmarshal(text, receipt); err != nil {
@@ -124,6 +124,9 @@ func ParseReceipt(text []byte) (*Receipt, error) {
 	}
 	if err := receipt.checkComplete(); err != nil {
 		return nil, err
+	}
+	if err := CheckDistinctFields(text); err != nil {
+		return nil, fmt.Errorf("the receipt has a field that was added (%w); use it as it was printed", err)
 	}
 	again, err := json.Marshal(receipt)
 	if err != nil || !reflect.DeepEqual(looseJSON(text), looseJSON(again)) {
