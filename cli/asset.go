@@ -50,24 +50,35 @@ func (p *program) asset(ctx context.Context, name string) (chain.Asset, error) {
 	if err != nil {
 		return 0, fmt.Errorf("--asset: %w", err)
 	}
-	_, currency, isKnown := p.remembered(request)
+	id, currency, isKnown := p.remembered(request)
 	if !isKnown && request.Name == "" {
 		// An asset's own id serves offline. Only a successor's needs the provider to translate it.
 		currency, isKnown = request.ID, true
 	}
+	asking := ctx
 	if isKnown {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, offlineAfter)
+		asking, cancel = context.WithTimeout(ctx, offlineAfter)
 		defer cancel()
 	}
-	line, err := p.lineOf(ctx, name)
+	line, err := p.lineOf(asking, name)
 	switch {
 	case err == nil:
 		return line.Currency, nil
-	case isKnown && !errors.Is(err, app.ErrNotFound):
+	case !isKnown || errors.Is(err, app.ErrNotFound):
+		return 0, fmt.Errorf("--asset: %w", err)
+	case request.Name == "" || p.Node != "":
 		return currency, nil
 	}
-	return 0, fmt.Errorf("--asset: %w", err)
+	// The name may have passed to a ledger with another currency.
+	issuer, err := p.ledger(ctx, name)
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("--asset: %w", err)
+	case issuer.Domain().Ledger != id:
+		return issuer.Currency(ctx)
+	}
+	return currency, nil
 }
 
 // lineName returns what commands take for the line of a ledger: the name that it has now, or the id if that

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,6 @@ that has been taken over go on with those of its successor.`,
 				return err
 			}
 		}
-		// An empty --account is refused, since a script that lost it would credit everyone's deposits.
 		if command.Flags().Changed("account") {
 			if filter.Account, err = p.Home.Account(*account); err != nil {
 				return err
@@ -53,17 +53,26 @@ that has been taken over go on with those of its successor.`,
 	return command
 }
 
+// remindEvery spaces the notes of a follower that waits out an outage.
+const remindEvery = time.Minute
+
 func (p *program) printEvents(ctx context.Context, name string, filter client.EventFilter) error {
-	ledger, err := p.ledger(ctx, name)
-	if filter.Follow && client.IsOutage(err) {
-		p.Progress("Waiting, since %v.", err)
-		err = poll(ctx, func() (bool, error) {
-			if ledger, err = p.ledger(ctx, name); client.IsOutage(err) {
-				return false, nil
-			}
-			return true, err
-		})
+	var told time.Time
+	filter.Waiting = func(cause error) {
+		// A script's log should show this too, since deposits go unreported meanwhile.
+		if time.Since(told) > remindEvery {
+			told = time.Now()
+			fmt.Fprintln(p.Err, console.Text(fmt.Sprintf("Waiting, since %v.", cause)))
+		}
 	}
+	var ledger *client.Ledger
+	err := poll(ctx, func() (_ bool, err error) {
+		if ledger, err = p.ledger(ctx, name); filter.Follow && client.IsOutage(err) {
+			filter.Waiting(err)
+			return false, nil
+		}
+		return true, err
+	})
 	if err != nil {
 		return err
 	}

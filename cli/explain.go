@@ -72,7 +72,6 @@ var refusalAdvice = map[string]string{
 	"pool_full":         "try again shortly",
 	"after_failed":      "look up the transaction that --after names, with `harbor tx show`",
 	"halted":            "see `harbor status`",
-	"expired":           "sign it again",
 }
 
 const retiredAdvice = "sign it afresh only on a successor whose first state does not include it"

@@ -264,6 +264,8 @@ func (p *program) receiptOf(ctx context.Context, ledgerName, idText string) (*cl
 	switch {
 	case err != nil:
 		return nil, err
+	case len(found.unchecked) > 0:
+		return nil, fmt.Errorf("transaction %v is %s on %v, but %s", id, found.Status, ledger, found.caveat())
 	case found.Status == api.StatusExpired:
 		return nil, fmt.Errorf("transaction %v has expired on %v, so no transfer has left it; check --ledger", id, ledger)
 	case found.Receipt == nil:

@@ -2,21 +2,16 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
 )
 
@@ -78,7 +73,7 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 		}
 		tx, err := signed.parse(c.Provider().Domain().Network)
 		if err != nil {
-			return fmt.Errorf("%s cannot be sent: %w; sign it again", args[0], err)
+			return fmt.Errorf("%s cannot be sent: %w; send the file as it was written, from a home of its network", args[0], err)
 		}
 		// The signed id counts, since the name may have passed to another ledger.
 		ledger, err := p.ledger(command.Context(), cmp.Or(*expected, byID(tx.Ledger)))
@@ -86,7 +81,7 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 			return err
 		}
 		if tx.Ledger != ledger.Domain().Ledger || ledger.Name() != signed.Ledger {
-			return fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, or sign it again", args[0], cmp.Or(*expected, signed.Ledger), tx.Ledger)
+			return fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, with --ledger %[3]d, which also tells whether it was saved", args[0], cmp.Or(*expected, signed.Ledger), tx.Ledger)
 		}
 		receipt, err := p.transact(command.Context(), ledger, tx)
 		if err != nil {
@@ -114,6 +109,8 @@ type txReport struct {
 	// in no block up to AbsentThrough.
 	RetiredAt     chain.Time `json:"retired_at,omitzero"`
 	AbsentThrough uint64     `json:"absent_through,omitempty"`
+	// Unchecked are the other ledgers that could not say whether they hold it.
+	Unchecked []chain.LedgerID `json:"unchecked_ledger_ids,omitempty"`
 }
 
 type operationText struct {
@@ -147,7 +144,11 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		if err != nil {
 			return err
 		}
-		report := txReport{ID: id, Ledger: ledger.Name(), LedgerID: ledger.Domain().Ledger, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt}
+		report := txReport{ID: id, Ledger: ledger.Name(), LedgerID: ledger.Domain().Ledger, Status: found.Status, Expiry: id.Expiry(), Receipt: found.Receipt, Unchecked: found.unchecked}
+		if len(found.unchecked) > 0 {
+			// A script's log should show this too.
+			fmt.Fprintf(p.Err, "The transaction is not on %v, but %s.\n", ledger, found.caveat())
+		}
 		if found.Retired != nil {
 			report.RetiredAt, report.AbsentThrough = found.Retired.At, found.Retired.Searched
 		}
@@ -167,55 +168,6 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		return p.Print(report, func(w io.Writer) { report.describe(w, p.addressBook()) })
 	}
 	return command
-}
-
-// transaction finds out where a transaction stands. An id does not name its ledger, so a slip of --ledger,
-// or a successor under the same name, must not make a saved payment look as if it never was.
-func (p *program) transaction(ctx context.Context, ledger *client.Ledger, id chain.TxID, wait time.Duration) (*client.Transaction, error) {
-	found, err := ledger.Transaction(ctx, id, wait)
-	if err != nil || found.Receipt != nil || found.Status == api.StatusPending || p.Node != "" {
-		return found, err
-	}
-	return found, p.checkElsewhere(ctx, id, ledger, found.Status == api.StatusUnknown && found.Retired == nil)
-}
-
-// checkElsewhere fails if another ledger holds a transaction, of those that answer soon, or if an earlier
-// one of the same name could. For one that is still open, it asks only those.
-func (p *program) checkElsewhere(ctx context.Context, id chain.TxID, asked *client.Ledger, isOpen bool) error {
-	c, err := p.Connect()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	records, _ := p.ledgerRecords(ctx)
-	var launched chain.Time
-	if i := slices.IndexFunc(records, func(r provider.Ledger) bool { return r.ID == asked.Domain().Ledger }); i >= 0 {
-		launched = records[i].LaunchTime
-	}
-	holders := make([]error, len(records))
-	var doubt error
-	var lookUps sync.WaitGroup
-	for i, record := range records {
-		isNamesake := record.Name == asked.Name()
-		if record.ID == asked.Domain().Ledger || record.State == provider.StateLaunching || isOpen && !isNamesake {
-			continue
-		}
-		if isNamesake && record.LaunchTime <= id.Expiry() && id.Expiry() < launched {
-			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had that name; ask with --ledger %[2]d, and do not sign it afresh yet", asked, record.ID)
-		}
-		lookUps.Go(func() {
-			switch other := c.Open(record.Name, record.ID, record.Slot); {
-			case !other.Holds(ctx, id):
-			case record.State == provider.StateRetired:
-				holders[i] = fmt.Errorf("the transaction is saved on the retired ledger %v, not on %v; ask with --ledger %d, and do not sign it afresh", other, asked, record.ID)
-			default:
-				holders[i] = fmt.Errorf("the transaction is saved on %s, not on %s; ask with --ledger %[1]s, and do not sign it afresh", record.Name, asked.Name())
-			}
-		})
-	}
-	lookUps.Wait()
-	return cmp.Or(append(holders, doubt)...)
 }
 
 func (r *txReport) describe(w io.Writer, book addressBook) {

@@ -145,7 +145,7 @@ func (s *Sender) doom(id chain.TxID, fate error) {
 // giveUp ends a flight and its followers with its trouble, and a warning if a node may still have one.
 func (s *Sender) giveUp(head *flight) {
 	end := func(f *flight, trouble error) {
-		if f.accepted || f.written > 0 {
+		if f.accepted || f.written > 0 || f.lapsed != nil {
 			trouble = &Undecided{f.tx.ID, trouble}
 		}
 		s.finish(f, nil, trouble)

@@ -18,6 +18,8 @@ const (
 	retryAfter = 150 * time.Millisecond
 	// opinions is how many nodes are asked about what none can prove, such as a bad request.
 	opinions = 3
+	// widestHedge is the most nodes that a caller in a hurry adds at once.
+	widestHedge = 4
 )
 
 // A NodeError is why no node served a call. It holds the most telling of their errors.
@@ -27,6 +29,8 @@ type NodeError struct {
 	URL   string
 	Asked int
 	Err   error
+	// pruned counts the nodes that, when last asked, said that they no longer hold the block.
+	pruned int
 }
 
 func (e *NodeError) Error() string {
@@ -35,6 +39,8 @@ func (e *NodeError) Error() string {
 		cause = status.Message()
 	}
 	switch {
+	case e.mayBeKept():
+		return fmt.Sprintf("%s: %.400s (%d of %d nodes said so, and the others, which may keep it, did not serve)", e.Ledger, cause, e.pruned, e.Asked)
 	case isVerdict(e.Err):
 		return fmt.Sprintf("%s: %.400s", e.Ledger, cause)
 	case e.Asked == 1:
@@ -45,6 +51,11 @@ func (e *NodeError) Error() string {
 }
 
 func (e *NodeError) Unwrap() error { return e.Err }
+
+// mayBeKept reports whether some nodes have pruned a block, and others have not said.
+func (e *NodeError) mayBeKept() bool {
+	return connect.CodeOf(e.Err) == connect.CodeOutOfRange && e.pruned < e.Asked
+}
 
 // IsOutage reports whether a call failed only because no node served it, so that it may succeed later.
 func IsOutage(err error) bool {
@@ -86,11 +97,18 @@ func ask[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T]) 
 	if err := l.checkUsable(); err != nil {
 		return answer, err
 	}
+	if err := l.liftDoubt(ctx); err != nil {
+		return answer, err
+	}
+	widest := 1
+	if deadline, set := ctx.Deadline(); set && time.Until(deadline) < l.client.options.Patience/2 {
+		widest = widestHedge
+	}
 	patient, cancel := context.WithTimeout(ctx, l.client.options.Patience+wait)
 	defer cancel()
 	failure := &NodeError{Ledger: l.name}
 	for {
-		answer, outcome := askAround(patient, l, wait, do, failure)
+		answer, outcome := askAround(patient, l, wait, widest, do, failure)
 		if outcome == answered {
 			return answer, nil
 		}
@@ -103,6 +121,13 @@ func ask[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T]) 
 	}
 }
 
+// briefly is for a look-up that has another way to go on. Its failure proves nothing.
+func briefly[T any](ctx context.Context, lookUp func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	return lookUp(ctx)
+}
+
 type roundOutcome int
 
 const (
@@ -112,8 +137,8 @@ const (
 )
 
 // askAround asks each node at most once. The next is asked at once when one fails, and also when
-// one is slow, since a frozen process looks no different.
-func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T], failure *NodeError) (none T, _ roundOutcome) {
+// one is slow, since a frozen process looks no different. Each silence doubles how many are added, up to widest.
+func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest int, do call[T], failure *NodeError) (none T, _ roundOutcome) {
 	type reply struct {
 		index  int
 		answer T
@@ -121,10 +146,12 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, do cal
 	}
 	replies := make(chan reply, len(l.nodes))
 	first, asked, verdicts, outcome := int(l.preferred.Load()), 0, 0, hopeless
+	wanted, width := 1, 1
+	failure.pruned = 0
 	hedge := time.NewTimer(0)
 	defer hedge.Stop()
 	for failed := 0; failed < len(l.nodes); {
-		if asked < len(l.nodes) {
+		for asked < min(wanted, len(l.nodes)) {
 			index := (first + asked) % len(l.nodes)
 			go func() {
 				answer, err := do(ctx, l.nodes[index])
@@ -139,19 +166,24 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, do cal
 			if verdicts > 1 {
 				return none, hopeless
 			}
+			width = min(2*width, widest)
+			wanted += width
 		case r := <-replies:
 			if r.err == nil {
 				l.preferred.Store(int64(r.index))
 				return r.answer, answered
 			}
 			if failed++; ctx.Err() == nil {
+				wanted++
 				failure.note(l.nodes[r.index], r.err)
 			}
 			if isPassing(r.err) {
 				outcome = worthRetrying
 			}
 			// However many nodes have pruned a block, the next may keep it.
-			if isVerdict(r.err) && connect.CodeOf(r.err) != connect.CodeOutOfRange {
+			if connect.CodeOf(r.err) == connect.CodeOutOfRange {
+				failure.pruned++
+			} else if isVerdict(r.err) {
 				if verdicts++; verdicts == opinions {
 					return none, hopeless
 				}
@@ -160,8 +192,13 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, do cal
 			failed = len(l.nodes)
 		}
 	}
+	// The next call starts with those that this one did not get to.
+	l.preferred.CompareAndSwap(int64(first), int64((first+asked)%len(l.nodes)))
 	if failure.Err == nil {
 		failure.note(l.nodes[first], errSilent)
+	}
+	if failure.pruned > 0 {
+		failure.Asked = len(l.nodes)
 	}
 	return none, outcome
 }

@@ -16,15 +16,15 @@ import (
 	"harbor/internal/crosschain/provider"
 )
 
-// refreshWithin is how long the provider gets to say that a remembered name has a new ledger.
+// refreshWithin is how long a look-up gets when there is another way to go on.
 const refreshWithin = 2 * hedgeAfter
 
 // ErrLaunching means that a ledger has no nodes yet, because validators have not approved it.
 var ErrLaunching = errors.New("the ledger is still launching")
 
 // Ledger returns a ledger by its name, or by its id in decimal. A name means the newest ledger that has
-// launched under it. The provider proves which that is; while it is down, what the profile remembers
-// serves. With Options.Node, it is the one that the node serves.
+// launched under it. The provider proves which that is; while it is down, the one that the profile
+// remembers serves if it has a recent block. With Options.Node, it is the one that the node serves.
 func (c *Client) Ledger(ctx context.Context, nameOrID string) (*Ledger, error) {
 	request, err := provider.ParseLedger(nameOrID)
 	switch {
@@ -37,22 +37,7 @@ func (c *Client) Ledger(ctx context.Context, nameOrID string) (*Ledger, error) {
 	case request.Name == chain.ProviderName:
 		return c.provider, nil
 	}
-	known, remembered := c.Profile().Ledgers[request.Name]
-	if remembered {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, refreshWithin)
-		defer cancel()
-	}
-	record, err := c.lookUp(ctx, request)
-	switch {
-	case err == nil:
-		known = Known{ID: record.ID, Slot: record.Slot}
-	case !remembered:
-		return nil, err
-	}
-	ledger := c.Open(request.Name, known.ID, known.Slot)
-	ledger.byName = true
-	return ledger, nil
+	return c.ledgerNamed(ctx, request.Name)
 }
 
 // LedgerByID returns the ledger with an id, even if its name has passed to another.

@@ -43,6 +43,8 @@ type EventFilter struct {
 	Follow bool
 	// OneLedger ends with a retired ledger's last block, and leaves out its successors.
 	OneLedger bool
+	// Waiting, if set, is told why a follower cannot go on, at each try.
+	Waiting func(cause error)
 }
 
 // A match is an event that a filter keeps, with the place of its result and what follows it there.

@@ -61,47 +61,59 @@ func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 		r.name = asked.name
 	}
 	for {
-		switch l, err := asked.ledgerOf(ctx, r.filter.After); {
-		case err == nil:
+		l, err := asked.ledgerOf(ctx, r.filter.After)
+		if err == nil {
 			return r.enter(ctx, l, r.filter.After)
-		case !r.waitsOut(err):
+		}
+		if err := r.waitOut(ctx, err); err != nil {
 			return err
-		case !sleep.For(ctx, retryAfter):
-			return context.Cause(ctx)
 		}
 	}
 }
 
 func (r *eventReader) waitsOut(err error) bool { return r.filter.Follow && IsOutage(err) }
 
+// waitOut returns err, unless that is an outage and the reader a follower.
+func (r *eventReader) waitOut(ctx context.Context, err error) error {
+	if !r.waitsOut(err) {
+		return err
+	}
+	return r.pause(ctx, err)
+}
+
+// pause spaces a follower's tries. cause is nil if there is only no new block.
+func (r *eventReader) pause(ctx context.Context, cause error) error {
+	if cause != nil && r.filter.Waiting != nil {
+		r.filter.Waiting(cause)
+	}
+	if !sleep.For(ctx, retryAfter) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
 // ledgerOf returns the ledger that a cursor is on.
 func (l *Ledger) ledgerOf(ctx context.Context, cursor Cursor) (*Ledger, error) {
 	switch {
-	case cursor.Ledger == l.domain.Ledger:
-	case cursor.Ledger != 0:
-		return l.relative(ctx, cursor)
-	case cursor != Cursor{} && l.byName:
+	case cursor.Ledger == 0 && cursor != Cursor{} && l.byName:
 		return l, l.checkNameIsItsOwn(ctx, cursor)
+	case cursor.Ledger == 0:
+		return l, l.liftDoubt(ctx)
+	case cursor.Ledger != l.domain.Ledger:
+		return l.withoutDoubt().relative(ctx, cursor)
 	}
-	return l, nil
+	return l.withoutDoubt(), nil
 }
 
 // checkNameIsItsOwn refuses a cursor without an id if it could be that of another ledger of the name.
 func (l *Ledger) checkNameIsItsOwn(ctx context.Context, cursor Cursor) error {
-	brief, cancel := context.WithTimeout(ctx, refreshWithin)
-	defer cancel()
-	lineage, err := l.Lineage(brief)
-	if err != nil {
-		if genesis, _ := l.Genesis(ctx); genesis != nil && genesis.ProviderHeight == 0 {
-			return nil
-		}
-		if lineage, err = l.Lineage(ctx); err != nil {
-			return fmt.Errorf("cursor %v has no ledger's id, so the provider must say whether another had the name %s: %w", cursor, l.name, err)
-		}
-	}
-	if len(lineage.Namesakes) > 0 {
+	others, err := l.namesakesSince(ctx, 0)
+	switch {
+	case err != nil:
+		return fmt.Errorf("cursor %v has no ledger's id, so the provider must say whether another had the name %s: %w", cursor, l.name, err)
+	case len(others) > 0:
 		return fmt.Errorf("cursor %v has no ledger's id, and ledgers %d and %d have both had the name %s; add the id of the one that it is from, as in %[1]v@%[2]d",
-			cursor, lineage.Namesakes[0].ID, lineage.ID, l.name)
+			cursor, others[0].ID, l.domain.Ledger, l.name)
 	}
 	return nil
 }
@@ -139,8 +151,12 @@ func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error 
 		r.last = newest.Header.Height
 	}
 	switch err := r.askForSuccessor(ctx); {
-	case err != nil || r.successor != nil:
+	case IsOutage(err):
+		return r.waitOut(ctx, errors.Join(silence, err))
+	case err != nil:
 		return err
+	case r.successor != nil:
+		return nil
 	case silence != nil && !r.waitsOut(silence):
 		return silence
 	case !r.filter.Follow && after.Height > r.last+1:
@@ -150,39 +166,46 @@ func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error 
 	return nil
 }
 
-// askForSuccessor asks the provider about a ledger that has fallen silent. If the provider is silent too,
-// the reader stays where it is and loses nothing, since its cursor names the ledger.
+// askForSuccessor asks the provider about a ledger that has no recent block. Silence is an error: a takeover
+// may have undone the ledger's last blocks, and more events may be on its successor.
 func (r *eventReader) askForSuccessor(ctx context.Context) error {
 	l := r.ledger
-	if r.filter.OneLedger || l.domain.Ledger == chain.ProviderID || l.isLive() {
+	if r.successor != nil || r.filter.OneLedger || l.domain.Ledger == chain.ProviderID {
 		return nil
 	}
-	brief, cancel := context.WithTimeout(ctx, refreshWithin)
-	defer cancel()
-	lineage, _ := l.Lineage(brief)
-	if r.successor = lineage.Successor; r.successor == nil {
+	if runs, _ := l.runs(ctx); runs {
+		return nil
+	}
+	lineage, err := l.Lineage(ctx)
+	if err != nil {
+		return fmt.Errorf("%v shows no recent block, and only the provider can say whether it has been taken over: %w", l, err)
+	}
+	successor := lineage.Successor
+	if successor == nil {
 		if others := lineage.Namesakes; r.name == l.name && r.filter.Follow && len(others) > 0 && others[0].ID > lineage.ID {
 			return fmt.Errorf("%v is retired, and its name has passed to ledger %d, which has another currency; to read that one, start afresh from 0:0", l, others[0].ID)
 		}
 		return nil
 	}
-	if r.last = r.successor.Height; r.last == 0 {
+	last := successor.Height
+	if last == 0 {
 		newest, err := l.Newest(ctx)
 		if err != nil {
-			return r.unreadable(err)
+			return r.unreadable(successor, err)
 		}
-		r.last = newest.Header.Height
+		last = newest.Header.Height
 	}
-	if r.filter.After.Height > r.last+1 || r.filter.After.Height > r.last && r.filter.After.Index > 0 {
+	if r.filter.After.Height > last+1 || r.filter.After.Height > last && r.filter.After.Index > 0 {
 		return fmt.Errorf("cursor %v is past block %d, from which ledger %d took over %v, so what followed was undone; settle that, and go on from 0:0@%[3]d",
-			r.filter.After, r.last, r.successor.ID, l)
+			r.filter.After, last, successor.ID, l)
 	}
+	r.successor, r.last = successor, last
 	return nil
 }
 
-func (r *eventReader) unreadable(cause error) error {
+func (r *eventReader) unreadable(successor *provider.Handover, cause error) error {
 	return fmt.Errorf("%v has been taken over, and its last events, from %v, cannot be read: %w; its successor's start at 0:0@%d",
-		r.ledger, r.filter.After, cause, r.successor.ID)
+		r.ledger, r.filter.After, cause, successor.ID)
 }
 
 // next returns the next pages, which may be none, and whether any can follow.
@@ -200,23 +223,36 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 	case !isFinal && !r.filter.Follow:
 		return nil, false, nil
 	}
-	switch pages, err = r.read(ctx, isFinal); {
-	case len(pages) > 0:
-		r.filter.After = pages[len(pages)-1].Cursor
-		return pages, true, nil
-	case ctx.Err() != nil:
-		return nil, false, context.Cause(ctx)
-	case connect.CodeOf(err) == connect.CodeOutOfRange:
-		return nil, false, fmt.Errorf("%w: %w", ErrPruned, err)
-	case r.successor != nil:
-		return nil, false, r.unreadable(err)
-	case !r.filter.Follow || errors.Is(err, ErrCheckpointTooOld):
-		return nil, false, err
-	case !sleep.For(ctx, retryAfter):
+	pages, err = r.read(ctx, isFinal)
+	if ctx.Err() != nil {
 		return nil, false, context.Cause(ctx)
 	}
-	// For a follower, an outage is only a wait.
-	return nil, true, r.askForSuccessor(ctx)
+	// This comes between reading and yielding, since a slow caller may have let a takeover pass.
+	if r.successor == nil && (len(pages) > 0 || r.filter.Follow) {
+		if err := r.askForSuccessor(ctx); err != nil || r.successor != nil {
+			return nil, true, r.waitOut(ctx, err)
+		}
+	}
+	if len(pages) > 0 {
+		r.filter.After = pages[len(pages)-1].Cursor
+		return pages, true, nil
+	}
+	return nil, true, r.endure(ctx, err)
+}
+
+// endure returns the error that ends the reader, after a read that brought nothing. For a follower, an outage is only a wait.
+func (r *eventReader) endure(ctx context.Context, err error) error {
+	failure, unserved := errors.AsType[*NodeError](err)
+	switch {
+	case connect.CodeOf(err) == connect.CodeOutOfRange && (!r.filter.Follow || !unserved || !failure.mayBeKept()):
+		return fmt.Errorf("%w: %w", ErrPruned, err)
+	case r.successor != nil:
+		err = r.unreadable(r.successor, err)
+	}
+	if !r.filter.Follow || errors.Is(err, ErrCheckpointTooOld) {
+		return err
+	}
+	return r.pause(ctx, err)
 }
 
 func (r *eventReader) read(ctx context.Context, isFinal bool) ([]EventPage, error) {

@@ -39,6 +39,9 @@ type flight struct {
 	refuser  *lane
 	// trouble is the last refusal.
 	trouble error
+	// lapsed is a node's refusal of it as expired. A node says that of one that was saved long ago too, so
+	// from then on no refusal ends it, whatever this machine's clock says.
+	lapsed *Refusal
 	// inquired means that the fate of its predecessor has been looked up.
 	inquired bool
 }

@@ -23,6 +23,7 @@ type Ledger struct {
 	seen      *seen
 	// byName means that the caller asked for a name, which can pass to another ledger.
 	byName bool
+	doubt  *nameDoubt
 }
 
 // seen is the newest block that has been verified on a ledger, through any of its nodes.
@@ -63,7 +64,7 @@ func (c *Client) seenOn(id chain.LedgerID) *seen {
 
 // At returns the same ledger, served by those nodes alone.
 func (l *Ledger) At(urls ...string) *Ledger {
-	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen, byName: l.byName}
+	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen, byName: l.byName, doubt: l.doubt}
 	for _, url := range urls {
 		dial := func() harborv1.LedgerServiceClient { return api.Dial(l.client.http, url) }
 		other.nodes = append(other.nodes, &node{url, sync.OnceValue(dial)})

@@ -215,6 +215,9 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 		s.ended = append(s.ended, func() { s.options.Refused(refusal) })
 	}
 	s.withdraw(f)
+	if refusal.Code == api.RefusedExpired {
+		f.lapsed = refusal
+	}
 	mayPass := refusal.Code == api.RefusedPoolFull || refusal.Code == api.RefusedHalted
 	switch {
 	case isOverdue(f.tx.ID, now):
@@ -232,7 +235,7 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	case f.refuser == nil && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.wait(f, now)
-	case refusal.Code == api.RefusedTooLate || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
+	case f.lapsed != nil || refusal.Code == api.RefusedTooLate || mayPass && s.options.Persist || f.refuser == lane && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.pause(f, lane, now)
 	default:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -201,10 +202,15 @@ func (s *Sender) review(now time.Time) {
 		switch {
 		case !s.options.Persist && !f.accepted && now.Sub(f.started) > s.ledger.client.options.Patience && s.troubleOf(f) != nil:
 			s.giveUp(f)
+			continue
 		case isOverdue(id, now):
 			overdue = append(overdue, id)
+			continue
 		case f.lane != nil && now.After(f.due) && !f.isInBacklog(now) && s.predecessorOf(f) == nil:
 			late = append(late, f)
+		}
+		if f.lapsed != nil {
+			overdue = append(overdue, id)
 		}
 	}
 	s.copyNeglected(late, now)
@@ -216,7 +222,7 @@ func (s *Sender) review(now time.Time) {
 
 func isOverdue(id chain.TxID, now time.Time) bool { return now.After(id.Expiry().Std()) }
 
-// settle proves what became of transactions that are past their expiry by the local clock.
+// settle proves what became of transactions that are past their expiry by the local clock, or by a node's word.
 func (s *Sender) settle(ids []chain.TxID) {
 	settled, err := s.ledger.settle(s.ctx, ids)
 	_, ended := errors.AsType[*Retired](err)
@@ -230,6 +236,9 @@ func (s *Sender) settle(ids []chain.TxID) {
 		case f == nil:
 		case receipt != nil:
 			concluded = append(concluded, conclusion{f, receipt, nil})
+		case final && f.lapsed != nil && !isOverdue(id, now):
+			// The refusal names the clock that is wrong.
+			concluded = append(concluded, conclusion{f, nil, fmt.Errorf("%.400s: %w", f.lapsed.Detail, ErrExpired)})
 		case final:
 			concluded = append(concluded, conclusion{f, nil, ErrExpired})
 		case ended || min(now.Sub(f.started), now.Sub(id.Expiry().Std())) > s.ledger.client.options.Patience:

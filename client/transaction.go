@@ -27,8 +27,20 @@ type Transaction struct {
 	Retired *Retired
 }
 
-// Transaction finds out where a transaction stands, waiting up to wait for that to become final.
+// Transaction finds out where a transaction stands, waiting up to wait for that to become final. An id does not name its
+// ledger. So if this one was asked for by a name that another may have had in the transaction's time, an error takes the place of expired.
 func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
+	found, err := l.findFate(ctx, id, wait)
+	if err == nil && found.Status == api.StatusExpired {
+		err = l.checkNoNamesakeHolds(ctx, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+func (l *Ledger) findFate(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
 	until := time.Now().Add(min(wait, api.MaxWait))
 	found, err := l.lookUp(ctx, id, 0)
 	if err != nil || found.Status == api.StatusPending || found.Status == api.StatusUnknown {
@@ -53,11 +65,15 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 	return found, nil
 }
 
-// Holds reports whether some node proves that a transaction is saved. False proves nothing, which
-// makes it much cheaper than Transaction for one that has expired.
+// Holds reports whether some node proves that a transaction is saved. False proves nothing.
 func (l *Ledger) Holds(ctx context.Context, id chain.TxID) bool {
-	found, err := l.lookUp(ctx, id, 0)
+	found, err := l.Glance(ctx, id)
 	return err == nil && found.Receipt != nil
+}
+
+// Glance is Transaction on the word of a few nodes, which is much cheaper for one that has expired. Only a receipt is proven.
+func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error) {
+	return l.lookUp(ctx, id, 0)
 }
 
 func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {

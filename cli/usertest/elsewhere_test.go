@@ -1,0 +1,29 @@
+package usertest
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+)
+
+func TestAPaymentIsNotCalledExpiredWhereItsLedgerCouldNotBeChecked(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 1 --consumers 2")
+	signed := sh.run("pay --ledger tessel --from alice --to bob --amount 25 --sign-only --expires-in 8s")
+	sh.refuse("appears twice", "tx send", sh.file(strings.Replace(signed, "{", `{"ledger":"quill",`, 1)))
+	show := "tx show --ledger quill " + sh.json("tx send", sh.file(signed))["id"].(string)
+	sh.refuse("--after is empty", "pay --ledger quill --from alice --to bob --amount 25 --after", "")
+	sh.await("quill has outlived the payment", func() bool {
+		_, failure, _ := sh.try(show)
+		return strings.Contains(failure, "saved on tessel")
+	})
+
+	control := devnet.Control(sh.home, "v0")
+	require.NoError(t, control.Hold(t.Context(), "tessel"))
+	sh.await("tessel alone is named as unchecked", func() bool { return strings.Contains(sh.run("--json "+show), `"unchecked_ledger_ids":[2]`) })
+	require.NoError(t, control.Hold(t.Context(), "provider"))
+	sh.refuse("cannot be checked without the provider", show)
+}
