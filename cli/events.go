@@ -41,7 +41,14 @@ that has been taken over go on with those of its successor.`,
 				return err
 			}
 		}
-		switch err = p.printEvents(command.Context(), *name, filter); {
+		filter.Waiting = p.noteWaits()
+		read := func(ctx context.Context) error { return p.printEvents(ctx, *name, &filter) }
+		if filter.Follow {
+			err = p.KeepConnected(command.Context(), read)
+		} else {
+			err = read(command.Context())
+		}
+		switch {
 		case filter.Follow && command.Context().Err() != nil:
 			// An interrupt is the way to stop following.
 			err = nil
@@ -56,15 +63,19 @@ that has been taken over go on with those of its successor.`,
 // remindEvery spaces the notes of a follower that waits out an outage.
 const remindEvery = time.Minute
 
-func (p *program) printEvents(ctx context.Context, name string, filter client.EventFilter) error {
+func (p *program) noteWaits() func(cause error) {
 	var told time.Time
-	filter.Waiting = func(cause error) {
+	return func(cause error) {
 		// A script's log should show this too, since deposits go unreported meanwhile.
 		if time.Since(told) > remindEvery {
 			told = time.Now()
 			fmt.Fprintln(p.Err, console.Text(fmt.Sprintf("Waiting, since %v.", cause)))
 		}
 	}
+}
+
+// printEvents moves the filter's cursor along, so that it can be called again.
+func (p *program) printEvents(ctx context.Context, name string, filter *client.EventFilter) error {
 	var ledger *client.Ledger
 	err := poll(ctx, func() (_ bool, err error) {
 		if ledger, err = p.ledger(ctx, name); filter.Follow && client.IsOutage(err) {
@@ -77,7 +88,7 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 		return err
 	}
 	book, count := p.addressBook(), 0
-	for page, err := range ledger.Events(ctx, filter) {
+	for page, err := range ledger.Events(ctx, *filter) {
 		if err != nil {
 			return err
 		}
@@ -88,6 +99,7 @@ func (p *program) printEvents(ctx context.Context, name string, filter client.Ev
 		if err != nil {
 			return err
 		}
+		filter.After = page.Cursor
 	}
 	if count == 0 {
 		p.Progress("There are no such events on %s yet.", ledger.Name())

@@ -24,6 +24,8 @@ type Profile struct {
 	Providers []string `json:"providers"`
 	// Published is what the validators published when the profile last looked. See Follow.
 	Published []string `json:"published,omitempty"`
+	// LookDue means that the checkpoint has shown signs of a move since that look.
+	LookDue bool `json:"look_due,omitempty"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.

@@ -5,28 +5,50 @@ import (
 	"slices"
 	"time"
 
-	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
-	"harbor/light"
+	"harbor/internal/sleep"
 )
 
-const (
-	// lookEvery is how often a profile that is in use looks for a move that the set does not show.
-	lookEvery = time.Hour
-	// lookWithin bounds what a look adds to a command.
-	lookWithin = 2 * time.Second
-)
+// lookWithin bounds what a look adds to a command, and spaces the checks of one that runs for long.
+const lookWithin = 2 * time.Second
 
 // FollowMoves keeps a home able to find the network while validators come, go and move, and its
-// trust within their periods. It is called before the client's checkpoint is saved, and mostly asks nothing.
+// trust within their periods. It mostly asks nothing.
 func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 	stored, err := h.Profile()
-	if err != nil || len(stored.Published) == 0 || !mayHaveMoved(stored.Checkpoint, c.Profile().Checkpoint) {
+	if err != nil || len(stored.Published) == 0 || !home.IsLookDue(stored, c.Profile().Checkpoint) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
+	return look(ctx, h, c)
+}
+
+// AwaitMove is FollowMoves for as long as a command runs. It reports true once the home has other URLs or
+// another trust than the client, whoever found them, and false when the context ends.
+func AwaitMove(ctx context.Context, h home.Home, c *client.Client) bool {
+	for looked := time.Now(); sleep.For(ctx, lookWithin); {
+		stored, err := h.Profile()
+		if err != nil {
+			continue
+		}
+		own := c.Profile()
+		if !slices.Equal(stored.Providers, own.Providers) || stored.TrustFor != own.TrustFor {
+			return true
+		}
+		// A quiet consumer's headers seldom date the checkpoint, so the hour is by the clock too.
+		isDue := home.IsLookDue(stored, own.Checkpoint) || time.Since(looked) > home.LookEvery
+		if len(stored.Published) > 0 && isDue && look(ctx, h, c) == nil {
+			looked = time.Now()
+		}
+	}
+	return false
+}
+
+func look(ctx context.Context, h home.Home, c *client.Client) error {
+	// A move that the client learns of from here on is left for the next look.
+	basis := c.Profile()
 	published, err := PublishedURLs(ctx, c.Provider())
 	if err != nil {
 		return err
@@ -38,11 +60,7 @@ func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 	return h.EditProfile(func(profile *client.Profile) {
 		profile.Follow(published)
 		shorten(profile)
+		profile.Merge(basis)
+		profile.LookDue = false
 	})
-}
-
-func mayHaveMoved(before, after light.Checkpoint) bool {
-	samePlace := func(a, b chain.Validator) bool { return a.Name == b.Name && a.Address == b.Address }
-	return after.ProviderHeight > before.ProviderHeight &&
-		(after.Time.Std().Truncate(lookEvery).After(before.Time.Std()) || !slices.EqualFunc(before.Set.Members(), after.Set.Members(), samePlace))
 }

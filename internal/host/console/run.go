@@ -66,9 +66,7 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 			// The command has done its work, and a later one will look again.
 			_ = network.FollowMoves(ctx, c.Home, c.connection.Client)
 		}
-		if err := c.connection.Close(); err != nil {
-			c.Progress("The profile's checkpoint could not be moved forward: %v", err)
-		}
+		c.disconnect()
 	}
 	if err == nil {
 		return 0

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"harbor/chain"
 	"harbor/client"
+	"harbor/light"
 )
 
 // saveInterval spaces the saves of a program that runs for long, since each one is flushed.
@@ -95,7 +98,22 @@ func (h Home) Connect(options client.Options) (*Connection, error) {
 }
 
 func (c *Connection) save(learned client.Profile) error {
-	return c.home.EditProfile(func(stored *client.Profile) { stored.Merge(learned) })
+	return c.home.EditProfile(func(stored *client.Profile) {
+		// Merging would otherwise use up the signs, for every command of this home.
+		stored.LookDue = IsLookDue(stored, learned.Checkpoint)
+		stored.Merge(learned)
+	})
+}
+
+// LookEvery is how often a profile that is in use looks for a move that the set does not show.
+const LookEvery = time.Hour
+
+// IsLookDue reports whether validators may have moved since a stored profile last looked, given a client's checkpoint.
+func IsLookDue(stored *client.Profile, after light.Checkpoint) bool {
+	before := stored.Checkpoint
+	samePlace := func(a, b chain.Validator) bool { return a.Name == b.Name && a.Address == b.Address }
+	return stored.LookDue || after.ProviderHeight > before.ProviderHeight &&
+		(after.Time.Std().Truncate(LookEvery).After(before.Time.Std()) || !slices.EqualFunc(before.Set.Members(), after.Set.Members(), samePlace))
 }
 
 // Close saves what the client has learned, and ends its idle connections.

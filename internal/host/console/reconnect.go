@@ -1,0 +1,42 @@
+package console
+
+import (
+	"context"
+
+	"harbor/internal/genesis/network"
+)
+
+// KeepConnected runs a task that lasts, with Connect. Whenever validators have moved, it ends the task's
+// context, and runs it again with a client of their new URLs.
+func (c *Console) KeepConnected(ctx context.Context, task func(context.Context) error) error {
+	if c.Node != "" {
+		return task(ctx)
+	}
+	for {
+		current, err := c.Connect()
+		if err != nil {
+			return err
+		}
+		turn, endTurn := context.WithCancel(ctx)
+		moved := make(chan bool)
+		go func() {
+			hasMoved := network.AwaitMove(turn, c.Home, current)
+			endTurn()
+			moved <- hasMoved
+		}()
+		err = task(turn)
+		endTurn()
+		if !<-moved || ctx.Err() != nil {
+			return err
+		}
+		c.disconnect()
+	}
+}
+
+// disconnect saves what the client has learned.
+func (c *Console) disconnect() {
+	if err := c.connection.Close(); err != nil {
+		c.Progress("The profile's checkpoint could not be moved forward: %v", err)
+	}
+	c.connection = nil
+}
