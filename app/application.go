@@ -70,7 +70,7 @@ func (a *Application) Operation(kind string) AnyOperation {
 			return operation
 		}
 	}
-	for _, operation := range a.commonOperations() {
+	for _, operation := range commonOperations {
 		if operation.Kind() == kind {
 			return operation
 		}
@@ -78,17 +78,23 @@ func (a *Application) Operation(kind string) AnyOperation {
 	return nil
 }
 
-func (a *Application) commonOperations() []AnyOperation {
-	if slices.ContainsFunc(a.Operations, freesFunds) {
-		return freeOperations
-	}
-	return foreignOperations
+// freesFunds reports whether users may move the ledger's own currency with the operations of every ledger.
+func (a *Application) freesFunds(at *Moment) bool {
+	return slices.ContainsFunc(a.Operations, func(operation AnyOperation) bool {
+		marked, can := operation.(interface{ freesFunds(*Moment) bool })
+		return can && marked.freesFunds(at)
+	})
 }
 
 // AllQueries returns the queries that every application has, and then its own.
 func (a *Application) AllQueries() []AnyQuery {
-	return append([]AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit}, a.Queries...)
+	return slices.Concat(commonQueries, a.Queries)
 }
+
+var commonQueries = []AnyQuery{Balance, Supply, Assets, TraceTransfer, FeeCredit}
+
+// IsCommon reports whether every application has a query. No version of an application changes such a query's answers.
+func IsCommon(query AnyQuery) bool { return slices.Contains(commonQueries, query) }
 
 // Query returns the one of AllQueries that has a name, or nil.
 func (a *Application) Query(name string) AnyQuery {

@@ -30,7 +30,9 @@ var declared = struct {
 	collections map[string][]declaration
 	// homes are the scopes that declare an operation or a query.
 	homes map[string]bool
-}{collections: map[string][]declaration{}, homes: map[string]bool{}}
+	// handlers counts how often each operation or query was declared.
+	handlers map[home]int
+}{collections: map[string][]declaration{}, homes: map[string]bool{}, handlers: map[home]int{}}
 
 // declaredBy describes the caller of the function that calls it, but for so many frames more.
 func declaredBy(skip int) declaration {
@@ -53,21 +55,22 @@ func packageOf(function string) string {
 	return folder + name
 }
 
-// declareHandler returns the scope of an operation or a query that is being declared.
-func declareHandler() string {
-	scope := declaredBy(1).scope
+// declareHandler notes an operation or a query that is being declared.
+func declareHandler(name string) home {
+	h := home{declaredBy(1), name}
 	declared.Lock()
 	defer declared.Unlock()
-	declared.homes[scope] = true
-	return scope
+	declared.homes[h.scope] = true
+	declared.handlers[h]++
+	return h
 }
 
 func declareCollection(name string) {
 	d := declaredBy(1)
 	declared.Lock()
 	defer declared.Unlock()
-	// A function that builds an application may run twice.
-	if !slices.Contains(declared.collections[name], d) {
+	// Tests build applications side by side, where repeats cannot be counted against those of the handlers.
+	if !d.isLocal || !slices.Contains(declared.collections[name], d) {
 		declared.collections[name] = append(declared.collections[name], d)
 	}
 }
@@ -90,37 +93,44 @@ func (d declaration) isOf(scopes []string) bool {
 
 // checkCollections refuses two collections with one name, each of which would read the other's entries.
 func (a *Application) checkCollections() error {
+	declared.Lock()
+	defer declared.Unlock()
 	var scopes []string
-	for _, operation := range a.Operations {
-		scopes = append(scopes, scopeOf(operation))
-	}
-	for _, query := range a.Queries {
-		scopes = append(scopes, scopeOf(query))
+	// A function that builds the application again repeats its collections, but also its handlers, which
+	// one application cannot have twice.
+	builds := 1
+	for _, h := range slices.Concat(homesOf(a.Operations), homesOf(a.Queries)) {
+		scopes, builds = append(scopes, h.scope), max(builds, declared.handlers[h])
 	}
 	for _, hook := range []any{a.EveryBlock, a.OnArrival, a.OnReturn} {
 		if function := runtime.FuncForPC(reflect.ValueOf(hook).Pointer()); function != nil {
 			scopes = append(scopes, packageOf(function.Name()))
 		}
 	}
-	declared.Lock()
-	defer declared.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(declared.collections)) {
 		own := slices.DeleteFunc(slices.Clone(declared.collections[name]), func(d declaration) bool { return !d.isOf(scopes) })
-		if len(own) > 1 {
-			return fmt.Errorf("application %s has two collections named %q, at %s and at %s; rename one", a.Name, name, own[0].place, own[1].place)
+		for i, d := range own {
+			if d != own[0] || i == builds {
+				return fmt.Errorf("application %s has two collections named %q, at %s and at %s; rename one", a.Name, name, own[0].place, d.place)
+			}
 		}
 	}
 	return nil
 }
 
-// A home is the scope in which an operation or a query was declared.
-type home string
+// A home is the declaration of an operation or a query.
+type home struct {
+	declaration
+	handler string
+}
 
-func (h home) scope() string { return string(h) }
+func (h home) declaredAt() home { return h }
 
-func scopeOf(handler any) string {
-	if known, is := handler.(interface{ scope() string }); is {
-		return known.scope()
+func homesOf[Handler any](handlers []Handler) (homes []home) {
+	for _, handler := range handlers {
+		if known, is := any(handler).(interface{ declaredAt() home }); is {
+			homes = append(homes, known.declaredAt())
+		}
 	}
-	return ""
+	return homes
 }

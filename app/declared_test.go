@@ -7,6 +7,8 @@ import (
 
 	"harbor/app"
 	"harbor/app/testdata/game"
+	"harbor/app/testdata/rebuilt"
+	"harbor/app/testdata/vaults"
 	"harbor/apps/items"
 	"harbor/internal/crosschain/provider"
 )
@@ -38,4 +40,11 @@ func TestAMapAndACellCannotShareAName(t *testing.T) {
 	cell, entries := app.NewCell[bool]("same"), app.NewMap[uint8, bool]("same")
 	both := app.NewQuery("both", func(v *app.View, key uint8) (bool, error) { return cell.Get(v) && entries.Has(v, key), nil })
 	require.ErrorContains(t, (&app.Application{Name: "same", Version: 1, Queries: []app.AnyQuery{both}}).Check(), `two collections named "same"`)
+}
+
+func TestOneFunctionMayDeclareANameAgainOnlyToBuildItsApplicationAgain(t *testing.T) {
+	require.ErrorContains(t, vaults.Application.Check(), `two collections named "saved"`)
+	require.ErrorContains(t, vaults.Application.Check(), "vaults/vaults.go:8")
+	require.NoError(t, rebuilt.First.Check())
+	require.NoError(t, rebuilt.Second.Check())
 }

@@ -9,7 +9,7 @@ import (
 // Describe lists the application's operations and queries, with those that every application has.
 func (a *Application) Describe() *schema.Application {
 	described := &schema.Application{Name: a.Name}
-	for _, operation := range slices.Concat(a.Operations, a.commonOperations()) {
+	for _, operation := range slices.Concat(a.Operations, commonOperations) {
 		if _, err := described.Operation(operation.Kind()); err != nil {
 			described.Operations = append(described.Operations, operation.Describe())
 		}

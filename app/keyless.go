@@ -18,9 +18,9 @@ var (
 // IsClosed reports whether an account is one of Harbor's own that no user may put funds in, on any ledger.
 func IsClosed(account chain.Address) bool { return slices.Contains(closed[:], account) }
 
-// Serve tells the run whose block it is, so that it knows that application's accounts.
+// Serve tells the run whose block it is, so that it knows that application's accounts and whether it frees funds.
 func (r *Run) Serve(a *Application) *Run {
-	r.isKeyless = a.IsKeyless
+	r.application = a
 	state := NewUnmeteredView(r.store, Namespace, Moment{})
 	r.hasCredits = state.Rules >= chain.FairRules && state.HasFeeCredits()
 	return r
@@ -29,8 +29,8 @@ func (r *Run) Serve(a *Application) *Run {
 // IsKeyless reports whether an account is one of Harbor's or the application's own, which no key controls.
 // It is false before version 3 of Harbor's rules.
 func (c *Context) IsKeyless(account chain.Address) bool {
-	return c.Rules >= chain.FairRules &&
-		(account == feePool || IsClosed(account) || c.run.isKeyless != nil && c.run.isKeyless(&c.View, account))
+	isOwn := c.run.application.IsKeyless
+	return c.Rules >= chain.FairRules && (account == feePool || IsClosed(account) || isOwn != nil && isOwn(&c.View, account))
 }
 
 // CheckPayee refuses an account in which a user's payment would be lost. That is any without a key but

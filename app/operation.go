@@ -2,6 +2,7 @@ package app
 
 import (
 	"encoding/json"
+	"reflect"
 
 	"harbor/app/schema"
 	"harbor/chain"
@@ -27,6 +28,8 @@ type Step interface {
 	Apply(*Context) error
 	// FirstRules is the version of Harbor's own rules that the step needs, or 0.
 	FirstRules() uint32
+	// CheckUnder makes the checks of the arguments that only some versions of Harbor's rules make.
+	CheckUnder(rules uint32) error
 	// IsVital reports whether its operation is marked Vital.
 	IsVital() bool
 	// Spends is what its operation says that it takes from the sender's balance, or 0.
@@ -38,46 +41,55 @@ type Step interface {
 
 // An Operation is one kind of change, whose arguments are a T. If T has a method Check() error, a
 // node calls it first and refuses the transaction at once if it fails.
+//
+// Since, Vital and the other marks each return a changed copy, since applications share operations.
 type Operation[T any] struct {
 	home
 	kind  string
 	codec codec.Codec[T]
 	apply func(*Context, T) error
-	since uint32
-	rules uint32
-	vital bool
-	frees bool
-	hints func(*Hints, T)
-	spend func(*View, T) uint64
+	// byPointer is whether T is a pointer, which hides its methods from a pointer to the arguments.
+	byPointer bool
+	since     uint32
+	rules     uint32
+	vital     bool
+	frees     bool
+	// freesSince is 0 unless FreeingFundsSince has named a version.
+	freesSince uint32
+	hints      func(*Hints, T)
+	spend      func(*View, T) uint64
 }
 
 // NewOperation declares an operation. If apply returns an error or panics, its whole transaction is
 // saved as failed and changes nothing but the fee.
 func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[T] {
 	mustBeName(kind)
-	return &Operation[T]{home: home(declareHandler()), kind: kind, codec: codec.For[T](), apply: apply, since: 1}
+	return &Operation[T]{
+		home: declareHandler(kind), kind: kind, codec: codec.For[T](), apply: apply,
+		byPointer: reflect.TypeFor[T]().Kind() == reflect.Pointer, since: 1,
+	}
 }
 
 // Touching gives the operation a function that names the entries that it will probably touch, which
 // makes it faster in a large state. The function must not change the arguments.
-func (o *Operation[T]) Touching(hints func(*Hints, T)) *Operation[T] {
+func (o Operation[T]) Touching(hints func(*Hints, T)) *Operation[T] {
 	o.hints = hints
-	return o
+	return &o
 }
 
 // Spending gives the operation a function that says how much of the ledger's own currency it takes from
 // the sender. Nodes then accept no more of a sender's transactions than can all pay their fees. It
 // changes no result.
-func (o *Operation[T]) Spending(amount func(*View, T) uint64) *Operation[T] {
+func (o Operation[T]) Spending(amount func(*View, T) uint64) *Operation[T] {
 	o.spend = amount
-	return o
+	return &o
 }
 
 // Since marks an operation that a later version brought. Until that version is in force the
 // operation is unknown, as it is to nodes that still run the old program.
-func (o *Operation[T]) Since(version uint32) *Operation[T] {
+func (o Operation[T]) Since(version uint32) *Operation[T] {
 	o.since = version
-	return o
+	return &o
 }
 
 // FirstVersion implements AnyOperation.
@@ -86,31 +98,35 @@ func (o *Operation[T]) FirstVersion() uint32 { return o.since }
 // SinceRules is Since for an operation that needs a version of Harbor's own rules. It is known from
 // the block after the one in which the ledger moves to them. Where only some arguments need them,
 // T says so with a method FirstRules() uint32.
-func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
+func (o Operation[T]) SinceRules(version uint32) *Operation[T] {
 	o.rules = version
-	return o
+	return &o
 }
 
 // Vital marks an operation that must work even when the ledger's state is full, such as taking funds
 // out. What it adds is neither refused nor priced, so the operation must bound that itself, or
 // call Context.WaiveVital.
-func (o *Operation[T]) Vital() *Operation[T] {
+func (o Operation[T]) Vital() *Operation[T] {
 	o.vital = true
-	return o
+	return &o
 }
 
-// FreeingFunds marks an operation that lets any sender pay any of its balance to anyone. On a ledger
-// that has one, SendTransfer also lets the sender take that balance to other ledgers.
-func (o *Operation[T]) FreeingFunds() *Operation[T] {
+// FreeingFunds marks an operation that lets any sender pay any of its balance to anyone. While a ledger
+// has one, SendTransfer also lets the sender take that balance to other ledgers.
+func (o Operation[T]) FreeingFunds() *Operation[T] {
 	o.frees = true
-	return o
+	return &o
 }
 
-func (o *Operation[T]) freesFunds() bool { return o.frees }
+// FreeingFundsSince is FreeingFunds for a currency that a later version opens.
+func (o Operation[T]) FreeingFundsSince(version uint32) *Operation[T] {
+	o.frees, o.freesSince = true, version
+	return &o
+}
 
-func freesFunds(operation AnyOperation) bool {
-	marked, can := operation.(interface{ freesFunds() bool })
-	return can && marked.freesFunds()
+func (o *Operation[T]) freesFunds(at *Moment) bool {
+	// Earlier rules freed funds even under a version that lacks the operation, and their blocks must replay.
+	return o.frees && o.freesSince <= at.Version && (o.since <= at.Version || at.Rules < chain.StrictRules)
 }
 
 // Kind returns the operation's name.
@@ -158,7 +174,19 @@ func (s *step[T]) decode(body []byte) (err error) {
 	if s.arguments, err = s.operation.codec.Decode(body); err != nil {
 		return err
 	}
-	if checker, ok := any(&s.arguments).(interface{ Check() error }); ok {
+	return check(&s.arguments)
+}
+
+func (s *step[T]) CheckUnder(rules uint32) (err error) {
+	if !s.operation.byPointer || rules < chain.StrictRules {
+		return nil
+	}
+	defer recoverInto(&err)
+	return check(s.arguments)
+}
+
+func check(arguments any) error {
+	if checker, ok := arguments.(interface{ Check() error }); ok {
 		return checker.Check()
 	}
 	return nil

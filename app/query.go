@@ -26,7 +26,7 @@ type Query[Request, Answer any] struct {
 // NewQuery declares a query. Its request and its answer travel as JSON.
 func NewQuery[Request, Answer any](name string, answer func(*View, Request) (Answer, error)) *Query[Request, Answer] {
 	mustBeName(name)
-	return &Query[Request, Answer]{home(declareHandler()), name, answer}
+	return &Query[Request, Answer]{declareHandler(name), name, answer}
 }
 
 // Name returns the query's name.

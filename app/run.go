@@ -19,8 +19,8 @@ type Run struct {
 	value []byte
 	hints *Hints
 	// growth is the change in the size of the state.
-	growth    int64
-	isKeyless func(*View, chain.Address) bool
+	growth      int64
+	application *Application
 	// hasCredits is false only while no account has fee credit.
 	hasCredits bool
 }
@@ -31,7 +31,9 @@ type write struct {
 }
 
 // NewRun starts a run over store.
-func NewRun(store Store) *Run { return &Run{store: store, meter: meter{left: math.MaxUint64}} }
+func NewRun(store Store) *Run {
+	return &Run{store: store, meter: meter{left: math.MaxUint64}, application: new(Application)}
+}
 
 // Context returns a context that is confined to one namespace.
 func (r *Run) Context(namespace string, moment Moment) *Context {

@@ -75,46 +75,35 @@ type AssetPayment struct {
 // Check refuses a payment that could never succeed.
 func (p AssetPayment) Check() error { return Remittance{To: p.To, Amount: p.Amount}.Check() }
 
-// The operations of every ledger. They move the ledger's own currency only if its application has an
-// operation that is marked FreeingFunds, as payments.Pay is.
-var (
-	SendTransfer = sendOperation(anyAsset)
-	PayAsset     = payOperation(anyAsset)
+// SendTransfer starts a transfer to another ledger. It is vital, since it takes funds out, and ExitRoom bounds what it adds.
+var SendTransfer = NewOperation("harbor-send", func(c *Context, r Remittance) error {
+	if err := c.checkFree(r.Asset); err != nil {
+		return err
+	}
+	_, err := c.Send(c.Sender, r)
+	return err
+}).SinceRules(AssetRules).Vital().Spending(func(v *View, r Remittance) uint64 { return v.ownPart(r.Asset, r.Amount) })
 
-	freeOperations    = []AnyOperation{SendTransfer, PayAsset, Sponsor}
-	foreignOperations = []AnyOperation{sendOperation(foreignAsset), payOperation(foreignAsset), Sponsor}
-)
+// PayAsset pays any asset to an account of the same ledger.
+var PayAsset = NewOperation("harbor-pay", func(c *Context, p AssetPayment) error {
+	if err := c.checkFree(p.Asset); err != nil {
+		return err
+	}
+	if err := c.CheckPayee(p.To); err != nil {
+		return err
+	}
+	return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
+}).SinceRules(AssetRules).Spending(func(v *View, p AssetPayment) uint64 { return v.ownPart(p.Asset, p.Amount) })
 
-func anyAsset(*Context, chain.Asset) error { return nil }
+var commonOperations = []AnyOperation{SendTransfer, PayAsset, Sponsor}
 
-func foreignAsset(c *Context, asset chain.Asset) error {
-	if c.isOwn(asset) {
+// checkFree refuses the ledger's own currency, unless the application has an operation that is marked
+// FreeingFunds, as payments.Pay is.
+func (c *Context) checkFree(asset chain.Asset) error {
+	if !c.run.application.freesFunds(&c.Moment) && c.isOwn(asset) {
 		return ErrNotAllowed.Because("only this ledger's application moves its own currency")
 	}
 	return nil
-}
-
-// sendOperation is vital, since it takes funds out, and ExitRoom bounds what it adds.
-func sendOperation(allow func(*Context, chain.Asset) error) *Operation[Remittance] {
-	return NewOperation("harbor-send", func(c *Context, r Remittance) error {
-		if err := allow(c, r.Asset); err != nil {
-			return err
-		}
-		_, err := c.Send(c.Sender, r)
-		return err
-	}).SinceRules(AssetRules).Vital().Spending(func(v *View, r Remittance) uint64 { return v.ownPart(r.Asset, r.Amount) })
-}
-
-func payOperation(allow func(*Context, chain.Asset) error) *Operation[AssetPayment] {
-	return NewOperation("harbor-pay", func(c *Context, p AssetPayment) error {
-		if err := allow(c, p.Asset); err != nil {
-			return err
-		}
-		if err := c.CheckPayee(p.To); err != nil {
-			return err
-		}
-		return c.TransferAsset(c.Sender, p.To, p.Asset, p.Amount)
-	}).SinceRules(AssetRules).Spending(func(v *View, p AssetPayment) uint64 { return v.ownPart(p.Asset, p.Amount) })
 }
 
 // ownPart returns how much of an amount is in the ledger's own currency.

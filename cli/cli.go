@@ -31,12 +31,11 @@ func Main(applications ...*app.Application) {
 // A program is one run of the command. Each subcommand is built by one of its methods.
 type program struct {
 	*console.Console
-	// applications are those that a consumer can run here, the builder's own first.
-	applications []*app.Application
 }
 
 func newProgram(c *console.Console, own []*app.Application) *program {
-	return &program{Console: c, applications: slices.Concat(own, builtInApplications())}
+	c.Applications = slices.Concat(own, builtInApplications())
+	return &program{Console: c}
 }
 
 func (p *program) root() *cobra.Command {
@@ -58,7 +57,7 @@ func (p *program) root() *cobra.Command {
 
 // application returns the application of a name, if this program holds it.
 func (p *program) application(name string) (*app.Application, error) {
-	for _, application := range p.applications {
+	for _, application := range p.Applications {
 		if application.Name == name {
 			return application, application.Check()
 		}
@@ -69,7 +68,7 @@ func (p *program) application(name string) (*app.Application, error) {
 
 func (p *program) applicationNames() []string {
 	var names []string
-	for _, application := range p.applications {
+	for _, application := range p.Applications {
 		if !slices.Contains(names, application.Name) {
 			names = append(names, application.Name)
 		}

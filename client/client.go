@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harbor/api"
+	"harbor/app"
 	"harbor/chain"
 )
 
@@ -35,6 +36,9 @@ type Options struct {
 	Save func(Profile)
 	// Patience is how long a call goes on while no node serves it.
 	Patience time.Duration
+	// Applications are those whose queries this program runs. Query then proves that a ledger has not moved past
+	// their versions. For any other query of an upgraded ledger, it can only check that the node's answer agrees.
+	Applications []*app.Application
 }
 
 // A Client reaches the ledgers of one network. It is safe for concurrent use.

@@ -122,7 +122,7 @@ func (l *Ledger) believeOpening(ctx context.Context, account chain.Address, proo
 	if err != nil {
 		return Entry{}, err
 	}
-	held, err := runOverProof(&chain.Header{Domain: l.domain, State: genesis.FirstState}, proof, app.Balance.Name(),
+	held, err := runOverProof(&chain.Header{Domain: l.domain, State: genesis.FirstState}, &harborv1.QueryResponse{Proof: proof}, app.Balance, nil,
 		func(view *app.View) (uint64, error) { return view.Balance(account), nil })
 	opening := chain.Event{Kind: OpeningBalance, To: account, Amount: held.Value}
 	return Entry{Event: Event{Ledger: l.domain.Ledger, Time: genesis.Time, Event: opening}}, err

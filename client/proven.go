@@ -1,13 +1,20 @@
 package client
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
-	"reflect"
 
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/storage/state"
 )
+
+// ErrOutdated means that a ledger runs another version of its application than this program has. The program's
+// own query would read only part of the state, and could give a false answer over a true proof.
+var ErrOutdated = errors.New("this program's application is out of date")
 
 // An outcome is what a query gave over a proof. Its failure is proven, as its answer is.
 type outcome[Value any] struct {
@@ -15,32 +22,61 @@ type outcome[Value any] struct {
 	failure error
 }
 
-// runOverProof runs a query over the part of a block's state that a proof shows.
-//
-// A proof need not show which of Harbor's rules the ledger is on, and one from release 0.1.0 does
-// not. Its answer is then believed only if every version gives the same.
-func runOverProof[Value any](header *chain.Header, proof []byte, name string, run func(*app.View) (Value, error)) (o outcome[Value], _ error) {
-	partial, err := state.OpenProof(header.State, proof)
+// runOverProof runs a query over the part of a block's state that a node's proof shows.
+func runOverProof[Value any](
+	header *chain.Header, response *harborv1.QueryResponse, query app.AnyQuery, held []*app.Application, run func(*app.View) (Value, error),
+) (o outcome[Value], _ error) {
+	partial, err := state.OpenProof(header.State, response.Proof)
 	if err != nil {
 		return o, fmt.Errorf("it sent a false proof: %w", err)
 	}
-	oldest := app.RulesOf(partial)
-	newest := oldest
+	rules := app.RulesOf(partial)
 	if partial.Err() != nil {
-		newest = chain.NewestRules
-		// The same bytes have just opened, and a fresh view of them has no error yet.
-		partial, _ = state.OpenProof(header.State, proof)
+		return o, errors.New("its proof lacks the version of the rules")
 	}
 	o.Height, o.Time = header.Height, header.Time
-	for rules := oldest; rules <= newest; rules++ {
-		value, failure := run(app.NewView(partial, app.Namespace, app.Moment{Domain: header.Domain, Height: o.Height, Time: o.Time, Rules: rules}))
-		if err := partial.Err(); err != nil {
-			return o, fmt.Errorf("its proof lacks what query %s reads, so it lies or runs another version: %w", name, err)
+	isCurrent := header.Ledger == chain.ProviderID || app.IsCommon(query)
+	if !isCurrent {
+		terms := consumer.TermsOf(partial, rules)
+		if partial.Err() != nil {
+			if rules >= chain.StrictRules {
+				return o, errors.New("its proof lacks the version of the application")
+			}
+			// Before these rules a node need not prove it. The same bytes have just opened, and a fresh view has no error.
+			partial, _ = state.OpenProof(header.State, response.Proof)
 		}
-		if rules > oldest && (!reflect.DeepEqual(value, o.Value) || app.FailureCode(failure) != app.FailureCode(o.failure)) {
-			return o, fmt.Errorf("its proof lacks the version of the rules, on which query %s depends, so it lies or runs an older program", name)
+		own, isKnown := versionOf(query, terms.Application, held)
+		if isKnown && terms.Version > own {
+			o.failure = fmt.Errorf("%w: the ledger runs version %d of %s, and this program has %d; get a newer one from its builder",
+				ErrOutdated, terms.Version, terms.Application, own)
+			return o, nil
 		}
-		o.Value, o.failure = value, failure
+		isCurrent = isKnown || terms.Version == 1
+	}
+	o.Value, o.failure = run(app.NewView(partial, app.Namespace, app.Moment{Domain: header.Domain, Height: o.Height, Time: o.Time, Rules: rules}))
+	if err := partial.Err(); err != nil {
+		return o, fmt.Errorf("its proof lacks what query %s reads, so it lies or runs another version: %w", query.Name(), err)
+	}
+	if !isCurrent && !o.agreesWith(response) {
+		return o, fmt.Errorf("its own answer to query %s is another, so it lies or %w", query.Name(), ErrOutdated)
 	}
 	return o, nil
+}
+
+// versionOf returns the version of the named application that a query is from.
+func versionOf(query app.AnyQuery, name string, held []*app.Application) (version uint32, isKnown bool) {
+	for _, application := range held {
+		if application.Name == name && application.Query(query.Name()) == query {
+			return application.Version, true
+		}
+	}
+	return 0, false
+}
+
+func (o *outcome[Value]) agreesWith(response *harborv1.QueryResponse) bool {
+	if o.failure != nil {
+		return app.FailureCode(o.failure) == response.Failure
+	}
+	text, err := json.Marshal(o.Value)
+	return err == nil && string(text) == response.AnswerJson
 }

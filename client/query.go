@@ -25,7 +25,7 @@ func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[
 	if err != nil {
 		return Answer[Value]{}, err
 	}
-	return prove(ctx, l, query.Name(), text, func(view *app.View) (Value, error) { return query.Answer(view, request) })
+	return prove(ctx, l, query, text, func(view *app.View) (Value, error) { return query.Answer(view, request) })
 }
 
 // QueryPages follows a paged query from a first request to its end. Take is given each page, and
@@ -43,7 +43,7 @@ func QueryPages[Request, Page any](ctx context.Context, l *Ledger, query *app.Qu
 
 // QueryJSON is Query for a caller that finds the query by name, with app.Application.Query.
 func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []byte) (Answer[json.RawMessage], error) {
-	return prove(ctx, l, query.Name(), request, func(view *app.View) (json.RawMessage, error) {
+	return prove(ctx, l, query, request, func(view *app.View) (json.RawMessage, error) {
 		return query.AnswerJSON(view, request)
 	})
 }
@@ -72,8 +72,8 @@ func (l *Ledger) QueryUnverified(ctx context.Context, name string, request []byt
 	return Answer[json.RawMessage]{json.RawMessage(response.AnswerJson), response.Height, chain.Time(response.TimeMs)}, nil
 }
 
-func prove[Value any](ctx context.Context, l *Ledger, name string, request []byte, run func(*app.View) (Value, error)) (Answer[Value], error) {
-	message := &harborv1.QueryRequest{Name: name, RequestJson: string(request), MinHeight: l.Seen(), Prove: true}
+func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, request []byte, run func(*app.View) (Value, error)) (Answer[Value], error) {
+	message := &harborv1.QueryRequest{Name: query.Name(), RequestJson: string(request), MinHeight: l.Seen(), Prove: true}
 	known := l.seen.newest.Load()
 	if known != nil {
 		message.KnownHeight = known.Header.Height
@@ -93,7 +93,7 @@ func prove[Value any](ctx context.Context, l *Ledger, name string, request []byt
 		if header.Height < message.MinHeight {
 			return o, fmt.Errorf("it answered from height %d, and %d has been seen", header.Height, message.MinHeight)
 		}
-		return runOverProof(header, response.Proof, name, run)
+		return runOverProof(header, response, query, l.client.options.Applications, run)
 	}, func(o outcome[Value]) (uint64, bool) { return o.Height, isRecent(o.Time) })
 	if err != nil {
 		return Answer[Value]{}, err

@@ -110,6 +110,9 @@ func (l *Ledger) apply(c *app.Context, operations []chain.Operation) error {
 			return app.ErrInvalid.Because("%q is over a transaction's limit of %d bytes", operation.Kind, chain.MaxTxBytes)
 		}
 		step, err := declared.Decode(operation.Body)
+		if err == nil {
+			err = step.CheckUnder(c.Rules)
+		}
 		if err != nil {
 			return app.ErrInvalid.Because("a node would refuse %q: %v", operation.Kind, err)
 		}

@@ -37,6 +37,9 @@ func (d *decoder) decode(application *app.Application, head *Head, tx *chain.Tx,
 		}
 		calls.begin(partCheck, &operation.Kind)
 		step, err := d.memory.Decode(handler, operation.Body)
+		if err == nil {
+			err = step.CheckUnder(head.Rules)
+		}
 		if calls.report(err); err != nil {
 			return decodedTx{Tx: tx, err: fmt.Errorf("%w: %s: %w", ErrOperation, operation.Kind, err)}
 		}

@@ -78,7 +78,7 @@ func (w *handlerWatch) look(running map[uint64]ledger.Handler) {
 		}
 		found, harm := &problem, "this node can run no block"
 		if handler.IsQuery() {
-			found, harm = &queryProblem, "reads may hang until this node is restarted"
+			found, harm = &queryProblem, "this node refuses that query until it is restarted"
 		}
 		*found = fmt.Errorf("the application is stuck: %v has not returned, so %s; tell its builder", handler, harm)
 		if (seen[call]-stuckLooks)%int(logEvery/time.Second) == 0 {

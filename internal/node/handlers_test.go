@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,6 +106,39 @@ func TestAHandlerThatDoesNotReturnIsNamed(t *testing.T) {
 		now := f.Service().Status()
 		return now.Problem == "" && now.Height > status.Height
 	}, patience, poll)
+}
+
+func TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers(t *testing.T) {
+	release := make(chan struct{})
+	var calls atomic.Int64
+	f := startFaulty(t, nil, nil, app.NewQuery("bids", func(v *app.View, _ struct{}) (uint64, error) {
+		calls.Add(1)
+		<-release
+		return v.Balance(chain.Address{}), nil
+	}))
+	api := server.New(f.Service(), server.Options{})
+	ask := func(name string) int {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, harborv1.LedgerServiceQueryProcedure, strings.NewReader(`{"name": "`+name+`"}`))
+		request.Header.Set("Content-Type", "application/json")
+		response := httptest.NewRecorder()
+		api.ServeHTTP(response, request)
+		return response.Code
+	}
+	codes := make(chan int, 6)
+	for range cap(codes) {
+		go func() { codes <- ask("bids") }()
+	}
+	require.Eventually(t, func() bool { return calls.Load() >= 2 }, patience, poll)
+	require.Equal(t, http.StatusOK, ask("supply"))
+	for range cap(codes) {
+		require.Equal(t, http.StatusServiceUnavailable, <-codes)
+	}
+	require.EqualValues(t, 2, calls.Load(), "only one call for each worker is left running")
+
+	close(release)
+	require.Eventually(t, func() bool { return ask("bids") == http.StatusOK && f.Service().Status().Problem == "" }, patience, poll)
 }
 
 func TestAQueryThatDoesNotReturnIsNamedAndStopsNoBlock(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
+	"harbor/app"
 	"harbor/client"
 	"harbor/internal/host/home"
 )
@@ -26,6 +27,8 @@ type Console struct {
 	Node string
 	// Home is set before any command runs.
 	Home home.Home
+	// Applications are those that a consumer can run here, the builder's own first.
+	Applications []*app.Application
 
 	connection *home.Connection
 	// unlocked holds private keys by public key, since opening one takes a second and may ask a person.
@@ -36,7 +39,7 @@ type Console struct {
 // is saved when the command ends.
 func (c *Console) Connect() (_ *client.Client, err error) {
 	if c.connection == nil {
-		if c.connection, err = c.Home.Connect(client.Options{Node: c.Node}); err != nil {
+		if c.connection, err = c.Home.Connect(client.Options{Node: c.Node, Applications: c.Applications}); err != nil {
 			return nil, err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/consumer"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/state"
 )
@@ -37,15 +39,13 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		}
 		response.Height, response.TimeMs = head.Height, uint64(head.Time)
 		moment := head.Moment()
-		// Reading the rules puts them in the proof, where the client's run of the query finds them.
+		// Reading the rules and the terms puts them in the proof, where the client finds them.
 		moment.Rules = app.RulesOf(reader)
-		var answer []byte
-		err := s.node.Rules().Watch.Query(query.Name(), func() (err error) {
-			answer, err = query.AnswerJSON(app.NewView(reader, app.Namespace, moment), []byte(request.RequestJson))
+		if moment.Ledger != chain.ProviderID && !app.IsCommon(query) {
+			consumer.TermsOf(reader, moment.Rules)
+		}
+		if err := s.answer(query, request, reader, moment, response); err != nil {
 			return err
-		})
-		if response.AnswerJson = validText(string(answer)); err != nil {
-			response.Failure, response.Detail = app.FailureCode(err), validText(err.Error())
 		}
 		if !request.Prove || request.KnownHeight == head.Height {
 			return nil
@@ -56,6 +56,25 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		}
 		return err
 	})
+}
+
+// answer runs a query, and puts its answer or its failure in the response.
+func (s *service) answer(query app.AnyQuery, request *harborv1.QueryRequest, reader app.Reader, moment app.Moment, response *harborv1.QueryResponse) error {
+	var answer []byte
+	var failure error
+	text := []byte(request.RequestJson)
+	if !s.runaways.run(query.Name(), reader, func(lent app.Reader) {
+		failure = s.node.Rules().Watch.Query(query.Name(), func() (err error) {
+			answer, err = query.AnswerJSON(app.NewView(lent, app.Namespace, moment), text)
+			return err
+		})
+	}) {
+		return errRunaway(query.Name())
+	}
+	if response.AnswerJson = validText(string(answer)); failure != nil {
+		response.Failure, response.Detail = app.FailureCode(failure), validText(failure.Error())
+	}
+	return nil
 }
 
 // validText is for text that an application wrote or that quotes a user. A message with a string

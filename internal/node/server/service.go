@@ -50,6 +50,7 @@ type service struct {
 	// headerReads bounds the files that are open for reads too short to queue for.
 	headerReads chan struct{}
 	description func() ([]byte, error)
+	runaways    runaways
 }
 
 func newService(node Node, options Options) *service {
