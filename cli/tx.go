@@ -84,6 +84,10 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 			return fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, with --ledger %[3]d, which also tells whether it was saved", args[0], cmp.Or(*expected, signed.Ledger), tx.Ledger)
 		}
 		receipt, err := p.transact(command.Context(), ledger, tx)
+		_, undecided := errors.AsType[*client.Undecided](err)
+		if _, refused := errors.AsType[*client.Refusal](err); refused && !undecided {
+			return fmt.Errorf("%w; if this file was sent before, look it up with `harbor tx show` before you sign afresh", err)
+		}
 		if err != nil {
 			return err
 		}

@@ -96,13 +96,15 @@ func (l *Ledger) withoutDoubt() *Ledger {
 // that had ended before a time.
 func (l *Ledger) namesakesSince(ctx context.Context, since chain.Time) ([]provider.Relative, error) {
 	lineage, err := briefly(ctx, l.Lineage)
-	if err == nil && len(lineage.Namesakes) == 0 {
+	heard := err == nil
+	if heard && len(lineage.Namesakes) == 0 {
 		return nil, nil
 	}
-	if genesis, _ := l.Genesis(ctx); genesis != nil && (genesis.ProviderHeight == 0 && err != nil || genesis.Time < since) {
+	// No ledger came before one that was founded with the network.
+	if genesis, _ := l.Genesis(ctx); genesis != nil && (genesis.Time < since || !heard && genesis.ProviderHeight == 0) {
 		return nil, nil
 	}
-	if err != nil {
+	if !heard {
 		lineage, err = l.Lineage(ctx)
 	}
 	return lineage.Namesakes, err

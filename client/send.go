@@ -9,7 +9,8 @@ import (
 )
 
 // A Refusal is why nodes would not take a transaction. Unless the ledger has one working node, two
-// said so. It is still their word, not a proof: only ErrExpired and ErrAfterFailed are that.
+// said so. It is still their word, not a proof: only ErrExpired and ErrAfterFailed are that. It says
+// nothing of an earlier send of the same bytes.
 type Refusal struct {
 	// Code is stable, and docs/api.md lists them. Detail is for people.
 	Code, Detail string

@@ -12,6 +12,7 @@ Asking at that point also covers a caller who is so slow that a takeover passes 
 **Test.** `TestAReaderGivesNothingThatATakeoverMayHaveUndone` and `TestAFollowerWaitsForTheProvidersWordOnAStoppedLedger`.
 
 **Cost.** A stopped ledger's events cannot be followed while the provider is down. The same holds on a machine whose clock is over 5 s ahead, since no block looks recent there.
-The ledger's lease would be a better proof that it has not ended, but no header holds it.
+The ledger's lease would be a better proof that it has not ended, but no header holds it. On a machine whose clock is behind, a retired ledger still looks
+recent for that long, and is read without asking the provider. That is not mended.
 
 Without `--after` and `--follow`, the command lists one ledger's own blocks, and needs no provider. That listing includes what a takeover left out, and the manual says so.

@@ -9,6 +9,7 @@
 **Fix.** After a refusal with the code `expired`, no refusal ends the transaction. The sender searches the blocks, and gives the receipt, a proven `ErrExpired` with the note on the
 clock, or `*Undecided`. It goes on trying other nodes meanwhile, since otherwise one node's lie would hold up a good payment until its expiry.
 `tx send` also advised a new signature for a file of an earlier ledger of the name, and for an altered file. It now names the ledger to send it to.
+After any other refusal it says to look the transaction up if the file was sent before, since another node may hold it.
 
 **Test.** `TestARefusalAsExpiredIsSettledByTheBlocksWhateverTheClockSays`, in which the ledger's time is ahead of the machine's.
 

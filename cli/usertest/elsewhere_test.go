@@ -16,6 +16,8 @@ func TestAPaymentIsNotCalledExpiredWhereItsLedgerCouldNotBeChecked(t *testing.T)
 	sh.refuse("appears twice", "tx send", sh.file(strings.Replace(signed, "{", `{"ledger":"quill",`, 1)))
 	show := "tx show --ledger quill " + sh.json("tx send", sh.file(signed))["id"].(string)
 	sh.refuse("--after is empty", "pay --ledger quill --from alice --to bob --amount 25 --after", "")
+	sh.newAccount("stranger")
+	sh.refuse("if this file was sent before", "tx send", sh.file(sh.run("pay --ledger quill --from stranger --to bob --amount 1 --sign-only")))
 	sh.await("quill has outlived the payment", func() bool {
 		_, failure, _ := sh.try(show)
 		return strings.Contains(failure, "saved on tessel")
