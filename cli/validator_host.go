@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,7 +83,7 @@ const (
 )
 
 func publishedEndpoint(flag, text string) (supervisor.Endpoint, error) {
-	if err := provider.CheckAddress(text); err != nil {
+	if err := cmp.Or(provider.CheckAddress(text), provider.CheckHosts(text)); err != nil {
 		return supervisor.Endpoint{}, fmt.Errorf("%s: %w", flag, err)
 	}
 	return supervisor.ParseEndpoint(text)
@@ -109,7 +110,7 @@ func (h *host) record(stake uint64) (*provider.Founder, error) {
 func readRecord(path string) (*provider.Founder, error) {
 	record, err := home.ReadJSON[provider.Founder](path)
 	if err == nil {
-		err = record.Check()
+		err = cmp.Or(record.Check(), provider.CheckHosts(record.Address, record.API))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a validator's public record (%w); `harbor validator record` prints one", path, err)

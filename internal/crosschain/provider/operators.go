@@ -3,8 +3,10 @@ package provider
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"harbor/app"
 	"harbor/chain"
@@ -89,6 +91,24 @@ func CheckAddress(address string) error {
 	return fmt.Errorf("address %.140q must be a host and a port from 1 to %d, such as node.example.org:26600", address, chain.MaxBasePort)
 }
 
+// CheckHosts refuses an address whose host is in brackets and is no IPv6 address, of which no URL can be
+// made. CheckAddress lets that pass, as blocks from before chain.StrictRules may hold one.
+func CheckHosts(addresses ...string) error {
+	for _, address := range addresses {
+		if _, err := netip.ParseAddrPort(address); err != nil && strings.HasPrefix(address, "[") {
+			return fmt.Errorf("address %.140q must have an IPv6 address in its brackets, such as [2001:db8::1]:26600", address)
+		}
+	}
+	return nil
+}
+
+func checkPublished(c *app.Context, addresses ...string) error {
+	if err := CheckHosts(addresses...); err != nil && c.Rules >= chain.StrictRules {
+		return app.ErrInvalid.Because("%v", err)
+	}
+	return nil
+}
+
 // A KeyRotation gives a validator a new signing key.
 type KeyRotation struct {
 	Validator string `json:"validator" max:"32"`
@@ -117,6 +137,9 @@ var Register = app.NewOperation("register", func(c *app.Context, r Registration)
 })
 
 func register(c *app.Context, operator chain.Address, r *Registration) (*validators.Record, error) {
+	if err := checkPublished(c, r.Address, r.API); err != nil {
+		return nil, err
+	}
 	v := &validators.Record{Name: r.Name, Operator: operator, Key: r.Key, Address: r.Address, API: r.API}
 	if err := validators.Register(c, v); err != nil {
 		return nil, err
@@ -136,7 +159,7 @@ func (k SigningKey) verifyFor(c *app.Context, v *validators.Record) error {
 // still need its votes.
 var Update = app.NewOperation("update", func(c *app.Context, a Addresses) error {
 	v, err := operated(c, a.Validator)
-	if err != nil {
+	if err := cmp.Or(err, checkPublished(c, a.Address, a.API)); err != nil {
 		return err
 	}
 	v.Change(c, func() { v.Address, v.API = a.Address, a.API })

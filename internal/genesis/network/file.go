@@ -77,7 +77,7 @@ func ParseFile(text []byte) (*File, error) {
 	case file.Profile.Network != genesis.Network:
 		return nil, errors.New("its profile belongs to another network")
 	}
-	if err := errors.Join(file.Genesis.Settings.Check(), file.Profile.Check(), file.checkState()); err != nil {
+	if err := errors.Join(file.Genesis.Settings.Check(), home.MendProfile(&file.Profile), file.checkState()); err != nil {
 		return nil, err
 	}
 	return file, nil

@@ -4,6 +4,7 @@ package network
 import (
 	"fmt"
 
+	"harbor/api"
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
@@ -70,11 +71,11 @@ func FirstProfile(genesis *chain.Genesis, apis []string) (client.Profile, error)
 	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: apiURLs(apis), Published: apiURLs(apis)}, err
 }
 
-// apiURLs turns published API addresses into URLs, and leaves out the empty ones.
+// apiURLs turns published API addresses into URLs, and leaves out the empty and the malformed ones.
 func apiURLs(apis []string) []string {
 	var urls []string
 	for _, address := range apis {
-		if address != "" {
+		if _, err := api.ParseURL("http://" + address); err == nil {
 			urls = append(urls, "http://"+address)
 		}
 	}

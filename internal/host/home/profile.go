@@ -6,12 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/light"
 )
 
@@ -34,7 +36,7 @@ func (h Home) Profile() (*client.Profile, error) {
 		return nil, noNetwork(h)
 	}
 	if err == nil {
-		err = profile.Check()
+		err = MendProfile(profile)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; correct %s, or delete it and run `harbor network join` again", err, h.ProfilePath())
@@ -42,10 +44,21 @@ func (h Home) Profile() (*client.Profile, error) {
 	return profile, nil
 }
 
+// MendProfile is Check for a profile from a file. It first drops the malformed addresses that a validator
+// can have published, which earlier releases stored. Any other bad URL is the user's own, and is refused.
+func MendProfile(profile *client.Profile) error {
+	malformed := func(url string) bool {
+		address, plain := strings.CutPrefix(url, "http://")
+		return plain && provider.CheckAddress(address) == nil && provider.CheckHosts(address) != nil
+	}
+	profile.Providers, profile.Published = slices.DeleteFunc(profile.Providers, malformed), slices.DeleteFunc(profile.Published, malformed)
+	return profile.Check()
+}
+
 // SetProfile stores a profile. It keeps whatever is newer in the one that was there.
 func (h Home) SetProfile(profile client.Profile) error {
 	if !h.HasNetwork() {
-		return WriteJSON(h.ProfilePath(), profile)
+		return h.writeProfile(&profile)
 	}
 	return h.EditProfile(func(stored *client.Profile) {
 		profile.Merge(*stored)
@@ -66,6 +79,14 @@ func (h Home) EditProfile(edit func(*client.Profile)) (err error) {
 		return err
 	}
 	edit(profile)
+	return h.writeProfile(profile)
+}
+
+// writeProfile stores nothing that Profile would refuse, since no node starts without it.
+func (h Home) writeProfile(profile *client.Profile) error {
+	if err := profile.Check(); err != nil {
+		return fmt.Errorf("%s is left as it was, since %w", h.ProfilePath(), err)
+	}
 	return WriteJSON(h.ProfilePath(), profile)
 }
 
