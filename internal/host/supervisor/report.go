@@ -78,10 +78,29 @@ func (r *Report) drifting() bool {
 	return r.Missed >= enough || r.WindowMissed >= enough && r.WindowMissed > r.WindowAttended
 }
 
-// past reports whether a ledger has done with a validator that had left by a provider height. To
+// past reports whether a ledger will ask no further vote of a validator that had left by a provider height. To
 // be outside its set is not enough, since an update on the way may still bring the validator in.
 func (r *Report) past(leftBy uint64) bool {
 	return r != nil && r.CaughtUp && (r.Ended || !r.InSet && r.ProviderHeight >= leftBy)
+}
+
+// handedOver reports whether a ledger can do without such a validator. The old set signs the block that
+// hands over, so only a block that the new set has signed shows that anyone in it holds the ledger.
+func (p *process) handedOver(ctx context.Context, r *Report, leftBy uint64) bool {
+	if !r.past(leftBy) {
+		return false
+	}
+	if r.Ended {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	newest, err := p.api.GetHeader(ctx, &harborv1.GetHeaderRequest{})
+	if err != nil {
+		return false
+	}
+	block, err := api.ParseCertifiedHeader(newest.Block)
+	return err == nil && block.Header.ProviderHeight >= leftBy
 }
 
 // ask returns nil if there is no process, or it does not answer. It asks the public API, so a report

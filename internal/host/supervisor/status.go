@@ -45,7 +45,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
 		if ask {
 			node.Report = state.process.ask(ctx)
-			node.SafeToStop = leftBy > 0 && (node.Retired || node.Report.past(leftBy))
+			node.SafeToStop = leftBy > 0 && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		state.describe(&node)
 		status.Nodes[i] = node
