@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -64,14 +65,14 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keys, err := supervisor.SigningKeys(c.host.Home)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	keys, err := c.host.gatherKeys(ctx, registered.Key)
+	if err != nil {
 		return err
 	}
 	if len(keys) > 1 && keys[1].Public() == registered.Key {
 		return c.roll(ctx, supervisor.Control.RollForRotation)
 	}
-	// If neither key is the published one, that one is lost, and there is nothing left to protect.
+	// If neither key is the published one, no node holds that one either, and there is nothing left to protect.
 	if len(keys) > 1 && keys[0].Public() == registered.Key {
 		if err := c.host.checkUnused(ctx, registered.KeySince); err != nil {
 			return err
@@ -81,6 +82,32 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 		return err
 	}
 	return c.roll(ctx, supervisor.Control.RollForRotation)
+}
+
+// gatherKeys returns the home's signing keys, with any that only its nodes still held. It refuses if the
+// published key is in the nodes and cannot be got out, since the restart would be the end of it.
+func (h *host) gatherKeys(ctx context.Context, published chain.PublicKey) ([]chain.PrivateKey, error) {
+	unkept := h.control().KeepKeys(ctx)
+	keys, err := supervisor.SigningKeys(h.Home)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if unkept == nil || errors.Is(unkept, supervisor.ErrNotRunning) {
+		return keys, nil
+	}
+	if !errors.Is(unkept, supervisor.ErrUnknownOrder) {
+		return nil, unkept
+	}
+	// The supervisor is of a release that remembers no keys.
+	if slices.ContainsFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == published }) {
+		return keys, nil
+	}
+	status, err := h.control().Status(ctx)
+	if err == nil && slices.ContainsFunc(status.Nodes, func(node supervisor.Node) bool { return node.Report != nil && node.Report.Signing }) {
+		err = fmt.Errorf("only the running nodes hold the published key %v; restore it to %s. "+
+			"Without a backup, stop the validator and rotate then, but only if every ledger can make blocks without it", published, h.Path("signing"))
+	}
+	return keys, err
 }
 
 // checkUnused refuses while a ledger may still need the key before the published one. A node holds

@@ -183,8 +183,13 @@ func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --detach")
 	s.run("harbor validator rotate-key v1")
+	s.run("harbor devnet down")
 	// This is what restoring a backup from before the rotation leaves.
 	require.NoError(t, os.Remove(devnet.ValidatorHome(s.home, "v1").Path("signing", "2.key")))
+	s.start("harbor devnet up")
+	eventually(t, "the node says what it lacks", func() bool {
+		return strings.Contains(readText(devnet.LogPath(s.home, "v1")), "WRONG SIGNING KEY")
+	})
 	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1").Height
 	// Until Quill takes up the new key, v1 is the one fault that it can bear.
 	eventually(t, "quill takes up the new key", func() bool { return s.status("v1").Nodes[1].Report.ProviderHeight >= rotated })

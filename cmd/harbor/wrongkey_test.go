@@ -56,10 +56,19 @@ func TestAValidatorWithTheWrongSigningKeyIsToldEverywhere(t *testing.T) {
 	})
 }
 
-func TestARestartStopsAtTheFirstNodeThatComesBackWithTheWrongKey(t *testing.T) {
+func TestARestartStopsNoNodeThatWouldComeBackWithTheWrongKey(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --detach")
 	s.run("harbor validator status v1 --wait " + patience.String())
-	flipKey(t, devnet.ValidatorHome(s.home, "v1").Path("signing", "1.key"))
-	s.refused("harbor validator restart v1", "the node of provider came back unable to sign")
+	path, before := devnet.ValidatorHome(s.home, "v1").Path("signing", "1.key"), s.status("v1").Nodes[0].PID
+	key := readText(path)
+	flipKey(t, path)
+	for _, line := range []string{"restart v1", "restart v1 --at now", "rotate-key v1"} {
+		s.refused("harbor validator "+line, "would not find at a restart")
+	}
+	require.Equal(t, before, s.status("v1").Nodes[0].PID)
+
+	require.NoError(t, os.Remove(path))
+	s.run("harbor validator restart v1")
+	require.Equal(t, key, readText(path))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"harbor/chain"
@@ -15,6 +16,9 @@ import (
 
 // ErrNotRunning means that no supervisor runs in a home.
 var ErrNotRunning = errors.New("is not running; start it with `harbor validator run`")
+
+// ErrUnknownOrder means that the supervisor is of an older release than the order.
+var ErrUnknownOrder = errors.New("the running supervisor knows no order")
 
 // A Node is one ledger's process.
 type Node struct {
@@ -191,6 +195,9 @@ func (c Control) exchange(ctx context.Context, verb string, request controlReque
 	}
 	if err := errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close()); err != nil {
 		return reply, fmt.Errorf("the supervisor in %s gave no answer (%w); see its log", c.Home, err)
+	}
+	if rest, unknown := strings.CutPrefix(reply.Error, ErrUnknownOrder.Error()); unknown {
+		return reply, fmt.Errorf("%w%s", ErrUnknownOrder, rest)
 	}
 	if reply.Status == nil {
 		return reply, errors.New(reply.Error)

@@ -116,6 +116,9 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 	if verb == "check-installed" {
 		return s.checkInstalled(ctx, request.Need)
 	}
+	if verb == "keep-keys" {
+		return s.keepKeys(ctx)
+	}
 	chosen, err := s.choose(request.Ledgers)
 	if err != nil {
 		return err
@@ -139,6 +142,6 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		s.block(ctx, chosen, request.Keys, len(request.Ledgers) == 0)
 		return nil
 	default:
-		return fmt.Errorf("the running supervisor knows no order %q; restart it with this program", verb)
+		return fmt.Errorf("%w %q; restart it with this program", ErrUnknownOrder, verb)
 	}
 }

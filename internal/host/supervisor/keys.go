@@ -36,18 +36,33 @@ func signingKeyNumbers(h home.Home) ([]int, error) {
 
 // SigningKeys returns a validator's newest signing key, and then the one before it if that is still
 // on disk. Ledgers pass from one to the other at different moments, so a node holds both.
-func SigningKeys(h home.Home) ([]chain.PrivateKey, error) {
+func SigningKeys(h home.Home) (keys []chain.PrivateKey, _ error) {
+	stored, err := readSigningKeys(h)
+	for _, k := range stored {
+		keys = append(keys, k.key)
+	}
+	return keys, err
+}
+
+// A signingKey is a key with the number of its file.
+type signingKey struct {
+	number int
+	key    chain.PrivateKey
+}
+
+func readSigningKeys(h home.Home) ([]signingKey, error) {
 	numbers, err := signingKeyNumbers(h)
 	if err != nil {
 		return nil, err
 	}
 	if len(numbers) == 0 {
-		return nil, fmt.Errorf("there is no signing key in %s; restore it, or make another with `harbor validator rotate-key`: %w", h.Path("signing"), fs.ErrNotExist)
+		return nil, fmt.Errorf("there is no signing key in %s; restore it, or, if every ledger makes blocks without this validator, make another with `harbor validator rotate-key`: %w", h.Path("signing"), fs.ErrNotExist)
 	}
 	slices.Reverse(numbers)
-	keys := make([]chain.PrivateKey, min(len(numbers), 2))
+	keys := make([]signingKey, min(len(numbers), 2))
 	for i := range keys {
-		if keys[i], err = home.ReadKey(signingKeyPath(h, numbers[i])); err != nil {
+		keys[i].number = numbers[i]
+		if keys[i].key, err = home.ReadKey(signingKeyPath(h, numbers[i])); err != nil {
 			return nil, err
 		}
 	}

@@ -28,6 +28,8 @@ type ledger struct {
 	relayPaused atomic.Bool
 	// remote is the node as the relay sees it. The supervisor's mu guards it.
 	remote relay.Node
+	// keys are those that the node last started with, while it may need them. The supervisor's keeping guards them.
+	keys []signingKey
 }
 
 // retire marks a ledger that the provider has retired, and tells its node.
@@ -100,6 +102,7 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if err != nil {
 		return nil, err
 	}
+	s.noteKeys(l)
 	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
 	if s.JSON {
 		args = append(args, "--json")

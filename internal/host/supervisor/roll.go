@@ -27,6 +27,9 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *program, e
 	if name := s.config.Load().Name; config.Name != name {
 		return nil, nil, fmt.Errorf("a validator's name cannot change; set it back to %q in %s", name, ConfigPath(s.Home))
 	}
+	if err := s.keepKeys(ctx); err != nil {
+		return nil, nil, err
+	}
 	if _, err := SigningKeys(s.Home); err != nil {
 		return nil, nil, err
 	}

@@ -57,6 +57,7 @@ type supervisor struct {
 	changed sleep.Bell
 	sharing sync.Mutex
 	rolling sync.Mutex
+	keeping sync.Mutex
 	http    *http.Client
 	checks  *semaphore.Weighted
 	// room is the places of the first states, as follow last gave them out.
@@ -133,6 +134,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	stop()
 	tasks.Wait()
+	s.guardKeys(context.Background())
 	s.Log.Info("stopping the nodes")
 	// The order to restart at once may still be waiting for its answer.
 	grace, cancel := context.WithTimeout(context.Background(), askTimeout)

@@ -39,6 +39,7 @@ func (s *supervisor) watch(ctx context.Context) {
 	announced := map[chain.LedgerID]bool{}
 	var advisedAt time.Time
 	for sleep.For(ctx, watchInterval) {
+		s.guardKeys(ctx)
 		now, status := time.Now(), s.status(ctx, true)
 		s.notify(statusLine(status))
 		if advice := status.Advice(); advice != "" && now.Sub(advisedAt) >= warnInterval {

@@ -1,0 +1,116 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/home"
+)
+
+// A node reads its signing keys once, so it may hold the last copy of one whose file has gone. Ending that
+// process would stop for good any ledger that needs the validator's vote. So the supervisor remembers the keys that
+// each node started with, for as long as its ledger may need them, and writes back a file that is missing.
+
+// KeepKeys has the supervisor write back each signing key that is missing from the home and still needed.
+func (c Control) KeepKeys(ctx context.Context) error {
+	return c.order(ctx, "keep-keys", controlRequest{})
+}
+
+// keepKeys writes back the needed keys whose files are missing. It fails if a running node would still
+// come back from a restart without one.
+func (s *supervisor) keepKeys(ctx context.Context) error {
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	ledgers := slices.DeleteFunc(s.all(), func(l *ledger) bool { return len(s.unstored(l)) == 0 })
+	if len(ledgers) == 0 {
+		return nil
+	}
+	s.forgetSpentKeys(ctx, ledgers)
+	var failure error
+	for _, l := range ledgers {
+		for _, key := range s.unstored(l) {
+			failure = cmp.Or(failure, s.writeBack(key))
+		}
+		if lacking := s.unstored(l); len(lacking) > 0 && l.state().process != nil {
+			failure = cmp.Or(failure, fmt.Errorf("the node of %s holds the signing key %v, which it may need and would not find at a restart; "+
+				"move aside any other key at %s or above it, and the supervisor writes that one back. "+
+				"To give the key up, run `harbor validator hold` and then `harbor validator release`",
+				l.genesis.Name, lacking[0].key.Public(), signingKeyPath(s.Home, lacking[0].number)))
+		}
+	}
+	return failure
+}
+
+// unstored returns the keys that a ledger's node started with, and would not start with now.
+func (s *supervisor) unstored(l *ledger) []signingKey {
+	stored, _ := readSigningKeys(s.Home) // A node starts with none of them if one cannot be read.
+	return slices.DeleteFunc(slices.Clone(l.keys), func(held signingKey) bool {
+		return slices.ContainsFunc(stored, func(k signingKey) bool { return k.key.Public() == held.key.Public() })
+	})
+}
+
+// forgetSpentKeys lets go of the keys that ledgers are seen to have done with, so that one which the operator
+// has destroyed after a rotation stays destroyed.
+func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
+	published, unread := s.published(ctx)
+	_ = each(ledgers, func(_ int, l *ledger) error {
+		switch report := l.state().process.ask(ctx); {
+		case l.retired.Load() != nil, report != nil && (report.Ended || report.WrongKey):
+			l.keys = nil
+		case report != nil && unread == nil && report.ProviderHeight >= published.KeySince:
+			l.keys = slices.DeleteFunc(l.keys, func(held signingKey) bool { return held.key.Public() != published.Key })
+		}
+		return nil
+	})
+}
+
+// published is self, if the provider's node answers at once.
+func (s *supervisor) published(ctx context.Context) (provider.Validator, error) {
+	c, err := s.connect()
+	if err != nil {
+		return provider.Validator{}, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
+	return s.self(ctx, c)
+}
+
+// writeBack never replaces a file, and leaves no key in a home that is being deleted.
+func (s *supervisor) writeBack(held signingKey) error {
+	path := signingKeyPath(s.Home, held.number)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err := os.Stat(ConfigPath(s.Home)); err != nil {
+		return err
+	}
+	if err := home.WriteKey(path, held.key); err != nil {
+		return fmt.Errorf("only the running nodes hold a signing key, and it cannot be written back: %w", err)
+	}
+	s.Log.Warn("a signing key that may still be needed was missing, and has been written back; keep a backup of it", "file", path)
+	return nil
+}
+
+// noteKeys comes before a node starts, and remembers the keys that it will read.
+func (s *supervisor) noteKeys(l *ledger) {
+	_ = s.keepKeys(context.Background()) // The watch reports a failure, and a node without keys does too.
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	if stored, err := readSigningKeys(s.Home); err == nil {
+		l.keys = stored
+	}
+}
+
+// guardKeys is keepKeys where nobody waits for the answer.
+func (s *supervisor) guardKeys(ctx context.Context) {
+	if err := s.keepKeys(ctx); err != nil {
+		s.Log.Error("A SIGNING KEY IS NOT ON THE DISK: do not stop this validator", "cause", err)
+	}
+}
