@@ -18,6 +18,9 @@ type StateTerms struct {
 const (
 	// DefaultStateLimitMiB has room for ten million balances.
 	DefaultStateLimitMiB = 1024
+	// MaxStateLimitMiB is the highest limit under StrictRules. A state of that size fits a node's tree and a
+	// snapshot, whatever its keys.
+	MaxStateLimitMiB = 8192
 	// PricedBytes is how much growth costs one StateTerms.Price.
 	PricedBytes = 1024
 	// MaxStatePrice keeps the cost of any transaction's growth within an amount.
@@ -28,6 +31,14 @@ const (
 func (s StateTerms) Check() error {
 	if s.Price > MaxStatePrice {
 		return fmt.Errorf("the price of state is over the limit of %d", uint64(MaxStatePrice))
+	}
+	return nil
+}
+
+// CheckLimit refuses a limit that no launch or vote may ask for under StrictRules.
+func (s StateTerms) CheckLimit() error {
+	if s.LimitMiB > MaxStateLimitMiB {
+		return fmt.Errorf("the limit of state is at most %d MiB, not %d, since a larger state may not fit a snapshot", MaxStateLimitMiB, s.LimitMiB)
 	}
 	return nil
 }

@@ -42,6 +42,9 @@ func (p *program) upgradeCommand() *cobra.Command {
 		if _, err := motion.Terms.Amend(record.Terms); err != nil {
 			return motion, fmt.Errorf("%w; see `harbor consumer show %s`", err, record.Name)
 		}
+		if _, err := state.terms(0); err != nil {
+			return motion, err
+		}
 		if motion.Settings = state.changes(); motion.ChangesState() && p.isOnFirstRules(ctx, byID(record.ID)) {
 			return motion, fmt.Errorf("%s is on the first version of Harbor's rules, and would pass over the change; vote once its validators have upgraded", record.Name)
 		}
@@ -92,8 +95,8 @@ func (s stateFlags) terms(price uint64) (chain.StateTerms, error) {
 	} else {
 		price = min(price, chain.MaxStatePrice)
 	}
-	if *s.limit > math.MaxUint32 {
-		return chain.StateTerms{}, fmt.Errorf("--state-limit is in MiB, and at most %d", uint64(math.MaxUint32))
+	if *s.limit > chain.MaxStateLimitMiB {
+		return chain.StateTerms{}, fmt.Errorf("--state-limit is in MiB, and at most %d, since a larger state may not fit a snapshot", chain.MaxStateLimitMiB)
 	}
 	terms := chain.StateTerms{LimitMiB: uint32(*s.limit), Price: price}
 	return terms, terms.Check()

@@ -19,9 +19,11 @@ import (
 
 const (
 	// maxFileBytes keeps a node from filling the disk with a file that never ends.
-	maxFileBytes = 4 << 30
+	maxFileBytes = snapshot.MaxFileBytes
 	// partWithin is how long a transfer may stand still, which covers a node's check of a whole file.
 	partWithin = time.Minute
+	// slowestMiB is how much longer the first part may take for each MiB of state, which a node may first write out.
+	slowestMiB = 50 * time.Millisecond
 )
 
 // A transfer moves a file to or from one node, and calls moved after each part.
@@ -39,9 +41,9 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 		attempt, cancel := context.WithCancelCause(ctx)
 		watchdog := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes)), 3*hedgeAfter), func() { cancel(errSilent) })
 		moved := func() { watchdog.Reset(partWithin) }
-		_, err := l.askStatus(attempt, n)
+		status, err := l.askStatus(attempt, n)
 		if err == nil {
-			moved()
+			watchdog.Reset(partWithin + time.Duration(min(status.StateBytes, maxFileBytes)>>20)*slowestMiB)
 			err = do(attempt, n, moved)
 		}
 		switch watchdog.Stop(); {

@@ -276,7 +276,7 @@ func (x *execution) finish() (*Executed, error) {
 	parent := x.head
 	head := &Head{Domain: parent.Domain, Height: x.role.Height, Time: x.role.Time, Signers: parent.NextSigners, Rules: x.role.Rules}
 	head.Outcome = x.rules.Role.End(x.role)
-	head.Room = x.room.after(x.run.Growth(), head.StateTerms)
+	head.Room = x.room.after(x.run.Growth(), head.StateTerms).within(head.Rules)
 	x.results.add(&chain.Result{Failure: failure, Events: append(x.ownEvents, x.run.TakeEvents()...)})
 	if attendance := x.body.Attendance; attendance != nil {
 		for index, member := range parent.Signers.Members() {

@@ -55,6 +55,14 @@ func (r Room) after(growth int64, terms chain.StateTerms) Room {
 	return r
 }
 
+// within holds a limit from before StrictRules, or one that is twice a large first state, to what those rules allow.
+func (r Room) within(rules uint32) Room {
+	if rules >= chain.StrictRules {
+		r.Terms.LimitMiB, r.DefaultLimit = min(r.Terms.LimitMiB, chain.MaxStateLimitMiB), min(r.DefaultLimit, chain.MaxStateLimitMiB<<20)
+	}
+	return r
+}
+
 // fit returns app.ErrStateFull if the newest growth has left no room.
 //
 // A sixteenth beyond the limit is kept for what lets a full ledger run on: changes that add less than

@@ -72,6 +72,9 @@ func Found(store app.Store, founding Founding) (*chain.Genesis, error) {
 	}
 	run := app.NewRun(store)
 	c := run.Context(app.Namespace, app.Moment{Time: founding.Time, Rules: cmp.Or(founding.Rules, chain.NewestRules)})
+	if err := checkStateLimit(c, founding.StateTerms); err != nil {
+		return nil, err
+	}
 	app.SetRules(store, c.Rules)
 	terms := chain.Terms{Application: stakingName, Version: Application.Version, Fee: founding.Fee}
 	settingsCell.Set(c, *settings)

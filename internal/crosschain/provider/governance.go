@@ -64,6 +64,9 @@ func (n NewLedger) Check() error {
 }
 
 func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Record, error) {
+	if err := checkStateLimit(c, n.StateTerms); err != nil {
+		return nil, err
+	}
 	r := &ledgers.Record{Name: n.Name, Terms: n.Terms, Bid: ledgers.Bid{
 		Launcher: launcher, Deposit: n.Deposit, FirstState: n.FirstState, FirstStateBytes: n.FirstStateBytes,
 	}}
@@ -76,6 +79,13 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 	}
 	r.Claim(c, n.Succession, n.HandoverHeight)
 	return r, transfer.CheckSuccession(c, n.Succession)
+}
+
+func checkStateLimit(c *app.Context, terms chain.StateTerms) error {
+	if err := terms.CheckLimit(); err != nil && c.Rules >= chain.StrictRules {
+		return app.ErrInvalid.Because("%v", err)
+	}
+	return nil
 }
 
 // An Approval says that a validator holds a launching ledger's application and first state.
@@ -212,6 +222,9 @@ func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
 	state, stateErr := m.AmendState(oldState)
 	if err := cmp.Or(termsErr, stateErr); err != nil {
 		return nil, app.ErrInvalid.Because("%v", err)
+	}
+	if err := checkStateLimit(c, state); err != nil && state.LimitMiB != oldState.LimitMiB {
+		return nil, err
 	}
 	if terms == r.Terms && state == oldState {
 		return nil, nil

@@ -11,11 +11,12 @@ import (
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/host/home"
 	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
 
 // LongestState bounds the file of a first state whose ledger runs. The provider's has no other limit.
-const LongestState = 4 << 30
+const LongestState = snapshot.MaxFileBytes
 
 // SaveState writes a first state to a home, and returns its root and the size of its file.
 func SaveState(h home.Home, tree *state.Tree) (root chain.Hash, size uint64, err error) {

@@ -164,6 +164,8 @@ func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, s
 	if err != nil {
 		return s.diskError(err)
 	}
+	// Writing a large state takes minutes, which are not the client's to answer for.
+	callOf(ctx).rest()
 	var header *chain.CertifiedHeader
 	// Once unlinked, the file goes when it is closed, even by a crash.
 	if err = s.diskError(os.Remove(file.Name())); err == nil {

@@ -91,7 +91,7 @@ func (f *File) readFooter(end int64) error {
 func (f *File) readPart(buffer []byte, start, end int64) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
 	if _, err := io.ReadFull(io.NewSectionReader(f.source, start, end-start), buffer); err != nil {
-		return nil, fmt.Errorf("cannot read the snapshot: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	part, ok := disk.Checked(buffer, start)
 	if !ok {

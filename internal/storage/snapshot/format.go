@@ -19,17 +19,26 @@ import (
 
 // The limits of a snapshot.
 const (
-	MaxManifestBytes = 2 << 20
-	MaxChunkBytes    = 2 << 20
-	MaxNoteBytes     = 1 << 20
+	// MaxManifestBytes has room for the most cuts with the longest keys.
+	MaxManifestBytes = 13 << 20
+	// MaxFileBytes is what the most chunks hold. The largest state that a limit allows takes less, whatever its keys.
+	MaxFileBytes  = 16 << 30
+	MaxChunkBytes = 2 << 20
+	MaxNoteBytes  = 1 << 20
 	// chunkBytes is the size at which a chunk ends, give or take its last entry.
 	chunkBytes = 256 << 10
 	// maxFooterBytes adds to the manifest and the note a size for each chunk.
 	maxFooterBytes = MaxManifestBytes + MaxNoteBytes + 1<<20
 )
 
-// ErrDamaged is wrapped by every error that says that a file's bytes are wrong.
-var ErrDamaged = errors.New("the snapshot is damaged")
+var (
+	// ErrDamaged is wrapped by every error that says that a file's bytes are wrong.
+	ErrDamaged = errors.New("the snapshot is damaged")
+	// ErrUnreadable is wrapped by the error of a read that failed, which says nothing of the bytes.
+	ErrUnreadable = errors.New("cannot read the snapshot")
+	// ErrTooLarge is wrapped by the error of Write for a state that the format cannot hold.
+	ErrTooLarge = errors.New("the state is too large for a snapshot")
+)
 
 // A file is the magic, the version, each chunk, the footer and the footer's length. A checksum
 // follows each of those but the magic and the version, which share one.
@@ -42,7 +51,7 @@ const (
 type footer struct {
 	Root       chain.Hash
 	Note       []byte   `max:"1048576"`
-	Manifest   []byte   `max:"2097152"`
+	Manifest   []byte   `max:"13631488"`
 	ChunkSizes []uint32 `max:"65537"`
 }
 

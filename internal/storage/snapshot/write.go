@@ -12,6 +12,10 @@ import (
 
 // Write writes a state as a snapshot file, one chunk at a time. The note is the caller's own.
 func Write(w io.Writer, v *state.Version, note []byte) error {
+	return write(w, v, note, chunkBytes)
+}
+
+func write(w io.Writer, v *state.Version, note []byte, chunkBytes int) error {
 	if len(note) > MaxNoteBytes {
 		return fmt.Errorf("a snapshot's note has at most %d bytes, not %d", MaxNoteBytes, len(note))
 	}
@@ -29,7 +33,7 @@ func Write(w io.Writer, v *state.Version, note []byte) error {
 	}
 	end.Manifest = codec.Encode(&cuts)
 	if _, err := decodeManifest(end.Manifest); err != nil {
-		return fmt.Errorf("the state is too large for a snapshot: %w", err)
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
 	}
 	encoded := codec.Encode(&end)
 	out.write(encoded)
