@@ -3,7 +3,6 @@ package upkeep
 import (
 	"errors"
 	"fmt"
-	"sort"
 
 	"harbor/chain"
 	"harbor/internal/storage/blockstore"
@@ -16,20 +15,18 @@ func (k *Keeper) prune(head *chain.Header) error {
 	if k.KeepBlocks == 0 || head.Height <= k.KeepBlocks {
 		return nil
 	}
-	first, snapshots := k.Blocks.First(), k.Snapshots.Heights()
+	snapshots := k.Snapshots.Heights()
 	if len(snapshots) == 0 {
 		return nil
 	}
-	needed := func(i int) bool {
-		header, err := k.Blocks.Header(first + uint64(i))
-		return err != nil || header.Header.Time.Add(2*chain.MaxTxLifetime) >= head.Time
-	}
-	below := min(head.Height-k.KeepBlocks, snapshots[len(snapshots)-1])
-	if below <= first || needed(0) {
+	recent := head.Time - min(head.Time, chain.Time(2*chain.MaxTxLifetime))
+	below := k.Blocks.OlderThan(recent, min(head.Height-k.KeepBlocks, snapshots[len(snapshots)-1]))
+	if below == 0 {
 		return nil
 	}
-	k.pruned, k.swept = true, false
-	return k.Blocks.Prune(first + uint64(sort.Search(int(below-first), needed)))
+	// Until the floor is above every gap, each block that is fetched may move it.
+	k.pruned, k.swept = below > k.Blocks.First(), false
+	return k.Blocks.Prune(below)
 }
 
 // sweptAtStart frees enough to go on with, and costs a start a fraction of a second.

@@ -14,6 +14,7 @@ import (
 	"harbor/internal/engine/job"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
 )
 
@@ -57,33 +58,65 @@ func (k *Keeper) Load(rules ledger.Rules, firstState func() (*state.Tree, error)
 	if last, err := k.Blocks.Header(k.Blocks.Last()); err == nil && last.Header.Domain != k.Genesis.Domain {
 		return nil, nil, fmt.Errorf("the data folder belongs to another ledger or network than %s; give each its own", k.Genesis.Name)
 	}
-	if err := k.makeRoom(); err != nil {
-		return nil, nil, fmt.Errorf("dropping old blocks: %w", err)
+	machine, commit, damaged, err := k.resume(rules)
+	if err != nil {
+		return nil, nil, err
 	}
-	var machine *ledger.Machine
-	for _, height := range k.Snapshots.Heights() {
-		tree, header, err := k.Snapshots.Load(height)
-		if err == nil {
-			if machine, err = ledger.Resume(rules, k.Genesis, tree, &header.Header); err == nil {
-				return machine, &header.Certificate, nil
-			}
-		}
-		k.Log.Warn("a snapshot is damaged, and the state will be rebuilt", "height", height, "cause", err)
+	// Nothing is deleted until the data has proved to be this release's.
+	for _, height := range damaged {
 		if err := k.Snapshots.Remove(height); err != nil {
 			return nil, nil, err
 		}
 	}
-	tree, err := firstState()
-	if err == nil && tree.Root() != k.Genesis.FirstState {
-		err = errors.New("it is not the one that the genesis names")
+	if err := k.makeRoom(); err != nil {
+		return nil, nil, fmt.Errorf("dropping old blocks: %w", err)
 	}
+	if machine != nil {
+		return machine, commit, nil
+	}
+	tree, err := CheckedFirstState(k.Genesis, firstState)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w (%w)", ErrFirstState, err)
+		return nil, nil, err
 	}
 	if machine, err = ledger.Start(rules, k.Genesis, tree); err != nil {
 		return nil, nil, fmt.Errorf("loading the first state: %w", err)
 	}
 	return machine, nil, nil
+}
+
+// resume starts a machine from the newest sound snapshot, if there is one, and names the damaged ones above it. It
+// fails on a snapshot that is intact and yet of no use, which a later release may have written.
+func (k *Keeper) resume(rules ledger.Rules) (machine *ledger.Machine, commit *chain.Certificate, damaged []uint64, _ error) {
+	for _, height := range k.Snapshots.Heights() {
+		tree, header, err := k.Snapshots.Load(height)
+		if err == nil {
+			machine, err = ledger.Resume(rules, k.Genesis, tree, &header.Header)
+		}
+		switch {
+		case err == nil:
+			return machine, &header.Certificate, damaged, nil
+		case errors.Is(err, snapshot.ErrDamaged):
+			damaged = append(damaged, height)
+			k.Log.Warn("a snapshot is damaged, and the state will be rebuilt", "height", height, "cause", err)
+		case errors.Is(err, snapshot.ErrUnreadable):
+			k.Log.Warn("a snapshot cannot be read; it is kept, and the state will be rebuilt", "height", height, "cause", err)
+		default:
+			return nil, nil, nil, fmt.Errorf("loading the snapshot of block %d: %w", height, err)
+		}
+	}
+	return nil, nil, damaged, nil
+}
+
+// CheckedFirstState loads a first state, and fails with ErrFirstState unless it is the one that a genesis names.
+func CheckedFirstState(genesis *chain.Genesis, load func() (*state.Tree, error)) (*state.Tree, error) {
+	tree, err := load()
+	if err == nil && tree.Root() != genesis.FirstState {
+		err = errors.New("it is not the one that the genesis names")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w (%w)", ErrFirstState, err)
+	}
+	return tree, nil
 }
 
 // AfterBlock takes the block that has just become a machine's head.
@@ -130,7 +163,13 @@ func (k *Keeper) Snapshot(machine *ledger.Machine, commit *chain.Certificate) {
 		defer version.Release()
 		err = k.Snapshots.Write(&chain.CertifiedHeader{Header: *head.Header, Certificate: *commit}, version, k.rester())
 	}, func() {
-		if k.writing, k.pruned, k.swept = false, false, false; err != nil {
+		k.writing, k.pruned, k.swept = false, false, false
+		// Every node would stop at this height, and again at each replay.
+		if errors.Is(err, snapshot.ErrTooLarge) {
+			k.Log.Error("no snapshot is written, so restarts grow longer and no more blocks are pruned", "height", head.Height, "cause", err)
+			return
+		}
+		if err != nil {
 			k.Fail(fmt.Errorf("saving the state of block %d: %w", head.Height, err))
 			return
 		}

@@ -26,6 +26,16 @@ func parseThinName(name string) *segment {
 	return seg
 }
 
+func (seg *segment) thinForm() *segment {
+	return &segment{first: seg.first, last: seg.last, sealed: true, thin: true}
+}
+
+func (s *Store) listThin(seg *segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addThin(seg)
+}
+
 func (s *Store) addThin(seg *segment) {
 	if place, listed := searchIn(s.thin, seg.first); listed {
 		s.thin[place] = seg
@@ -43,15 +53,14 @@ func (s *Store) certifiedEntryOf(height uint64) (*segment, *entry, error) {
 	return seg, e, err
 }
 
-// thinOut returns the file of a segment's thin form. It leaves out what is damaged.
-func (s *Store) thinOut(seg *segment) ([]byte, error) {
+// thinOut returns the file of a segment's thin form. It leaves out what is damaged, unless that has been fetched.
+func (s *Store) thinOut(seg *segment, fetched ...*Record) ([]byte, error) {
 	var b batch
 	var base baseSet
 	x := &index{Blocks: make([]entry, s.segmentBlocks)}
 	for height := seg.first; height <= seg.last; height++ {
-		certified, headerErr := s.Header(height)
-		set, setErr := s.Signers(height)
-		if err := cmp.Or(headerErr, setErr); errors.Is(err, ErrAbsent) {
+		certified, set, err := s.certifiedAt(height, fetched)
+		if errors.Is(err, ErrAbsent) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -69,6 +78,15 @@ func (s *Store) thinOut(seg *segment) ([]byte, error) {
 	x.End = b.end()
 	b.addIndex(x)
 	return b.bytes, nil
+}
+
+func (s *Store) certifiedAt(height uint64, fetched []*Record) (*chain.CertifiedHeader, *chain.Set, error) {
+	if at := slices.IndexFunc(fetched, func(r *Record) bool { return r.Header.Height == height }); at >= 0 {
+		return new(fetched[at].CertifiedHeader), fetched[at].Signers, nil
+	}
+	certified, headerErr := s.Header(height)
+	set, setErr := s.Signers(height)
+	return certified, set, cmp.Or(headerErr, setErr)
 }
 
 // leanest returns a block's certificate with as few signatures as will do: those of the largest validators

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
+	"harbor/chain"
 	"harbor/internal/storage/disk"
 )
 
@@ -17,6 +19,22 @@ func parseFloorName(name string) (floor uint64, ok bool) {
 	digits, ok := strings.CutPrefix(name, floorPrefix)
 	floor, err := strconv.ParseUint(digits, 10, 64)
 	return floor, ok && err == nil && floor > 0
+}
+
+// OlderThan returns the highest height up to top below which every block is known to be older than a time, or 0 if
+// none that is held is. It reads only indexes. A gap does not hide the blocks below it.
+func (s *Store) OlderThan(time chain.Time, top uint64) (below uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Times rise with height, so this holds from some height on.
+	mayBeRecent := func(height int) bool {
+		held, e, err := s.atOrBelow(uint64(height))
+		return err != nil || held > 0 && e.Time >= time
+	}
+	if old, _, err := s.atOrBelow(uint64(max(sort.Search(int(top), mayBeRecent), 1) - 1)); err == nil && old > 0 {
+		return old + 1
+	}
+	return 0
 }
 
 // Prune drops the blocks below a height for good, but never the last. Sweep then frees their space.
@@ -64,8 +82,11 @@ func (s *Store) Sweep(horizon uint64) (swept bool, err error) {
 	if err := s.failure(); err != nil {
 		return false, err
 	}
+	s.thinning.Lock()
+	defer s.thinning.Unlock()
 	var pruned, thin *segment
 	s.mutex.Lock()
+	s.horizon = max(s.horizon, horizon)
 	if len(s.segments) > 0 && s.segments[0].last < s.floor {
 		pruned = s.segments[0]
 	}
@@ -77,7 +98,12 @@ func (s *Store) Sweep(horizon uint64) (swept bool, err error) {
 	case pruned != nil:
 		err = s.removePruned(pruned, s.isLiable(pruned, horizon))
 	case thin != nil && !s.isLiable(thin, horizon):
-		err = s.remove(&s.thin, thin)
+		// On a disk that is still full the headers stay where they are.
+		if err = s.keepHeadersOf(thin); disk.IsFull(err) {
+			return false, nil
+		} else if err == nil {
+			err = s.remove(&s.thin, thin)
+		}
 	default:
 		return false, nil
 	}
@@ -95,40 +121,59 @@ func (s *Store) isLiable(seg *segment, horizon uint64) bool {
 	return false
 }
 
-func (s *Store) removePruned(seg *segment, isLiable bool) (err error) {
-	var thinned []byte
-	if isLiable {
-		if thinned, err = s.thinOut(seg); err != nil {
-			return err
-		}
+// removePruned deletes a segment only once all that must outlast it is durable elsewhere.
+func (s *Store) removePruned(seg *segment, isLiable bool) error {
+	err := s.keepHeadersOf(seg)
+	if err == nil && isLiable {
+		err = s.keepThin(seg)
 	}
-	runs, thin := s.runsIn(seg), &segment{first: seg.first, last: seg.last, sealed: true, thin: true}
-	leave := func() error {
-		if err := s.writeRuns(unfinishedSweep, runs); err != nil || !isLiable {
-			return err
-		}
-		if err := s.writeWhole(unfinishedSweep, thin.name(), thinned); err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.addThin(thin)
-		return nil
+	if err == nil {
+		return s.remove(&s.segments, seg)
 	}
-	failure := leave()
-	if failure != nil && !disk.IsFull(failure) {
-		return failure
-	}
-	// Pruning must be able to free a disk that is full.
-	if err := s.remove(&s.segments, seg); err != nil || failure == nil {
+	if !disk.IsFull(err) {
 		return err
 	}
-	return leave()
+	// The thin form has the headers too, so it will do until there is room for their own file.
+	thinned, err := s.thinOut(seg)
+	if err == nil {
+		err = s.thinInReserve(seg, thinned)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.keepHeadersOf(seg); !disk.IsFull(err) {
+		return err
+	}
+	return nil
+}
+
+func (s *Store) keepThin(seg *segment, fetched ...*Record) error {
+	thinned, err := s.thinOut(seg, fetched...)
+	thin := seg.thinForm()
+	if err == nil {
+		err = s.writeWhole(unfinishedSweep, thin.name(), thinned)
+	}
+	if err == nil {
+		s.listThin(thin)
+	}
+	return err
+}
+
+// keepHeadersOf gives the headers of a segment's heights files of their own, unless they have them.
+func (s *Store) keepHeadersOf(seg *segment) error {
+	return s.writeRuns(unfinishedSweep, slices.DeleteFunc(s.runsIn(seg), func(headers []chain.Header) bool {
+		kept, err := s.readRun(headers[0].Height)
+		return err == nil && len(kept) >= len(headers)
+	}))
+}
+
+func (s *Store) unlist(list *[]*segment, seg *segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*list, s.gap = slices.DeleteFunc(*list, func(other *segment) bool { return other == seg }), nil
 }
 
 func (s *Store) remove(list *[]*segment, seg *segment) error {
-	s.mutex.Lock()
-	*list, s.gap = slices.DeleteFunc(*list, func(other *segment) bool { return other == seg }), nil
-	s.mutex.Unlock()
+	s.unlist(list, seg)
 	return s.fs.Remove(seg.name())
 }

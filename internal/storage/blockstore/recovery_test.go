@@ -121,6 +121,10 @@ func TestLostFilesAreFetchedAgain(t *testing.T) {
 	for _, name := range names(t, whole) {
 		folder := whole.Clone()
 		require.NoError(t, folder.Remove(name))
+		if name == reserveName {
+			require.Len(t, l.requireMends(t, folder), 14)
+			continue
+		}
 		require.Less(t, len(l.requireMends(t, folder)), 14)
 	}
 }

@@ -104,7 +104,7 @@ func (s *Store) writeWhole(temporary, name string, data []byte) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return err
+		return errors.Join(err, s.fs.Remove(temporary))
 	}
 	return s.fs.Rename(temporary, name)
 }

@@ -21,6 +21,8 @@ type segment struct {
 	sealed bool
 	// thin says that it has only headers and sets. It counts as sealed.
 	thin bool
+	// whole says that a thin segment was last seen to lack no certified header.
+	whole bool
 	// index is nil only if the segment is sealed and not known to be damaged.
 	index *index
 	// suspects lists the frames that reads have found damaged since the last write.

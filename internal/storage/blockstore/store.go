@@ -84,6 +84,9 @@ type Store struct {
 	// unsealed is a segment that Save has made whole.
 	unsealed *segment
 
+	// thinning is held by whoever writes thin segments or their reserve.
+	thinning sync.Mutex
+
 	mutex  sync.Mutex
 	failed error
 	// segments has an element for each file, in order of height.
@@ -98,6 +101,8 @@ type Store struct {
 	// floor is the lowest height that is not pruned, and floorName the file that says so, if any.
 	floor     uint64
 	floorName string
+	// horizon is the newest that Sweep was given.
+	horizon uint64
 	// hole is the highest height up to last that is not held, or floor−1.
 	hole uint64
 	// runs lists the files of kept headers in order of their last height, and gap is what

@@ -147,6 +147,7 @@ func TestOpenReadsOnlyTheNewestSegment(t *testing.T) {
 func TestPruningFreesSpaceAndIsRemembered(t *testing.T) {
 	l := small(40).ledger(t)
 	folder := l.stored(t)
+	require.NoError(t, folder.Remove(reserveName))
 	before := folder.Used()
 	require.NoError(t, prune(open(t, folder), 34, 1))
 	require.Less(t, folder.Used(), before/4)

@@ -260,12 +260,16 @@ func (s *Store) seal(seg *segment) error {
 	s.mutex.Lock()
 	b := batch{offset: seg.index.End, bytes: s.buffer[:0]}
 	b.addIndex(seg.index)
+	thin := thinBytes(seg.index)
 	s.mutex.Unlock()
 	if err := s.writeBatch(seg, &b, disk.File.Sync); err != nil {
 		return err
 	}
 	// This gives back the room that was reserved for further blocks.
 	if err := s.withFile(seg, func(file disk.File) error { return file.Truncate(int64(b.end())) }); err != nil {
+		return err
+	}
+	if err := s.reserve(thin); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -1,0 +1,76 @@
+package blockstore
+
+import (
+	"slices"
+
+	"harbor/light"
+)
+
+// A pruning node that started from a snapshot never held the older blocks, and so has no thin segments of
+// them. It fetches their certified headers instead, and damaged ones too.
+
+// MissingCertificates looks at the pruned heights of one segment: the highest up to top that is not known to be
+// whole. It returns those whose certified header is absent, newest first, and the height at which to go on. That is 0
+// at the horizon that Sweep was last given, and where the plain headers end.
+func (s *Store) MissingCertificates(top uint64) (missing []light.Link, next uint64) {
+	heights, top, horizon := s.uncertified(top)
+	if top == 0 {
+		return nil, 0
+	}
+	next = s.newSegment(top).first - 1
+	for at := top; len(heights) > 0; {
+		headers, err := s.Ancestors(at, int(at-next))
+		if err != nil || at == top && headers[0].NextProviderHeight < horizon {
+			return missing, 0
+		}
+		for i := range headers {
+			if len(heights) > 0 && headers[i].Height == heights[0] {
+				missing, heights = append(missing, light.LinkOf(&headers[i])), heights[1:]
+			}
+		}
+		at -= uint64(len(headers))
+	}
+	return missing, next
+}
+
+func (s *Store) uncertified(from uint64) (heights []uint64, top, horizon uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for top = min(from, s.floor-1); top > 0; top = s.newSegment(top).first - 1 {
+		place, found := searchIn(s.thin, top)
+		if found && s.thin[place].whole {
+			continue
+		}
+		for height := top; height >= s.newSegment(top).first; height-- {
+			if seg, e, err := s.certifiedEntryOf(height); err != nil || !seg.index.holds(*e) || seg.isSuspect(e.Frame, seg.index.Sets[e.Set].Frame) {
+				heights = append(heights, height)
+			}
+		}
+		if found && top == s.thin[place].last {
+			s.thin[place].whole = len(heights) == 0
+		}
+		break
+	}
+	return heights, top, s.horizon
+}
+
+func (seg *segment) isSuspect(frames ...frame) bool {
+	return slices.ContainsFunc(seg.suspects, func(s suspect) bool { return slices.Contains(frames, s.frame) })
+}
+
+// suspectThin notes that a frame of a thin segment could not be read. Its index may be dropped, so that is left alone.
+func (seg *segment) suspectThin(lost frame) {
+	if seg.thin && !seg.isSuspect(lost) {
+		seg.suspects, seg.whole = append(seg.suspects, suspect{frame: lost}), false
+	}
+}
+
+// KeepCertificates stores the certified headers and sets of some pruned heights of one segment, which the caller
+// has verified. It does not wait for a Sweep, and then reports that it has done nothing.
+func (s *Store) KeepCertificates(records []*Record) (kept bool, err error) {
+	if err := s.failure(); err != nil || !s.thinning.TryLock() {
+		return false, err
+	}
+	defer s.thinning.Unlock()
+	return true, s.stopOn(s.keepThin(s.newSegment(records[0].Header.Height), records...))
+}

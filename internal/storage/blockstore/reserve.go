@@ -1,0 +1,114 @@
+package blockstore
+
+import (
+	"bytes"
+	"errors"
+
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+)
+
+// A pruned segment may go only once its thin form is durable, and a full disk has no room for that. So the store
+// owns the room in advance: a file as large as any thin form, which becomes the first thin segment. The pruned
+// segment's file then becomes the reserve, so no other program gets a chance to take the room.
+const reserveName = "pruned.reserve"
+
+// mostSurplus is how many times the newest segment's need the reserve may be, for older ones of a larger set.
+const mostSurplus = 16
+
+// thinBytes is about what a segment's thin form takes. Its sets may rest on other bases, hence the margin.
+func thinBytes(x *index) int64 {
+	size := uint64(len(codec.Encode(x)) + 2*headBytes + disk.ChecksumBytes + pointerBytes)
+	for _, e := range x.Blocks {
+		size += e.Frame.part(partHeader).end() - e.Frame.Offset
+	}
+	for _, set := range x.Sets {
+		size += set.Frame.end() - set.Frame.Offset
+	}
+	return int64(size + size/8)
+}
+
+// reserve makes the reserve at least so large, as far as the disk allows. It does not wait for a Sweep,
+// since the next segment that is sealed asks again.
+func (s *Store) reserve(least int64) error {
+	if !s.thinning.TryLock() {
+		return nil
+	}
+	defer s.thinning.Unlock()
+	return s.withReserve(func(file disk.File, size int64) error {
+		// A crash can leave a whole segment under this name.
+		if size > mostSurplus*least {
+			return file.Truncate(least)
+		}
+		return grow(file, size, least)
+	})
+}
+
+func grow(file disk.File, size, least int64) error {
+	if size >= least {
+		return nil
+	}
+	if _, err := file.WriteAt(make([]byte, least-size), size); !disk.IsFull(err) {
+		return err
+	}
+	return nil
+}
+
+func (s *Store) withReserve(use func(file disk.File, size int64) error) error {
+	file, err := s.fs.Open(reserveName)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err == nil {
+		err = use(file, size)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// thinInReserve replaces a segment by its thin form without asking the disk for room. If the reserve is too
+// small it fails, and the segment stays.
+func (s *Store) thinInReserve(seg *segment, thinned []byte) error {
+	thin, reserved := seg.thinForm(), int64(len(thinned))
+	// A crash may have come between the two renames.
+	if !s.holdsFile(thin, thinned) {
+		err := s.withReserve(func(file disk.File, size int64) error {
+			reserved = max(reserved, size)
+			if _, err := file.WriteAt(thinned, 0); err != nil {
+				return err
+			}
+			return errors.Join(file.Truncate(int64(len(thinned))), file.Sync())
+		})
+		if err == nil {
+			err = s.fs.Rename(reserveName, thin.name())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.listThin(thin)
+	s.unlist(&s.segments, seg)
+	if err := s.fs.Rename(seg.name(), reserveName); err != nil {
+		return err
+	}
+	return s.withReserve(func(file disk.File, size int64) error {
+		if size > reserved {
+			return file.Truncate(reserved)
+		}
+		return grow(file, size, reserved)
+	})
+}
+
+// holdsFile reports whether a thin segment is listed, and has just these bytes.
+func (s *Store) holdsFile(thin *segment, want []byte) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, listed := searchIn(s.thin, thin.first); !listed {
+		return false
+	}
+	got := make([]byte, len(want))
+	return s.withFile(thin, func(file disk.File) error {
+		_, err := file.ReadAt(got, 0)
+		return err
+	}) == nil && bytes.Equal(got, want)
+}
