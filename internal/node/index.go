@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"harbor/internal/engine/upkeep"
 	"harbor/internal/node/server"
 	"harbor/internal/storage/accountindex"
 	"harbor/internal/storage/blockstore"
@@ -13,7 +14,7 @@ import (
 
 // startIndex returns what the API needs to give accounts' histories, and keeps that up to date until the node stops.
 func (n *Node) startIndex() (*server.History, error) {
-	first, err := n.loadFirstState()
+	first, err := upkeep.CheckedFirstState(n.config.Genesis, n.loadFirstState)
 	if err != nil {
 		return nil, fmt.Errorf("an index needs the ledger's first state, for opening balances: %w", err)
 	}
@@ -29,7 +30,7 @@ func (n *Node) startIndex() (*server.History, error) {
 }
 
 func (n *Node) keepIndexed(index *accountindex.Index) {
-	const retryAfter = time.Minute
+	const retryAfter, absentFor = time.Minute, 200 * time.Millisecond
 	for n.isRunning() {
 		if cause := index.DropDamaged(); cause != nil {
 			n.config.Log.Warn("part of the index is made again from the blocks", "from", index.Through()+1, "cause", cause)
@@ -44,8 +45,8 @@ func (n *Node) keepIndexed(index *accountindex.Index) {
 			if err == nil {
 				continue
 			}
-			// A block that is absent is still being fetched.
-			if !errors.Is(err, blockstore.ErrAbsent) {
+			// A block that is absent is still being fetched, and no new head need follow it.
+			if retry = time.After(absentFor); !errors.Is(err, blockstore.ErrAbsent) {
 				n.config.Log.Error("the index has stopped, and is tried again in a minute", "height", height, "cause", err)
 				next, retry = nil, time.After(retryAfter)
 			}
