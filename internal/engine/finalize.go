@@ -142,7 +142,9 @@ func (e *Engine) catchUp(alarm *pace.Alarm) bool {
 		}
 	}
 	found, at, err := e.sync.Advance(e.head, h.round.block.IsBegun(), alarm.Now)
-	alarm.Set(at)
+	if alarm.Set(at); len(e.config.Keys) == 0 && e.sync.WantsOtherPeers(alarm.Now) {
+		e.peers.Dial(peerset.Plan{Slot: e.config.Genesis.Slot, Seeds: e.config.Seeds, Swap: true})
+	}
 	switch {
 	case err != nil:
 		e.fail(err)

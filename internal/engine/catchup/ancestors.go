@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"harbor/chain"
@@ -19,10 +18,19 @@ const lacksFor = 30 * time.Second
 // unprunedPage keeps an answer as cheap as a block, where each header takes a read of its own.
 const unprunedPage = 64
 
-// A lack is the highest ancestor that a source said it does not have.
+// A lack is the highest old header that a source said it does not have.
 type lack struct {
 	height uint64
 	until  time.Duration
+}
+
+// covers reports whether a source is still taken to lack a height, and has the asker wake when that ends.
+func (l lack) covers(height uint64, a *asker) bool {
+	if height > l.height || a.now >= l.until {
+		return false
+	}
+	a.wakeBy(l.until)
+	return true
 }
 
 func serveAncestors(blocks *blockstore.Store, top uint64) []byte {
@@ -41,11 +49,8 @@ func serveAncestors(blocks *blockstore.Store, top uint64) []byte {
 func (s *Sync) askAncestors(top light.Link) []chain.Header {
 	a := &s.asker
 	got := a.ask(request{block: wire.WantBlock{Height: top.Height, Part: wire.PartAncestors}}, func(from *source) bool {
-		if top.Height <= from.lacks.height && a.now < from.lacks.until {
-			a.wakeBy(from.lacks.until)
-			return false
-		}
-		return top.Height <= from.final
+		// A validator gives no news of its height while blocks are on time.
+		return !from.lacks.covers(top.Height, a) && top.Height <= max(from.final, a.head)
 	})
 	if got == nil {
 		return nil
@@ -74,7 +79,8 @@ func (s *Sync) askAncestors(top light.Link) []chain.Header {
 // old receipt although it started from a snapshot.
 func (s *Sync) keepAncestors() error {
 	blocks := s.config.Blocks
-	if top, _, missing := blocks.Missing(); missing && slices.ContainsFunc(s.asker.sources, holdsBlock(top)) {
+	hole, _, missing := blocks.Missing()
+	if missing && !s.search.isFor(hole) {
 		return nil
 	}
 	top, missing := blocks.MissingAncestor()
@@ -88,6 +94,7 @@ func (s *Sync) keepAncestors() error {
 	if err := blocks.KeepAncestors(headers); err != nil {
 		return fmt.Errorf("saving the headers up to %d: %w", top.Height, err)
 	}
+	s.pass.nextAt = 0
 	s.asker.wakeBy(s.asker.now)
 	return nil
 }

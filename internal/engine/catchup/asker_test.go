@@ -12,9 +12,11 @@ func TestALongBenchHoldsOnlyWhileAnotherSourceWillDo(t *testing.T) {
 	var a asker
 	failed, other := a.source(peer.ID{1}), a.source(peer.ID{2})
 	failed.failures, other.roundTrip = 10, longestAnswerWait
+	failed.weight, other.weight = 2, 2
 	a.bench(failed)
-	require.Nil(t, a.pick(is(failed)))
+	all := func(*source) bool { return true }
+	require.Nil(t, a.pick(is(failed), all, a.byCost()))
 	a.begin(longestAnswerWait)
-	require.Same(t, other, a.pick(func(*source) bool { return true }))
-	require.Same(t, failed, a.pick(is(failed)))
+	require.Same(t, other, a.pick(all, all, a.byCost()))
+	require.Same(t, failed, a.pick(is(failed), all, a.byCost()))
 }

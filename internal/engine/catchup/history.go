@@ -62,26 +62,31 @@ func recordOf(domain chain.Domain, block *wire.Block) (*blockstore.Record, error
 }
 
 // backfill fetches the blocks that the log lacks below its end, newest first, so that each is
-// proven by the parent hash of the one above. It mends damaged blocks too.
+// proven by the parent hash of the one above. It mends damaged blocks too, also above a head whose replay
+// has stopped, since a peer may be waiting for what this node holds below them.
 func (s *Sync) backfill(head *ledger.Head) error {
 	top, hash, missing := s.config.Blocks.Missing()
-	if !missing || top > head.Height {
+	if !missing {
 		return nil
 	}
-	for height := top; height > 0 && height+backfillWindow > top; height-- {
-		got := s.asker.ask(request{block: wire.WantBlock{Height: height, Part: wire.PartAll}}, holdsBlock(height))
-		if got == nil || height < top {
-			continue
-		}
-		record, err := recordOf(head.Domain, got.message.Block)
-		if err != nil || record.Certificate.Block != hash {
-			s.asker.reject(got)
-			continue
-		}
-		if err := s.config.Blocks.Fill(record); err != nil {
-			return fmt.Errorf("saving block %d: %w", height, err)
-		}
-		s.asker.wakeBy(s.asker.now)
+	got := s.asker.ask(recordAt(top), holdsBlock(top))
+	if got == nil {
+		s.seek(recordAt(top))
 	}
+	for height := top - 1; height > 0 && height+backfillWindow > top; height-- {
+		s.asker.askAhead(recordAt(height), holdsBlock(height))
+	}
+	if got == nil {
+		return nil
+	}
+	record, err := recordOf(head.Domain, got.message.Block)
+	if err != nil || record.Certificate.Block != hash {
+		s.asker.reject(got)
+		return nil //nolint:nilerr // The peer is at fault, not this node.
+	}
+	if err := s.config.Blocks.Fill(record); err != nil {
+		return fmt.Errorf("saving block %d: %w", top, err)
+	}
+	s.asker.wakeBy(s.asker.now)
 	return nil
 }

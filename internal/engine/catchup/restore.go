@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,9 +23,12 @@ type restore struct {
 	// record is set once the block is trusted.
 	record *blockstore.Record
 	// helpers are the sources asked for the manifest, and later those that gave the chosen one.
-	helpers  []*source
-	chunks   *snapshot.Restore
-	download *download
+	helpers []*source
+	// sponsor, if set, is the source whose turn it is. Its manifest outweighs all others.
+	sponsor *source
+	// gathering means that the manifest is chosen, and that the Sync's download is this restore's.
+	gathering bool
+	startedAt time.Duration
 	// loggedAt is when the operator was last told.
 	loggedAt time.Duration
 }
@@ -32,11 +36,11 @@ type restore struct {
 const (
 	maxHelpers  = 8
 	chunkWindow = 16
-	// stuckAfter is how long blocks may fail to come before any later snapshot will do, and how
-	// long a snapshot may fail to come before another is tried.
-	stuckAfter = 5 * time.Second
-	// giveUpEvery spaces the restores that end because their snapshot was dropped. Each new one may
-	// check again all that has been fetched, and a peer can withdraw and renew an offer at will.
+	// chunkSpan bounds how far past a chunk that is missing the download goes, since later ones wait in memory.
+	chunkSpan  = 4 * chunkWindow
+	leastStuck = 5 * time.Second
+	// giveUpEvery spaces the restores that end because their snapshot was dropped, since a peer can
+	// withdraw and renew an offer at will.
 	giveUpEvery = 2 * time.Second
 	// blocksWait is how long chunks have the links to themselves. It runs once until a snapshot is
 	// whole, so a peer that offers snapshots and never delivers cannot keep blocks from coming.
@@ -44,11 +48,11 @@ const (
 	logEvery   = 5 * time.Second
 )
 
-func (r *restore) close() error {
-	if r == nil || r.download == nil {
-		return nil
+func (r *restore) weightOf(from *source) uint64 {
+	if from == r.sponsor {
+		return math.MaxUint64 / 2
 	}
-	return r.download.close()
+	return from.weight
 }
 
 // loseHelpers stops waiting for those who have dropped the snapshot, and reports whether none is left.
@@ -62,81 +66,86 @@ func (r *restore) loseHelpers(a *asker) (all bool) {
 	return len(r.helpers) == 0
 }
 
+func (s *Sync) stuckAt(r *restore) time.Duration {
+	at := r.progressAt + s.stuckAfter(kindRecord, kindManifest, kindChunk)
+	if d := s.download; d != nil && d.height == r.height {
+		at += d.patience
+	}
+	return at
+}
+
+// endRestore gives up a restore that is overtaken, stuck or dropped. The chunks are kept for another try.
+func (s *Sync) endRestore(head *ledger.Head, now time.Duration) {
+	switch r := s.restore; {
+	case r == nil:
+	case r.height <= head.Height:
+		s.restore = nil
+	case now >= s.stuckAt(r):
+		for _, from := range s.asker.sources {
+			if holdsSnapshot(r.height)(from) && (r.sponsor == nil || r.sponsor == from) && (slices.Contains(r.helpers, from) || len(r.helpers) == 0) {
+				from.dropOffer(r.height)
+				from.stalled, from.offerAt = true, now
+			}
+		}
+		if s.restore = nil; r.gathering {
+			s.download.patience = min(2*s.download.patience+leastStuck, slowestAnswer)
+		}
+	case now >= s.mayGiveUpAt && r.loseHelpers(&s.asker):
+		if r.gathering && r.sponsor == nil {
+			s.chase.lose(now-r.startedAt, now)
+		}
+		s.restore, s.mayGiveUpAt = nil, now+giveUpEvery
+	}
+	if s.download != nil && s.download.height <= head.Height {
+		s.download.remove()
+		s.download = nil
+	}
+	// An earlier run may have left a download, which a node that is level will not resume.
+	isLevel := func(from *source) bool { return from.isValidator() && from.current && from.final <= head.Height }
+	if !s.tidied && s.download == nil && slices.ContainsFunc(s.asker.sources, isLevel) {
+		s.tidied = true
+		(&download{fs: s.config.Disk, log: s.config.Log}).remove()
+	}
+}
+
 // advanceRestore moves a restore on, starting one if it is called for. restoring means that the
 // snapshot should soon be whole, so that fetching blocks meanwhile would be a waste.
 func (s *Sync) advanceRestore(head *ledger.Head, now time.Duration) (found Found, restoring bool, err error) {
-	if r := s.restore; r != nil && (r.height <= head.Height || now >= r.progressAt+stuckAfter) {
-		for _, from := range s.asker.sources {
-			if slices.Contains(r.helpers, from) || len(r.helpers) == 0 {
-				from.snapshots = slices.DeleteFunc(from.snapshots, func(h uint64) bool { return h == r.height })
-			}
-		}
-		s.restore, err = nil, r.close()
-	} else if r != nil && now >= s.mayGiveUpAt && r.loseHelpers(&s.asker) {
-		s.mayGiveUpAt = now + giveUpEvery
-		s.restore, err = nil, r.close()
-	}
-	if err != nil {
-		return Found{}, false, err
-	}
-	if s.restore == nil {
-		height := s.chooseSnapshot(head, now)
-		if height == 0 {
+	if s.endRestore(head, now); s.restore == nil {
+		if s.restore = s.chooseSnapshot(head, now); s.restore == nil {
 			return Found{}, false, nil
 		}
-		s.restore = &restore{height: height, steps: steps{progressAt: now}}
 	}
 	r := s.restore
 	if r.record == nil {
 		s.trustBlock(head)
 	}
-	if r.record != nil && r.chunks == nil {
-		err = s.chooseManifest()
+	if r.record != nil && !r.gathering {
+		s.chooseManifest()
 	}
-	if r.chunks != nil && err == nil {
-		found, err = s.gather()
+	if r.gathering {
+		if found, err = s.gather(); err != nil {
+			err = fmt.Errorf("fetching the state of block %d: %w", r.height, err)
+		}
 	}
-	if err != nil {
-		err = fmt.Errorf("fetching the state of block %d: %w", r.height, err)
-	}
-	s.asker.wakeBy(r.progressAt + stuckAfter)
+	s.asker.wakeBy(s.stuckAt(r))
 	if now < s.mayGiveUpAt {
 		s.asker.wakeBy(s.mayGiveUpAt)
 	}
-	if restoring = r.chunks != nil && now < s.blocksResumeAt; restoring {
+	if restoring = r.gathering && now < s.blocksResumeAt; restoring {
 		s.asker.wakeBy(s.blocksResumeAt)
 	}
 	return found, restoring, err
 }
 
-// chooseSnapshot returns the height with the weightiest offers among those worth jumping to, or 0.
-func (s *Sync) chooseSnapshot(head *ledger.Head, now time.Duration) (best uint64) {
-	above := head.Height + s.config.SnapshotGap
-	if s.behindSince != never {
-		if now >= s.behindSince+stuckAfter {
-			above = head.Height
-		} else {
-			s.asker.wakeBy(s.behindSince + stuckAfter)
-		}
-	}
-	offers := map[uint64]uint64{}
-	for _, from := range s.asker.sources {
-		for _, height := range from.snapshots {
-			if height <= above {
-				continue
-			}
-			if offers[height] += from.weight; offers[height] > offers[best] || offers[height] == offers[best] && height > best {
-				best = height
-			}
-		}
-	}
-	return best
-}
-
 // trustBlock fetches the snapshot's block, and links it to validators who are still liable.
 func (s *Sync) trustBlock(head *ledger.Head) {
 	r := s.restore
-	got := s.asker.ask(request{block: wire.WantBlock{Height: r.height, Part: wire.PartAll}}, holdsSnapshot(r.height))
+	suits := holdsSnapshot(r.height)
+	if r.sponsor != nil {
+		suits = is(r.sponsor)
+	}
+	got := s.asker.ask(recordAt(r.height), suits)
 	if got == nil {
 		return
 	}
@@ -165,9 +174,9 @@ func (s *Sync) trustBlock(head *ledger.Head) {
 
 // chooseManifest asks several sources, and takes the manifest with most weight behind it. A manifest
 // proves nothing by itself, and a false one would leave only its author to fetch from.
-func (s *Sync) chooseManifest() error {
+func (s *Sync) chooseManifest() {
 	r := s.restore
-	weightiestFirst := func(a, b *source) int { return cmp.Compare(b.weight, a.weight) }
+	weightiestFirst := func(a, b *source) int { return cmp.Compare(r.weightOf(b), r.weightOf(a)) }
 	for _, from := range slices.SortedStableFunc(slices.Values(s.asker.sources), weightiestFirst) {
 		if holdsSnapshot(r.height)(from) && len(r.helpers) < maxHelpers && !slices.Contains(r.helpers, from) {
 			r.helpers = append(r.helpers, from)
@@ -182,7 +191,7 @@ func (s *Sync) chooseManifest() error {
 	}
 	if patience := r.progressAt + longestAnswerWait; len(answers) < len(r.helpers) && s.asker.now < patience {
 		s.asker.wakeBy(patience)
-		return nil
+		return
 	}
 	var chosen *question
 	var agreeing []*source
@@ -192,7 +201,7 @@ func (s *Sync) chooseManifest() error {
 		var weight uint64
 		for _, other := range answers {
 			if bytes.Equal(other.message.Chunk.Data, answer.message.Chunk.Data) {
-				same, weight = append(same, other.source), weight+other.source.weight
+				same, weight = append(same, other.source), weight+r.weightOf(other.source)
 			}
 		}
 		if weight > most {
@@ -200,56 +209,73 @@ func (s *Sync) chooseManifest() error {
 		}
 	}
 	if chosen == nil {
-		return nil
+		return
 	}
-	manifest := chosen.message.Chunk.Data
-	chunks, malformed := snapshot.NewRestore(r.record.Header.State, manifest)
-	if malformed != nil {
+	if malformed := s.useManifest(chosen.message.Chunk.Data); malformed != nil {
 		s.asker.reject(chosen)
-		return nil //nolint:nilerr // The peer is at fault, not this node.
+		return
 	}
-	r.chunks, r.helpers, r.progressAt = chunks, agreeing, s.asker.now
+	r.gathering, r.helpers, r.progressAt = true, agreeing, s.asker.now
 	if s.blocksResumeAt == 0 {
 		s.blocksResumeAt = s.asker.now + blocksWait
 	}
-	var err error
-	r.download, err = resumeDownload(s.config.Disk, r.height, chunks)
-	return err
+}
+
+// useManifest starts the restore's download, unless an earlier try left the same.
+func (s *Sync) useManifest(manifest []byte) error {
+	r := s.restore
+	if d := s.download; d != nil && d.height == r.height && bytes.Equal(d.manifest, manifest) {
+		return nil
+	}
+	chunks, err := snapshot.NewRestore(r.record.Header.State, manifest)
+	if err != nil {
+		return err
+	}
+	// Nothing rests on the file.
+	_ = s.download.close()
+	s.download = &download{height: r.height, manifest: manifest, chunks: chunks, fs: s.config.Disk, log: s.config.Log}
+	s.download.open()
+	return nil
 }
 
 // gather fetches chunks, and returns the state once it has them all.
 func (s *Sync) gather() (Found, error) {
-	r, now := s.restore, s.asker.now
-	missing := r.chunks.Missing()
+	r, d, now := s.restore, s.download, s.asker.now
 	if now >= r.loggedAt+logEvery || r.loggedAt == 0 {
 		r.loggedAt = now
-		s.config.Log.Info("fetching a snapshot", "height", r.height, "chunks", r.chunks.Chunks(), "left", len(missing))
+		s.config.Log.Info("fetching a snapshot", "height", r.height, "chunks", d.chunks.Chunks(), "left", d.chunks.Left())
 	}
+	// The file is read a little at a time, since the engine waits meanwhile.
+	if d.replay(chunkWindow) {
+		r.progressAt = now
+		s.asker.wakeBy(now)
+		return Found{}, nil
+	}
+	missing, ask := d.chunks.MissingWithin(chunkSpan), s.asker.ask
 	for _, index := range missing[:min(len(missing), chunkWindow)] {
 		want := request{chunk: wire.WantChunk{Height: r.height, Piece: uint32(index) + 1}}
-		got := s.asker.ask(want, func(from *source) bool { return slices.Contains(r.helpers, from) })
-		if got == nil {
+		got := ask(want, func(from *source) bool { return slices.Contains(r.helpers, from) })
+		if ask = s.asker.askAhead; got == nil {
 			continue
 		}
-		if r.chunks.Add(index, got.message.Chunk.Data) != nil {
+		if d.chunks.Add(index, got.message.Chunk.Data) != nil {
 			s.asker.reject(got)
 			continue
 		}
-		if err := r.download.keep(got.message.Chunk); err != nil {
-			return Found{}, err
-		}
-		r.progressAt = now
+		d.keep(got.message.Chunk)
+		r.progressAt, got.source.stalled = now, false
 		s.asker.wakeBy(now)
 	}
 	if len(missing) > 0 {
 		return Found{}, nil
 	}
-	tree, err := r.chunks.Tree()
+	s.restore, s.download, s.blocksResumeAt, s.chase = nil, nil, 0, chase{}
+	d.remove()
+	tree, err := d.chunks.Tree()
 	if err == nil {
 		err = s.config.Blocks.Append(r.record)
 	}
-	s.restore, s.blocksResumeAt = nil, 0
-	if err = errors.Join(err, r.download.remove()); err != nil {
+	if err != nil {
 		return Found{}, err
 	}
 	return Found{Header: &r.record.CertifiedHeader, State: tree}, nil

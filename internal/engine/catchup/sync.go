@@ -1,7 +1,8 @@
 // Package catchup brings a node level with its peers, and serves peers that are behind. A short gap
 // is closed block by block, a long one with a snapshot, and the blocks below a snapshot are fetched
 // afterwards. It believes nothing that a peer says until validators who are still liable have signed
-// it, or a later header (anchor.go). A peer that lies or dawdles only loses its turn.
+// it, or a later header (anchor.go). A peer that lies or dawdles only loses its turn: what peers claim
+// decides whom the node asks first (asker.go), and whole answers alone set its pace (lane.go).
 //
 // Like the engine that calls it, it has no goroutine and no clock.
 package catchup
@@ -50,15 +51,20 @@ type Sync struct {
 	config  Config
 	asker   asker
 	restore *restore
-	belief  belief
-	anchor  anchor
-	trial   *trial
+	// download outlasts a restore that is given up, since the next may be of the same snapshot.
+	download *download
+	tidied   bool
+	chase    chase
+	pass     pass
+	search   search
+	belief   belief
+	anchor   anchor
+	trial    *trial
 	// blocksResumeAt is 0 until a download begins, and again once one has succeeded.
 	blocksResumeAt time.Duration
 	// mayGiveUpAt is when a restore may next be ended before it is stuck.
 	mayGiveUpAt time.Duration
-	// head is the height of the node's head, and behindSince when it was first seen to trail there.
-	head        uint64
+	// behindSince is when the node was first seen to trail at its head.
 	behindSince time.Duration
 	// wake is when to look again if nothing changes, so that a level node spends nothing here.
 	wake time.Duration
@@ -92,7 +98,7 @@ func NewSync(config Config) *Sync {
 }
 
 // Close closes the file of a snapshot that is half fetched, which a later start resumes.
-func (s *Sync) Close() error { return s.restore.close() }
+func (s *Sync) Close() error { return s.download.close() }
 
 // OnStatus takes what a peer says that it holds. power is what PowerOf gives for it.
 func (s *Sync) OnStatus(id peer.ID, status *wire.Status, power uint64) {
@@ -115,7 +121,7 @@ func (s *Sync) Holds(id peer.ID, height uint64) {
 // asked, but one that was level when it last spoke most likely holds it too.
 func (s *Sync) NetworkHolds(height uint64) {
 	for _, from := range s.asker.sources {
-		if from.current && from.weight > 1 && from.final < height {
+		if from.current && from.isValidator() && from.final < height {
 			from.final, s.wake = height, 0
 		}
 	}
@@ -143,20 +149,21 @@ func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) (asked bo
 // Advance sends the requests that are due, and returns what it has found, if anything, and when to
 // call again. voting says that the node has a proposal for the next block. An error is the disk's.
 func (s *Sync) Advance(head *ledger.Head, voting bool, now time.Duration) (found Found, wake time.Duration, err error) {
-	if head.Height == s.head && now < s.wake {
+	if head.Height == s.asker.head && now < s.wake {
 		return Found{}, s.wake, nil
 	}
-	if head.Height != s.head {
-		s.head, s.behindSince = head.Height, never
+	if head.Height != s.asker.head {
+		s.asker.head, s.behindSince = head.Height, never
 		if head.Height >= s.anchor.top {
 			s.anchor = anchor{}
 		}
 	}
 	s.asker.begin(now)
+	s.search.heights = s.search.heights[:0]
 	found, restoring, err := s.advanceRestore(head, now)
 	if err == nil && found.Header == nil && !restoring {
 		found = s.nextBlock(head, voting, now)
-		err = errors.Join(s.backfill(head), s.keepAncestors())
+		err = errors.Join(s.backfill(head), s.keepAncestors(), s.keepCertificates(head))
 	}
 	s.wake = s.asker.end()
 	return found, s.wake, err
@@ -192,8 +199,16 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 	var found Found
 	window := uint64(min(max(windowBytes/(1+s.asker.largestAnswer()), leastWindow), mostWindow))
 	for height := head.Height + 1; height <= min(head.Height+window, highest); height++ {
-		got := s.asker.ask(bodyAt(height), func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) })
-		if got == nil || height > head.Height+1 {
+		suits := func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) }
+		if height > head.Height+1 {
+			s.asker.askAhead(bodyAt(height), suits)
+			continue
+		}
+		got := s.asker.ask(bodyAt(height), suits)
+		if got == nil {
+			if farthest == never {
+				s.seek(bodyAt(height))
+			}
 			continue
 		}
 		block := got.message.Block

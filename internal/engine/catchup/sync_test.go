@@ -332,8 +332,10 @@ func FuzzAnswer(f *testing.F) {
 // The asker does not look inside an answer, so these two need no true blocks.
 func askFor(a *asker, now time.Duration, heights ...uint64) {
 	a.begin(now)
+	ask := a.ask
 	for _, height := range heights {
-		a.ask(request{block: wire.WantBlock{Height: height}}, func(*source) bool { return true })
+		ask(bodyAt(height), func(*source) bool { return true })
+		ask = a.askAhead
 	}
 	a.end()
 }
@@ -357,7 +359,7 @@ func TestOneSilenceBenchesASourceOnce(t *testing.T) {
 	askFor(&l.asker, longestAnswerWait, 1, 2, 3, 4)
 	require.Empty(t, l.requests)
 	askFor(&l.asker, 2*longestAnswerWait, 1, 2, 3, 4)
-	require.Len(t, l.requests, 4)
+	require.Len(t, l.requests, 1, "only what is needed next is asked for twice")
 }
 
 // sweep deletes the pruned blocks, with their certificates.

@@ -14,6 +14,8 @@ type Plan struct {
 	Seeds []string
 	// WholeSet is for a node with a key, even on standby, so that it can vote from its first block.
 	WholeSet bool
+	// Swap has a follower give up its links to the validators that it no longer dials, which it otherwise keeps.
+	Swap bool
 	// Previous is the set before the current one, or nil.
 	Previous *chain.Set
 }
@@ -26,6 +28,9 @@ func (s *Set) Dial(plan Plan) {
 	s.turn++
 	for i := range members {
 		member := members[(s.turn+i)%len(members)]
+		if plan.Swap && i >= FollowerLinks {
+			break
+		}
 		known = append(known, member.Key)
 		address, ok := chain.SlotAddress(member.Address, plan.Slot)
 		if ok && (plan.WholeSet || i < FollowerLinks) {

@@ -34,10 +34,13 @@ func NewRestore(root chain.Hash, manifest []byte) (*Restore, error) {
 // Chunks returns the number of chunks in all.
 func (r *Restore) Chunks() int { return r.manifest.chunks() }
 
-// Missing returns the chunks that are still to be added, in order.
-func (r *Restore) Missing() []int {
+// Left returns the number of chunks that are still to be added.
+func (r *Restore) Left() int { return r.Chunks() - r.built - len(r.early) }
+
+// MissingWithin returns the chunks that are still to be added, in order, among so many from the first of them.
+func (r *Restore) MissingWithin(span int) []int {
 	var missing []int
-	for i := r.built; i < r.Chunks(); i++ {
+	for i := r.built; i < min(r.built+span, r.Chunks()); i++ {
 		if _, held := r.early[i]; !held {
 			missing = append(missing, i)
 		}
@@ -72,7 +75,7 @@ func (r *Restore) Add(index int, chunk []byte) error {
 // Tree returns the state, once no chunk is missing.
 func (r *Restore) Tree() (tree *state.Tree, err error) {
 	if r.built < r.Chunks() {
-		return nil, fmt.Errorf("%d of the snapshot's %d chunks are missing", len(r.Missing()), r.Chunks())
+		return nil, fmt.Errorf("%d of the snapshot's %d chunks are missing", r.Left(), r.Chunks())
 	}
 	if r.tree == nil {
 		r.tree, err = confirm(r.builder, r.root)

@@ -93,14 +93,14 @@ func TestAStateComesBackFromItsFileAndFromItsChunksInAnyOrder(t *testing.T) {
 			}))
 
 			restore := startRestore(t, file)
-			missing := restore.Missing()
+			missing := restore.MissingWithin(restore.Chunks())
 			for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(file.Chunks()) {
 				_, err := restore.Tree()
 				require.ErrorContains(t, err, "missing")
 				require.NoError(t, restore.Add(index, chunk(t, file, index)))
 				require.NoError(t, restore.Add(index, chunk(t, file, index)), "a repeat is harmless")
 				missing = slices.DeleteFunc(missing, func(other int) bool { return other == index })
-				require.ElementsMatch(t, missing, restore.Missing())
+				require.ElementsMatch(t, missing, restore.MissingWithin(restore.Chunks()))
 			}
 			restored, err := restore.Tree()
 			require.NoError(t, err)
@@ -168,8 +168,8 @@ func TestBadChunksAreRefusedAndTheRestoreGoesOn(t *testing.T) {
 		_, err := file.Chunk(index)
 		require.ErrorContains(t, err, "none numbered")
 	}
-	require.Len(t, restore.Missing(), file.Chunks())
-	for _, index := range restore.Missing() {
+	require.Len(t, restore.MissingWithin(restore.Chunks()), file.Chunks())
+	for _, index := range restore.MissingWithin(restore.Chunks()) {
 		require.NoError(t, restore.Add(index, chunk(t, file, index)))
 	}
 	_, err := restore.Tree()
@@ -180,7 +180,7 @@ func TestAManifestCannotEndAStateEarly(t *testing.T) {
 	file := open(t, encode(t, funded(30_000, 1)))
 	restore, err := snapshot.NewRestore(file.Root(), open(t, encode(t, funded(1, 1))).Manifest())
 	require.NoError(t, err)
-	require.Equal(t, []int{0}, restore.Missing())
+	require.Equal(t, []int{0}, restore.MissingWithin(restore.Chunks()))
 	require.ErrorIs(t, restore.Add(0, chunk(t, file, 0)), state.ErrBadProof)
 }
 
@@ -214,7 +214,7 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, index := range restore.Missing() {
+		for _, index := range restore.MissingWithin(restore.Chunks()) {
 			if restore.Add(index, chunk) != nil {
 				return
 			}
@@ -245,7 +245,7 @@ func BenchmarkMillionAccounts(b *testing.B) {
 	b.Run("restore", func(b *testing.B) {
 		for b.Loop() {
 			restore := startRestore(b, file)
-			for _, index := range restore.Missing() {
+			for _, index := range restore.MissingWithin(restore.Chunks()) {
 				require.NoError(b, restore.Add(index, chunk(b, file, index)))
 			}
 			_, err := restore.Tree()

@@ -1,0 +1,149 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/peer"
+	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/disk/memdisk"
+	"harbor/internal/storage/state"
+)
+
+const chunkBytes = 256 << 10
+
+// withChunks has the newest block commit to a state of so many chunks. Its peers hold that block alone.
+func (h *history) withChunks(t testing.TB, chunks int) *history {
+	tree := state.New()
+	draft := tree.Draft()
+	for i := range chunks {
+		draft.Set([]byte{byte(i)}, make([]byte, chunkBytes), nil)
+	}
+	draft.Commit()
+	old, err := h.config.Blocks.Record(h.top())
+	require.NoError(t, err)
+	record, head := *old, *h.heads[h.top()]
+	record.Header.State = tree.Root()
+	record.CertifiedHeader = ledgertest.Certify(&record.Header, record.Signers)
+	head.Header = &record.Header
+	h.heads[h.top()], h.config = &head, emptyConfig(t, h.config.Domain)
+	require.NoError(t, h.config.Blocks.Append(&record))
+	require.NoError(t, h.config.Snapshots.Write(&record.CertifiedHeader, tree.Pin(), idle))
+	require.NoError(t, h.config.Snapshots.Keep(h.top()))
+	return h
+}
+
+func TestASnapshotIsFetchedThoughItsChunksCannotAllBeKept(t *testing.T) {
+	l, folder := newLaggard(t, steadyHistory(t, 6).withChunks(t, 20), 4, honest), memdisk.New()
+	folder.SetCapacity(5 * chunkBytes)
+	l.config.Disk = folder
+	require.True(t, l.runUntil(time.Minute, idle, l.isLevel))
+	require.Zero(t, folder.Used())
+}
+
+// On a slowDisk, reading a chunk takes the node a quarter of a second.
+type slowDisk struct {
+	disk.FS
+	now *time.Duration
+}
+
+type slowFile struct {
+	disk.File
+	now *time.Duration
+}
+
+func (d slowDisk) Open(name string) (disk.File, error) {
+	file, err := d.FS.Open(name)
+	return slowFile{file, d.now}, err
+}
+
+func (f slowFile) ReadAt(data []byte, offset int64) (int, error) {
+	*f.now += (time.Duration(len(data)) * time.Second / 4 / chunkBytes).Truncate(tick)
+	return f.File.ReadAt(data, offset)
+}
+
+// counting is an honest peer that counts the chunks that it gives.
+func counting(chunks *int) conduct {
+	return func(m *wire.Message) *wire.Message {
+		if m.Chunk != nil && m.Chunk.Piece > 0 {
+			*chunks++
+		}
+		return m
+	}
+}
+
+func (l *laggard) offerSnapshot() {
+	l.OnStatus(peer.ID{}, &wire.Status{First: l.history.top(), Final: l.history.top(), Snapshots: []uint64{l.history.top()}}, 1000)
+}
+
+func TestARestoreThatIsRestartedLateFetchesOnlyTheRest(t *testing.T) {
+	h, given := steadyHistory(t, 6).withChunks(t, 60), 0
+	first := newLaggard(t, h, 4, counting(&given))
+	require.True(t, first.runUntil(time.Minute, idle, func() bool { return given >= 50 }))
+	require.NoError(t, first.Close())
+
+	given = 0
+	second := newLaggard(t, h, 4, counting(&given))
+	second.config.Disk = slowDisk{first.config.Disk, &second.now}
+	require.True(t, second.runUntil(2*time.Minute, second.offerSnapshot, second.isLevel))
+	require.LessOrEqual(t, given, 10)
+}
+
+func TestChunksOutlastAnOutageWithoutBeingReadAgain(t *testing.T) {
+	var l *laggard
+	given, outageAt := 0, time.Duration(0)
+	l = newLaggard(t, steadyHistory(t, 6).withChunks(t, 60), 4, func(m *wire.Message) *wire.Message {
+		if given == 50 && outageAt == 0 {
+			outageAt = l.now
+		}
+		if outageAt > 0 && l.now < outageAt+20*time.Second {
+			return nil
+		}
+		return counting(&given)(m)
+	})
+	folder := memdisk.New()
+	folder.SetCapacity(1)
+	l.config.Disk = folder
+	require.True(t, l.runUntil(2*time.Minute, l.offerSnapshot, l.isLevel))
+	require.Equal(t, 60, given)
+}
+
+func TestADownloadThatIsNoLongerNeededIsDeleted(t *testing.T) {
+	h := newHistory(t)
+	l := newLaggard(t, h, 100, honest)
+	_, err := l.config.Disk.Open(downloadName)
+	require.NoError(t, err)
+	l.OnStatus(peer.ID{}, &wire.Status{First: 1, Final: h.top(), Current: true}, 1000)
+	require.True(t, l.run())
+	l.runUntil(time.Second, idle, func() bool { return false })
+	files, err := l.config.Disk.List()
+	require.NoError(t, err)
+	require.NotContains(t, files, downloadName)
+}
+
+func TestBlocksGetTheLinkOnceSnapshotsKeepOutrunningIt(t *testing.T) {
+	h, downloads := steadyHistory(t, 200), 0
+	l := newLaggard(t, h, 4, func(m *wire.Message) *wire.Message {
+		if m.Chunk != nil && m.Chunk.Piece > 0 {
+			return nil
+		}
+		if m.Chunk != nil {
+			downloads++
+		}
+		return m
+	}, honest)
+	// One peer drops its snapshot before a chunk has come, every four seconds. The other has a block a second.
+	require.True(t, l.runUntil(4*time.Minute, func() {
+		offer := &wire.Status{Snapshots: []uint64{h.top()}}
+		if l.now%(4*time.Second) == 3*time.Second {
+			offer.Snapshots = nil
+		}
+		l.OnStatus(peer.ID{0}, offer, 1000)
+		l.hearOf(peer.ID{1}, min(uint64(l.now/time.Second), h.top()))
+	}, l.isLevel))
+	require.Less(t, downloads, 15)
+}
