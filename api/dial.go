@@ -22,12 +22,13 @@ func NewHTTPClient() *http.Client {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Client{
 		Transport: &http.Transport{
-			Protocols:           &protocols,
-			DialContext:         (&net.Dialer{Timeout: 5 * time.Second, Control: sockopt.SharePort}).DialContext,
-			TLSHandshakeTimeout: 5 * time.Second,
-			IdleConnTimeout:     time.Minute,
-			DisableCompression:  true,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 10 * time.Second},
+			Protocols:              &protocols,
+			DialContext:            (&net.Dialer{Timeout: 5 * time.Second, Control: sockopt.SharePort}).DialContext,
+			TLSHandshakeTimeout:    5 * time.Second,
+			IdleConnTimeout:        time.Minute,
+			DisableCompression:     true,
+			MaxResponseHeaderBytes: maxErrorBytes,
+			HTTP2:                  &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 10 * time.Second},
 		},
 		// A node is not trusted to send its clients to other hosts.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -37,8 +38,8 @@ func NewHTTPClient() *http.Client {
 // Dial returns the unverified API of the node at a URL. It connects at the first call.
 func Dial(client *http.Client, nodeURL string) harborv1.LedgerServiceClient {
 	// Hashes and signatures do not compress, so gzip would only cost both ends time.
-	return harborv1.NewLedgerServiceClient(joiningClient{client}, strings.TrimRight(nodeURL, "/"),
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(MaxResponseBytes))
+	return harborv1.NewLedgerServiceClient(waryClient{joiningClient{client}}, strings.TrimRight(nodeURL, "/"),
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(MaxResponseBytes), connect.WithCodec(answerCodec{}))
 }
 
 // ParseURL reads a node's URL.

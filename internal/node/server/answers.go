@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,7 +38,7 @@ func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			_, err = callOf(ctx).holdAnswer(response.Any())
 		}
 		if err != nil {
-			return nil, err
+			return nil, shortened(err)
 		}
 		return connect.NewResponse(&outgoing{response.Any(), callOf(ctx)}), nil
 	}
@@ -51,7 +54,7 @@ func (meter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.Str
 		c.rest()
 		// The end of the stream is a message too.
 		defer c.writeWithin(slowAfter)
-		return next(ctx, &meteredStream{StreamingHandlerConn: stream, call: c})
+		return shortened(next(ctx, &meteredStream{StreamingHandlerConn: stream, call: c}))
 	}
 }
 
@@ -94,19 +97,71 @@ func (s *meteredStream) Send(message any) error {
 	return s.StreamingHandlerConn.Send(&outgoing{message, s.call})
 }
 
+// HTTP/2 keeps a connection's buffers at the size of the largest frame and headers that it has sent. A
+// caller chooses its frames' size, and errors and redirects quote it. These limits keep that within connectionBytes.
+const (
+	maxFrameBytes = 16 << 10
+	maxErrorBytes = 1 << 10
+)
+
+// shortened cuts an error's text, for which no call pays.
+func shortened(err error) error {
+	if err == nil || len(err.Error()) <= maxErrorBytes {
+		return err
+	}
+	text := err.Error()
+	if refusal, is := errors.AsType[*connect.Error](err); is {
+		text = refusal.Message()
+	}
+	return connect.NewError(connect.CodeOf(err), errors.New(validText(text[:min(len(text), maxErrorBytes)])+"…"))
+}
+
 // An awaitingWriter lets the budgets know for how long a caller has not taken its answer.
 type awaitingWriter struct {
 	http.ResponseWriter
 	call *call
+	// hasBegun is whether the headers have been handed over.
+	hasBegun bool
 }
 
-func (w awaitingWriter) Write(data []byte) (int, error) {
+// cutHeaders also cuts the trailers, which are in the same map until the call ends.
+func (w *awaitingWriter) cutHeaders() {
+	for _, values := range w.Header() {
+		for i, value := range values {
+			if len(value) > maxErrorBytes {
+				values[i] = strings.Clone(value[:maxErrorBytes])
+			}
+		}
+	}
+}
+
+func (w *awaitingWriter) begin() {
+	if !w.hasBegun {
+		w.hasBegun = true
+		w.cutHeaders()
+	}
+}
+
+func (w *awaitingWriter) WriteHeader(status int) {
+	w.begin()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *awaitingWriter) Write(data []byte) (written int, _ error) {
+	w.begin()
 	defer w.call.caller.Await()()
-	return w.ResponseWriter.Write(w.call.restore(data))
+	for piece := range slices.Chunk(w.call.restore(data), maxFrameBytes) {
+		count, err := w.ResponseWriter.Write(piece)
+		if written += count; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // Flush fails only if the client has gone, and the next write reports that.
-func (w awaitingWriter) Flush() {
+func (w *awaitingWriter) Flush() {
+	w.begin()
 	defer w.call.caller.Await()()
 	_ = http.NewResponseController(w.ResponseWriter).Flush()
 }

@@ -6,9 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harbor/api"
 )
@@ -50,38 +48,11 @@ func (protoCodec) Name() string { return "proto" }
 func (protoCodec) Marshal(value any) ([]byte, error) { return encode(value, proto.Marshal) }
 
 func (protoCodec) Unmarshal(encoded []byte, value any) error {
-	message := value.(proto.Message)
-	if err := checkFields(encoded, message.ProtoReflect().Descriptor().Fields()); err != nil {
-		return err
+	err := api.Unmarshal(encoded, value.(proto.Message), maxRequestValues)
+	if errors.Is(err, api.ErrTooManyValues) {
+		return errTooManyValues
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
-}
-
-// checkFields also refuses groups, which proto3 lacks, and which nest deep enough to cost megabytes of stack.
-func checkFields(encoded []byte, known protoreflect.FieldDescriptors) error {
-	for count := 1; len(encoded) > 0; count++ {
-		number, kind, tagSize := protowire.ConsumeTag(encoded)
-		switch {
-		case tagSize < 0:
-			return protowire.ParseError(tagSize)
-		case kind == protowire.StartGroupType:
-			return errors.New("the request holds a group, which proto3 does not have")
-		case count > maxRequestValues:
-			return errTooManyValues
-		}
-		size := protowire.ConsumeFieldValue(number, kind, encoded[tagSize:])
-		if size < 0 {
-			return protowire.ParseError(size)
-		}
-		if field := known.ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
-			inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			if err := checkFields(inner, field.Message().Fields()); err != nil {
-				return err
-			}
-		}
-		encoded = encoded[tagSize+size:]
-	}
-	return nil
+	return err
 }
 
 // jsonCodec differs from Connect's own for the sake of people with curl: fields have the schema's
@@ -101,7 +72,7 @@ func (jsonCodec) Unmarshal(text []byte, value any) error {
 	case countValues(text) > maxRequestValues:
 		return errTooManyValues
 	}
-	return protojson.Unmarshal(text, value.(proto.Message))
+	return shortened(protojson.Unmarshal(text, value.(proto.Message)))
 }
 
 // countValues counts the innermost values of JSON, by the commas outside its strings.

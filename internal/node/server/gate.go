@@ -27,7 +27,7 @@ const (
 // A procedure says what its calls take, beside memory. The zero value is one small request.
 type procedure struct {
 	largeRequests, manyRequests bool
-	// maxFiles bounds the calls at once, if each keeps a file open.
+	// maxFiles bounds the calls at once, if each keeps a file open or holds as much as a part of one.
 	maxFiles int
 }
 
@@ -39,6 +39,7 @@ var procedures = map[string]procedure{
 	harborv1.LedgerServicePutFirstStateProcedure: {largeRequests: true, manyRequests: true, maxFiles: 4},
 	harborv1.LedgerServiceGetFirstStateProcedure: {maxFiles: 32},
 	harborv1.LedgerServiceExportProcedure:        {maxFiles: 2},
+	"/metrics":                                   {maxFiles: 8},
 
 	"/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo":      {manyRequests: true},
 	"/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo": {manyRequests: true},
@@ -102,13 +103,14 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		c.writeWithin(time.Second)
 		serve = func(http.ResponseWriter, *http.Request) error { return err }
 	}
-	out := awaitingWriter{w, c}
+	out := &awaitingWriter{ResponseWriter: w, call: c}
 	g.cors.ServeHTTP(out, r.WithContext(context.WithValue(ctx, callKey{}, c)), func(w http.ResponseWriter, r *http.Request) {
 		if err := serve(w, r); err != nil {
 			// A client that has gone needs no refusal.
 			_ = g.errors.Write(w, r, err)
 		}
 	})
+	out.cutHeaders()
 	// HTTP/2 would send the rest after the call has ended, when nothing pays for the wait.
 	if r.ProtoMajor == 2 {
 		out.Flush()

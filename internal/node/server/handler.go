@@ -44,7 +44,8 @@ func newRoutes(node Node, options Options) http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", service.serveReadiness)
 	if options.Metrics != nil {
-		mux.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+		// A compressor takes more memory than the gate charges a scrape.
+		mux.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	}
 	if options.Root != nil {
 		mux.Handle("/", options.Root)
