@@ -88,7 +88,7 @@ const ArrivalWork = 1_000
 // Receive takes the next transfer from the provider, and calls react once the funds are in their
 // account, with the growth that putting them there caused. If react fails, a new transfer is sent back.
 // One that has come back stays all the same.
-func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) {
+func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) error) (sentBack bool) {
 	c.changePort(func(_ *Context, port *Port) { port.Received++ })
 	if t.Refusal != "" {
 		c.recordRefund(&t)
@@ -97,7 +97,7 @@ func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) err
 			c.emit(chain.Event{Kind: chain.EventMemo, From: t.From, To: t.To, Subject: t.Memo})
 		}
 		_, _ = r.Try(r.meter.left, func() error { return react(0) })
-		return
+		return false
 	}
 	newestFrom.Set(c.bank(), t.Origin, t.Number)
 	before := r.growth
@@ -111,6 +111,7 @@ func (r *Run) Receive(c *Context, t chain.Transfer, react func(growth int64) err
 		refusals.Set(c.bank(), TransferID{t.Origin, t.Number}, t.Refusal)
 		c.post(&t)
 	}
+	return err != nil
 }
 
 func (c *Context) credit(t *chain.Transfer, account chain.Address, kind string) error {

@@ -102,7 +102,7 @@ func (l *Ledger) namesakesSince(ctx context.Context, since chain.Time) ([]provid
 	}
 	// No ledger came before one that was founded with the network.
 	if genesis, _ := l.Genesis(ctx); genesis != nil && (genesis.Time < since || !heard && genesis.ProviderHeight == 0) {
-		return nil, nil
+		return nil, nil //nolint:nilerr // The genesis has answered what the provider could not.
 	}
 	if !heard {
 		lineage, err = l.Lineage(ctx)

@@ -32,9 +32,9 @@ func (e *Engine) deliver(delivery *chain.Delivery, done func(error)) {
 		done(err)
 		return
 	}
-	e.pipeline.Try(delivery, e.config.Clock.Now(), func(err error) {
+	e.pipeline.Vet(delivery, e.config.Clock.Now(), func(trimmed *chain.Delivery, err error) {
 		if err == nil {
-			err = e.deliveries.Add(delivery)
+			err = e.deliveries.Add(trimmed)
 		}
 		done(err)
 	})

@@ -20,10 +20,19 @@ func MaxArrivals(rules uint32, id chain.LedgerID) int {
 // maxReactionWork bounds what the application may do about them, but for the last.
 const maxReactionWork = 12_000
 
+// maxRefusals bounds those that a consumer sends back, from version 4 of the rules. They join its exit whether or
+// not that has room, so they must come more slowly than it empties, and leave most of it to the ledger's own users.
+const maxRefusals = 1024
+
 // arrivals is how much of those bounds a block has used.
 type arrivals struct {
-	count int
-	work  uint64
+	count, refused int
+	work           uint64
+}
+
+func (a *arrivals) isFull(rules uint32, id chain.LedgerID) bool {
+	return a.count == MaxArrivals(rules, id) || a.work >= maxReactionWork ||
+		a.refused == maxRefusals && rules >= chain.StrictRules && id != chain.ProviderID
 }
 
 // Receive puts the next transfer from the provider in its account, or sends it back with refusal if that
@@ -31,11 +40,11 @@ type arrivals struct {
 // events are in the block's last result, so no transaction of the block may have spent the funds.
 func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 	x := b.execution
-	if x.arrivals.count == MaxArrivals(b.Rules, b.Ledger) || x.arrivals.work >= maxReactionWork {
+	if x.arrivals.isFull(b.Rules, b.Ledger) {
 		return false
 	}
 	x.arrivals.count++
-	x.run.Receive(b.Context, t, func(credited int64) error {
+	sentBack := x.run.Receive(b.Context, t, func(credited int64) error {
 		before := x.run.Growth() - credited
 		if refusal != nil && t.Refusal == "" {
 			return refusal
@@ -49,6 +58,9 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 		}
 		return x.fitArrival(x.run.Growth()-before, t.Refusal != "")
 	})
+	if sentBack {
+		x.arrivals.refused++
+	}
 	return true
 }
 

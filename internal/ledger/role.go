@@ -36,6 +36,8 @@ type Role interface {
 	// Inbox tells a relay how far this ledger has read another's log. It is false if this ledger
 	// takes nothing from that one.
 	Inbox(v *app.View, from chain.LedgerID) (Inbox, bool)
+	// NarrowProof returns of a packet's proof of transfers only what Deliver would read.
+	NarrowProof(v *app.View, header *chain.Header, proof []byte) []byte
 }
 
 // A Block is what a role sees of the block that is being run.

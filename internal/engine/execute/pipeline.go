@@ -210,11 +210,25 @@ var ErrBusy = errors.New("too many packets and pieces of evidence wait to be che
 
 // Try finds the error that a block at about the time of clock would meet in applying a delivery.
 func (p *Pipeline) Try(delivery *chain.Delivery, clock chain.Time, done func(error)) {
+	p.trial(func(m *ledger.Machine) error { return m.TryDelivery(delivery, clock) }, done)
+}
+
+// Vet is Try for a delivery that has just come. If that is valid, done gets it without its padding.
+func (p *Pipeline) Vet(delivery *chain.Delivery, clock chain.Time, done func(*chain.Delivery, error)) {
+	p.trial(func(m *ledger.Machine) (err error) {
+		if err = m.TryDelivery(delivery, clock); err == nil {
+			delivery = m.Trim(delivery)
+		}
+		return err
+	}, func(err error) { done(delivery, err) })
+}
+
+func (p *Pipeline) trial(try func(*ledger.Machine) error, done func(error)) {
 	if len(p.trials) >= mostTrials {
 		done(ErrBusy)
 		return
 	}
 	var err error
 	w := p.worker
-	p.trials = append(p.trials, task{func() { err = w.machine.TryDelivery(delivery, clock) }, func() { done(err) }})
+	p.trials = append(p.trials, task{func() { err = try(w.machine) }, func() { done(err) }})
 }

@@ -18,6 +18,8 @@ type Partial struct {
 	// pruned is the one leaf that stands in for every subtree that is left out.
 	pruned ref
 	err    error
+	// reached is nil except in Narrow.
+	reached reach
 }
 
 // OpenProof checks untrusted bytes against a trusted root.
@@ -62,6 +64,9 @@ func (p *Partial) Seek(prefix, from []byte) (key, value []byte, found bool) {
 // covered passes on an answer only if the lookup met nothing that is left out. It then took the
 // very steps that it takes in the whole tree.
 func (p *Partial) covered(l lookup) (key, value []byte, found bool) {
+	if p.reached != nil {
+		p.reached.add(l)
+	}
 	key, value, found = p.view.entry(l)
 	if l.nearest == p.pruned || l.next == p.pruned || found && value == nil {
 		p.err = ErrNotCovered

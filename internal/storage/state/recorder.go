@@ -11,12 +11,32 @@ import (
 // goroutine, and ends with the release of its Version.
 type Recorder struct {
 	version *Version
-	// reached holds the leaves that lookups ended in, and whether their value was returned.
-	reached map[ref]bool
+	reached reach
+}
+
+// A reach holds the leaves that lookups ended in, and whether their value was returned.
+type reach map[ref]bool
+
+func (r reach) add(l lookup) {
+	for _, leaf := range []ref{l.nearest, l.next} {
+		if leaf != none {
+			r[leaf] = r[leaf] || l.found && leaf == l.next
+		}
+	}
+}
+
+func (r reach) inOrder(v *view) []ref {
+	return slices.SortedFunc(maps.Keys(r), func(a, b ref) int { return bytes.Compare(v.leaf(a).key(), v.leaf(b).key()) })
+}
+
+// divide parts leaves that are in order between the sides of a branch.
+func (v *view) divide(at position, leaves []ref) (left, right []ref) {
+	split := sort.Search(len(leaves), func(i int) bool { return at.side(v.leaf(leaves[i]).key()) == 1 })
+	return leaves[:split], leaves[split:]
 }
 
 // Record starts a recording.
-func (v *Version) Record() *Recorder { return &Recorder{version: v, reached: map[ref]bool{}} }
+func (v *Version) Record() *Recorder { return &Recorder{version: v, reached: reach{}} }
 
 // Get returns the value at key.
 func (r *Recorder) Get(key []byte) (value []byte, found bool) {
@@ -29,11 +49,7 @@ func (r *Recorder) Seek(prefix, from []byte) (key, value []byte, found bool) {
 }
 
 func (r *Recorder) note(l lookup) (key, value []byte, found bool) {
-	for _, leaf := range []ref{l.nearest, l.next} {
-		if leaf != none {
-			r.reached[leaf] = r.reached[leaf] || l.found && leaf == l.next
-		}
-	}
+	r.reached.add(l)
 	return r.version.held().entry(l)
 }
 
@@ -43,10 +59,7 @@ func (r *Recorder) Proof() []byte {
 	if v.root == none {
 		return []byte{}
 	}
-	leaves := slices.SortedFunc(maps.Keys(r.reached), func(a, b ref) int {
-		return bytes.Compare(v.leaf(a).key(), v.leaf(b).key())
-	})
-	return r.appendSubtree(make([]byte, 0, 1024), v, v.root, leaves)
+	return r.appendSubtree(make([]byte, 0, 1024), v, v.root, r.reached.inOrder(v))
 }
 
 // appendSubtree writes node, pruned to the paths to some of its leaves, which are in order.
@@ -58,7 +71,7 @@ func (r *Recorder) appendSubtree(out []byte, v *view, node ref, leaves []ref) []
 		return v.appendLeaf(out, node, r.reached[node])
 	}
 	branch := v.branch(node)
-	split := sort.Search(len(leaves), func(i int) bool { return branch.at.side(v.leaf(leaves[i]).key()) == 1 })
-	out = r.appendSubtree(appendBranch(out, branch.at), v, branch.child[0], leaves[:split])
-	return r.appendSubtree(out, v, branch.child[1], leaves[split:])
+	left, right := v.divide(branch.at, leaves)
+	out = r.appendSubtree(appendBranch(out, branch.at), v, branch.child[0], left)
+	return r.appendSubtree(out, v, branch.child[1], right)
 }

@@ -1,0 +1,11 @@
+package consumer
+
+import (
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/crosschain/transfer"
+)
+
+func (role) NarrowProof(v *app.View, header *chain.Header, proof []byte) []byte {
+	return transfer.Narrow(v, header, proof)
+}
