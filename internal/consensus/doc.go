@@ -28,6 +28,8 @@
 //	R2  It may sign anywhere in h if a quorum of the set of h−1 answered with a height below h−1,
 //	    and a quorum of h's set with none above h.
 //	R3  Otherwise it signs only a skip, without waiting. Skips are never evidence.
+//	R4  If it knows that it has lost its disk, it gives itself no answer, and a quorum in R1 and R2 is
+//	    over two thirds of the others' power. That lasts until it flushes a height that they cleared.
 //
 // Its former self could reach a position only through a certificate from the position before, and
 // an honest member of any quorum signed that certificate and remembers it. So the node never signs

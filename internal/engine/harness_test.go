@@ -42,6 +42,7 @@ type cluster struct {
 	salt   uint32
 	// checkpoint is given to the members that start from now on.
 	checkpoint *light.Checkpoint
+	liable     light.Liable
 }
 
 type letter struct {
@@ -126,7 +127,7 @@ func (c *cluster) start(keys ...chain.PrivateKey) *member {
 	var err error
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
-		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2, Checkpoint: c.checkpoint,
+		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2, Checkpoint: c.checkpoint, Liable: c.liable,
 		Disk: m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},
 	})

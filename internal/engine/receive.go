@@ -20,9 +20,6 @@ func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 		return
 	}
 	p := e.peers.Add(id, keys, e.now())
-	if slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return slices.Contains(keys, key) }) {
-		e.sawTwin("it is linked to this one")
-	}
 	e.forwarder.OnLinked(p)
 	e.sendStatus(p, true)
 	e.advance()
@@ -64,6 +61,9 @@ func (e *Engine) Receive(id peer.ID, raw []byte) error {
 		e.charge(p, peerset.CostOfForgery)
 	}
 	e.advance()
+	if e.touch.WantsEcho(p, e.now()) {
+		e.send(p, &wire.Message{Echo: &wire.Echo{Number: p.OwesEcho}})
+	}
 	return err
 }
 
@@ -124,6 +124,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onForward(p, m.Forward)
 	case m.Status != nil:
 		e.onStatus(p, m.Status)
+	case m.Echo != nil:
+		e.onEcho(p, m.Echo)
 	case m.Window != nil:
 		e.window.Hear(p, m.Window.Rate, e.now())
 	case m.WantCandidate != nil:
@@ -158,15 +160,20 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 func (e *Engine) atHeight(p *peerset.Peer, number uint64) (bool, error) {
 	current := e.height.rules.Number
 	p.Trails = p.Trails && number < current
-	if number > current && number > p.Claimed {
-		p.Claimed = number
-		e.sync.Holds(p.ID, number-1)
-		e.weighClaims()
-	}
+	e.noteHeight(p, number)
 	if number == current+1 {
 		return false, errEarly
 	}
 	return number == current, nil
+}
+
+// noteHeight takes a sign that a peer has reached a height.
+func (e *Engine) noteHeight(p *peerset.Peer, number uint64) {
+	if number > e.height.rules.Number && number > p.Claimed {
+		p.Claimed = number
+		e.sync.Holds(p.ID, number-1)
+		e.weighClaims()
+	}
 }
 
 // atPosition is atHeight for the current round.

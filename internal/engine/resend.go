@@ -57,6 +57,17 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	}
 }
 
+func (e *Engine) onEcho(p *peerset.Peer, echo *wire.Echo) {
+	if echo.Height == 0 {
+		if e.affords(p, peerset.CostOfMessage) {
+			e.send(p, &wire.Message{Echo: &wire.Echo{Number: echo.Number, Height: e.flushedPosition().Height}})
+		}
+	} else if echo.Number == p.OwesEcho {
+		p.OwesEcho = 0
+		e.noteHeight(p, echo.Height)
+	}
+}
+
 func (e *Engine) isOverdue() bool {
 	h := e.height
 	return h.round.Round > 0 || h.rules.Signed(chain.KindSkip) || e.now() > h.rules.Due+e.pace.Patience()

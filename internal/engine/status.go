@@ -68,6 +68,10 @@ func (e *Engine) Status() Status {
 		status.Validator = h.set.Members()[h.rules.Self].Name
 		status.Missed = uint64(e.tallies.Missed(status.Validator))
 	}
+	if status.Problem == "" && status.Stalled && e.recovery.HasLostData() && e.takesPart() && !status.Signing {
+		status.Problem = "this node has lost its data, and signs only once over two thirds of the other validators' power has answered it; " +
+			"if they are gone for good, delete " + e.config.Loss.Marker + " and restart, at the risk of a fork"
+	}
 	if e.stopped() {
 		status.Problem = e.err.Error()
 	}
@@ -84,6 +88,18 @@ func (e *Engine) Turn() bool { return e.health.turn }
 func (e *Engine) stalled() bool { return e.now() > e.height.rules.Due+stalledAfter }
 
 func (e *Engine) halted() bool { return e.blockTime() > e.head.LeaseEnd }
+
+// lookForTwin looks for a linked process with the key of this node's seat. A key that was rotated away may
+// be a thief's, so it counts only where this node may sign with it, and not at the old heights that it passes.
+func (e *Engine) lookForTwin() {
+	self := e.peers.Self()
+	if self < 0 || len(e.peers.At(self)) == 0 {
+		return
+	}
+	if isNewest := e.height.set.Members()[self].Key == e.config.Keys[0].Public(); isNewest || e.takesPart() && e.maySign() {
+		e.sawTwin("it is linked to this one")
+	}
+}
 
 // sawTwin ends all signing. Only a restart resumes it, since R1 and R2 then cover what the other
 // process signed.
@@ -140,6 +156,12 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 	if gap := max(askEvery, e.pace.Patience()); alarm.Reached(overdue + gap) {
 		s.askedAt = alarm.Now
 		alarm.Set(alarm.Now + gap)
+		// The provider's word on a doubted set comes with no event.
+		if e.claims.Behind {
+			if e.weighClaims(); !e.claims.Behind {
+				alarm.Set(alarm.Now)
+			}
+		}
 		if p := e.peers.Next(func(*peerset.Peer) bool { return true }); p != nil {
 			ask = append(ask, p)
 		}

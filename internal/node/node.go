@@ -43,6 +43,8 @@ type Config struct {
 	Validator string
 	// Keys are none for a follower, and two around a rotation.
 	Keys []chain.PrivateKey
+	// Marker, if set, is a file that is kept with the keys, by which the node knows that it has lost Dir.
+	Marker string
 	// PeerListen is empty for outbound links only, and APIListen for no API.
 	PeerListen, APIListen string
 	Seeds                 []string
@@ -68,6 +70,7 @@ type Node struct {
 	config   Config
 	rules    ledger.Rules
 	started  time.Time
+	sleeps   sleeps
 	dir      *disk.Dir
 	mesh     *peer.Mesh
 	metrics  *metrics
@@ -157,8 +160,12 @@ func (n *Node) startEngine() (err error) {
 	n.timer = time.AfterFunc(0, func() { n.jobs.follow(func() { n.engine.Tick() }) })
 	// The mesh starts last, so that peers do not count on a node that is still loading its state.
 	network := &lateMesh{}
+	loss, err := n.findLoss()
+	if err != nil {
+		return err
+	}
 	opened, err := engine.Open(engine.Config{
-		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys,
+		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss,
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,

@@ -10,6 +10,7 @@ safe      2 2 4 0 1 LOST    EQUAL    NONE
 safe      1 4 3 1 1 INTACT  EQUAL    NONE
 safe      2 2 3 1 1 INTACT  EQUAL    NONE
 safe      1 2 4 0 2 LOST    EQUAL    NONE
+safe      1 2 4 0 2 WIPED   EQUAL    NONE
 safe      1 2 4 1 1 LOST    UNEVEN   NONE
 safe      2 1 4 1 1 LOST    UNEVEN   NONE
 safe      2 1 5 0 1 LOST    HANDOVER NONE
@@ -23,6 +24,7 @@ conflict  2 1 4 0 1 LOST    EQUAL    NO_R2
 conflict  2 1 4 0 1 LOST    EQUAL    EARLY_R2
 conflict  2 1 5 0 1 LOST    HANDOVER WRONG_SET
 conflict  2 1 5 0 1 RETIRED HANDOVER NO_HEIRS
+forked    1 2 4 0 2 WIPED   EQUAL    NO_R4
 forked    1 3 3 1 1 LOST    EQUAL    NONE
 '
 

@@ -1,12 +1,12 @@
 /*
- * Harbor's consensus rules C1 to C6 and restart rules R1 to R3, numbered as in internal/consensus.
+ * Harbor's consensus rules C1 to C6 and restart rules R1 to R4, numbered as in internal/consensus.
  * README.md says what is abstracted. check.sh sets these:
  *
  *   HEIGHTS, ROUNDS  how many of each are voted on
  *   HONEST           validators 0 to HONEST-1 follow the rules
  *   BYZANTINE        the power of the rest, who have signed every possible message
  *   RESTARTS         how many restarts there may be, in all
- *   DISK             the worst that a restart may find: INTACT, LOST or RETIRED
+ *   DISK             the worst that a restart may find: INTACT, LOST, RETIRED or WIPED
  *   SET              who has which power
  *   FLAW             a mistake to plant, or NONE
  */
@@ -18,6 +18,7 @@
 #define INTACT  0
 #define LOST    1
 #define RETIRED 2 /* LOST, and those who left at a HANDOVER wipe theirs once the heir has finished height 2 */
+#define WIPED   3 /* LOST, but its validator knows it, and losses may overlap */
 
 #define EQUAL    0 /* one each */
 #define UNEVEN   1 /* validator 0 has one, and the others two each */
@@ -33,6 +34,7 @@
 #define EARLY_R2       7 /* R2 is one height short */
 #define WRONG_SET      8 /* R2 asks the set of h in place of that of h-1 */
 #define NO_HEIRS       9 /* R2 asks the set of h-1 alone */
+#define NO_R4          10 /* a validator that knows of its loss counts itself */
 
 /*
  * A position is one number. Height 0 stands for the past: it is final, and everyone starts in it.
@@ -177,7 +179,15 @@ inline attend(block) {
 
 /* Whoever has left the set and wiped its disk answers as if it had never begun. */
 #define HAS_WIPED(v) (DISK == RETIRED && (v) > 0 && (v) < HONEST - 1 && HEIGHT(position[HONEST - 1]) > 2)
-#define ANSWER(v)    (HAS_WIPED(v) -> 0 : position[v])
+/* Where losses overlap, whoever may ever lose its disk may have done so before it answers. */
+#define ANSWER(v)    (HAS_WIPED(v) || DISK == WIPED && (v) < RESTARTS -> 0 : position[v])
+
+/* R4. It is kept up after the recovery, so WIPED is for one height only. */
+#if DISK == WIPED && FLAW != NO_R4
+#define CLEARS(g, h) (3 * POWER((g) & ~BIT(me), h) > 2 * POWER(EVERYONE & ~BIT(me), h))
+#else
+#define CLEARS(g, h) QUORUM(g, h)
+#endif
 
 /*
  * R1 and R2, for every position at once. Positions only rise, so the lowest answer that a peer can
@@ -189,13 +199,13 @@ inline apply_restart_rules() {
 	for (p : FIRST .. END - 1) {
 		those(ANSWER(v) < p - 1 + (FLAW == EARLY_R1));
 		if
-		:: ROUND(p) >= 1 && (QUORUM(group, HEIGHT(p)) || FLAW == NO_R1) /* R1 */
+		:: ROUND(p) >= 1 && (CLEARS(group, HEIGHT(p)) || FLAW == NO_R1) /* R1 */
 		:: else ->
 			those(HEIGHT(ANSWER(v)) <= HEIGHT(p));
-			heirs_agree = QUORUM(group, HEIGHT(p)) || FLAW == NO_HEIRS;
+			heirs_agree = CLEARS(group, HEIGHT(p)) || FLAW == NO_HEIRS;
 			those(HEIGHT(ANSWER(v)) < HEIGHT(p) - 1 + (FLAW == EARLY_R2));
 			if
-			:: QUORUM(group, HEIGHT(p) - (FLAW != WRONG_SET)) && heirs_agree || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
+			:: CLEARS(group, HEIGHT(p) - (FLAW != WRONG_SET)) && heirs_agree || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
 			:: else -> barred[me] = barred[me] | BIT(p - FIRST)
 			fi
 		fi
@@ -239,10 +249,10 @@ end:
 
 	/*
 	 * A start from an empty disk, which allows all that an old one would. One who has lost data counts
-	 * as faulty until it has recovered, so nobody else may lose any before then.
+	 * as faulty until it has recovered, so nobody else may lose any before then, except with WIPED.
 	 */
 	:: d_step {
-		MAY_LOSE_DISK(me) && (me == forgetful || restarts > 0 && HEIGHT(position[forgetful]) > owed) ->
+		MAY_LOSE_DISK(me) && (DISK == WIPED || me == forgetful || restarts > 0 && HEIGHT(position[forgetful]) > owed) ->
 		forgetful = me;
 		owed = (restarts + 1 < RESTARTS -> HEIGHT(reached[me]) : 0);
 		unlock();

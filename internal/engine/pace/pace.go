@@ -93,8 +93,11 @@ func (p *Pace) Period() time.Duration { return max(p.interval, min(p.usual, Long
 
 // Patience is how long to wait for what is overdue. A network that is slow as a whole waits longer,
 // since skipping rounds would only add to its load.
-func (p *Pace) Patience() time.Duration {
-	return min(max(leastPatience, p.usual*5/4, p.lag), mostPatience)
+func (p *Pace) Patience() time.Duration { return max(p.LedgersPatience(), p.lag) }
+
+// LedgersPatience leaves out this node's own lateness, which is no reason to take old news for fresh.
+func (p *Pace) LedgersPatience() time.Duration {
+	return min(max(leastPatience, p.usual*5/4), mostPatience)
 }
 
 // Retry is how long to wait for a helper before turning to another. It hardly grows with the patience,

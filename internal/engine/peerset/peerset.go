@@ -39,6 +39,10 @@ type Peer struct {
 	// Rules and Current are from its last status.
 	Rules   uint32
 	Current bool
+	// OwesEcho, unless 0, is the number that it must send back before its word counts as fresh. It was last
+	// asked to at EchoAskedAt.
+	OwesEcho    uint32
+	EchoAskedAt time.Duration
 	// Trails means that it has said that it is several blocks behind, and has not been seen to catch up.
 	Trails bool
 	// Offer is the bytes a second that it said, at OfferedAt, that it can take.

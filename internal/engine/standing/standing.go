@@ -26,12 +26,14 @@ type Claims struct {
 	// StartTime is when the node started.
 	StartTime chain.Time
 
-	// NetworkHeight is the highest height that over a third of the power says it is at.
+	// NetworkHeight is the highest height that over a third of the power has said it is at. That stays true
+	// when their links end. It is forgotten when the set changes, since they may have left.
 	NetworkHeight uint64
 	// Behind means that the current height is already decided, if that third is to be believed.
 	Behind bool
 
 	height uint64
+	set    *chain.Set
 	// joined means that the node has, since it started, reached the height that its peers were at.
 	joined bool
 }
@@ -54,8 +56,13 @@ func (c *Claims) Weigh(v View) (joins bool) {
 		c.joined = false
 	}
 	c.height = v.Height
-	c.NetworkHeight = c.heightOfAThird()
-	if c.Behind = v.Doubts || c.NetworkHeight > v.Height; v.Doubts {
+	if set := c.Peers.Members(); c.set == nil || set.Hash() != c.set.Hash() {
+		c.set, c.NetworkHeight = set, 0
+	}
+	claimed := c.heightOfAThird()
+	c.NetworkHeight = max(c.NetworkHeight, claimed)
+	// If those who hold the block are gone, the rest must decide it again, so Behind goes by live links.
+	if c.Behind = v.Doubts || claimed > v.Height; v.Doubts {
 		c.joined = false
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 )
@@ -17,6 +18,9 @@ import (
 //
 // It asks a few at a time, and the next few only when those have answered or had their time. So a network
 // that is slow gets its questions slowly.
+//
+// A node that has been out of touch, or asleep, may have old messages to read. It is current again only by
+// what is provably new: a young block, or the word of peers that have linked or returned an echo since.
 type Touch struct {
 	Peers *peerset.Set
 	Pace  *pace.Pace
@@ -35,6 +39,8 @@ type Touch struct {
 	// asked and answered are the power of the waves since the last verdict.
 	asked, answered uint64
 	lost            bool
+	// losses counts the times that the node has lost touch, and numbers the echoes.
+	losses uint32
 }
 
 // AskedAtOnce is how many peers a node asks where they stand.
@@ -45,11 +51,50 @@ const (
 	mostAskGaps = 3
 	// longestStall is how late the node itself may be with a check before its answers stop.
 	longestStall = 2 * time.Second
+	// youngHead is the age up to which a block shows by itself that the node is in touch.
+	youngHead = 3 * time.Second
 )
 
-// Progress takes a fresh certificate, and when the next is overdue.
-func (t *Touch) Progress(overdueAt time.Duration) {
-	*t = Touch{Peers: t.Peers, Pace: t.Pace, WholeSet: t.WholeSet, heardFrom: overdueAt - t.Pace.Patience(), askAt: overdueAt}
+// Progress takes a certificate that has brought the node to a height or a round of it, the age of its head, and
+// when the next certificate is overdue.
+func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
+	t.noticeFreeze(now)
+	isAhead := func(p *peerset.Peer) bool { return p.Seat >= 0 && Trails(height, p.Claimed) }
+	if t.lost && (headAge > youngHead || slices.ContainsFunc(t.Peers.All(), isAhead)) {
+		return
+	}
+	*t = Touch{
+		Peers: t.Peers, Pace: t.Pace, WholeSet: t.WholeSet, losses: t.losses,
+		heardFrom: overdueAt - t.Pace.Patience(), askAt: overdueAt,
+	}
+}
+
+// noticeFreeze begins a new inquiry if the node has not run for a while.
+func (t *Touch) noticeFreeze(now time.Duration) {
+	if t.askAt != 0 && now > t.askAt+longestStall {
+		t.lose()
+		t.heardFrom, t.askAt, t.judgeAt, t.inquiries, t.open = now, now, 0, 0, false
+	}
+}
+
+func (t *Touch) lose() {
+	t.lost = true
+	t.losses++
+	for _, p := range t.Peers.All() {
+		p.OwesEcho, p.EchoAskedAt = t.losses, 0
+	}
+}
+
+// isFresh reports whether a peer's messages are newer than the last loss of touch. An older program cannot show it.
+func isFresh(p *peerset.Peer) bool { return p.OwesEcho == 0 || p.Rules < chain.StrictRules }
+
+// WantsEcho reports whether to ask a peer that has just spoken for the echo that it owes.
+func (t *Touch) WantsEcho(p *peerset.Peer, now time.Duration) bool {
+	if isFresh(p) || p.EchoAskedAt != 0 && now < p.EchoAskedAt+askEvery {
+		return false
+	}
+	p.EchoAskedAt = now
+	return true
 }
 
 // Skipped takes the node's own skip, after which every live validator speaks within a round trip.
@@ -70,11 +115,11 @@ func (t *Touch) farthest() (trip time.Duration) {
 
 // Watch returns the peers to ask for their status now, at some height.
 func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
-	if t.lost && t.hearsEnough(height) {
+	if t.noticeFreeze(alarm.Now); t.lost && t.hearsEnough(height) {
 		t.lost, t.open, t.judgeAt = false, false, 0
 	}
 	if t.judgeAt != 0 {
-		owes := func(p *peerset.Peer) bool { return p.OwesSince != 0 }
+		owes := func(p *peerset.Peer) bool { return p.OwesSince != 0 && t.Peers.ByID(p.ID) == p }
 		if slices.ContainsFunc(t.wave, owes) && !alarm.Reached(t.judgeAt) {
 			return nil
 		}
@@ -84,11 +129,8 @@ func (t *Touch) Watch(height uint64, alarm *pace.Alarm) []*peerset.Peer {
 		return nil
 	}
 	suits := t.isUnasked
-	// A node that was itself frozen has a queue of old messages to read, which prove nothing.
-	if frozen := alarm.Now > t.askAt+longestStall; frozen || !t.open {
-		if t.inquiries++; frozen {
-			t.heardFrom, t.lost = alarm.Now, t.askAt != 0
-		} else if t.inquiries > 1 {
+	if !t.open {
+		if t.inquiries++; t.inquiries > 1 {
 			t.heardFrom = t.begunAt
 		}
 		// Those who have spoken are asked too at first, since they may hold the certificate.
@@ -115,7 +157,8 @@ func (t *Touch) isUnasked(p *peerset.Peer) bool {
 // asked at once. Otherwise the node is lost, and asks on at its leisure.
 func (t *Touch) judge(height uint64, now time.Duration) {
 	for _, p := range t.wave {
-		if p.Seat >= 0 {
+		// The seat of a peer whose link has ended may be that of an earlier set.
+		if t.Peers.IsMember(p) {
 			power := t.Peers.Members().Members()[p.Seat].Power
 			if t.asked += power; t.isLevel(p, height) {
 				t.answered += power
@@ -129,12 +172,14 @@ func (t *Touch) judge(height uint64, now time.Duration) {
 	case t.open && t.answered > t.asked/3:
 		t.askAt = now
 	default:
-		t.lost, t.asked, t.answered, t.askAt = true, 0, 0, min(t.askAt, now+askEvery)
+		if t.asked, t.answered, t.askAt = 0, 0, min(t.askAt, now+askEvery); !t.lost {
+			t.lose()
+		}
 	}
 }
 
 func (t *Touch) isLevel(p *peerset.Peer, height uint64) bool {
-	return p.HeardAt > t.heardFrom && !Trails(height, p.Claimed)
+	return p.HeardAt > t.heardFrom && p.Claimed > 0 && !Trails(height, p.Claimed)
 }
 
 func (t *Touch) hearsEnough(height uint64) bool {
@@ -143,7 +188,7 @@ func (t *Touch) hearsEnough(height uint64) bool {
 	for seat, member := range set.Members() {
 		heard := seat == t.Peers.Self()
 		for _, p := range t.Peers.At(seat) {
-			level := t.isLevel(p, height)
+			level := t.isLevel(p, height) && isFresh(p)
 			if heard = heard || level; level && p.Current && !t.WholeSet {
 				return true
 			}

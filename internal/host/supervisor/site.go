@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -55,7 +56,7 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	if err != nil {
 		return config, err
 	}
-	config.Validator = own.Name
+	config.Validator, config.Marker = own.Name, s.Home.Path("signing", fmt.Sprintf("ledger-%d.ran", genesis.Ledger))
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
 	config.Keys, err = SigningKeys(s.Home)

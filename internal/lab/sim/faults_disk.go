@@ -132,7 +132,12 @@ func (n *node) loseData(replacement *memdisk.Disk) bool {
 		}
 		c.recovering, n.recoversAt = append(c.recovering, n), c.height()+1
 	}
+	n.replaceDisk(replacement)
+	return true
+}
+
+func (n *node) replaceDisk(replacement *memdisk.Disk) {
 	n.cutPower()
 	n.disk, n.saved, n.backed, n.lostData = replacement, 0, backed{}, true
-	return true
+	n.knowsLoss = n.knowsLoss || len(must(replacement.List())) == 0
 }

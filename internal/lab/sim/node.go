@@ -47,6 +47,8 @@ type node struct {
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
 	lostData bool
+	// knowsLoss stands for the marker files: its disk was wiped, and it has not made up for that.
+	knowsLoss bool
 
 	// saved is the highest block for which the present disk could have given a receipt.
 	saved uint64
@@ -125,6 +127,9 @@ func (n *node) start() {
 	}
 	if v := n.validator; v != nil {
 		config.Keys, config.KeepBlocks = v.keys, v.keepBlocks
+		if n.knowsLoss {
+			config.Loss = &engine.Loss{OnRecovered: func() { n.knowsLoss = false }}
+		}
 		config.OnTurn = func() { w.after(time.Millisecond, func() { w.relayFor(v) }) }
 	}
 	if w.trace != nil {

@@ -38,6 +38,16 @@ type Message struct {
 	Seek    *Seek
 	Brought *Brought
 	Ride    *Ride
+
+	// These go only to peers whose Status has Rules of chain.StrictRules or more.
+	Echo *Echo `codec:"added"`
+}
+
+// An Echo asks a peer to send its Number back. What came before that on the link may have waited for any time.
+type Echo struct {
+	Number uint32
+	// Height is 0 in the question. In the answer it is the height that the sender is at.
+	Height uint64
 }
 
 // Status says where a node stands. It is the first message on a link, and since the link is newer

@@ -53,6 +53,7 @@ func samples() []*Message {
 		{Seek: &Seek{Position: position, Proposal: true}},
 		{Brought: &Brought{Part: &part}},
 		{Ride: &Ride{Position: position, Hears: []byte{61}, Ends: true}},
+		{Echo: &Echo{Number: 62, Height: 63}},
 	}
 }
 

@@ -1,0 +1,25 @@
+# Lost disks
+
+R1 and R2 trust a quorum's answers, and an empty disk answers "I have signed nothing". That is true at a launch and false after a wipe, and the folder
+alone cannot tell which.
+
+**The node is told by its home.** At its first start it writes `whole` in its data folder, and then a marker beside its keys. A marker without
+`whole` is a loss. `whole` is written again once the node has flushed a block at a height that the others cleared, so a restart in between changes nothing.
+A home from an older release has neither file, and gets both at its next start. The markers are written at the start and not at the first block, so no vote comes before them.
+
+**Rule R4.** Such a node needs over two thirds of the other validators' power. Every group that passes this, together with the node, is a quorum, so the rule only takes permissions away.
+
+| Option | Two wiped of four, one behind | One wiped, one down | Wiped founder | Verdict |
+| --- | --- | --- | --- | --- |
+| Count every answer | Fork | Goes on | Fork | The old rule |
+| Count no wiped node, and keep the full quorum | Waits for ever | Waits | Safe | Two answers can never be three |
+| Also ask the checkpoint's set | Fork | Goes on | Fork, if the checkpoint is old | Misses both |
+| Peers say that they are wiped, and intact ones must hold a third | Waits for the fourth | Goes on | Safe | Best, but the first message on a link cannot grow without a new version of the links |
+| Leave itself out (R4) | Waits for the fourth | Waits | Safe | Chosen |
+
+Only the first and last rows were run. The others are by reasoning.
+
+Spin finds no fault in 3,659,069 states when two of four lose their disks at once (one height, two rounds), and a fork without R4.
+
+**What R4 does not give.** The two have also forgotten their locks. If they and a third have committed a block that no survivor has flushed yet, they can
+help to certify another in a later round. That is by reasoning: a search with three rounds did not end in 280 s. So a validator that lost data still counts as faulty until it has recovered.
