@@ -188,7 +188,7 @@ func (r *eventReader) askForSuccessor(ctx context.Context) error {
 		return nil
 	}
 	last := successor.Height
-	if last == 0 {
+	if last == 0 && !successor.NoBlocks {
 		newest, err := l.Newest(ctx)
 		if err != nil {
 			return r.unreadable(successor, err)

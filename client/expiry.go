@@ -25,6 +25,12 @@ func ValidFrom(id chain.TxID) chain.Time {
 func (l *Ledger) settle(ctx context.Context, ids []chain.TxID) (map[chain.TxID]*Receipt, error) {
 	newest, err := l.Header(ctx, 0)
 	r := l.retirement(ctx)
+	if r != nil {
+		// Without the provider's answer the ids only stay open.
+		if lineage, err := l.Lineage(ctx); err == nil {
+			r.successor = lineage.Successor
+		}
+	}
 	switch {
 	case r != nil && err != nil:
 		return r.decide(ids, nil, nil, err)

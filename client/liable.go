@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -47,11 +48,15 @@ func (c *Client) horizon(ctx context.Context) (uint64, error) {
 	return header.MaturedThrough, nil
 }
 
-// verifyOldSet believes a header, whose certificate is good, if its set is liable. The provider's
-// own newest set is never older than a checkpoint, so its old headers are believed only by links.
+// verifyOldSet believes a header, whose certificate is good, if its set is liable or it is the tip. The
+// provider's own newest set is never older than a checkpoint, so its old headers are believed only by links.
 func (l *Ledger) verifyOldSet(ctx context.Context, header *Header) error {
 	if l.domain.Ledger == chain.ProviderID {
 		return light.ErrOldSet
 	}
-	return l.client.VerifyLiable(ctx, header.Header.ProviderHeight, header.Signers)
+	err := l.client.VerifyLiable(ctx, header.Header.ProviderHeight, header.Signers)
+	if _, unserved := errors.AsType[*NodeError](err); err != nil && !unserved && l.isTip(ctx, &header.Header) {
+		return nil
+	}
+	return err
 }

@@ -63,6 +63,12 @@ func (l *Ledger) askMilestone(ctx context.Context, n *node, height uint64) (ligh
 		return light.Link{}, err
 	}
 	anchor, err := l.believeAnchor(ctx, n, response.Block)
+	if errors.Is(err, light.ErrOldSet) {
+		// The node may hold blocks that the provider never read, and for which nobody vouches any more.
+		if tip, tipErr := l.tipFrom(ctx, height); tipErr == nil {
+			return tip, nil
+		}
+	}
 	if err != nil {
 		return light.Link{}, err
 	}

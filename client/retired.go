@@ -12,7 +12,7 @@ import (
 
 // Retired is why a transaction's fate stays open: its ledger has ended, so no block will come to
 // outlive the expiry. The retirement is proven. Which block was the last is not, since nothing
-// certifies that: a node may lack or hide the one that holds the transaction.
+// certifies that until a successor takes over: a node may lack or hide the one that holds the transaction.
 type Retired struct {
 	Ledger string
 	// At is a time that no block with transactions is later than.
@@ -41,6 +41,8 @@ func (r *Retired) ended() string {
 type retirement struct {
 	Retired
 	asOf chain.Time
+	// successor is nil unless one is proven.
+	successor *provider.Handover
 }
 
 // retirement returns nil unless the provider soon proves one. A consumer is usable without the
@@ -55,7 +57,7 @@ func (l *Ledger) retirement(ctx context.Context) *retirement {
 	if err != nil || answer.Value.State != provider.StateRetired {
 		return nil
 	}
-	return &retirement{Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, answer.Time}
+	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time}
 }
 
 // isLive reports whether a recent block has been seen.
@@ -64,10 +66,13 @@ func (l *Ledger) isLive() bool {
 	return newest != nil && isRecent(newest.Header.Time)
 }
 
-// rulesOut reports whether a transaction became valid only after every lease had ended. It must have
+// rulesOut reports whether no block that counts can hold a transaction that was not found. Either it became valid
+// only after every lease had ended, or the search reached the block from which a successor took over. It must have
 // expired as well: an id does not name its ledger, and the right one could still save it.
 func (r *retirement) rulesOut(id chain.TxID) bool {
-	return ValidFrom(id) > r.At && id.Expiry() < r.asOf
+	s := r.successor
+	searchedAll := s != nil && (s.NoBlocks || s.Height > 0 && r.Searched >= s.Height)
+	return (searchedAll || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
 }
 
 // decide settles ids by what a search up to newest found, or without it if it failed with unread. Its

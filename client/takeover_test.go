@@ -1,0 +1,28 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api"
+	"harbor/client"
+	"harbor/internal/knownbug"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func TestATakeoverGivesARetiredLedgersLastTransactionsAFinalStatus(t *testing.T) {
+	w := newRetiredWorld(t)
+	w.Edit(func(n *ledgertest.Network) { n.LaunchAs(n.NewSuccessor("heir", n.Consumer("quill"))) })
+	require.Equal(t, api.StatusExpired, w.lookUp(w.good, w.lost).Status)
+	_, err := w.through(w.good).Send(t.Context(), w.lost)
+	require.ErrorIs(t, err, client.ErrExpired)
+	require.Equal(t, api.StatusSucceeded, w.lookUp(w.good, w.saved).Status)
+	require.Equal(t, api.StatusUnknown, w.lookUp(w.bad, w.saved).Status, "that node lacks a block that the successor has")
+}
+
+func TestARetiredLedgersLastTransactionsGetAFinalStatusWithoutASuccessor(t *testing.T) {
+	w := newRetiredWorld(t)
+	status := w.lookUp(w.good, w.lost).Status
+	knownbug.Expect(t, "known-11-unknown-for-ever", func(t require.TestingT) { require.Equal(t, api.StatusExpired, status) })
+}
