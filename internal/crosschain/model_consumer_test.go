@@ -19,6 +19,7 @@ type consumer struct {
 	state                          string
 	votedOut                       bool
 	notice, acknowledged, consumed uint64
+	tip                            provider.Tip
 
 	// What the consumer knows: the newest packet applied, the next block's P, and that of each so far.
 	newest, p uint64
@@ -31,7 +32,12 @@ func (m *model) takePacket(packet *chain.Packet) {
 		m.byID(packet.Header.Ledger).isProven = true
 	}
 	c := m.consumers[packet.Header.Ledger]
-	require.NotEqual(m.t, provider.StateRetired, c.state)
+	retired := c.state == provider.StateRetired
+	if retired {
+		require.GreaterOrEqual(m.t, m.network.Provider.Head().Rules, chain.StrictRules, "a packet of a retired ledger")
+		require.GreaterOrEqual(m.t, packet.Header.ProviderHeight, m.stake.Horizon(), "its signers have been paid")
+		require.Nil(m.t, proof, "transfers of a retired ledger")
+	}
 	require.LessOrEqual(m.t, packet.After.Length, c.consumed, "block %d skips reports", m.height())
 	for _, entry := range packet.Entries[c.consumed-packet.After.Length:] {
 		report, err := codec.Decode[chain.Report](entry)
@@ -41,9 +47,15 @@ func (m *model) takePacket(packet *chain.Packet) {
 			m.takeDowntime(c, report.Downtime)
 			continue
 		}
-		require.GreaterOrEqual(m.t, m.offences[report.DoubleSign.First.Signature].anchoredAt, m.stake.Horizon(), "an acknowledgement overtook evidence")
+		// A retired ledger does not hold the horizon.
+		if !retired {
+			require.GreaterOrEqual(m.t, m.offences[report.DoubleSign.First.Signature].anchoredAt, m.stake.Horizon(), "an acknowledgement overtook evidence")
+		}
 		m.takeEvidence(report.DoubleSign)
 		m.seen["evidence by outbox"]++
+	}
+	if m.network.Provider.Head().Rules >= chain.StrictRules {
+		c.tip = provider.Tip{Height: packet.Header.Height, Hash: packet.Header.Hash()}
 	}
 	c.consumed, c.acknowledged = packet.Header.Log.Length, max(c.acknowledged, packet.Header.MaturedThrough)
 }

@@ -30,8 +30,15 @@ func (m *model) checkProviderShown() {
 	m.checkPenaltiesShown()
 	m.checkLedgersShown()
 	m.checkPassagesShown()
+	m.checkTipsShown()
 	for _, query := range provider.Application.AllQueries() {
 		require.True(m.t, m.asked[query.Name()], "the model does not cover the query %s", query.Name())
+	}
+}
+
+func (m *model) checkTipsShown() {
+	for id, c := range m.consumers {
+		require.Equal(m.t, c.tip, ask(m, m.network.Provider, provider.TipQuery, provider.LedgerRequest{ID: id}), "after block %d", m.height())
 	}
 }
 

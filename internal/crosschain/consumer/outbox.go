@@ -29,7 +29,11 @@ func (p *progress) report(c *app.Context, report chain.Report) {
 // dropConsumed forgets the entries that the provider must have read. No packet says so outright. But
 // a horizon past an entry's MaturedThrough shows that the provider took the acknowledgement of a
 // header that holds the entry, and it takes none before it has consumed that header's outbox.
+// That holds only while this ledger holds the horizon, which it may not once it has been given notice.
 func (p *progress) dropConsumed(c *app.Context) {
+	if p.Retiring && c.Rules >= chain.StrictRules {
+		return
+	}
 	dropped := 0
 	for index, entry := range outbox.All(c) {
 		if entry.MaturedThrough >= p.Horizon || dropped == dropsPerBlock {

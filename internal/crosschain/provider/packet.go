@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
 	"harbor/light"
@@ -16,6 +17,22 @@ import (
 // next block, and so does its acknowledgement.
 const lookupsPerBlock = 192
 
+// sender returns the ledger of a packet, if the provider takes such a packet from it.
+func (q *inquiry) sender(packet *chain.Packet) (*ledgers.Record, error) {
+	from, err := ledgers.Get(q.c, packet.Header.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	if !from.IsRead(q.c.Rules) {
+		return nil, fmt.Errorf("ledger %s is %s, so the provider takes nothing from it", from.Name, from.State)
+	}
+	// A successor's first state may hold the same transfers, or the funds from before they were sent.
+	if _, transfers := packet.SplitTransfers(); transfers != nil && !from.IsSecured() {
+		return nil, fmt.Errorf("ledger %s is retired, so only a successor can send its transfers", from.Name)
+	}
+	return from, nil
+}
+
 // packet consumes a consumer's outbox in order, and then takes its acknowledgement. Its transfers
 // wait for neither, and neither waits for them.
 func (q *inquiry) packet(packet *chain.Packet) error {
@@ -23,7 +40,7 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 	if header.Ledger == chain.ProviderID {
 		return errors.New("the provider takes no packets from itself")
 	}
-	from, err := q.secured(header.Ledger)
+	from, err := q.sender(packet)
 	if err != nil {
 		return err
 	}
@@ -38,7 +55,7 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 			return err
 		}
 	}
-	if header.Height <= inbox.Height && !transfer.IsNews(&q.c.View, batch) || header.Log.Length < inbox.Log.Length {
+	if header.Height <= from.ReadThrough(&q.c.View) && !transfer.IsNews(&q.c.View, batch) || header.Log.Length < inbox.Log.Length {
 		return fmt.Errorf("%w: the provider has read %s past its height %d", ledger.ErrRedundant, from.Name, header.Height)
 	}
 	if inbox.Lookups >= lookupsPerBlock {
@@ -74,6 +91,7 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 	inbox.Lookups = q.lookups
 	if len(entries) == 0 {
 		inbox.Height, inbox.ProviderHeight, inbox.Time = header.Height, header.ProviderHeight, header.Time
+		from.SetTip(q.c, header)
 		// No consumer can be done with stake that it has not yet signed with.
 		inbox.MaturedThrough = max(inbox.MaturedThrough, min(header.MaturedThrough, header.ProviderHeight))
 	}

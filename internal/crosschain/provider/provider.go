@@ -47,7 +47,7 @@ var Application = &app.Application{
 		Launch, Approve, Vote,
 	},
 	Queries: []app.AnyQuery{
-		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, GenesisQuery, VotesQuery,
+		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, TipQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, LossesQuery, DuplicateQuery,
 		StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 		transfer.LineQuery, transfer.PassageQuery,

@@ -25,6 +25,8 @@ type Handover struct {
 	// Height is the predecessor's last block that the successor's first state includes. A takeover under
 	// version 2 of the rules has none.
 	Height uint64 `json:"handover_height,omitempty"`
+	// NoBlocks means that the height is given, and is 0: the successor has the predecessor's own first state.
+	NoBlocks bool `json:"no_blocks,omitempty"`
 }
 
 // A Lineage says whom a ledger succeeded, who succeeded it, and which ledgers only share its name.
@@ -64,5 +66,6 @@ func handoverWith(v *app.View, other, successor chain.LedgerID) (*Handover, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Handover{relativeOf(r), ledgers.HandoverTo(v, successor)}, nil
+	height, given := ledgers.HandoverTo(v, successor)
+	return &Handover{relativeOf(r), height, given && height == 0}, nil
 }

@@ -123,8 +123,8 @@ func (*role) Entry(v *app.View, after uint64) ([]byte, chain.LogEnd, bool) {
 
 func (*role) Inbox(v *app.View, from chain.LedgerID) (ledger.Inbox, bool) {
 	r, err := ledgers.Get(v, from)
-	if err != nil || from == chain.ProviderID || !r.IsSecured() {
+	if err != nil || from == chain.ProviderID || !r.IsRead(v.Rules) {
 		return ledger.Inbox{}, false
 	}
-	return ledger.Inbox{Height: r.Inbox.Height, Time: r.Inbox.Time, Log: r.Inbox.Log, MaturedThrough: r.Inbox.MaturedThrough}, true
+	return ledger.Inbox{Height: r.ReadThrough(v), Time: r.Inbox.Time, Log: r.Inbox.Log, MaturedThrough: r.Inbox.MaturedThrough}, true
 }

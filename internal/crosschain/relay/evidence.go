@@ -48,8 +48,8 @@ func (p *pouch) offer(ctx context.Context, provider Receiver) (failure error) {
 	return failure
 }
 
-// Retired is the Node of a retired consumer. The provider takes no more packets from it, but its
-// signers are liable until the horizon reaches the retirement, so a relay brings the evidence that is left.
+// Retired is the Node of a retired consumer. Nothing is carried to it. Its signers are liable until the
+// horizon reaches the retirement, so a relay brings the provider its reports and its last header.
 type Retired struct {
 	Node
 	// Reports counts the entries of its outbox that the provider has read, and At is the provider
@@ -58,13 +58,13 @@ type Retired struct {
 }
 
 // salvage ends when none of the ledger's signers is liable any more, or with ctx.
-func (r Retired) salvage(ctx context.Context, provider Node, log *slog.Logger) {
+func (r Retired) salvage(ctx context.Context, id chain.LedgerID, provider Node, log *slog.Logger) {
 	for pause := time.Second; ; pause = min(2*pause, longestSalvagePause) {
 		tripCtx, cancel := context.WithTimeout(ctx, tripTimeout)
 		newest, err := provider.Header(tripCtx, 0)
 		over := err == nil && newest.Header.MaturedThrough >= r.At
 		if err == nil && !over {
-			err = r.offerAll(tripCtx, provider, newest.Header.MaturedThrough)
+			err = errors.Join(r.offerAll(tripCtx, provider, newest.Header.MaturedThrough), Carry(tripCtx, id, r.Node, provider))
 		}
 		cancel()
 		if err != nil {
@@ -77,7 +77,8 @@ func (r Retired) salvage(ctx context.Context, provider Node, log *slog.Logger) {
 	}
 }
 
-// offerAll brings what the node has detected, and the outbox that the provider never read.
+// offerAll brings what the node has detected, and each double-sign in the outbox that the provider never read.
+// These need no packet, which a provider before version 4 of the rules would refuse.
 func (r Retired) offerAll(ctx context.Context, provider Receiver, horizon uint64) error {
 	turn, failure := r.AwaitTurn(ctx, Turn{}, 0)
 	for evidence, after := slices.Clone(turn.Evidence), r.Reports; ; evidence = nil {

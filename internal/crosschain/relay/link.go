@@ -35,7 +35,7 @@ func startLink(ctx context.Context, id chain.LedgerID, provider, consumer Node, 
 	l := &link{id: id, provider: provider, consumer: consumer, toConsumer: sleep.NewBell(), toProvider: sleep.NewBell()}
 	ctx, l.stop = context.WithCancel(ctx)
 	if retired, is := consumer.(Retired); is {
-		l.running.Go(func() { retired.salvage(ctx, provider, log) })
+		l.running.Go(func() { retired.salvage(ctx, id, provider, log) })
 		return l
 	}
 	l.running.Go(func() { watchTurns(ctx, consumer, l.onTurn) })

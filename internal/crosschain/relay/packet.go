@@ -115,11 +115,13 @@ func (p *Place) wants(certified *chain.CertifiedHeader) bool {
 		return false
 	case header.Log.Length > p.Log.Length:
 		return true
-	case header.Ledger != chain.ProviderID && header.MaturedThrough <= p.MaturedThrough:
-		return false
 	}
 	// Either ledger may have stopped, so the later of their times is the one that tells the age.
 	age := max(header.Time, p.Now).Since(p.Time)
+	if header.Ledger != chain.ProviderID && header.MaturedThrough <= p.MaturedThrough {
+		// A header with no news matters only if it stays the ledger's last, and so must become its tip.
+		age = p.Now.Since(header.Time)
+	}
 	period, step := min(p.Settings.TrustPeriod, p.Settings.MaturityPeriod), heartbeatSignatures
 	if header.Ledger != chain.ProviderID {
 		period, step = min(period, p.Settings.RetireAfter), acknowledgementSignatures

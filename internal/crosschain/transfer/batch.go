@@ -90,12 +90,18 @@ type Place struct {
 	AwaitsProof bool
 }
 
-// PlaceOf returns where a state stands with a sender, or nil if its rules have no transfers.
+// PlaceOf returns where a state stands with a sender, or nil if it takes no transfers from that one.
 func PlaceOf(reader app.Reader, moment app.Moment, from chain.LedgerID) *Place {
 	if moment.Rules < app.AssetRules {
 		return nil
 	}
-	return new(placeOf(app.NewUnmeteredView(reader, app.Namespace, moment), from))
+	v := app.NewUnmeteredView(reader, app.Namespace, moment)
+	if v.Ledger == chain.ProviderID {
+		if sender, err := ledgers.Get(v, from); err == nil && sender.State == ledgers.Retired {
+			return nil
+		}
+	}
+	return new(placeOf(v, from))
 }
 
 func placeOf(v *app.View, from chain.LedgerID) Place {

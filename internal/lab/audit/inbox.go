@@ -36,8 +36,13 @@ func (in *inbox) check(b *block) error {
 func (in *inbox) read(b *block, packet *chain.Packet, reports map[chain.LedgerID]int) error {
 	header := &packet.Header
 	from := in.timeline.consumers[header.Ledger]
-	if from == nil || header.Network != b.Network || !from.isSecured(b.Height-1) {
+	if from == nil || header.Network != b.Network || from.launched >= b.Height {
 		return fmt.Errorf("ledger %d is no consumer", header.Ledger)
+	}
+	if !from.isSecured(b.Height - 1) {
+		if _, transfers := packet.SplitTransfers(); b.rules < chain.StrictRules || transfers != nil || header.ProviderHeight < in.book.horizon {
+			return fmt.Errorf("ledger %d is retired, so only liable signers speak for it, from version 4 of the rules, and of no transfer", header.Ledger)
+		}
 	}
 	if _, err := in.timeline.certified(&packet.CertifiedHeader); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/crosschain/transfer"
 	"harbor/internal/ledger"
@@ -45,15 +46,23 @@ func (l *Ledger) Transfers(_ context.Context, to transfer.Place) (transfer.Offer
 	return transfer.Prove(version, l.Head().Moment(), to), nil
 }
 
-// Inbox returns how far the ledger has read another's log, and whether it reads that log at all.
-func (l *Ledger) Inbox(from chain.LedgerID) (inbox ledger.Inbox, reads bool) {
+// Inbox returns how far the ledger has read another's log, and whether packets pass both ways between the two.
+// None is carried to a retired ledger.
+func (l *Ledger) Inbox(from chain.LedgerID) (inbox ledger.Inbox, linked bool) {
+	if inbox, linked = l.inbox(from); linked && l.ID() == chain.ProviderID {
+		linked = Ask(l, provider.LedgerQuery, provider.LedgerRequest{ID: from}).State != provider.StateRetired
+	}
+	return inbox, linked
+}
+
+func (l *Ledger) inbox(from chain.LedgerID) (inbox ledger.Inbox, reads bool) {
 	l.Read(l.rules.Role.Namespace(), func(v *app.View) { inbox, reads = l.rules.Role.Inbox(v, from) })
 	return inbox, reads
 }
 
 // Place implements relay.Receiver.
 func (l *Ledger) Place(_ context.Context, from chain.LedgerID) (relay.Place, error) {
-	inbox, reads := l.Inbox(from)
+	inbox, reads := l.inbox(from)
 	if !reads {
 		return relay.Place{}, fmt.Errorf("%s takes nothing from ledger %d", l.Genesis.Name, from)
 	}
@@ -80,7 +89,7 @@ func (l *Ledger) PacketFor(receiver *Ledger) *chain.Delivery {
 	if err != nil || l.Head().Height == 0 {
 		return nil
 	}
-	place.Now = chain.EndOfTime
+	place.Time = 0
 	packet, err := relay.NextPacket(context.Background(), l, &place)
 	require.NoError(l.network.t, err, "relaying from %s to %s", l.Genesis.Name, receiver.Genesis.Name)
 	if packet == nil {

@@ -134,7 +134,6 @@ func TestNodeThatIsCatchingUpSaysSoInPlaceOfAnyOldAnswer(t *testing.T) {
 		errorOf(s.GetHeader(ctx, &v1.GetHeaderRequest{SinceMs: 1 << 50})),
 		errorOf(s.GetBlock(ctx, &v1.GetBlockRequest{Height: 99})),
 		errorOf(s.GetValidators(ctx, &v1.GetValidatorsRequest{Height: 99})),
-		errorOf(s.GetLog(ctx, &v1.GetLogRequest{})),
 		errorOf(s.GetInbox(ctx, &v1.GetInboxRequest{})),
 		ending(s.StreamEvents(ctx, &v1.StreamEventsRequest{})),
 	} {

@@ -23,13 +23,23 @@ func (s *service) roleView(head *ledger.Head, version *state.Version) *app.View 
 	return app.NewUnmeteredView(version, s.node.Rules().Role.Namespace(), head.Moment())
 }
 
+// withLastState reads what a relay carries away. That proves itself and does no harm if it is old, so the
+// node need not be current, which one of a dead ledger never is again after a restart.
+func (s *service) withLastState(ctx context.Context, read func(*ledger.Head, *state.Version) error) error {
+	return s.relayWorkers.read(ctx, func() error {
+		head, version := s.node.PinLast()
+		defer version.Release()
+		return read(head, version)
+	})
+}
+
 func (s *service) GetLog(ctx context.Context, request *harborv1.GetLogRequest) (*harborv1.GetLogResponse, error) {
 	count, err := checkCount(request.Count, chain.MaxPacketEntries)
 	if err != nil {
 		return nil, err
 	}
 	response := new(harborv1.GetLogResponse)
-	return response, s.withState(ctx, 0, s.relayWorkers, func(head *ledger.Head, version *state.Version) error {
+	return response, s.withLastState(ctx, func(head *ledger.Head, version *state.Version) error {
 		response.End, response.Height = api.LogEnd(head.Log), head.Height
 		view := s.roleView(head, version)
 		for after, size := request.After, 0; after < head.Log.Length && len(response.Entries) < count; after++ {
@@ -51,7 +61,7 @@ func (s *service) GetLog(ctx context.Context, request *harborv1.GetLogRequest) (
 
 func (s *service) GetTransfers(ctx context.Context, request *harborv1.GetTransfersRequest) (*harborv1.GetTransfersResponse, error) {
 	var response *harborv1.GetTransfersResponse
-	err := s.withState(ctx, 0, s.relayWorkers, func(head *ledger.Head, version *state.Version) error {
+	err := s.withLastState(ctx, func(head *ledger.Head, version *state.Version) error {
 		offer := transfer.Prove(version, head.Moment(), transfer.Place{Ledger: chain.LedgerID(request.ToLedgerId), Received: request.After, Rules: request.ToRules})
 		response = &harborv1.GetTransfersResponse{Sent: offer.Sent, Received: offer.Received, Proof: offer.Proof, Height: offer.Height}
 		return nil

@@ -62,18 +62,24 @@ func (r *Record) Successor(s app.State) (id chain.LedgerID, found bool) {
 	return 0, false
 }
 
-// HandoverTo returns the height at which a successor's first state was exported, or 0 if its launch did not say.
-func HandoverTo(s app.State, successor chain.LedgerID) uint64 {
-	height, _ := handovers.Get(s, successor)
-	return height
+// HandoverTo returns the height at which a successor's first state was exported, if its launch said.
+func HandoverTo(s app.State, successor chain.LedgerID) (height uint64, given bool) {
+	return handovers.Get(s, successor)
 }
 
 // Claim records that a launch is to succeed the newest ledger of a line, from that one's state at a height.
 func (r *Record) Claim(c *app.Context, succession chain.Succession, height uint64) {
-	claims.Set(c, r.ID, claim{succession, heirID(c, succession.Currency)})
-	if height > 0 {
+	predecessor := heirID(c, succession.Currency)
+	claims.Set(c, r.ID, claim{succession, predecessor})
+	if height > 0 || c.Rules >= chain.StrictRules && isUnread(c, predecessor) {
 		handovers.Set(c, r.ID, height)
 	}
+}
+
+// isUnread reports whether the provider has seen no block of a ledger. Only then can a handover at height 0 be true.
+func isUnread(s app.State, id chain.LedgerID) bool {
+	r, _ := records.Get(s, id)
+	return r.Inbox.Height == 0
 }
 
 // isForestalled reports whether another launch has taken over what this one claims.
