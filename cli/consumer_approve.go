@@ -10,8 +10,6 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/host/console"
-	"harbor/internal/host/devnet"
-	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/storage/disk"
 )
@@ -29,14 +27,15 @@ Another launch can outbid a waiting one and take its name, but never its id. If 
 ever passed from one launch to another, the approval needs the --id of the one that you inspected, or that id
 in place of the name.
 
-For a takeover, this exports the retired ledger and refuses any first state but its last.`,
+For a takeover, this exports the retired ledger and refuses any first state but its last. Run it on the
+validator's host, where the blocks that its own node holds count too.`,
 		Example: "  harbor consumer approve mint --from v0\n  harbor consumer approve mint --id 7 --from v0",
 		Args:    console.Arguments("NAME"),
 	}
 	o := p.operating(command)
 	id := numberFlag(command, "id", "the id of the launch that you inspected, from harbor consumer show or validator status")
 	var s scrutiny
-	command.Flags().BoolVar(&s.force, "force", false, forceUsage+", or though a takeover changes the application")
+	command.Flags().BoolVar(&s.force, "force", false, forceUsage+", or though a takeover changes the application, lowers its version or, with --state, gives up blocks")
 	command.Flags().StringVar(&s.ownExport, "state", "", "for a takeover: compare with this `file` of your own harbor consumer export, in place of the retired ledger's nodes")
 	command.Flags().StringVar(&s.takesOver, "takes-over", "", "the `name` or id of the retired ledger whose holdings the launch takes over, if it is a successor")
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -55,13 +54,18 @@ For a takeover, this exports the retired ledger and refuses any first state but 
 		if err != nil {
 			return err
 		}
-		if launch.State == provider.StateLaunching {
-			if err := p.checkLaunch(ctx, v.Name, &launch, s); err != nil {
+		var oversized []byte
+		if s.validator = v.Name; launch.State == provider.StateLaunching {
+			if oversized, err = p.checkLaunch(ctx, &launch, s); err != nil {
 				return err
 			}
 		}
 		summary := fmt.Sprintf("%s approved %s (id %d), which runs version %d of %s", v.Name, launch.Name, launch.ID, launch.Terms.Version, launch.Terms.Application)
-		return o.send(ctx, chain.ProviderName, summary, provider.Approve.With(provider.Approval{Validator: v.Name, Ledger: launch.ID}))
+		err = o.send(ctx, chain.ProviderName, summary, provider.Approve.With(provider.Approval{Validator: v.Name, Ledger: launch.ID}))
+		if err != nil || oversized == nil {
+			return err
+		}
+		return p.handOverApproved(ctx, &launch, oversized)
 	}
 	return command
 }
@@ -77,12 +81,31 @@ func checkInspected(launch *provider.LedgerDetail, id uint64) error {
 	return nil
 }
 
-func (p *program) checkLaunch(ctx context.Context, validator string, launch *provider.LedgerDetail, s scrutiny) error {
+// checkLaunch returns the file of a first state that is oversized, which the approver is to hand over.
+func (p *program) checkLaunch(ctx context.Context, launch *provider.LedgerDetail, s scrutiny) (oversized []byte, _ error) {
 	if !s.force {
-		if err := p.checkInstalled(ctx, validator, supervisor.NeedOf(launch)); err != nil {
-			return fmt.Errorf("%s could not run %s: %w", validator, launch.Name, err)
+		if err := p.checkInstalled(ctx, s.validator, supervisor.NeedOf(launch)); err != nil {
+			return nil, fmt.Errorf("%s could not run %s: %w", s.validator, launch.Name, err)
 		}
 	}
+	takesOver := launch.Succession != chain.Succession{}
+	if !takesOver && s.takesOver+s.ownExport != "" {
+		return nil, fmt.Errorf("%s (id %d) takes over nothing, and would have a currency of its own; see `harbor consumer show %[2]d`", launch.Name, launch.ID)
+	}
+	if !takesOver || !isOversized(launch.FirstStateBytes) {
+		if err := p.checkHandedOver(ctx, launch); err != nil || !takesOver {
+			return nil, err
+		}
+	}
+	own, err := p.checkTakeOver(ctx, launch, s)
+	if err != nil || !isOversized(launch.FirstStateBytes) {
+		return nil, err
+	}
+	return own.encode(launch)
+}
+
+// checkHandedOver fetches the first state that the launcher has handed over, and checks it against the launch.
+func (p *program) checkHandedOver(ctx context.Context, launch *provider.LedgerDetail) error {
 	ledger, err := p.ledger(ctx, chain.ProviderName)
 	if err != nil {
 		return err
@@ -98,7 +121,10 @@ func (p *program) checkLaunch(ctx context.Context, validator string, launch *pro
 	if err != nil {
 		return fmt.Errorf("%s cannot be approved without a valid first state (%w); ask its launcher to run the launch again", launch.Name, err)
 	}
-	return p.checkTakeOver(ctx, launch, found.Succession, s)
+	if found.Succession != launch.Succession {
+		return errUnaccounted(launch)
+	}
+	return nil
 }
 
 // checkInstalled asks the validator's host, if this is it. Elsewhere, all that shows what the operator
@@ -107,12 +133,8 @@ func (p *program) checkInstalled(ctx context.Context, validator string, need sup
 	own := supervisor.Build{Applications: p.build().Applications, Rules: chain.NewestRules}
 	if need.Application == provider.Application.Name {
 		own.Applications[need.Application] = provider.Application.Version
-	} else {
-		for _, h := range []home.Home{p.Home, devnet.ValidatorHome(p.Home, validator)} {
-			if config, err := supervisor.LoadConfig(h); err == nil && config.Name == validator {
-				return supervisor.CheckInstalled(ctx, h, config, own, need)
-			}
-		}
+	} else if h, config := p.hostOf(validator); config != nil {
+		return supervisor.CheckInstalled(ctx, h, config, own, need)
 	}
 	if err := own.Check("this program", need); err != nil {
 		return fmt.Errorf("%w; use the program that has it, or pass --force if the validator's host does", err)

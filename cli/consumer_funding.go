@@ -75,7 +75,7 @@ func (f *funding) build(ctx context.Context, application *app.Application, launc
 		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)
 	}
 	var written bytes.Buffer
-	if root, err = firststate.Write(&written, tree); err == nil && written.Len() > firststate.MaxBytes {
+	if root, err = firststate.Write(&written, tree); err == nil && isOversized(uint64(written.Len())) && f.succession == (chain.Succession{}) {
 		err = fmt.Errorf("the first state is over the limit of %d MiB; fund fewer accounts, and pay the rest later", firststate.MaxBytes>>20)
 	}
 	return written.Bytes(), root, err

@@ -50,7 +50,7 @@ nothing on the provider. If the command is cut short, run it again: it carries o
 	l := &launch{
 		sending: p.sending(command), funding: p.funding(command),
 		application: requiredFlag(command, "app", "the `application`: payments, items, lending or a builder's own"),
-		version:     numberFlag(command, "version", "the application's version (default the newest in this program)"),
+		version:     numberFlag(command, "version", "the application's version (default that of the ledger in --state, or else the newest in this program)"),
 		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays (default 1, or 0 on a devnet)"),
 		state:       newStateFlags(command, " (default the fee, or 0 on a devnet)"),
 		deposit:     numberFlag(command, "deposit", "funds to hold while the launch waits, to outbid another for its name or place"),
@@ -72,7 +72,9 @@ func (l *launch) run(ctx context.Context, name string) error {
 	if err != nil || l.signOnly {
 		return err
 	}
-	if err := l.handOver(ctx, request.FirstState, firstState); err != nil {
+	if isOversized(request.FirstStateBytes) && record.ApprovedPower <= record.SetPower/3 {
+		l.p.Progress("No node takes a first state of that size before it is approved, so its approvers will hand over their own exports.")
+	} else if err := l.handOver(ctx, request.FirstState, firstState); err != nil {
 		return fmt.Errorf("the launch of %s is entered, but no validator took its first state (%w); run the same command again", name, err)
 	}
 	summary := fmt.Sprintf("The launch of %s awaits approval; see `harbor consumer show %[1]s`", name)
@@ -97,12 +99,17 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	request = provider.NewLedger{Name: name, Deposit: *l.deposit, Terms: chain.Terms{
 		Application: *l.application, Version: uint32(min(*l.version, math.MaxUint32)), Fee: *l.fee,
 	}}
+	if request.Terms.Version == 0 {
+		if request.Terms.Version, err = l.funding.inheritedVersion(ctx, *l.application); err != nil {
+			return request, nil, fmt.Errorf("--state: %w", err)
+		}
+	}
 	application, err := l.p.application(*l.application)
 	switch {
 	case err != nil:
 		return request, nil, fmt.Errorf("unknown application, or one that cannot run: %w", err)
 	case request.Terms.Version > application.Version:
-		return request, nil, fmt.Errorf("this program has only version %d of %s; use the newer program", application.Version, application.Name)
+		return request, nil, fmt.Errorf("this program has only version %d of %s; use the newer program, with version %d", application.Version, application.Name, request.Terms.Version)
 	case request.Terms.Version == 0:
 		request.Terms.Version = application.Version
 	}
@@ -162,6 +169,9 @@ func (l *launch) enter(ctx context.Context, request provider.NewLedger) (*client
 		case errors.Is(err, app.ErrNotFound) || err == nil && record.State == provider.StateRetired:
 		case err != nil:
 			return nil, record, err
+		case record.State == provider.StateRunning && isOversized(request.FirstStateBytes) && record.FirstState == request.FirstState:
+			l.p.Progress("This launch is approved already, so it carries on.")
+			return nil, record, nil
 		case record.State != provider.StateLaunching:
 			return nil, record, fmt.Errorf("the name %s is in use by a ledger that is %s; choose another", record.Name, record.State)
 		case record.FirstState == request.FirstState && record.FirstStateBytes == request.FirstStateBytes &&

@@ -13,12 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
-	"harbor/client"
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/genesis/firststate"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
@@ -36,10 +35,12 @@ func withScratchFile(use func(path string) error) error {
 type export struct {
 	File       string     `json:"file"`
 	FirstState chain.Hash `json:"first_state"`
-	// Final means that the ledger is retired, so it takes no more transactions. Nothing certifies which
-	// block was its last, and the file's height is what binds a successor.
+	// Final means that the ledger is retired, and that the provider has read no later block of it. Nothing
+	// certifies which block was its last, and the file's height is what binds a successor.
 	Final bool `json:"final"`
 	reading
+	// network is known only of a file that has been read.
+	network chain.Hash
 }
 
 func (p *program) exportCommand() *cobra.Command {
@@ -67,59 +68,32 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		brief, cancel := context.WithTimeout(ctx, statusWithin)
 		defer cancel()
 		record, _ := p.ledgerRecord(brief, byID(ledger.Domain().Ledger))
-		e, successor, err := fetchExport(ctx, ledger)
+		retired := record.State == provider.StateRetired
+		var own *supervisor.LastState
+		if config, err := supervisor.LoadConfig(p.Home); err == nil && retired {
+			// Other nodes may have what the validator's own cannot give.
+			own, _ = ownLastState(ctx, p.Home, config, record.ID)
+		}
+		last, err := p.findLastState(ctx, ledger, &record, own)
 		if err != nil {
 			return err
 		}
+		e, successor := last.export, last.tree.Pin()
 		defer successor.Release()
-		e.File, e.Final = cmp.Or(*out, ledger.Name()+".state"), record.State == provider.StateRetired
+		e.File, e.Final = cmp.Or(*out, ledger.Name()+".state"), retired && e.Height >= record.ReportedHeight
 		if err := writeExport(e.File, successor, exportNote{ledger.Domain(), e.Height}); err != nil {
 			return err
 		}
 		return p.Print(e, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote the state of %s at height %d to %s.\n", e.Ledger, e.Height, console.Text(e.File))
-			if !e.Final {
+			if retired && !e.Final {
+				fmt.Fprintf(w, "%s reached block %d, so validators will refuse this state. Start a node that has that block, and export again.\n", e.Ledger, record.ReportedHeight)
+			} else if !e.Final {
 				fmt.Fprintf(w, "%s is not known to be retired, so later blocks may change what it holds.\n", e.Ledger)
 			}
 		})
 	}
 	return command
-}
-
-// fetchExport returns a successor's first state, which the caller releases.
-func fetchExport(ctx context.Context, ledger *client.Ledger) (e export, first *state.Version, _ error) {
-	err := withScratchFile(func(scratch string) error {
-		newest, err := ledger.Export(ctx, scratch)
-		if err != nil {
-			return err
-		}
-		whole, err := disk.Read(scratch, snapshot.Load)
-		if err != nil {
-			return err
-		}
-		header := &newest.Header
-		successor, err := firststate.Build(nil, firststate.Export(whole.Pin(), header.Ledger))
-		if err != nil {
-			return err
-		}
-		first = successor.Pin()
-		e = export{FirstState: first.Root(), reading: reading{ledger.Name(), header.Ledger, header.Height, header.Time}}
-		return nil
-	})
-	return e, first, err
-}
-
-// lastExport returns what `consumer export` would print now.
-func (p *program) lastExport(ctx context.Context, id chain.LedgerID) (export, error) {
-	ledger, err := p.ledger(ctx, byID(id))
-	if err != nil {
-		return export{}, err
-	}
-	e, first, err := fetchExport(ctx, ledger)
-	if err == nil {
-		first.Release()
-	}
-	return e, err
 }
 
 // An exportNote says what a file was exported from. Files of earlier releases have no Height.
@@ -142,7 +116,7 @@ func openExport(file io.ReaderAt, size int64) (chain.Hash, exportNote, error) {
 func readExport(path string) (export, error) {
 	return disk.Read(path, func(file io.ReaderAt, size int64) (export, error) {
 		root, note, err := openExport(file, size)
-		return export{File: path, FirstState: root, reading: reading{LedgerID: note.Ledger, Height: note.Height}}, err
+		return export{File: path, FirstState: root, reading: reading{LedgerID: note.Ledger, Height: note.Height}, network: note.Network}, err
 	})
 }
 

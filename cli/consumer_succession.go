@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
@@ -34,78 +35,60 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	if err != nil {
 		return false, err
 	}
-	switch last, err := p.lastExport(ctx, line.Heir); {
+	retired, err := p.ledgerDetail(ctx, byID(line.Heir))
+	if err != nil {
+		return false, err
+	}
+	ledger, err := p.ledger(ctx, byID(line.Heir))
+	if err != nil {
+		return false, err
+	}
+	isStale := false
+	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, nil); {
 	case err != nil:
 		p.Progress("The file cannot be compared with the last state of %s: %v.", line.Name, err)
+	case last.Height < file.Height:
 	case last.FirstState == file.FirstState:
 		file.Height = last.Height
-	case !hasDealt:
-		// No validator will compare a launch that takes over nothing.
-		return false, fmt.Errorf("%s saved more after this file was exported; export the ledger again, or pass --copy to leave that behind", line.Name)
 	default:
-		p.Progress("%s saved more after this file was exported, so validators will refuse it. Export the ledger again, and launch with a higher --deposit.", line.Name)
+		isStale = true
 	}
-	if !hasDealt {
+	// A copy could not be that large.
+	info, err := os.Stat(f.predecessor)
+	takesOver := hasDealt || err == nil && isOversized(uint64(info.Size()))
+	switch isStale = isStale || file.Height < retired.ReportedHeight; {
+	case isStale && !takesOver:
+		// No validator will compare a launch that takes over nothing.
+		return false, fmt.Errorf("%s went on after this file was exported; export the ledger again, or pass --copy to leave that behind", line.Name)
+	case isStale:
+		p.Progress("%s went on after this file was exported, so validators will refuse it. Export the ledger again, and launch with a higher --deposit.", line.Name)
+	case !takesOver:
 		return false, nil
 	}
-	retired, err := p.ledgerDetail(ctx, byID(line.Heir))
 	if f.succession = claim; retired.ProviderRules >= chain.FairRules {
 		f.handoverHeight = file.Height
 	}
 	p.Progress("It takes over the currency of %s, what that held of others, and its transfers in flight.", line.Name)
-	return err == nil, err
+	return true, nil
 }
 
-// A scrutiny is what an operator says of a launch, with the flags of `consumer approve`.
-type scrutiny struct {
-	force bool
-	// takesOver names the retired ledger, and ownExport a file to compare with in place of its nodes.
-	takesOver, ownExport string
-}
-
-// checkTakeOver refuses to approve a first state unless it makes the launch's own claim, and is the
-// last state of the ledger that the operator has named.
-func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDetail, claim chain.Succession, s scrutiny) error {
-	switch {
-	case claim != launch.Succession:
-		return fmt.Errorf("the first state of %s holds other ledgers' funds that its launch does not account for; do not approve it", launch.Name)
-	case claim == chain.Succession{} && s.takesOver+s.ownExport != "":
-		return fmt.Errorf("%s (id %d) takes over nothing, and would have a currency of its own; see `harbor consumer show %[2]d`", launch.Name, launch.ID)
-	case claim == chain.Succession{}:
-		return nil
+// inheritedVersion returns the version of an application that wrote the exported state, or 0 if that is not
+// known. An older one would not see all of its data, and a newer one needs the validators' vote.
+func (f *funding) inheritedVersion(ctx context.Context, application string) (uint32, error) {
+	if f.predecessor == "" {
+		return 0, nil
 	}
-	lineage, err := p.lineage(ctx, byID(launch.ID))
+	file, err := readExport(f.predecessor)
 	if err != nil {
-		return err
+		return 0, nil //nolint:nilerr // Building the first state says what is wrong with the file.
 	}
-	retired := lineage.Predecessor
-	if name := p.lineName(ctx, retired.ID); s.takesOver != name && s.takesOver != byID(retired.ID) && s.takesOver != byID(claim.Currency) {
-		return fmt.Errorf("%s would take over the currency of %s and all that it held; to agree to that, pass --takes-over %[2]s", launch.Name, name)
+	c, err := f.p.Connect()
+	if err != nil || file.network != c.Profile().Network {
+		return 0, err
 	}
-	if retired.Application != launch.Terms.Application && !s.force {
-		return fmt.Errorf("%s would run %s on the funds and data of %s, which ran %s; pass --force only if that application is known to honour them",
-			launch.Name, launch.Terms.Application, retired.Name, retired.Application)
+	exported, err := f.p.ledgerRecord(ctx, byID(file.LedgerID))
+	if err != nil || exported.Terms.Application != application {
+		return 0, err
 	}
-	return p.checkFirstState(ctx, launch, retired, s.ownExport)
-}
-
-// checkFirstState makes the comparison that the provider cannot, since it never sees who owns what.
-func (p *program) checkFirstState(ctx context.Context, launch *provider.LedgerDetail, retired *provider.Handover, ownExport string) (err error) {
-	var own export
-	if ownExport != "" {
-		if own, err = readExport(ownExport); err != nil {
-			return fmt.Errorf("--state: %w", err)
-		}
-	} else if own, err = p.lastExport(ctx, retired.ID); err != nil {
-		return fmt.Errorf("the first state cannot be compared with the last of %s (%w); start a node of it, or pass an export that you made yourself as --state", retired.Name, err)
-	}
-	switch {
-	case own.FirstState != launch.FirstState:
-		return fmt.Errorf("the first state of %s is not the state of %s at block %d, so it is stale or altered and would undo saved transactions; do not approve it, and ask its launcher to export the ledger again",
-			launch.Name, retired.Name, own.Height)
-	case retired.Height != 0 && own.Height != 0 && retired.Height != own.Height:
-		return fmt.Errorf("%s claims to go on from block %d of %s, whose last is %d, so readers would miss events; do not approve it, and ask its launcher to export the ledger again",
-			launch.Name, retired.Height, retired.Name, own.Height)
-	}
-	return nil
+	return exported.Terms.Version, nil
 }

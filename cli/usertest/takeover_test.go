@@ -133,7 +133,8 @@ func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *te
 
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", agreed)
 	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v0")
-	sh.vote("consumer approve heir --takes-over quill --state " + agreed)
+	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v0 --state", agreed)
+	sh.vote("consumer approve heir --takes-over quill --force --state " + agreed)
 	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
 	sh.refuse("never left", "transfer show --ledger quill", undone)
 	sh.refuse("was undone", "events --ledger heir --account bob --after", cursor)

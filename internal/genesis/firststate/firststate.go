@@ -16,8 +16,10 @@ import (
 	"harbor/internal/storage/state"
 )
 
-// MaxBytes bounds a first state's file, since every validator must fetch it and hold it in memory.
-const MaxBytes = 256 << 20
+// MaxBytes bounds a first state's file that a stranger may bring, since every validator must fetch it and hold
+// it in memory. A successor's may be larger: validators hold that state already, and each compares with its own.
+// Only tests change it.
+var MaxBytes uint64 = 256 << 20
 
 // A Grant is an account's first balance.
 type Grant struct {
@@ -119,9 +121,6 @@ func Load(file io.ReaderAt, size int64) (*state.Tree, error) {
 }
 
 func openVerified(file io.ReaderAt, size int64) (_ *snapshot.File, succession chain.Succession, _ error) {
-	if size > MaxBytes {
-		return nil, succession, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
-	}
 	var books audit
 	opened, err := snapshot.Open(file, size)
 	if err == nil {
@@ -132,6 +131,9 @@ func openVerified(file io.ReaderAt, size int64) (_ *snapshot.File, succession ch
 	}
 	if succession, err = books.verdict(); err != nil {
 		return nil, succession, fmt.Errorf("the first state is not valid: %w", err)
+	}
+	if uint64(size) > MaxBytes && succession == (chain.Succession{}) {
+		return nil, succession, fmt.Errorf("the first state has %d MiB, over the limit of %d", size>>20, MaxBytes>>20)
 	}
 	return opened, succession, nil
 }

@@ -91,10 +91,12 @@ func TestFeeCreditGoesWithTheBalancesIntoACopy(t *testing.T) {
 
 func TestAnOversizedOrCutFileIsRefused(t *testing.T) {
 	file, _ := fileOf(t)
-	_, err := firststate.Load(bytes.NewReader(file), firststate.MaxBytes+1)
-	require.ErrorContains(t, err, "over the limit")
-	_, err = load(file[:len(file)-1])
+	_, err := load(file[:len(file)-1])
 	require.ErrorContains(t, err, "cannot be read")
+	defer func(usual uint64) { firststate.MaxBytes = usual }(firststate.MaxBytes)
+	firststate.MaxBytes = uint64(len(file) - 1)
+	_, err = load(file)
+	require.ErrorContains(t, err, "over the limit")
 }
 
 func TestASuccessorInheritsOnlyBalancesAndApplicationData(t *testing.T) {

@@ -103,7 +103,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 			live = append(live, listed.ID)
 		}
 		if l := s.ledger(listed.ID); l != nil && retired {
-			l.retire(&listed)
+			s.retire(l, &listed)
 		} else if l == nil && !retired {
 			missing = append(missing, listed.ID)
 		}

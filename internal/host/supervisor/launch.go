@@ -97,13 +97,17 @@ func (l *launcher) consider(ctx context.Context, c *client.Client, listed *provi
 	if err := l.checkInstalled(ctx, NeedOf(listed)); err != nil {
 		return err
 	}
+	byHand := fmt.Sprintf("see `harbor consumer show %s`, and approve it with `harbor consumer approve %[1]s --id %d`", listed.Name, l.id)
 	if listed.FirstStateBytes > firststate.MaxBytes {
+		if listed.Succession != (chain.Succession{}) {
+			l.note("its first state is too large to fetch before the launch, and is compared with your own export; " + byHand)
+			return nil
+		}
 		return fmt.Errorf("its first state is over the limit of %d MiB", firststate.MaxBytes>>20)
 	}
 	config := l.config.Load()
 	// Nobody has agreed to hold more than the default, or to hand a retired ledger's holdings to the first who asks.
 	automatic := config.AutoApprove && listed.StateTerms.LimitMiB <= chain.DefaultStateLimitMiB && listed.Succession == chain.Succession{}
-	byHand := fmt.Sprintf("see `harbor consumer show %s`, and approve it with `harbor consumer approve %[1]s --id %d`", listed.Name, l.id)
 	place := l.room.Load().Places[listed.FirstState]
 	if place.Bytes < int64(listed.FirstStateBytes) || place.Large && !place.Approved && !automatic && !l.Home.HasState(listed.FirstState) {
 		l.note("its first state is not fetched before approval, for lack of room; " + byHand)
@@ -215,6 +219,7 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 		return err
 	}
 	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)
+	l.vacate(ctx, genesis.Value)
 	l.add(false, genesis.Value)
 	return nil
 }

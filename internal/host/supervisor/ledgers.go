@@ -26,18 +26,12 @@ type ledger struct {
 	// retired is the provider's record of the ledger, once that says so.
 	retired     atomic.Pointer[staking.Ledger]
 	relayPaused atomic.Bool
+	// keeping is held while its LastState is written.
+	keeping sync.Mutex
 	// remote is the node as the relay sees it. The supervisor's mu guards it.
 	remote relay.Node
 	// keys are those that the node last started with, while it may need them. The supervisor's keeping guards them.
 	keys []signingKey
-}
-
-// retire marks a ledger that the provider has retired, and tells its node.
-func (l *ledger) retire(record *staking.Ledger) {
-	l.retired.Store(record)
-	if p := l.state().process; p != nil {
-		p.retire()
-	}
 }
 
 // add starts ledgers. A retired ledger stays readable until a newer one takes
@@ -56,6 +50,7 @@ func (s *supervisor) add(held bool, geneses ...*chain.Genesis) {
 			continue
 		}
 		l := &ledger{runner: runner{genesis: genesis, log: s.Log.With("ledger", genesis.Name)}}
+		l.retired.Store(recallRetirement(s.Home, genesis))
 		l.spawn = func(blocked []chain.PublicKey) (*process, error) { return s.spawn(l, blocked) }
 
 		s.mu.Lock()

@@ -55,11 +55,13 @@ type supervisor struct {
 	stateWanted   sleep.Bell
 	// changed wakes the goroutine that follows the provider.
 	changed sleep.Bell
-	sharing sync.Mutex
-	rolling sync.Mutex
-	keeping sync.Mutex
-	http    *http.Client
-	checks  *semaphore.Weighted
+	// retirements wakes the one that keeps the retired ledgers' last states.
+	retirements sleep.Bell
+	sharing     sync.Mutex
+	rolling     sync.Mutex
+	keeping     sync.Mutex
+	http        *http.Client
+	checks      *semaphore.Weighted
 	// room is the places of the first states, as follow last gave them out.
 	room atomic.Pointer[waitingroom.Room]
 	// tidied is when follow last brought the home's profile up to date.
@@ -106,7 +108,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	s := &supervisor{
 		Options: options, started: time.Now(), changed: sleep.NewBell(), replanned: sleep.NewBell(), stateWanted: sleep.NewBell(), http: api.NewHTTPClient(),
-		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{},
+		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{}, retirements: sleep.NewBell(),
 	}
 	s.config.Store(config)
 	s.program.Store(&program{followLinks(options.Program), options.Build})
@@ -128,6 +130,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	tasks.Go(func() { s.watch(ctx) })
 	tasks.Go(func() { s.watchDisk(ctx) })
 	tasks.Go(func() { s.keepStates(ctx, restored) })
+	tasks.Go(func() { s.keepLastStates(ctx) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.awaitRestart(ctx) {
 		err = ErrRestart

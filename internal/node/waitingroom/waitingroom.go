@@ -4,7 +4,8 @@
 // it. Every node ranks the waiting launches alike, from the provider's records: the largest deposit
 // first, and then the smallest file. In that order they share SharedBytes, and one that is too large
 // for that has a place of its own. A launch leaves the waiting room, and its file is kept whatever its
-// size, once this validator or over a third of the power has approved it.
+// size, once this validator or over a third of the power has approved it. Only then may it be over
+// firststate.MaxBytes, as a successor's can be.
 package waitingroom
 
 import (
@@ -65,7 +66,7 @@ func assign(folder string, ledgers []provider.Ledger, self string, free int64) *
 		case l.State == provider.StateRetired:
 			r.give(l.FirstState, Place{Approved: true})
 		case l.State != provider.StateLaunching || l.ApprovedPower > l.SetPower/3 || slices.Contains(l.Approvals, self):
-			r.give(l.FirstState, Place{Bytes: int64(min(l.FirstStateBytes, firststate.MaxBytes)), Approved: true})
+			r.give(l.FirstState, Place{Bytes: int64(l.FirstStateBytes), Approved: true})
 		case l.FirstStateBytes <= firststate.MaxBytes:
 			waiting = append(waiting, l)
 		}

@@ -2,8 +2,13 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
+
 	"harbor/app"
 	"harbor/cli"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/host/home"
 )
 
 var (
@@ -24,5 +29,9 @@ var (
 )
 
 func main() {
+	// A test of the limit on first states asks for one that is quick to reach.
+	if _, err := os.Stat(filepath.Join(os.Getenv(home.Variable), "small-first-states")); err == nil {
+		firststate.MaxBytes = 64 << 10
+	}
 	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang}, Queries: []app.AnyQuery{show}})
 }

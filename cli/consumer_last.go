@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
+	"harbor/internal/storage/state"
+)
+
+// hostOf returns a validator's home and configuration, if it runs on this host.
+func (p *program) hostOf(validator string) (home.Home, *supervisor.Config) {
+	for _, h := range []home.Home{p.Home, devnet.ValidatorHome(p.Home, validator)} {
+		if config, err := supervisor.LoadConfig(h); err == nil && config.Name == validator {
+			return h, config
+		}
+	}
+	return "", nil
+}
+
+// ownLastState returns what a validator's own node holds of a retired ledger. It is nil if the validator is
+// on another host, as a nil config says, or if it never ran that ledger here.
+func ownLastState(ctx context.Context, h home.Home, config *supervisor.Config, id chain.LedgerID) (*supervisor.LastState, error) {
+	if config == nil {
+		return nil, nil
+	}
+	genesis, err := h.Genesis(id)
+	if err != nil {
+		return nil, nil //nolint:nilerr // No node runs without its genesis.
+	}
+	unasked := supervisor.KeepLastState(ctx, h, config, genesis)
+	kept, err := supervisor.ReadLastState(h, genesis.Domain)
+	if err == nil {
+		return &kept, nil
+	}
+	if entries, _ := os.ReadDir(config.Node(h, genesis).Dir); len(entries) == 0 {
+		return nil, nil
+	}
+	return nil, fmt.Errorf("the node of %s at %s may hold blocks that no other has, and gave no state (%w)", genesis.Name, config.Name, cmp.Or(unasked, err))
+}
+
+// A lastState is the first state that a successor would have, with the block that it is from.
+type lastState struct {
+	export
+	tree *state.Tree
+}
+
+func (s *lastState) succession() chain.Succession {
+	version := s.tree.Pin()
+	defer version.Release()
+	return app.SuccessionOf(version)
+}
+
+// findLastState exports the newer of a validator's own copy, if there is one, and what the ledger's nodes can
+// prove. record is the provider's, or zero if that cannot be read.
+func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, own *supervisor.LastState) (*lastState, error) {
+	newest, err := ledger.Newest(ctx)
+	if err == nil && (own == nil || newest.Header.Height > own.Header.Height) {
+		return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
+			newest, err := ledger.Export(ctx, path)
+			if err != nil {
+				return nil, err
+			}
+			return &newest.Header, nil
+		})
+	}
+	if own != nil && own.Header.Height > 0 {
+		return successorOf(ledger, own.Path, &own.Header)
+	}
+	if !madeNoBlock(ctx, ledger, record, own) {
+		return nil, cmp.Or(err, fmt.Errorf("no node of %s has a block", ledger.Name()))
+	}
+	return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
+		holders, err := p.ledger(ctx, chain.ProviderName)
+		if err != nil {
+			return nil, err
+		}
+		return &chain.Header{State: record.FirstState, Time: record.LaunchTime}, holders.GetFirstState(ctx, record.FirstState, path)
+	})
+}
+
+// madeNoBlock needs a node that says so, since the silence of all would not.
+func madeNoBlock(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, own *supervisor.LastState) bool {
+	if record.State != provider.StateRetired || record.ReportedHeight > 0 || ledger.Seen() > 0 {
+		return false
+	}
+	if status, err := ledger.Status(ctx); err == nil && (status.Height > 0 || status.Node.GetCaughtUp()) {
+		return status.Height == 0
+	}
+	return own != nil
+}
+
+func throughScratchFile(ledger *client.Ledger, fetch func(path string) (*chain.Header, error)) (last *lastState, _ error) {
+	err := withScratchFile(func(path string) error {
+		header, err := fetch(path)
+		if err == nil {
+			last, err = successorOf(ledger, path, header)
+		}
+		return err
+	})
+	return last, err
+}
+
+// successorOf reads a snapshot of the ledger's whole state after a header.
+func successorOf(ledger *client.Ledger, path string, header *chain.Header) (*lastState, error) {
+	whole, err := disk.Read(path, snapshot.Load)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	id := ledger.Domain().Ledger
+	tree, err := firststate.Build(nil, firststate.Export(whole.Pin(), id))
+	if err != nil {
+		return nil, err
+	}
+	return &lastState{export{FirstState: tree.Root(), reading: reading{ledger.Name(), id, header.Height, header.Time}}, tree}, nil
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/storage/disk"
+)
+
+// A scrutiny is what an operator says of a launch, with the flags of `consumer approve`.
+type scrutiny struct {
+	validator string
+	force     bool
+	// takesOver names the retired ledger, and ownExport a file to compare with in place of its nodes.
+	takesOver, ownExport string
+}
+
+// checkTakeOver refuses a successor unless it goes on from the last state, and the application, of the ledger
+// that the operator has named. It returns the first state, which the operator has then made too.
+func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDetail, s scrutiny) (*lastState, error) {
+	lineage, err := p.lineage(ctx, byID(launch.ID))
+	if err != nil {
+		return nil, err
+	}
+	handover := lineage.Predecessor
+	if name := p.lineName(ctx, handover.ID); s.takesOver != name && s.takesOver != byID(handover.ID) && s.takesOver != byID(launch.Succession.Currency) {
+		return nil, fmt.Errorf("%s would take over the currency of %s and all that it held; to agree to that, pass --takes-over %[2]s", launch.Name, name)
+	}
+	retired, err := p.ledgerRecord(ctx, byID(handover.ID))
+	if err != nil {
+		return nil, err
+	}
+	switch next, last := launch.Terms, retired.Terms; {
+	case s.force:
+	case next.Application != last.Application:
+		return nil, fmt.Errorf("%s would run %s on the funds and data of %s, which ran %s; pass --force only if that application is known to honour them",
+			launch.Name, next.Application, retired.Name, last.Application)
+	case next.Version < last.Version:
+		return nil, fmt.Errorf("%s would go back to version %d of %s, which cannot see what version %d recorded on %s; pass --force only if that version never ran",
+			launch.Name, next.Version, next.Application, last.Version, retired.Name)
+	}
+	own, err := p.stateToCompare(ctx, &retired, s)
+	if err != nil {
+		return nil, err
+	}
+	// A launch under version 2 of the rules gives no height, and neither does a file of that time.
+	bothGiven := launch.ProviderRules >= chain.FairRules && (own.Height != 0 || own.File == "")
+	switch {
+	case own.FirstState != launch.FirstState:
+		return nil, fmt.Errorf("the first state of %s is not the state of %s at block %d, so it is stale or altered and would undo saved transactions; do not approve it, and ask its launcher to export the ledger again",
+			launch.Name, retired.Name, own.Height)
+	case bothGiven && handover.Height != own.Height:
+		return nil, fmt.Errorf("%s claims to go on from block %d of %s, whose last is %d, so readers would miss events; do not approve it, and ask its launcher to export the ledger again",
+			launch.Name, handover.Height, retired.Name, own.Height)
+	case own.succession() != launch.Succession:
+		return nil, errUnaccounted(launch)
+	}
+	return own, nil
+}
+
+func errUnaccounted(launch *provider.LedgerDetail) error {
+	return fmt.Errorf("the first state of %s holds other ledgers' funds that its launch does not account for; do not approve it", launch.Name)
+}
+
+// stateToCompare returns what a successor must start from, which the provider cannot check, since it never sees
+// who owns what. That is never older than a block that the provider or the validator's own node is known to have,
+// unless the operator both names a file and forces it.
+func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, s scrutiny) (*lastState, error) {
+	ledger, err := p.ledger(ctx, byID(retired.ID))
+	if err != nil {
+		return nil, err
+	}
+	h, config := p.hostOf(s.validator)
+	own, err := ownLastState(ctx, h, config, retired.ID)
+	known := retired.ReportedHeight
+	if own != nil {
+		known = max(known, own.Header.Height)
+	}
+	var last *lastState
+	switch {
+	case s.ownExport != "" && s.force:
+		return loadExport(s.ownExport)
+	case err != nil:
+		return nil, fmt.Errorf("%w; start it, or give those blocks up with --force and an export that you made yourself as --state", err)
+	case s.ownExport != "":
+		last, err = loadExport(s.ownExport)
+	default:
+		if last, err = p.findLastState(ctx, ledger, retired, own); err != nil {
+			err = fmt.Errorf("the first state cannot be compared with the last of %s (%w); start a node of it, or pass an export that you made yourself as --state", retired.Name, err)
+		}
+	}
+	if err == nil && last.Height < known {
+		return nil, fmt.Errorf("the state to compare with is that of block %d, but %s reached block %d, so a successor would undo saved transactions; "+
+			"start a node that has that block, or give it up with --force and an export that you made yourself as --state", last.Height, retired.Name, known)
+	}
+	return last, err
+}
+
+func loadExport(path string) (*lastState, error) {
+	file, err := readExport(path)
+	if err != nil {
+		return nil, fmt.Errorf("--state: %w", err)
+	}
+	tree, err := disk.Read(path, firststate.Load)
+	if err != nil {
+		return nil, fmt.Errorf("--state: %w", err)
+	}
+	return &lastState{file, tree}, nil
+}
+
+// isOversized reports whether a first state is larger than any node takes from a launcher. Only a successor's
+// can be, and its approvers hand over their own exports instead.
+func isOversized(size uint64) bool { return size > firststate.MaxBytes }
+
+// encode returns the file of a first state, if it fits the size that its launch gives.
+func (s *lastState) encode(launch *provider.LedgerDetail) ([]byte, error) {
+	var file bytes.Buffer
+	if _, err := firststate.Write(&file, s.tree); err != nil {
+		return nil, err
+	}
+	if uint64(file.Len()) != launch.FirstStateBytes {
+		return nil, fmt.Errorf("the first state of %s has %d bytes, and its launch says %d; do not approve it", launch.Name, file.Len(), launch.FirstStateBytes)
+	}
+	return file.Bytes(), nil
+}
+
+// handOverApproved gives an oversized first state to the nodes that now have room for it: the approver's own,
+// and all once over a third of the power has approved.
+func (p *program) handOverApproved(ctx context.Context, launch *provider.LedgerDetail, file []byte) error {
+	ledger, err := p.ledger(ctx, chain.ProviderName)
+	if err == nil {
+		err = ledger.PutFirstState(ctx, launch.FirstState, bytes.NewReader(file), int64(len(file)))
+	}
+	if err == nil || connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return nil
+	}
+	return fmt.Errorf("%s is approved, but no node took its first state (%w); ask its launcher to run the launch again", launch.Name, err)
+}

@@ -1,0 +1,94 @@
+package usertest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
+)
+
+func (sh shell) awaitRunning(ledger string) {
+	sh.await(ledger+" runs", func() bool { return sh.status(ledger)["state"] == "running" })
+}
+
+// awaitLastStates returns once each validator has its own copy of a retired ledger.
+func (sh shell) awaitLastStates(id int, validators ...string) {
+	for _, validator := range validators {
+		sh.await(validator+" has kept the last state", func() bool {
+			_, err := os.Stat(devnet.ValidatorHome(sh.home, validator).Path("retired", fmt.Sprint(id, ".snapshot")))
+			return err == nil
+		})
+	}
+}
+
+func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set block_interval=200ms --set trust_period=20s --set maturity_period=1s")
+	stale, last := filepath.Join(t.TempDir(), "stale"), filepath.Join(t.TempDir(), "last")
+	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
+	// The provider reads nothing more, so only the validators' own nodes know of the payment.
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	sh.run("consumer export quill --out", stale)
+	sh.run("pay --ledger quill --from alice --to bob --amount 777")
+	owed := sh.balance("bob", "quill")
+	sh.retire("quill")
+	sh.awaitLastStates(1, "v0", "v1", "v2", "v3")
+	sh.control(supervisor.Control.Hold, "quill")
+
+	const launch, approve = "consumer launch heir --app payments --from alice --wait 0 ", "consumer approve --takes-over quill "
+	sh.run(launch+"--state", stale)
+	sh.refuse("would undo saved transactions", approve+"2 --from v0")
+	sh.refuse("would undo saved transactions", approve+"2 --from v0 --state", stale)
+
+	operator := shell{t, devnet.ValidatorHome(sh.home, "v0")}
+	require.Equal(t, true, operator.json("consumer export quill --out", last)["final"], "with no node of the ledger up")
+	sh.run(launch+"--deposit 1 --state", last)
+	sh.vote(approve + "3")
+	sh.awaitRunning("heir")
+	require.Equal(t, owed, sh.balance("bob", "heir"))
+}
+
+func TestASuccessorOfAnySizeKeepsItsApplicationsVersion(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 0"+briefPeriods)
+	path, payees := filepath.Join(t.TempDir(), "state"), new(strings.Builder)
+	for i := range 4000 {
+		fmt.Fprintf(payees, "%v,1\n", accountNumber(i))
+	}
+	sh.run("consumer launch crowd --app payments --from alice --fund-file", sh.file(payees.String()))
+	sh.run("consumer launch first --app tally --version 1 --from alice --fund alice=5")
+	sh.run("consumer launch second --app tally --from alice --fund alice=5")
+	sh.run("transfer send --ledger provider --to-ledger second --from alice --to carol --amount 5 --wait")
+	sh.vote("consumer retire first")
+	sh.vote("consumer retire second")
+	sh.retire("crowd")
+	require.NoError(t, os.WriteFile(sh.home.Path("small-first-states"), nil, 0o600))
+	sh.run("devnet down")
+	sh.run("devnet up --detach")
+
+	sh.run("consumer export first --out", path+"1")
+	sh.run("consumer launch copy --app tally --from alice --state", path+"1")
+	require.Subset(t, sh.json("consumer show copy")["terms"], object{"version": 1.0}, "no vote has raised it")
+
+	sh.run("consumer export second --out", path+"2")
+	sh.run("consumer launch older --app tally --version 1 --from alice --wait 0 --state", path+"2")
+	sh.refuse("would go back to version 1", "consumer approve older --takes-over second --from v0")
+
+	sh.run("consumer export crowd --out", path)
+	sh.refuse("over the limit", "consumer launch heir --app payments --from alice --copy --state", path)
+	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", path)
+	sh.vote("consumer approve heir --takes-over crowd")
+	sh.awaitRunning("heir")
+	require.EqualValues(t, 1, sh.balance(accountNumber(3999).String(), "heir"))
+}
+
+func accountNumber(number int) chain.Address {
+	return chain.KeyFromSeed([32]byte{1, byte(number), byte(number >> 8)}).Address()
+}

@@ -1,0 +1,113 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/codec"
+	"harbor/internal/host/home"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
+	"harbor/light"
+)
+
+// A LastState is a validator's copy of what its own node holds of a retired ledger. It outlives the node, and
+// needs no proof: the node ran every block, or checked its state, while the signers were liable.
+type LastState struct {
+	// Path is a snapshot whose note is the Header. If the ledger made no block, the file is empty and the Header zero.
+	Path   string
+	Header chain.Header
+}
+
+// A home has two files for a retired ledger: the provider's record, and the LastState.
+const recordExtension, snapshotExtension = ".json", ".snapshot"
+
+func retiredPath(h home.Home, id chain.LedgerID, extension string) string {
+	return h.Path("retired", strconv.Itoa(int(id))+extension)
+}
+
+// ReadLastState returns the copy that a home has, however old that is.
+func ReadLastState(h home.Home, domain chain.Domain) (LastState, error) {
+	kept := LastState{Path: retiredPath(h, domain.Ledger, snapshotExtension)}
+	return disk.Read(kept.Path, func(file io.ReaderAt, size int64) (LastState, error) {
+		if size == 0 {
+			return kept, nil
+		}
+		opened, err := snapshot.Open(file, size)
+		if err != nil {
+			return kept, err
+		}
+		certified, err := codec.Decode[chain.CertifiedHeader](opened.Note())
+		if kept.Header = certified.Header; err == nil && (kept.Header.Domain != domain || kept.Header.State != opened.Root()) {
+			err = errors.New(kept.Path + " is not a state of that ledger")
+		}
+		return kept, err
+	})
+}
+
+// KeepLastState brings the home's copy up to the last block that the validator's own node holds.
+func KeepLastState(ctx context.Context, h home.Home, config *Config, genesis *chain.Genesis) error {
+	connections, url := api.NewHTTPClient(), config.Node(h, genesis).API
+	defer connections.CloseIdleConnections()
+	own := api.Dial(connections, url)
+	brief, cancel := context.WithTimeout(ctx, client.DefaultPatience)
+	defer cancel()
+	status, err := own.GetStatus(brief, &harborv1.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	if status.Network != genesis.Network.String() || chain.LedgerID(status.LedgerId) != genesis.Ledger {
+		return errors.New("another ledger has taken its ports")
+	}
+	path := retiredPath(h, genesis.Ledger, snapshotExtension)
+	kept, err := ReadLastState(h, genesis.Domain)
+	switch {
+	case err == nil && kept.Header.Height >= status.Height:
+		return nil
+	case status.Height == 0 && !status.Node.GetCaughtUp():
+		return errors.New("the node has not caught up")
+	case status.Height == 0:
+		return home.WriteFile(path, nil)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	checkpoint, err := checkpointAt(brief, own, status.Height)
+	if err != nil {
+		return err
+	}
+	c, err := client.New(client.Profile{Network: genesis.Network, Checkpoint: checkpoint, Providers: []string{url}}, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	_, err = c.Open(genesis.Name, genesis.Ledger, genesis.Slot).At(url).Export(ctx, path)
+	return err
+}
+
+// checkpointAt takes a node's word for who signed one of its blocks.
+func checkpointAt(ctx context.Context, own harborv1.LedgerServiceClient, height uint64) (light.Checkpoint, error) {
+	block, err := own.GetHeader(ctx, &harborv1.GetHeaderRequest{Height: height})
+	if err != nil {
+		return light.Checkpoint{}, err
+	}
+	certified, err := api.ParseCertifiedHeader(block.Block)
+	if err != nil {
+		return light.Checkpoint{}, err
+	}
+	signers, err := own.GetValidators(ctx, &harborv1.GetValidatorsRequest{Height: height})
+	if err != nil {
+		return light.Checkpoint{}, err
+	}
+	set, err := api.ParseSet(signers.Validators)
+	header := &certified.Header
+	return light.Checkpoint{Network: header.Network, ProviderHeight: header.ProviderHeight, Time: header.Time, Set: set}, err
+}
