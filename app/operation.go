@@ -3,6 +3,7 @@ package app
 import (
 	"encoding/json"
 	"reflect"
+	"unicode/utf8"
 
 	"harbor/app/schema"
 	"harbor/chain"
@@ -202,16 +203,23 @@ func (o *Operation[T]) Decode(body []byte) (Step, error) {
 }
 
 // FromJSON implements AnyOperation.
-func (o *Operation[T]) FromJSON(text []byte) (chain.Operation, error) {
+func (o *Operation[T]) FromJSON(text []byte) (_ chain.Operation, err error) {
+	defer recoverInto(&err)
 	arguments, err := decodeJSON[T](text)
 	return o.With(arguments), err
 }
 
 // ToJSON implements AnyOperation.
-func (o *Operation[T]) ToJSON(body []byte) ([]byte, error) {
+func (o *Operation[T]) ToJSON(body []byte) (_ []byte, err error) {
+	defer recoverInto(&err)
 	arguments, err := codec.DecodeShared[T](body)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(arguments)
+	text, err := json.Marshal(arguments)
+	// A json.RawMessage passes its sender's bytes on.
+	if err == nil && !utf8.Valid(text) {
+		return nil, ErrInvalid.Because("the arguments hold text that is not UTF-8")
+	}
+	return text, err
 }

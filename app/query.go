@@ -39,7 +39,8 @@ func (q *Query[Request, Answer]) Answer(view *View, request Request) (_ Answer, 
 }
 
 // AnswerJSON implements AnyQuery.
-func (q *Query[Request, Answer]) AnswerJSON(view *View, text []byte) ([]byte, error) {
+func (q *Query[Request, Answer]) AnswerJSON(view *View, text []byte) (_ []byte, err error) {
+	defer recoverInto(&err)
 	request, err := decodeJSON[Request](text)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harbor/api"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/genesis/grants"
@@ -187,7 +188,12 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	return r.batch.Pay(ctx, r.ledger, func(payment *payouts.Payment) (*chain.Tx, error) {
-		r.draft.Operations = []chain.Operation{r.pay(payment.To, payment.Amount)}
+		pay := r.pay(payment.To, payment.Amount)
+		if _, err := payments.Application.Operation(pay.Kind).Decode(pay.Body); err != nil {
+			r.p.Progress("Row %d is not sent: %v.", payment.Row, err)
+			return nil, payouts.ErrInvalidRow
+		}
+		r.draft.Operations = []chain.Operation{pay}
 		return client.Sign(r.ledger.Domain(), r.key, r.draft)
 	}, func() {
 		if report := r.report(0); report.Paid < report.Rows {

@@ -17,3 +17,6 @@ the call returns at once, and the refusal ends with it.
 **Test.** `TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers` in `internal/node`.
 
 **Cost.** A goroutine for each query, and a copy of each value that it reads.
+
+**What the first version broke.** net/http recovers a panic only on the call's goroutine. A builder's `MarshalText` ran outside the query's own recovery, so its panic, which used to end one call, would have
+ended the node. Reading [another report](bug-one-argument-makes-block-unreadable.md) showed that. The goroutine now hands a panic back, which `TestAQuerysPanicReachesItsCallAndNotTheProcess` holds it to.

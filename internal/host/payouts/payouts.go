@@ -18,6 +18,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"harbor/api"
+	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
@@ -181,7 +182,7 @@ func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payme
 			if err := b.prepare(group, sign); err != nil {
 				return err
 			}
-			if err := b.send(ctx, ledger, group, isExpiry); err != nil {
+			if err := b.send(ctx, ledger, stillOpen(group), isExpiry); err != nil {
 				return err
 			}
 			progress()
@@ -191,7 +192,11 @@ func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payme
 	return nil
 }
 
-// prepare gives each payment a transaction of its own, which may then be sent.
+// ErrInvalidRow is what a signer returns for a row that every node would refuse. The row fails with nothing
+// signed: a refusal proves no outcome, so its transaction would stay open and hold up the rows after it.
+var ErrInvalidRow = errors.New("no ledger would take the payment")
+
+// prepare gives each valid payment a transaction of its own, which may then be sent.
 func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)) error {
 	for _, p := range group {
 		tx, err := sign(p)
@@ -199,13 +204,16 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 		for err == nil && b.signed[tx.ID] {
 			tx, err = sign(p)
 		}
-		if err != nil {
+		if errors.Is(err, ErrInvalidRow) {
+			p.Outcome = Outcome{Status: api.StatusFailed, Failure: app.FailureCode(app.ErrInvalid)}
+			continue
+		} else if err != nil {
 			return err
 		}
 		b.signed[tx.ID] = true
 		p.open, p.ledger, p.Outcome = tx, tx.Ledger, Outcome{Status: api.StatusUnknown, ID: tx.ID}
 	}
-	return b.record.noteSending(group)
+	return b.record.noteSending(stillOpen(group))
 }
 
 func isExpiry(err error) bool { return errors.Is(err, client.ErrExpired) }

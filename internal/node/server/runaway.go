@@ -25,14 +25,17 @@ func (r *runaways) run(name string, state app.Reader, answer func(app.Reader)) (
 	if r.add(name, 0) > 0 {
 		return false
 	}
-	lent, done := &lentState{state: state}, make(chan struct{})
+	lent, done := &lentState{state: state}, make(chan any, 1)
 	defer lent.takeBack()
 	go func() {
-		defer close(done)
+		defer func() { done <- recover() }()
 		answer(lent)
 	}()
 	select {
-	case <-done:
+	case fault := <-done:
+		if fault != nil {
+			panic(fault)
+		}
 		return true
 	case <-time.After(queryLimit):
 	}
