@@ -40,7 +40,7 @@ async function askHint({ service, options }: Attempt, id: number): Promise<Hint>
   return JSON.parse(answer.answerJson) as Hint;
 }
 
-function keyOf(collection: string, id?: number): Uint8Array {
+export function keyOf(collection: string, id?: number): Uint8Array {
   const suffix = new Uint8Array(id === undefined ? 0 : 4);
   if (id !== undefined) new DataView(suffix.buffer).setUint32(0, id);
   return concatBytes(utf8ToBytes(`${collection}/`), suffix);

@@ -1,10 +1,13 @@
 import type * as api from "./api.js";
+import { Reader } from "./chain/codec.js";
 import { type Domain, type SignedHeader, verifyCertificate } from "./chain/header.js";
 import { ValidatorSet } from "./chain/set.js";
+import { provenValue } from "./chain/state.js";
 import { parseTime } from "./chain/time.js";
 import { CheckpointTooOldError } from "./errors.js";
 import { advance, type Checkpoint, merge, OldSetError, verifyLiable } from "./light.js";
-import { Links, milestoneIn } from "./link.js";
+import { keyOf } from "./lineage.js";
+import { type Link, Links, milestoneIn } from "./link.js";
 import { required, signedHeaderOf } from "./messages.js";
 import type { Attempt, Nodes } from "./nodes.js";
 
@@ -44,7 +47,8 @@ export class Trust {
 
   /**
    * Proves that a header is final on a ledger. It calls nodes only if the set has moved far. A set that has been
-   * replaced is believed while it is liable, and after that its header only by a link to one that is believed.
+   * replaced is believed while it is liable, and after that its header only as the ledger's tip, or by a link to
+   * one that is believed.
    */
   async verify(ledgerId: number, signed: SignedHeader, via: Via, signal?: AbortSignal): Promise<void> {
     // The link needs no provider, so one that is slow or down is waited for only if the link fails.
@@ -81,7 +85,14 @@ export class Trust {
       this.#links.hashAt(ledgerId, height, attempt, async () => {
         const { block, proof } = await attempt.service.getMilestone({ height: BigInt(height) }, attempt.options);
         const anchor = await this.#withSigners(attempt, required(block, "block"));
-        await this.#verifySigners(ledgerId, anchor, attempt.options.signal, false);
+        try {
+          await this.#verifySigners(ledgerId, anchor, attempt.options.signal, false);
+        } catch (doubt) {
+          // The node may hold blocks that the provider never read, and for which nobody vouches any more.
+          const tip = doubt instanceof OldSetError && (await this.#tip(ledgerId, attempt.options.signal));
+          if (tip && tip.height >= height) return tip;
+          throw doubt;
+        }
         if (anchor.header.height < height) throw new Error(`its newest block is ${anchor.header.height}`);
         const newest = { height: anchor.header.height, hash: anchor.certificate.block };
         return milestoneIn(anchor.header.state, proof, height) ?? newest;
@@ -97,7 +108,9 @@ export class Trust {
     } catch (doubt) {
       // The provider's own newest set is never older than a checkpoint.
       if (!(doubt instanceof OldSetError) || ledgerId === 0) throw doubt;
-      await this.#verifyLiable(signed, hurried ? brief(signal) : signal).catch((cause: unknown) => {
+      const within = hurried ? brief(signal) : signal;
+      await this.#verifyLiable(signed, within).catch(async (cause: unknown) => {
+        if ((await this.#tip(ledgerId, within))?.hash === signed.certificate.block) return;
         throw cause instanceof OldSetError ? cause : new OldSetError(`, and are not shown to be liable: ${cause}`);
       });
     }
@@ -106,6 +119,23 @@ export class Trust {
   async #verifyLiable(signed: SignedHeader, signal?: AbortSignal): Promise<void> {
     const horizon = await this.#horizon(signal);
     await verifyLiable(this.#checkpoint, signed, horizon, (height) => this.#providerHeader(height, signal));
+  }
+
+  /**
+   * Returns the newest header that the provider has read of a consumer, if it proves one. That stands whoever
+   * holds the stake now, so it is what vouches for a ledger that has ended.
+   */
+  async #tip(id: number, signal?: AbortSignal): Promise<Link | undefined> {
+    if (id === 0) return undefined;
+    const request = { name: "tip", requestJson: JSON.stringify({ id }), prove: true };
+    const askForTip = async (attempt: Attempt) => {
+      const { block, proof } = await attempt.service.query(request, attempt.options);
+      const { header } = await this.believe({ network: this.#checkpoint.network, ledger_id: 0 }, attempt, block);
+      const value = provenValue(header.state, proof, keyOf("a/tip", id));
+      const reader = value && new Reader(value);
+      return reader && { height: reader.uint(), hash: reader.hash() };
+    };
+    return this.#provider.ask(askForTip, signal).catch(() => undefined);
   }
 
   /** The horizon is never from before the checkpoint, nor from long ago. */

@@ -13,6 +13,7 @@ import { Devnet, eventually } from "./devnet.js";
 const devnet = new Devnet();
 const founders = ["v0", "v1", "v2", "v3"];
 let genuine: Receipt;
+let onRetired: Receipt;
 
 /** A profile whose checkpoint is of this moment. */
 async function freshProfile(): Promise<Profile> {
@@ -22,10 +23,12 @@ async function freshProfile(): Promise<Profile> {
 
 before(async () => {
   const periods = "--set block_interval=10ms --set unbonding_period=6s --set trust_period=6s --set maturity_period=1s";
-  await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 1 --standby 4 ${periods}`);
+  await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 --standby 4 ${periods}`);
   const alice = new Key(devnet.read("keys", "alice.key"));
   const quill = await new Client(await freshProfile()).ledger("quill");
   genuine = await quill.send(await quill.sign(alice, { operations: [pay(Key.generate().address, 1)] }));
+  onRetired = await devnet.run<Receipt>("harbor pay --ledger tessel --from alice --to bob --amount 1");
+  await devnet.retire("tessel");
   for (const name of founders) {
     await devnet.run(`harbor stake undelegate --from ${name} --validator ${name} --amount 1000000`);
   }
@@ -66,6 +69,13 @@ test("their true receipt verifies from the milestone above it", async () => {
   assert.deepEqual(await new Client(await freshProfile(), { fetch: counting }).verifyReceipt(genuine), genuine);
   const pages = calls.filter((url) => url.endsWith("GetAncestors")).length;
   assert.equal(pages, Math.ceil((1024 - genuine.height) / 512));
+});
+
+test("a retired ledger that only they signed verifies from the provider's tip", async () => {
+  const client = new Client(await freshProfile());
+  assert.equal((await client.verifyReceipt(onRetired)).id, onRetired.id);
+  const { header } = await (await client.ledger("tessel")).header();
+  assert.ok(header.height > onRetired.height);
 });
 
 test("a profile recovers from a false height", async () => {
