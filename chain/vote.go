@@ -110,3 +110,12 @@ func PartDigest(domain Domain, word []byte) Hash {
 		Word   []byte
 	}{domain, word})
 }
+
+// PositionDigest is what a validator signs to tell the process that drew a nonce how far it has got.
+func PositionDigest(domain Domain, nonce Hash, position Position) Hash {
+	return hashOf("position", &struct {
+		Domain   Domain
+		Nonce    Hash
+		Position Position
+	}{domain, nonce, position})
+}

@@ -47,6 +47,12 @@ func (r *Recovery) OnAnswer(key chain.PublicKey, position chain.Position) {
 	}
 }
 
+// HasAnswered reports whether the holder of key has.
+func (r *Recovery) HasAnswered(key chain.PublicKey) bool {
+	_, answered := r.answers[key]
+	return answered
+}
+
 // Forget drops an answer, which bounds what strangers can make a node remember. It is always safe.
 func (r *Recovery) Forget(key chain.PublicKey) { delete(r.answers, key) }
 

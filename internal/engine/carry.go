@@ -239,12 +239,7 @@ func (e *Engine) onCarriedVote(p *peerset.Peer, m *wire.Vote, tally *consensus.T
 		return err
 	}
 	if !m.Carried && e.carrier.TakesVote(p, vote.Kind) && e.affords(p, peerset.CostOfMessage*time.Duration(len(m.Onward))) {
-		var to []*peerset.Peer
-		for _, key := range m.Onward {
-			to = append(to, e.peers.Holding(key)...)
-		}
-		to = slices.DeleteFunc(to, func(other *peerset.Peer) bool { return other.Seat < 0 || other == p })
-		e.post.Send(peerset.To(distinct(to)...).Urgent(&wire.Message{Vote: &wire.Vote{Vote: *vote, Window: m.Window, Seal: m.Seal, Carried: true}}))
+		e.post.Send(peerset.To(e.holdersOf(m.Onward, p)...).Urgent(&wire.Message{Vote: &wire.Vote{Vote: *vote, Window: m.Window, Seal: m.Seal, Carried: true}}))
 	}
 	if vote.Height == h.rules.Number && !held {
 		e.rider.Vouch(int(vote.Signer), e.now())
@@ -253,10 +248,13 @@ func (e *Engine) onCarriedVote(p *peerset.Peer, m *wire.Vote, tally *consensus.T
 	return nil
 }
 
-func distinct(peers []*peerset.Peer) (once []*peerset.Peer) {
-	for _, p := range peers {
-		if !slices.Contains(once, p) {
-			once = append(once, p)
+// holdersOf returns the members to which something is carried for a peer, each once.
+func (e *Engine) holdersOf(keys []chain.PublicKey, from *peerset.Peer) (once []*peerset.Peer) {
+	for _, key := range keys {
+		for _, p := range e.peers.Holding(key) {
+			if p.Seat >= 0 && p != from && !slices.Contains(once, p) {
+				once = append(once, p)
+			}
 		}
 	}
 	return once

@@ -126,6 +126,10 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onStatus(p, m.Status)
 	case m.Echo != nil:
 		e.onEcho(p, m.Echo)
+	case m.Call != nil:
+		e.onCall(p, m.Call)
+	case m.Answer != nil:
+		e.onAnswer(p, m.Answer)
 	case m.Window != nil:
 		e.window.Hear(p, m.Window.Rate, e.now())
 	case m.WantCandidate != nil:

@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,8 @@ type Config struct {
 	Checkpoint            *light.Checkpoint
 	// TrustFor is how long the checkpoint, or a block on the disk, is good for. Zero is for ever.
 	TrustFor chain.Duration
+	// Consent, if it names the newest block on the disk, is as good as a block of its time.
+	Consent Consent
 	// Liable, on a consumer, asks the provider about a set that the checkpoint does not cover.
 	Liable light.Liable
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
@@ -85,6 +88,8 @@ type Node struct {
 	engine *engine.Engine
 	timer  *time.Timer
 	jobs   jobs
+	// vouchedAt is the time of the newest reason that the node had, at its start, to trust its validators.
+	vouchedAt chain.Time
 
 	work trace.Work
 	// longestHold is the longest that one event has held the engine, in nanoseconds.
@@ -142,9 +147,6 @@ func Start(config Config) (_ *Node, err error) {
 	if config.Validator != "" {
 		go n.everySecond((&keyAlarm{node: n}).look)
 	}
-	if len(config.Keys) == 0 && config.TrustFor != 0 {
-		go n.everySecond(n.stopIfUntrusted)
-	}
 	if config.APIListen != "" {
 		if err := n.startAPI(); err != nil {
 			return nil, err
@@ -165,7 +167,7 @@ func (n *Node) startEngine() (err error) {
 		return err
 	}
 	opened, err := engine.Open(engine.Config{
-		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss,
+		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss, Nonce: drawNonce(),
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,
@@ -173,7 +175,7 @@ func (n *Node) startEngine() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := n.config.checkTrust(opened.Blocks(), chain.TimeOf(time.Now())); err != nil {
+	if n.vouchedAt, err = n.config.checkTrust(opened.Blocks(), chain.TimeOf(time.Now())); err != nil {
 		return errors.Join(err, opened.Close())
 	}
 	n.mesh, err = peer.Start(peer.Config{
@@ -190,6 +192,11 @@ func (n *Node) startEngine() (err error) {
 	return nil
 }
 
+func drawNonce() (nonce chain.Hash) {
+	cryptorand.Read(nonce[:])
+	return nonce
+}
+
 func (n *Node) loadFirstState() (*state.Tree, error) {
 	return disk.Read(n.config.FirstState, snapshot.Load)
 }
@@ -200,6 +207,7 @@ func (n *Node) with(call func(*engine.Engine)) {
 	defer n.unlock()
 	if n.engine != nil {
 		began := time.Now()
+		n.stopIfUntrusted(chain.TimeOf(began))
 		call(n.engine)
 		if held := int64(time.Since(began)); held > n.longestHold.Load() {
 			n.longestHold.Store(held)

@@ -3,60 +3,76 @@ package node
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"harbor/chain"
 	"harbor/internal/storage/blockstore"
 )
 
-// stopIfUntrusted ends a follower that has been cut off for so long that its set may have left.
-func (n *Node) stopIfUntrusted() {
-	now := chain.TimeOf(time.Now())
-	if now.Since(n.newest.Load().Time) <= n.config.TrustFor {
-		return
-	}
-	if err := n.config.checkTrust(n.engine.Blocks(), now); err != nil {
-		n.stop(err)
+// A Consent is an operator's word that the whole network has stood still at a block of the provider. To a node
+// that looks the same as having been away while its validators left.
+type Consent struct {
+	Block chain.Hash `json:"block"`
+	Time  chain.Time `json:"time"`
+}
+
+// stopIfUntrusted ends a node that has been cut off for so long that its set may have left. It comes before every
+// event, since those who have left can stamp a block as they like, and one such block would renew the trust.
+func (n *Node) stopIfUntrusted(now chain.Time) {
+	if c := &n.config; c.hasExpired(max(n.vouchedAt, n.engine.Head().Time), now) && n.engine.Err() == nil {
+		n.stop(c.staleTrust(n.engine.Blocks()))
+		n.engine.Stop()
 	}
 }
 
-// checkTrust refuses to start from what would let validators who have left lead the node.
-func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) error {
+func (c *Config) hasExpired(vouchedAt, now chain.Time) bool {
+	return c.Checkpoint != nil && c.TrustFor != 0 && now.Since(vouchedAt) > c.TrustFor
+}
+
+// checkTrust refuses to start from what would let validators who have left lead the node. It returns the time of
+// the newest reason to believe them liable.
+func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt chain.Time, _ error) {
 	checkpoint := c.Checkpoint
 	if checkpoint == nil {
-		return nil
+		return 0, nil
 	}
 	if c.Genesis.Ledger == chain.ProviderID {
 		held, err := blocks.Ancestors(checkpoint.ProviderHeight, 1)
 		if err == nil && held[0].NextSigners != checkpoint.Set.Hash() {
-			return fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so one is from a false history; "+
+			return 0, fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so one is from a false history; "+
 				"if you trust the checkpoint, empty the data folder of every ledger", checkpoint.ProviderHeight, c.Dir)
 		}
 	}
-	newest := checkpoint.Time
-	last, err := blocks.Header(blocks.Last())
-	if err == nil {
-		newest = max(newest, last.Header.Time)
+	vouchedAt = checkpoint.Time
+	if last, err := blocks.Header(blocks.Last()); err == nil {
+		vouchedAt = max(vouchedAt, last.Header.Time)
+		if c.Consent.Block == last.Certificate.Block {
+			vouchedAt = max(vouchedAt, min(c.Consent.Time, now))
+		}
 	}
-	if c.TrustFor == 0 || now.Since(newest) <= c.TrustFor {
-		return nil
+	if c.hasExpired(vouchedAt, now) {
+		return 0, c.staleTrust(blocks)
 	}
+	return vouchedAt, nil
+}
+
+func (c *Config) staleTrust(blocks *blockstore.Store) error {
 	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; "+
 		"get a newer file from `harbor network export`, and pass it to `harbor network join`", c.Dir, c.TrustFor)
-	if !c.holdsSeat(blocks, checkpoint.Set) {
+	last, err := blocks.Header(blocks.Last())
+	if err != nil || c.Genesis.Ledger != chain.ProviderID || !c.holdsSeat(blocks) {
 		return stale
 	}
 	// The whole network may have been down that long, and then no newer checkpoint can exist.
-	c.Log.Warn("unless the whole network has stood still, " + stale.Error())
-	return nil
+	return fmt.Errorf("%w; only if the whole network has stood still since about block %d, run `harbor validator resume-network %v`",
+		stale, last.Header.Height, last.Certificate.Block)
 }
 
 // holdsSeat reports whether a quorum may need this node: it has a key of its newest block's set, or of the checkpoint's.
-func (c *Config) holdsSeat(blocks *blockstore.Store, trusted *chain.Set) bool {
+func (c *Config) holdsSeat(blocks *blockstore.Store) bool {
 	signers, err := blocks.Signers(blocks.Last())
 	return err == nil && slices.ContainsFunc(c.Keys, func(key chain.PrivateKey) bool {
 		_, wasSeated := signers.ByKey(key.Public())
-		_, isSeated := trusted.ByKey(key.Public())
+		_, isSeated := c.Checkpoint.Set.ByKey(key.Public())
 		return wasSeated || isSeated
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
@@ -33,20 +34,31 @@ func TestANodeDoesNotStartFromWhatIsTooOldOrContradictsItsCheckpoint(t *testing.
 	validator := follower
 	validator.Keys = []chain.PrivateKey{ledgertest.SigningKey("v0")}
 
-	require.NoError(t, follower.checkTrust(empty, checkpoint.Time.Add(chain.Minute)))
-	require.NoError(t, follower.checkTrust(held, n.Now))
-	require.ErrorContains(t, follower.checkTrust(held, n.Now.Add(chain.Day)), "get a newer file")
-	require.ErrorContains(t, validator.checkTrust(empty, n.Now), "get a newer file")
-	require.NoError(t, validator.checkTrust(held, n.Now.Add(chain.Day)), "a network must be able to resume after any outage")
+	refusal := func(c Config, blocks *blockstore.Store, now chain.Time) error {
+		_, err := c.checkTrust(blocks, now)
+		return err
+	}
+
+	require.NoError(t, refusal(follower, empty, checkpoint.Time.Add(chain.Minute)))
+	require.NoError(t, refusal(follower, held, n.Now))
+	require.ErrorContains(t, refusal(follower, held, n.Now.Add(chain.Day)), "get a newer file")
+	require.ErrorContains(t, refusal(validator, empty, n.Now), "get a newer file")
+	later := n.Now.Add(chain.Day)
+	require.ErrorContains(t, refusal(validator, held, later), "resume-network "+first.Certificate.Block.String())
+	validator.Consent = Consent{Block: chain.Hash{1}, Time: later}
+	require.Error(t, refusal(validator, held, later), "the consent is for another block")
+	validator.Consent.Block = first.Certificate.Block
+	require.NoError(t, refusal(validator, held, later), "a network must be able to resume after any outage")
+	require.Error(t, refusal(validator, held, later.Add(chain.Day)), "a consent does not cover the next absence")
 	standby := follower
 	standby.Keys = []chain.PrivateKey{ledgertest.SigningKey("unseated")}
-	require.ErrorContains(t, standby.checkTrust(held, n.Now.Add(chain.Day)), "get a newer file")
+	require.ErrorContains(t, refusal(standby, held, n.Now.Add(chain.Day)), "get a newer file")
 
 	checkpoint.ProviderHeight, checkpoint.Set = 1, first.Signers
-	require.NoError(t, validator.checkTrust(held, n.Now))
+	require.NoError(t, refusal(validator, held, n.Now))
 	checkpoint.Set, err = chain.NewSet(first.Signers.Members()[1:])
 	require.NoError(t, err)
-	require.ErrorContains(t, validator.checkTrust(held, n.Now), "false history")
+	require.ErrorContains(t, refusal(validator, held, n.Now), "false history")
 }
 
 func TestAFollowerThatIsCutOffStopsWhenItsTrustEnds(t *testing.T) {
@@ -66,4 +78,28 @@ func TestAFollowerThatIsCutOffStopsWhenItsTrustEnds(t *testing.T) {
 		require.NoError(t, follower.Close())
 	}
 	require.ErrorContains(t, err, "get a newer file")
+}
+
+func TestAValidatorThatOutlivesItsTrustStopsBeforeItsNextEvent(t *testing.T) {
+	for name, key := range map[string]func(Config) chain.PrivateKey{
+		"in the set": func(c Config) chain.PrivateKey { return c.Keys[0] },
+		"on standby": func(Config) chain.PrivateKey { return chain.NewPrivateKey() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startAlone(t, func(c *Config) {
+				// The other half of the power never comes, so no block is made.
+				c.Genesis.Validators = append(c.Genesis.Validators, chain.Validator{Name: "v1", Power: 1, Key: chain.NewPrivateKey().Public()})
+				checkpoint, err := light.CheckpointOf(c.Genesis)
+				require.NoError(t, err)
+				c.Keys, c.Checkpoint, c.TrustFor = []chain.PrivateKey{key(*c)}, &checkpoint, chain.Hour
+			})
+			n.with(func(e *engine.Engine) {
+				require.NoError(t, e.Err())
+				n.config.TrustFor = chain.Millisecond
+				time.Sleep(5 * time.Millisecond)
+			})
+			n.with(func(e *engine.Engine) { require.Error(t, e.Err()) })
+			require.ErrorContains(t, n.Err(), "get a newer file")
+		})
+	}
 }

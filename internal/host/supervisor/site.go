@@ -59,6 +59,11 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	config.Validator, config.Marker = own.Name, s.Home.Path("signing", fmt.Sprintf("ledger-%d.ran", genesis.Ledger))
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
+	if genesis.Ledger == chain.ProviderID {
+		if config.Consent, err = readConsent(s.Home); err != nil {
+			return config, err
+		}
+	}
 	config.Keys, err = SigningKeys(s.Home)
 	return config, err
 }

@@ -40,7 +40,24 @@ type Message struct {
 	Ride    *Ride
 
 	// These go only to peers whose Status has Rules of chain.StrictRules or more.
-	Echo *Echo `codec:"added"`
+	Echo   *Echo   `codec:"added"`
+	Call   *Call   `codec:"added"`
+	Answer *Answer `codec:"added"`
+}
+
+// A Call asks the receiver for an Answer or, if it names validators, to get theirs.
+type Call struct {
+	// Nonce was drawn by the first asker at its start.
+	Nonce  chain.Hash
+	Onward []chain.PublicKey `max:"16"`
+}
+
+// An Answer is a Status's Position, signed with a Call's nonce so that it is fresh whoever brings it.
+type Answer struct {
+	Nonce     chain.Hash
+	Position  chain.Position
+	Key       chain.PublicKey
+	Signature chain.Signature
 }
 
 // An Echo asks a peer to send its Number back. What came before that on the link may have waited for any time.

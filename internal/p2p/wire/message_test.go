@@ -54,6 +54,8 @@ func samples() []*Message {
 		{Brought: &Brought{Part: &part}},
 		{Ride: &Ride{Position: position, Hears: []byte{61}, Ends: true}},
 		{Echo: &Echo{Number: 62, Height: 63}},
+		{Call: &Call{Nonce: chain.Hash{64}, Onward: []chain.PublicKey{{65}}}},
+		{Answer: &Answer{Nonce: chain.Hash{66}, Position: position, Key: chain.PublicKey{67}, Signature: chain.Signature{68}}},
 	}
 }
 
