@@ -176,7 +176,7 @@ func (m *model) takeEvidence(evidence *chain.Evidence) bool {
 }
 
 func (m *model) takeDowntime(c *consumer, report *chain.Downtime) {
-	if report.FirstProviderHeight >= m.stake.UnjailedAt(report.Validator) && report.FirstTime >= m.past[c.launch].time.Add(m.settings.LaunchGrace) {
-		m.stake.Convict(report.Validator, provider.OffenceDowntime, report.ProviderHeight)
+	if report.FirstTime >= m.past[c.launch].time.Add(m.settings.LaunchGrace) {
+		m.stake.ConvictOfDowntime(report.Validator, report.FirstProviderHeight, report.ProviderHeight)
 	}
 }

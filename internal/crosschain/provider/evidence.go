@@ -88,36 +88,3 @@ func (q *inquiry) doubleSign(evidence *chain.Evidence) error {
 	penalty.Impose(q.c, offender, proof, q.settings)
 	return nil
 }
-
-// downtime takes a report that scene has certified, or that the provider has made of itself.
-func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error {
-	if err := chain.CheckName(report.Validator); err != nil {
-		return err
-	}
-	offender, err := validators.Named(q.c, report.Validator)
-	switch {
-	case err != nil:
-		return err
-	case report.FirstProviderHeight > report.ProviderHeight:
-		return fmt.Errorf("the downtime window of %s ends before it begins", offender.Name)
-	case report.FirstProviderHeight < offender.UnjailedAt || report.FirstTime < scene.GraceEnd(q.c, q.settings):
-		return fmt.Errorf("%w: the window began before an unjailing or within launch_grace", ledger.ErrRedundant)
-	}
-	set, err := q.dutySet(scene, report.ProviderHeight)
-	if err != nil {
-		return err
-	}
-	index, seated := set.ByName(offender.Name)
-	if !seated {
-		return fmt.Errorf("%s was not in the set after provider block %d", offender.Name, report.ProviderHeight)
-	}
-	proof := &penalty.Proof{
-		Offence: penalty.Downtime, Ledger: scene.ID, Height: report.Height, ProviderHeight: report.ProviderHeight,
-		Stake: set.Members()[index].Power,
-	}
-	if err := penalty.Weigh(&q.c.View, offender, proof, q.settings); err != nil {
-		return err
-	}
-	penalty.Impose(q.c, offender, proof, q.settings)
-	return nil
-}

@@ -47,7 +47,7 @@ func (a *attendance) confirm(report *chain.Downtime, rules uint32) error {
 	if a.records[report.Height-1].providerHeight != report.ProviderHeight {
 		return fmt.Errorf("block %d was not signed by the stake of provider block %d", report.Height, report.ProviderHeight)
 	}
-	window := a.timeline.moments[a.records[report.Height].providerHeight].settings.DowntimeWindow
+	window := a.windowOf(report)
 	if window > report.Height {
 		return fmt.Errorf("a window of %d blocks does not fit in %d", window, report.Height)
 	}
@@ -72,6 +72,30 @@ func (a *attendance) confirm(report *chain.Downtime, rules uint32) error {
 		return errors.New("the leaders that left it out since it last attended hold no more than a third of the power")
 	}
 	return nil
+}
+
+func (a *attendance) windowOf(report *chain.Downtime) uint64 {
+	return a.timeline.moments[a.records[report.Height].providerHeight].settings.DowntimeWindow
+}
+
+// openings returns the P of each missed block that may have opened a report's window.
+func (a *attendance) openings(report *chain.Downtime) (heights []uint64) {
+	window := a.windowOf(report)
+	var served, present uint64
+	for _, record := range slices.Backward(a.records[:report.Height]) {
+		index, seated := a.timeline.moments[record.providerHeight].set.ByName(report.Validator)
+		if !seated {
+			continue
+		}
+		if served++; !record.signers.Has(index) && served >= window {
+			heights = append(heights, record.providerHeight)
+		} else if record.signers.Has(index) {
+			if present++; 100*present >= 5*window {
+				break
+			}
+		}
+	}
+	return heights
 }
 
 func (a *attendance) isWitnessed(report *chain.Downtime) bool {

@@ -23,7 +23,9 @@ type validator struct {
 	chain.Validator
 	banned, jailed, left bool
 	unjailedAt           uint64
-	bonded               map[chain.Address]uint64
+	// served are the terms that an unjailing has ended under version 4 of the rules.
+	served []term
+	bonded map[chain.Address]uint64
 	// exits are each holder's waiting withdrawals, oldest first.
 	exits map[chain.Address][]exit
 	// journal has every change of bonded since the horizon, oldest first.

@@ -81,8 +81,8 @@ func (in *inbox) weigh(b *block, ledger chain.LedgerID, report *chain.Report) {
 		from.downtimes = append(from.downtimes, *downtime)
 		grace := in.timeline.longest(from.launched+1, b.Height-1, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
 		graceEnd := in.timeline.moments[from.launched].time.Add(grace)
-		if v := in.book.validators[downtime.Validator]; v != nil && downtime.FirstProviderHeight >= v.unjailedAt && downtime.FirstTime >= graceEnd {
-			in.offer(b, in.timeline.downtime(ledger, downtime), nil, binding)
+		if downtime.FirstTime >= graceEnd {
+			in.offerDowntime(b, ledger, downtime, binding)
 		}
 	}
 }

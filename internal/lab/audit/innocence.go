@@ -32,7 +32,9 @@ func (n *innocence) check(b *block) error {
 		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded)) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
 			if n.attendance.confirm(&report, b.rules) == nil {
-				n.inbox.offer(b, timeline.downtime(chain.ProviderID, &report), nil, false)
+				for _, report.FirstProviderHeight = range n.attendance.openings(&report) {
+					n.inbox.offerDowntime(b, chain.ProviderID, &report, false)
+				}
 			}
 		}
 	}
@@ -40,7 +42,7 @@ func (n *innocence) check(b *block) error {
 	for _, event := range b.ownEvents() {
 		switch v := book.validators[event.Subject]; event.Kind {
 		case provider.OffenceDoubleSign, provider.OffenceDowntime:
-			if len(n.inbox.proofs[charge{event.Subject, event.Kind}]) == 0 {
+			if len(n.inbox.proofs[charge{validator: event.Subject, offence: event.Kind}]) == 0 {
 				return fmt.Errorf("%s is punished for %s, which nothing in the provider's blocks proves", event.Subject, event.Kind)
 			}
 			proven[event.Subject] = event.Kind

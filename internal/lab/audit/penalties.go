@@ -66,9 +66,13 @@ func (p *penalties) check(b *block) error {
 	book := p.inbox.book
 	for c, o := range p.answered {
 		// A new outage after an unjailing is a new offence.
-		if c.offence == provider.OffenceDowntime && book.validators[c.validator].unjailedAt > o.banned {
+		if v := book.validators[c.validator]; c.offence == provider.OffenceDowntime && c.until == 0 && v.unjailedAt > o.banned {
 			delete(p.answered, c)
 			delete(p.inbox.proofs, c)
+			if b.rules >= chain.StrictRules {
+				o.until = v.unjailedAt
+				p.answered[o.charge] = o
+			}
 		}
 	}
 	for _, o := range p.open {
@@ -84,7 +88,7 @@ func (p *penalties) check(b *block) error {
 		var err error
 		switch event.Kind {
 		case provider.OffenceDoubleSign, provider.OffenceDowntime:
-			err = p.begin(b, charge{event.Subject, event.Kind})
+			err = p.begin(b, charge{validator: event.Subject, offence: event.Kind})
 		case provider.EventGraver:
 			err = p.reopen(b, event.Subject)
 		case provider.EventSlash, provider.EventRaise:
@@ -149,7 +153,7 @@ func (p *penalties) stagesOf(o *penalty) []provider.PenaltyStage {
 func (p *penalties) reopen(b *block, validator string) error {
 	var o *penalty
 	for _, offence := range []string{provider.OffenceDoubleSign, provider.OffenceDowntime} {
-		one := p.answered[charge{validator, offence}]
+		one := p.answered[charge{validator: validator, offence: offence}]
 		if one == nil || !slices.ContainsFunc(p.inbox.proofs[one.charge], func(f *proof) bool { return one.isRaisedBy(f, b, p.inbox.book.horizon) }) {
 			continue
 		}

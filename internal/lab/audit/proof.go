@@ -18,7 +18,11 @@ type proof struct {
 }
 
 // A charge is what one penalty answers.
-type charge struct{ validator, offence string }
+type charge struct {
+	validator, offence string
+	// until is the end of an outage's term, once the validator has left jail for it, or else 0.
+	until uint64
+}
 
 func (p *proof) outweighs(other *proof) bool {
 	return p.stake > other.stake || p.stake == other.stake && p.providerHeight < other.providerHeight
@@ -40,7 +44,7 @@ func (t *timeline) doubleSign(b *block, evidence *chain.Evidence) *proof {
 		return nil
 	}
 	return &proof{
-		charge: charge{offender.Name, provider.OffenceDoubleSign},
+		charge: charge{validator: offender.Name, offence: provider.OffenceDoubleSign},
 		ledger: evidence.Ledger, height: first.Height, providerHeight: providerHeight, stake: offender.Power,
 	}
 }
@@ -67,9 +71,9 @@ func (t *timeline) signersOf(rules uint32, domain chain.Domain, height uint64, a
 	return anchor.Header.NextProviderHeight, anchor.Header.Height+1 == height && anchor.Header.NextProviderHeight < uint64(len(t.moments))
 }
 
-// downtime returns what a report proves if it is true, or nil. Its ledger's own audit checks that.
-func (t *timeline) downtime(ledger chain.LedgerID, report *chain.Downtime) *proof {
-	m, err := t.at(report.ProviderHeight)
+// downtime returns what a report proves at one provider height if it is true, or nil. Its ledger's own audit checks that.
+func (t *timeline) downtime(ledger chain.LedgerID, report *chain.Downtime, providerHeight uint64) *proof {
+	m, err := t.at(providerHeight)
 	if err != nil {
 		return nil
 	}
@@ -78,7 +82,7 @@ func (t *timeline) downtime(ledger chain.LedgerID, report *chain.Downtime) *proo
 		return nil
 	}
 	return &proof{
-		charge: charge{report.Validator, provider.OffenceDowntime},
-		ledger: ledger, height: report.Height, providerHeight: report.ProviderHeight, stake: m.set.Members()[index].Power,
+		charge: charge{validator: report.Validator, offence: provider.OffenceDowntime},
+		ledger: ledger, height: report.Height, providerHeight: providerHeight, stake: m.set.Members()[index].Power,
 	}
 }

@@ -22,7 +22,7 @@ func (s *staking) check(b *block) error {
 			continue
 		}
 		for _, operation := range tx.Operations {
-			if err := s.enter(b.Height, tx.Sender, operation); err != nil {
+			if err := s.enter(b, tx.Sender, operation); err != nil {
 				return fmt.Errorf("transaction %v succeeded, but %w", tx.ID, err)
 			}
 		}
@@ -39,7 +39,8 @@ func with[T any](operation chain.Operation, do func(T) error) error {
 	return do(arguments)
 }
 
-func (s *staking) enter(height uint64, sender chain.Address, operation chain.Operation) error {
+func (s *staking) enter(b *block, sender chain.Address, operation chain.Operation) error {
+	height := b.Height
 	// operate applies what only a validator's operator may do.
 	operate := func(name string, edit func(*validator)) error {
 		v, err := s.book.named(name)
@@ -82,7 +83,7 @@ func (s *staking) enter(height uint64, sender chain.Address, operation chain.Ope
 		})
 	case provider.Unjail.Kind():
 		return with(operation, func(n provider.ValidatorName) error {
-			return operate(n.Validator, func(v *validator) { v.jailed, v.unjailedAt = false, height })
+			return operate(n.Validator, func(v *validator) { v.unjail(height, b.rules) })
 		})
 	case provider.Vote.Kind():
 		return with(operation, func(ballot provider.Ballot) error {

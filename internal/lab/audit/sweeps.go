@@ -30,11 +30,22 @@ type docket struct {
 	inherited, swept bool
 }
 
-// named returns the penalty of a subject that begins "validator/offence", and the rest of that.
-func (p *penalties) named(subject string) (o *penalty, rest string, _ error) {
+// named returns the penalty of a subject that begins "validator/offence", and the rest of that. With a height, it is
+// that of the height's term. Without, it is the oldest whose sweep may begin.
+func (p *penalties) named(b *block, subject string) (o *penalty, rest string, _ error) {
 	validator, rest, _ := strings.Cut(subject, "/")
 	offence, rest, _ := strings.Cut(rest, "/")
-	if o = p.answered[charge{validator, offence}]; o == nil {
+	o = p.answered[charge{validator: validator, offence: offence}]
+	if v := p.inbox.book.validators[validator]; v != nil && offence == provider.OffenceDowntime {
+		height, err := strconv.ParseUint(rest, 10, 64)
+		for _, t := range slices.Backward(v.served) {
+			past := p.answered[charge{validator, offence, t.until}]
+			if past != nil && (err == nil && t.from <= height && height < t.until || err != nil && past.mayBeginSweep(b)) {
+				o = past
+			}
+		}
+	}
+	if o == nil {
 		return nil, "", fmt.Errorf("%q names no penalty", subject)
 	}
 	if o.docket == nil {
@@ -47,9 +58,13 @@ func (p *penalties) named(subject string) (o *penalty, rest string, _ error) {
 	return o, rest, nil
 }
 
+func (o *penalty) mayBeginSweep(b *block) bool {
+	return o.docket != nil && len(o.waiting) > 0 && b.Height >= o.since+slashDelay && (!o.swept || o.firm == 0)
+}
+
 // record checks that a height which a penalty records is proven, and new.
 func (p *penalties) record(b *block, subject string) error {
-	o, rest, err := p.named(subject)
+	o, rest, err := p.named(b, subject)
 	if err != nil {
 		return err
 	}
@@ -74,7 +89,7 @@ func (p *penalties) record(b *block, subject string) error {
 
 // sweep works out what each holder owes for the heights that wait.
 func (p *penalties) sweep(b *block, subject string) error {
-	o, _, err := p.named(subject)
+	o, _, err := p.named(b, subject)
 	switch {
 	case err != nil:
 		return err
@@ -213,7 +228,7 @@ func (p *penalties) checkAllRecorded(b *block, o *penalty) error {
 		return o.proven[f.providerHeight]
 	}
 	for _, f := range p.inbox.proofs[o.charge] {
-		if f.binding && f.offered == b.Height && !isRecorded(f) && !p.mayHaveLapsed(b, f.providerHeight) {
+		if f.binding && f.offered == b.Height && !isRecorded(f) && !p.inbox.mayHaveLapsed(b, f.providerHeight) {
 			return fmt.Errorf("block %d proved %s of %s after provider block %d, and its penalty ignores that", f.offered, o.offence, o.validator, f.providerHeight)
 		}
 	}
@@ -221,18 +236,6 @@ func (p *penalties) checkAllRecorded(b *block, o *penalty) error {
 		p.inbox.proofs[o.charge] = slices.DeleteFunc(p.inbox.proofs[o.charge], func(f *proof) bool { return f.providerHeight < horizon || isRecorded(f) })
 	}
 	return nil
-}
-
-// mayHaveLapsed reports whether only a penalty can have kept the horizon from passing a height.
-func (p *penalties) mayHaveLapsed(b *block, height uint64) bool {
-	t := p.inbox.timeline
-	for _, c := range t.consumers {
-		if c.isSecured(b.Height-1) && c.acknowledged <= height {
-			return false
-		}
-	}
-	next, err := t.at(height + 1)
-	return err == nil && t.newest().time.Since(next.time) >= next.settings.UnbondingPeriod
 }
 
 // lowestWaiting returns the lowest height that a sweep has yet to begin for.

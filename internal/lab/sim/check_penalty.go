@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harbor/chain"
@@ -44,9 +45,9 @@ type report struct {
 func (p *evidenceCheck) reportsIn(b *block) (reports []report, _ error) {
 	// The provider reports downtime on its own blocks to nobody, so only the penalty shows it.
 	for _, event := range b.events {
-		name, further := strings.CutSuffix(event.Subject, fmt.Sprintf("/%s/%d", provider.OffenceDowntime, b.Header.Height-2))
+		name, further := strings.CutSuffix(event.Subject, provenDowntime(b.Header.Height-2))
 		if (event.Kind == provider.OffenceDowntime || further) && b.ledger.wasAbsent(name, b.Header.Height-1, p.plan.settings.DowntimeWindow) {
-			downtime := &chain.Downtime{Validator: name, Height: b.Header.Height - 1}
+			downtime := &chain.Downtime{Validator: name, Height: b.Header.Height - 1, FirstProviderHeight: p.openingOf(name, b)}
 			reports = append(reports, report{chain.Report{Downtime: downtime}, b.ledger})
 		}
 	}
@@ -67,6 +68,32 @@ func (p *evidenceCheck) reportsIn(b *block) (reports []report, _ error) {
 	return reports, nil
 }
 
+func provenDowntime(providerHeight uint64) string {
+	return fmt.Sprintf("/%s/%d", provider.OffenceDowntime, providerHeight)
+}
+
+// openingOf returns the P at which a window began that ended with a provider block's parent. Of the missed blocks
+// that could have opened it, that is the one that the penalty names, or else the newest.
+func (p *evidenceCheck) openingOf(name string, b *block) (first uint64) {
+	c, window := b.ledger, p.plan.settings.DowntimeWindow
+	var served, attended uint64
+	for height := b.Header.Height - 1; height > 0 && 20*attended < window; height-- {
+		index, seated := c.signersOf(height).ByName(name)
+		if !seated {
+			continue
+		}
+		if served++; c.blocks[height+1].body.Attendance.Has(index) {
+			attended++
+			continue
+		}
+		named := chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Liable(height-1))}
+		if served >= window && (first == 0 || slices.Contains(b.events, named)) {
+			first = height - 1
+		}
+	}
+	return first
+}
+
 func (p *evidenceCheck) judge(r report) error {
 	if evidence := r.DoubleSign; evidence != nil {
 		first, second, set := &evidence.First, &evidence.Second, r.scene.signersOf(evidence.First.Height)
@@ -81,7 +108,7 @@ func (p *evidenceCheck) judge(r report) error {
 	if !r.scene.wasAbsent(r.Downtime.Validator, r.Downtime.Height, p.plan.settings.DowntimeWindow) {
 		return fmt.Errorf("it took a false report of downtime against %s", r.Downtime.Validator)
 	}
-	p.stake.Convict(r.Downtime.Validator, provider.OffenceDowntime, r.scene.blocks[r.Downtime.Height].Header.ProviderHeight)
+	p.stake.ConvictOfDowntime(r.Downtime.Validator, r.Downtime.FirstProviderHeight, r.scene.blocks[r.Downtime.Height].Header.ProviderHeight)
 	return nil
 }
 

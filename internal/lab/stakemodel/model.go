@@ -44,6 +44,7 @@ type Model struct {
 type moment struct {
 	time   chain.Time
 	bonded map[Position]uint64
+	set    *chain.Set
 }
 
 type standing struct {
@@ -52,13 +53,17 @@ type standing struct {
 	commission     commission
 	// answered holds the one penalty of each offence.
 	answered map[string]*Penalty
+	// served are the terms that an unjailing has ended under version 4 of the rules.
+	served []term
 }
 
 // New starts from the founders' stake. It tells saw of each notable thing that happens, so that an
 // idle run cannot pass for a good one.
 func New(genesis *chain.Genesis, bonded map[Position]uint64, saw func(what string)) *Model {
+	// No ledger starts from a genesis whose set is not valid.
+	founders, _ := chain.NewSet(genesis.Validators)
 	m := &Model{
-		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded)}},
+		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded), founders}},
 		book: newBook(bonded), standings: map[string]*standing{}, purses: map[chain.Asset]*purse{},
 	}
 	for p := range bonded {
@@ -83,9 +88,6 @@ func (m *Model) IsPunished(validator string) bool {
 
 // IsJailed reports whether a validator is in jail.
 func (m *Model) IsJailed(validator string) bool { return m.standings[validator].jailed }
-
-// UnjailedAt returns the last block that let a validator out of jail, or 0.
-func (m *Model) UnjailedAt(validator string) uint64 { return m.standings[validator].unjailedAt }
 
 // Release demands the highest horizon that the rules allow, and the payment of all that left by then.
 // Acknowledged is the lowest height that any consumer which still counts has matured through.
@@ -124,7 +126,7 @@ func (m *Model) hasUnbonded(height uint64) bool {
 
 // Elect demands a set of the eligible validators with the most stake, and ends the block.
 func (m *Model) Elect(set *chain.Set) error {
-	m.past = append(m.past, moment{m.now, maps.Clone(m.bonded)})
+	m.past = append(m.past, moment{m.now, maps.Clone(m.bonded), set})
 	ranked := m.eligible()
 	slices.SortFunc(ranked, func(a, b string) int { return cmp.Or(cmp.Compare(m.Stake(b), m.Stake(a)), cmp.Compare(a, b)) })
 	ranked = ranked[:min(uint64(len(ranked)), m.settings.MaxValidators)]

@@ -97,6 +97,9 @@ func (m *Model) unjail(_ chain.Address, v provider.ValidatorName) step {
 	s := m.standings[v.Validator]
 	p := s.answered[provider.OffenceDowntime]
 	return step{must: !s.jailed || s.banned || p.SlashHeight >= m.height() || p.docket != nil && len(p.sweeps) > 0, apply: func() {
+		if m.rules >= chain.StrictRules {
+			s.served = append(s.served, term{s.unjailedAt, m.height(), p})
+		}
 		s.jailed, s.unjailedAt = false, m.height()
 		delete(s.answered, provider.OffenceDowntime)
 	}}

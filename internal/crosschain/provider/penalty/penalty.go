@@ -142,7 +142,10 @@ func Weigh(c *app.View, v *validators.Record, proof *Proof, settings *chain.Sett
 		}
 		return nil
 	}
-	r := Get(c, number)
+	return new(Get(c, number)).weigh(c, v, proof)
+}
+
+func (r *Record) weigh(c *app.View, v *validators.Record, proof *Proof) error {
 	if !r.isNew(c, v, proof) {
 		return fmt.Errorf("%w: %s has its penalty for that offence", ledger.ErrRedundant, v.Name)
 	}
@@ -210,7 +213,8 @@ func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.
 	}
 }
 
-// Unjail lets a jailed validator compete for a seat again. A later outage is a new offence.
+// Unjail lets a jailed validator compete for a seat again. A later outage is a new offence, and a late
+// report of this one still raises its penalty (terms.go).
 func Unjail(c *app.Context, v *validators.Record) error {
 	if !v.Jailed {
 		return app.ErrNotAllowed.Because("%s is not in jail", v.Name)
@@ -221,6 +225,7 @@ func Unjail(c *app.Context, v *validators.Record) error {
 	if recent := Against(c, v.Name, maxRecent); len(recent) == maxRecent && recent[maxRecent-1].SlashHeight > history.Horizon(c) {
 		return app.ErrNotAllowed.Because("%s has had %d penalties lately; wait until the horizon passes the first", v.Name, maxRecent)
 	}
+	endTerm(c, v)
 	v.Change(c, func() { v.Jailed, v.DowntimePenalty, v.UnjailedAt = false, 0, c.Height })
 	c.Emit(chain.Event{Kind: EventUnjail, Subject: v.Name})
 	return nil

@@ -52,7 +52,7 @@ func (r *Record) Earlier(s app.State) []Stage {
 func (r *Record) GraverStake(v *app.View, offender *validators.Record) uint64 {
 	horizon := history.Horizon(v)
 	switch {
-	case v.Rules < chain.AssetRules || *answered(offender, r.Offence) != r.Number:
+	case v.Rules < chain.AssetRules || !r.takesReports(v, offender, horizon):
 		return 0
 	case !offender.Seated && offender.UnseatedAt <= horizon:
 		return 0

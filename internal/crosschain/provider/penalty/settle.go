@@ -165,10 +165,11 @@ func CheckMayJoin(c *app.Context, v *validators.Record) error {
 }
 
 func checkNotCollecting(c *app.Context, v *validators.Record) error {
-	for _, number := range []uint64{v.DoubleSignPenalty, v.DowntimePenalty} {
-		if number != 0 && unsettled.Has(c, number) && Get(c, number).SlashHeight < c.Height {
-			return ErrUnsettled.Because("the stake of %s is frozen while its slash is collected; try again in a few blocks", v.Name)
-		}
+	isCollecting := func(number uint64) bool {
+		return number != 0 && unsettled.Has(c, number) && Get(c, number).SlashHeight < c.Height
+	}
+	if isCollecting(v.DoubleSignPenalty) || isCollecting(v.DowntimePenalty) || isSweepingPastOutage(&c.View, v) {
+		return ErrUnsettled.Because("the stake of %s is frozen while its slash is collected; try again in a few blocks", v.Name)
 	}
 	return nil
 }
