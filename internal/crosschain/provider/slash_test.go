@@ -209,7 +209,7 @@ func TestTheLastValidatorIsSlashedAndBannedButKeepsItsSeatUntilAnotherIsEligible
 	require.Equal(t, provider.StatusBanned, last.Status)
 	require.True(t, last.InSet)
 	require.EqualValues(t, 950, w.Provider.Head().NextSigners.Power())
-	w.requireFails(provider.ErrLastValidator, "v0", undelegate("v0", 1))
+	w.requireFails(provider.ErrLastValidator, "v0", undelegate("v0", 950))
 
 	w.Do("alice", w.register("alice", "newcomer", 5))
 	require.Equal(t, []string{"newcomer"}, w.seated())

@@ -108,9 +108,13 @@ func checkNotGone(v *validators.Record) error {
 // keepingOne runs a change that takes something from v, and fails it if the network would then
 // have to be run by a validator with nothing at stake.
 func keepingOne(c *app.Context, v *validators.Record, change func() error) error {
-	needed := v.Seated || v.IsEligible()
+	needed, staked := v.Seated || v.IsEligible(), v.Stake
 	if err := change(); err != nil {
 		return err
+	}
+	// One that is banned or jailed keeps the last seat with any stake, as it would if it were not.
+	if c.Rules >= chain.StrictRules && 0 < v.Stake && v.Stake < staked {
+		return nil
 	}
 	if needed && !v.IsEligible() && !validators.AnyEligible(c) {
 		return ErrLastValidator.Because("%s is the last validator; it and its stake stay until another is eligible", v.Name)

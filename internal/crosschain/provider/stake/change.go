@@ -106,6 +106,10 @@ func Redelegate(c *app.Context, from, to *validators.Record, amount uint64) erro
 	} else if err := source.saveWithinCap(c); err != nil {
 		return err
 	}
+	// Each lot keeps its own history, so a full holding that moves whole needs as much room again.
+	if c.Rules >= chain.StrictRules && source.bonded() == 0 {
+		return target.saveWithin(c, 2*MaxEntries)
+	}
 	return target.saveWithinCap(c)
 }
 
@@ -136,10 +140,12 @@ func (e *edit) saveAtCost(c *app.Context) {
 	e.save(c)
 }
 
-// saveWithinCap relies on the failure of the transaction to undo a save that passed the cap.
-func (e *edit) saveWithinCap(c *app.Context) error {
+func (e *edit) saveWithinCap(c *app.Context) error { return e.saveWithin(c, MaxEntries) }
+
+// saveWithin relies on the failure of the transaction to undo a save that passed the cap.
+func (e *edit) saveWithin(c *app.Context, lots int) error {
 	e.saveAtCost(c)
-	if max(len(e.Lots), len(e.Past), len(e.Moves)) > MaxEntries {
+	if len(e.Lots) > lots || max(len(e.Past), len(e.Moves)) > MaxEntries {
 		return ErrTooManyEntries.Because("the account has %d open entries with that validator; wait until the horizon passes some", MaxEntries)
 	}
 	return nil
