@@ -32,11 +32,11 @@ const (
 	OutcomeJail = "jail"
 )
 
-// DefaultSettings are those of a real network.
+// DefaultSettings are those of a real network. Only a vote retires a consumer, so no fault alone releases stake.
 func DefaultSettings() Settings {
 	return Settings{
 		BlockInterval: Second, MaxValidators: 150, ClockAllowance: 2 * Second,
-		UnbondingPeriod: 21 * Day, MaturityPeriod: 5 * Day, TrustPeriod: Day, RetireAfter: 9 * Day,
+		UnbondingPeriod: 21 * Day, MaturityPeriod: 5 * Day, TrustPeriod: Day, RetireAfter: Never,
 		LaunchGrace: 7 * Day, DoubleSignSlash: 5 * Percent,
 		DowntimeWindow: 86_400, DowntimeSlash: Percent / 100, DowntimeOutcome: OutcomeBan,
 	}
@@ -46,7 +46,7 @@ func DefaultSettings() Settings {
 func DevnetSettings() Settings {
 	s := DefaultSettings()
 	s.UnbondingPeriod, s.MaturityPeriod, s.TrustPeriod = 2*Minute, 30*Second, Minute
-	s.RetireAfter, s.LaunchGrace, s.DowntimeWindow = 30*Minute, 0, 1800
+	s.LaunchGrace, s.DowntimeWindow = 0, 1800
 	return s
 }
 
@@ -104,6 +104,31 @@ func (s *Settings) Check() error {
 		if !rule.holds {
 			return fmt.Errorf("setting %s", rule.problem)
 		}
+	}
+	return nil
+}
+
+// MaturityBlocks is how many blocks a consumer makes in a maturity period before it acknowledges: the period's worth, and
+// at most 600. Counting blocks as well as time keeps an outage from using up the period in which evidence can be recorded.
+func (s *Settings) MaturityBlocks(period Duration) uint64 {
+	return min(uint64((period+s.BlockInterval-1)/s.BlockInterval), 600)
+}
+
+// ShortestRetireAfter is how late Harbor's own pacing can make a healthy consumer's acknowledgement, with room to spare.
+func (s *Settings) ShortestRetireAfter() Duration { return s.MaturityPeriod/256 + 10*s.BlockInterval }
+
+// CheckMargins refuses settings under which a healthy consumer would halt or be retired. Networks and blocks with
+// such settings exist, so Check lets them pass. A limit counts only if one of its values is not as it was before.
+// For a new network, before is the zero Settings.
+func (s *Settings) CheckMargins(before *Settings) error {
+	paced := s.BlockInterval != before.BlockInterval
+	if least := s.ShortestRetireAfter(); s.RetireAfter < least &&
+		(paced || s.RetireAfter != before.RetireAfter || s.MaturityPeriod != before.MaturityPeriod) {
+		return fmt.Errorf("setting retire_after must be at least %v, which is maturity_period ÷ 256 and 10 blocks, or it retires healthy consumers", least)
+	}
+	if least := s.ClockAllowance + 3*s.BlockInterval; s.TrustPeriod < least &&
+		(paced || s.TrustPeriod != before.TrustPeriod || s.ClockAllowance != before.ClockAllowance) {
+		return fmt.Errorf("setting trust_period must be at least %v, which is clock_allowance and 3 blocks, or an allowed clock halts consumers", least)
 	}
 	return nil
 }

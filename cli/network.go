@@ -80,7 +80,10 @@ func (p *program) initNetwork(records []string, flags foundingFlags) error {
 	if err := console.ChangeSettings(&founding.Settings, flags.changes); err != nil {
 		return err
 	}
-	var err error
+	err := founding.Settings.CheckMargins(new(chain.Settings))
+	if err != nil {
+		return err
+	}
 	if founding.StateTerms, err = flags.state.terms(flags.fee); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (p *program) proposeSettings(ctx context.Context, pairs []string) (motion p
 		}
 	}
 	slices.SortFunc(motion.Settings, func(a, b provider.SettingChange) int { return cmp.Compare(a.Name, b.Name) })
-	if _, err := motion.Amend(overview.Settings); err != nil {
+	if err := cmp.Or(settings.Check(), settings.CheckMargins(&overview.Settings)); err != nil {
 		return motion, fmt.Errorf("%w; see `harbor settings show`", err)
 	}
 	return motion, nil

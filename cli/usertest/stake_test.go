@@ -15,7 +15,7 @@ import (
 
 func TestADelegatorSeesWhyAWithdrawalWaitsAndWhatASlashTook(t *testing.T) {
 	t.Parallel()
-	sh := startDevnet(t, "--consumers 1")
+	sh := startDevnet(t, "--consumers 1 --set retire_after=30m")
 	sh.run("stake delegate --from alice --validator v1 --amount 4000")
 	sh.await("quill follows", func() bool { return sh.status("quill").named("validators", "v1")["power"] == 1_004_000.0 })
 	evidence := doubleSign(sh, 1)

@@ -29,6 +29,7 @@ func (m *model) checkProviderShown() {
 	m.checkRewardsShown()
 	m.checkPenaltiesShown()
 	m.checkLedgersShown()
+	m.checkLatenessShown()
 	m.checkPassagesShown()
 	m.checkTipsShown()
 	for _, query := range provider.Application.AllQueries() {
@@ -99,6 +100,19 @@ func (m *model) checkWait(height uint64, wait provider.Wait) {
 		require.NotNil(m.t, wait.Latest)
 		require.LessOrEqual(m.t, wait.Earliest, *wait.Latest)
 		require.LessOrEqual(m.t, wait.Latest.Since(head.Time), m.longestWait()*11/10+15*m.settings.BlockInterval)
+	}
+}
+
+// checkLatenessShown requires that validators are told of each consumer that lags, of no other, and of a time that leaves room for its retirement.
+func (m *model) checkLatenessShown() {
+	s, source := m.settings, m.network.Provider
+	for id, c := range m.consumers {
+		voteBy := ask(m, source, provider.LedgerQuery, provider.LedgerRequest{ID: id}).VoteBy
+		late, _ := m.waited(c.acknowledged+1, source.Head().Time, s.MaturityPeriod+s.MaturityPeriod/2+s.MaturityPeriod/256+10*s.BlockInterval)
+		require.Equal(m.t, late && c.state == provider.StateRunning, voteBy > 0, "%s after block %d", c.ledger.Genesis.Name, m.height())
+		if voteBy > 0 {
+			require.Less(m.t, voteBy.Add(s.TrustPeriod+s.ClockAllowance+s.MaturityPeriod), m.past[c.acknowledged+1].time.Add(s.UnbondingPeriod))
+		}
 	}
 }
 

@@ -6,15 +6,9 @@ import (
 	"harbor/internal/ledger"
 )
 
-const (
-	// maturityBlocks caps the blocks that must follow a mark. Counting blocks as well as time keeps
-	// an outage from using up the period in which evidence can be recorded.
-	maturityBlocks = 600
-	// marksPerPeriod bounds the state: at most this many marks wait for time, and maturityBlocks for
-	// blocks. A P that comes sooner after the last mark is covered by the next one, so it matures up
-	// to a thousandth of the period late, and never early.
-	marksPerPeriod = 1024
-)
+// marksPerPeriod bounds the state: at most this many marks wait for time, and 600 for blocks. A P that comes sooner
+// after the last mark is covered by the next one, so it matures up to a thousandth of the period late, and never early.
+const marksPerPeriod = 1024
 
 // A mark is a block signed by the set of some P, from which that P and all before it mature.
 type mark struct {
@@ -54,15 +48,14 @@ func (p *progress) period(longer []longerPeriod) chain.Duration {
 
 // mature marks the P that signs this block, and acknowledges the marks that are old enough.
 func (p *progress) mature(b *ledger.Block) {
-	longer, interval := longerPeriods.Get(b), p.Settings.BlockInterval
+	longer := longerPeriods.Get(b)
 	if signedBy := b.Previous.NextProviderHeight; signedBy > p.Marked && b.Time.Since(p.MarkedAt) >= p.period(longer)/marksPerPeriod {
 		p.Marked, p.MarkedAt = signedBy, b.Time
 		marks.Set(b.Context, signedBy, mark{b.Height, b.Time})
 	}
 	for providerHeight, m := range marks.All(b) {
 		period := p.period(longer)
-		blocks := min(uint64((period+interval-1)/interval), maturityBlocks)
-		if b.Time.Since(m.Time) < period || b.Height-m.Height < blocks {
+		if b.Time.Since(m.Time) < period || b.Height-m.Height < p.Settings.MaturityBlocks(period) {
 			break
 		}
 		p.MaturedThrough = providerHeight

@@ -90,8 +90,7 @@ func (f *forecast) wait(height uint64) Wait {
 			if r.State == ledgers.Retiring {
 				free = free.Later(r.RetiresAt)
 			} else {
-				// At worst it acknowledges all that came before, and then stalls.
-				overdue := f.deadlines.Overdue(ledgers.Point{Time: block.Time, Height: height})
+				overdue := f.deadlines.LatestOverdue(f.v, r, ledgers.Point{Time: block.Time, Height: height})
 				free = free.Later(f.deadlines.Retirement(f.reach(overdue)))
 			}
 		}

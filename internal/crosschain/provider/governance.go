@@ -156,6 +156,9 @@ var Vote = app.NewOperation("vote", func(c *app.Context, b Ballot) error {
 		votes.Withdraw(c, v.Name, b.Motion.ID())
 		return nil
 	}
+	if err := checkVoterCanPay(c, b.Motion); err != nil {
+		return err
+	}
 	carryOut, err := prepare(c, b.Motion)
 	if err == nil && (carryOut != nil || b.Motion.AtHeight > c.Height) {
 		votes.Cast(c, v.Name, b.Motion)
@@ -213,6 +216,9 @@ func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
 	if !r.IsSecured() {
 		return nil, app.ErrNotAllowed.Because("%s is %s, so its terms cannot change", r.Name, r.State)
 	}
+	if c.Rules >= chain.StrictRules && r.ID == chain.ProviderID && m.Terms.Version > r.Terms.Version {
+		return nil, app.ErrInvalid.Because("no program has version %d of the provider's application, so every node would stop", m.Terms.Version)
+	}
 	var oldState chain.StateTerms
 	// A read costs work, which must stay the same for a vote under the first rules.
 	if m.ChangesState() {
@@ -246,6 +252,9 @@ func prepareTerms(c *app.Context, m Motion) (func(*news), error) {
 func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
 	before := settingsOf(c)
 	after, err := m.Amend(*before)
+	if err == nil && c.Rules >= chain.StrictRules {
+		err = after.CheckMargins(before)
+	}
 	if err != nil {
 		return nil, app.ErrInvalid.Because("%v", err)
 	}
@@ -266,7 +275,7 @@ func prepareSettings(c *app.Context, m Motion) (func(*news), error) {
 func enact(c *app.Context, signers *chain.Set) (n news) {
 	for _, motion := range votes.Decide(c, signers) {
 		event := chain.Event{Kind: EventEnacted, Subject: motion.ID().String()}
-		if carryOut, err := prepare(c, motion); err != nil {
+		if carryOut, err := prepare(c, motion); err != nil || !quorumCanPay(c, motion, signers) {
 			event.Kind = EventVoid
 		} else if carryOut != nil {
 			carryOut(&n)

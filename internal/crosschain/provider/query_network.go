@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"harbor/app"
 	"harbor/chain"
@@ -80,6 +81,22 @@ type Ledger struct {
 	// Deadline is when a launching ledger lapses, a running one is overdue unless it acknowledges
 	// more, and a retiring one is or was retired. It is null if there is none.
 	Deadline *Deadline `json:"deadline"`
+	// VoteBy is set while a running consumer's acknowledgement is late. It is the last moment at which a
+	// vote to retire the consumer delays no withdrawal, and may have passed.
+	VoteBy chain.Time `json:"vote_by,omitzero"`
+}
+
+// Advice says what validators can do about a consumer whose acknowledgement is late, and is empty for any other ledger.
+func (l *Ledger) Advice(now chain.Time) string {
+	if l.VoteBy == 0 {
+		return ""
+	}
+	when := "A vote by " + l.VoteBy.Std().Format(time.RFC3339) + " delays no withdrawal"
+	if l.VoteBy < now {
+		when = "Each moment without one can delay withdrawals further"
+	}
+	return fmt.Sprintf("%s is late with its acknowledgement, which every withdrawal waits for. If its nodes and relays run again, it catches up by itself. "+
+		"If it is gone for good, validators must vote it out with `harbor consumer retire %[1]s`. %s", l.Name, when)
 }
 
 func describeLedger(v *app.View, r *ledgers.Record, deadlines ledgers.Deadlines) Ledger {
@@ -99,6 +116,7 @@ func describeLedger(v *app.View, r *ledgers.Record, deadlines ledgers.Deadlines)
 		if overdue := deadlines.OverdueAt(v, r); overdue.Time < chain.EndOfTime {
 			l.Deadline = &overdue
 		}
+		l.VoteBy = deadlines.VoteBy(v, r)
 	}
 	return l
 }

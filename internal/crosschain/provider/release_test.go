@@ -262,7 +262,7 @@ func TestShorterPeriodsDoNotRetireAConsumerWithinALeaseAlreadyGranted(t *testing
 	quill := w.Consumer("quill")
 	quill.Cut = true
 	leaseEnd := quill.Head().LeaseEnd
-	w.Pass(change("trust_period", "3s", "maturity_period", "3s"))
+	w.Pass(change("trust_period", "5s", "maturity_period", "3s"))
 	w.Pass(retire(quill))
 	w.RunUntil(2*chain.Minute, func() bool { return w.ledger("quill").State == provider.StateRetired })
 	require.GreaterOrEqual(t, w.Now, leaseEnd.Add(62*chain.Second))
@@ -352,10 +352,16 @@ func TestStakeIsShownWithTheFieldsThatScriptsRelyOn(t *testing.T) {
 func TestALongerTrustPeriodPutsOffARetirementThatIsUnderWay(t *testing.T) {
 	w := newWorld(t)
 	w.Pass(retire(w.Consumer("quill")))
+	notice := w.Now
 	w.Pass(retire(w.Consumer("quill")))
 	require.Len(t, w.events(provider.EventRetiring), 1)
 	w.Pass(change("trust_period", "90s"))
-	require.Equal(t, w.Now.Add((90+2+60)*chain.Second), w.ledger("quill").Deadline.Time)
+	require.Equal(t, notice.Add((90+2+60)*chain.Second), w.ledger("quill").Deadline.Time)
+
+	old := foundWorld(t, beforeStrictRules)
+	old.Pass(retire(old.Consumer("quill")))
+	old.Pass(change("trust_period", "90s"))
+	require.Equal(t, old.Now.Add((90+2+60)*chain.Second), old.ledger("quill").Deadline.Time)
 }
 
 func TestAllWithdrawalsAreListedOnceInTheOrderOfPayment(t *testing.T) {

@@ -42,6 +42,9 @@ func (*role) Migrate(b *ledger.Block) {
 		stake.LeaveSharedQueue(b.Context)
 		transfer.MoveToFairRules(b.Context)
 	}
+	if b.Rules == chain.StrictRules {
+		ledgers.ShrinkWaits(b.Context, settingsOf(b))
+	}
 }
 
 func (r *role) Begin(b *ledger.Block) {

@@ -122,12 +122,20 @@ func (p *Place) wants(certified *chain.CertifiedHeader) bool {
 		// A header with no news matters only if it stays the ledger's last, and so must become its tip.
 		age = p.Now.Since(header.Time)
 	}
-	period, step := min(p.Settings.TrustPeriod, p.Settings.MaturityPeriod), heartbeatSignatures
-	if header.Ledger != chain.ProviderID {
-		period, step = min(period, p.Settings.RetireAfter), acknowledgementSignatures
+	return age >= p.pause(certified)
+}
+
+// pause is how old the receiver's newest header must be before one without entries follows it.
+func (p *Place) pause(certified *chain.CertifiedHeader) chain.Duration {
+	s := &p.Settings
+	// A heartbeat's pause and an acknowledgement's both count against retire_after.
+	longest, step := min(longestHeartbeat, s.RetireAfter/8), acknowledgementSignatures
+	if certified.Header.Ledger == chain.ProviderID {
+		// A clock that is ahead by the whole allowance sees that much less of the lease.
+		longest, step = min(longest, (s.TrustPeriod-min(s.TrustPeriod, s.ClockAllowance))/3), heartbeatSignatures
 	}
-	pause := period / heartbeatsPerPeriod * chain.Duration(1+len(certified.Certificate.Signatures)/step)
-	return age >= min(pause, longestHeartbeat)
+	pause := min(s.TrustPeriod, s.MaturityPeriod) / heartbeatsPerPeriod * chain.Duration(1+len(certified.Certificate.Signatures)/step)
+	return min(pause, longest)
 }
 
 func fitPacket(entries []chain.Bytes) []chain.Bytes {

@@ -16,6 +16,8 @@ type assembly struct {
 	// passed motions wait for their height.
 	passed   []provider.Motion
 	votedOut map[chain.LedgerID]bool
+	// decided is the last block whose votes have been counted.
+	decided uint64
 }
 
 type tally struct {
@@ -34,7 +36,7 @@ func (a *assembly) vote(ballot provider.Ballot) {
 	}
 	// A vote that comes after its quorum is not kept for another time.
 	decided := slices.ContainsFunc(a.passed, func(m provider.Motion) bool { return m.ID() == motion.ID() })
-	if decided || motion.Retire == nil && *a.amended(motion) == *a.settings {
+	if decided || motion.Retire == nil && motion.AtHeight <= a.decided+1 && *a.amended(motion, chain.FirstRules) == *a.settings {
 		return
 	}
 	if i < 0 {
@@ -44,21 +46,22 @@ func (a *assembly) vote(ballot provider.Ballot) {
 }
 
 // amended returns the settings after a motion. One that they could not stand changes nothing.
-func (a *assembly) amended(motion provider.Motion) *chain.Settings {
+func (a *assembly) amended(motion provider.Motion, rules uint32) *chain.Settings {
 	settings := *a.settings
 	for _, change := range motion.Settings {
 		if settings.Set(change.Name, change.Value) != nil {
 			return a.settings
 		}
 	}
-	if settings.Check() != nil {
+	if settings.Check() != nil || rules >= chain.StrictRules && settings.CheckMargins(a.settings) != nil {
 		return a.settings
 	}
 	return &settings
 }
 
 // decide carries out what a quorum of a block's signers has voted for.
-func (a *assembly) decide(height uint64, signers *chain.Set) {
+func (a *assembly) decide(height uint64, rules uint32, signers *chain.Set) {
+	a.decided = height
 	a.open = slices.DeleteFunc(a.open, func(t *tally) bool {
 		seated := map[string]bool{}
 		var power, total uint64
@@ -78,7 +81,7 @@ func (a *assembly) decide(height uint64, signers *chain.Set) {
 		if motion.AtHeight > height {
 			return false
 		}
-		if a.settings = a.amended(motion); motion.Retire != nil {
+		if a.settings = a.amended(motion, rules); motion.Retire != nil {
 			a.votedOut[*motion.Retire] = true
 		}
 		return true

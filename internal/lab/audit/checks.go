@@ -71,7 +71,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	return append(checkers,
 		present, brought, &innocence{counter{invariant: Innocence}, brought, present, claims},
 		&staking{counter{invariant: Stake}, stake, votes}, slashes, &election{counter{invariant: Stake}, stake, votes, t},
-		&release{counter{invariant: Release}, stake, t, votes, slashes, []chain.Duration{0}},
+		&release{counter{invariant: Release}, stake, t, votes, slashes, []chain.Duration{0}, 0},
 		newEarnings(stake, t, r.first),
 		&pool{counter{invariant: Supply}, stake, money, provider.StakePool, r.late, 0},
 	), t, nil

@@ -18,12 +18,17 @@ type release struct {
 	penalties *penalties
 	// ran is the sum of block_interval over the blocks up to each height.
 	ran []chain.Duration
+	// strictSince is the first block under chain.StrictRules, or 0.
+	strictSince uint64
 }
 
 func (r *release) check(b *block) error {
 	r.ran = append(r.ran, r.ran[b.Height-1]+r.timeline.moments[b.Height-1].settings.BlockInterval)
 	if b.rules >= chain.AssetRules && *r.timeline.newest().settings != *r.timeline.moments[b.Height-1].settings {
 		r.timeline.changes = append(r.timeline.changes, b.Height)
+	}
+	if r.strictSince == 0 && b.rules >= chain.StrictRules {
+		r.strictSince = b.Height
 	}
 	if err := r.checkRetirements(b); err != nil {
 		return err
@@ -103,14 +108,28 @@ func (r *release) checkRetirements(b *block) error {
 					return fmt.Errorf("%s was given notice, though it was neither overdue nor voted out", c.name)
 				}
 			case provider.EventRetired:
-				settings := r.timeline.moments[c.noticed].settings
-				if c.retired = b.Height; c.noticed == 0 || !r.hasPassed(c.noticed, settings.TrustPeriod+settings.ClockAllowance+settings.MaturityPeriod) {
+				if c.retired = b.Height; c.noticed == 0 || !r.hasPassed(c.noticed, r.hold(c.noticed, b.Height)) {
 					return fmt.Errorf("%s was retired before its last lease and its window for evidence had ended", c.name)
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// isStrict reports whether a wait began under chain.StrictRules.
+func (r *release) isStrict(since uint64) bool { return r.strictSince > 0 && since >= r.strictSince }
+
+// hold returns the least wait between a notice and a retirement. Under the strict rules each period counts at its longest in between.
+func (r *release) hold(noticed, retired uint64) chain.Duration {
+	if !r.isStrict(noticed) {
+		retired = noticed
+	}
+	var trust, allowance, maturity chain.Duration
+	for _, m := range r.timeline.moments[noticed : retired+1] {
+		trust, allowance, maturity = max(trust, m.settings.TrustPeriod), max(allowance, m.settings.ClockAllowance), max(maturity, m.settings.MaturityPeriod)
+	}
+	return trust + allowance + maturity
 }
 
 // hasPassed reports whether a period has gone by since a provider block, in time and in blocks.
@@ -120,5 +139,8 @@ func (r *release) hasPassed(since uint64, period chain.Duration) bool {
 		return false
 	}
 	then := &r.timeline.moments[since]
-	return now.time.Since(then.time) >= period && height-since >= min(blocksIn(period, then.settings), blocksIn(period, now.settings))
+	ran := r.ran[height]-r.ran[since] >= period
+	counted := height-since >= min(blocksIn(period, then.settings), blocksIn(period, now.settings))
+	// Older rules fixed a number of blocks. A wait that began under them may end under the strict ones.
+	return now.time.Since(then.time) >= period && (r.strictSince > 0 && ran || !r.isStrict(since) && counted)
 }

@@ -59,6 +59,7 @@ type Config struct {
 func Settings() chain.Settings {
 	s := chain.DevnetSettings()
 	s.UnbondingPeriod, s.MaturityPeriod, s.TrustPeriod = 100*chain.Second, 60*chain.Second, 30*chain.Second
+	s.RetireAfter = 30 * chain.Minute
 	return s
 }
 

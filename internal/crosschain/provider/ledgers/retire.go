@@ -29,17 +29,6 @@ func (p Point) Later(other Point) Point {
 // Reached reports whether p is not before the deadline.
 func (p Point) Reached(deadline Point) bool { return p.Later(deadline) == p }
 
-// promises are what earlier, longer periods still owe. A consumer may go on under them until it
-// has applied the change, so a vote that shortens them cuts no wait that had already begun.
-type promises struct {
-	// Matured is when the last maturity period of an earlier length ends.
-	Matured Point
-	// Held is when the last lease of an earlier length, and its window for evidence, ends.
-	Held Point
-}
-
-var earlier = app.NewCell[promises]("earlier-periods")
-
 // Deadlines works out when consumers are overdue and when they retire.
 type Deadlines struct {
 	settings *chain.Settings
@@ -52,13 +41,36 @@ func DeadlinesUnder(s app.State, settings *chain.Settings) Deadlines {
 	return Deadlines{settings, earlier.Get(s), history.Eras(s)}
 }
 
-func (d Deadlines) matured(block Point) Point {
-	return block.Add(d.settings.MaturityPeriod, d.settings.BlockInterval).Later(d.earlier.Matured)
+// after is Point.Add for a point that may be past, where each block counts for the block_interval of its day.
+func (d Deadlines) after(v *app.View, p Point, period chain.Duration) Point {
+	end := p.Time.Add(period)
+	for _, era := range d.eras {
+		if v.Rules < chain.StrictRules || era.Last <= p.Height {
+			continue
+		}
+		ran := chain.Duration(era.Last-p.Height) * era.Settings.BlockInterval
+		if ran >= period {
+			return Point{end, p.Add(period, era.Settings.BlockInterval).Height}
+		}
+		p.Height, period = era.Last, period-ran
+	}
+	return Point{end, p.Add(period, d.settings.BlockInterval).Height}
+}
+
+func (d Deadlines) matured(v *app.View, block Point) Point {
+	end := d.after(v, block, d.settings.MaturityPeriod).Later(d.earlier.Matured)
+	for _, era := range d.eras {
+		// The consumer itself counts all its blocks at the interval in force, whenever it made them.
+		if v.Rules >= chain.StrictRules && era.Last >= block.Height {
+			end.Height = max(end.Height, block.Height+d.settings.MaturityBlocks(max(era.Settings.MaturityPeriod, d.settings.MaturityPeriod)))
+		}
+	}
+	return end
 }
 
 // Overdue returns the last point by which a consumer must have matured through a block. Its time
 // is EndOfTime if retire_after is never.
-func (d Deadlines) Overdue(block Point) Point {
+func (d Deadlines) Overdue(v *app.View, block Point) Point {
 	wait := d.settings.RetireAfter
 	for _, era := range d.eras {
 		// Never is no deadline to be kept, or no vote could bring one in for a consumer that is dead.
@@ -66,50 +78,62 @@ func (d Deadlines) Overdue(block Point) Point {
 			wait = max(wait, era.Settings.RetireAfter)
 		}
 	}
-	return d.matured(block).Add(wait, d.settings.BlockInterval)
+	return d.after(v, d.matured(v, block), wait)
+}
+
+// LatestOverdue returns the latest Overdue of the blocks up to one that a consumer has not matured through. It may
+// stall at any of them, and a block from before a vote can have a later deadline than those after it.
+func (d Deadlines) LatestOverdue(v *app.View, r *Record, block Point) Point {
+	latest := d.Overdue(v, block)
+	for _, era := range d.eras {
+		if v.Rules >= chain.StrictRules && r.Inbox.MaturedThrough < era.Last && era.Last < block.Height {
+			latest = latest.Later(d.Overdue(v, Point{history.At(v, era.Last).Time, era.Last}))
+		}
+	}
+	return latest
 }
 
 // Retirement returns when a consumer that is given notice at that point stops holding the horizon:
 // once its last lease has ended, and evidence of its last block has had its whole window.
 func (d Deadlines) Retirement(notice Point) Point {
-	hold := d.settings.TrustPeriod + d.settings.ClockAllowance + d.settings.MaturityPeriod
-	return notice.Add(hold, d.settings.BlockInterval).Later(d.earlier.Held)
+	return notice.Add(holdUnder(d.settings).length(), d.settings.BlockInterval).Later(d.earlier.Held)
 }
 
-// OverdueAt returns the point past which a running consumer is overdue, unless it acknowledges more.
-// It counts from now if the next block to mature through has not been recorded yet.
-func (d Deadlines) OverdueAt(v *app.View, r *Record) Point {
+// awaited returns the next block that a consumer is to mature through, with the present time if that has not been recorded yet.
+func awaited(v *app.View, r *Record) Point {
 	next := Point{Height: r.Inbox.MaturedThrough + 1}
 	if next.Time = history.At(v, next.Height).Time; next.Time == 0 {
 		next.Time = v.Time
 	}
-	return d.Overdue(next)
+	return next
 }
 
-// ChangePeriods keeps every wait safe across a change of settings in this block.
-func ChangePeriods(c *app.Context, before, after *chain.Settings) {
-	now, old := Now(&c.View), DeadlinesUnder(c, before)
-	owed := old.earlier
-	if after.MaturityPeriod < before.MaturityPeriod {
-		owed.Matured = old.matured(now)
+// OverdueAt returns the point past which a running consumer is overdue, unless it acknowledges more.
+func (d Deadlines) OverdueAt(v *app.View, r *Record) Point { return d.Overdue(v, awaited(v, r)) }
+
+// longestLag caps the part of maturity_period by which an acknowledgement may lag before anyone is told. It is
+// long enough for a restart or a short outage, and a sliver of the days that validators have for a vote.
+const longestLag = chain.Hour
+
+// VoteBy returns 0 unless a running consumer's acknowledgement is late. Then it is the last moment at which a
+// vote to retire the consumer delays no withdrawal, which may have passed.
+func (d Deadlines) VoteBy(v *app.View, r *Record) chain.Time {
+	next, s := awaited(v, r), d.settings
+	if !Now(v).Reached(d.after(v, d.matured(v, next), s.ShortestRetireAfter()+min(s.MaturityPeriod/2, longestLag))) {
+		return 0
 	}
-	owed.Held = old.Retirement(now)
-	earlier.Set(c, owed)
-	keepGrace(c, before, after)
-	for _, r := range Consumers(c) {
-		// A retiring consumer that is still running may take the longer periods up.
-		longer := after.TrustPeriod > before.TrustPeriod || after.MaturityPeriod > before.MaturityPeriod ||
-			after.ClockAllowance > before.ClockAllowance
-		if r.State == Retiring && longer {
-			r.RetiresAt = r.RetiresAt.Later(Deadlines{settings: after}.Retirement(now))
-			r.Save(c)
-		}
-	}
+	due := next.Time.Add(s.UnbondingPeriod)
+	// A vote and the retirement each come with a block, which may be up to an interval later.
+	return due - min(due-1, chain.Time(holdUnder(s).length()+2*s.BlockInterval))
 }
 
 // GiveNotice starts the retirement of a running consumer. Nothing undoes it.
 func (r *Record) GiveNotice(c *app.Context, d Deadlines) chain.Notice {
-	r.RetiresAt = d.Retirement(Now(&c.View))
+	now := Now(&c.View)
+	r.RetiresAt = d.Retirement(now)
+	if c.Rules >= chain.StrictRules {
+		countdowns.Set(c, r.ID, countdown{holdUnder(d.settings), Deadlines{settings: d.settings}.Retirement(now)})
+	}
 	r.enter(c, Retiring)
 	return chain.Notice{Ledger: r.ID, Kind: chain.NoticeRetiring}
 }
@@ -124,6 +148,9 @@ func RetireDue(c *app.Context, d Deadlines) (notices []chain.Notice) {
 			}
 		} else if now.Reached(r.RetiresAt) {
 			secured.Delete(c, r.ID)
+			if c.Rules >= chain.StrictRules {
+				countdowns.Delete(c, r.ID)
+			}
 			// At the back of the line, the slot's ports have the longest time to fall quiet.
 			slotLine.Set(c, append(slotLine.Get(c), r.Slot))
 			r.enter(c, Retired)
