@@ -178,6 +178,9 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	if r.Deadline != nil {
 		console.Row(w, deadlineTitles[recordedState], describeMoment(r.Deadline.Time, now))
 	}
+	if advice := r.Advice(now); advice != "" {
+		console.Row(w, "Late", advice)
+	}
 	if r.Problem != "" {
 		console.Row(w, "Problem", r.Problem)
 	}

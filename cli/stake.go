@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,6 +95,8 @@ type stakeReport struct {
 	Account     chain.Address         `json:"account"`
 	Delegations []provider.Delegation `json:"delegations"`
 	Withdrawals []provider.Withdrawal `json:"withdrawals"`
+	// Late lists the consumers that a withdrawal waits for, and whose acknowledgement is late.
+	Late []provider.Ledger `json:"late,omitempty"`
 	reading
 }
 
@@ -112,6 +115,9 @@ func (p *program) showStake(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if report.Late, err = p.lateConsumers(ctx, report.Withdrawals); err != nil {
+		return err
+	}
 	return p.Print(report, func(w io.Writer) {
 		if len(report.Delegations) == 0 {
 			fmt.Fprintf(w, "%s has no delegations.\n", name)
@@ -125,7 +131,24 @@ func (p *program) showStake(ctx context.Context, name string) error {
 			fmt.Fprintf(w, "\nA withdrawal of %s from %s ", console.Amount(withdrawal.Amount), withdrawal.Validator)
 			describeWait(w, withdrawal.Wait, report.Time)
 		}
+		for _, late := range report.Late {
+			fmt.Fprintf(w, "\n%s.\n", late.Advice(report.Time))
+		}
 	})
+}
+
+func (p *program) lateConsumers(ctx context.Context, withdrawals []provider.Withdrawal) ([]provider.Ledger, error) {
+	awaited := map[string]bool{}
+	for _, withdrawal := range withdrawals {
+		for _, name := range withdrawal.WaitingFor {
+			awaited[name] = true
+		}
+	}
+	if len(awaited) == 0 {
+		return nil, nil
+	}
+	records, err := p.ledgerRecords(ctx)
+	return slices.DeleteFunc(records, func(l provider.Ledger) bool { return l.VoteBy == 0 || !awaited[l.Name] }), err
 }
 
 func describeWait(w io.Writer, wait provider.Wait, now chain.Time) {

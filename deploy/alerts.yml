@@ -161,13 +161,27 @@ groups:
           summary: "The state of {{ $labels.ledger }} is near its limit, where it takes nothing new."
           action: "If the hosts have the memory, vote with `harbor consumer upgrade {{ $labels.ledger }} --state-limit MIB`."
 
+      - alert: HarborConsumerLate
+        expr: harbor_retire_vote_left_seconds >= 7 * 86400
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.consumer }} is late with its acknowledgement, which every withdrawal waits for."
+          action: "Bring its nodes and relays back. If it is gone for good, vote with `harbor consumer retire {{ $labels.consumer }}` within {{ $value | humanizeDuration }}."
+
+      - alert: HarborRetirementVoteDue
+        expr: harbor_retire_vote_left_seconds < 7 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.consumer }} is late with its acknowledgement. A vote within {{ $value | humanizeDuration }} delays no withdrawal."
+          action: "Unless `harbor consumer show {{ $labels.consumer }}` shows that it runs again, restore it or vote with `harbor consumer retire {{ $labels.consumer }}`."
+
       - alert: HarborWithdrawalsHeld
         expr: harbor_horizon_held_by == 1
         for: 10m
         labels: { severity: warn }
         annotations:
           summary: "Withdrawals that are due wait for {{ $labels.consumer }}."
-          action: "`harbor consumer show {{ $labels.consumer }}` says until when at most."
+          action: "See `harbor consumer show {{ $labels.consumer }}`. If it is gone for good, vote with `harbor consumer retire {{ $labels.consumer }}`."
 
       - alert: HarborTransfersStuck
         expr: harbor_transfers_waiting > 0 and changes(harbor_transfers_confirmed_total[2m]) == 0 unless ignoring (to) harbor_retired == 1

@@ -212,3 +212,16 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{to="tessel"}', value: 1 }
+  - name: a consumer that is late warns, and pages in the last week for a vote
+    interval: 1m
+    input_series:
+      - { series: 'harbor_retire_vote_left_seconds{ledger="provider", consumer="quill"}', values: '605100-60x10' }
+    promql_expr_test:
+      - expr: count by (alertname, consumer) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="HarborConsumerLate", consumer="quill"}', value: 1 }
+      - expr: count by (alertname, consumer) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="HarborRetirementVoteDue", consumer="quill"}', value: 1 }

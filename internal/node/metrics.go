@@ -166,12 +166,25 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 var holdsHorizon = prometheus.NewDesc("harbor_horizon_held_by",
 	"1 for each consumer whose acknowledgement alone keeps the horizon from rising.", []string{"consumer"}, nil)
 
+var voteLeft = prometheus.NewDesc("harbor_retire_vote_left_seconds",
+	"For each consumer whose acknowledgement is late, the time left for a vote to retire it that delays no withdrawal.", []string{"consumer"}, nil)
+
 func (g gauges) collectHolders(out chan<- prometheus.Metric) {
 	head, version, err := service(g).Pin()
 	if err != nil {
 		return
 	}
 	defer version.Release()
+	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
+	for page := new(provider.LedgersRequest); page != nil; {
+		list, _ := provider.LedgersQuery.Answer(view, *page) // A failure leaves the list empty.
+		for _, l := range list.Ledgers {
+			if l.VoteBy > 0 {
+				out <- prometheus.MustNewConstMetric(voteLeft, prometheus.GaugeValue, l.VoteBy.Since(head.Time).Std().Seconds(), l.Name)
+			}
+		}
+		page = list.Next
+	}
 	overview, err := provider.OverviewQuery.Answer(app.NewView(version, app.Namespace, head.Moment()), struct{}{})
 	if err != nil || overview.HeldBy == nil || overview.HeldBy.Earliest > head.Time {
 		return

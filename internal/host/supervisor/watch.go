@@ -37,7 +37,7 @@ func (d *drift) estimate(genesis *chain.Genesis, now time.Time) *Report {
 func (s *supervisor) watch(ctx context.Context) {
 	drifts := map[chain.LedgerID]*drift{}
 	announced := map[chain.LedgerID]bool{}
-	var advisedAt time.Time
+	var advisedAt, seekLateAt time.Time
 	for sleep.For(ctx, watchInterval) {
 		s.guardKeys(ctx)
 		now, status := time.Now(), s.status(ctx, true)
@@ -45,6 +45,9 @@ func (s *supervisor) watch(ctx context.Context) {
 		if advice := status.Advice(); advice != "" && now.Sub(advisedAt) >= warnInterval {
 			advisedAt = now
 			s.Log.Warn(advice)
+		}
+		if now.After(seekLateAt) {
+			seekLateAt = now.Add(s.warnOfLate(ctx))
 		}
 		for _, node := range status.Nodes {
 			l := s.ledger(node.LedgerID)
