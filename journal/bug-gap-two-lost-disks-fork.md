@@ -10,4 +10,4 @@ It was known from earlier reading or from comparing the promises with the code, 
 
 **Cost.** Among four equal validators, one wiped and one down now wait where they went on before. Two empty files for each ledger. No change of format.
 
-**Still open.** Two of four restored from backups see just what an honest restart sees, and fork as before.
+**Still open.** [Two of four restored from backups](bug-two-restored-backups-fork.md) see just what an honest restart sees, and fork as before.

@@ -133,6 +133,11 @@ func (r *Rules) OnValid(block chain.Hash) {
 	}
 }
 
+// OnDropped takes the news that a block is no longer at hand.
+func (r *Rules) OnDropped(block chain.Hash) {
+	r.runnable = slices.DeleteFunc(r.runnable, func(each chain.Hash) bool { return each == block })
+}
+
 // OnSigned takes the news that this validator has signed a statement, now or before a restart.
 func (r *Rules) OnSigned(s chain.Statement) {
 	if s.Position == r.Position() {

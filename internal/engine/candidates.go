@@ -22,9 +22,38 @@ type fetch struct {
 
 // addCandidate records a valid block of the current height.
 func (e *Engine) addCandidate(block *chain.Block) {
-	hash := block.Header.Hash()
-	e.height.blocks[hash] = block
-	e.height.rules.OnValid(hash)
+	h, hash := e.height, block.Header.Hash()
+	if h.blocks[hash] == nil {
+		e.dropSpareCandidates()
+		h.blocks[hash] = block
+	}
+	h.rules.OnValid(hash)
+}
+
+// spareCandidates is how many blocks a node keeps at one height without having voted for them.
+const spareCandidates = 4
+
+// dropSpareCandidates keeps only what others may count on this node for, and what it needs itself. One that turns
+// out to have a certificate is fetched again.
+func (e *Engine) dropSpareCandidates() {
+	h, signed := e.height, e.pen.Signer.Memory().Blocks
+	if len(h.blocks) < len(signed)+spareCandidates {
+		return
+	}
+	kept := make(map[*chain.Block]bool, len(signed))
+	for _, block := range signed {
+		kept[block] = true
+	}
+	kept[h.blocks[h.round.block.Built()]] = true
+	if proposal := h.round.block.Proposal(); proposal != nil {
+		kept[h.blocks[proposal.Vote.Block]] = true
+	}
+	for hash, block := range h.blocks {
+		if !kept[block] && h.certified(hash) == nil {
+			delete(h.blocks, hash)
+			h.rules.OnDropped(hash)
+		}
+	}
 }
 
 // certified returns a certificate that vouches for a block, or nil. The lock is preferred, since

@@ -20,6 +20,10 @@ func (s *Signer) write(batch []staged) error {
 		if err := s.journal.Reset(); err != nil {
 			return err
 		}
+		s.compacted = 0
+	}
+	if err := s.compact(); err != nil {
+		return err
 	}
 	s.written = batch[len(batch)-1].Statement.Height
 	return s.journal.Append(encodeRecords(batch)...)

@@ -63,10 +63,13 @@ type Signer struct {
 	memory Memory
 	staged []staged
 
-	// These belong to the flush. written is the newest height in the journal.
-	journal *disk.Journal
-	log     *blockstore.Store
-	written uint64
+	// These belong to the flush. written is the newest height in the journal, and compacted its size
+	// when it was last written anew.
+	fs        disk.FS
+	journal   *disk.Journal
+	log       *blockstore.Store
+	written   uint64
+	compacted int64
 }
 
 type staged struct {
@@ -84,7 +87,7 @@ func Open(fs disk.FS, log *blockstore.Store, domain chain.Domain, keys []chain.P
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{domain: domain, keys: keys, journal: journal, log: log}
+	s := &Signer{domain: domain, keys: keys, fs: fs, journal: journal, log: log}
 	if err := s.recall(records); err != nil {
 		return nil, errors.Join(err, journal.Close())
 	}

@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -40,6 +41,23 @@ func TestTwoLostDisksOfFourWaitForTheValidatorThatHasTheBlocks(t *testing.T) {
 	for _, n := range wiped {
 		s.await("it has made up for the loss", func() bool { return !n.knowsLoss })
 	}
+}
+
+func TestTwoRestoredBackupsOfFourWaitForTheValidatorThatHasTheBlocks(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, calmPlan(4, 0))
+	c := s.provider()
+	keeper, restored, laggard := c.nodes[0], c.nodes[1:3], c.nodes[3]
+	rejoin, backups := s.isolate(laggard), backUp(restored)
+	s.grow(c, 5)
+	keeper.kill()
+	for _, n := range restored {
+		n.replaceDisk(backups[n])
+		n.start()
+	}
+	rejoin()
+	s.runFor(30 * time.Second)
+	knownbug.Expect(t, "two-restored-backups-fork", func(t require.TestingT) { require.Nil(t, s.violation) })
 }
 
 func TestAWipedFounderDoesNotTakeItselfForAQuorum(t *testing.T) {

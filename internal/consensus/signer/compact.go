@@ -1,0 +1,63 @@
+package signer
+
+import (
+	"errors"
+
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+)
+
+// draftName is where the journal is written anew. Until it is renamed, nothing reads it.
+const draftName = fileName + ".new"
+
+// compact keeps a height that goes through rounds from filling the journal, which is otherwise emptied only
+// at a new height. It waits for the file to double, so the copying costs no more than the writing did.
+func (s *Signer) compact() error {
+	if s.journal.Size() <= 2*max(s.compacted, emptyAbove) {
+		return nil
+	}
+	reader, raws, err := disk.OpenJournal(s.fs, fileName)
+	if err != nil {
+		return err
+	}
+	records, err := decodeRecords(raws)
+	if err = errors.Join(err, reader.Close()); err != nil {
+		return err
+	}
+	draft, _, err := disk.OpenJournal(s.fs, draftName)
+	if err != nil {
+		return err
+	}
+	if err = draft.Reset(); err == nil {
+		err = draft.Append(stillNeeded(records)...)
+	}
+	if err == nil {
+		err = s.fs.Rename(draftName, fileName)
+	}
+	if err != nil {
+		return errors.Join(err, draft.Close())
+	}
+	old := s.journal
+	s.journal, s.compacted = draft, draft.Size()
+	return old.Close()
+}
+
+// stillNeeded encodes the records of the newest round, and of that height's earlier rounds the newest lock and every
+// block. Any of those blocks may have a certificate that this node has not seen, whose holders will ask for it.
+func stillNeeded(records []record) (raws [][]byte) {
+	lock := -1
+	for i, r := range records {
+		if r.Lock != nil {
+			lock = i
+		}
+	}
+	for i, r := range records {
+		if newest := records[len(records)-1].Statement.Position; r.Statement.Position != newest {
+			if r.Opening = nil; r.Statement.Height != newest.Height || r.Block == nil && i != lock {
+				continue
+			}
+		}
+		raws = append(raws, codec.Encode(&r))
+	}
+	return raws
+}

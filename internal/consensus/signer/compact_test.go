@@ -1,0 +1,74 @@
+package signer
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/storage/disk/memdisk"
+)
+
+// A stall is a height with one prepared block, whose later rounds are all skipped.
+type stall struct {
+	fs     *memdisk.Disk
+	signer *Signer
+	set    *chain.Set
+	lock   *chain.Certificate
+	block  *chain.Block
+	round  uint32
+}
+
+func newStall(t *testing.T) *stall {
+	s := &stall{fs: memdisk.New(), block: &chain.Block{Body: []byte("body")}, lock: &chain.Certificate{Statement: statement(chain.KindPrepare, 1, 0, 'X')}}
+	s.signer, s.set = open(t, s.fs)
+	_, err := sign(s.signer, s.set, s.lock.Statement, Grounds{Block: s.block})
+	require.NoError(t, err)
+	return s
+}
+
+func (s *stall) skip() error {
+	opening := &chain.Certificate{Statement: statement(chain.KindSkip, 1, s.round, 0), Signatures: make([]chain.Signature, chain.MaxValidators)}
+	_, err := sign(s.signer, s.set, statement(chain.KindSkip, 1, s.round+1, 0), Grounds{Opening: opening, Lock: s.lock})
+	if err == nil {
+		s.round++
+	}
+	return err
+}
+
+func (s *stall) requireRecalled(t *testing.T, fs *memdisk.Disk) {
+	reopened, _ := open(t, fs)
+	memory := reopened.Memory()
+	require.GreaterOrEqual(t, memory.Position.Round, s.round)
+	require.Equal(t, memory.Position.Round, memory.Opening.Round+1)
+	require.Equal(t, s.lock.Statement, memory.Lock.Statement)
+	require.Len(t, memory.Blocks, 1)
+	require.Equal(t, s.block.Body, memory.Blocks[0].Body)
+}
+
+func TestSkippedRoundsDoNotFillTheJournal(t *testing.T) {
+	s := newStall(t)
+	for range 1500 {
+		require.NoError(t, s.skip())
+	}
+	require.Less(t, s.signer.journal.Size(), int64(3*emptyAbove))
+	s.requireRecalled(t, s.fs)
+}
+
+func TestACrashWhileTheJournalIsWrittenAnewLosesNothing(t *testing.T) {
+	full := newStall(t)
+	for full.signer.journal.Size() <= 2*emptyAbove {
+		require.NoError(t, full.skip())
+	}
+	for operation, done := 0, false; !done; operation++ {
+		s := *full
+		s.fs = full.fs.Clone()
+		s.signer, _ = open(t, s.fs)
+		s.fs.FailAfter(operation)
+		done = s.skip() == nil
+		s.fs.FailAfter(-1)
+		s.fs.Crash(rand.New(rand.NewPCG(uint64(operation), 0)))
+		s.requireRecalled(t, s.fs)
+	}
+}
