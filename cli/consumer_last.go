@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 
 	"harbor/app"
 	"harbor/chain"
@@ -65,40 +67,53 @@ func (s *lastState) succession() chain.Succession {
 // findLastState exports the newer of a validator's own copy, if there is one, and what the ledger's nodes can
 // prove. record is the provider's, or zero if that cannot be read.
 func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, own *supervisor.LastState) (*lastState, error) {
-	newest, err := ledger.Newest(ctx)
-	if err == nil && (own == nil || newest.Header.Height > own.Header.Height) {
+	if madeNoBlock(ctx, ledger, record, own) {
 		return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
-			newest, err := ledger.Export(ctx, path)
+			holders, err := p.ledger(ctx, chain.ProviderName)
 			if err != nil {
 				return nil, err
 			}
-			return &newest.Header, nil
+			return &chain.Header{State: record.FirstState, Time: record.LaunchTime}, holders.GetFirstState(ctx, record.FirstState, path)
 		})
 	}
-	if own != nil && own.Header.Height > 0 {
+	newest, err := ledger.Newest(ctx)
+	switch {
+	case own != nil && own.Header.Height > 0 && (err != nil || own.Header.Height >= newest.Header.Height):
 		return successorOf(ledger, own.Path, &own.Header)
-	}
-	if !madeNoBlock(ctx, ledger, record, own) {
-		return nil, cmp.Or(err, fmt.Errorf("no node of %s has a block", ledger.Name()))
+	case err != nil:
+		return nil, err
 	}
 	return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
-		holders, err := p.ledger(ctx, chain.ProviderName)
+		newest, err := ledger.Export(ctx, path)
 		if err != nil {
 			return nil, err
 		}
-		return &chain.Header{State: record.FirstState, Time: record.LaunchTime}, holders.GetFirstState(ctx, record.FirstState, path)
+		return &newest.Header, nil
 	})
 }
 
-// madeNoBlock needs a node that says so, since the silence of all would not.
+// madeNoBlock needs a node that says so, since the silence of all would not, and none that says otherwise.
 func madeNoBlock(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, own *supervisor.LastState) bool {
-	if record.State != provider.StateRetired || record.ReportedHeight > 0 || ledger.Seen() > 0 {
+	if record.State != provider.StateRetired || record.ReportedHeight > 0 || own != nil && own.Header.Height > 0 {
 		return false
 	}
-	if status, err := ledger.Status(ctx); err == nil && (status.Height > 0 || status.Node.GetCaughtUp()) {
-		return status.Height == 0
+	ctx, cancel := context.WithTimeout(ctx, statusWithin)
+	defer cancel()
+	var hasNone, hasSome atomic.Bool
+	var asking sync.WaitGroup
+	for _, url := range ledger.Nodes() {
+		asking.Go(func() {
+			switch status, err := ledger.At(url).Status(ctx); {
+			case err != nil:
+			case status.Height > 0:
+				hasSome.Store(true)
+			case status.Node.GetCaughtUp():
+				hasNone.Store(true)
+			}
+		})
 	}
-	return own != nil
+	asking.Wait()
+	return !hasSome.Load() && ledger.Seen() == 0 && (own != nil || hasNone.Load())
 }
 
 func throughScratchFile(ledger *client.Ledger, fetch func(path string) (*chain.Header, error)) (last *lastState, _ error) {

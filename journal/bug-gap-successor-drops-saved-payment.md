@@ -13,6 +13,6 @@ and refuses one below the provider's `reported_height`. If the validator has dat
 [The design](the-end-of-a-ledger.md) has the options.
 
 **Test.** `TestASuccessorLacksNothingThatAnApproversOwnNodeHeld`. Relays are paused before the payment and all nodes are stopped, so only the copies know of it.
-Its first run failed because the copy was written to an empty path, and the supervisor logs such a failure only after a minute of tries.
+Its first run failed because the copy was written to an empty path, and the supervisor then logged a failure only after a minute of tries. It now warns at once.
 
 **Cost.** One snapshot on each validator's disk for each retired ledger, and a local status call every 2 s. Validators who agree on an earlier state must now pass `--force` with `--state`.

@@ -43,6 +43,7 @@ type cluster struct {
 	// checkpoint is given to the members that start from now on.
 	checkpoint *light.Checkpoint
 	liable     light.Liable
+	retired    bool
 }
 
 type letter struct {
@@ -117,10 +118,12 @@ func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *ch
 }
 
 // start adds a member that has no link yet.
-func (c *cluster) start(keys ...chain.PrivateKey) *member {
+func (c *cluster) start(keys ...chain.PrivateKey) *member { return c.startOn(memdisk.New(), keys...) }
+
+func (c *cluster) startOn(disk *memdisk.Disk, keys ...chain.PrivateKey) *member {
 	rules, genesis, tree := c.origin()
 	c.genesis = genesis
-	m := &member{cluster: c, index: len(c.members), disk: memdisk.New(), paused: map[peer.ID]time.Duration{}}
+	m := &member{cluster: c, index: len(c.members), disk: disk, paused: map[peer.ID]time.Duration{}}
 	for _, key := range keys {
 		m.keys = append(m.keys, key.Public())
 	}
@@ -128,7 +131,8 @@ func (c *cluster) start(keys ...chain.PrivateKey) *member {
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
 		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2, Checkpoint: c.checkpoint, Liable: c.liable,
-		Disk: m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
+		Retired: func() bool { return c.retired },
+		Disk:    m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},
 	})
 	require.NoError(c.t, err)

@@ -49,9 +49,9 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	return true
 }
 
-// takesPart is false at a height that is known to be decided already, and once a twin is seen.
+// takesPart is false at a height that is known to be decided already, once a twin is seen, and on a retired ledger.
 func (e *Engine) takesPart() bool {
-	return e.height.rules.Self >= 0 && !e.claims.Behind && e.health.twin == "" && e.flushedPosition() == e.height.round.Position
+	return e.height.rules.Self >= 0 && !e.claims.Behind && e.health.twin == "" && !e.config.Retired() && e.flushedPosition() == e.height.round.Position
 }
 
 func (e *Engine) maySign() bool {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,14 +28,9 @@ type metrics struct {
 	transfers *transferWatch
 
 	with promauto.Factory
-	// retired is the provider's word, which a consumer that was halted until it timed out never hears.
-	retired atomic.Bool
 
 	started, lastBlock chain.Time
 }
-
-// MarkRetired tells the node that the provider has retired its ledger, so that no alert fires for it.
-func (n *Node) MarkRetired() { n.metrics.retired.Store(true) }
 
 // NameBuild adds the metric that describes the node's program. It is called once.
 func (n *Node) NameBuild(version, commit string) {
@@ -120,7 +114,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("block_age_seconds", "The age of the newest final block.", time.Since(status.Time.Std()).Seconds())
 	flag("caught_up", "Whether the node answers queries.", status.CaughtUp)
 	flag("halted", "Whether the lease has run out.", status.Halted)
-	flag("retired", "Whether the ledger is retired, and the node runs only for readers.", g.metrics.retired.Load() || head.Retiring && time.Now().After(head.RetireAt.Std()))
+	flag("retired", "Whether the ledger is retired, and the node runs only for readers.", g.isRetired() || head.Retiring && time.Now().After(head.RetireAt.Std()))
 	flag("stalled", "Whether blocks have stopped for another reason.", status.Stalled)
 	flag("in_set", "Whether this node's validator is in the set.", status.Validator != "")
 	flag("signing", "Whether this node may vote.", status.Signing)

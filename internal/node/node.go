@@ -56,6 +56,8 @@ type Config struct {
 	Consent Consent
 	// Liable, on a consumer, asks the provider about a set that the checkpoint does not cover.
 	Liable light.Liable
+	// Retired is set if the ledger is already known to have ended.
+	Retired *Retirement
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
 	KeepBlocks uint64
 	// Index keeps an index of accounts, for their histories. It needs every block.
@@ -97,7 +99,8 @@ type Node struct {
 
 	head, turn, caughtUp signal
 	// newest is the head as last announced, so that no receipt waits for the hold on the engine.
-	newest atomic.Pointer[ledger.Head]
+	newest     atomic.Pointer[ledger.Head]
+	retirement atomic.Pointer[Retirement]
 	// verifying admits one batch of signatures at a time, and delivering one packet or piece of evidence,
 	// so that a flood leaves consensus its share.
 	verifying, delivering sync.Mutex
@@ -137,6 +140,7 @@ func Start(config Config) (_ *Node, err error) {
 	}()
 	go n.everySecond(logSignaturePath(n.config.Log))
 	n.metrics = newMetrics(n)
+	n.Retire(config.Retired)
 	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
 	n.rules.Watch = &ledger.Watch{OnFault: n.handlers.onFault}
 	// It starts first, since a restart may meet the same handler as it replays a block.
@@ -170,7 +174,7 @@ func (n *Node) startEngine() (err error) {
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss, Nonce: drawNonce(),
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
-		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work,
+		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired,
 	})
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 	if err := s.handlers.stuck(); err != nil {
 		return nil, nil, err
 	}
-	if !s.engine.CaughtUp() {
+	if !s.isReadable() {
 		return nil, nil, engine.ErrCatchingUp
 	}
 	head, version = s.engine.PinHead()
@@ -37,6 +37,7 @@ func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinH
 
 func (s service) Status() (status server.Status) {
 	s.with(func(e *engine.Engine) { status.Status = e.Status() })
+	status.CaughtUp = status.CaughtUp || s.isReadable()
 	if err := s.handlers.stuck(); err != nil {
 		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()
 	}

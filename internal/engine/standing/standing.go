@@ -23,6 +23,8 @@ type Claims struct {
 	Peers *peerset.Set
 	// Recovery has the answers that peers gave after the start. It is nil for a node without a key.
 	Recovery *consensus.Recovery
+	// Halted reports whether the lease of the node's newest block has run out.
+	Halted func() bool
 	// StartTime is when the node started.
 	StartTime chain.Time
 
@@ -97,7 +99,7 @@ func (c *Claims) heightOfAThird() uint64 {
 // isLevel reports whether the node holds every block that peers had finished with when it started.
 func (c *Claims) isLevel() bool {
 	if c.Recovery != nil {
-		return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1})
+		return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1}) || c.isHaltedWithAThird()
 	}
 	// A follower meets too few validators for a quorum, so it goes by most of those that it does.
 	level, ahead := 0, 0
@@ -109,6 +111,30 @@ func (c *Claims) isLevel() bool {
 		}
 	}
 	return level > ahead
+}
+
+// isHaltedWithAThird reports whether over a third of the power stands at this very height past the lease, and no
+// validator is ahead. Then no later block can have been built on, and a quorum may never come back to say so.
+// An emptied disk stands at the first height, so it vouches for nothing.
+func (c *Claims) isHaltedWithAThird() bool {
+	if c.height <= 1 || c.Recovery.HasLostData() || !c.Halted() {
+		return false
+	}
+	set := c.Peers.Members()
+	var power uint64
+	for seat, member := range set.Members() {
+		level := seat == c.Peers.Self()
+		for _, p := range c.Peers.At(seat) {
+			if p.Claimed > c.height {
+				return false
+			}
+			level = level || p.Claimed == c.height
+		}
+		if level {
+			power += member.Power
+		}
+	}
+	return set.IsOverThird(power)
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from, by what peers have said.

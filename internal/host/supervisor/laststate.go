@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -53,6 +54,8 @@ func ReadLastState(h home.Home, domain chain.Domain) (LastState, error) {
 	})
 }
 
+var errNotReady = errors.New("the node is not ready")
+
 // KeepLastState brings the home's copy up to the last block that the validator's own node holds.
 func KeepLastState(ctx context.Context, h home.Home, config *Config, genesis *chain.Genesis) error {
 	connections, url := api.NewHTTPClient(), config.Node(h, genesis).API
@@ -62,7 +65,7 @@ func KeepLastState(ctx context.Context, h home.Home, config *Config, genesis *ch
 	defer cancel()
 	status, err := own.GetStatus(brief, &harborv1.GetStatusRequest{})
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNotReady, err)
 	}
 	if status.Network != genesis.Network.String() || chain.LedgerID(status.LedgerId) != genesis.Ledger {
 		return errors.New("another ledger has taken its ports")
@@ -73,7 +76,7 @@ func KeepLastState(ctx context.Context, h home.Home, config *Config, genesis *ch
 	case err == nil && kept.Header.Height >= status.Height:
 		return nil
 	case status.Height == 0 && !status.Node.GetCaughtUp():
-		return errors.New("the node has not caught up")
+		return fmt.Errorf("%w: it has not caught up", errNotReady)
 	case status.Height == 0:
 		return home.WriteFile(path, nil)
 	}

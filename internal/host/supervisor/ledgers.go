@@ -26,8 +26,9 @@ type ledger struct {
 	// retired is the provider's record of the ledger, once that says so.
 	retired     atomic.Pointer[staking.Ledger]
 	relayPaused atomic.Bool
-	// keeping is held while its LastState is written.
-	keeping sync.Mutex
+	// keeping is held while its LastState is written, and guards keepFails.
+	keeping   sync.Mutex
+	keepFails bool
 	// remote is the node as the relay sees it. The supervisor's mu guards it.
 	remote relay.Node
 	// keys are those that the node last started with, while it may need them. The supervisor's keeping guards them.
@@ -118,7 +119,11 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 		}
 	}
 	command := child.Command{Program: program, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
-	return p, p.start(command, order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Retired: l.retired.Load() != nil})
+	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked}
+	if record := l.retired.Load(); record != nil {
+		first.Retired, first.Reached = true, record.ReportedHeight
+	}
+	return p, p.start(command, first)
 }
 
 // programFor returns the installed program that runs a ledger. Nothing is ever downloaded.

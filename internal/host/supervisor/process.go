@@ -11,6 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/flow"
 	"harbor/internal/host/child"
+	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
 
@@ -19,8 +20,9 @@ import (
 type order struct {
 	Serial  uint64            `json:"serial"`
 	Blocked []chain.PublicKey `json:"blocked,omitempty"`
-	// Retired is the provider's word on the ledger.
-	Retired bool `json:"retired,omitempty"`
+	// Retired is the provider's word on the ledger, and Reached the height up to which it has then read it.
+	Retired bool   `json:"retired,omitempty"`
+	Reached uint64 `json:"reached,omitempty"`
 	// Machine is what the node shares its cores with.
 	Machine flow.Machine `json:"machine,omitzero"`
 	// Questions are those still open. A node answers each once.
@@ -28,6 +30,13 @@ type order struct {
 	// Only the first order has a Config, and says which ledger to run.
 	Config *Config        `json:"config,omitempty"`
 	Ledger chain.LedgerID `json:"ledger,omitempty"`
+}
+
+func (o *order) retirement() *node.Retirement {
+	if !o.Retired {
+		return nil
+	}
+	return &node.Retirement{Reached: o.Reached}
 }
 
 // A notice goes from a node to its supervisor.
@@ -68,7 +77,7 @@ type process struct {
 
 func (p *process) start(command child.Command, first order) (err error) {
 	p.unsent, p.noticed = sleep.NewBell(), make(chan struct{})
-	p.started, p.want.Blocked, p.want.Retired = time.Now(), first.Blocked, first.Retired
+	p.started, p.want.Blocked, p.want.Retired, p.want.Reached = time.Now(), first.Blocked, first.Retired, first.Reached
 	if p.Process, err = child.Start(command, p.receive); err == nil {
 		go p.send(first)
 	}
@@ -109,10 +118,10 @@ func (p *process) block(keys []chain.PublicKey) (serial uint64) {
 	return p.want.Serial
 }
 
-func (p *process) retire() {
+func (p *process) retire(reached uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.want.Retired = true
+	p.want.Retired, p.want.Reached = true, reached
 	p.unsent.Ring()
 }
 

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harbor/chain"
@@ -9,12 +10,11 @@ import (
 	"harbor/internal/host/home"
 )
 
-const (
-	// A retired ledger's node may still fetch blocks from its peers, so its copy is compared with it this often.
-	keepEvery = 2 * time.Second
-	// longestKeepPause keeps a copy that cannot be written, as on a full disk, from being tried without rest.
-	longestKeepPause = time.Minute
-)
+// A retired ledger's node may still fetch blocks from its peers, so its copy is compared with it this often.
+const keepEvery = 2 * time.Second
+
+// restPerWork keeps a large copy that cannot be finished, as on a full disk, from taking the host.
+const restPerWork = 10
 
 // retire marks a ledger that the provider has retired, and tells its node. The record goes on the disk, since
 // after a restart the node and the relay are at work before the provider has been read.
@@ -26,7 +26,7 @@ func (s *supervisor) retire(l *ledger, record *staking.Ledger) {
 		s.retirements.Ring()
 	}
 	if p := l.state().process; p != nil {
-		p.retire()
+		p.retire(record.ReportedHeight)
 	}
 }
 
@@ -41,22 +41,14 @@ func recallRetirement(h home.Home, genesis *chain.Genesis) *staking.Ledger {
 
 // keepLastStates keeps a LastState of each retired ledger, until ctx ends.
 func (s *supervisor) keepLastStates(ctx context.Context) {
-	for pause := keepEvery; ; {
+	for {
 		var again <-chan time.Time
-		failed := false
+		began := time.Now()
 		for _, l := range s.all() {
-			if l.retired.Load() == nil {
-				continue
+			if l.retired.Load() != nil {
+				s.keepLastState(ctx, l)
+				again = time.After(max(keepEvery, restPerWork*time.Since(began)))
 			}
-			again = time.After(pause)
-			if err := s.keepLastState(ctx, l); err != nil && ctx.Err() == nil {
-				if failed = true; pause == longestKeepPause {
-					l.log.Warn("the last state of this retired ledger could not be kept", "cause", err)
-				}
-			}
-		}
-		if pause = min(2*pause, longestKeepPause); !failed {
-			pause = keepEvery
 		}
 		select {
 		case <-again:
@@ -67,13 +59,21 @@ func (s *supervisor) keepLastStates(ctx context.Context) {
 	}
 }
 
-func (s *supervisor) keepLastState(ctx context.Context, l *ledger) error {
+// keepLastState warns once of a run of failures. The watch reports a node that is down.
+func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 	l.keeping.Lock()
 	defer l.keeping.Unlock()
 	if l.state().process == nil {
-		return nil
+		return
 	}
-	return KeepLastState(ctx, s.Home, s.config.Load(), l.genesis)
+	err := KeepLastState(ctx, s.Home, s.config.Load(), l.genesis)
+	if errors.Is(err, errNotReady) || ctx.Err() != nil {
+		return
+	}
+	if err != nil && !l.keepFails {
+		l.log.Warn("the last state of this retired ledger could not be kept", "cause", err)
+	}
+	l.keepFails = err != nil
 }
 
 // vacate keeps the last state of the ledger whose ports a new one is about to take. That can be in the very
@@ -81,9 +81,7 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) error {
 func (s *supervisor) vacate(ctx context.Context, next *chain.Genesis) {
 	for _, l := range s.all() {
 		if l.genesis.Slot == next.Slot && l.genesis.ProviderHeight < next.ProviderHeight {
-			if err := s.keepLastState(ctx, l); err != nil {
-				l.log.Warn("the last state of this retired ledger could not be kept", "cause", err)
-			}
+			s.keepLastState(ctx, l)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (s Site) serve(parent *child.Link) error {
 		return err
 	}
 	cores := newCoreShare()
-	config.Blocked, config.Cores = first.Blocked, cores.grant
+	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
 	running, err := s.Start(config)
 	if err != nil {
 		return err
@@ -56,9 +56,7 @@ func (s Site) serve(parent *child.Link) error {
 		defer close(hungUp)
 		var taken uint64
 		for next := first; parent.Send(notice{Obeyed: next.Serial}) == nil; {
-			if next.Retired {
-				running.MarkRetired()
-			}
+			running.Retire(next.retirement())
 			if next = (order{}); parent.Receive(&next) != nil {
 				return
 			}
