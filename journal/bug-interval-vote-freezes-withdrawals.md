@@ -27,6 +27,9 @@ height if the setting already had that value, which the provider keeps.
 `TestAVoteOnTheBlockIntervalLeavesEveryDeadlineItsLength` (six cases) and `TestAWaitThatAVoteStretchedUnderOlderRulesShrinksAtTheMove` fail without the fix.
 `TestAVoteForFasterBlocksRetiresNoHealthyConsumer` holds the consumer's count. `TestVotesAmidARetirementRaiseNoFalseAlarm` sets the audit against 24 histories of votes; 400 passed once.
 
+The tester's own scene no longer gets past its vote: it leaves `retire_after` at four blocks, which [is now refused](bug-healthy-consumer-retired.md). The limit was not lowered for it, since an
+acknowledgement's round trip alone can take over four blocks. With `retire_after=11s` and nothing else changed, the bound is 27 s. The last release paid after 57 s, and this one after 24.
+
 ## The cost
 
 Each vote can round a wait up by a block. A client of the last release works out deadlines in the old way, so after such a vote it may show another height than the provider uses.

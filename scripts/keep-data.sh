@@ -53,7 +53,7 @@ harbor keys new player
 harbor sponsor add --ledger tessel --from alice --to player --amount 10
 harbor item mint --ledger tessel --from player --item 8
 harbor stake undelegate --from alice --validator v0 --amount 500
-harbor settings vote retire_after=never --from v0
+harbor settings vote retire_after=1h --from v0
 harbor consumer launch brightwater --app lending --from carol --fund alice=1000 --interest-rate 10%
 harbor loan deposit --ledger brightwater --from alice --amount 1000
 harbor loan borrow --ledger brightwater --from alice --amount 400

@@ -33,7 +33,7 @@ func TestOnlyTheStrictRulesRefuseAVoteThatWouldEndAHealthyLedger(t *testing.T) {
 		w.requireFails(app.ErrInvalid, "v0", ballotOfV0(m))
 		old.Do("v0", ballotOfV0(m))
 	}
-	w.Pass(provider.Motion{Terms: &provider.TermsChange{Ledger: w.Consumer("quill").ID(), Fee: new(uint64(chain.MaxAmount))}})
+	w.Pass(provider.Motion{Terms: &provider.TermsChange{Ledger: w.Consumer("quill").ID(), Fee: new(chain.MaxAmount)}})
 }
 
 func TestANetworkWithTightSettingsCanStillVoteOnOthers(t *testing.T) {
