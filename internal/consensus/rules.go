@@ -17,6 +17,8 @@ type Height struct {
 	// Due is when the block should be proposed. Like all instants here, it is on a clock that
 	// never steps.
 	Due time.Duration
+	// Leeway is how much later a leader may propose, if it keeps its beat, because it waits for attendance.
+	Leeway time.Duration
 	// Patience is how long the first round waits for what is overdue.
 	Patience time.Duration
 	// Beat is the longest that a leader stays silent before its proposal.

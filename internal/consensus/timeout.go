@@ -56,6 +56,9 @@ func (r *Rules) expects(roundTrip, workedAt, wait time.Duration) (begun, proposa
 	// The leader may have begun the round a crossing later, and its word takes another.
 	begun = r.current.opened + roundTrip
 	proposalAt = max(r.current.start+roundTrip/2, begun)
+	if r.Leeway > 0 {
+		proposalAt = max(proposalAt, r.Due+r.Leeway+roundTrip/2)
+	}
 	// A block that keeps this validator busy keeps its leader and the others busy too.
 	return begun, min(max(proposalAt, workedAt), proposalAt+2*wait)
 }

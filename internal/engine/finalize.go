@@ -40,7 +40,7 @@ func (e *Engine) finalize(alarm *pace.Alarm) bool {
 		e.fetchCandidate(alarm)
 		return false
 	}
-	if late, attends := h.rules.Attend(e.takesPart() && e.maySign()); attends {
+	if late, attends := h.rules.Attend(e.mayAttend()); attends {
 		e.cast(late)
 	}
 	h.saving = true
@@ -67,10 +67,14 @@ func (e *Engine) onSaved(executed *ledger.Executed, commit *chain.Certificate) {
 	// The rest can wait until clients have their receipts.
 	txBytes := len(executed.Block.Body) - chain.TxsOffset(executed.Block.Body, executed.Body.Txs)
 	if final.Took > 0 {
-		if late := e.pace.IsLate(final.Took); !h.benched && (late || commit.Round == 0) {
+		// A block that may have waited for attendance says nothing of the pace, and clears no late leader.
+		isPlain := h.rules.Leeway == 0
+		if late := e.pace.IsLate(final.Took - h.rules.Leeway); !h.benched && (late || commit.Round == 0 && isPlain) {
 			e.bench.Observe(h.set, h.rules.Schedule.Leader(0), late, e.now())
 		}
-		e.pace.Observe(e.now() - h.rules.RoundStart())
+		if isPlain {
+			e.pace.Observe(e.now() - h.rules.RoundStart())
+		}
 	}
 	e.past.Add(executed.Block.Body)
 	e.peers.Judge(append(h.round.block.Stream().Chores(), h.round.route.Chores()...), e.now())

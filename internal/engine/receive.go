@@ -14,6 +14,10 @@ import (
 // errEarly means that a message is for a position that the node has not reached yet.
 var errEarly = errors.New("the message is early")
 
+// earlyHeights is how far ahead messages are held. A node that fetches blocks trails by a round trip, which may
+// be several of them, and gets back to voting only through the messages that came meanwhile.
+const earlyHeights = 8
+
 // Linked takes the news of a link to a process that holds keys.
 func (e *Engine) Linked(id peer.ID, keys []chain.PublicKey) {
 	if e.stopped() {
@@ -130,6 +134,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onCall(p, m.Call)
 	case m.Answer != nil:
 		e.onAnswer(p, m.Answer)
+	case m.Late != nil:
+		p.LateAt = e.height.rules.Number
 	case m.Window != nil:
 		e.window.Hear(p, m.Window.Rate, e.now())
 	case m.WantCandidate != nil:
@@ -159,13 +165,13 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 	return nil
 }
 
-// atHeight reports whether a message is for the current height. One for the next is early, and any
+// atHeight reports whether a message is for the current height. One for the next few is early, and any
 // later one shows that its sender has blocks that this node lacks.
 func (e *Engine) atHeight(p *peerset.Peer, number uint64) (bool, error) {
 	current := e.height.rules.Number
 	p.Trails = p.Trails && number < current
 	e.noteHeight(p, number)
-	if number == current+1 {
+	if number > current && number <= current+earlyHeights {
 		return false, errEarly
 	}
 	return number == current, nil

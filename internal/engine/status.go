@@ -36,6 +36,8 @@ type Status struct {
 	Absent []string
 	// Problem is something that the operator should see, or empty.
 	Problem string
+	// TooLate is a warning that the validator signs too late to attend, or empty.
+	TooLate string
 }
 
 // health is what the node has last said or learnt of itself.
@@ -47,7 +49,8 @@ type health struct {
 	// passedOver counts the blocks in a row that had room for this node's transactions, and held none.
 	passedOver int
 	// askedAt is when a peer was last asked why the head has not moved.
-	askedAt time.Duration
+	askedAt  time.Duration
+	lateness lateness
 }
 
 const (
@@ -66,7 +69,7 @@ func (e *Engine) Status() Status {
 	status.Stalled, status.Stranded, status.Absent = !status.Halted && e.stalled(), e.Stranded(), e.absent()
 	if h.rules.Self >= 0 {
 		status.Validator = h.set.Members()[h.rules.Self].Name
-		status.Missed = uint64(e.tallies.Missed(status.Validator))
+		status.Missed, status.TooLate = uint64(e.tallies.Missed(status.Validator)), e.latenessProblem()
 	}
 	if status.Problem == "" && status.Stalled && e.recovery.HasLostData() && e.takesPart() && !status.Signing {
 		status.Problem = "this node has lost its data, and signs only once over two thirds of the other validators' power has answered it; " +

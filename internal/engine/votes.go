@@ -49,9 +49,12 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	return true
 }
 
-// takesPart is false at a height that is known to be decided already, once a twin is seen, and on a retired ledger.
-func (e *Engine) takesPart() bool {
-	return e.height.rules.Self >= 0 && !e.claims.Behind && e.health.twin == "" && !e.config.Retired() && e.flushedPosition() == e.height.round.Position
+// takesPart is false at a height that is known to be decided already.
+func (e *Engine) takesPart() bool { return !e.claims.Behind && e.holdsSeat() }
+
+// holdsSeat is false once a twin is seen, on a retired ledger, and at a position that the disk is past.
+func (e *Engine) holdsSeat() bool {
+	return e.height.rules.Self >= 0 && e.health.twin == "" && !e.config.Retired() && e.flushedPosition() == e.height.round.Position
 }
 
 func (e *Engine) maySign() bool {

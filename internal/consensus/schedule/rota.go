@@ -202,6 +202,14 @@ func (r *Rota) IsAway(name string) bool {
 	return lapse != nil && lapse.Away
 }
 
+// LeftOutOf returns how many blocks in a row, up to the rota's own at a height, leave a validator out of their attendance.
+func (r *Rota) LeftOutOf(name string, height uint64) uint64 {
+	if lapse := r.find(name); lapse != nil && lapse.LeftOutSince != 0 {
+		return height + 1 - lapse.LeftOutSince
+	}
+	return 0
+}
+
 // Schedule returns that of the height which comes so many after the next, for the next height's set. Its
 // first leader is certain, as long as that validator stays in the set. ahead is below Horizon.
 func (r *Rota) Schedule(height uint64, ahead int, set *chain.Set) *Schedule {

@@ -58,6 +58,8 @@ func New(p *pace.Pace, now time.Duration) *Leader { return &Leader{pace: p, begu
 type Moment struct {
 	// Due is when the block should be proposed. It must not be opened before OpenFrom.
 	Due, OpenFrom time.Duration
+	// Delay is how much a wait for attendance has added to Due. That wait may end at any moment.
+	Delay time.Duration
 	// Window is how many bytes the block may hold, which can change while it streams.
 	Window int
 	// Work tells how long a block of so many bytes keeps a validator busy.
@@ -184,15 +186,16 @@ func (l *Leader) backlogRoom(fresh int) int {
 // what it missed at once. From then on unused room builds up to half the window, since validators cannot
 // save up their idle time.
 func (l *Leader) accrue(m Moment, now time.Duration) {
-	period, until := l.pace.Period(), min(now, m.Due)
+	due := m.Due - m.Delay
+	period, until := l.pace.Period(), min(now, due)
 	most := max(l.room, m.Window/2)
 	if !l.started || l.bytes == 0 && now-l.begunAt < period/4 {
-		l.started, l.room, l.roomAt, most = true, 0, m.Due-period, m.Window
+		l.started, l.room, l.roomAt, most = true, 0, due-period, m.Window
 	}
 	if until > l.roomAt {
 		l.room, l.roomAt = l.room+int(time.Duration(m.Window)*(until-l.roomAt)/period), until
 	}
 	l.window = m.Window
-	l.lowWater = int(time.Duration(flow.BacklogRoom(m.Window)) * max(period-(m.Due-until), 0) / period)
+	l.lowWater = int(time.Duration(flow.BacklogRoom(m.Window)) * max(period-(due-until), 0) / period)
 	l.room = max(min(l.room, most, l.window-l.bytes), 0)
 }

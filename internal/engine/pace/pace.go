@@ -36,8 +36,10 @@ const (
 	// check and its run.
 	stepsOfBlock = 8
 
-	// AttendanceWait lets the commits of the most distant validators reach a leader.
-	AttendanceWait = 200 * time.Millisecond
+	// AttendanceWait, from when a block is final, lets the commits of a distant region reach the next leader.
+	// LongAttendanceWait, from when that leader's block is due, is for a validator that is later still.
+	AttendanceWait     = 200 * time.Millisecond
+	LongAttendanceWait = time.Second
 	// RelayLead is how long before its proposal a leader wants the relay's packets. On a busy machine
 	// the relay's four calls can take most of that.
 	RelayLead = 500 * time.Millisecond

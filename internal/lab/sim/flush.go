@@ -29,6 +29,7 @@ func (f watchedFile) Sync() error {
 	if before := p.shownBeforeJob; before != nil && p.shown() > *before {
 		p.world.violate(promiseReceipts, "%v showed block %d to its clients, and only then flushed", p, p.shown())
 	}
+	p.flushed = true
 	p.chargeFlush()
 	return f.File.Sync()
 }

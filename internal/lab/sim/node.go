@@ -42,7 +42,9 @@ type node struct {
 	backups   []*memdisk.Disk
 	// slowJobs counts the faults that hold up its background jobs.
 	slowJobs int
-	backed   backed
+	// flushTakes is how long a job that flushes takes besides, in a run without costs.
+	flushTakes time.Duration
+	backed     backed
 	// recoversAt is the block that it must flush to make up for its last loss of data.
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
@@ -86,6 +88,8 @@ type process struct {
 	coresUsed float64
 	// shownBeforeJob is nil unless a job is running.
 	shownBeforeJob *uint64
+	// flushed means that the newest job has flushed.
+	flushed bool
 	// redialAt is when each node that did not answer a dial is tried next.
 	redialAt map[*node]time.Duration
 	// lastDealt is the newest large part that it has sent.
@@ -263,8 +267,13 @@ func (p *process) runJob(usual time.Duration, work, done func()) {
 	}
 	w.after(w.upTo(longest), func() {
 		p.call(func() {
+			p.flushed = false
 			work()
-			w.after(w.upTo(usual/2), func() { p.call(done) })
+			var flush time.Duration
+			if p.flushed {
+				flush = p.flushTakes
+			}
+			w.after(flush+w.upTo(usual/2), func() { p.call(done) })
 		})
 	})
 }

@@ -43,7 +43,11 @@ type Message struct {
 	Echo   *Echo   `codec:"added"`
 	Call   *Call   `codec:"added"`
 	Answer *Answer `codec:"added"`
+	Late   *Late   `codec:"added"`
 }
+
+// Late asks the coming leaders to wait for the sender's commit, since it follows the ledger and yet blocks leave it out.
+type Late struct{}
 
 // A Call asks the receiver for an Answer or, if it names validators, to get theirs.
 type Call struct {
