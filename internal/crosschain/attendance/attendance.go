@@ -7,7 +7,8 @@
 // within one window, and the state seldom changes unless someone comes or goes.
 //
 // Since chain.FairRules, a window pauses while its validator is outside the set, and ends only on the
-// word of leaders with over a third of the power. Before, leaving the set closed it.
+// word of leaders with over a third of the power. Before, leaving the set closed it. Since
+// chain.StrictRules, attending now and then does not put off the end of a window that was never paused.
 package attendance
 
 import (
@@ -110,6 +111,7 @@ func advance(c *app.Context, open []watch, record *ledger.Attendance, window uin
 				continue
 			}
 			w = watch{Validator: member.Name, FirstHeight: record.Height, FirstProviderHeight: record.ProviderHeight, FirstTime: record.Time}
+			w.open(c)
 		}
 		switch attended := w.count(record.Height, present); {
 		case attended*dutyDivisor >= window:
@@ -135,7 +137,12 @@ func (w *watch) ends(c *app.Context, record *ledger.Attendance, present bool, wi
 	if c.Rules < chain.FairRules {
 		return served >= length
 	}
-	return !present && served+hearingBlocks >= length && w.hear(c, record) && served >= length
+	if served+hearingBlocks < length {
+		return false
+	}
+	// In the first half an attendance still voids the hearing, so the witnesses are never those of a window's start alone.
+	keeps := 2*served > length && w.isUnbroken(c)
+	return (keeps || !present) && w.hear(c, record, present, keeps) && served >= length
 }
 
 // count takes in one more block, and returns how many of the window's were attended.

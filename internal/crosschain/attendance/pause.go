@@ -15,8 +15,29 @@ type pause struct {
 
 var pauses = app.NewMap[string, pause]("paused-window")
 
+// unbroken has the FirstTime of each validator's newest window that opened under chain.StrictRules, until that pauses.
+// A minority that moves stake can choose the blocks of a paused one, and collect honest leaders' rare misses.
+var unbroken = app.NewMap[string, chain.Time]("unbroken-window")
+
+func (w *watch) open(c *app.Context) {
+	if c.Rules >= chain.StrictRules {
+		unbroken.Set(c, w.Validator, w.FirstTime)
+	}
+}
+
+func (w *watch) isUnbroken(c *app.Context) bool {
+	if c.Rules < chain.StrictRules {
+		return false
+	}
+	opened, found := unbroken.Get(c, w.Validator)
+	return found && opened == w.FirstTime
+}
+
 // pause puts a window aside, from the first block that its validator has no seat for.
 func (w watch) pause(c *app.Context, height, window uint64) {
+	if w.isUnbroken(c) {
+		unbroken.Delete(c, w.Validator)
+	}
 	if c.Rules >= chain.FairRules {
 		w.count(height, false)
 		pauses.Set(c, w.Validator, pause{Watch: w, Served: height - w.FirstHeight, Length: w.length(c, window)})

@@ -12,9 +12,9 @@ import (
 // set's leaders to add up to a third, and spares the state a change in every block before.
 const hearingBlocks = 512
 
-// A hearing has the leaders that have left a validator out since it last attended.
+// A hearing has the leaders that have left a validator out.
 type hearing struct {
-	// Opened and Attended are those of its window. Once either differs, the hearing is void.
+	// Opened and Attended are those of its window when the hearing began.
 	Opened   chain.Time
 	Attended uint64
 	Leaders  []string
@@ -22,17 +22,17 @@ type hearing struct {
 
 var hearings = app.NewMap[string, hearing]("hearing")
 
-// hear takes a block that leaves a validator out. It reports whether the leaders that have done so since
-// it last attended hold over a third of the power, so that one of them is honest.
-func (w *watch) hear(c *app.Context, record *ledger.Attendance) bool {
+// hear reports whether the leaders that have left a validator out hold over a third of the power, so that one
+// of them is honest. Unless it keeps them, an attendance makes it forget those before.
+func (w *watch) hear(c *app.Context, record *ledger.Attendance, present, keeps bool) bool {
 	h, _ := hearings.Get(c, w.Validator)
-	if h.Opened != w.FirstTime || h.Attended != w.Attended {
+	if h.Opened != w.FirstTime || h.Attended != w.Attended && !keeps {
 		h = hearing{Opened: w.FirstTime, Attended: w.Attended}
 	}
 	if holdOverThird(record.Signers, h.Leaders) {
 		return true
 	}
-	if !slices.Contains(h.Leaders, record.Recorder) {
+	if !present && !slices.Contains(h.Leaders, record.Recorder) {
 		h.Leaders = append(h.Leaders, record.Recorder)
 		h.Leaders = h.Leaders[max(len(h.Leaders)-chain.MaxValidators, 0):]
 		hearings.Set(c, w.Validator, h)

@@ -68,7 +68,7 @@ func (a *attendance) confirm(report *chain.Downtime, rules uint32) error {
 		return fmt.Errorf("it was not in the set for all of the %d blocks up to %d", window, report.Height)
 	case 100*present >= 5*window:
 		return fmt.Errorf("it attended %d of the %d blocks up to %d", present, window, report.Height)
-	case rules >= chain.FairRules && !a.isWitnessed(report):
+	case rules >= chain.FairRules && !a.isWitnessed(report, rules):
 		return errors.New("the leaders that left it out since it last attended hold no more than a third of the power")
 	}
 	return nil
@@ -78,37 +78,67 @@ func (a *attendance) windowOf(report *chain.Downtime) uint64 {
 	return a.timeline.moments[a.records[report.Height].providerHeight].settings.DowntimeWindow
 }
 
-// openings returns the P of each missed block that may have opened a report's window.
+// openings returns the missed blocks that may have opened a report's window, newest first.
 func (a *attendance) openings(report *chain.Downtime) (heights []uint64) {
 	window := a.windowOf(report)
 	var served, present uint64
-	for _, record := range slices.Backward(a.records[:report.Height]) {
-		index, seated := a.timeline.moments[record.providerHeight].set.ByName(report.Validator)
-		if !seated {
-			continue
+	for height := report.Height; height > 0 && 100*present < 5*window; height-- {
+		seated, attended := a.deed(report.Validator, height)
+		if seated {
+			served++
 		}
-		if served++; !record.signers.Has(index) && served >= window {
-			heights = append(heights, record.providerHeight)
-		} else if record.signers.Has(index) {
-			if present++; 100*present >= 5*window {
-				break
-			}
+		if attended {
+			present++
+		} else if seated && served >= window {
+			heights = append(heights, height)
 		}
 	}
 	return heights
 }
 
-func (a *attendance) isWitnessed(report *chain.Downtime) bool {
-	set, heard := a.timeline.moments[report.ProviderHeight].set, map[string]bool{}
+func (a *attendance) deed(validator string, height uint64) (seated, attended bool) {
+	record := &a.records[height-1]
+	index, seated := a.timeline.moments[record.providerHeight].set.ByName(validator)
+	return seated, seated && record.signers.Has(index)
+}
+
+// secondHalf returns the first block that may lie in the second half of a report's window, if that had no pause.
+// Otherwise it returns one past the window's end.
+func (a *attendance) secondHalf(report *chain.Downtime) uint64 {
+	from, height := report.Height+1, report.Height
+	for _, opening := range a.openings(report) {
+		for ; height > opening; height-- {
+			if seated, _ := a.deed(report.Validator, height); !seated {
+				return from
+			}
+		}
+		from = opening + a.windowOf(report)/2
+	}
+	return from
+}
+
+// isWitnessed counts the leaders that left a validator out since it last attended. Under version 4 of the rules it
+// looks past an attendance that ends in the second half of a window without a pause.
+func (a *attendance) isWitnessed(report *chain.Downtime, rules uint32) bool {
+	set, heard, keptFrom := a.timeline.moments[report.ProviderHeight].set, map[string]bool{}, report.Height+1
+	if rules >= chain.StrictRules {
+		keptFrom = a.secondHalf(report)
+	}
 	var power uint64
-	for _, record := range slices.Backward(a.records[:report.Height]) {
-		index, seated := a.timeline.moments[record.providerHeight].set.ByName(report.Validator)
-		if seated && record.signers.Has(index) || set.IsOverThird(power) {
+	isKept := keptFrom <= report.Height
+	for height := report.Height; height > 0 && !set.IsOverThird(power); height-- {
+		seated, attended := a.deed(report.Validator, height)
+		if attended && !isKept {
 			break
 		}
-		if seat, isMember := set.ByName(record.recorder); seated && isMember && !heard[record.recorder] {
-			heard[record.recorder], power = true, power+set.Members()[seat].Power
+		if !seated || attended {
+			continue
 		}
+		recorder := a.records[height-1].recorder
+		if seat, isMember := set.ByName(recorder); isMember && !heard[recorder] {
+			heard[recorder], power = true, power+set.Members()[seat].Power
+		}
+		isKept = height >= keptFrom
 	}
 	return set.IsOverThird(power)
 }

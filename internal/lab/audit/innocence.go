@@ -32,7 +32,8 @@ func (n *innocence) check(b *block) error {
 		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded)) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
 			if n.attendance.confirm(&report, b.rules) == nil {
-				for _, report.FirstProviderHeight = range n.attendance.openings(&report) {
+				for _, opening := range n.attendance.openings(&report) {
+					report.FirstProviderHeight = opening - 1
 					n.inbox.offerDowntime(b, chain.ProviderID, &report, false)
 				}
 			}
