@@ -31,12 +31,12 @@ func TestALedgerThatNeverMadeABlockHasASuccessor(t *testing.T) {
 	sh.await("it is approved", func() bool { return sh.json("consumer show shop")["launch_height"] != 0.0 })
 	sh.run("transfer send --ledger provider --to-ledger shop --from alice --to carol --amount 500")
 	sh.retire("shop")
-	sh.awaitLastStates(1, "v2", "v3")
+	sh.awaitLastStates("v2", "v3")
 	for _, squatter := range squatters {
 		require.NoError(t, squatter.Close())
 	}
 	sh.control(supervisor.Control.Release, "shop")
-	sh.awaitLastStates(1, "v0", "v1")
+	sh.awaitLastStates("v0", "v1")
 
 	path := filepath.Join(t.TempDir(), "state")
 	require.Subset(t, sh.json("consumer export shop --out", path), object{"height": 0.0, "final": true})
@@ -55,7 +55,7 @@ func TestARetiredLedgerStaysReadableAndStillAcrossRestarts(t *testing.T) {
 	owed := sh.balance("bob", "quill")
 	sh.control(supervisor.Control.PauseRelay, "quill")
 	sh.retire("quill")
-	sh.awaitLastStates(1, "v0", "v1", "v2", "v3")
+	sh.awaitLastStates("v0", "v1", "v2", "v3")
 	path := filepath.Join(t.TempDir(), "state")
 	before := sh.json("consumer export quill --out", path)
 

@@ -18,11 +18,11 @@ func (sh shell) awaitRunning(ledger string) {
 	sh.await(ledger+" runs", func() bool { return sh.status(ledger)["state"] == "running" })
 }
 
-// awaitLastStates returns once each validator has its own copy of a retired ledger.
-func (sh shell) awaitLastStates(id int, validators ...string) {
+// awaitLastStates returns once each validator has its own copy of ledger 1, which is retired.
+func (sh shell) awaitLastStates(validators ...string) {
 	for _, validator := range validators {
 		sh.await(validator+" has kept the last state", func() bool {
-			_, err := os.Stat(devnet.ValidatorHome(sh.home, validator).Path("retired", fmt.Sprint(id, ".snapshot")))
+			_, err := os.Stat(devnet.ValidatorHome(sh.home, validator).Path("retired", "1.snapshot"))
 			return err == nil
 		})
 	}
@@ -39,7 +39,7 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 	sh.run("pay --ledger quill --from alice --to bob --amount 777")
 	owed := sh.balance("bob", "quill")
 	sh.retire("quill")
-	sh.awaitLastStates(1, "v0", "v1", "v2", "v3")
+	sh.awaitLastStates("v0", "v1", "v2", "v3")
 	sh.control(supervisor.Control.Hold, "quill")
 
 	const launch, approve = "consumer launch heir --app payments --from alice --wait 0 ", "consumer approve --takes-over quill "

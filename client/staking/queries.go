@@ -33,6 +33,8 @@ var (
 	LedgerDetailQuery = provider.LedgerDetailQuery
 	// LineageQuery says whom a ledger succeeded, and who succeeded it.
 	LineageQuery = provider.LineageQuery
+	// TipQuery gives the newest header that the provider has read of a consumer.
+	TipQuery = provider.TipQuery
 	// VotesQuery gives the motions under way.
 	VotesQuery = provider.VotesQuery
 	// LineQuery gives the books of a ledger's transfers, and PassageQuery those of one. Package transfers reads both for you.
@@ -98,6 +100,8 @@ type (
 	LedgerList = provider.LedgerList
 	// A Lineage is a ledger with its Predecessor, its Successor and its Namesakes.
 	Lineage = provider.Lineage
+	// A Tip is the Height and Hash of a header that can be believed for ever.
+	Tip = provider.Tip
 	// Votes are the motions that are Open, and those that have passed and are Scheduled.
 	Votes = provider.Votes
 	// A Line is the provider's books of a ledger and its successors.
