@@ -37,6 +37,8 @@ type flight struct {
 	written  int
 	accepted bool
 	refuser  *lane
+	// halted are the nodes that have refused it as halted. Any other may hold it from an earlier send.
+	halted []*lane
 	// trouble is the last refusal.
 	trouble error
 	// lapsed is a node's refusal of it as expired. A node says that of one that was saved long ago too, so
@@ -53,6 +55,9 @@ type hold struct {
 }
 
 func (f *flight) isHeldBy(l *lane) bool { return slices.Contains(f.holds, hold{l, l.streams}) }
+
+// passesOver reports whether a node need not be asked again in the search for one that holds the flight.
+func (f *flight) passesOver(l *lane) bool { return !f.accepted && slices.Contains(f.halted, l) }
 
 func (f *flight) forgetHold(l *lane) {
 	f.holds = slices.DeleteFunc(f.holds, func(h hold) bool { return h.lane == l })

@@ -143,6 +143,10 @@ func (s *Sender) endureOutage(now time.Time) {
 
 // place gives a flight the best lane there is, or has it wait while more are tried.
 func (s *Sender) place(f *flight, now time.Time) {
+	if len(f.halted) > 0 && !s.hasUnasked(f) {
+		s.giveUp(f)
+		return
+	}
 	s.revive(f.entry, now)
 	lane := s.ownLane(f, now)
 	if lane == nil && !now.Before(s.graceUntil) {
@@ -162,7 +166,7 @@ func (s *Sender) ownLane(f *flight, now time.Time) *lane {
 			return h.lane
 		}
 	}
-	if f.entry != f.refuser && f.entry.isProvenAlive(f.alarm, now) {
+	if f.entry != f.refuser && !f.passesOver(f.entry) && f.entry.isProvenAlive(f.alarm, now) {
 		return f.entry
 	}
 	return nil
@@ -174,7 +178,7 @@ func (s *Sender) spareLane(f *flight, now time.Time) *lane {
 	for range s.lanes {
 		s.turn = (s.turn + 1) % len(s.lanes)
 		lane := s.lanes[s.turn]
-		if lane.isProvenAlive(f.alarm, now) && !f.isHeldBy(lane) && (lane != f.refuser || !s.hasOtherThan(lane)) {
+		if lane.isProvenAlive(f.alarm, now) && !f.isHeldBy(lane) && !f.passesOver(lane) && (lane != f.refuser || !s.hasOtherThan(lane)) {
 			return lane
 		}
 	}
@@ -232,6 +236,10 @@ func (s *Sender) refused(f *flight, lane *lane, refusal *Refusal, now time.Time)
 	case refusal.Code == api.RefusedAfter && f.tx.After != nil && !f.inquired:
 		f.refuser = lane
 		s.inquire(f)
+	case refusal.Code == api.RefusedHalted && !s.options.Persist && !f.accepted && f.lapsed == nil:
+		// A halt keeps pools as they are, and only the node that holds a transaction knows of it.
+		f.refuser, f.halted = lane, append(f.halted, lane)
+		s.wait(f, now)
 	case f.refuser == nil && s.hasOtherThan(lane):
 		f.refuser = lane
 		s.wait(f, now)
@@ -279,6 +287,10 @@ func (s *Sender) pause(f *flight, lane *lane, now time.Time) {
 
 func (s *Sender) hasOtherThan(other *lane) bool {
 	return slices.ContainsFunc(s.lanes, func(l *lane) bool { return l != other && l.fault == nil })
+}
+
+func (s *Sender) hasUnasked(f *flight) bool {
+	return slices.ContainsFunc(s.lanes, func(l *lane) bool { return l.fault == nil && !f.passesOver(l) })
 }
 
 // troubleOf returns why a flight is held up, or nil if nothing is known to be wrong.

@@ -85,7 +85,9 @@ func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, sieve, d.clients, senderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {
-			if c := &b.candidates[i]; c.Tx != nil && !gate.Saved(c.Tx.ID) {
+			c := &b.candidates[i]
+			// What waits in the pool may be saved when a halt ends, so a refusal would be false.
+			if waits := closed.Code == RefusedHalted && c.Copy; c.Tx != nil && !waits && !gate.Saved(c.Tx.ID) {
 				c.Err = closed
 			}
 		}
