@@ -1,5 +1,5 @@
 import type { PlacedEvent } from "@harbor/client/api";
-import { type Entry, joined } from "./entries.js";
+import { type Entry, joined, movesNothing } from "./entries.js";
 import type { Ledger } from "./network.js";
 import type { Call } from "./poll.js";
 
@@ -97,7 +97,9 @@ async function entriesBetween(
     const added = page.events
       .flatMap(({ event, id, timeMs, cursor }) => (event ? { event, id, timeMs, ...placeOf({ cursor }) } : []))
       .filter((entry) => precedes(entry, end));
-    entries = joined([...entries, ...added], application).slice(-pageEntries - 1);
+    entries = joined([...entries, ...added], application)
+      .filter((entry) => !movesNothing(entry))
+      .slice(-pageEntries - 1);
     if (!precedes(placeOf(page), end)) break;
   }
   stopper.abort();

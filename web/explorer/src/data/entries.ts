@@ -10,6 +10,9 @@ export interface Entry {
   memo?: string;
   /** Its transaction, where a list spans several. */
   id?: string;
+  /** The place of its first event, where a list leaves some events out. */
+  height?: number;
+  index?: number;
 }
 
 /** By application, the kinds of event that come just after the movement that they explain, and just before. */
@@ -24,14 +27,25 @@ const reasons: Record<string, { after: string[]; before: string[] }> = {
 
 const isMovement = ({ kind }: Event) => kind === "transfer" || kind === "asset:moved";
 
+const isTransferNews = ({ kind }: Event) => /^asset:(sent|arrived|returned)$/.test(kind);
+
+/** Reports whether an entry only names an account, as the far end of a transfer. Its funds moved on another ledger, or not at all. */
+export const movesNothing = ({ event, movement }: Entry) => !movement && isTransferNews(event);
+
+function areNeighbours(first: Entry, second: Entry): boolean {
+  if (first.id !== second.id || first.height !== second.height) return false;
+  return first.index === undefined || first.index + 1 === second.index;
+}
+
 /** Joins each movement with its reason. A joined entry keeps the first one's other fields. Joining twice is harmless. */
 export function joined<T extends Entry>(entries: readonly T[], application = ""): T[] {
   const { after = [], before = [] } = Object.hasOwn(reasons, application) ? (reasons[application] ?? {}) : {};
-  const explainsLast = ({ kind }: Event) => after.includes(kind) || /^asset:(sent|arrived|returned)$/.test(kind);
+  const explainsLast = (event: Event) =>
+    after.includes(event.kind) || event.kind === "fee:sponsored" || isTransferNews(event);
   const all: T[] = [];
   for (const entry of entries) {
     const last = all.at(-1);
-    const mayJoin = last && !last.movement && !entry.movement && last.id === entry.id;
+    const mayJoin = last && !last.movement && !entry.movement && areNeighbours(last, entry);
     if (last && entry.event.kind === "asset:memo") all[all.length - 1] = { ...last, memo: entry.event.subject };
     else if (!mayJoin || last.event.amount !== entry.event.amount) all.push(entry);
     else if (isMovement(last.event) && explainsLast(entry.event))
