@@ -1,5 +1,6 @@
 // A node's API as it is, with nothing verified. This entry point holds no cryptography, so it is small.
 
+import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
 import { type Client, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { LedgerService } from "./gen/harbor/v1/ledger_pb.js";
@@ -11,8 +12,18 @@ export * from "./gen/harbor/v1/ledger_pb.js";
 /** One node's calls. `Pipeline` and `PutFirstState` stream their requests, which fetch cannot do. */
 export type Service = Client<typeof LedgerService>;
 
+/** The library's decoder drops a leading U+FEFF, which changes a string's hash. It has only this setting, for all its users. */
+function keepByteOrderMarks(): void {
+  const encoding = getTextEncoding();
+  if (encoding.decodeUtf8(Uint8Array.of(0xef, 0xbb, 0xbf)) !== "") return;
+  const lax = new TextDecoder("utf-8", { ignoreBOM: true });
+  const exact = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true });
+  configureTextEncoding({ ...encoding, decodeUtf8: (bytes, strict) => (strict ? exact : lax).decode(bytes) });
+}
+
 /** Returns the API of the node at a URL. */
 export function connect(url: string, fetch?: typeof globalThis.fetch): Service {
+  keepByteOrderMarks();
   return createClient(LedgerService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch }));
 }
 

@@ -2,7 +2,7 @@ import type { Service } from "./api.js";
 import type { Domain } from "./chain/header.js";
 import type { Operation } from "./chain/transaction.js";
 import type { Cancellable, Ledger } from "./ledger.js";
-import type { Nodes } from "./nodes.js";
+import { checkServes, type Nodes } from "./nodes.js";
 import { checkRequest, type Description, describedOperation } from "./schema.js";
 
 /** A ledger's operations and queries, by name. Get one from Ledger.application. */
@@ -34,9 +34,9 @@ export class Application {
  */
 export function fetchDescription(nodes: Nodes, domain: Domain, signal?: AbortSignal): Promise<Description> {
   const witnesses = new Map<Service, string>();
-  return nodes.ask(async ({ service, options }) => {
-    const { network, ledgerId } = await service.getStatus({}, options);
-    if (network !== domain.network || ledgerId !== domain.ledger_id) throw new Error("it serves another ledger");
+  return nodes.ask(async (attempt) => {
+    const { service, options } = attempt;
+    await checkServes(attempt, domain);
     const { descriptionJson } = await service.getApplication({}, options);
     const agreeing = [...witnesses.set(service, descriptionJson).values()].filter((text) => text === descriptionJson);
     if (agreeing.length < Math.min(nodes.count, 2)) throw new Error("no second node gives the same description");

@@ -1,10 +1,12 @@
 import { shiftPort } from "./api.js";
 import { parsePeriod } from "./chain/time.js";
+import { UnreachableError } from "./errors.js";
 import { History, type Seen } from "./history.js";
+import { parseDistinct } from "./json.js";
 import { type Cancellable, Ledger } from "./ledger.js";
 import type { Checkpoint } from "./light.js";
-import { briefMs, Lineage, type Source } from "./lineage.js";
-import { hashGenesis, required } from "./messages.js";
+import { Lineage } from "./lineage.js";
+import { briefly, findState, type Source } from "./newest.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { openReceipt, type Receipt } from "./receipt.js";
 import { type AskLedger, locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
@@ -72,7 +74,8 @@ export class Client {
 
   /**
    * Returns a ledger by its id, or by its name. A name means the newest ledger that has launched under it. While the
-   * provider is down, that is the one that the profile remembers.
+   * provider is down, the one that the profile remembers serves only if it has a recent block. With no node in reach
+   * it is given for signing, and its first read checks the name.
    */
   async ledger(nameOrId: string | number, options: Cancellable = {}): Promise<Ledger> {
     const name = String(nameOrId);
@@ -81,23 +84,46 @@ export class Client {
       throw new RangeError(`"${name.slice(0, 40)}" is not a ledger's name or id`);
     if (name === providerName) return this.#provider;
     const [known] = [...this.#entries.values()].filter((entry) => entry.name === name).sort((a, b) => b.id - a.id);
-    const signal = AbortSignal.any([options.signal, known && AbortSignal.timeout(briefMs)].filter((one) => !!one));
-    const hint = await this.#provider.queryUnverified<Hint>("ledger", { name }, { signal }).catch((error) => {
-      if (!known || options.signal?.aborted) throw error;
-      return { ...known, state: "" };
-    });
-    const isNewer = !known || (hint.id > known.id && hint.state !== "launching");
-    const { ledger } = isNewer ? await this.#discover(hint, options) : known;
-    if (ledger.name !== name) throw new Error(`a node of the provider gave ledger ${ledger.name} in place of ${name}`);
-    return ledger;
+    const { signal } = options;
+    const entry =
+      known ?? (await this.#discover(await this.#provider.queryUnverified<Hint>("ledger", { name }, options), options));
+    if (entry.name !== name) throw new Error(`a node of the provider gave ledger ${entry.name} in place of ${name}`);
+    let holder = await briefly((brief) => this.#holderOfName(entry, brief), signal);
+    if (holder === undefined) {
+      const state = await findState(entry, signal);
+      if (state === "unreachable") return new Ledger(entry, this.#lineage, (later) => this.#checkName(entry, later));
+      holder = state === "live" ? entry.id : await this.#holderOfName(entry, signal);
+    }
+    return (await this.#entryOf(holder, options)).ledger;
+  }
+
+  /** Returns the id of the newest ledger that has launched under another's name. */
+  async #holderOfName(entry: Entry, signal?: AbortSignal): Promise<number> {
+    try {
+      return Math.max(entry.id, ...(await this.#lineage.relativesOf(entry, signal)).namesakes);
+    } catch (cause) {
+      if (!(cause instanceof UnreachableError)) throw cause;
+      throw new UnreachableError(
+        `${entry.name} shows no recent block, and only the provider can say whether its name has passed to another ` +
+          `ledger; to use it all the same, ask for ledger ${entry.id}`,
+        { cause },
+      );
+    }
+  }
+
+  async #checkName(entry: Entry, signal?: AbortSignal): Promise<void> {
+    if ((await findState(entry, signal)) === "live") return;
+    const holder = await this.#holderOfName(entry, signal);
+    if (holder === entry.id) return;
+    throw new Error(`the name ${entry.name} has passed from ledger ${entry.id} to ledger ${holder}; ask for it again`);
   }
 
   /**
-   * Checks every field of a receipt, given as parsed JSON. It needs a node only if the profile does not know the
+   * Checks every field of a receipt, given as JSON text or parsed. It needs a node only if the profile does not know the
    * ledger yet, or the validator set has moved far from the checkpoint.
    */
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
-    const { receipt, signed } = openReceipt(value);
+    const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
     const id = signed.header.ledger_id;
     const { name, slot } = await this.#entryOf(id, options);
     if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
@@ -128,17 +154,13 @@ export class Client {
   async #discover(hint: Hint, options: Cancellable): Promise<Entry> {
     if (hint.state === "launching") throw new Error(`ledger ${hint.name} awaits its validators' approval`);
     const { nodes, history } = this.#sourceOf(hint.name, hint);
-    const genesis = await nodes.ask(async (attempt) => {
-      const claimed = required((await attempt.service.getGenesis({}, attempt.options)).genesis, "genesis");
-      if ((await history.genesisHash(attempt)) !== hashGenesis(claimed)) throw new Error("it sent a false genesis");
-      return claimed;
-    }, options.signal);
+    const genesis = await nodes.ask((attempt) => history.genesis(attempt), options.signal);
     const place = { id: genesis.ledgerId, slot: genesis.slot };
     return this.#entries.get(place.id) ?? this.#remember(this.#sourceOf(genesis.name, place, history.seen));
   }
 
   #remember(source: Source & Place): Entry {
-    const entry = { ...source, ledger: new Ledger(source.name, source.nodes, source.history, this.#lineage) };
+    const entry = { ...source, ledger: new Ledger(source, this.#lineage) };
     this.#entries.set(source.id, entry);
     return entry;
   }

@@ -1,14 +1,16 @@
 // Reads events block by block, and goes on with the successor of a ledger that has been taken over.
 
+import { Code, ConnectError, type Service } from "./api.js";
 import { formatAddress, parseAddress } from "./chain/address.js";
-import { parseTime } from "./chain/time.js";
 import { UnreachableError } from "./errors.js";
 import type { Block } from "./history.js";
-import { briefMs, type Lineage, type Source, type Takeover } from "./lineage.js";
+import type { Lineage, Takeover } from "./lineage.js";
+import { briefly, findState, newestOf, opinions, type Source } from "./newest.js";
+import { type Attempt, waitMs } from "./nodes.js";
 import { cursorAt, type PlacedEvent, placeEvents } from "./placed.js";
 
-/** A ledger with a block this recent has not been retired, exported and launched again since. */
-const liveMs = 5000;
+/** An UnreachableError that no wait will mend, since every node has pruned the block. */
+class PrunedError extends UnreachableError {}
 
 /** One block's matching events, which may be none, and the cursor that follows the block. */
 export interface EventPage {
@@ -25,17 +27,51 @@ export interface EventOptions {
   after?: string;
   /** Only events from or to this address. */
   account?: string;
-  /** Goes on with new blocks. Otherwise the pages end with the newest. */
+  /** Goes on with new blocks, and waits through outages. Otherwise the pages end with the newest. */
   follow?: boolean;
+  /** Is told why a follower waits, each time that no node has served it. It may throw to end the pages. */
+  waiting?: (cause: UnreachableError) => void;
   signal?: AbortSignal;
 }
 
 /** Yields a page for each block. It reads all results and filters them itself, so a node can leave none out. */
-export async function* readEvents(asked: Source, lineage: Lineage, options: EventOptions): AsyncGenerator<EventPage> {
+export async function* readEvents(
+  asked: Source,
+  lineage: Lineage,
+  options: EventOptions,
+  confirmName: (signal?: AbortSignal) => Promise<void>,
+): AsyncGenerator<EventPage> {
   const { follow = false, signal } = options;
   const account = options.account && formatAddress(parseAddress(options.account));
-  let { source, height, passed } = await startOf(asked, lineage, options);
-  let takeover = await findTakeover(source, lineage, options);
+  const endure = async <T>(step: () => Promise<T>): Promise<T> => {
+    for (;;) {
+      try {
+        return await step();
+      } catch (error) {
+        if (!follow || !(error instanceof UnreachableError) || error instanceof PrunedError) throw error;
+        options.waiting?.(error);
+        await asked.nodes.rest();
+        signal?.throwIfAborted();
+      }
+    }
+  };
+  if (!options.after?.includes("@")) await endure(() => confirmName(signal));
+  let { source, height, passed } = await endure(() => startOf(asked, lineage, options));
+  let takeover = await endure(() => findTakeover(source, lineage, options));
+
+  /** Returns nothing if what it read must be judged again, by a takeover that has come to light. */
+  const readPage = async (last: number): Promise<Block[] | undefined> => {
+    if (takeover) return height <= last ? nextBlocks(source, height, takeover, options) : [];
+    const page = nextBlocks(source, height, undefined, options);
+    // Its nodes may be gone because a successor has its place.
+    await page.catch((error: unknown) => {
+      if (!(error instanceof UnreachableError)) throw error;
+    });
+    // This comes between reading and yielding, since a slow caller may have let a takeover pass.
+    takeover = await findTakeover(source, lineage, options);
+    return takeover ? undefined : page;
+  };
+
   for (;;) {
     const last = takeover?.lastHeight ?? Number.POSITIVE_INFINITY;
     if (takeover && height > last + Number(passed === 0)) {
@@ -44,72 +80,85 @@ export async function* readEvents(asked: Source, lineage: Lineage, options: Even
           `what followed was undone; settle that, and go on from ${cursorAt(takeover.successor, 0)}`,
       );
     }
-    let blocks: Block[] = [];
-    try {
-      if (height <= last) blocks = await nextBlocks(source, height, takeover, options);
-    } catch (error) {
-      // Its nodes may be gone because a successor has its place.
-      if (takeover || !(error instanceof UnreachableError)) throw error;
-      takeover = await findTakeover(source, lineage, options);
-      if (takeover) continue;
-      throw error;
-    }
+    const blocks = await endure(() => readPage(last));
+    if (!blocks) continue;
     for (const block of blocks.slice(0, last - height + 1)) {
-      const events = await placeEvents(source, lineage, block, { passed, account, signal });
+      const events = await endure(() => placeEvents(source, lineage, block, { passed, account, signal }));
       [height, passed] = [height + 1, 0];
       yield { events, cursor: cursorAt(source.id, height) };
     }
     if (blocks.length > 0) continue;
 
     if (takeover) {
-      [source, height, passed] = [await lineage.sourceOf(takeover.successor, signal), 1, 0];
+      const { successor } = takeover;
+      [source, height, passed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0];
       // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
       yield { events: [], cursor: cursorAt(source.id, height) };
-      takeover = await findTakeover(source, lineage, options);
-      continue;
-    }
-    takeover = await findTakeover(source, lineage, options);
-    if (!takeover && !follow) return;
-    if (!takeover) await source.nodes.rest();
+      takeover = await endure(() => findTakeover(source, lineage, options));
+    } else if (follow) await source.nodes.rest();
+    else if (await isAtEnd(source, height, signal)) return;
   }
 }
 
-function nextBlocks(
-  { nodes, history }: Source,
+/** Reports whether a height is the next to come. One node's empty page does not show that. */
+async function isAtEnd(source: Source, height: number, signal?: AbortSignal): Promise<boolean> {
+  const { history, name } = source;
+  const isPast = () => height > history.highest + 1;
+  if (isPast() || (await findState(source, signal)) !== "live") await newestOf(source, signal, height - 1);
+  if (isPast()) {
+    throw new RangeError(
+      `the cursor is past the newest block of ${name}, ${history.highest}; check that it is this ledger's`,
+    );
+  }
+  return height > history.highest;
+}
+
+async function nextBlocks(
+  { name, nodes, history }: Source,
   height: number,
   takeover: Takeover | undefined,
   { follow = false, signal }: EventOptions,
 ): Promise<Block[]> {
+  const wait = follow && !takeover;
+  const pruned = new Set<Service>();
   let emptyAnswers = 0;
-  return nodes.ask(async (attempt) => {
-    const page = await history.blocks(attempt, height, { wait: follow && !takeover });
-    if (page.length > 0) return page;
-    if (height <= Math.max(history.highest, takeover?.lastHeight ?? 0))
+  const read = async (attempt: Attempt) => {
+    const page = await history.blocks(attempt, height, { wait }).catch((error: unknown) => {
+      if (error instanceof ConnectError && error.code === Code.OutOfRange) pruned.add(attempt.service);
+      throw error;
+    });
+    if (page.length === 0 && height <= Math.max(history.highest, takeover?.lastHeight ?? 0))
       throw new Error(`it lacks block ${height}, which is final`);
     // Nothing says where this ledger ended, and a single node may hold its last block.
-    if (takeover && ++emptyAnswers < Math.min(nodes.count, 8)) throw new Error(`it has no block ${height}`);
+    if (page.length === 0 && takeover && ++emptyAnswers < Math.min(nodes.count, opinions))
+      throw new Error(`it has no block ${height}`);
+    return { page, attempt };
+  };
+  try {
+    const { page, attempt } = await nodes.ask(read, signal, wait ? waitMs : 0);
     // A node that has been cut off looks like a ledger with no news, so the next call goes to another.
-    nodes.moveOn(attempt);
+    if (page.length === 0) nodes.moveOn(attempt);
     return page;
-  }, signal);
+  } catch (cause) {
+    if (!(cause instanceof UnreachableError) || pruned.size < nodes.count) throw cause;
+    throw new PrunedError(`no node of ${name} keeps block ${height}: ${cause.message}`, { cause });
+  }
 }
 
-/** Asks about a ledger that has fallen silent. If the provider is silent too, the reader stays where it is and loses nothing. */
+/**
+ * Asks the provider about a ledger that has no recent block. Its silence is an error: a takeover may have undone the
+ * ledger's last blocks, and more events may be on the successor.
+ */
 async function findTakeover(
   source: Source,
   lineage: Lineage,
   { follow, signal }: EventOptions,
 ): Promise<Takeover | undefined> {
-  const { id, name, history } = source;
-  const { time } = history.seen;
-  if (id === 0 || (time && Date.now() - parseTime(time) < liveMs)) return undefined;
-  const brief = AbortSignal.any([AbortSignal.timeout(briefMs), ...(signal ? [signal] : [])]);
-  const heirToName = ([newest]: { id: number }[]) => (follow && newest && newest.id > id ? newest.id : undefined);
-  const hint = await lineage.hint(id, brief).catch(() => undefined);
-  if (!hint || !(hint.successor || heirToName(hint.namesakes))) return undefined;
+  const { id, name } = source;
+  if (id === 0 || (await findState(source, signal)) === "live") return undefined;
   const { takeover, namesakes } = await lineage.relativesOf(source, signal);
-  const heir = heirToName(namesakes);
-  if (takeover || !heir) return takeover;
+  const [heir = 0] = namesakes;
+  if (takeover || !follow || heir < id) return takeover;
   throw new Error(
     `ledger ${id} is retired, and the name ${name} has passed to ledger ${heir}, which has another currency`,
   );
@@ -131,14 +180,15 @@ async function startOf(asked: Source, lineage: Lineage, { after = "0:0", signal 
 
 /** Refuses a cursor without an id if it could be that of an earlier ledger of the name. */
 async function checkNameIsItsOwn(source: Source, lineage: Lineage, cursor: string, signal?: AbortSignal) {
-  const { id, name, nodes } = source;
-  const { genesis } = await nodes.ask(({ service, options }) => service.getGenesis({}, options), signal);
+  const { id, name, nodes, history } = source;
+  if (id === 0) return;
+  const genesis = await briefly((brief) => nodes.ask((attempt) => history.genesis(attempt), brief), signal);
   // A founding ledger is the first of its name, and so can be read while the provider is down.
-  if (!genesis?.providerHeight) return;
-  const earlier = (await lineage.relativesOf(source, signal)).namesakes.find((other) => other.id < id);
+  if (genesis?.providerHeight === 0n) return;
+  const earlier = (await lineage.relativesOf(source, signal)).namesakes.find((other) => other < id);
   if (!earlier) return;
   throw new RangeError(
-    `cursor ${cursor} has no ledger's id, and ledgers ${earlier.id} and ${id} have both had the name ${name}; ` +
-      `add the id of the one that it is from, as in ${cursor}@${earlier.id}`,
+    `cursor ${cursor} has no ledger's id, and ledgers ${earlier} and ${id} have both had the name ${name}; ` +
+      `add the id of the one that it is from, as in ${cursor}@${earlier}`,
   );
 }

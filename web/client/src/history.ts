@@ -1,8 +1,9 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import type { CertifiedHeader } from "./api.js";
+import type { CertifiedHeader, Genesis } from "./api.js";
 import type { Domain, SignedHeader } from "./chain/header.js";
 import { ResultTree } from "./chain/result.js";
 import { parseTime } from "./chain/time.js";
+import { hashGenesis, required } from "./messages.js";
 import { type Attempt, waitMs } from "./nodes.js";
 import type { Trust } from "./trust.js";
 
@@ -59,8 +60,15 @@ export class History {
     return signed;
   }
 
+  /** Returns a consumer's genesis, which its first header proves. */
+  async genesis(attempt: Attempt): Promise<Genesis> {
+    const claimed = required((await attempt.service.getGenesis({}, attempt.options)).genesis, "genesis");
+    if ((await this.#genesisHash(attempt)) !== hashGenesis(claimed)) throw new Error("it sent a false genesis");
+    return claimed;
+  }
+
   /** Returns the hash of the ledger's genesis. A node that has pruned the first block still has its header. */
-  async genesisHash(attempt: Attempt): Promise<string> {
+  async #genesisHash(attempt: Attempt): Promise<string> {
     try {
       return (await this.header(attempt, 1)).header.parent;
     } catch (cause) {

@@ -25,3 +25,19 @@ export function stringifyExact(value: unknown, indent?: number): string {
     typeof part === "number" || typeof part === "bigint" ? numbers.push(part) - 1 : part;
   return replaceNumbers(JSON.stringify(value, mark, indent), (place) => String(numbers[Number(place)]));
 }
+
+/** Is JSON.parse, but refuses an object that has a name twice, in any capitals. Readers differ in which they take. */
+export function parseDistinct(json: string): unknown {
+  const value: unknown = JSON.parse(json);
+  const open: Set<string>[] = [];
+  for (const [token, text, colon] of json.matchAll(/("(?:[^"\\]|\\.)*")(\s*:)?|[{}]/g)) {
+    if (token === "{") open.push(new Set());
+    else if (token === "}") open.pop();
+    else if (text && colon) {
+      const name = (JSON.parse(text) as string).toUpperCase().toLowerCase();
+      if (open.at(-1)?.has(name)) throw new SyntaxError(`the field ${text.slice(0, 40)} appears twice`);
+      open.at(-1)?.add(name);
+    }
+  }
+  return value;
+}

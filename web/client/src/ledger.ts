@@ -5,10 +5,10 @@ import type { Key } from "./chain/key.js";
 import { type Draft, sign, type Transaction } from "./chain/transaction.js";
 import { QueryError } from "./errors.js";
 import { type EventOptions, type EventPage, readEvents } from "./events.js";
-import type { History } from "./history.js";
 import { parseExact, stringifyExact } from "./json.js";
 import type { Lineage } from "./lineage.js";
-import type { Nodes } from "./nodes.js";
+import { newestOf, type Source } from "./newest.js";
+import { checkServes } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
 import type { Description } from "./schema.js";
 import { Dispatch } from "./send.js";
@@ -20,31 +20,35 @@ export interface Cancellable {
 
 /** One ledger of a network. Get one from Client.ledger. */
 export class Ledger {
-  readonly #nodes: Nodes;
-  readonly #history: History;
+  readonly name: string;
+  readonly #source: Source;
+  /** Set until the name by which the ledger was opened is proven to be still its own. It throws if it is not. */
+  #checkName: ((signal?: AbortSignal) => Promise<void>) | undefined;
   readonly #lineage: Lineage;
   /** The sends under way, by id. */
   readonly #sending = new Map<string, Dispatch>();
 
-  constructor(
-    readonly name: string,
-    nodes: Nodes,
-    history: History,
-    lineage: Lineage,
-  ) {
+  constructor(source: Source, lineage: Lineage, checkName?: (signal?: AbortSignal) => Promise<void>) {
+    this.name = source.name;
+    this.#source = source;
     this.#lineage = lineage;
-    this.#nodes = nodes;
-    this.#history = history;
+    this.#checkName = checkName;
+  }
+
+  async #confirmName(signal?: AbortSignal): Promise<void> {
+    await this.#checkName?.(signal);
+    this.#checkName = undefined;
   }
 
   /** What `sign` needs in order to sign without a node. */
   get domain(): Domain {
-    return this.#history.domain;
+    return this.#source.history.domain;
   }
 
   /** Returns the ledger's operations and queries by name. Without a `description` of your own, two nodes must agree on one. */
   async application({ description, signal }: Cancellable & { description?: Description } = {}): Promise<Application> {
-    return new Application(this, description ?? (await fetchDescription(this.#nodes, this.domain, signal)));
+    if (!description) await this.#confirmName(signal);
+    return new Application(this, description ?? (await fetchDescription(this.#source.nodes, this.domain, signal)));
   }
 
   /** Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. */
@@ -62,7 +66,7 @@ export class Ledger {
     if (tx.network !== this.domain.network || tx.ledger_id !== this.domain.ledger_id) {
       throw new RangeError(`the transaction was signed for another ledger than ${this.name}`);
     }
-    const dispatch = new Dispatch(this.name, this.#nodes, this.#history, tx);
+    const dispatch = new Dispatch(this.name, this.#source.nodes, this.#source.history, tx);
     this.#sending.set(tx.id, dispatch);
     try {
       return await dispatch.run(this.#sending.get(tx.after ?? ""), signal);
@@ -73,29 +77,32 @@ export class Ledger {
 
   /** Yields proven events in order, a page for each block. After a takeover it goes on with the successor's. */
   events(options: EventOptions = {}): AsyncGenerator<EventPage> {
-    const source = { id: this.domain.ledger_id, name: this.name, nodes: this.#nodes, history: this.#history };
-    return readEvents(source, this.#lineage, options);
+    return readEvents(this.#source, this.#lineage, options, (signal) => this.#confirmName(signal));
   }
 
-  /** Returns the verified header at a height, or by default one no older than any that this client has seen. */
-  header(height = 0, { signal }: Cancellable = {}): Promise<SignedHeader> {
-    const lowest = height || this.#history.highest;
-    return this.#nodes.ask(async (attempt) => {
-      const signed = await this.#history.header(attempt, height);
-      if (signed.header.height < lowest) throw new Error(`it is behind height ${lowest}`);
-      return signed;
-    }, signal);
+  /** Returns the verified header at a height, or by default the newest, and no older than any that this client has seen. */
+  async header(height = 0, { signal }: Cancellable = {}): Promise<SignedHeader> {
+    await this.#confirmName(signal);
+    const { nodes, history } = this.#source;
+    return height ? nodes.ask((attempt) => history.header(attempt, height), signal) : newestOf(this.#source, signal);
   }
 
   /** Returns what a node says of itself and the ledger. */
-  statusUnverified({ signal }: Cancellable = {}): Promise<GetStatusResponse> {
-    return this.#nodes.ask(({ service, options }) => service.getStatus({}, options), signal);
+  async statusUnverified({ signal }: Cancellable = {}): Promise<GetStatusResponse> {
+    await this.#confirmName(signal);
+    return this.#source.nodes.ask((attempt) => checkServes(attempt, this.domain), signal);
   }
 
   /** Runs an application's query, on one node's word. An honest node's answer is no older than any receipt so far. */
   async queryUnverified<T>(name: string, request: unknown = {}, { signal }: Cancellable = {}): Promise<T> {
-    const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(this.#history.highest) };
-    const answer = await this.#nodes.ask(({ service, options }) => service.query(message, options), signal);
+    await this.#confirmName(signal);
+    const { nodes, history } = this.#source;
+    const message = { name, requestJson: stringifyExact(request), minHeight: BigInt(history.highest) };
+    // An answer does not say whose it is.
+    const [answer] = await nodes.ask(
+      (attempt) => Promise.all([attempt.service.query(message, attempt.options), checkServes(attempt, this.domain)]),
+      signal,
+    );
     if (answer.failure) throw new QueryError(answer.failure, answer.detail);
     return parseExact(answer.answerJson) as T;
   }

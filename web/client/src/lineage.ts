@@ -1,27 +1,10 @@
-// Which ledger took over which. A node's answer only says where to look: the entries of state that it read are proven.
+// Which ledger took over which. All is read from a query's proof, which shows absence too, and nothing from its answer.
 
-import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Reader } from "./chain/codec.js";
-import { provenValue } from "./chain/state.js";
-import type { History } from "./history.js";
-import type { Attempt, Nodes } from "./nodes.js";
-
-/** How long the provider gets for a question that can be put again later. Consumers run on while it is down. */
-export const briefMs = 2000;
-
-/** Where one ledger is read. */
-export interface Source {
-  id: number;
-  name: string;
-  nodes: Nodes;
-  history: History;
-}
-
-/** What the provider's `lineage` query says, as far as it is used. */
-interface Hint {
-  successor?: { id: number };
-  namesakes: { id: number }[];
-}
+import { provenEntries, provenKeys, provenValue } from "./chain/state.js";
+import { isLive, newestOf, type Source } from "./newest.js";
+import type { Attempt } from "./nodes.js";
 
 /** The ledger that took over another, and the other's last block that counts. A takeover under version 2 of the rules has none. */
 export interface Takeover {
@@ -30,14 +13,9 @@ export interface Takeover {
 }
 
 /** A ledger's takeover, if it has had one, and the other ledgers that have launched under its name, newest first. */
-interface Relatives extends Pick<Hint, "namesakes"> {
+interface Relatives {
   takeover?: Takeover;
-}
-
-async function askHint({ service, options }: Attempt, id: number): Promise<Hint> {
-  const answer = await service.query({ name: "lineage", requestJson: JSON.stringify({ id }) }, options);
-  if (answer.failure) throw new Error(answer.detail);
-  return JSON.parse(answer.answerJson) as Hint;
+  namesakes: number[];
 }
 
 export function keyOf(collection: string, id?: number): Uint8Array {
@@ -46,24 +24,66 @@ export function keyOf(collection: string, id?: number): Uint8Array {
   return concatBytes(utf8ToBytes(`${collection}/`), suffix);
 }
 
-/** Runs a query, and returns a reader of the entries that it proves. That gives nothing for one that is proven absent. */
-async function prove({ history }: Source, attempt: Attempt, name: string, request: object) {
+/** A part of a ledger's state, under a verified header. */
+class ProvenState {
+  constructor(
+    readonly root: string,
+    readonly proof: Uint8Array,
+  ) {}
+
+  /** Gives nothing for an entry that is proven absent. */
+  read(collection: string, id?: number): Reader | undefined {
+    const value = provenValue(this.root, this.proof, keyOf(collection, id));
+    return value && new Reader(value);
+  }
+}
+
+/** Runs a query for the entries that it reads, in a state no older than a height. */
+async function prove({ history }: Source, attempt: Attempt, name: string, request: object, lowest = 0) {
   const answer = await attempt.service.query(
-    { name, requestJson: JSON.stringify(request), prove: true },
+    { name, requestJson: JSON.stringify(request), prove: true, minHeight: BigInt(lowest) },
     attempt.options,
   );
   const { header } = await history.believe(attempt, answer.block);
-  return (key: Uint8Array) => {
-    const value = provenValue(header.state, answer.proof, key);
-    return value && new Reader(value);
-  };
+  if (header.height < lowest) throw new Error(`it is behind height ${lowest}`);
+  return new ProvenState(header.state, answer.proof);
 }
 
-/** Returns the name in the provider's record of a ledger, if that has launched. */
-function launchedName(read: (key: Uint8Array) => Reader | undefined, id: number): string | undefined {
-  const record = read(keyOf("a/ledger", id));
-  const [, name, state] = [record?.uint(), record?.string(), record?.string()];
-  return state === "launching" ? undefined : name;
+function hasLaunched(state: ProvenState, id: number): boolean {
+  const record = state.read("a/ledger", id);
+  const [, , stage] = [record?.uint(), record?.string(), record?.string()];
+  return stage !== undefined && stage !== "launching";
+}
+
+/** Returns what a ledger has taken over, or asks to. */
+function claimOf(state: ProvenState, id: number) {
+  const claim = state.read("a/succession", id);
+  if (!claim) return undefined;
+  const [currency, , , predecessor] = [claim.uint(), claim.uint(), claim.uint(), claim.uint()];
+  return { currency, predecessor };
+}
+
+/** Walks back from the newest ledger of a line. */
+function takeoverOf(state: ProvenState, id: number): Takeover | undefined {
+  let successor = state.read("a/heir", claimOf(state, id)?.currency ?? id)?.uint() ?? id;
+  while (successor > id) {
+    const predecessor = claimOf(state, successor)?.predecessor ?? 0;
+    if (predecessor === id) return { successor, lastHeight: state.read("a/handover", successor)?.uint() };
+    successor = predecessor;
+  }
+  return undefined;
+}
+
+/** A key of the index of names ends with the ledger's id, inverted. The ledger's own key gives the rest. */
+function namesakesOf(state: ProvenState, id: number): number[] {
+  const idIn = (key: Uint8Array) => ~new DataView(key.buffer, key.byteOffset).getUint32(key.length - 4) >>> 0;
+  const index = bytesToHex(keyOf("a/ledger-name"));
+  const own = provenEntries(state.root, state.proof).find(
+    ({ key }) => bytesToHex(key).startsWith(index) && idIn(key) === id,
+  );
+  if (!own) throw new Error(`it does not show the name of ledger ${id}`);
+  const all = provenKeys(state.root, state.proof, own.key.subarray(0, -4)).map(idIn);
+  return all.filter((other) => other !== id && hasLaunched(state, other));
 }
 
 /** The lines of ledgers in one network. */
@@ -79,47 +99,30 @@ export class Lineage {
   async currencyOf(source: Source, signal?: AbortSignal): Promise<number> {
     const { id, nodes } = source;
     const askOwn = async (attempt: Attempt) => {
-      const read = await prove(source, attempt, "harbor-transfer", { origin: id, number: 1 });
-      return read(keyOf("b/port"))?.uint() || id;
+      const state = await prove(source, attempt, "harbor-transfer", { origin: id, number: 1 });
+      return state.read("b/port")?.uint() || id;
     };
     // The last nodes of a dead ledger serve its blocks, but may answer no query.
-    const askProvider = () =>
-      this.provider.nodes.ask(async (attempt) => (await this.#claimOf(attempt, id))?.currency ?? id, signal);
+    const askProvider = () => this.#ask(id, (state) => claimOf(state, id)?.currency ?? id, signal);
     const currency = this.#currencies.get(id) ?? (await nodes.askOnce(askOwn, signal).catch(askProvider));
     this.#currencies.set(id, currency);
     return currency;
   }
 
-  /** Returns what the provider says of a ledger's relatives, on one node's word. */
-  hint(id: number, signal?: AbortSignal): Promise<Hint> {
-    return this.provider.nodes.ask((attempt) => askHint(attempt, id), signal);
+  /** Proves which relatives a ledger has, and that it has no other. */
+  relativesOf({ id }: Source, signal?: AbortSignal): Promise<Relatives> {
+    return this.#ask(id, (state) => ({ takeover: takeoverOf(state, id), namesakes: namesakesOf(state, id) }), signal);
   }
 
-  /** Is hint with proof of each relative. A node can keep quiet about one, but loses its turn if it names a false one. */
-  relativesOf({ id, name }: Source, signal?: AbortSignal): Promise<Relatives> {
-    return this.provider.nodes.ask(async (attempt) => {
-      const { successor, namesakes } = await askHint(attempt, id);
-      const read = await prove(this.provider, attempt, "lineage", { id });
-      for (const other of namesakes) {
-        if (launchedName(read, other.id) !== name)
-          throw new Error(`it falsely gave ledger ${other.id} the name ${name}`);
-      }
-      if (!successor) return { namesakes };
-      const claim = await this.#claimOf(attempt, successor.id);
-      if (claim?.predecessor !== id)
-        throw new Error(`it falsely named ledger ${successor.id} as the successor of ${id}`);
-      return { namesakes, takeover: { successor: successor.id, lastHeight: claim.lastHeight } };
+  async #ask<T>(id: number, find: (state: ProvenState) => T, signal?: AbortSignal): Promise<T> {
+    const { provider } = this;
+    // An old state would prove that there is no successor yet.
+    if (!isLive(provider)) await newestOf(provider, signal);
+    const lowest = provider.history.highest;
+    return provider.nodes.ask(async (attempt) => {
+      const state = await prove(provider, attempt, "lineage", { id }, lowest);
+      if (!hasLaunched(state, id)) throw new Error(`it does not show that ledger ${id} has launched`);
+      return find(state);
     }, signal);
-  }
-
-  /** Proves what a ledger has taken over. */
-  async #claimOf(attempt: Attempt, id: number) {
-    const read = await prove(this.provider, attempt, "lineage", { id });
-    // A launch that waits may claim anything, and a state from before it would show that it took over nothing.
-    if (!launchedName(read, id)) throw new Error(`it does not show that ledger ${id} has launched`);
-    const claim = read(keyOf("a/succession", id));
-    if (!claim) return undefined;
-    const [currency, , , predecessor] = [claim.uint(), claim.uint(), claim.uint(), claim.uint()];
-    return { currency, predecessor, lastHeight: read(keyOf("a/handover", id))?.uint() };
   }
 }

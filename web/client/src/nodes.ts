@@ -1,5 +1,6 @@
 import type { CallOptions } from "@connectrpc/connect";
-import { connect, type Service } from "./api.js";
+import { connect, type GetStatusResponse, type Service } from "./api.js";
+import type { Domain } from "./chain/header.js";
 import { CheckpointTooOldError, UnreachableError } from "./errors.js";
 
 /** The longest that a node is asked to hold a call open for news. */
@@ -7,6 +8,10 @@ export const waitMs = 2000;
 
 const callTimeoutMs = waitMs + 2000;
 const pauseMs = 250;
+
+/** How long a node may be silent before more are asked as well, and the most that are added at once. */
+const hedgeMs = 600;
+const widestHedge = 4;
 
 /** The most nodes that are tried between two rests. */
 const triesPerRest = 4;
@@ -30,6 +35,18 @@ export interface Attempt {
   /** The timeout and signal for each of its calls. */
   options: CallOptions;
 }
+
+/** Returns a node's status, unless it serves another ledger. A retired ledger's ports pass to a later one. */
+export async function checkServes({ service, options }: Attempt, domain: Domain): Promise<GetStatusResponse> {
+  const status = await service.getStatus({}, options);
+  if (status.network !== domain.network || status.ledgerId !== domain.ledger_id) {
+    throw new Error("it serves another ledger");
+  }
+  return status;
+}
+
+/** Asks one node, and throws on an answer that does not verify. It may run on several nodes at once. */
+type Read<T> = (attempt: Attempt) => Promise<T>;
 
 /** The nodes of one ledger. Calls stay with one node for as long as it serves them well. */
 export class Nodes {
@@ -55,9 +72,13 @@ export class Nodes {
 
   /** Starts a try at the node whose turn it is. */
   attempt(signal?: AbortSignal): Attempt {
-    const service = this.#services[this.#current];
+    return { service: this.#serviceAt(this.#current), options: { signal, timeoutMs: callTimeoutMs } };
+  }
+
+  #serviceAt(place: number): Service {
+    const service = this.#services[place % this.count];
     if (!service) throw new UnreachableError(`the profile gives no node of ${this.#name}; add one to it`);
-    return { service, options: { signal, timeoutMs: callTimeoutMs } };
+    return service;
   }
 
   /** Gives the turn to the next node, unless a concurrent call has done so already. */
@@ -65,37 +86,74 @@ export class Nodes {
     if (this.#services[this.#current] === service) this.#current = (this.#current + 1) % this.count;
   }
 
-  /** Runs a read on one node after another until it returns. The read throws on an answer that does not verify. */
-  async ask<T>(read: (attempt: Attempt) => Promise<T>, signal?: AbortSignal): Promise<T> {
+  /** Returns the first good answer of any node. `heldMs` is how long the read tells a node to wait for news. */
+  async ask<T>(read: Read<T>, signal?: AbortSignal, heldMs = 0): Promise<T> {
     const deadline = Date.now() + this.patienceMs;
-    for (let tries = 1; ; tries++) {
-      const attempt = this.attempt(signal);
+    for (let rounds = 0; ; rounds++) {
       try {
-        return await read(attempt);
+        return await this.#askAround(read, deadline, heldMs, signal);
       } catch (cause) {
         signal?.throwIfAborted();
-        if (cause instanceof CheckpointTooOldError) throw cause;
-        this.moveOn(attempt);
+        if (cause instanceof CheckpointTooOldError || this.count === 0) throw cause;
         if (Date.now() > deadline)
           throw new UnreachableError(`no node of ${this.#name} gave a good answer; the last failed with ${cause}`, {
             cause,
           });
-        await this.pauseAfter(tries);
+        await this.rest(rounds);
       }
     }
   }
 
   /** Is ask for a read that may be hopeless, such as one about a forgery: each node gets one try. */
-  async askOnce<T>(read: (attempt: Attempt) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    const deadline = Date.now() + this.patienceMs;
-    for (let tries = 1; ; tries++) {
-      const attempt = this.attempt(signal);
-      try {
-        return await read(attempt);
-      } catch (cause) {
-        this.moveOn(attempt);
-        if (tries >= this.count || signal?.aborted || Date.now() > deadline) throw cause;
-      }
+  askOnce<T>(read: Read<T>, signal?: AbortSignal): Promise<T> {
+    return this.#askAround(read, Date.now() + this.patienceMs, 0, signal);
+  }
+
+  /** Asks each node at most once: the next as soon as one fails, and two more, then four at a time, while they are silent. */
+  async #askAround<T>(read: Read<T>, deadline: number, heldMs: number, signal?: AbortSignal): Promise<T> {
+    signal?.throwIfAborted();
+    const [first, stopper] = [this.#current, new AbortController()];
+    const cancel = () => stopper.abort(signal?.reason);
+    let [asked, failed, width] = [0, 0, 1];
+    let hedge: ReturnType<typeof setTimeout> | undefined;
+    const answer = new Promise<{ place: number; value: T }>((resolve, reject) => {
+      const mayAskMore = () => asked < this.count && Date.now() <= deadline && !stopper.signal.aborted;
+      const askNext = () => {
+        const place = first + asked++;
+        clearTimeout(hedge);
+        const silence = setTimeout(() => {
+          width = Math.min(2 * width, widestHedge);
+          for (let added = 0; added < width && mayAskMore(); added++) askNext();
+        }, heldMs + hedgeMs);
+        hedge = silence;
+        // The time that an answer takes to verify is not the node's silence.
+        const options = { signal: stopper.signal, timeoutMs: callTimeoutMs, onHeader: () => clearTimeout(silence) };
+        read({ service: this.#serviceAt(place), options }).then(
+          (value) => resolve({ place, value }),
+          (cause: unknown) => {
+            failed++;
+            if (cause instanceof CheckpointTooOldError) reject(cause);
+            else if (mayAskMore()) askNext();
+            else if (failed === asked) reject(cause);
+          },
+        );
+      };
+      stopper.signal.addEventListener("abort", () => reject(stopper.signal.reason));
+      signal?.addEventListener("abort", cancel);
+      askNext();
+    });
+    try {
+      const { place, value } = await answer;
+      if (place !== first) this.#current = place % this.count;
+      return value;
+    } catch (cause) {
+      // The next call starts with those that this one did not get to.
+      if (this.#current === first) this.#current = (first + asked) % this.count || 0;
+      throw cause;
+    } finally {
+      clearTimeout(hedge);
+      signal?.removeEventListener("abort", cancel);
+      stopper.abort();
     }
   }
 

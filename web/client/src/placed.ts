@@ -4,7 +4,8 @@ import { decodeResult, type Event } from "./chain/result.js";
 import { parseTransaction } from "./chain/transaction.js";
 import { type Deposit, depositAt } from "./deposit.js";
 import type { Block } from "./history.js";
-import type { Lineage, Source } from "./lineage.js";
+import type { Lineage } from "./lineage.js";
+import type { Source } from "./newest.js";
 import { transferAt } from "./transfers.js";
 
 const pageTransactions = 200;

@@ -6,7 +6,7 @@ import { bodyOf, expiryOf, maxLifetimeMs, type Transaction } from "./chain/trans
 import { AfterFailedError, CheckpointTooOldError, ExpiredError, RefusedError, UndecidedError } from "./errors.js";
 import type { History } from "./history.js";
 import { provenResultOf } from "./messages.js";
-import { type Attempt, backOff, type Nodes } from "./nodes.js";
+import { type Attempt, backOff, checkServes, type Nodes } from "./nodes.js";
 import { makeReceipt, type Receipt, withMemo } from "./receipt.js";
 import { watch } from "./watch.js";
 
@@ -14,13 +14,15 @@ import { watch } from "./watch.js";
 const neglectedMs = 2000;
 const neglectedBlocks = 3n;
 
-/** Refusals that speak of one node or one moment, and not of the transaction. */
-const passingRefusals = new Set(["pool_full", "catching_up", "expired", "expires_too_soon"]);
+/** Refusals that speak of one node or one moment, and not of the transaction, whose ledger Ledger.send has checked. */
+const passingRefusals = new Set(["pool_full", "catching_up", "expired", "expires_too_soon", "wrong_ledger"]);
 
 /** One transaction on its way. It stays with a node that is alive and current, and otherwise goes to the next. */
 export class Dispatch {
-  /** Whether a node took the transaction, or may have. From then on no refusal ends the dispatch. */
+  /** Whether a node took the transaction, or says what it would say of one saved long ago. Then no refusal ends the dispatch. */
   #mayBeHeld = false;
+  /** The tries that may have handed it to a node which has not refused it since. */
+  readonly #unanswered = new Set<Attempt>();
   readonly #refusals = new Map<unknown, Refusal>();
   /** How often nodes have fallen silent, and have kept the transaction too long. Each makes the next wait longer. */
   #silences = 0;
@@ -72,19 +74,35 @@ export class Dispatch {
         if (signal.aborted) break;
         cause = error;
         this.#silences++;
-        // Silence that follows a refusal does not count, or one dead node would drag every refusal out to the expiry.
-        this.#mayBeHeld ||= this.#refusals.size === 0;
+        if (neverLeft(error)) this.#unanswered.delete(attempt);
       }
       this.#isAhead = false;
-      const [refusal] = this.#refusals.values();
-      if (refusal && !this.#mayBeHeld && (this.#refusals.size > 1 || tries >= this.nodes.count)) {
-        throw new RefusedError(refusal.code, refusal.detail);
-      }
+      const refusal = this.#lastingRefusal(tries);
+      if (refusal) throw new RefusedError(refusal.code, refusal.detail);
       this.nodes.moveOn(attempt);
       await this.nodes.pauseAfter(tries);
     }
     if (predecessor && doomed?.aborted) throw new AfterFailedError(this.tx.id, predecessor.#hasExpired);
     throw new UndecidedError(this.tx.id, cancelled?.reason ?? cause);
+  }
+
+  /** Returns a refusal once enough nodes have given one, and none may hold the transaction. */
+  #lastingRefusal(tries: number): Refusal | undefined {
+    if (this.#mayBeHeld || this.#unanswered.size > 0) return undefined;
+    const refusals = [...this.#refusals.values()];
+    // A halt keeps pools as they are, and only the node that holds a transaction from an earlier send knows of it.
+    const verdicts = refusals.filter(({ code }) => code !== "halted");
+    return verdicts.length > 1 ? verdicts[0] : tries >= this.nodes.count ? refusals[0] : undefined;
+  }
+
+  async #noteRefusal(attempt: Attempt, refusal: Refusal): Promise<void> {
+    this.#unanswered.delete(attempt);
+    if (refusal.code === "expired") this.#mayBeHeld = true;
+    if (passingRefusals.has(refusal.code)) return;
+    // A node of another network finds every signature bad.
+    if (refusal.code === "bad_signature") await checkServes(attempt, this.history.domain);
+    this.#refusals.set(attempt.service, refusal);
+    for (const earlier of this.#unanswered) if (earlier.service === attempt.service) this.#unanswered.delete(earlier);
   }
 
   async #awaitAhead(signal: AbortSignal): Promise<void> {
@@ -105,12 +123,13 @@ export class Dispatch {
   async #offer(attempt: Attempt): Promise<Receipt | undefined> {
     const [started, patienceMs] = [Date.now(), backOff(neglectedMs, this.#neglects)];
     let firstHeight: bigint | undefined;
+    this.#unanswered.add(attempt);
     for await (const progress of watch(attempt, this.tx.bytes, Math.floor(this.#silences / this.nodes.count))) {
       const [[refusal], [group]] = [progress.refusals, progress.receipts];
       if (!refusal) this.#mayBeHeld = true;
-      else if (!passingRefusals.has(refusal.code)) this.#refusals.set(attempt.service, refusal);
+      else await this.#noteRefusal(attempt, refusal);
       if (group) return this.#believe(attempt, this.tx.id, group.block, group.results[0]);
-      if (progress.timeMs > this.tx.expiryMs) return this.#settle(attempt, this.tx.id);
+      if (progress.timeMs > this.tx.expiryMs || refusal?.code === "expired") return this.#settle(attempt, this.tx.id);
       if (refusal?.code === "after_failed") await this.#checkPredecessor(attempt);
       if (refusal || progress.catchingUp || progress.dropped.length > 0) break;
       this.#letFollowersGo();
@@ -167,6 +186,11 @@ export class Dispatch {
       height += blocks.length;
     }
   }
+}
+
+/** Reports whether a request failed for want of a connection. Browsers do not tell. */
+function neverLeft(error: unknown): boolean {
+  return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverLeft(error.cause));
 }
 
 function isFinal(error: unknown): boolean {

@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { QueryResponseSchema } from "../src/api.js";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { GetHeaderRequestSchema, QueryResponseSchema, shiftPort } from "../src/api.js";
 import {
   Client,
   type EventOptions,
@@ -14,8 +14,10 @@ import {
   type Receipt,
   type Transfer,
   transferOf,
+  UnreachableError,
 } from "../src/index.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, eventually } from "./devnet.js";
+import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
 const account = Key.generate().address;
@@ -24,6 +26,8 @@ const deposit = (amount: number) =>
 let profile: Profile;
 let followed: PlacedEvent[];
 let readDuringLaunch: unknown;
+/** How much later than the retirement a reader of the retired ledger had its checkpoint. */
+let renewedMs: number;
 let early: Transfer;
 let late: Transfer;
 
@@ -69,7 +73,13 @@ before(async () => {
   });
   const takeOver = async () => {
     await devnet.retire("tessel");
+    const [retiredAt, reader] = [Date.now(), new Client(profile)];
     await devnet.proposeSuccessor("tessel");
+    await eventually("the last block is not recent", async () => {
+      return Date.now() - Date.parse((await (await new Client(profile).ledger(2)).header()).header.time) > 5000;
+    });
+    await read(await reader.ledger(2));
+    renewedMs = Date.parse(reader.profile.checkpoint.time) - retiredAt;
     const retired = await misled(profile.providers.slice(0, 1), { successor: { id: 3 } }).ledger(2);
     readDuringLaunch = await read(retired).catch((error) => error);
     await devnet.approveSuccessor("tessel");
@@ -104,7 +114,49 @@ test("a name means the successor, also to an old profile, and a cursor keeps its
 
 test("nodes cannot name a false successor", async () => {
   const retired = await misled(profile.providers, { successor: { id: 1 } }).ledger(2);
-  await assert.rejects(read(retired), /falsely named ledger 1/);
+  assert.deepEqual(await read(retired), followed);
+});
+
+test("nodes cannot keep quiet about a successor or a namesake", async () => {
+  const quiet = () => misled(profile.providers, { successor: undefined, namesakes: [] });
+  assert.deepEqual(await read(await quiet().ledger(2)), followed);
+  await assert.rejects(read(await quiet().ledger(3), { after: "5:0" }), /both had the name/);
+});
+
+/** Returns a client to which the provider's nodes give no answer for as long as `isSilent` says. */
+function deserted(isSilent: (origin: string) => boolean, patienceMs?: number): Client {
+  const dropping: typeof fetch = (url, init) => {
+    const { origin } = new URL(String(url));
+    return profile.providers.includes(origin) && isSilent(origin) ? silence(init) : fetch(url, init);
+  };
+  return new Client(profile, { fetch: dropping, patienceMs });
+}
+
+test("a silent first node of the provider hides no takeover", async () => {
+  const client = () => deserted((origin) => origin === profile.providers[0]);
+  assert.equal((await client().ledger("tessel")).domain.ledger_id, 3);
+  assert.deepEqual(await read(await client().ledger(2)), followed);
+});
+
+test("without the provider a stopped ledger is not read, and a follower waits", async () => {
+  let isDown = true;
+  const client = deserted(() => isDown, 3000);
+  const byName = client.ledger("tessel").then((tessel) => tessel.header());
+  const retired = await client.ledger(2);
+  await Promise.all([assert.rejects(byName, /ask for ledger 2/), assert.rejects(read(retired), UnreachableError)]);
+  const waiting = () => {
+    isDown = false;
+  };
+  assert.deepEqual(await read(retired, { follow: true, waiting }), followed);
+});
+
+test("a name that was opened with no node in reach is checked at the first read", async () => {
+  let isOffline = true;
+  const client = new Client(profile, { fetch: (url, init) => (isOffline ? silence(init) : fetch(url, init)) });
+  const tessel = await client.ledger("tessel");
+  assert.equal(tessel.domain.ledger_id, 2);
+  isOffline = false;
+  await assert.rejects(tessel.statusUnverified(), /has passed from ledger 2 to ledger 3/);
 });
 
 test("one node that names a false relative, or a launch that waits, does not stop a reader", async () => {
@@ -113,6 +165,41 @@ test("one node that names a false relative, or a launch that waits, does not sto
   assert.deepEqual(await read(await misled(liars, { successor: { id: 1 } }).ledger(2)), followed);
   const quill = await misled(liars, { namesakes: [{ id: 3 }] }).ledger(1);
   assert.equal((await quill.events({ follow: true }).next()).value?.cursor, "2:0@1");
+});
+
+test("a reader of a silent ledger renews its checkpoint from the provider", () => {
+  assert.ok(renewedMs > 0);
+});
+
+test("a reader does not end at the last block of a node that is cut off", async () => {
+  const stale = shiftPort(profile.providers[0] ?? "", 1) ?? "";
+  const oldHeader = Buffer.from(toBinary(GetHeaderRequestSchema, create(GetHeaderRequestSchema, { height: 1n })));
+  const cutOff: typeof fetch = async (url, init) => {
+    if (url === `${stale}/harbor.v1.LedgerService/GetBlocks`) return answer(new Uint8Array());
+    return fetch(url, url === `${stale}/harbor.v1.LedgerService/GetHeader` ? { ...init, body: oldHeader } : init);
+  };
+  const { height } = (await (await new Client(profile).ledger(1)).header()).header;
+  const open = () =>
+    new Client({ ...profile, ledgers: { quill: { id: 1, slot: 1, height: 0 } } }, { fetch: cutOff }).ledger(1);
+  assert.equal((await (await open()).events({ after: `${height}:0@1` }).next()).value?.cursor, `${height + 1}:0@1`);
+  assert.ok((await (await open()).header()).header.height >= height);
+  await assert.rejects(read(await open(), { after: "99999:0@1" }), /past the newest block/);
+});
+
+test("a follower ends as pruned only if every node says so", async () => {
+  const keeper = shiftPort(profile.providers[3] ?? "", 1) ?? "";
+  let isKeeperDown = true;
+  const pruning: typeof fetch = async (url, init) => {
+    if (!String(url).endsWith("/GetBlocks")) return fetch(url, init);
+    if (isKeeperDown && String(url).startsWith(keeper)) throw new TypeError("fetch failed");
+    return Response.json({ code: "out_of_range" }, { status: 400 });
+  };
+  const waiting = () => {
+    isKeeperDown = false;
+  };
+  const quill = await new Client(profile, { fetch: pruning, patienceMs: 3000 }).ledger(1);
+  await assert.rejects(read(quill, { follow: true, waiting }), /no node of quill keeps block 1/);
+  assert.equal(isKeeperDown, false);
 });
 
 test("a transfer is not mistaken for the successor's that has its number", async () => {

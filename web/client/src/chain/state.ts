@@ -30,16 +30,34 @@ export function provenEntries(root: string, proof: Uint8Array): Entry[] {
 
 /** Returns a key's value, or nothing if the proof shows that it has none. It throws if the proof shows neither. */
 export function provenValue(root: string, proof: Uint8Array, key: Uint8Array): Uint8Array | undefined {
+  const reached = descend(openProof(root, proof), key, endPosition);
+  if (reached.key && bytesToHex(reached.key) !== bytesToHex(key)) return undefined;
+  if (!reached.value) throw new Error("the proof leaves out an entry that was asked for");
+  return reached.value;
+}
+
+/** Returns every key with a prefix. It throws if the proof leaves out a part of the state where one could be. */
+export function provenKeys(root: string, proof: Uint8Array, prefix: Uint8Array): Uint8Array[] {
+  const keysOf = ({ key, branch }: Subtree): Uint8Array[] => {
+    if (branch) return [branch.left, branch.right].flatMap(keysOf);
+    if (!key) throw new Error("the proof leaves out an entry that was asked for");
+    return bytesToHex(key).startsWith(bytesToHex(prefix)) ? [key] : [];
+  };
+  return keysOf(descend(openProof(root, proof), prefix, 16 * prefix.length));
+}
+
+/** Follows a key down through the branches that are before a position. */
+function descend(tree: Subtree, key: Uint8Array, end: number): Subtree {
   // Each byte has 16 positions: one that says that it is there, its own eight bits, and seven zeros.
   const bitAt = (at: number) => {
     const byte = key[at >> 4];
     return byte === undefined ? 0 : ((0x8000 | (byte << 7)) >> (15 - (at & 15))) & 1;
   };
-  let reached = openProof(root, proof);
-  while (reached.branch) reached = bitAt(reached.branch.at) ? reached.branch.right : reached.branch.left;
-  if (reached.key && bytesToHex(reached.key) !== bytesToHex(key)) return undefined;
-  if (!reached.value) throw new Error("the proof leaves out an entry that was asked for");
-  return reached.value;
+  let reached = tree;
+  while (reached.branch && reached.branch.at < end) {
+    reached = bitAt(reached.branch.at) ? reached.branch.right : reached.branch.left;
+  }
+  return reached;
 }
 
 function openProof(root: string, proof: Uint8Array): Subtree {

@@ -1,0 +1,128 @@
+// What the client concludes from nodes that refuse, fall silent or serve another ledger. No ledger runs here.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { connect, GetStatusResponseSchema, ProgressSchema, QueryResponseSchema } from "../src/api.js";
+import { History } from "../src/history.js";
+import { Key, pay, sign, UndecidedError, UnreachableError } from "../src/index.js";
+import { parseDistinct } from "../src/json.js";
+import { Ledger } from "../src/ledger.js";
+import { Lineage } from "../src/lineage.js";
+import { Nodes } from "../src/nodes.js";
+import type { Trust } from "../src/trust.js";
+import { answer, silence } from "./stubs.js";
+
+type Conduct = (call: string, init?: RequestInit) => Promise<Response>;
+
+const domain = { network: "ab".repeat(32), ledger_id: 1 };
+const key = Key.generate();
+
+/** Returns nodes that behave as given, in the order in which they are first called. */
+function nodesOf(conducts: Conduct[], patienceMs?: number): Nodes {
+  const met: string[] = [];
+  const calling: typeof fetch = (url, init) => {
+    const { origin, pathname } = new URL(String(url));
+    if (!met.includes(origin)) met.push(origin);
+    return (conducts[met.indexOf(origin)] ?? assert.fail())(pathname.split("/").at(-1) ?? "", init);
+  };
+  const urls = conducts.map((_, index) => `http://node${index}.invalid`);
+  return new Nodes("quill", urls, { fetch: calling, patienceMs });
+}
+
+function ledgerOf(conducts: Conduct[], patienceMs?: number): Ledger {
+  // These nodes send no header, so nothing is verified.
+  const source = {
+    id: 1,
+    name: "quill",
+    nodes: nodesOf(conducts, patienceMs),
+    history: new History(domain, {} as Trust),
+  };
+  return new Ledger(source, new Lineage(source, () => assert.fail()));
+}
+
+const serving =
+  (ledgerId: number, answerJson = "25", network = domain.network): Conduct =>
+  async (call) =>
+    answer(
+      call === "GetStatus"
+        ? toBinary(GetStatusResponseSchema, create(GetStatusResponseSchema, { network, ledgerId }))
+        : toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson })),
+    );
+const saying =
+  (progress: MessageInitShape<typeof ProgressSchema>, otherwise = serving(1)): Conduct =>
+  async (call) =>
+    call === "Watch" ? answer(toBinary(ProgressSchema, create(ProgressSchema, progress)), true) : otherwise(call);
+const refusing = (code: string, otherwise?: Conduct) => saying({ refusals: [{ code }] }, otherwise);
+const frozen: Conduct = (_, init) => silence(init);
+const failing =
+  (code: string): Conduct =>
+  () =>
+    Promise.reject(new TypeError("fetch failed", { cause: Object.assign(new Error(code), { code }) }));
+
+/** Sends a payment, and aborts once every node has had its turn and one more try begins. */
+function sendTo(...conducts: Conduct[]) {
+  const stopper = new AbortController();
+  let tries = 0;
+  const counted = conducts.map(
+    (conduct): Conduct =>
+      (call, init) => {
+        if (call === "Watch" && ++tries > conducts.length) stopper.abort();
+        return conduct(call, init);
+      },
+  );
+  const tx = sign(domain, key, { operations: [pay(key.address, 1)], maxFee: 1 });
+  return ledgerOf(counted).send(tx, { signal: stopper.signal });
+}
+
+test("a payment is not called refused while a node that gave no answer may hold it", async () => {
+  const refuses = refusing("unknown_sender");
+  await assert.rejects(sendTo(refuses, frozen), UndecidedError);
+  await assert.rejects(sendTo(refuses, failing("ECONNRESET"), refuses), UndecidedError);
+  await assert.rejects(sendTo(refuses, failing("ECONNREFUSED"), refuses), { name: "RefusedError" });
+});
+
+test("a halt is reported only when every node has been asked whether it holds the payment", async () => {
+  const halted = refusing("halted");
+  await assert.rejects(sendTo(halted, halted, saying({ answersRequest: true })), UndecidedError);
+  await assert.rejects(sendTo(halted, halted, halted), { name: "RefusedError", code: "halted" });
+});
+
+test("after a refusal as expired, no other refusal ends a send", async () => {
+  await assert.rejects(sendTo(refusing("expired"), refusing("fee_too_low"), refusing("fee_too_low")), UndecidedError);
+});
+
+test("a node of another ledger neither refuses a payment nor answers a query", async () => {
+  await assert.rejects(sendTo(refusing("wrong_ledger"), refusing("wrong_ledger")), UndecidedError);
+  const foreign = refusing("bad_signature", serving(1, "", "cd".repeat(32)));
+  await assert.rejects(sendTo(foreign, foreign), UndecidedError);
+  assert.equal(await ledgerOf([serving(7, "777"), serving(1)]).queryUnverified("balance"), 25);
+  await assert.rejects(ledgerOf([serving(7)], 1).statusUnverified(), UnreachableError);
+});
+
+test("silent nodes do not hide one that answers", async () => {
+  const ledger = ledgerOf([frozen, frozen, frozen, frozen, frozen, serving(1)]);
+  assert.equal((await ledger.statusUnverified()).ledgerId, 1);
+});
+
+test("a call that ends unanswered leaves other nodes to the next", async () => {
+  const [nodes, stopper] = [nodesOf([frozen, frozen, frozen]), new AbortController()];
+  const { service: first } = nodes.attempt();
+  const asking = nodes.ask(({ service, options }) => service.getStatus({}, options), stopper.signal);
+  stopper.abort();
+  await assert.rejects(asking);
+  assert.notEqual(nodes.attempt().service, first);
+});
+
+test("a string keeps its byte-order mark", async () => {
+  const marked = serving(1, "\uFEFFvase");
+  assert.equal((await connect("http://node.invalid", () => marked("Query")).query({})).answerJson, "\uFEFFvase");
+});
+
+test("a name may not repeat in one object", () => {
+  for (const text of ['{"a":1,"a":2}', '{"a":{"b":1},"\\u0041" :2}', '[{"s":1,"\u017f":2}]']) {
+    assert.throws(() => parseDistinct(text), /appears twice/);
+  }
+  const text = '{"a":"}\\":","b":[{"a":"a"},{"a":"{"}]}';
+  assert.deepEqual(parseDistinct(text), JSON.parse(text));
+});
