@@ -6,7 +6,7 @@ It was known from earlier reading or from comparing the promises with the code, 
 
 **Fix.** A node draws a nonce at its start. While it may not sign, it asks its peers each second to carry that to the validators that have not answered. Each signs the nonce and its position, under a label of its own. The rules R1 to R4 are unchanged, and so is the model, in which a restarted node already gets every answer. A recent block's time would not do as proof: a restored machine has an old clock and an old disk together.
 
-**Test.** `TestAValidatorThatRestartsBehindACutSignsAndServesThroughACarrier`, among 4 and 25, fails without the calls. `TestACarrierCannotForgeOrReplayAnswers` hands the node answers from its earlier life, as they were and with the new nonce.
+**Test.** `TestAValidatorThatRestartsBehindACutSignsAndServesThroughACarrier`, among 4 and 25, fails without the calls. `TestACarrierCannotForgeOrReplayAnswers` hands the node answers from its earlier life, as they were and with the new nonce. The five seeds of the random exam that had shown this, such as 2398 and 700052, now pass.
 
 **Cost.** Two added messages, only between programs with rules version 4. A carrier passes on eight calls a second, so that callers cannot spend its budget at the validators whom it asks. Eight faulty callers can therefore fill one carrier; the node then depends on the others that it tries.
 

@@ -8,7 +8,7 @@ An independent tester (a model) found it, in the area `stress`. With every clock
 
 | What grew | Now |
 | --- | --- |
-| Rounds that cannot succeed | While the head is over `clock_allowance` ahead of both its own clock and the median, a node builds nothing and runs no timer, like a halted ledger |
+| Rounds that cannot succeed | While the head is over `clock_allowance` ahead of both its own clock and the median, a node builds nothing and runs no timer, like a halted ledger. Its status says why |
 | Blocks that a node refused | It keeps a few, and fetches one again if it turns out to have a certificate |
 | Blocks that it voted for | After eight failed blocks at a height, leaders make empty ones |
 | Skips in the journal | Past 8 MiB, and then at each doubling, the file is written anew without them |

@@ -19,6 +19,7 @@ func TestALedgerWhoseClocksWereSetBackWaitsWithoutRounds(t *testing.T) {
 	status := c.members[0].Status()
 	require.LessOrEqual(t, status.Round, uint32(1))
 	require.True(t, status.CaughtUp)
+	require.Contains(t, status.Problem, "ahead of most validators' clocks")
 	c.reach(status.Height + 2)
 }
 

@@ -75,6 +75,10 @@ func (e *Engine) Status() Status {
 		status.Problem = "this node has lost its data, and signs only once over two thirds of the other validators' power has answered it; " +
 			"if they are gone for good, delete " + e.config.Loss.Marker + " and restart, at the risk of a fork"
 	}
+	if status.Problem == "" && status.Stalled && e.isHeadInTheFuture() {
+		status.Problem = "the newest block is stamped " + head.Time.String() + ", ahead of most validators' clocks, and the ledger waits until they reach that; " +
+			"if they have been set back by mistake, set them right"
+	}
 	if e.stopped() {
 		status.Problem = e.err.Error()
 	}
