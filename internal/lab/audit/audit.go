@@ -41,6 +41,10 @@ type auditor struct {
 
 // Run audits a network. The error is a *Violation if a promise was broken.
 func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report, err error) {
+	if net, err = net.WithPublished(ctx); err != nil {
+		return nil, err
+	}
+	defer net.Close()
 	a := &auditor{net: net, http: api.NewHTTPClient()}
 	defer a.http.CloseIdleConnections()
 	if a.folder, err = os.MkdirTemp("", "harbor-audit-"); err != nil {
@@ -151,6 +155,9 @@ func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, err
 		s.account = r.account
 		s.counts, err = inspect(r, checkers)
 	}
+	if err == nil {
+		err = a.checkBeyond(ctx, s, r.sightings)
+	}
 	return t, err
 }
 
@@ -166,6 +173,9 @@ func (a *auditor) checkConsumer(ctx context.Context, s *subject, t *timeline) er
 	if err == nil {
 		s.account = r.account
 		s.counts, err = inspect(r, checkers)
+	}
+	if err == nil {
+		err = a.checkBeyond(ctx, s, r.sightings)
 	}
 	return err
 }

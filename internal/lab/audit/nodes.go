@@ -15,6 +15,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/lab/netview"
 )
 
 const (
@@ -52,15 +53,16 @@ func (s *survey) height() uint64 {
 }
 
 // surveyNodes asks every node for its newest header, and for as many before it as the budget allows.
-func surveyNodes(ctx context.Context, client *http.Client, name string, urls []string) *survey {
-	s := &survey{name: name, sightings: map[uint64][]sighting{}}
+func surveyNodes(ctx context.Context, client *http.Client, ledger netview.Ledger) *survey {
+	urls := ledger.Nodes()
+	s := &survey{name: ledger.Name(), sightings: map[uint64][]sighting{}}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(askAtOnce)
 	for _, url := range urls {
 		group.Go(func() error {
 			w := witness{url: url, service: api.Dial(client, url)}
-			headers, err := w.headers(ctx, uint64(headerBudget/len(urls)))
+			headers, err := w.headers(ctx, ledger.Domain(), uint64(headerBudget/len(urls)))
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -80,12 +82,15 @@ func surveyNodes(ctx context.Context, client *http.Client, name string, urls []s
 }
 
 // headers sets the node's height, and returns up to count of its headers that end there.
-func (w *witness) headers(ctx context.Context, count uint64) (headers []chain.Header, err error) {
+func (w *witness) headers(ctx context.Context, domain chain.Domain, count uint64) (headers []chain.Header, err error) {
 	brief, cancel := context.WithTimeout(ctx, headWithin)
 	defer cancel()
 	status, err := w.service.GetStatus(brief, &harborv1.GetStatusRequest{})
 	if err != nil {
 		return nil, err
+	}
+	if status.Network != domain.Network.String() || chain.LedgerID(status.LedgerId) != domain.Ledger {
+		return nil, errors.New("the node serves another ledger, as it does once a retired one's slot is used again")
 	}
 	w.height = status.Height
 	for from := max(status.FirstHeight, w.height-min(w.height, count-1), 1); from <= w.height; {

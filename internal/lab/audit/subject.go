@@ -3,10 +3,14 @@ package audit
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
@@ -37,13 +41,7 @@ func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
 	for _, seen := range s.history.Blocks {
 		s.known = max(s.known, seen.Height)
 	}
-	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
-		s.survey = surveyNodes(ctx, a.http, s.Name(), s.Nodes())
-		starting := len(s.survey.witnesses) == 0 && s.Record.State == provider.StateRunning
-		if s.survey.height() >= s.known && !starting || time.Now().After(deadline) || ctx.Err() != nil {
-			break
-		}
-	}
+	s.survey = a.surveyThrough(ctx, s, s.known)
 	if len(s.survey.witnesses) == 0 {
 		return ctx.Err()
 	}
@@ -55,6 +53,42 @@ func (a *auditor) fixEnd(ctx context.Context, s *subject) error {
 	s.latePath = filepath.Join(a.folder, fmt.Sprintf("%d.late", s.Record.ID))
 	s.lateHeader, _ = s.At(urls...).Export(ctx, s.latePath)
 	return ctx.Err()
+}
+
+// surveyThrough gives the nodes time to answer, and to reach a height.
+func (a *auditor) surveyThrough(ctx context.Context, s *subject, height uint64) *survey {
+	for deadline := time.Now().Add(catchUpWithin); ; time.Sleep(time.Second) {
+		heard := surveyNodes(ctx, a.http, s.Ledger)
+		starting := len(heard.witnesses) == 0 && s.Record.State == provider.StateRunning
+		if heard.height() >= height && !starting || time.Now().After(deadline) || ctx.Err() != nil {
+			return heard
+		}
+	}
+}
+
+// checkBeyond judges the newest block that anyone has seen, if that lies past the end that was checked. The ledger
+// has usually gone on since, but it may have lost that block.
+func (a *auditor) checkBeyond(ctx context.Context, s *subject, sightings map[uint64][]sighting) error {
+	height := slices.Max(append(slices.Collect(maps.Keys(sightings)), 0))
+	if height <= s.end() {
+		return nil
+	}
+	heard, seen := a.surveyThrough(ctx, s, height), sightings[height][0]
+	switch {
+	case heard.height() < height && heard.unreachable == 0:
+		return &Violation{OneBlock, s.Name(), height, fmt.Sprintf("%s has block %v, and no node is past height %d", seen.witness, seen.hash, heard.height())}
+	case heard.height() < height:
+		return fmt.Errorf("%s has block %d of %s, which no node that answers has; start the other %d", seen.witness, height, s.Name(), heard.unreachable)
+	}
+	page, err := heard.witnesses[0].page(ctx, &harborv1.GetBlocksRequest{FromHeight: height, Count: 1})
+	if err != nil {
+		return fmt.Errorf("the audit could not read block %d of %s: %w", height, s.Name(), err)
+	}
+	held, err := api.ParseCertifiedHeader(page[0].Block)
+	if err == nil && held.Header.Hash() != seen.hash {
+		return &Violation{OneBlock, s.Name(), height, fmt.Sprintf("%s has block %v, and a node has %v", seen.witness, seen.hash, held.Header.Hash())}
+	}
+	return err
 }
 
 func (s *subject) end() uint64 {

@@ -15,6 +15,7 @@ import (
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/network"
 	"harbor/internal/host/home"
 )
 
@@ -38,6 +39,20 @@ func Open(h home.Home, entries ...string) (*Network, error) {
 		return nil, err
 	}
 	return &Network{c, h, entries}, nil
+}
+
+// WithPublished returns a view that also has the nodes of the validators in the set, which the home's profile
+// may be too old to list. Without a provider that answers it has the same nodes. The caller closes it.
+func (n *Network) WithPublished(ctx context.Context) (*Network, error) {
+	published, err := network.PublishedURLs(ctx, n.Provider())
+	if err != nil && !isDown(err) {
+		return nil, err
+	}
+	profile := n.Profile()
+	profile.Published = nil
+	profile.Follow(published)
+	c, err := client.New(profile, client.Options{})
+	return &Network{c, n.Home, n.entries}, err
 }
 
 // A Ledger is one that has launched, served by the chosen nodes.

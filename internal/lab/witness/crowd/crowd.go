@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,7 +22,7 @@ import (
 
 // Config says which network a crowd uses, and how hard.
 type Config struct {
-	// Home holds the profile, the geneses, and the key Funder, which has funds on every ledger.
+	// Home holds the profile, and the key Funder, which has funds on every ledger.
 	Home, Funder string
 	// Consumers are those to use besides the provider. None means all.
 	Consumers []string
@@ -69,8 +68,11 @@ type ledger struct {
 func Gather(ctx context.Context, config Config, out *record.Writer) (*Crowd, error) {
 	c := &Crowd{config: config, out: out}
 	setup := record.Setup{OwnNetwork: config.OwnNetwork, MayLoseData: config.MayLoseData}
-	providers, err := c.readHome(&setup)
+	providers, err := c.readHome()
 	if err != nil {
+		return nil, err
+	}
+	if err := c.findLedgers(ctx, providers, &setup); err != nil {
 		return nil, err
 	}
 	for range accountCount {
@@ -97,7 +99,7 @@ func readJSON(path string, into any) error {
 	return json.Unmarshal(text, into)
 }
 
-func (c *Crowd) readHome(setup *record.Setup) (providers []string, err error) {
+func (c *Crowd) readHome() (providers []string, err error) {
 	var profile struct{ Providers []string }
 	if err := readJSON(filepath.Join(c.config.Home, "profile.json"), &profile); err != nil {
 		return nil, err
@@ -111,25 +113,6 @@ func (c *Crowd) readHome(setup *record.Setup) (providers []string, err error) {
 		return nil, fmt.Errorf("the key file of %s does not hold 64 hexadecimal digits", c.config.Funder)
 	}
 	c.funder = chain.KeyFromSeed([32]byte(seed))
-	for id := 0; ; id++ {
-		var genesis chain.Genesis
-		err := readJSON(filepath.Join(c.config.Home, "genesis", fmt.Sprint(id, ".json")), &genesis)
-		if id > 0 && os.IsNotExist(err) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		setup.Geneses = append(setup.Geneses, genesis)
-		if id == 0 || len(c.config.Consumers) == 0 || slices.Contains(c.config.Consumers, genesis.Name) {
-			setup.Watched = append(setup.Watched, genesis.Name)
-			c.ledgers = append(c.ledgers, &ledger{genesis: genesis})
-		}
-	}
-	for _, name := range c.config.Consumers {
-		if !slices.Contains(setup.Watched, name) {
-			return nil, fmt.Errorf("the home has no genesis of %q", name)
-		}
-	}
 	return profile.Providers, nil
 }
 

@@ -11,13 +11,15 @@ import (
 )
 
 func (c *client) fund(ctx context.Context) error {
-	var payments []chain.Operation
+	// One transaction for all would add over a KiB of state, which has a price.
+	var payments []*sent
 	for _, key := range c.keys {
-		payments = append(payments, payment(key, allowance))
+		payments = append(payments, c.sign(c.funder, patience, nil, payment(key, allowance)))
 	}
-	tx := c.sign(c.funder, patience, nil, payments...)
-	if !persist(ctx, func(int) bool { return c.send(ctx, tx) }) {
-		return fmt.Errorf("%s did not fund the clients on %s; start before the faults do", c.config.Funder, c.ledger.genesis.Name)
+	for i := range payments {
+		if !persist(ctx, func(int) bool { return c.send(ctx, payments[i:]...) }) {
+			return fmt.Errorf("%s did not fund the clients on %s; start before the faults do", c.config.Funder, c.ledger.genesis.Name)
+		}
 	}
 	return nil
 }
