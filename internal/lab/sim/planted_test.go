@@ -61,7 +61,7 @@ var bugs = []bug{
 	{"release one block early", "internal/crosschain/provider/role.go", ".advance(c, settings))", ".advance(c, settings)+1)"},
 	{"first consumer not awaited", "internal/crosschain/provider/gate.go", "for _, r := range g.consumers {", "for _, r := range g.consumers[1:] {"},
 	{"unbonding by time alone", "internal/crosschain/provider/history/blocks.go", "end > c.Time || blocks > 0", "end > c.Time && blocks >= 0"},
-	{"maturity by time alone", "internal/crosschain/consumer/maturity.go", " || b.Height-m.Height < blocks", " || blocks == 0"},
+	{"maturity by time alone", "internal/crosschain/consumer/maturity.go", " || b.Height-m.Height < p.Settings.MaturityBlocks(period)", ""},
 	{"block from the future", "internal/consensus/rules.go", "header.Time.Since(arrived) <= r.ClockAllowance &&", ""},
 
 	// One exact penalty.
