@@ -12,11 +12,17 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// closeQuorum returns a provider whose validators are in one room, until a test moves one.
+// closeQuorum returns a provider whose validators are in one room, until a test moves the second. That one is
+// too small to attend by leading.
 func closeQuorum(t *testing.T, validators int, interval chain.Duration, adversaries ...string) (script, *chronicle) {
 	p := calmPlan(validators, 0)
 	p.latency, p.snapshotStep, p.segmentBlocks = time.Millisecond, 1000, 1000
 	p.settings.BlockInterval, p.settings.DowntimeWindow = interval, 100
+	for i := range p.validators {
+		if v := &p.validators[i]; i != 1 {
+			v.delegated, v.ceiling = 49*ownStake, 50*ownStake
+		}
+	}
 	for i, adversary := range adversaries {
 		p.validators[validators-1-i].adversary = adversary
 	}
@@ -35,31 +41,34 @@ func TestAValidatorThatKeepsUpAttendsThoughItsCommitsAreLate(t *testing.T) {
 		{interval: 250, roundTrip: 300 * ms},
 		{interval: 500, roundTrip: 700 * ms},
 		{interval: 1000, roundTrip: 1000 * ms},
-		{interval: 1000, flush: 900 * ms},
+		{interval: 1000, flush: 950 * ms},
 		{interval: 100, roundTrip: 150 * ms, restarts: true},
 		{interval: 100, roundTrip: 500 * ms, restarts: true},
 	} {
-		t.Run(fmt.Sprintf("%+v", late), func(t *testing.T) {
-			t.Parallel()
-			s, c := closeQuorum(t, 7, late.interval)
-			slow := c.nodes[0]
-			if slow.distance, slow.flushTakes = late.roundTrip/2, late.flush; late.restarts {
-				slow.kill()
-				s.pass(time.Second)
-				slow.start()
-			}
-			s.grow(c, 120)
-			require.False(t, s.stake.IsPunished(slow.validator.name))
-			require.GreaterOrEqual(t, s.attended(slow, 64), 6)
-			require.Empty(t, slow.process.engine.Status().TooLate)
-		})
+		// Among three, the next leader's greeting alone tells the late one that it is behind.
+		for _, validators := range []int{3, 7} {
+			t.Run(fmt.Sprintf("%+v among %d", late, validators), func(t *testing.T) {
+				t.Parallel()
+				s, c := closeQuorum(t, validators, late.interval)
+				slow := c.nodes[1]
+				if slow.distance, slow.flushTakes = late.roundTrip/2, late.flush; late.restarts {
+					slow.kill()
+					s.pass(time.Second)
+					slow.start()
+				}
+				s.grow(c, 120)
+				require.False(t, s.stake.IsPunished(slow.validator.name))
+				require.GreaterOrEqual(t, s.attended(slow, 64), 6)
+				require.Empty(t, slow.process.engine.Status().TooLate)
+			})
+		}
 	}
 }
 
 func TestAValidatorThatIsTooFarToAttendIsWarnedAndThenPunished(t *testing.T) {
 	t.Parallel()
 	s, c := closeQuorum(t, 4, 250)
-	far := c.nodes[0]
+	far := c.nodes[1]
 	far.distance = 800 * time.Millisecond
 	s.await("it is warned", func() bool { return far.process.engine.Status().TooLate != "" })
 	require.False(t, s.stake.IsPunished(far.validator.name))
