@@ -8,19 +8,20 @@ import (
 
 	"harbor/app"
 	"harbor/app/apptest"
+	"harbor/apps/items"
 	"harbor/apps/payments"
 	"harbor/chain"
 )
 
-func TestMarkingAnOperationLeavesItAsItWasForOtherApplications(t *testing.T) {
-	shared := app.NewOperation("shared", func(*app.Context, struct{}) error { return nil })
-	shared.Since(2).Vital()
+func TestMarkingAnotherPackagesOperationLeavesItAsItWas(t *testing.T) {
+	shared := items.Burn
+	require.EqualValues(t, 2, shared.Since(2).Vital().FirstVersion())
 	shared.Vital()
 	shared.SinceRules(chain.FairRules)
 	shared.FreeingFunds()
-	shared.Spending(func(*app.View, struct{}) uint64 { return 1 })
+	shared.Spending(func(*app.View, items.Choice) uint64 { return 1 })
 
-	step, err := shared.Decode(nil)
+	step, err := shared.Decode(shared.With(items.Choice{Item: 1}).Body)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, shared.FirstVersion())
 	require.False(t, step.IsVital())
@@ -30,15 +31,24 @@ func TestMarkingAnOperationLeavesItAsItWasForOtherApplications(t *testing.T) {
 	closed.MustFail(app.ErrNotAllowed, "alice", payOwn)
 }
 
+func TestAPackageMayMarkItsOwnOperationInAStatement(t *testing.T) {
+	own := newGift()
+	own.FreeingFunds()
+	apptest.New(t, &app.Application{Name: "open", Version: 1, Operations: []app.AnyOperation{own}}, apptest.Funds{"alice": 5}).Must("alice", payOwn)
+}
+
+func newGift() *app.Operation[chain.Address] {
+	return app.NewOperation("give", func(c *app.Context, to chain.Address) error { return c.Transfer(c.Sender, to, 1) })
+}
+
 var (
 	payOwn  = app.PayAsset.With(app.AssetPayment{To: apptest.Address("bob"), Asset: apptest.Own, Amount: 1})
 	sendOwn = app.SendTransfer.With(app.Remittance{Ledger: 7, To: apptest.Address("bob"), Asset: apptest.Own, Amount: 1})
-	give    = app.NewOperation("give", func(c *app.Context, to chain.Address) error { return c.Transfer(c.Sender, to, 1) })
 )
 
 func TestAClosedCurrencyStaysClosedUntilTheVersionThatOpensIt(t *testing.T) {
 	for name, opening := range map[string]app.AnyOperation{
-		"a new operation": give.FreeingFunds().Since(2), "a shared one": payments.Pay.Since(2), "an old one": give.FreeingFundsSince(2),
+		"a new operation": newGift().FreeingFunds().Since(2), "a shared one": payments.Pay.Since(2), "an old one": newGift().FreeingFundsSince(2),
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledger := apptest.New(t, &app.Application{Name: "points", Version: 2, Operations: []app.AnyOperation{opening}}, apptest.Funds{"alice": 5})

@@ -43,7 +43,8 @@ type Step interface {
 // An Operation is one kind of change, whose arguments are a T. If T has a method Check() error, a
 // node calls it first and refuses the transaction at once if it fails.
 //
-// Since, Vital and the other marks each return a changed copy, since applications share operations.
+// Since, Vital and the other marks change an operation only in the package that declared it. Anywhere else they
+// return a changed copy, since other applications list the original.
 type Operation[T any] struct {
 	home
 	kind  string
@@ -71,26 +72,36 @@ func NewOperation[T any](kind string, apply func(*Context, T) error) *Operation[
 	}
 }
 
+func (o *Operation[T]) toMark() *Operation[T] {
+	if packageOf(declaredBy(1).scope) == packageOf(o.scope) {
+		return o
+	}
+	return new(*o)
+}
+
 // Touching gives the operation a function that names the entries that it will probably touch, which
 // makes it faster in a large state. The function must not change the arguments.
-func (o Operation[T]) Touching(hints func(*Hints, T)) *Operation[T] {
+func (o *Operation[T]) Touching(hints func(*Hints, T)) *Operation[T] {
+	o = o.toMark()
 	o.hints = hints
-	return &o
+	return o
 }
 
 // Spending gives the operation a function that says how much of the ledger's own currency it takes from
 // the sender. Nodes then accept no more of a sender's transactions than can all pay their fees. It
 // changes no result.
-func (o Operation[T]) Spending(amount func(*View, T) uint64) *Operation[T] {
+func (o *Operation[T]) Spending(amount func(*View, T) uint64) *Operation[T] {
+	o = o.toMark()
 	o.spend = amount
-	return &o
+	return o
 }
 
 // Since marks an operation that a later version brought. Until that version is in force the
 // operation is unknown, as it is to nodes that still run the old program.
-func (o Operation[T]) Since(version uint32) *Operation[T] {
+func (o *Operation[T]) Since(version uint32) *Operation[T] {
+	o = o.toMark()
 	o.since = version
-	return &o
+	return o
 }
 
 // FirstVersion implements AnyOperation.
@@ -99,30 +110,34 @@ func (o *Operation[T]) FirstVersion() uint32 { return o.since }
 // SinceRules is Since for an operation that needs a version of Harbor's own rules. It is known from
 // the block after the one in which the ledger moves to them. Where only some arguments need them,
 // T says so with a method FirstRules() uint32.
-func (o Operation[T]) SinceRules(version uint32) *Operation[T] {
+func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
+	o = o.toMark()
 	o.rules = version
-	return &o
+	return o
 }
 
 // Vital marks an operation that must work even when the ledger's state is full, such as taking funds
 // out. What it adds is neither refused nor priced, so the operation must bound that itself, or
 // call Context.WaiveVital.
-func (o Operation[T]) Vital() *Operation[T] {
+func (o *Operation[T]) Vital() *Operation[T] {
+	o = o.toMark()
 	o.vital = true
-	return &o
+	return o
 }
 
 // FreeingFunds marks an operation that lets any sender pay any of its balance to anyone. While a ledger
 // has one, SendTransfer also lets the sender take that balance to other ledgers.
-func (o Operation[T]) FreeingFunds() *Operation[T] {
+func (o *Operation[T]) FreeingFunds() *Operation[T] {
+	o = o.toMark()
 	o.frees = true
-	return &o
+	return o
 }
 
 // FreeingFundsSince is FreeingFunds for a currency that a later version opens.
-func (o Operation[T]) FreeingFundsSince(version uint32) *Operation[T] {
+func (o *Operation[T]) FreeingFundsSince(version uint32) *Operation[T] {
+	o = o.toMark()
 	o.frees, o.freesSince = true, version
-	return &o
+	return o
 }
 
 func (o *Operation[T]) freesFunds(at *Moment) bool {

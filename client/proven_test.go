@@ -35,6 +35,9 @@ func TestANodeCannotChooseTheVersionsThatAQueryRunsUnder(t *testing.T) {
 	proven, err := run(app.Balance)
 	require.NoError(t, err)
 	require.Equal(t, chain.StrictRules, proven)
+	held, err := runOverProof(header, &harborv1.QueryResponse{Proof: recorder.Proof()}, app.Balance, nil, func(v *app.View) (uint64, error) { return v.Balance(account), nil })
+	require.NoError(t, err)
+	require.EqualValues(t, 5, held.Value)
 	_, err = run(own)
 	require.ErrorContains(t, err, "lacks the version of the application")
 }

@@ -8,11 +8,9 @@ the builder's program then exited with `version 1 of staking has no operation "p
 **Cause.** `Operation.Since` wrote to its receiver, and `payments.Pay` is one pointer that four applications list. `Vital`, `FreeingFunds`,
 `SinceRules`, `Touching` and `Spending` did the same. The methods were written for `NewOperation(...).Since(2)`, where nobody else has the pointer.
 
-**Fix.** All six take their receiver by value and return the copy. `With` uses only the kind, so the original still builds the copy's transactions.
+**Fix.** A mark changes an operation only when the package that declared it calls it. Anywhere else it returns a changed copy. `With` uses only the kind, so the original still builds the copy's transactions.
+The first version always copied, which [broke other programs](bug-dropped-mark-stops-upgrade.md).
 
-Copying only when the caller is in another package than the declaration would have kept `func init() { Op.Vital() }` working. It was not built: what
-a method does would then depend on who calls it, and two applications in one package would still share marks.
+**Test.** `TestMarkingAnotherPackagesOperationLeavesItAsItWas` in `app`.
 
-**Test.** `TestMarkingAnOperationLeavesItAsItWasForOtherApplications` in `app`.
-
-**Cost.** A program that calls a mark and drops the result now loses that mark, with no error. The manual never showed that form. The changelog has the step.
+**Cost.** A program that marks another package's operation and drops the result now loses that mark. The changelog has the step. Two applications in one package still share marks, and the manual asks for a package each.
