@@ -25,6 +25,7 @@ import (
 	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
@@ -175,6 +176,7 @@ func (n *Node) startEngine() (err error) {
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired,
+		Segments: blockstore.Options{Unprune: n.config.Index},
 	})
 	if err != nil {
 		return err

@@ -50,6 +50,8 @@ type Options struct {
 	SegmentBlocks uint64
 	// PieceBytes is the least that WriteAhead writes, and StageFrom the least that Stage takes.
 	PieceBytes, StageFrom int
+	// Unprune forgets that blocks were pruned, so that they count as missing.
+	Unprune bool
 }
 
 // The sizes of a segment and of the caches.
@@ -121,15 +123,18 @@ func Open(fs disk.FS, options Options) (*Store, error) {
 		fs: fs, segmentBlocks: cmp.Or(options.SegmentBlocks, defaultSegmentBlocks), floor: 1,
 		pieceBytes: cmp.Or(options.PieceBytes, defaultPieceBytes), stageFrom: cmp.Or(options.StageFrom, defaultStageFrom),
 	}
-	if err := s.recover(); err != nil {
+	if err := s.recover(options.Unprune); err != nil {
 		return nil, fmt.Errorf("cannot open the block store: %w", err)
 	}
 	return s, nil
 }
 
-func (s *Store) recover() error {
+func (s *Store) recover(unprune bool) error {
 	if err := s.listFiles(); err != nil {
 		return err
+	}
+	if unprune && s.floorName != "" {
+		return s.recoverWithoutFloor()
 	}
 	return s.recoverSegments()
 }
@@ -146,6 +151,10 @@ func (s *Store) recoverSegments() error {
 		return err
 	}
 	// Nothing above the floor is left, so the store has to go on from below it.
+	return s.recoverWithoutFloor()
+}
+
+func (s *Store) recoverWithoutFloor() error {
 	if err := s.fs.Remove(s.floorName); err != nil {
 		return err
 	}
