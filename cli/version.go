@@ -14,7 +14,7 @@ import (
 )
 
 // release is the newest entry of CHANGELOG.md. The Makefile reads it from here.
-const release = "0.2.0"
+const release = "0.3.0"
 
 // A build is what this program can run. A supervisor reads it from each program that it is given.
 type build struct {

@@ -1,0 +1,38 @@
+package knownbug
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheReadmeListsTheBugsThatTestsExpect(t *testing.T) {
+	project := os.DirFS("../..")
+	note := func(bugs map[string]bool, pattern, text string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+			bugs[match[1]] = true
+		}
+	}
+	expected, listed := map[string]bool{}, map[string]bool{}
+	require.NoError(t, fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(project, path)
+		note(expected, `knownbug\.Expect\(\w+, "(.+?)"`, string(source))
+		return err
+	}))
+	readme, err := fs.ReadFile(project, "README.md")
+	require.NoError(t, err)
+	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
+	require.True(t, found)
+	section, _, _ = strings.Cut(section, "\n#")
+	note(listed, `journal/bug-(.+?)\.md`, section)
+	require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(listed)))
+}

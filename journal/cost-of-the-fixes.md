@@ -1,0 +1,1 @@
+# What the fixes of release 0.3.0 cost
