@@ -80,17 +80,29 @@ func (p *Process) Err() error {
 	return p.err
 }
 
-// Kill ends the process at once, as a crash would, and waits until it is gone.
+// Kill ends the process at once, as a crash would, and waits until it is gone. The program may be a script,
+// so that goes for all that it has started.
 func (p *Process) Kill() {
-	_ = p.process.Kill() // It fails only if the process has ended already.
+	p.signalGroup(syscall.SIGKILL)
+	// Whatever has left the group and still holds the link takes this as the order to stop.
+	_ = p.conn.CloseWrite()
 	<-p.done
+}
+
+// signalGroup does nothing once the process has ended, since its id may then be another's.
+func (p *Process) signalGroup(signal syscall.Signal) {
+	select {
+	case <-p.done:
+	default:
+		_ = syscall.Kill(-p.PID(), signal) // It fails only if they have all ended.
+	}
 }
 
 // Stop asks the process to end, kills it if it has not after grace, and waits until it is gone.
 func (p *Process) Stop(grace time.Duration) {
-	// Both fail only if the process has ended already. A paused one must wake to hear the request.
+	// This fails only if the process has ended already. A paused one must wake to hear the request.
 	_ = p.conn.CloseWrite()
-	_ = p.process.Signal(syscall.SIGCONT)
+	p.signalGroup(syscall.SIGCONT)
 	select {
 	case <-p.done:
 	case <-time.After(grace):
