@@ -146,7 +146,7 @@ func (m *Mesh) arrivalFrom(t *target) *arrival {
 func (m *Mesh) dial(t *target) error {
 	m.counters.dials.Add(1)
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: sockopt.SharePort}
-	conn, err := dialer.DialContext(t.ctx, "tcp", t.Address)
+	conn, err := sockopt.Dial(t.ctx, &dialer, "tcp", t.Address)
 	if err != nil {
 		return err
 	}

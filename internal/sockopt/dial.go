@@ -1,0 +1,88 @@
+package sockopt
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+)
+
+const (
+	// lookupTimeout outlasts two silent name servers, for each of which a resolver waits five seconds.
+	lookupTimeout = 20 * time.Second
+	// nextAddressAfter is how long one of a name's addresses is tried alone, as in RFC 8305.
+	nextAddressAfter = 250 * time.Millisecond
+	maxAddresses     = 8
+)
+
+// Dial is dialer.DialContext, except that the dialer's Timeout is for each address, and begins once the name has
+// been looked up. A lookup that is cut short starts again at the same silent name server, and so never ends.
+func Dial(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" || net.ParseIP(host) != nil {
+		return dialer.DialContext(ctx, network, address)
+	}
+	lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	found, err := cmp.Or(dialer.Resolver, net.DefaultResolver).LookupIPAddr(lookup, host)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	}
+	return dialAny(ctx, dialer, network, alternate(found), port)
+}
+
+// alternate takes the two families in turn, since a host often has no route for one of them.
+func alternate(addresses []net.IPAddr) (mixed []net.IPAddr) {
+	var preferred, other []net.IPAddr
+	for _, address := range addresses {
+		if (address.IP.To4() == nil) == (addresses[0].IP.To4() == nil) {
+			preferred = append(preferred, address)
+		} else {
+			other = append(other, address)
+		}
+	}
+	for i := range addresses {
+		for _, family := range [][]net.IPAddr{preferred, other} {
+			if i < len(family) && len(mixed) < maxAddresses {
+				mixed = append(mixed, family[i])
+			}
+		}
+	}
+	return mixed
+}
+
+// dialAny returns the first connection that is made, or else the first failure.
+func dialAny(ctx context.Context, dialer *net.Dialer, network string, addresses []net.IPAddr, port string) (_ net.Conn, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	returned := make(chan struct{})
+	defer close(returned)
+	made, failed := make(chan net.Conn), make(chan error, len(addresses))
+	try := func(address net.IPAddr) {
+		conn, err := dialer.DialContext(ctx, network, net.JoinHostPort(address.String(), port))
+		if err != nil {
+			failed <- err
+			return
+		}
+		select {
+		case made <- conn:
+		case <-returned:
+			_ = conn.Close() // Nothing was written to it.
+		}
+	}
+	for begun, ended := 0, 0; ended < len(addresses); {
+		var next <-chan time.Time
+		if begun < len(addresses) {
+			go try(addresses[begun])
+			begun, next = begun+1, time.After(nextAddressAfter)
+		}
+		select {
+		case conn := <-made:
+			return conn, nil
+		case err := <-failed:
+			ended, failure = ended+1, cmp.Or(failure, err)
+		case <-next:
+		}
+	}
+	return nil, cmp.Or[error](failure, &net.AddrError{Err: "the name has no address"})
+}
