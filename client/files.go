@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,58 +16,13 @@ import (
 	"harbor/internal/storage/snapshot"
 )
 
-const (
-	// maxFileBytes keeps a node from filling the disk with a file that never ends.
-	maxFileBytes = snapshot.MaxFileBytes
-	// partWithin is how long a transfer may stand still, which covers a node's check of a whole file.
-	partWithin = time.Minute
-	// slowestMiB is how much longer the first part may take for each MiB of state, which a node may first write out.
-	slowestMiB = 50 * time.Millisecond
-)
-
-// A transfer moves a file to or from one node, and calls moved after each part.
-type transfer func(ctx context.Context, n *node, moved func()) error
-
-// eachNode tries a transfer on one node after another, until it has worked on so many or none are
-// left. Files are too large to ask two nodes at once, so a status call first passes over the frozen.
-func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
-	if err := l.checkUsable(); err != nil {
-		return err
-	}
-	failure, first, worked := &NodeError{Ledger: l.name}, int(l.preferred.Load()), 0
-	for ; failure.Asked < len(l.nodes) && worked < enough && ctx.Err() == nil; failure.Asked++ {
-		n := l.nodes[(first+failure.Asked)%len(l.nodes)]
-		attempt, cancel := context.WithCancelCause(ctx)
-		watchdog := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes)), 3*hedgeAfter), func() { cancel(errSilent) })
-		moved := func() { watchdog.Reset(partWithin) }
-		status, err := l.askStatus(attempt, n)
-		if err == nil {
-			watchdog.Reset(partWithin + time.Duration(min(status.StateBytes, maxFileBytes)>>20)*slowestMiB)
-			err = do(attempt, n, moved)
-		}
-		switch watchdog.Stop(); {
-		case err == nil:
-			worked++
-		case attempt.Err() != nil:
-			failure.note(n, context.Cause(attempt))
-		default:
-			failure.note(n, err)
-		}
-		cancel(nil)
-	}
-	switch {
-	case worked > 0:
-		return nil
-	case ctx.Err() != nil:
-		return context.Cause(ctx)
-	}
-	return failure
-}
+// maxFileBytes keeps a node from filling the disk with a file that never ends.
+const maxFileBytes = snapshot.MaxFileBytes
 
 // PutFirstState hands a first state's file to the provider's nodes, after the launch that names its
 // root is saved. It goes to two if it can, from which the others fetch it.
 func (l *Ledger) PutFirstState(ctx context.Context, root chain.Hash, file io.ReaderAt, size int64) error {
-	return l.eachNode(ctx, 2, func(ctx context.Context, n *node, moved func()) error {
+	return l.eachNode(ctx, 2, func(ctx context.Context, n *node, moved func(int)) error {
 		stream, err := n.service().PutFirstState(ctx)
 		if err != nil {
 			return err
@@ -82,7 +36,7 @@ func (l *Ledger) PutFirstState(ctx context.Context, root chain.Hash, file io.Rea
 				return err
 			}
 			err = stream.Send(&harborv1.PutFirstStateRequest{Data: part})
-			moved()
+			moved(len(part))
 		}
 		_, err = stream.CloseAndReceive()
 		return err
@@ -97,7 +51,7 @@ func (l *Ledger) GetFirstState(ctx context.Context, root chain.Hash, path string
 
 // GetFirstStateWithin is GetFirstState for a file of at most limit bytes, such as the size that its launch gives.
 func (l *Ledger) GetFirstStateWithin(ctx context.Context, root chain.Hash, path string, limit int64) error {
-	return l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func()) error {
+	return l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
 		stream, err := n.service().GetFirstState(ctx, &harborv1.GetFirstStateRequest{Root: root.String()})
 		if err != nil {
 			return err
@@ -113,7 +67,7 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 		return nil, err
 	}
 	floor := header.Header.Height
-	err = l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func()) error {
+	err = l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
 		stream, err := n.service().Export(ctx, &harborv1.ExportRequest{MinHeight: floor})
 		if err != nil {
 			return err
@@ -136,7 +90,7 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 }
 
 // download keeps the rest of a stream at path, if it is a snapshot of the state with that root.
-func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(), root chain.Hash, path string, limit int64) (err error) {
+func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(int), root chain.Hash, path string, limit int64) (err error) {
 	file, err := disk.Replace(path, 0o644)
 	if err != nil {
 		return err
@@ -151,7 +105,7 @@ func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*
 		if _, err := file.Write(part); err != nil {
 			return err
 		}
-		moved()
+		moved(len(part))
 	}
 	if err := stream.Err(); err != nil {
 		return err

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api"
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/internal/sleep"
+)
+
+// A lateNode answers for its status once its name has been looked up, which begins at the first call.
+type lateNode struct {
+	harborv1.LedgerServiceClient
+	lookup time.Duration
+	began  time.Time
+}
+
+func (n *lateNode) GetStatus(ctx context.Context, _ *harborv1.GetStatusRequest) (*harborv1.GetStatusResponse, error) {
+	if n.began.IsZero() {
+		n.began = time.Now()
+	}
+	if !sleep.For(ctx, time.Until(n.began.Add(n.lookup))) {
+		return nil, ctx.Err()
+	}
+	settings := chain.DevnetSettings()
+	return &harborv1.GetStatusResponse{
+		Network: chain.Hash{}.String(), State: api.StateHalted, Node: new(harborv1.NodeStatus),
+		Terms: api.Terms(chain.Terms{Application: "provider", Version: 1}), Settings: api.Settings(&settings),
+	}, nil
+}
+
+// A sending is how a node serves a file: parts of some size, one each interval.
+type sending struct {
+	part  int
+	every time.Duration
+}
+
+// fetchFrom returns the index of the node from which a file came within some time.
+func fetchFrom(t *testing.T, size int, within, lookup time.Duration, nodes ...sending) (from int) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
+		index := map[*node]int{}
+		for i := range nodes {
+			service := &lateNode{lookup: lookup}
+			l.nodes = append(l.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
+			index[l.nodes[i]] = i
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		require.NoError(t, l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
+			from = index[n]
+			for sent := 0; sent < size; sent += nodes[from].part {
+				if !sleep.For(ctx, nodes[from].every) {
+					return ctx.Err()
+				}
+				moved(nodes[from].part)
+			}
+			return nil
+		}))
+	})
+	return from
+}
+
+var promptly = sending{api.FilePartBytes, 10 * time.Millisecond}
+
+func TestATransferMovesOnFromNodesThatTrickle(t *testing.T) {
+	require.Equal(t, 2, fetchFrom(t, 64<<20, 5*time.Minute, 0, sending{1, time.Second}, sending{api.FilePartBytes, 50 * time.Second}, promptly))
+}
+
+func TestATransferStillEndsOverAThinLink(t *testing.T) {
+	thin := sending{api.FilePartBytes, 20 * time.Second}
+	fetchFrom(t, 64<<20, 2*time.Hour, 0, thin)
+	fetchFrom(t, 64<<20, 2*time.Hour, 0, thin, thin, thin, thin)
+}
+
+func TestATransferWaitsOutASlowLookupOfEveryName(t *testing.T) {
+	for _, count := range []int{1, 2, 4, 150} {
+		fetchFrom(t, 1, 20*time.Second, 5100*time.Millisecond, slices.Repeat([]sending{promptly}, count)...)
+	}
+}
