@@ -1,14 +1,22 @@
-# Prometheus alert rules for a validator. prometheus.yml has the job "harbor" that they read.
+# Prometheus alert rules for a validator. prometheus.yml has the jobs "harbor" and "harbor-base" that they read.
 groups:
   - name: harbor-validator
     rules:
       - alert: HarborNodeDown
-        expr: up{job="harbor"} == 0
+        expr: up{job="harbor"} == 0 or on (instance) up{job="harbor-base"} == 0
         for: 2m
         labels: { severity: page }
         annotations:
           summary: "The node at {{ $labels.instance }} does not answer."
           action: "`harbor validator status` says why."
+
+      - alert: HarborNotWatched
+        expr: up{job="harbor-base"} == 1 unless on (instance) up{job="harbor"}
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Prometheus has no list of a validator's nodes, so no other alert can fire for them."
+          action: "Check that both jobs in prometheus.yml have the same address for its API."
 
       - alert: HarborWrongSigningKey
         expr: harbor_wrong_key == 1 unless harbor_retired == 1

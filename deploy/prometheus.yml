@@ -18,3 +18,13 @@ scrape_configs:
         target_label: ledger
       - source_labels: [__meta_harbor_validator]
         target_label: validator
+
+  # That list is lost when Prometheus restarts, so a validator that stays down after a reboot would have no
+  # target at all. Name the same addresses here. Only `up` is kept.
+  - job_name: harbor-base
+    static_configs:
+      - targets: ["127.0.0.1:26100"]
+    metric_relabel_configs:
+      - source_labels: [__name__]
+        regex: .+
+        action: drop
