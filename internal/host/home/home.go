@@ -40,8 +40,10 @@ func Find(path string) (Home, error) {
 	if info, err := os.Stat(path); err == nil && !info.IsDir() {
 		return "", fmt.Errorf("the home %s is a file; pass a folder to --home", path)
 	}
-	path, err = filepath.Abs(path)
-	return Home(path), err
+	if path, err = filepath.Abs(path); err != nil {
+		return "", err
+	}
+	return Home(path), Home(path).checkUser(os.Geteuid())
 }
 
 // Expand reads a leading ~ as a shell does. A shell leaves it alone in --home=~/x and between quotes.
