@@ -13,7 +13,6 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/node"
 )
 
 // An operatorOrder is one of a supervisor's controls, for some ledgers or for all.
@@ -75,8 +74,8 @@ func (p *program) validatorStatusCommand() *cobra.Command {
 		Use:   "status [NAME]",
 		Short: "Show how this validator's nodes are doing, and which may stop",
 		Long: `Show how this validator's nodes are doing, and which may stop. It also fails if a node has a problem,
-such as the wrong signing key. The only problem that --wait waits out is that of incompatible peers,
-which passes once enough validators have upgraded.`,
+such as the wrong signing key. --wait waits out only the problems that may pass by themselves:
+incompatible peers, a node that does not start, and a provider that cannot be read.`,
 		Example: `  harbor validator status
   harbor validator status --wait 10m`,
 		Args: cobra.MaximumNArgs(1),
@@ -86,10 +85,7 @@ which passes once enough validators have upgraded.`,
 				return err
 			}
 			status, err := h.await(command.Context(), wait, "at work", func(status *supervisor.Status) bool {
-				if problem := status.Problem(); problem != nil {
-					return wait == 0 || !strings.Contains(problem.Error(), node.IncompatiblePeers)
-				}
-				return wait == 0 || status.Ready
+				return wait == 0 || status.NeedsOperator() || status.Ready && status.Problem() == nil
 			})
 			if err != nil {
 				return err

@@ -134,6 +134,9 @@ func ParseKey(text []byte) (chain.PrivateKey, error) {
 	return chain.KeyFromSeed([32]byte(seed)), nil
 }
 
+// ErrDamagedKey means that a key's file can be read, and holds no key.
+var ErrDamagedKey = errors.New("is damaged")
+
 // readKeyFile refuses a file that other users can read.
 func readKeyFile(path string) (KeyFile, error) {
 	info, err := os.Stat(path)
@@ -149,7 +152,7 @@ func readKeyFile(path string) (KeyFile, error) {
 	}
 	file, err := ParseKeyFile(text)
 	if err != nil {
-		return file, fmt.Errorf("%s is damaged (%w); restore it from a backup", path, err)
+		return file, fmt.Errorf("%s %w (%w); restore it from a backup", path, ErrDamagedKey, err)
 	}
 	return file, nil
 }

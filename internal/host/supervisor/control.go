@@ -42,11 +42,15 @@ type Node struct {
 	// Crashes counts the times that the process ended unasked, and LastCrash is why it last did.
 	Crashes   int    `json:"crashes"`
 	LastCrash string `json:"last_crash,omitempty"`
+	// Failing means that the node is down, and has crashed at every start for about half a minute.
+	Failing bool `json:"failing,omitempty"`
 
 	// Only Status fills in the rest. Report is nil if the node is down, paused or still starting.
 	Report *Report `json:"report,omitempty"`
 	// Advice is for a node that has long been unable to catch up.
 	Advice string `json:"advice,omitempty"`
+	// KeyOverdue means that the ledger has taken up the published key, and the node still lacks the one that it needs.
+	KeyOverdue bool `json:"key_overdue,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
 }
@@ -71,6 +75,8 @@ type Status struct {
 	Restart  *Restart `json:"restart,omitempty"`
 	Nodes    []Node   `json:"nodes"`
 	Launches []Launch `json:"launches"`
+	// Unread is why the supervisor has long been unable to read the provider, whose node is at work.
+	Unread string `json:"unread,omitempty"`
 	// Ready means that there is a node for every live ledger on the provider, and that each is at work.
 	Ready bool `json:"ready"`
 }

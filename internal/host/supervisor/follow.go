@@ -12,7 +12,6 @@ import (
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/genesis/network"
 	"harbor/internal/sleep"
 )
 
@@ -36,8 +35,7 @@ func (s *supervisor) follow(ctx context.Context) {
 			return
 		}
 		missing, err := s.look(ctx)
-		if err != nil {
-			// The watch reports a provider node that is down or behind.
+		if s.noteLook(ctx, err); err != nil {
 			s.Log.Debug("the provider cannot be read", "cause", err)
 			pause = lookRetry
 			continue
@@ -58,6 +56,21 @@ func (s *supervisor) follow(ctx context.Context) {
 	}
 }
 
+// noteLook keeps a failure for the status. One that the provider's node explains, by being down or behind, shows there already.
+func (s *supervisor) noteLook(ctx context.Context, failure error) {
+	if failure != nil {
+		if report := s.all()[0].state().process.ask(ctx); report == nil || !report.CaughtUp || report.Stalled {
+			failure = nil
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unread == nil {
+		s.unreadSince = time.Now()
+	}
+	s.unread = failure
+}
+
 // lookEvery is short enough that a node which loses its disk finds a checkpoint that is still liable.
 func (s *supervisor) lookEvery() time.Duration {
 	return max(min(lookInterval, s.all()[0].genesis.Settings.UnbondingPeriod.Std()/8), time.Second)
@@ -66,16 +79,21 @@ func (s *supervisor) lookEvery() time.Duration {
 // connect returns a client of the validator's own provider node. That node has verified all that
 // it serves, so the checkpoint serves however old it is.
 func (s *supervisor) connect() (*client.Client, error) {
-	profile, err := s.Home.Profile()
+	profile, err := s.keepProfile()
 	if err != nil {
 		return nil, err
 	}
+	checkpoint := profile.Checkpoint
+	if verified := s.verified.Load(); verified != nil && verified.Network == profile.Network {
+		checkpoint = checkpoint.Merge(*verified)
+	}
 	own := s.config.Load().Node(s.Home, s.all()[0].genesis).API
-	return client.New(client.Profile{Network: profile.Network, Checkpoint: profile.Checkpoint, Providers: []string{own}}, client.Options{})
+	return client.New(client.Profile{Network: profile.Network, Checkpoint: checkpoint, Providers: []string{own}}, client.Options{})
 }
 
 // look reads the provider, and returns the live ledgers that have no node here.
 func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err error) {
+	s.askCheckpoint(ctx)
 	c, err := s.connect()
 	if err != nil {
 		return nil, err
@@ -110,6 +128,11 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	}
 	s.mu.Lock()
 	s.live = live
+	if !self.InSet {
+		s.seatedAt = time.Time{}
+	} else if s.seatedAt.IsZero() {
+		s.seatedAt = time.Now()
+	}
 	if gone := self.Status == provider.StatusLeft || self.Status == provider.StatusBanned; gone && !self.InSet {
 		s.leftBy = max(self.LeftSetAt, 1)
 	}
@@ -134,23 +157,4 @@ func (s *supervisor) self(ctx context.Context, c *client.Client) (provider.Valid
 		return provider.Validator{}, nil
 	}
 	return answer.Value.Validator, err
-}
-
-// refreshProfile keeps the operator's commands, and a node that loses its disk, able to find and
-// trust the network however long ago the home joined it.
-func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error {
-	published, err := network.PublishedURLs(ctx, c.Provider())
-	if err != nil {
-		return err
-	}
-	shorten, err := network.FollowPeriods(ctx, c.Provider())
-	if err != nil {
-		return err
-	}
-	learned := c.Profile()
-	return s.Home.EditProfile(func(stored *client.Profile) {
-		stored.Merge(learned)
-		shorten(stored)
-		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
-	})
 }

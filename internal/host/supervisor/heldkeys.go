@@ -15,7 +15,7 @@ import (
 
 // A node reads its signing keys once, so it may hold the last copy of one whose file has gone. Ending that
 // process would stop for good any ledger that needs the validator's vote. So the supervisor remembers the keys that
-// each node started with, for as long as its ledger may need them, and writes back a file that is missing.
+// each node started with, for as long as its ledger may need them, and writes back a file that is missing or damaged.
 
 // KeepKeys has the supervisor write back each signing key that is missing from the home and still needed.
 func (c Control) KeepKeys(ctx context.Context) error {
@@ -82,9 +82,14 @@ func (s *supervisor) published(ctx context.Context) (provider.Validator, error) 
 	return s.self(ctx, c)
 }
 
-// writeBack never replaces a file, and leaves no key in a home that is being deleted.
+// writeBack never replaces a key, and leaves no key in a home that is being deleted.
 func (s *supervisor) writeBack(held signingKey) error {
 	path := signingKeyPath(s.Home, held.number)
+	if _, err := home.ReadKey(path); errors.Is(err, home.ErrDamagedKey) {
+		if err := setAside(path); err != nil {
+			return err
+		}
+	}
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -94,7 +99,7 @@ func (s *supervisor) writeBack(held signingKey) error {
 	if err := home.WriteKey(path, held.key); err != nil {
 		return fmt.Errorf("only the running nodes hold a signing key, and it cannot be written back: %w", err)
 	}
-	s.Log.Warn("a signing key that may still be needed was missing, and has been written back; keep a backup of it", "file", path)
+	s.Log.Warn("a signing key that may still be needed was missing or damaged, and has been written back; keep a backup of it", "file", path)
 	return nil
 }
 

@@ -12,12 +12,14 @@ import (
 
 	"harbor/internal/engine/trace"
 	"harbor/internal/node"
+	"harbor/light"
 )
 
 const (
 	// CPUProfile is the one profile that takes time. The others are those of package runtime/pprof.
-	CPUProfile = "cpu"
-	traceTopic = "trace"
+	CPUProfile      = "cpu"
+	traceTopic      = "trace"
+	checkpointTopic = "checkpoint"
 
 	longestProfile = 10 * time.Minute
 	// answerWithin is how long a node has to answer, beyond the time that a profile takes.
@@ -146,6 +148,11 @@ func answerOf(running *node.Node, q question) *answer {
 	switch profile := pprof.Lookup(q.Topic); {
 	case q.Topic == traceTopic:
 		err = json.NewEncoder(&data).Encode(running.Trace())
+	case q.Topic == checkpointTopic:
+		var checkpoint light.Checkpoint
+		if checkpoint, err = checkpointOf(running); err == nil {
+			err = json.NewEncoder(&data).Encode(checkpoint)
+		}
 	case q.Topic == CPUProfile:
 		if err = pprof.StartCPUProfile(&data); err == nil {
 			time.Sleep(min(q.For, longestProfile))

@@ -47,6 +47,65 @@ type program struct {
 	Build
 }
 
+// An installation is the programs as they were found at a start or a restart.
+type installation struct {
+	program
+	// named holds those under [programs] that could be run, by application.
+	named map[string]program
+}
+
+// pinPrograms leaves out a program that does not run. It may be installed later, or no longer be needed.
+func pinPrograms(ctx context.Context, h home.Home, config *Config) map[string]program {
+	named := map[string]program{}
+	for application, path := range config.Programs {
+		path = followLinks(path)
+		if build, err := askBuild(ctx, h, path); err == nil {
+			named[application] = program{path, build}
+		}
+	}
+	return named
+}
+
+// or returns path in place of a program that is gone. An installer may have deleted the old release as it repointed the link.
+func (p program) or(path string) program {
+	if _, err := os.Stat(p.path); err != nil {
+		p.path = path
+	}
+	return p
+}
+
+// programFor returns the installed program that runs a ledger. Nothing is ever downloaded.
+func (s *supervisor) programFor(installed *installation, config *Config, genesis *chain.Genesis) (program, error) {
+	application, isProvider := genesis.Terms.Application, genesis.Ledger == chain.ProviderID
+	if path, listed := config.Programs[application]; listed && !isProvider {
+		return installed.named[application].or(path), nil
+	}
+	if _, builtIn := installed.Applications[application]; builtIn || isProvider {
+		return installed.or(s.Program), nil
+	}
+	return program{}, fmt.Errorf("the application %q is not installed; name its program under [programs] in %s and run `harbor validator restart`",
+		application, ConfigPath(s.Home))
+}
+
+// checkProgram returns what would keep a consumer's node that runs now from starting on an installation.
+func (s *supervisor) checkProgram(ctx context.Context, installed *installation, config *Config, l *ledger) error {
+	report := l.state().process.ask(ctx)
+	if report == nil || report.Ended || l.retired.Load() != nil {
+		return nil
+	}
+	next, err := s.programFor(installed, config, l.genesis)
+	if err == nil && next.Applications == nil {
+		next.Build, err = askBuild(ctx, s.Home, next.path)
+	}
+	if err == nil {
+		err = next.Check(next.path, Need{Application: l.genesis.Terms.Application, Version: report.Version, Rules: report.Rules})
+	}
+	if err != nil {
+		return fmt.Errorf("the node of %s would not start again: %w", l.genesis.Name, err)
+	}
+	return nil
+}
+
 // followLinks pins a program. A link can then be repointed ahead of a restart, and a node that crashes
 // meanwhile still comes back on the program that its peers run.
 func followLinks(path string) string {
@@ -61,6 +120,8 @@ func askBuild(ctx context.Context, h home.Home, path string) (build Build, _ err
 	defer cancel()
 	command := exec.CommandContext(ctx, path, "version", "--json", "--home", string(h))
 	command.Env = withoutSecrets(os.Environ())
+	// A script that is killed may leave a child that holds the output open.
+	command.WaitDelay = programTimeout
 	text, err := command.Output()
 	if err == nil {
 		err = json.Unmarshal(text, &build)
@@ -100,7 +161,11 @@ func CheckInstalled(ctx context.Context, h home.Home, config *Config, own Build,
 }
 
 func (s *supervisor) checkInstalled(ctx context.Context, need Need) error {
-	return checkInstalled(ctx, s.Home, s.config.Load(), s.program.Load().Build, need)
+	config, installed := *s.config.Load(), s.program.Load()
+	if path, listed := config.Programs[need.Application]; listed {
+		config.Programs = map[string]string{need.Application: installed.named[need.Application].or(path).path}
+	}
+	return checkInstalled(ctx, s.Home, &config, installed.Build, need)
 }
 
 func checkInstalled(ctx context.Context, h home.Home, config *Config, own Build, need Need) error {

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -35,7 +36,8 @@ func signingKeyNumbers(h home.Home) ([]int, error) {
 }
 
 // SigningKeys returns a validator's newest signing key, and then the one before it if that is still
-// on disk. Ledgers pass from one to the other at different moments, so a node holds both.
+// on disk. Ledgers pass from one to the other at different moments, so a node holds both. A damaged file
+// counts as deleted, as an old key that was shredded is.
 func SigningKeys(h home.Home) (keys []chain.PrivateKey, _ error) {
 	stored, err := readSigningKeys(h)
 	for _, k := range stored {
@@ -55,16 +57,22 @@ func readSigningKeys(h home.Home) ([]signingKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(numbers) == 0 {
-		return nil, fmt.Errorf("there is no signing key in %s; restore it, or, if every ledger makes blocks without this validator, make another with `harbor validator rotate-key`: %w", h.Path("signing"), fs.ErrNotExist)
-	}
-	slices.Reverse(numbers)
-	keys := make([]signingKey, min(len(numbers), 2))
-	for i := range keys {
-		keys[i].number = numbers[i]
-		if keys[i].key, err = home.ReadKey(signingKeyPath(h, numbers[i])); err != nil {
+	var keys []signingKey
+	var damage string
+	for _, number := range slices.Backward(numbers) {
+		switch key, err := home.ReadKey(signingKeyPath(h, number)); {
+		case errors.Is(err, home.ErrDamagedKey):
+			damage = cmp.Or(damage, fmt.Sprintf(" (%d.key is damaged)", number))
+		case err != nil:
 			return nil, err
+		default:
+			if keys = append(keys, signingKey{number, key}); len(keys) == 2 {
+				return keys, nil
+			}
 		}
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("there is no signing key in %s%s; restore it, or, if every ledger makes blocks without this validator, make another with `harbor validator rotate-key`: %w", h.Path("signing"), damage, fs.ErrNotExist)
 	}
 	return keys, nil
 }

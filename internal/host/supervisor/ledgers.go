@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -91,7 +90,7 @@ func StartsNode(arguments []string) bool {
 
 func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) {
 	genesis := l.genesis
-	program, err := s.programFor(genesis)
+	program, err := s.programFor(s.program.Load(), s.config.Load(), genesis)
 	if err == nil {
 		err = s.rewriteGenesis(genesis)
 	}
@@ -99,6 +98,7 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 		return nil, err
 	}
 	s.noteKeys(l)
+	s.guardProfile()
 	args := slices.Concat(nodeCommand, []string{"--ledger", genesis.Name, "--home", string(s.Home)})
 	if s.JSON {
 		args = append(args, "--json")
@@ -118,29 +118,12 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 			s.stateWanted.Ring()
 		}
 	}
-	command := child.Command{Program: program, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
+	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
 	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked}
 	if record := l.retired.Load(); record != nil {
 		first.Retired, first.Reached = true, record.ReportedHeight
 	}
 	return p, p.start(command, first)
-}
-
-// programFor returns the installed program that runs a ledger. Nothing is ever downloaded.
-func (s *supervisor) programFor(genesis *chain.Genesis) (string, error) {
-	own, application, isProvider := s.program.Load(), genesis.Terms.Application, genesis.Ledger == chain.ProviderID
-	if program, named := s.config.Load().Programs[application]; named && !isProvider {
-		return program, nil
-	}
-	if _, builtIn := own.Applications[application]; builtIn || isProvider {
-		// An installer may have deleted the old release as it repointed the link.
-		if _, err := os.Stat(own.path); err != nil {
-			return s.Program, nil //nolint:nilerr // That is the remedy.
-		}
-		return own.path, nil
-	}
-	return "", fmt.Errorf("the application %q is not installed; name its program under [programs] in %s and run `harbor validator restart`",
-		application, ConfigPath(s.Home))
 }
 
 func (s *supervisor) all() []*ledger {

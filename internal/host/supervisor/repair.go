@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"harbor/app"
 	"harbor/chain"
@@ -66,6 +68,24 @@ func (s *supervisor) restoreStates(ctx context.Context, geneses []*chain.Genesis
 		}
 	}
 	return complete
+}
+
+// stateHeadStart is enough for most first states to come, so that their nodes start at the first try.
+const stateHeadStart = 3 * time.Second
+
+// startKeepingStates waits only briefly for the first states that the home lacks. They come from other
+// validators, who must not be able to keep the rest of the nodes, or the controls, from starting.
+func (s *supervisor) startKeepingStates(ctx context.Context, tasks *sync.WaitGroup, known []*chain.Genesis) {
+	tried := make(chan struct{})
+	tasks.Go(func() {
+		complete := s.restoreStates(ctx, known)
+		close(tried)
+		s.keepStates(ctx, complete)
+	})
+	select {
+	case <-tried:
+	case <-time.After(stateHeadStart):
+	}
 }
 
 // keepStates restores first states whenever a node lacks its own. That node finds it at its next try.

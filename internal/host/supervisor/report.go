@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +25,8 @@ type Report struct {
 	NetworkHeight uint64     `json:"network_height"`
 	Rules         uint32     `json:"rules"`
 	Time          chain.Time `json:"time"`
+	// Version is that of the application which is in force.
+	Version uint32 `json:"version,omitempty"`
 	// ProviderHeight is the provider block whose stake signs this ledger's next block.
 	ProviderHeight uint64 `json:"provider_height"`
 	CaughtUp       bool   `json:"caught_up"`
@@ -122,7 +126,7 @@ func (p *process) ask(ctx context.Context) *Report {
 		Peers: int(node.GetPeers()), InSet: node.GetValidator() != "", Signing: node.GetSigning(), Missed: node.GetMissed(),
 		DowntimeWindow: settings.GetDowntimeWindow(), BlockInterval: chain.Duration(settings.GetBlockIntervalMs()), Problem: node.GetProblem(),
 		WindowMissed: node.GetWindowMissed(), WindowAttended: node.GetWindowAttended(), WrongKey: node.GetWrongKey(),
-		NetworkHeight: node.GetNetworkHeight(), Rules: status.Rules,
+		NetworkHeight: node.GetNetworkHeight(), Rules: status.Rules, Version: status.GetTerms().GetVersion(),
 	}
 }
 
@@ -131,6 +135,8 @@ func (n *Node) Condition() string {
 	switch r := n.Report; {
 	case n.Held:
 		return "held"
+	case n.PID == 0 && n.Retired:
+		return "retired, and down: " + n.LastCrash
 	case n.PID == 0:
 		return "down: " + n.LastCrash
 	case r == nil:
@@ -160,20 +166,44 @@ func (n *Node) Condition() string {
 
 // Problem returns what an operator must act on, or nil.
 func (s *Status) Problem() error {
+	lasting, passing := s.problems()
+	return cmp.Or(lasting, passing)
+}
+
+// NeedsOperator reports whether there is a problem that no waiting will end.
+func (s *Status) NeedsOperator() bool {
+	lasting, _ := s.problems()
+	return lasting != nil
+}
+
+// problems returns the first that only this operator can end, and the first that may pass by itself.
+func (s *Status) problems() (lasting, passing error) {
 	if s.Restart != nil && s.Restart.Failure != "" {
-		return fmt.Errorf("%s; put that right, and run `harbor validator restart --at now`", s.Restart.Failure)
+		return fmt.Errorf("%s; put that right, and run `harbor validator restart --at now`", s.Restart.Failure), nil
 	}
-	// Once the provider has the key, a consumer that lacks it only awaits that update.
+	// Once the provider has the key, a consumer that lacks it may only await that update.
 	rotated := slices.ContainsFunc(s.Nodes, func(n Node) bool {
 		return n.LedgerID == chain.ProviderID && n.Report != nil && n.Report.CaughtUp && !n.Report.WrongKey
 	})
 	for _, n := range s.Nodes {
-		if r := n.Report; r != nil && r.Problem != "" && !n.Retired && !r.Ended && (!r.WrongKey || !rotated) {
-			return fmt.Errorf("the node of %s: %s", n.Ledger, r.Problem)
+		switch r := n.Report; {
+		case n.Retired:
+		case n.Failing:
+			passing = cmp.Or(passing, fmt.Errorf("the node of %s does not start: %s", n.Ledger, n.LastCrash))
+		case r == nil, r.Problem == "", r.Ended, r.WrongKey && rotated && !n.KeyOverdue:
+		case r.needsOperator():
+			return fmt.Errorf("the node of %s: %s", n.Ledger, r.Problem), nil
+		default:
+			passing = cmp.Or(passing, fmt.Errorf("the node of %s: %s", n.Ledger, r.Problem))
 		}
 	}
-	return nil
+	if s.Unread != "" {
+		passing = cmp.Or(passing, errors.New(providerUnread+": "+s.Unread))
+	}
+	return nil, passing
 }
+
+const providerUnread = "THE PROVIDER CANNOT BE READ, so no new ledger gets a node"
 
 // Advice returns what to try for the first node that cannot catch up, or nothing.
 func (s *Status) Advice() string {

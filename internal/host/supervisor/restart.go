@@ -30,23 +30,29 @@ type Restart struct {
 func restartPath(h home.Home) string { return h.Path("run", "restart.json") }
 
 // RestartAt plans a restart in place of any other, and returns the status from before it. The zero time plans none.
+// A time that has come restarts at once, and leaves a later plan standing.
 func (c Control) RestartAt(ctx context.Context, at time.Time) (*Status, error) {
 	return c.call(ctx, "restart-at", controlRequest{At: at})
 }
 
 // planRestart makes the checks of the restart itself, while the operator is there to hear of them.
 func (s *supervisor) planRestart(ctx context.Context, at time.Time) (err error) {
-	if !at.IsZero() {
-		if _, _, err := s.readInstallation(ctx); err != nil {
-			return err
-		}
-	}
+	atOnce := !at.After(time.Now())
 	var plan *Restart
 	if at.IsZero() {
 		if err = os.Remove(restartPath(s.Home)); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
-	} else if plan = (&Restart{At: at}); time.Until(at) > 0 {
+	} else if _, _, err = s.readInstallation(ctx); err != nil {
+		return err
+	} else if atOnce {
+		if old := s.restart.Load(); old != nil && old.Failure != "" {
+			s.restart.CompareAndSwap(old, nil)
+		}
+		s.restartNow.Ring()
+		return nil
+	} else {
+		plan = &Restart{At: at}
 		err = home.WriteJSON(restartPath(s.Home), plan)
 	}
 	if err == nil {
@@ -85,6 +91,9 @@ func (s *supervisor) awaitRestart(ctx context.Context) bool {
 		select {
 		case <-wake:
 		case <-s.replanned:
+		case <-s.restartNow:
+			s.Log.Info("restarting now, as ordered")
+			return true
 		case <-ctx.Done():
 			return false
 		}

@@ -19,7 +19,7 @@ const (
 
 // readInstallation returns the configuration and the program that are on the disk now, unless the nodes
 // could not start from them.
-func (s *supervisor) readInstallation(ctx context.Context) (*Config, *program, error) {
+func (s *supervisor) readInstallation(ctx context.Context) (*Config, *installation, error) {
 	config, err := LoadConfig(s.Home)
 	if err != nil {
 		return nil, nil, err
@@ -33,17 +33,38 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *program, e
 	if _, err := SigningKeys(s.Home); err != nil {
 		return nil, nil, err
 	}
-	installed := &program{path: followLinks(s.Program)}
+	if _, err := s.keepProfile(); err != nil {
+		return nil, nil, err
+	}
+	installed := &installation{program{path: followLinks(s.Program)}, pinPrograms(ctx, s.Home, config)}
 	if installed.Build, err = askBuild(ctx, s.Home, installed.path); err != nil {
 		return nil, nil, err
 	}
 	if report := s.ledger(chain.ProviderID).state().process.ask(ctx); report != nil && report.Rules > max(installed.Rules, chain.FirstRules) {
 		return nil, nil, fmt.Errorf("%s lacks version %d of Harbor's rules, which the provider is on; install a newer program", installed.path, report.Rules)
 	}
+	if err := each(s.all()[1:], func(_ int, l *ledger) error { return s.checkProgram(ctx, installed, config, l) }); err != nil {
+		return nil, nil, err
+	}
 	return config, installed, nil
 }
 
-// roll restarts nodes one at a time, and stops at the first that does not come back, so that a bad
+// checkLinks refuses an installation on which a ledger's node could not talk to the peers that it has now.
+func (s *supervisor) checkLinks(installed *installation, config *Config) error {
+	for _, l := range s.all() {
+		// A program that is missing has no version to compare.
+		running, _ := s.programFor(s.program.Load(), s.config.Load(), l.genesis)
+		next, _ := s.programFor(installed, config, l.genesis)
+		if next.Links != 0 && running.Links != 0 && next.Links != running.Links && l.retired.Load() == nil {
+			return fmt.Errorf("%s (%s) has peer links of version %d, and the running nodes (%s) of version %d, so the two cannot talk; "+
+				"nothing was restarted: agree on a time with the other validators, and pass it to `harbor validator restart --at`",
+				next.path, next.Version, next.Links, running.Version, running.Links)
+		}
+	}
+	return nil
+}
+
+// roll restarts nodes one at a time, and stops at the first that was running and does not come back, so that a bad
 // program or configuration takes down one ledger's node and not all. Only amid a rotation may a node
 // come back without the published key, which is then about to be replaced.
 func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool) error {
@@ -55,15 +76,13 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	if err != nil {
 		return err
 	}
-	old, running := s.config.Load(), s.program.Load()
+	old := s.config.Load()
 	whole := len(ledgers) >= len(s.all())
 	if !whole && (config.apiListen() != old.apiListen() || config.Data != old.Data) {
 		return errors.New("the API's address or the data folder has changed for all nodes; restart them all")
 	}
-	if installed.Links != 0 && installed.Links != running.Links {
-		return fmt.Errorf("%s (%s) has peer links of version %d, and the running nodes (%s) of version %d, so the two cannot talk; "+
-			"nothing was restarted: agree on a time with the other validators, and pass it to `harbor validator restart --at`",
-			installed.path, installed.Version, installed.Links, running.Version, running.Links)
+	if err := s.checkLinks(installed, config); err != nil {
+		return err
 	}
 	s.config.Store(config)
 	s.program.Store(installed)
@@ -90,12 +109,20 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 
 func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) error {
 	before := l.state().process.ask(ctx)
-	if err := l.restart(); err != nil {
+	err := l.restart()
+	// A node that was down says nothing about the installation, and a retired ledger needs none. Once the
+	// others have had their turn, settle reports a live one that is still down.
+	if l.retired.Load() != nil || before == nil && err != nil {
+		return nil
+	}
+	if err != nil {
 		return fmt.Errorf("the node of %s did not start (%w)", l.genesis.Name, err)
 	}
 	p := l.state().process
 	return s.await(ctx, l.genesis.Ledger, func(report *Report) (bool, error) {
 		switch {
+		case p != nil && p.ended() && before == nil:
+			return true, nil
 		case p != nil && p.ended():
 			return false, fmt.Errorf("stopped at once (%s)", p.cause())
 		case report == nil:
@@ -163,7 +190,7 @@ func (s *supervisor) await(ctx context.Context, id chain.LedgerID, judge func(*R
 		if !report.CaughtUp && report.Height > height {
 			height, progressed = report.Height, time.Now()
 		}
-		if waited := time.Since(progressed); waited > rollTimeout || waited > adviseAfter && report.needsOperator() {
+		if waited := time.Since(progressed); waited > rollTimeout || waited > adviseAfter && (report.needsOperator() || state.failing()) {
 			state.describe(&node)
 			return fmt.Errorf("the node of %s is not back at work (%s)", name, cmp.Or(node.Advice, node.Condition()))
 		}

@@ -45,7 +45,12 @@ type runnerState struct {
 	blocked   []chain.PublicKey
 	crashes   int
 	lastCrash string
+	// looping means that its last crashes came too close together for the delay to grow any more.
+	looping bool
 }
+
+// failing reports whether a node is down, and starting it again has long been of no use.
+func (state runnerState) failing() bool { return state.looping && state.process == nil && !state.held }
 
 func (r *runner) state() runnerState {
 	r.mu.Lock()
@@ -117,7 +122,7 @@ func (r *runner) end(how func(*process)) {
 	}
 	if p := r.state().process; p != nil {
 		how(p)
-		r.change(func(s *runnerState) { s.process, s.downSince = nil, time.Now() })
+		r.change(func(s *runnerState) { s.process, s.downSince, s.looping = nil, time.Now(), false })
 	}
 }
 
@@ -146,13 +151,13 @@ func (r *runner) mind(p *process) {
 }
 
 func (r *runner) crashed(cause string, ran time.Duration) {
+	r.delay = nextDelay(r.delay, ran)
 	r.change(func(s *runnerState) {
 		if s.process != nil {
 			s.process, s.downSince = nil, time.Now()
 		}
-		s.crashes, s.lastCrash = s.crashes+1, cause
+		s.crashes, s.lastCrash, s.looping = s.crashes+1, cause, r.delay == longestDelay
 	})
-	r.delay = nextDelay(r.delay, ran)
 	r.log.Error("the node is down", "cause", cause, "retry_in", r.delay)
 	if r.retry != nil {
 		r.retry.Stop()

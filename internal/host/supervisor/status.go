@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"harbor/chain"
 )
 
 // adviseAfter is how long a node that has just started is given to find its peers.
@@ -17,7 +19,7 @@ const lostAdvice = "too few of the validators that this node knows of can be rea
 // describe completes a node that has its report, if any.
 func (state runnerState) describe(node *Node) {
 	node.Held, node.Crashes, node.LastCrash, node.Blocked = state.held, state.crashes, state.lastCrash, len(state.blocked)
-	if state.process == nil {
+	if node.Failing = state.failing(); state.process == nil {
 		return
 	}
 	node.PID = state.process.PID()
@@ -37,6 +39,9 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	for _, id := range slices.Sorted(maps.Keys(s.launches)) {
 		status.Launches = append(status.Launches, s.launches[id])
 	}
+	if s.unread != nil && time.Since(s.unreadSince) > adviseAfter {
+		status.Unread = s.unread.Error()
+	}
 	s.mu.Unlock()
 
 	status.Nodes = make([]Node, len(ledgers))
@@ -45,17 +50,31 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
 		if ask {
 			node.Report = state.process.ask(ctx)
+			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
 			node.SafeToStop = leftBy > 0 && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		state.describe(&node)
 		status.Nodes[i] = node
 		return nil
 	})
-	status.Ready = live != nil
+	status.Ready = live != nil && status.Unread == ""
 	for _, id := range live {
 		status.Ready = status.Ready && slices.ContainsFunc(status.Nodes, func(node Node) bool {
 			return node.LedgerID == id && (node.Report.Working() || node.Report != nil && node.Report.Ended)
 		})
 	}
 	return status
+}
+
+// isKeyOverdue reports whether a consumer's node lacks its key though no update that changes it is on the way.
+func (s *supervisor) isKeyOverdue(ctx context.Context, p *process, report *Report) bool {
+	if report == nil || !report.WrongKey {
+		return false
+	}
+	if self, err := s.published(ctx); err != nil || report.ProviderHeight < self.KeySince {
+		return false
+	}
+	// The update may have been applied while the first report was being made.
+	report = p.ask(ctx)
+	return report != nil && report.WrongKey
 }

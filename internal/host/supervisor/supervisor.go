@@ -21,10 +21,12 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/home"
 	"harbor/internal/node/waitingroom"
 	"harbor/internal/sleep"
+	"harbor/light"
 )
 
 // Options are what a supervisor needs besides its home's files.
@@ -47,9 +49,13 @@ type supervisor struct {
 	started time.Time
 	// config and program are as they were at the start, or at the last roll.
 	config    atomic.Pointer[Config]
-	program   atomic.Pointer[program]
+	program   atomic.Pointer[installation]
 	restart   atomic.Pointer[Restart]
 	replanned sleep.Bell
+	// restartNow is apart from the plan, which it leaves standing.
+	restartNow sleep.Bell
+	// verified is the newest checkpoint that the provider's node has given.
+	verified atomic.Pointer[light.Checkpoint]
 	// damagedStates holds the roots of the first states that nodes could not load.
 	damagedStates sync.Map
 	stateWanted   sleep.Bell
@@ -69,6 +75,10 @@ type supervisor struct {
 	// mended is whether follow has checked the home's geneses.
 	mended bool
 
+	// profiling guards profile, which is the last that could be read.
+	profiling sync.Mutex
+	profile   *client.Profile
+
 	mu sync.Mutex
 	// ledgers is in order of id, with at most one for each slot.
 	ledgers []*ledger
@@ -82,6 +92,11 @@ type supervisor struct {
 	live []chain.LedgerID
 	// leftBy is a provider height by which the validator had left for good, or 0.
 	leftBy uint64
+	// seatedAt is since when the provider has been seen to have the validator in its set, or zero.
+	seatedAt time.Time
+	// unread is why the provider cannot be read though its node is at work, as it has been since unreadSince.
+	unread      error
+	unreadSince time.Time
 }
 
 // Run supervises the validator of a home until ctx ends or a planned restart is due, and then stops its nodes.
@@ -108,18 +123,18 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	s := &supervisor{
 		Options: options, started: time.Now(), changed: sleep.NewBell(), replanned: sleep.NewBell(), stateWanted: sleep.NewBell(), http: api.NewHTTPClient(),
-		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{}, retirements: sleep.NewBell(),
+		checks: semaphore.NewWeighted(maxChecks), launches: map[chain.LedgerID]Launch{}, retirements: sleep.NewBell(), restartNow: sleep.NewBell(),
 	}
 	s.config.Store(config)
-	s.program.Store(&program{followLinks(options.Program), options.Build})
+	s.program.Store(&installation{program{followLinks(options.Program), options.Build}, pinPrograms(ctx, options.Home, config)})
 	s.resumePlan()
 	defer s.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	restored := s.restoreStates(ctx, known)
+	var tasks sync.WaitGroup
+	s.startKeepingStates(ctx, &tasks, known)
 	s.add(options.Held, known...)
 	s.reconnect()
-	var tasks sync.WaitGroup
 	controls, err := s.listenForControl(ctx, &tasks)
 	if err != nil {
 		return err
@@ -129,7 +144,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	tasks.Go(func() { s.follow(ctx) })
 	tasks.Go(func() { s.watch(ctx) })
 	tasks.Go(func() { s.watchDisk(ctx) })
-	tasks.Go(func() { s.keepStates(ctx, restored) })
 	tasks.Go(func() { s.keepLastStates(ctx) })
 	tasks.Go(func() { s.reportReady(ctx) })
 	if s.awaitRestart(ctx) {
@@ -138,6 +152,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	stop()
 	tasks.Wait()
 	s.guardKeys(context.Background())
+	s.guardProfile()
 	s.Log.Info("stopping the nodes")
 	// The order to restart at once may still be waiting for its answer.
 	grace, cancel := context.WithTimeout(context.Background(), askTimeout)

@@ -34,6 +34,12 @@ func statusLine(status *Status) string {
 			return "STATUS=" + node.Ledger + ": " + strings.ReplaceAll(node.Condition(), "\n", " ")
 		}
 	}
+	if problem := status.Problem(); problem != nil {
+		return "STATUS=" + strings.ReplaceAll(problem.Error(), "\n", " ")
+	}
+	if !status.Ready {
+		return "STATUS=not every ledger is known to have a node at work; see `harbor validator status`"
+	}
 	return fmt.Sprintf("STATUS=all %d nodes are at work", len(status.Nodes))
 }
 

@@ -1,0 +1,103 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harbor/client"
+	"harbor/internal/genesis/network"
+	"harbor/internal/node"
+	"harbor/light"
+)
+
+// keepProfile returns the home's profile. No node starts without one, so if the file has been lost or
+// damaged, it writes back the last that it read.
+func (s *supervisor) keepProfile() (*client.Profile, error) {
+	s.profiling.Lock()
+	defer s.profiling.Unlock()
+	profile, damage := s.Home.Profile()
+	if damage == nil {
+		s.profile = profile
+		return profile, nil
+	}
+	// A home without its configuration is being deleted.
+	if _, err := os.Stat(ConfigPath(s.Home)); err != nil || s.profile == nil {
+		return nil, damage
+	}
+	err := setAside(s.Home.ProfilePath())
+	if err == nil {
+		err = s.Home.SetProfile(*s.profile)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be read, nor written back: %w", s.Home.ProfilePath(), err)
+	}
+	s.Log.Warn("the profile could not be read, and has been written back; what was there is in profile.json"+damagedExtension, "cause", damage)
+	return s.profile, nil
+}
+
+// guardProfile is keepProfile where nobody waits for the answer.
+func (s *supervisor) guardProfile() {
+	if _, err := s.keepProfile(); err != nil {
+		s.Log.Error("no node can start until the profile is put right", "cause", err)
+	}
+}
+
+const damagedExtension = ".damaged"
+
+// setAside makes room for a sound file. The old one may be an edit with one mistake in it.
+func setAside(path string) error {
+	if err := os.Rename(path, path+damagedExtension); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// askCheckpoint learns the set that the provider's node has verified. A node that has started from a snapshot
+// may hold no headers by which to get there from the profile's. The question goes over the node's link, since
+// any program could be listening at its API's port.
+func (s *supervisor) askCheckpoint(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
+	data, err := s.all()[0].state().process.inspect(ctx, question{Topic: checkpointTopic})
+	// Without an answer, the last checkpoint has to do.
+	if checkpoint := new(light.Checkpoint); err == nil && json.Unmarshal(data, checkpoint) == nil && checkpoint.Set != nil {
+		s.verified.Store(checkpoint)
+	}
+}
+
+// checkpointOf runs in the process of the provider's node.
+func checkpointOf(running *node.Node) (light.Checkpoint, error) {
+	head, version, err := running.Service().Pin()
+	if err != nil {
+		return light.Checkpoint{}, err
+	}
+	version.Release()
+	if head.Header == nil {
+		return light.CheckpointOf(running.Service().Genesis())
+	}
+	return light.Checkpoint{Network: head.Domain.Network, ProviderHeight: head.Header.ProviderHeight, Time: head.Time, Set: head.Signers}, nil
+}
+
+// refreshProfile keeps the operator's commands, and a node that loses its disk, able to find and
+// trust the network however long ago the home joined it.
+func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error {
+	published, err := network.PublishedURLs(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
+	shorten, err := network.FollowPeriods(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
+	learned := c.Profile()
+	return s.Home.EditProfile(func(stored *client.Profile) {
+		stored.Merge(learned)
+		shorten(stored)
+		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
+	})
+}
