@@ -210,3 +210,16 @@ func TestAValidatorThatIsDownWhenPrometheusStartsPages(t *testing.T) {
 	output, err := exec.Command("promtool", "test", "rules", "../../deploy/alerts_reboot_test.yml").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
+
+func TestAWrongKeyIsReportedWhileTheLedgerWaitsForIt(t *testing.T) {
+	hosts := found(t, "north", "south")
+	north := hosts[0]
+	running := north.start("harbor validator run")
+	hosts[1].start("harbor validator run")
+	north.awaitWork("")
+	north.run("harbor pay --ledger provider --from north --to north --amount 1")
+	require.NoError(t, running.stop(syscall.SIGTERM))
+	flipKey(t, north.home.Path("signing", "1.key"))
+	north.start("harbor validator run")
+	north.refused("harbor validator status --wait "+patience.String(), "WRONG SIGNING KEY")
+}

@@ -34,16 +34,32 @@ func (s service) judge(status *server.Status) {
 	// A node that is catching up passes through sets with keys that it has rightly retired.
 	head, version, err := s.Pin()
 	if err != nil {
+		s.judgeAwaited(status, name)
 		return
 	}
 	defer version.Release()
 	view := app.NewUnmeteredView(version, s.rules.Role.Namespace(), head.Moment())
 	status.Window = attendance.WindowOf(view, name)
-	key, needed := neededKey(head, view, name)
-	status.WrongKey = needed && !slices.ContainsFunc(s.config.Keys, func(own chain.PrivateKey) bool { return own.Public() == key })
+	if key, needed := neededKey(head, view, name); needed {
+		s.judgeKey(status, key, "or run `harbor validator rotate-key`")
+	}
+}
+
+// judgeAwaited is for a node that may be unable to catch up only because no quorum answers without its key.
+func (s service) judgeAwaited(status *server.Status, name string) {
+	var awaited bool
+	var set *chain.Set
+	s.with(func(e *engine.Engine) { set, awaited = s.newest.Load().NextSigners, e.Awaits(name) })
+	if seat, seated := set.ByName(name); seated && awaited {
+		s.judgeKey(status, set.Members()[seat].Key, "since a ledger that has stopped can take up no other")
+	}
+}
+
+func (s service) judgeKey(status *server.Status, key chain.PublicKey, advice string) {
+	status.WrongKey = !slices.ContainsFunc(s.config.Keys, func(own chain.PrivateKey) bool { return own.Public() == key })
 	if status.WrongKey && status.Problem == "" {
 		status.Problem = fmt.Sprintf("WRONG SIGNING KEY: %s has %v for %s, and this home does not, so it cannot sign there; "+
-			"restore that key to signing/ and run `harbor validator restart`, or run `harbor validator rotate-key`", s.config.Genesis.Name, key, name)
+			"restore that key to signing/ and run `harbor validator restart`, %s", s.config.Genesis.Name, key, s.config.Validator, advice)
 	}
 }
 
