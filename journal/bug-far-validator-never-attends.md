@@ -8,6 +8,6 @@
 
 **Fix.** [The long wait](waiting-for-attendance.md). The report suggested waiting for the measured round trip, up to 400 ms. That would have left out a slow disk, and any validator further away.
 
-**Test.** `TestAValidatorThatKeepsUpAttendsThoughItsCommitsAreLate`, in its first case. On the real programs it now misses 16 blocks in a row at most, since the first request takes effect eight blocks later.
+**Test.** `TestAValidatorThatKeepsUpAttendsThoughItsCommitsAreLate`, in its first case.
 
 **Cost.** At this distance and interval the simulator's ledger still makes four blocks a second.

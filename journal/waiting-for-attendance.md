@@ -11,9 +11,11 @@ Four reports came to this: [two](bug-distant-validator-banned.md) by [distance](
 | Blocks carry late commits of earlier heights | It costs no wait, but changes `chain.Body`, which released clients decode. Not built |
 | Wait for the measured round trip | It does nothing for a slow disk, and a peer can lengthen its round trip at will. Not built |
 | Wait up to a second for every linked validator that is long absent | Tried. A mute validator then costs that second at every eighth block, and one that restores a snapshot would for minutes |
-| Wait up to a second only for one that asks | Kept |
+| Wait up to a second for one that asks as soon as it has missed seven blocks | Tried. A few seconds of trouble at one validator, which endanger nobody, then delay everyone's blocks |
+| The same, but it asks only once it is in arrears | Kept |
 
-A validator that has missed seven blocks sends `Late` at every eighth height, if it may sign and its head is fresh. Leaders of those heights then wait for its commit, until a second after their block is due.
+Arrears grow by one for a missed block and fall by seven for an attended one. A plain run of missed blocks would let a minority record the validator once just before each run was long enough.
+From arrears of 256, or an eighth of a shorter window, a validator that has missed seven blocks sends `Late` at every eighth height, if it may sign and its head is fresh. Leaders of those heights then wait for its commit, until a second after their block is due.
 
 The wait of 200 ms stays beside it. Ledgers on rules 3 have only that, and it needs no request. With the long wait alone the first attendance comes after 16 blocks or more, by when a distant region has lost its turns.
 
@@ -31,6 +33,8 @@ Each row was switched off by itself, and a test in `internal/lab/sim/attendance_
 A silent leader is still skipped after a beat and a patience. Such a height is left out of the patience and clears no leader's strikes, or the waits would lengthen every timeout. `Final.Took` keeps the wait, since users feel it.
 
 ## What it costs
+
+The figures are from before the rule on arrears, which changes when the waits begin and not how long they are.
 
 In the simulator, one of ten equal validators is moved away from a quorum in one room. Each cell has the blocks of 64 that it attended, and the mean time between blocks in ms.
 
@@ -54,6 +58,8 @@ Where nobody asks, nothing waits. The default exam's calm and cut phases are the
 
 ## What is left
 
+- Of the random exam's seeds 1 to 24, seed 23 now breaks its bound on waits: 6 of 557 transactions are late, with 2,332 ms against 2,044. The first guess was the long wait, which led to the rule on arrears, but that changed nothing.
+  Its trace shows no long wait. The run parts from the old one by a millisecond 20 s earlier, and the late transactions meet a fresh cut. About one seed in a hundred broke that bound before; too few were run to compare the rates.
 - After a restart it attended nothing at 600 ms with blocks of 10 ms, or at 1,500 ms with blocks of 100 ms. Among four, 450 ms was already too far for blocks of 10 ms. A node fetches at most 32 blocks in a round trip, so it probably
   never catches up there. That was not traced. Nor does one attend whose flush is longer than the interval. The manual states both limits.
 - `Late` goes only over direct links. A validator that is both late and behind a cut from most leaders gets no long wait.

@@ -22,6 +22,8 @@ const (
 	shortWaitEvery, longWaitEvery = 4, 8
 	// A request holds for several waits, since a validator that has just attended makes none.
 	requestHolds = 4 * longWaitEvery
+	// A validator asks only once its arrears reach an eighth of a downtime window, or this. So a passing trouble delays nobody.
+	mostArrears = 256
 	// After so many requests in vain, the operator is told.
 	requestsInVain = 4
 )
@@ -32,8 +34,12 @@ type awaited struct {
 	until time.Duration
 }
 
-// lateness counts a validator's requests since it last attended, the first of which it made at an uptime.
+// lateness is a validator's own record of its attendance.
 type lateness struct {
+	// arrears grow while it attends under one block in eight. A run of missed blocks would not do, since a
+	// minority could end each run just in time.
+	arrears uint64
+	// requests are those since it last attended, the first of which it made at an uptime.
 	requests int
 	since    time.Duration
 }
@@ -74,8 +80,11 @@ func (e *Engine) awaitTheLate() {
 		return
 	}
 	own := h.set.Members()[h.rules.Self].Name
+	enough := min(e.head.Settings.DowntimeWindow/8, mostArrears)
 	if e.tallies.Missed(own) == 0 {
-		*late = lateness{}
+		*late = lateness{arrears: late.arrears - min(late.arrears, longAbsence)}
+	} else {
+		late.arrears = min(late.arrears+1, enough+longWaitEvery)
 	}
 	if h.rules.Leeway == 0 {
 		return
@@ -88,7 +97,9 @@ func (e *Engine) awaitTheLate() {
 	}
 	// One that is further behind than this could not use the wait.
 	reach := 2 * (e.head.Settings.BlockInterval.Std() + pace.LongAttendanceWait)
-	if !e.isLongAbsent(own) || e.agreedClock().Since(e.head.Time).Std() > reach || !e.holdsSeat() || !e.maySign() {
+	// The state knows of blocks that it missed before its start.
+	late.arrears = max(late.arrears, min(e.head.Rota.LeftOutOf(own, e.head.Height), enough))
+	if late.arrears < enough || !e.isLongAbsent(own) || e.agreedClock().Since(e.head.Time).Std() > reach || !e.holdsSeat() || !e.maySign() {
 		return
 	}
 	if late.requests++; late.requests == 1 {

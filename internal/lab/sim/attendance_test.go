@@ -84,6 +84,20 @@ func TestAValidatorThatIsLinkedAndSilentCostsNoLongWait(t *testing.T) {
 	require.Less(t, s.now-start, 49*250*time.Millisecond)
 }
 
+func TestAValidatorThatIsLateForASliverOfItsWindowCostsNoLongWait(t *testing.T) {
+	p := calmPlan(4, 0)
+	p.latency, p.settings.BlockInterval, p.settings.DowntimeWindow = time.Millisecond, 250, 800
+	s, c := newSteadyScript(t, p)
+	far := c.nodes[1]
+	far.distance = 500 * time.Millisecond
+	s.grow(c, 24)
+	start := s.now
+	s.grow(c, 64)
+	require.Less(t, s.now-start, 65*250*time.Millisecond)
+	s.grow(c, 96)
+	require.GreaterOrEqual(t, s.attended(far, 48), 5)
+}
+
 // Three of ten record their commits only in their own blocks, and one of them asks only some leaders to wait.
 func TestAMinorityThatForcesTheLongWaitCostsASecondInEightBlocksAndNoTurn(t *testing.T) {
 	t.Parallel()
