@@ -79,7 +79,7 @@ func (m *Mesh) agree(ctx context.Context, l *link) error {
 		return l.sayVerdict(m.admit(l))
 	}
 	m.mu.Lock()
-	refusal := m.roster.refusal(l)
+	_, refusal := m.roster.admit(l)
 	m.mu.Unlock()
 	asked := time.Now()
 	if err := l.sayVerdict(refusal); err != nil {

@@ -37,20 +37,21 @@ func newRoster() *roster {
 	return &roster{links: map[ID]*link{}, byKey: map[chain.PublicKey][]*link{}, shunned: map[any]time.Time{}}
 }
 
-// refusal says why l may not join, whatever other link its process has, or returns nil.
-func (r *roster) refusal(l *link) error {
+// admit says why l may not join, whatever other link its process has, or else whose place it would take, if anyone's.
+func (r *roster) admit(l *link) (taken *link, refusal error) {
 	if l.holdsAny(r.blocked) {
-		return errBlocked
+		return nil, errBlocked
 	}
 	for _, name := range r.namesOf(l) {
 		if time.Now().Before(r.shunned[name]) {
-			return errDropped
+			return nil, errDropped
 		}
 	}
-	if r.isStranger(l) && !r.hasRoomFor(l) {
-		return errCrowded
+	taken, found := r.placeFor(l)
+	if !found {
+		return nil, errCrowded
 	}
-	return nil
+	return taken, nil
 }
 
 func (r *roster) add(l *link) error {
@@ -59,8 +60,13 @@ func (r *roster) add(l *link) error {
 		earlier.pulse.expectAnswer()
 		return errDuplicate
 	}
-	if err := r.refusal(l); err != nil {
+	taken, err := r.admit(l)
+	if err != nil {
 		return err
+	}
+	if taken != nil {
+		taken.end(errCrowded)
+		r.strangers = without(r.strangers, taken)
 	}
 	r.links[l.id] = l
 	for _, key := range l.keys {
@@ -106,7 +112,9 @@ func (r *roster) review() {
 		switch {
 		case l.holdsAny(r.blocked):
 			l.end(errBlocked)
-		case r.isStranger(l) && !r.hasRoomFor(l):
+		case l.cause() != nil:
+			// It is on its way out, and its place may be another's already.
+		case r.isStranger(l) && r.rivalsOf(l) != nil:
 			l.end(errCrowded)
 		default:
 			r.classify(l)
@@ -124,16 +132,6 @@ func (r *roster) classify(l *link) {
 
 func (r *roster) isStranger(l *link) bool {
 	return l.dialled == "" && !l.holdsAny(r.known) && !l.holdsAny(r.wanted)
-}
-
-func (r *roster) hasRoomFor(stranger *link) bool {
-	neighbours := 0
-	for _, other := range r.strangers {
-		if other.source == stranger.source {
-			neighbours++
-		}
-	}
-	return len(r.strangers) < maxStrangers && (neighbours < maxStrangersPerSource || isLoopback(stranger.source))
 }
 
 // trimStrangers ends the link of the stranger that holds most memory, if together they hold over limit.

@@ -18,7 +18,7 @@ func TestStrangersAreLimitedAndNeverCrowdOutKnownKeys(t *testing.T) {
 	for range maxStrangers - 1 {
 		linkImpostor(a, chain.NewPrivateKey())
 	}
-	late := newFollower(t)
+	late := newNode(t)
 	late.want(a)
 	await(t, "the refusal is logged", func() bool { return a.warnings() != "" })
 	require.Contains(t, a.warnings(), errCrowded.Error())
@@ -37,7 +37,7 @@ func TestStrangersAreLimitedBySource(t *testing.T) {
 	r, count := newRoster(), byte(0)
 	from := func(address string) *link {
 		count++
-		return &link{id: ID{count}, source: sourceOf(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)))}
+		return &link{id: ID{count}, greeted: time.Now(), source: sourceOf(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)))}
 	}
 	for _, address := range []string{"192.0.2.1:1", "[2001:db8::1]:1", "127.0.0.1:1"} {
 		for range maxStrangersPerSource {
