@@ -26,7 +26,7 @@ func newEarning(b *testing.B) *large {
 		if asset != chain.ProviderID {
 			run.Receive(c, chain.Transfer{Asset: asset, To: chain.FeePool, Amount: fees}, func(int64) error { return nil })
 		}
-		rewards.Receive(c, asset, fees, 1_000_000)
+		rewards.Receive(c, asset, fees, 1_000_000*chain.Second, chain.Second)
 	}
 	draft.Commit()
 	return startOn(b, tree, f)

@@ -125,6 +125,6 @@ func receiveFees(c *app.Context, t chain.Transfer) error {
 	if sent := new(chain.Time); sent.UnmarshalText([]byte(t.Memo)) == nil {
 		period += min(2*c.Time.Since(*sent), settings.TrustPeriod)
 	}
-	rewards.Receive(c, t.Asset, t.Amount, uint64(period/settings.BlockInterval))
+	rewards.Receive(c, t.Asset, t.Amount, period, settings.BlockInterval)
 	return nil
 }

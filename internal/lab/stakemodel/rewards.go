@@ -41,9 +41,13 @@ type purse struct {
 
 type instalments struct{ amount, count uint64 }
 
-func (p *purse) receive(rules uint32, amount, blocks uint64) {
-	to := &p.prompt
-	if blocks > 60 {
+func (p *purse) receive(rules uint32, amount uint64, period, interval chain.Duration) {
+	to, blocks := &p.prompt, max(1, uint64(period/interval))
+	isLate := blocks > 60
+	if rules >= chain.StrictRules {
+		isLate = chain.Duration(blocks)*interval > 50*chain.Second+10*interval
+	}
+	if isLate {
 		to = &p.late
 	}
 	weighted := times(big.NewInt(1), to.amount, to.count)
@@ -146,7 +150,11 @@ func (m *Model) Share(set *chain.Set, events []chain.Event) error {
 	m.claims = nil
 	for _, asset := range slices.Sorted(maps.Keys(m.purses)) {
 		p := m.purses[asset]
-		if amount := p.prompt.next() + p.late.next(); amount > 0 {
+		amount := p.prompt.next() + p.late.next()
+		if m.rules >= chain.StrictRules {
+			amount, p.held, p.local = amount+p.local, p.held+p.local, 0
+		}
+		if amount > 0 {
 			m.saw("fees shared")
 			m.share(p, amount, set)
 			due = append(due, chain.Event{Kind: provider.EventFeesShared, Amount: amount, Subject: fmt.Sprint(uint64(asset))})
@@ -173,7 +181,7 @@ func (m *Model) takeFees(events []chain.Event) {
 				period += min(2*m.now.Since(*sent), m.settings.TrustPeriod)
 			}
 			m.saw("fees of a consumer")
-			m.purse(t.Asset).receive(m.rules, t.Amount, max(1, uint64(period/m.settings.BlockInterval)))
+			m.purse(t.Asset).receive(m.rules, t.Amount, period, m.settings.BlockInterval)
 		case event.From == chain.Abroad:
 		case event.Kind == chain.EventFee || event.Kind == chain.EventTransfer:
 			m.purse(chain.ProviderID).local += event.Amount
@@ -183,8 +191,8 @@ func (m *Model) takeFees(events []chain.Event) {
 		}
 	}
 	for _, p := range m.purses {
-		if p.local > 0 && m.rules >= chain.AssetRules {
-			p.receive(m.rules, p.local, 1)
+		if p.local > 0 && m.rules >= chain.AssetRules && m.rules < chain.StrictRules {
+			p.receive(m.rules, p.local, m.settings.BlockInterval, m.settings.BlockInterval)
 			p.local = 0
 		}
 	}

@@ -8,8 +8,14 @@ import (
 )
 
 // promptBlocks is the longest that the first stream of a pot takes. Longer ones are kept apart, so that a
-// backlog neither holds up fresh fees nor is hurried by them.
-const promptBlocks = 60
+// backlog neither holds up fresh fees nor is hurried by them. A working relay needs some seconds and some
+// blocks, so the limit has both.
+func promptBlocks(rules uint32, interval chain.Duration) uint64 {
+	if rules < chain.StrictRules {
+		return 60
+	}
+	return uint64(50*chain.Second/interval) + 10
+}
 
 // A pot is the provider's account of one asset in chain.FeePool.
 type pot struct {
@@ -29,10 +35,15 @@ type pots []pot
 
 var potsCell = app.NewCell[pots]("fee-pots")
 
-// Receive enters fees that are already in chain.FeePool, to be shared out over some blocks.
-func Receive(c *app.Context, asset chain.Asset, amount, blocks uint64) {
-	all := potsCell.Get(c)
-	all.of(asset).fill(c.Rules, amount, max(blocks, 1))
+// Receive enters fees that are already in chain.FeePool, to be shared out over a period of blocks at some interval.
+func Receive(c *app.Context, asset chain.Asset, amount uint64, period, interval chain.Duration) {
+	all, blocks := potsCell.Get(c), max(uint64(period/interval), 1)
+	p := all.of(asset)
+	s := &p.Streams[0]
+	if blocks > promptBlocks(c.Rules, interval) {
+		s = &p.Streams[1]
+	}
+	p.fill(c.Rules, s, amount, blocks)
 	potsCell.Set(c, all)
 }
 
@@ -53,11 +64,7 @@ func (all pots) places() map[chain.Asset]int {
 }
 
 // fill weighs the two durations by their amounts, so that a trifle cannot stretch or shorten a stream.
-func (p *pot) fill(rules uint32, amount, blocks uint64) {
-	s := &p.Streams[0]
-	if blocks > promptBlocks {
-		s = &p.Streams[1]
-	}
+func (p *pot) fill(rules uint32, s *stream, amount, blocks uint64) {
 	mean, rest := product(s.Amount, s.Blocks).plus(product(amount, blocks)).over(s.Amount + amount)
 	if rules >= chain.FairRules && rest > 0 && mean.low < s.Blocks {
 		// It rounds toward the present length, or each trifle would take off a whole block.
@@ -66,11 +73,17 @@ func (p *pot) fill(rules uint32, amount, blocks uint64) {
 	p.Held, *s = p.Held+amount, stream{s.Amount + amount, mean.low}
 }
 
-// takeRest enters what reached chain.FeePool on the provider itself, to be shared out in this block.
-func (all *pots) takeRest(c *app.Context) {
+// takeRest returns what reached chain.FeePool on the provider itself, to be shared out in this block. Before
+// chain.StrictRules it goes into the first stream instead, and is averaged with the consumers' fees.
+func (all *pots) takeRest(c *app.Context) map[chain.Asset]uint64 {
+	rest := map[chain.Asset]uint64{}
 	take := func(asset chain.Asset, balance uint64) {
-		if p := all.of(asset); balance > p.Held {
-			p.fill(c.Rules, balance-p.Held, 1)
+		switch p := all.of(asset); {
+		case balance <= p.Held:
+		case c.Rules >= chain.StrictRules:
+			rest[asset] = balance - p.Held
+		default:
+			p.fill(c.Rules, &p.Streams[0], balance-p.Held, 1)
 		}
 	}
 	if balance := c.Balance(chain.FeePool); balance > 0 {
@@ -82,6 +95,7 @@ func (all *pots) takeRest(c *app.Context) {
 		}
 		take(holding.Asset, holding.Amount)
 	}
+	return rest
 }
 
 // release takes one block's part from the streams.

@@ -45,12 +45,13 @@ func Share(c *app.Context, previous, next *chain.Set) {
 	}
 	before := potsCell.Get(c)
 	all := slices.Clone(before)
-	if all.takeRest(c); len(all) == 0 {
+	rest := all.takeRest(c)
+	if len(all) == 0 {
 		return
 	}
 	index := indexCell.Get(c)
 	reseat(c, index, previous, next)
-	if power := stakeBehind(c, next); power > 0 && all.share(c, &index, power) {
+	if power := stakeBehind(c, next); power > 0 && all.share(c, rest, &index, power) {
 		indexCell.Set(c, index)
 	}
 	if !slices.Equal(all, before) {
@@ -66,11 +67,12 @@ func stakeBehind(s app.State, set *chain.Set) uint64 {
 	return set.Power()
 }
 
-func (all pots) share(c *app.Context, index *vector, power uint64) (some bool) {
+func (all pots) share(c *app.Context, rest map[chain.Asset]uint64, index *vector, power uint64) (some bool) {
 	index.extend(len(all))
 	for i := range all {
 		p := &all[i]
-		if amount := p.release(); amount > 0 {
+		p.Held += rest[p.Asset]
+		if amount := p.release() + rest[p.Asset]; amount > 0 {
 			var steps number
 			steps, p.Carry = product(amount, stepsPerUnit).plus(number{low: p.Carry}).over(power)
 			index.set(i, index.at(i).plus(steps))
