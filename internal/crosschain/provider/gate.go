@@ -58,6 +58,7 @@ type forecast struct {
 	settings  *chain.Settings
 	deadlines ledgers.Deadlines
 	unbonding history.Unbonding
+	past      history.Past
 	horizon   uint64
 	// queueBlocks and penaltyBlocks are how long the open payouts and slashes could take.
 	queueBlocks, penaltyBlocks uint64
@@ -66,7 +67,7 @@ type forecast struct {
 func newForecast(v *app.View) *forecast {
 	settings := settingsOf(v)
 	return &forecast{
-		gate: newGate(v), settings: settings, deadlines: ledgers.DeadlinesUnder(v, settings), horizon: history.Horizon(v),
+		gate: newGate(v), settings: settings, deadlines: ledgers.DeadlinesUnder(v, settings), horizon: history.Horizon(v), past: history.Remembering(v),
 		unbonding: history.UnbondingUnder(v, settings), queueBlocks: stake.BlocksToPayAll(v), penaltyBlocks: penalty.BlocksToSettle(v),
 	}
 }
@@ -76,8 +77,8 @@ func (f *forecast) wait(height uint64) Wait {
 	now := ledgers.Now(f.v)
 	free := now
 	if height > f.horizon {
-		block := history.At(f.v, height)
-		end, blocks := f.unbonding.End(height)
+		block := f.past(height)
+		end, blocks := f.unbonding.End(height, block)
 		if w.Earliest = end; blocks > 0 {
 			w.Earliest = max(end, now.Time.Add(chain.Duration(blocks)*f.settings.BlockInterval))
 		}
@@ -90,7 +91,7 @@ func (f *forecast) wait(height uint64) Wait {
 			if r.State == ledgers.Retiring {
 				free = free.Later(r.RetiresAt)
 			} else {
-				overdue := f.deadlines.LatestOverdue(f.v, r, ledgers.Point{Time: block.Time, Height: height})
+				overdue := f.deadlines.LatestOverdue(f.v, f.past, r, ledgers.Point{Time: block.Time, Height: height})
 				free = free.Later(f.deadlines.Retirement(f.reach(overdue)))
 			}
 		}

@@ -8,7 +8,8 @@ import (
 	"harbor/internal/crosschain/provider/validators"
 )
 
-// pageWeight ends a page of holdings. It leaves room in app.QueryWork for one more of the largest.
+// pageWeight ends a page of holdings. It leaves room in app.QueryWork for one more of the largest, where
+// every withdrawal reads a page of blocks of its own. Clients run the query too, so it cannot change.
 const pageWeight = 2500
 
 // A StakeRequest asks for an account's stake. From is only for a later page.

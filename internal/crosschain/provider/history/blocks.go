@@ -45,6 +45,25 @@ func Record(c *app.Context, unbonding chain.Duration) {
 // At returns a recorded block at or above the horizon. Any other may come back as the zero Block.
 func At(s app.State, height uint64) Block {
 	page, _ := pages.Get(s, height/pageBlocks)
+	return within(page, height)
+}
+
+// A Past gives what At would.
+type Past func(height uint64) Block
+
+// Remembering returns a Past that pays for each page of blocks once. It is for a state that does not change.
+func Remembering(v *app.View) Past {
+	read := map[uint64][]Block{}
+	return func(height uint64) Block {
+		number := height / pageBlocks
+		if _, known := read[number]; !known {
+			read[number], _ = pages.Get(v, number)
+		}
+		return within(read[number], height)
+	}
+}
+
+func within(page []Block, height uint64) Block {
 	if index := height % pageBlocks; index < uint64(len(page)) {
 		return page[index]
 	}
@@ -69,7 +88,8 @@ func AdvanceCutoff(c *app.Context, limit uint64, settings *chain.Settings) {
 func lastUnbonded(c *app.Context, height, limit uint64, settings *chain.Settings) uint64 {
 	unbonding := UnbondingUnder(&c.View, settings)
 	tooYoung := func(step int) bool {
-		end, blocks := unbonding.End(height + 1 + uint64(step))
+		next := height + 1 + uint64(step)
+		end, blocks := unbonding.End(next, At(c, next))
 		return end > c.Time || blocks > 0
 	}
 	if limit <= height || tooYoung(0) {

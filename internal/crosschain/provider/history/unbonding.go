@@ -44,7 +44,7 @@ func UnbondingUnder(v *app.View, settings *chain.Settings) Unbonding {
 		s.period, s.ran = max(s.period, next.period), next.ranSince(s.last)
 	}
 	for i := 1; i < len(u.spans); i++ {
-		u.spans[i].before = u.spans[i-1].restOf(v, u.spans[i-1].last)
+		u.spans[i].before = u.spans[i-1].restOf(v, u.spans[i-1].last, At(v, u.spans[i-1].last))
 	}
 	return u
 }
@@ -53,8 +53,7 @@ func (s *span) ranSince(height uint64) chain.Duration {
 	return s.ran + chain.Duration(s.last-height)*s.interval
 }
 
-func (s *span) restOf(v *app.View, height uint64) rest {
-	block := At(v, height)
+func (s *span) restOf(v *app.View, height uint64, block Block) rest {
 	r := rest{end: max(block.Unbonded, block.Time.Add(s.period), s.before.end)}
 	if v.Rules >= chain.AssetRules {
 		r.lacking = max(s.period-min(s.period, s.ranSince(height)), s.before.lacking)
@@ -63,8 +62,8 @@ func (s *span) restOf(v *app.View, height uint64) rest {
 }
 
 // End returns the time at which a block's period ends, and how many more blocks it needs.
-func (u Unbonding) End(height uint64) (_ chain.Time, blocks uint64) {
+func (u Unbonding) End(height uint64, block Block) (_ chain.Time, blocks uint64) {
 	i := slices.IndexFunc(u.spans, func(s span) bool { return s.last >= height })
-	r, interval := u.spans[i].restOf(u.v, height), u.spans[len(u.spans)-1].interval
+	r, interval := u.spans[i].restOf(u.v, height, block), u.spans[len(u.spans)-1].interval
 	return r.end, uint64((r.lacking + interval - 1) / interval)
 }

@@ -83,11 +83,11 @@ func (d Deadlines) Overdue(v *app.View, block Point) Point {
 
 // LatestOverdue returns the latest Overdue of the blocks up to one that a consumer has not matured through. It may
 // stall at any of them, and a block from before a vote can have a later deadline than those after it.
-func (d Deadlines) LatestOverdue(v *app.View, r *Record, block Point) Point {
+func (d Deadlines) LatestOverdue(v *app.View, past history.Past, r *Record, block Point) Point {
 	latest := d.Overdue(v, block)
 	for _, era := range d.eras {
 		if v.Rules >= chain.StrictRules && r.Inbox.MaturedThrough < era.Last && era.Last < block.Height {
-			latest = latest.Later(d.Overdue(v, Point{history.At(v, era.Last).Time, era.Last}))
+			latest = latest.Later(d.Overdue(v, Point{past(era.Last).Time, era.Last}))
 		}
 	}
 	return latest
