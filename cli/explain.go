@@ -47,6 +47,7 @@ var failureAdvice = map[*app.Failure]string{
 	provider.ErrValidatorGone:     "that validator is banned or has left; see `harbor validator list`",
 	provider.ErrNotOperator:       "only the validator's operator may do that; sign with its key",
 	provider.ErrNotSeated:         "only a validator in the set may vote; see `harbor validator list`",
+	provider.ErrTooManyVotes:      "the validator has too many votes open; take one back with --withdraw; see `harbor settings show`",
 	provider.ErrNameTaken:         "a validator has that name, or once had it; choose another",
 	provider.ErrKeyUsed:           "that signing key has served before; make a new one",
 	provider.ErrBadKeyProof:       "the signing key's proof is not for this validator and network; make it again",

@@ -15,7 +15,8 @@ import (
 )
 
 const howVotesCount = `The motion passes once validators with over two thirds of the power have cast the same vote,
-with the same --at-height. harbor settings show lists the votes under way.`
+with the same --at-height. harbor settings show lists the votes under way. A vote lapses after
+7 days, or when its validator loses its seat.`
 
 // voteCommand makes command cast a validator's vote on the motion that propose returns, once the
 // validator has passed the checks.

@@ -46,11 +46,12 @@ type (
 
 // The reasons for which those operations fail.
 var (
-	ErrNotOperator = provider.ErrNotOperator
-	ErrNotSeated   = provider.ErrNotSeated
-	ErrBadKeyProof = provider.ErrBadKeyProof
-	ErrNameTaken   = provider.ErrNameTaken
-	ErrKeyUsed     = provider.ErrKeyUsed
-	ErrNameInUse   = provider.ErrNameInUse
-	ErrNoRoom      = provider.ErrNoRoom
+	ErrNotOperator  = provider.ErrNotOperator
+	ErrNotSeated    = provider.ErrNotSeated
+	ErrTooManyVotes = provider.ErrTooManyVotes
+	ErrBadKeyProof  = provider.ErrBadKeyProof
+	ErrNameTaken    = provider.ErrNameTaken
+	ErrKeyUsed      = provider.ErrKeyUsed
+	ErrNameInUse    = provider.ErrNameInUse
+	ErrNoRoom       = provider.ErrNoRoom
 )

@@ -161,7 +161,7 @@ var Vote = app.NewOperation("vote", func(c *app.Context, b Ballot) error {
 	}
 	carryOut, err := prepare(c, b.Motion)
 	if err == nil && (carryOut != nil || b.Motion.AtHeight > c.Height) {
-		votes.Cast(c, v.Name, b.Motion)
+		return votes.Cast(c, v.Name, b.Motion)
 	}
 	return err
 }).Vital()

@@ -153,9 +153,10 @@ func TestAPassedMotionThatAnotherHasMadeUnsafeIsVoid(t *testing.T) {
 
 func TestVotesAreBoundedAndLapseWithTimeOrTheSeat(t *testing.T) {
 	w := newWorld(t, consumers())
-	for i := range votes.MaxBallots + 3 {
+	for i := range votes.MaxBallots {
 		w.vote(change("downtime_window", fmt.Sprint(100+i)), "v1")
 	}
+	w.requireFails(provider.ErrTooManyVotes, "v1", provider.Vote.With(provider.Ballot{Validator: "v1", Motion: change("downtime_window", "999")}))
 	require.Len(t, w.votes().Open, votes.MaxBallots)
 	w.Do("v1", undelegate("v1", 1000))
 	w.Do("v1", delegate("v1", 1000))
@@ -165,6 +166,9 @@ func TestVotesAreBoundedAndLapseWithTimeOrTheSeat(t *testing.T) {
 	w.Now = w.Now.Add(votes.Lifetime)
 	w.Step()
 	require.Empty(t, w.votes().Open)
+	require.Equal(t, []chain.Event{
+		{Kind: provider.EventVotesLapsed, Subject: "v1", Amount: votes.MaxBallots}, {Kind: provider.EventVotesLapsed, Subject: "v1", Amount: 1},
+	}, w.events(provider.EventVotesLapsed))
 }
 
 func TestAVoteChangesOneLedgersTermsTheProvidersToo(t *testing.T) {

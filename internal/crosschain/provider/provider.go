@@ -32,6 +32,7 @@ import (
 	"harbor/internal/crosschain/provider/rewards"
 	"harbor/internal/crosschain/provider/stake"
 	"harbor/internal/crosschain/provider/validators"
+	"harbor/internal/crosschain/provider/votes"
 	"harbor/internal/crosschain/transfer"
 )
 
@@ -108,6 +109,8 @@ const (
 	// made impossible. Their Subject is the motion's id.
 	EventEnacted = "motion_enacted"
 	EventVoid    = "motion_void"
+	// EventVotesLapsed names a validator that has lost Amount votes, to their age or with its seat.
+	EventVotesLapsed = votes.EventLapsed
 )
 
 // The kinds of event about rewards.
@@ -151,6 +154,7 @@ var (
 	ErrUnsettled         = penalty.ErrUnsettled
 	ErrNameInUse         = ledgers.ErrNameInUse
 	ErrNoRoom            = ledgers.ErrNoRoom
+	ErrTooManyVotes      = votes.ErrTooMany
 )
 
 // ErrTooOld refuses a delivery that needs a set from below the horizon.
