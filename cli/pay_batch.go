@@ -32,6 +32,7 @@ type batchRun struct {
 	pay         func(to chain.Address, amount uint64) chain.Operation
 	order       payouts.Order
 	batch       *payouts.Batch
+	markers     []string
 }
 
 type batchReport struct {
@@ -57,8 +58,10 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, r.batch.Close()) }()
-	markers, err := r.markUnfinished()
-	if err != nil {
+	if r.markers, err = r.findMarkers(); err != nil {
+		return err
+	}
+	if err := r.markUnfinished(); err != nil {
 		return err
 	}
 	wasPaid := slices.DeleteFunc(slices.Clone(r.batch.Payments), func(p *payouts.Payment) bool { return !p.IsPaid() })
@@ -66,8 +69,8 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	if err != nil {
 		return err
 	}
-	err = r.batch.Settle(ctx, c, r.ledger)
 	// A takeover may have undone some.
+	err = errors.Join(r.batch.Settle(ctx, c, r.ledger), r.markUnfinished())
 	before := len(slices.DeleteFunc(wasPaid, func(p *payouts.Payment) bool { return !p.IsPaid() }))
 	if err == nil {
 		err = r.payRest(ctx, c)
@@ -76,7 +79,7 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	}
 	report := r.report(before)
 	if report.Paid == report.Rows || !slices.ContainsFunc(r.batch.Payments, (*payouts.Payment).MayBePaid) {
-		for _, marker := range markers {
+		for _, marker := range r.markers {
 			err = errors.Join(err, os.RemoveAll(marker))
 		}
 	}
@@ -143,9 +146,17 @@ func (r *batchRun) readPayments() ([]payouts.Payment, error) {
 	return payments, nil
 }
 
-// markUnfinished notes which batch the file stands for, and returns where such notes may be. A file that is
-// changed halfway would be a new batch, which would pay a row again whose amount was corrected.
-func (r *batchRun) markUnfinished() (markers []string, _ error) {
+// markUnfinished notes which batch the file stands for, if that has unpaid rows. A file that is changed
+// halfway would be a new batch, which would pay a row again whose amount was corrected.
+func (r *batchRun) markUnfinished() error {
+	if len(r.batch.Unpaid()) == 0 {
+		return nil
+	}
+	return home.WriteFile(r.markers[0], []byte(r.batch.Name))
+}
+
+// findMarkers returns where the file's notes may be. It fails if one names another batch.
+func (r *batchRun) findMarkers() (markers []string, _ error) {
 	spelled, err := filepath.Abs(r.path)
 	if err != nil {
 		return nil, err
@@ -158,12 +169,12 @@ func (r *batchRun) markUnfinished() (markers []string, _ error) {
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return nil, err
 		case err == nil && string(earlier) != r.batch.Name:
-			return nil, fmt.Errorf("%s was partly paid with other rows or flags, so this run could pay some twice; "+
-				"run it as it was, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
+			return nil, fmt.Errorf("%s was partly paid with other rows or flags, or on another ledger, so this run could pay some twice; "+
+				"run it as it was, with that ledger's id, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
 		}
 		markers = append(markers, marker)
 	}
-	return markers, home.WriteFile(markers[0], []byte(r.batch.Name))
+	return markers, nil
 }
 
 func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
@@ -171,7 +182,7 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	if len(unpaid) == 0 {
 		return nil
 	}
-	if err := r.batch.CheckOverlap(ctx, c); err != nil {
+	if err := r.batch.CheckOverlap(ctx, c, r.ledger); err != nil {
 		return err
 	}
 	status, err := r.ledger.Status(ctx)

@@ -55,7 +55,7 @@ func (c *Client) LedgerByID(ctx context.Context, id chain.LedgerID) (*Ledger, er
 			return c.Open(genesis.Name, id, genesis.Slot), nil
 		}
 	}
-	record, err := c.lookUp(ctx, provider.LedgerRequest{ID: id})
+	record, err := c.Record(ctx, id)
 	if _, unserved := errors.AsType[*NodeError](err); unserved {
 		return nil, fmt.Errorf("the provider is needed to prove the name of ledger %d: %w", id, err)
 	} else if err != nil {
@@ -75,6 +75,11 @@ func (c *Client) Open(name string, id chain.LedgerID, slot uint8) *Ledger {
 		urls = []string{c.options.Node}
 	}
 	return c.newLedger(name, Known{ID: id, Slot: slot}, urls)
+}
+
+// Record returns what the provider proves of a ledger that has launched, whatever Options.Node says.
+func (c *Client) Record(ctx context.Context, id chain.LedgerID) (provider.Ledger, error) {
+	return c.lookUp(ctx, provider.LedgerRequest{ID: id})
 }
 
 // lookUp returns the provider's record of a ledger that has launched.

@@ -4,40 +4,51 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harbor/api"
 	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/codec"
 )
 
-// ErrOverlap means that a batch was refused, since another with the same ledger, sender, asset and memo has one of its rows.
+// ErrOverlap means that a batch was refused, since another with the same sender, asset and memo has one of its rows,
+// on the same ledger or on one whose balances it may have started with.
 var ErrOverlap = errors.New("this run could pay some twice")
 
-// groupFile, in a batch's folder, holds Order.group. The batches of earlier releases have none.
-const groupFile = "group"
+type row struct {
+	to     chain.Address
+	amount uint64
+}
 
-// A deed is an operation, as a map's key.
-type deed struct{ kind, body string }
-
-func deedOf(o chain.Operation) deed { return deed{o.Kind, string(o.Body)} }
-
-// dueRows are the rows that a run would sign for, by each operation that pays them.
-type dueRows map[deed]*Payment
+// A comparison looks for the rows that a run would sign for among the payments of other batches.
+type comparison struct {
+	*Batch
+	rows       map[row]*Payment
+	origin     *origin
+	currencyOf func(chain.LedgerID) (chain.Asset, error)
+}
 
 // CheckOverlap refuses to go on if another batch of this home may have paid a row that is still due. An edit
 // of a file makes a new batch, which cannot tell a row that was left in from one that is meant again.
-func (b *Batch) CheckOverlap(ctx context.Context, c *client.Client) error {
-	due := dueRows{}
-	for _, p := range b.due() {
-		due[deedOf(app.PayAsset.With(app.AssetPayment{To: p.To, Asset: b.order.Asset, Amount: p.Amount}))] = p
-		if b.order.Asset == b.order.Currency {
-			due[deedOf(payments.Pay.With(payments.Payment{To: p.To, Amount: p.Amount}))] = p
+func (b *Batch) CheckOverlap(ctx context.Context, c *client.Client, ledger *client.Ledger) error {
+	k := comparison{Batch: b, rows: map[row]*Payment{}, origin: newOrigin(ctx, c, ledger, b.order.Currency)}
+	k.currencyOf = remembering(func(id chain.LedgerID) (chain.Asset, error) {
+		if id == b.order.Currency {
+			return id, nil
 		}
+		other, err := c.LedgerByID(ctx, id)
+		if err != nil {
+			return 0, err
+		}
+		return other.Currency(ctx)
+	})
+	for _, p := range b.due() {
+		k.rows[row{p.To, p.Amount}] = p
 	}
 	entries, err := os.ReadDir(b.folder)
 	if err != nil {
@@ -47,29 +58,82 @@ func (b *Batch) CheckOverlap(ctx context.Context, c *client.Client) error {
 		if !entry.IsDir() || entry.Name() == b.Name {
 			continue
 		}
-		if err := b.compareWith(ctx, c, filepath.Join(b.folder, entry.Name()), due); err != nil {
+		if err := k.with(ctx, filepath.Join(b.folder, entry.Name())); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *Batch) compareWith(ctx context.Context, c *client.Client, path string, due dueRows) error {
-	if _, err := os.Stat(filepath.Join(path, journalFile)); errors.Is(err, fs.ErrNotExist) {
+func (k *comparison) with(ctx context.Context, path string) error {
+	other, hasJournal := readLabel(path)
+	if !hasJournal {
 		return nil
 	}
-	group, err := os.ReadFile(filepath.Join(path, groupFile))
-	isLabelled := err == nil
-	if isLabelled && string(group) != b.order.group() {
-		return nil
+	currencyOf := k.currencyOf
+	currency, isLabelled := other.currency()
+	isSource := false
+	if isLabelled {
+		source := k.order
+		source.Currency, source.Asset = currency, currency
+		if isSource = k.order.mayCopy(currency) && other.group == source.group(); !isSource && other.group != k.order.group() {
+			return nil
+		}
+		currencyOf = func(chain.LedgerID) (chain.Asset, error) { return currency, nil }
 	}
-	r, notes, err := openRecord(ctx, path)
+	sent, err := k.readSent(ctx, path)
+	if isSource && errors.Is(err, ErrOverlap) {
+		if counts, err := k.origin.mayInclude(currency, 0); !counts {
+			return err
+		}
+	}
 	if err != nil {
 		return err
 	}
+	var first *Payment
+	var paidBy *chain.Tx
+	var paidIn chain.Asset
+	for _, tx := range sent {
+		// An earlier release let this batch begin after that payment, so its row is meant again.
+		if k.label.isUnchecked && other.isUnchecked && tx.ID.Expiry() < k.record.firstExpiry {
+			continue
+		}
+		p, currency, err := k.rowPaidBy(tx, currencyOf)
+		if err != nil {
+			return err
+		}
+		if p != nil && (first == nil || p.Row < first.Row) {
+			first, paidBy, paidIn = p, tx, currency
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	var where string
+	if paidIn != k.order.Currency {
+		where = fmt.Sprintf(" on ledger %d, of which this one may be a copy", paidBy.Ledger)
+	}
+	return fmt.Errorf("row %d has the account and the amount of transaction %v, from an earlier batch with the same sender and memo%s, so %w; %s",
+		first.Row, paidBy.ID, where, ErrOverlap, k.advice())
+}
+
+func (b *Batch) advice() string {
+	if slices.ContainsFunc(b.Payments, (*Payment).MayBePaid) {
+		return "this file is partly paid, so do not run it with another --memo; copy only the rows that are still owed, " +
+			"of those that --json does not give as succeeded, to a file of another name, and pay that with another --memo"
+	}
+	return "leave out the rows that were sent before, or give another --memo to pay every row"
+}
+
+// readSent returns the transactions by which another batch may have paid, if it has this one's network, sender and memo.
+func (b *Batch) readSent(ctx context.Context, path string) (map[int]*chain.Tx, error) {
+	r, notes, err := openRecord(ctx, path)
+	if err != nil {
+		return nil, err
+	}
 	damage := r.checkWhole()
 	if err := r.close(); err != nil {
-		return err
+		return nil, err
 	}
 	sent := map[int]*chain.Tx{}
 	for _, n := range notes {
@@ -79,7 +143,7 @@ func (b *Batch) compareWith(ctx context.Context, c *client.Client, path string, 
 			tx, err := chain.ParseTx(b.order.Network, n.Signed)
 			// All of a batch's transactions agree in these. Another network's has another id.
 			if err == nil && (tx.ID != n.ID || tx.Sender != b.order.From || tx.Memo != b.order.Memo) {
-				return nil
+				return nil, nil
 			}
 			sent[n.Payment], damage = tx, errors.Join(damage, err)
 		default:
@@ -87,53 +151,47 @@ func (b *Batch) compareWith(ctx context.Context, c *client.Client, path string, 
 		}
 	}
 	if damage != nil {
-		return fmt.Errorf("the record of another batch, in %s, is damaged (%w), so %w; "+
+		return nil, fmt.Errorf("the record of another batch, in %s, is damaged (%w), so %w; "+
 			"check with `harbor events --account` that no row here was paid, and then move that folder away", path, damage, ErrOverlap)
 	}
-	first, id, err := due.firstPaidBy(sent, func(ledger chain.LedgerID) (bool, error) {
-		if isLabelled {
-			return true, nil
-		}
-		return b.hasCurrency(ctx, c, ledger)
-	})
-	if first == nil {
-		return err
-	}
-	return fmt.Errorf("row %d has the account and the amount of transaction %v, from an earlier batch with the same sender and memo, so %w; "+
-		"leave out the rows that were sent before, or give another --memo to pay every row", first.Row, id, ErrOverlap)
+	return sent, nil
 }
 
-// firstPaidBy returns the earliest row that one of some transactions pays on a ledger that counts.
-func (due dueRows) firstPaidBy(sent map[int]*chain.Tx, counts func(chain.LedgerID) (bool, error)) (first *Payment, id chain.TxID, err error) {
-	counted := map[chain.LedgerID]bool{}
-	for _, tx := range sent {
-		for _, operation := range tx.Operations {
-			p := due[deedOf(operation)]
-			if p == nil {
-				continue
-			}
-			if _, asked := counted[tx.Ledger]; !asked {
-				if counted[tx.Ledger], err = counts(tx.Ledger); err != nil {
-					return nil, id, err
-				}
-			}
-			if counted[tx.Ledger] && (first == nil || p.Row < first.Row) {
-				first, id = p, tx.ID
-			}
-		}
+// rowPaidBy returns the due row that a batch's transaction pays, or nil, and the currency of the transaction's ledger.
+func (k *comparison) rowPaidBy(tx *chain.Tx, currencyOf func(chain.LedgerID) (chain.Asset, error)) (*Payment, chain.Asset, error) {
+	paid, named, err := paymentOf(tx.Operations[0])
+	p := k.rows[paid]
+	if err != nil || p == nil {
+		return nil, 0, err
 	}
-	return first, id, nil
-}
-
-// hasCurrency reports whether a ledger is the order's, or of its line.
-func (b *Batch) hasCurrency(ctx context.Context, c *client.Client, id chain.LedgerID) (bool, error) {
-	if id == b.order.Currency {
-		return true, nil
+	// The operation alone rules out most other assets, and then no ledger is asked.
+	if named == nil && k.order.Asset != k.order.Currency || named != nil && *named != k.order.Asset && !k.order.mayCopy(*named) {
+		return nil, 0, nil
 	}
-	ledger, err := c.LedgerByID(ctx, id)
+	currency, err := currencyOf(tx.Ledger)
 	if err != nil {
-		return false, err
+		return nil, 0, err
 	}
-	currency, err := ledger.Currency(ctx)
-	return currency == b.order.Currency, err
+	asset := currency
+	if named != nil {
+		asset = *named
+	}
+	counts := currency == k.order.Currency && asset == k.order.Asset
+	if asset == currency && k.order.mayCopy(currency) {
+		counts, err = k.origin.mayInclude(tx.Ledger, client.ValidFrom(tx.ID))
+	}
+	if !counts {
+		return nil, 0, err
+	}
+	return p, currency, nil
+}
+
+// paymentOf reads either operation that a batch signs. The asset is nil if the operation means the ledger's own.
+func paymentOf(o chain.Operation) (row, *chain.Asset, error) {
+	if o.Kind == payments.Pay.Kind() {
+		p, err := codec.Decode[payments.Payment](o.Body)
+		return row{p.To, p.Amount}, nil, err
+	}
+	p, err := codec.Decode[app.AssetPayment](o.Body)
+	return row{p.To, p.Amount}, &p.Asset, err
 }

@@ -93,6 +93,7 @@ type Batch struct {
 	// Payments are in the order of their rows.
 	Payments []*Payment
 	order    Order
+	label    label
 	// folder holds all of the home's batches.
 	folder string
 	// turn is held by one batch of a group at a time, so that each sees all that the others have sent.
@@ -113,7 +114,9 @@ func Open(ctx context.Context, h home.Home, order Order, waiting func()) (_ *Bat
 	}
 	slices.SortFunc(b.Payments, func(a, b *Payment) int { return cmp.Compare(a.Row, b.Row) })
 	path := filepath.Join(b.folder, b.Name)
-	if err := home.WriteFile(filepath.Join(path, groupFile), []byte(order.group())); err != nil {
+	b.label, _ = readLabel(path)
+	b.label.group = order.group()
+	if err := b.label.write(path); err != nil {
 		return nil, err
 	}
 	if err := b.awaitTurn(ctx, waiting); err != nil {

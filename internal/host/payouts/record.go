@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"harbor/api"
@@ -31,6 +32,8 @@ type record struct {
 	// sentPath is a file with the journal's size as transactions were last sent. A journal takes damage
 	// for a torn write and drops all that follows, so nothing else would show that it had lost any.
 	sentPath string
+	// firstExpiry is that of the first transaction that an earlier run noted, or 0.
+	firstExpiry chain.Time
 }
 
 const (
@@ -72,6 +75,9 @@ func resume(ctx context.Context, path string, network chain.Hash, payments []Pay
 	if err := r.checkWhole(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the record of this batch in %s is damaged (%w), so this run could pay some twice; "+
 			"find what was paid with `harbor events --account`, and pay the other rows from a file of another name, with another --memo", path, err), r.close())
+	}
+	if i := slices.IndexFunc(notes, func(n note) bool { return n.Signed != nil }); i >= 0 {
+		r.firstExpiry = notes[i].ID.Expiry()
 	}
 	for _, n := range notes {
 		if err := n.apply(network, payments); err != nil {

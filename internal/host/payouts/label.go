@@ -1,0 +1,56 @@
+package payouts
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+const (
+	// groupFile, in a batch's folder, holds Order.group. The batches of earlier releases have none until they run again.
+	groupFile = "group"
+	// uncheckedFile marks a batch that such a release opened, and so did not compare with others.
+	uncheckedFile = "unchecked"
+)
+
+// A label is what a batch's folder says without its journal being read.
+type label struct {
+	// group is empty if it is not known.
+	group       string
+	isUnchecked bool
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// readLabel also reports whether the batch has a journal. It looks for that first, since that is made after the label.
+func readLabel(path string) (_ label, hasJournal bool) {
+	if !exists(filepath.Join(path, journalFile)) {
+		return label{}, false
+	}
+	group, err := os.ReadFile(filepath.Join(path, groupFile))
+	return label{string(group), errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile))}, true
+}
+
+func (l label) write(path string) error {
+	if l.isUnchecked {
+		if err := home.WriteFile(filepath.Join(path, uncheckedFile), nil); err != nil {
+			return err
+		}
+	}
+	return home.WriteFile(filepath.Join(path, groupFile), []byte(l.group))
+}
+
+// currency returns that of the batch's ledger, if the label gives it.
+func (l label) currency() (currency chain.Asset, known bool) {
+	var network string
+	_, err := fmt.Sscanf(l.group, "%s %d", &network, &currency)
+	return currency, err == nil
+}
