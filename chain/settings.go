@@ -9,6 +9,9 @@ import (
 	"strings"
 )
 
+// MaxBlockInterval is the longest that Settings.BlockInterval may be.
+const MaxBlockInterval = 10 * Second
+
 // Settings are a network's rules. The provider holds them and passes changes to its consumers.
 type Settings struct {
 	BlockInterval   Duration `json:"block_interval"`
@@ -86,7 +89,7 @@ func (s *Settings) Check() error {
 		holds   bool
 		problem string
 	}{
-		{s.BlockInterval >= 10*Millisecond && s.BlockInterval <= 10*Second, "block_interval must be from 10ms to 10s"},
+		{s.BlockInterval >= 10*Millisecond && s.BlockInterval <= MaxBlockInterval, "block_interval must be from 10ms to 10s"},
 		{s.MaxValidators >= 1 && s.MaxValidators <= MaxValidators, "max_validators must be from 1 to 256"},
 		{s.UnbondingPeriod > 0 && s.UnbondingPeriod <= longestSpan, "unbonding_period must be from 1ms to a century"},
 		{s.MaturityPeriod > 0, "maturity_period must be above zero"},

@@ -14,12 +14,20 @@ import (
 type Cursor struct {
 	Height uint64
 	Index  uint32
-	// Ledger is the consumer that the place is on. With 0, it is whichever ledger is being read.
+	// Ledger is the consumer that the place is on. With 0, it is whichever ledger is being read, unless OnProvider is set.
 	Ledger chain.LedgerID
+	// OnProvider tells the provider's id, which is 0, from none. Its text form is "@0".
+	OnProvider bool
 }
 
+func cursorOn(ledger chain.LedgerID, height uint64, index uint32) Cursor {
+	return Cursor{height, index, ledger, ledger == chain.ProviderID}
+}
+
+func (c Cursor) hasID() bool { return c.Ledger != 0 || c.OnProvider }
+
 func (c Cursor) String() string {
-	if c.Ledger == 0 {
+	if !c.hasID() {
 		return fmt.Sprintf("%d:%d", c.Height, c.Index)
 	}
 	return fmt.Sprintf("%d:%d@%d", c.Height, c.Index, c.Ledger)
@@ -41,6 +49,6 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 	if cmp.Or(heightErr, indexErr, ledgerErr) != nil {
 		return fmt.Errorf("%.40q is not a cursor such as 12:3@2; copy one from an event", text)
 	}
-	*c = Cursor{height, uint32(index), chain.LedgerID(ledger)}
+	*c = Cursor{height, uint32(index), chain.LedgerID(ledger), hasID && ledger == 0}
 	return nil
 }

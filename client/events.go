@@ -57,7 +57,7 @@ type match struct {
 
 func (f *EventFilter) apply(block *Block) (matches []match, _ error) {
 	header := &block.Header
-	place := Cursor{Height: header.Height, Ledger: header.Ledger}
+	place := cursorOn(header.Ledger, header.Height, 0)
 	// Most results do not mention the account, and need no decoding.
 	for index, encoded := range block.Results {
 		if !f.Account.IsZero() && !bytes.Contains(encoded, f.Account[:]) {
@@ -94,7 +94,7 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 	}
 	pages := make([]EventPage, len(blocks))
 	for i, block := range blocks {
-		pages[i].Cursor = Cursor{Height: block.Header.Height + 1, Ledger: l.domain.Ledger}
+		pages[i].Cursor = cursorOn(l.domain.Ledger, block.Header.Height+1, 0)
 		if pages[i].Events, err = l.complete(ctx, block, matches[i]); err != nil {
 			return nil, err
 		}

@@ -65,7 +65,10 @@ func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
 		if err == nil {
 			return r.enter(ctx, l, r.filter.After)
 		}
-		if err := r.waitOut(ctx, err); err != nil {
+		// Nothing has been read yet, so the name means its holder, as if the nodes had answered at first.
+		if passed, ok := errors.AsType[*namePassed](err); ok {
+			asked = passed.to
+		} else if err := r.waitOut(ctx, err); err != nil {
 			return err
 		}
 	}
@@ -95,9 +98,9 @@ func (r *eventReader) pause(ctx context.Context, cause error) error {
 // ledgerOf returns the ledger that a cursor is on.
 func (l *Ledger) ledgerOf(ctx context.Context, cursor Cursor) (*Ledger, error) {
 	switch {
-	case cursor.Ledger == 0 && cursor != Cursor{} && l.byName:
+	case !cursor.hasID() && cursor != Cursor{} && l.byName:
 		return l, l.checkNameIsItsOwn(ctx, cursor)
-	case cursor.Ledger == 0:
+	case !cursor.hasID():
 		return l, l.liftDoubt(ctx)
 	case cursor.Ledger != l.domain.Ledger:
 		return l.withoutDoubt().relative(ctx, cursor)
@@ -145,7 +148,7 @@ func (c *Client) checkUnpinned(next *Ledger) error {
 // enter moves to a place on a ledger. A follower does so even if the ledger's nodes are down, or still starting.
 func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error {
 	r.ledger, r.successor, r.last = l, nil, 0
-	r.filter.After = Cursor{max(after.Height, 1), after.Index, l.domain.Ledger}
+	r.filter.After = cursorOn(l.domain.Ledger, max(after.Height, 1), after.Index)
 	newest, silence := l.Header(ctx, 0)
 	if silence == nil {
 		r.last = newest.Header.Height
@@ -176,7 +179,7 @@ func (r *eventReader) askForSuccessor(ctx context.Context) error {
 	if runs, _ := l.runs(ctx); runs {
 		return nil
 	}
-	lineage, err := l.Lineage(ctx)
+	lineage, err := askUnlessItRuns(ctx, l, Lineage{}, l.Lineage)
 	if err != nil {
 		return fmt.Errorf("%v shows no recent block, and only the provider can say whether it has been taken over: %w", l, err)
 	}
@@ -218,7 +221,7 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 			return nil, false, err
 		}
 		// This page lets the caller store that the predecessor is done with, whose nodes will not run for ever.
-		start := Cursor{Height: 1, Ledger: r.successor.ID}
+		start := cursorOn(r.successor.ID, 1, 0)
 		return []EventPage{{Cursor: start}}, true, r.enter(ctx, next, start)
 	case !isFinal && !r.filter.Follow:
 		return nil, false, nil

@@ -4,15 +4,25 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/sleep"
 )
 
 // A nameDoubt marks a ledger that was opened by a remembered name while no node answered. That is enough
 // to sign offline, but nothing is read from it until the name is proven to be still its own.
 type nameDoubt struct{ lifted atomic.Bool }
+
+// A namePassed is why a ledger that was opened in doubt cannot be read.
+type namePassed struct{ from, to *Ledger }
+
+func (e *namePassed) Error() string {
+	return fmt.Sprintf("the name %s has passed from ledger %d to ledger %d; ask for it again", e.from.name, e.from.domain.Ledger, e.to.domain.Ledger)
+}
 
 // ledgerNamed returns the newest ledger that has launched under a name.
 func (c *Client) ledgerNamed(ctx context.Context, name string) (*Ledger, error) {
@@ -54,9 +64,46 @@ func (l *Ledger) runs(ctx context.Context) (bool, error) {
 	return l.isLive(), err
 }
 
-// nameHolder waits for the provider to say which ledger has the name of one that shows no recent block.
+// resumes waits for a recent block for as long as one may still be due. A running ledger's newest block
+// is not always recent, since its interval may be the longer.
+func (l *Ledger) resumes(ctx context.Context) bool {
+	for sleep.For(ctx, retryAfter) {
+		newest := l.seen.newest.Load()
+		if newest == nil || time.Since(newest.Header.Time.Std()) > chain.MaxBlockInterval.Std()+staleAfter {
+			return false
+		}
+		if runs, _ := l.runs(ctx); runs {
+			return true
+		}
+	}
+	return false
+}
+
+// askUnlessItRuns asks the provider about a ledger that shows no recent block. The ledger's next block
+// answers as well, and then the result is ifRunning.
+func askUnlessItRuns[T any](ctx context.Context, l *Ledger, ifRunning T, askProvider func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	resumed := make(chan bool, 1)
+	go func() {
+		runs := l.resumes(ctx)
+		if resumed <- runs; runs {
+			cancel()
+		}
+	}()
+	answer, err := askProvider(ctx)
+	if !IsOutage(err) {
+		cancel()
+	}
+	if <-resumed && err != nil {
+		return ifRunning, nil
+	}
+	return answer, err
+}
+
+// nameHolder waits to learn which ledger has the name of one that shows no recent block.
 func (l *Ledger) nameHolder(ctx context.Context) (*Ledger, error) {
-	holder, err := l.client.openNamed(ctx, l.name)
+	holder, err := askUnlessItRuns(ctx, l, l, func(ctx context.Context) (*Ledger, error) { return l.client.openNamed(ctx, l.name) })
 	if err != nil {
 		return nil, fmt.Errorf("%v shows no recent block, and only the provider can say whether its name has passed to another ledger: %w; "+
 			"to use it all the same, ask for ledger %d", l, err, l.domain.Ledger)
@@ -75,7 +122,7 @@ func (l *Ledger) liftDoubt(ctx context.Context) error {
 			return cmp.Or(silence, err)
 		}
 		if holder.domain != l.domain {
-			return fmt.Errorf("the name %s has passed from ledger %d to ledger %d; ask for it again", l.name, l.domain.Ledger, holder.domain.Ledger)
+			return &namePassed{l, holder}
 		}
 	}
 	l.doubt.lifted.Store(true)
@@ -101,13 +148,21 @@ func (l *Ledger) namesakesSince(ctx context.Context, since chain.Time) ([]provid
 		return nil, nil
 	}
 	// No ledger came before one that was founded with the network.
-	if genesis, _ := l.Genesis(ctx); genesis != nil && (genesis.Time < since || !heard && genesis.ProviderHeight == 0) {
-		return nil, nil //nolint:nilerr // The genesis has answered what the provider could not.
-	}
-	if !heard {
+	genesis, _ := l.Genesis(ctx)
+	onlyLater := genesis != nil && (genesis.Time < since || genesis.ProviderHeight == 0)
+	switch {
+	case heard:
+	case !onlyLater:
 		lineage, err = l.Lineage(ctx)
+	default:
+		// A later one is ruled out by a recent block. The ledger need not be the newest of its name: a node may
+		// have been named that still serves it, or the name may have passed since it was opened.
+		if runs, _ := l.runs(ctx); runs {
+			return nil, nil
+		}
+		lineage, err = askUnlessItRuns(ctx, l, Lineage{}, l.Lineage)
 	}
-	return lineage.Namesakes, err
+	return slices.DeleteFunc(lineage.Namesakes, func(other provider.Relative) bool { return onlyLater && other.ID < l.domain.Ledger }), err
 }
 
 // checkNoNamesakeHolds fails if the ledger was asked for by a name that another may have had in a transaction's time.

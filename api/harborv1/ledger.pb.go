@@ -2517,8 +2517,10 @@ type Cursor struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Index  uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The consumer that the place is on. A node of any other ledger refuses the cursor. With 0, it
-	// is whichever ledger is asked.
-	LedgerId      uint32 `protobuf:"varint,3,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	// is whichever ledger is asked, unless `on_provider` is set.
+	LedgerId uint32 `protobuf:"varint,3,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	// The place is on the provider, whose id is 0. A consumer's node refuses the cursor.
+	OnProvider    bool `protobuf:"varint,4,opt,name=on_provider,json=onProvider,proto3" json:"on_provider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2572,6 +2574,13 @@ func (x *Cursor) GetLedgerId() uint32 {
 		return x.LedgerId
 	}
 	return 0
+}
+
+func (x *Cursor) GetOnProvider() bool {
+	if x != nil {
+		return x.OnProvider
+	}
+	return false
 }
 
 type StreamEventsRequest struct {
@@ -4128,11 +4137,13 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x120\n" +
-	"\x05block\x18\a \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"S\n" +
+	"\x05block\x18\a \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\"t\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1b\n" +
-	"\tledger_id\x18\x03 \x01(\rR\bledgerId\"p\n" +
+	"\tledger_id\x18\x03 \x01(\rR\bledgerId\x12\x1f\n" +
+	"\von_provider\x18\x04 \x01(\bR\n" +
+	"onProvider\"p\n" +
 	"\x13StreamEventsRequest\x12'\n" +
 	"\x05after\x18\x01 \x01(\v2\x11.harbor.v1.CursorR\x05after\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +

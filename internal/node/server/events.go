@@ -33,7 +33,7 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 	}
 	after := s.cursorAt(1, 0)
-	if other := request.After.GetLedgerId(); other != 0 && other != after.LedgerId {
+	if other := request.After.GetLedgerId(); (other != 0 || request.After.GetOnProvider()) && other != after.LedgerId {
 		return refuse(connect.CodeFailedPrecondition, `the cursor is from ledger %d, and this is ledger %d; the provider's query "lineage" says which follows which`, other, after.LedgerId)
 	}
 	if request.After.GetHeight() > 0 {
@@ -60,7 +60,8 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 }
 
 func (s *service) cursorAt(height uint64, index uint32) *harborv1.Cursor {
-	return &harborv1.Cursor{Height: height, Index: index, LedgerId: uint32(s.node.Genesis().Ledger)}
+	ledger := s.node.Genesis().Ledger
+	return &harborv1.Cursor{Height: height, Index: index, LedgerId: uint32(ledger), OnProvider: ledger == chain.ProviderID}
 }
 
 // sendBlock sends the matching events of the cursor's block. If there are none, it sends only when it must.

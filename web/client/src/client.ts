@@ -6,7 +6,7 @@ import { parseDistinct } from "./json.js";
 import { type Cancellable, Ledger } from "./ledger.js";
 import type { Checkpoint } from "./light.js";
 import { Lineage } from "./lineage.js";
-import { briefly, findState, type Source } from "./newest.js";
+import { askUnlessLive, briefly, findState, NamePassedError, type Source } from "./newest.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { openReceipt, type Receipt } from "./receipt.js";
 import { type AskLedger, locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
@@ -92,7 +92,7 @@ export class Client {
     if (holder === undefined) {
       const state = await findState(entry, signal);
       if (state === "unreachable") return new Ledger(entry, this.#lineage, (later) => this.#checkName(entry, later));
-      holder = state === "live" ? entry.id : await this.#holderOfName(entry, signal);
+      holder = state === "live" ? entry.id : await this.#awaitHolder(entry, signal);
     }
     return (await this.#entryOf(holder, options)).ledger;
   }
@@ -111,11 +111,14 @@ export class Client {
     }
   }
 
+  async #awaitHolder(entry: Entry, signal?: AbortSignal): Promise<number> {
+    return (await askUnlessLive(entry, (either) => this.#holderOfName(entry, either), signal)) ?? entry.id;
+  }
+
   async #checkName(entry: Entry, signal?: AbortSignal): Promise<void> {
     if ((await findState(entry, signal)) === "live") return;
-    const holder = await this.#holderOfName(entry, signal);
-    if (holder === entry.id) return;
-    throw new Error(`the name ${entry.name} has passed from ledger ${entry.id} to ledger ${holder}; ask for it again`);
+    const holder = await this.#awaitHolder(entry, signal);
+    if (holder !== entry.id) throw new NamePassedError(entry, holder);
   }
 
   /**

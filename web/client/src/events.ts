@@ -5,7 +5,7 @@ import { formatAddress, parseAddress } from "./chain/address.js";
 import { UnreachableError } from "./errors.js";
 import type { Block } from "./history.js";
 import type { Lineage, Takeover } from "./lineage.js";
-import { briefly, findState, newestOf, opinions, type Source } from "./newest.js";
+import { askUnlessLive, briefly, findState, NamePassedError, newestOf, opinions, type Source } from "./newest.js";
 import { type Attempt, waitMs } from "./nodes.js";
 import { cursorAt, type PlacedEvent, placeEvents } from "./placed.js";
 
@@ -55,8 +55,18 @@ export async function* readEvents(
       }
     }
   };
-  if (!options.after?.includes("@")) await endure(() => confirmName(signal));
-  let { source, height, passed } = await endure(() => startOf(asked, lineage, options));
+  /** Nothing has been read yet, so a name means its holder, as if the nodes had answered at first. */
+  const findHolder = async () => {
+    try {
+      await confirmName(signal);
+      return asked;
+    } catch (error) {
+      if (error instanceof NamePassedError) return lineage.sourceOf(error.holder, signal);
+      throw error;
+    }
+  };
+  const first = options.after?.includes("@") ? asked : await endure(findHolder);
+  let { source, height, passed } = await endure(() => startOf(first, lineage, options));
   let takeover = await endure(() => findTakeover(source, lineage, options));
 
   /** Returns nothing if what it read must be judged again, by a takeover that has come to light. */
@@ -156,7 +166,9 @@ async function findTakeover(
 ): Promise<Takeover | undefined> {
   const { id, name } = source;
   if (id === 0 || (await findState(source, signal)) === "live") return undefined;
-  const { takeover, namesakes } = await lineage.relativesOf(source, signal);
+  const relatives = await askUnlessLive(source, (either) => lineage.relativesOf(source, either), signal);
+  if (!relatives) return undefined;
+  const { takeover, namesakes } = relatives;
   const [heir = 0] = namesakes;
   if (takeover || !follow || heir < id) return takeover;
   throw new Error(
@@ -166,15 +178,16 @@ async function findTakeover(
 
 /** Returns the ledger that a cursor is on, and its place there. */
 async function startOf(asked: Source, lineage: Lineage, { after = "0:0", signal }: EventOptions) {
-  const [, height, index, id] = (/^(\d{1,15}):(\d{1,10})(?:@(\d{1,10}))?$/.exec(after) ?? []).map(Number);
+  const parts = /^(\d{1,15}):(\d{1,10})(?:@(\d{1,10}))?$/.exec(after) ?? [];
+  const [, height, index, id] = parts.map((part?: string) => (part === undefined ? undefined : Number(part)));
   if (height === undefined || index === undefined) {
     throw new RangeError(`"${after.slice(0, 40)}" is not a cursor such as 12:3@2; copy one from an event`);
   }
-  const source = id && id !== asked.id ? await lineage.sourceOf(id, signal) : asked;
+  const source = id !== undefined && id !== asked.id ? await lineage.sourceOf(id, signal) : asked;
   if (source !== asked && (await lineage.currencyOf(source, signal)) !== (await lineage.currencyOf(asked, signal))) {
     throw new RangeError(`cursor ${after} is from ledger ${id}, which has another currency than ledger ${asked.id}`);
   }
-  if (!id && height > 0) await checkNameIsItsOwn(asked, lineage, after, signal);
+  if (id === undefined && height > 0) await checkNameIsItsOwn(asked, lineage, after, signal);
   return { source, height: Math.max(height, 1), passed: height > 0 ? index : 0 };
 }
 

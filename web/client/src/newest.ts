@@ -2,11 +2,15 @@
 
 import type { SignedHeader } from "./chain/header.js";
 import { parseTime } from "./chain/time.js";
+import { UnreachableError } from "./errors.js";
 import type { History } from "./history.js";
 import type { Attempt, Nodes } from "./nodes.js";
 
 /** A ledger with a block this recent has not been retired, exported and launched again since. */
 const liveMs = 5000;
+
+/** The longest that a network's block interval may be. */
+const longestIntervalMs = 10_000;
 
 /** How long a look-up gets that has another way to go on. Its failure proves nothing. */
 const briefMs = 2000;
@@ -20,6 +24,16 @@ export interface Source {
   name: string;
   nodes: Nodes;
   history: History;
+}
+
+/** Is why a ledger that was opened by a remembered name cannot be read. */
+export class NamePassedError extends Error {
+  readonly holder: number;
+
+  constructor({ id, name }: Source, holder: number) {
+    super(`the name ${name} has passed from ledger ${id} to ledger ${holder}; ask for it again`);
+    this.holder = holder;
+  }
 }
 
 /** Runs a look-up with a short deadline, and gives nothing if it fails. It throws only if the caller aborts. */
@@ -78,4 +92,36 @@ export async function findState(source: Source, signal?: AbortSignal): Promise<"
   };
   await briefly((brief) => source.nodes.askOnce(askForRecent, brief), signal);
   return isLive(source) ? "live" : isHeard ? "stopped" : "unreachable";
+}
+
+/** Waits for a recent block for as long as one may still be due, since a ledger's interval may be longer than `liveMs`. */
+async function resumes(source: Source, signal: AbortSignal): Promise<boolean> {
+  for (;;) {
+    const { time } = source.history.seen;
+    if (time === undefined || Date.now() - parseTime(time) > longestIntervalMs + liveMs) return false;
+    await source.nodes.rest();
+    signal.throwIfAborted();
+    if ((await findState(source, signal)) === "live") return true;
+  }
+}
+
+/** Asks the provider about a ledger that shows no recent block. It gives nothing if the ledger's next block comes first. */
+export async function askUnlessLive<T>(
+  source: Source,
+  askProvider: (signal: AbortSignal) => Promise<T>,
+  signal?: AbortSignal,
+): Promise<T | undefined> {
+  const stopper = new AbortController();
+  const either = signal ? AbortSignal.any([stopper.signal, signal]) : stopper.signal;
+  const resumed = resumes(source, either).catch(() => false);
+  void resumed.then((isRunning) => isRunning && stopper.abort());
+  try {
+    return await askProvider(either);
+  } catch (error) {
+    if ((stopper.signal.aborted || error instanceof UnreachableError) && (await resumed)) return undefined;
+    signal?.throwIfAborted();
+    throw error;
+  } finally {
+    stopper.abort();
+  }
 }

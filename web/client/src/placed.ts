@@ -25,9 +25,8 @@ export interface PlacedEvent extends Event {
   deposit?: Deposit;
 }
 
-/** Writes a cursor. The provider's have no id. */
-export const cursorAt = (ledger: number, height: number, index = 0) =>
-  `${height}:${index}${ledger ? `@${ledger}` : ""}`;
+/** Writes a cursor. */
+export const cursorAt = (ledger: number, height: number, index = 0) => `${height}:${index}@${ledger}`;
 
 /** Returns a block's events after the first `passed`, of one account or of all. */
 export async function placeEvents(

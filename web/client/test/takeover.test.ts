@@ -159,6 +159,24 @@ test("a name that was opened with no node in reach is checked at the first read"
   await assert.rejects(tessel.statusUnverified(), /has passed from ledger 2 to ledger 3/);
 });
 
+test("a follower that starts with no node in reach reads the ledger that has the name by then", async () => {
+  let isOffline = true;
+  const client = new Client(profile, { fetch: (url, init) => (isOffline ? silence(init) : fetch(url, init)) });
+  const tessel = await client.ledger("tessel");
+  isOffline = false;
+  assert.equal((await tessel.events({ follow: true }).next()).value?.cursor, "2:0@3");
+});
+
+test("the provider's cursor is refused on a consumer, and one that was stored without an id still serves", async () => {
+  const client = new Client(profile);
+  const provider = await client.ledger(0);
+  const after: string = (await provider.events().next()).value?.cursor;
+  await assert.rejects(read(await client.ledger(1), { after }), /another currency/);
+  for (const stored of [after, "2:0"]) {
+    assert.equal((await provider.events({ after: stored }).next()).value?.cursor, "3:0@0");
+  }
+});
+
 test("one node that names a false relative, or a launch that waits, does not stop a reader", async () => {
   assert.deepEqual(readDuringLaunch, followed.slice(0, 1));
   const liars = profile.providers.slice(0, 1);

@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func TestAPaymentOnALaterLedgerOfTheNameIsNotCalledExpiredAtTheEarlierOnesNode(t *testing.T) {
+	w := newRenamed(t)
+	var paid *chain.Tx
+	w.Edit(func(n *ledgertest.Network) {
+		n.Run(3 * chain.Minute)
+		paid = n.Consumer("quill").Send("alice", pay(bob, 5)...).Tx
+		n.Run(3 * chain.Minute)
+	})
+	quill, err := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	_, err = quill.Transaction(t.Context(), paid.ID, 0)
+	require.ErrorContains(t, err, "ledger 2 has had that name too")
+}
+
+func TestAFollowerThatStartsInAnOutageReadsTheLedgerThatHasTheNameByThen(t *testing.T) {
+	w := newRenamed(t)
+	w.provider.Freeze()
+	w.good.Freeze()
+	quill, err := w.user(w.provider).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, quill.Domain().Ledger)
+	w.provider.Thaw()
+	w.good.Thaw()
+	require.Equal(t, []uint64{3}, follow(t, quill, 1, func() {}))
+}
+
+func TestALedgerWhoseNextBlockIsDueNeedsNoProvider(t *testing.T) {
+	for name, use := range map[string]func(*testing.T, *client.Client) error{
+		"by name": func(t *testing.T, c *client.Client) error {
+			_, err := c.Ledger(t.Context(), "quill")
+			return err
+		},
+		"events": func(t *testing.T, c *client.Client) error {
+			_, _, err := readEvents(t, c.Open("quill", 1, 1), client.EventFilter{Account: bob})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, time.Minute)
+			w.provider.Kill()
+			profile := w.profile()
+			profile.Ledgers, profile.URLs["quill"] = map[string]client.Known{"quill": {ID: 1, Slot: 1}}, []string{w.good.URL}
+			// The blocks resume only once the client has had more old headers than it takes before it turns to the provider.
+			var headers int
+			var counting sync.Mutex
+			w.good.Lie(func(answer proto.Message) {
+				counting.Lock()
+				defer counting.Unlock()
+				if _, isHeader := answer.(*harborv1.GetHeaderResponse); isHeader {
+					if headers++; headers > 2 {
+						w.Step()
+					}
+				}
+			})
+			w.Edit(func(n *ledgertest.Network) {
+				n.Now = chain.TimeOf(time.Now().Add(-6 * time.Second))
+				n.Step()
+			})
+			require.NoError(t, use(t, w.connect(profile, client.Options{})))
+		})
+	}
+}
