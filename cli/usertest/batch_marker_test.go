@@ -10,14 +10,14 @@ import (
 
 func TestARefusedRunOfAFinishedBatchLeavesItsPathFree(t *testing.T) {
 	t.Parallel()
-	sh := startDevnet(t, "--validators 1 --consumers 1"+briefPeriods)
+	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	sh.newAccount("ann")
 	sh.run("transfer send --ledger quill --to-ledger provider --from alice --to bob --amount 1 --wait")
 	sh.retire("quill")
 	state, path := filepath.Join(t.TempDir(), "state"), sh.file("ann,10\n")
 	sh.run("consumer export quill --out", state)
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", state)
-	sh.run("consumer approve heir --takes-over quill --from v0")
+	sh.vote("consumer approve heir --takes-over quill")
 	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
 
 	sh.run("pay --ledger heir --from alice --batch", path)
