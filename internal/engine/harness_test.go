@@ -70,6 +70,8 @@ type member struct {
 	// While slow is set, jobs wait in held.
 	slow bool
 	held []func()
+	// worked, if set, is called when a job has been done and the engine has not been told.
+	worked func()
 }
 
 func idOf(index int) peer.ID { return peer.ID{byte(index)} }
@@ -167,7 +169,12 @@ func (m *member) Send(id peer.ID, raw []byte) {
 }
 
 func (m *member) inBackground(work, done func()) {
-	m.held = append(m.held, func() { work(); done() })
+	m.held = append(m.held, func() {
+		if work(); m.worked != nil {
+			m.worked()
+		}
+		done()
+	})
 }
 
 // settle ends the background work of a member that is not slow, outside any call of its engine.

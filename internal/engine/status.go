@@ -63,7 +63,7 @@ func (e *Engine) Status() Status {
 	h, head := e.height, e.head
 	status := Status{
 		Height: head.Height, Time: head.Time, Round: h.round.Round, NetworkHeight: e.claims.NetworkHeight - 1,
-		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.halted(), Signing: !e.stopped() && e.takesPart() && e.maySign(),
+		CaughtUp: e.CaughtUp(), Halted: e.CaughtUp() && e.halted(), Signing: e.isSigning(),
 		Peers: len(e.peers.All()), PoolTxs: e.clients.Len(), PoolBytes: e.clients.Bytes(), Problem: e.health.twin,
 	}
 	status.Stalled, status.Stranded, status.Absent = !status.Halted && e.stalled(), e.Stranded(), e.absent()
@@ -83,6 +83,14 @@ func (e *Engine) Status() Status {
 		status.Problem = e.err.Error()
 	}
 	return status
+}
+
+// isSigning reports whether the validator may vote. It takes no part while it saves a block, since its disk and
+// quicker peers are then a height ahead of it. That is no break in signing if it has voted for that block.
+func (e *Engine) isSigning() bool {
+	h := e.height
+	savesItsVote := h.saving && h.rules.Signed(chain.KindCommit) && e.claims.NetworkHeight <= h.rules.Number+1
+	return !e.stopped() && (e.takesPart() || savesItsVote && e.isSeated()) && e.maySign()
 }
 
 // Stranded reports whether the node cannot get its clients' transactions saved. One block that lacks them

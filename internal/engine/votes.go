@@ -52,9 +52,14 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 // takesPart is false at a height that is known to be decided already.
 func (e *Engine) takesPart() bool { return !e.claims.Behind && e.holdsSeat() }
 
-// holdsSeat is false once a twin is seen, on a retired ledger, and at a position that the disk is past.
+// holdsSeat is false at a position that the disk is past.
 func (e *Engine) holdsSeat() bool {
-	return e.height.rules.Self >= 0 && e.health.twin == "" && !e.config.Retired() && e.flushedPosition() == e.height.round.Position
+	return e.isSeated() && e.flushedPosition() == e.height.round.Position
+}
+
+// isSeated is false outside the set, once a twin is seen, and on a retired ledger.
+func (e *Engine) isSeated() bool {
+	return e.height.rules.Self >= 0 && e.health.twin == "" && !e.config.Retired()
 }
 
 func (e *Engine) maySign() bool {
