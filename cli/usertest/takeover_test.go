@@ -49,6 +49,19 @@ func (sh shell) follow(flags string) (next func() object) {
 	}
 }
 
+// requireSameReceipt wants two valid receipts that differ at most in their certificates: each node keeps the first
+// quorum of commits that it saw.
+func (sh shell) requireSameReceipt(first, second string) {
+	sh.Helper()
+	proven := func(text string) object {
+		require.Equal(sh, true, sh.json("receipt verify", sh.file(text))["valid"])
+		receipt := sh.parse(text)
+		receipt["certificate"] = receipt["certificate"].(map[string]any)["block"]
+		return receipt
+	}
+	require.Equal(sh, proven(first), proven(second))
+}
+
 func TestAnExchangeMissesNothingAcrossATakeover(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 2"+briefPeriods)
@@ -105,7 +118,7 @@ func TestAnExchangeMissesNothingAcrossATakeover(t *testing.T) {
 	sh.refuse("has no ledger's id", "events --ledger quill --after 3:1")
 	sh.refuse("another currency", fmt.Sprint("events --ledger tessel --after ", paid["cursor"]))
 
-	require.Equal(t, sh.parse(receipt), sh.json("tx send", signed))
+	sh.requireSameReceipt(receipt, sh.run("--json tx send", signed))
 	require.Equal(t, "succeeded", sh.json("tx show --ledger 1", paid["id"].(string))["status"])
 	sh.refuse("ask with --ledger 1", "transfer show --ledger quill", left)
 	require.Equal(t, "delivered", sh.json("transfer show --ledger 1", left)["status"])
