@@ -15,10 +15,27 @@ func TestEveryPromiseHoldsOnAFixedSetOfSeeds(t *testing.T) {
 	require.Equal(t, quickSeeds, counts.Runs)
 	require.Greater(t, counts.Blocks, 20*quickSeeds)
 	require.Greater(t, counts.Faults, 10*quickSeeds)
-	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards", "block of 100 KiB or more"} {
+	for _, what := range []string{"block of a later round", "change of the set", "hand-over after a halt", "payout", "restart with a candidate in the log", "part in shards"} {
 		require.Positive(t, counts.Reached[what], what)
 	}
 	require.Zero(t, counts.Reached["honest peer held back"])
+	requireLargeBlocksWithoutHeavyLoad(t, counts.Reached[largeBlock])
+}
+
+const largeBlock = "block of 100 KiB or more"
+
+// requireLargeBlocksWithoutHeavyLoad wants a large block for every quickSeeds runs, of which the first have found some.
+// Only one run in four has any, so the rate is taken over four times as many, and new draws will hardly fail it by chance.
+func requireLargeBlocksWithoutHeavyLoad(t *testing.T, found int) {
+	const wanted = 4
+	for seed, runs := uint64(quickSeeds+1), quickSeeds; found < wanted && runs < wanted*quickSeeds; seed++ {
+		if !drawPlan(seed).heavy {
+			counts, violation := RunMany(t.Context(), seed, 1, 1, func(Counts) {})
+			require.Nil(t, violation)
+			runs, found = runs+1, found+min(counts.Reached[largeBlock], 1)
+		}
+	}
+	require.GreaterOrEqual(t, found, wanted, largeBlock)
 }
 
 // None of the first seeds draws a heavy load.
@@ -31,7 +48,7 @@ func TestEveryPromiseHoldsWithLargeBlocks(t *testing.T) {
 			require.Nil(t, violation)
 			require.Zero(t, counts.Reached["honest peer held back"])
 			streamed += counts.Reached["block of several parts"]
-			runs, large = runs+1, large+counts.Reached["block of 100 KiB or more"]
+			runs, large = runs+1, large+counts.Reached[largeBlock]
 		}
 	}
 	require.Positive(t, large)
