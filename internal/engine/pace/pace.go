@@ -36,9 +36,9 @@ const (
 	// check and its run.
 	stepsOfBlock = 8
 
-	// AttendanceWait, from when a block is final, lets the commits of a distant region reach the next leader.
-	// LongAttendanceWait, from when that leader's block is due, is for a validator that is later still.
-	AttendanceWait     = 200 * time.Millisecond
+	// AttendanceWait counts from when a block is final, and lets the commits of a distant region reach the next leader.
+	AttendanceWait = 200 * time.Millisecond
+	// LongAttendanceWait counts from when that leader's block is due, and is for a validator that is later still.
 	LongAttendanceWait = time.Second
 	// RelayLead is how long before its proposal a leader wants the relay's packets. On a busy machine
 	// the relay's four calls can take most of that.
