@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,7 @@ var faults = []fault{
 	{"a takeover from before a transfer is overlooked", inTransfer + "locate.go", "\t\their = line.Predecessor\n", "\t\tbreak\n"},
 	{"a launch that waits takes a retired name", inProvider + "ledgers/ledgers.go", "\t\tif r.State != Launching {", "\t\tif true {"},
 	{"a reader of events stays with a retired ledger", "client/events_reader.go", "r.filter.OneLedger ||", "true ||"},
-	{"a reader of events goes past the handover", "client/events_reader.go", "r.last = r.successor.Height; r.last == 0", "r.last = 0; true"},
+	{"a reader of events goes past the handover", "client/events_reader.go", "if last == 0 && !successor.NoBlocks {", "if true {"},
 	{"a return looks like a deposit", "client/deposit.go", "following[0].Kind == chain.EventReturned, t.Refusal", `false, ""`},
 	{"a deposit hides its sender and its memo", "client/deposit.go", "= t.From, t.Origin, t.Memo, t.Number", "= e.From, t.Origin, e.Memo, t.Number"},
 	{"a query is not covered", inProvider + "provider.go", "\t\tRewardsQuery, CommissionsQuery,\n",
@@ -45,7 +46,7 @@ var faultsWithTests = []struct {
 	fault
 	folder, test string
 }{
-	{fault{"two collections may have one name", "app/declared.go", "if len(own) > 1 {", "if false {"}, "app", "TestTwoCollectionsWithOneName"},
+	{fault{"two collections may have one name", "app/declared.go", "if d != own[0] || i == builds {", "if i < -builds && d != own[0] {"}, "app", "TestTwoCollectionsWithOneName"},
 	{fault{"a full provider returns fees", "internal/ledger/arrivals.go", "b.Ledger == chain.ProviderID && t.To == chain.FeePool", "false"}, inProvider, "TestAProviderThatIsFull"},
 	{fault{"dust makes every claim fail", inProvider + "rewards/holder.go", "len(rewards) > AssetsPerClaim {", "false {"}, inProvider, "TestDustInManyCurrencies"},
 	{fault{"a packet takes 512 transfers", inTransfer + "batch.go", "limit{4096, 480 << 10,", "limit{512, 480 << 10,"}, inTransfer, "TestEveryLedgerCarries"},
@@ -56,17 +57,30 @@ var faultsWithTests = []struct {
 	{fault{"an expired predecessor is only a failed one", "client/after.go", "[]error{ErrAfterFailed, ErrExpired}", "[]error{ErrAfterFailed}"}, "client", "TestChainBehindAFailure"},
 }
 
+func (f fault) overlay(t *testing.T) string {
+	return planttest.Overlay(t, filepath.Join("..", "..", f.file), f.right, f.wrong)
+}
+
 // build compiles a folder's tests with the fault, and returns what runs them and gives the first failure.
 func (f fault) build(t *testing.T, folder string) (run func(flags ...string) (failure []byte)) {
 	program, folder := filepath.Join(t.TempDir(), "test"), filepath.Join("..", "..", folder)
-	overlay := planttest.Overlay(t, filepath.Join("..", "..", f.file), f.right, f.wrong)
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", program, folder).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", f.overlay(t), "-o", program, folder).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return func(flags ...string) []byte {
 		command := exec.CommandContext(t.Context(), program, flags...)
 		command.Dir = folder
 		output, _ := command.CombinedOutput()
 		return regexp.MustCompile(`(?s)--- FAIL.*?\w+\.go:\d+`).Find(output)
+	}
+}
+
+func TestEveryFaultStillFitsTheSource(t *testing.T) {
+	all := slices.Clone(faults)
+	for _, f := range faultsWithTests {
+		all = append(all, f.fault)
+	}
+	for _, f := range all {
+		t.Run(f.name, func(t *testing.T) { f.overlay(t) })
 	}
 }
 
