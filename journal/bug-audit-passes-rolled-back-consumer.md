@@ -6,7 +6,7 @@ Found by an independent tester (a model), in the area of the operator's tools.
 
 **Cause.** The audit compared each sighting of a block as it replayed that height. Sightings above the last block were never judged. They are normal, since the provider's end is fixed after the consumers'.
 
-**Fix.** After a ledger's replay, the audit takes the highest sighting past its end, and gives the nodes 15 s to show that very block. If all answer and none has it, that is a violation. If some are silent, the audit fails and says to start them.
+**Fix.** After a ledger's replay, the audit takes the highest sighting past its end, and gives the nodes 15 s to show that very block. If all answer, say that they have caught up, and lack it, that is a violation. If some are silent or behind, the audit fails and says so.
 A load's history is among the sightings, on the provider too.
 
 **Test.** `TestTheAuditFailsAConsumerThatLacksBlocksWhichTheProviderTook` in `cmd/harbor-lab`.

@@ -66,9 +66,16 @@ func TestTheAuditFailsAConsumerThatLacksBlocksWhichTheProviderTook(t *testing.T)
 	s.findQuillAt(t, s.Serve("quill").URL)
 	must[audit.Report](t, s.home, "audit")
 
-	s.findQuillAt(t, restored.Serve("quill").URL)
-	_, failure := run(t.Context(), s.home, "audit")
-	require.Contains(t, failure, "a packet that the provider took")
+	for cause, conduct := range map[string]servertest.Conduct{"violated": {}, "has not caught up": {CatchingUp: true}} {
+		t.Run(cause, func(t *testing.T) {
+			node := restored.Serve("quill")
+			node.Behave(conduct)
+			s.findQuillAt(t, node.URL)
+			_, failure := run(t.Context(), s.home, "audit")
+			require.Contains(t, failure, "a packet that the provider took")
+			require.Contains(t, failure, cause)
+		})
+	}
 }
 
 func TestTheAuditTakesNoOtherLedgersNodeForARetiredOnes(t *testing.T) {

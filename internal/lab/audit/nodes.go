@@ -33,6 +33,8 @@ type witness struct {
 	url     string
 	service harborv1.LedgerServiceClient
 	height  uint64
+	// isBehind is its own word that it has not caught up.
+	isBehind bool
 }
 
 // A survey is what a ledger's nodes say of its blocks. Nothing in it is verified, because the
@@ -92,7 +94,7 @@ func (w *witness) headers(ctx context.Context, domain chain.Domain, count uint64
 	if status.Network != domain.Network.String() || chain.LedgerID(status.LedgerId) != domain.Ledger {
 		return nil, errors.New("the node serves another ledger, as it does once a retired one's slot is used again")
 	}
-	w.height = status.Height
+	w.height, w.isBehind = status.Height, !status.Node.GetCaughtUp()
 	for from := max(status.FirstHeight, w.height-min(w.height, count-1), 1); from <= w.height; {
 		page, err := w.page(ctx, &harborv1.GetBlocksRequest{FromHeight: from, Count: uint32(min(w.height-from+1, api.MaxPageBlocks))})
 		if err != nil {

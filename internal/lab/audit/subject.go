@@ -75,6 +75,8 @@ func (a *auditor) checkBeyond(ctx context.Context, s *subject, sightings map[uin
 	}
 	heard, seen := a.surveyThrough(ctx, s, height), sightings[height][0]
 	switch {
+	case heard.height() < height && slices.ContainsFunc(heard.witnesses, func(w witness) bool { return w.isBehind }):
+		return fmt.Errorf("%s has block %d of %s, and a node at height %d has not caught up; audit again once it has", seen.witness, height, s.Name(), heard.height())
 	case heard.height() < height && heard.unreachable == 0:
 		return &Violation{OneBlock, s.Name(), height, fmt.Sprintf("%s has block %v, and no node is past height %d", seen.witness, seen.hash, heard.height())}
 	case heard.height() < height:

@@ -269,9 +269,11 @@ func (e *Evidence) addBlock(from source, wire *record.Block, withBody bool) erro
 		return fmt.Errorf("the body of block %d: %w", header.Height, err)
 	}
 	for _, delivery := range body.Deliveries {
-		if packet := delivery.Packet; packet != nil && int(packet.Header.Ledger) < len(e.ledgers) {
+		packet := delivery.Packet
+		sender := slices.IndexFunc(e.ledgers, func(l *ledger) bool { return packet != nil && l.genesis.Ledger == packet.Header.Ledger })
+		if sender >= 0 {
 			carrier := from
-			carrier.ledger = e.ledgers[packet.Header.Ledger]
+			carrier.ledger = e.ledgers[sender]
 			e.sight(carrier, packet.CertifiedHeader)
 		}
 	}
