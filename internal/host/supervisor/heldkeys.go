@@ -64,7 +64,9 @@ func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 		case l.retired.Load() != nil, report != nil && (report.Ended || report.WrongKey):
 			l.keys = nil
 		case report != nil && unread == nil && report.ProviderHeight >= published.KeySince:
-			l.keys = slices.DeleteFunc(l.keys, func(held signingKey) bool { return held.key.Public() != published.Key })
+			// The newest comes first, and one that is newer than the published key awaits its own publication.
+			inUse := slices.IndexFunc(l.keys, func(held signingKey) bool { return held.key.Public() == published.Key })
+			l.keys = l.keys[:inUse+1]
 		}
 		return nil
 	})

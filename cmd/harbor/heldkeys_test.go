@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+)
+
+func TestAPreparedKeyIsWrittenBackBeforeItIsPublished(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --consumers 0 --set block_interval=200ms --detach")
+	s.run("harbor validator rotate-key --prepare")
+	s.awaitWork("v0")
+	path := devnet.ValidatorHome(s.home, "v0").Path("signing", "2.key")
+	prepared := readText(path)
+	require.NotEmpty(t, prepared)
+
+	require.NoError(t, os.Remove(path))
+	s.run("harbor validator restart")
+	require.FileExists(t, path)
+	require.Equal(t, prepared, readText(path))
+}
+
+func TestARestartStopsAtANodeThatComesBackUnableToSign(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	s.run("harbor consumer launch arena --app items --from alice --fund alice=1")
+	s.awaitWork("v0")
+	key, wrong := devnet.ValidatorHome(s.home, "v0").Path("signing", "1.key"), filepath.Join(s.dir, "wrong.key")
+	require.NoError(t, os.WriteFile(wrong, []byte(readText(key)), 0o600))
+	flipKey(t, wrong)
+
+	// The key changes as quill's node starts, which is after the supervisor's last look at it.
+	program := filepath.Join(s.dir, "key-swapper")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || cp %q %q\nexec %q \"$@\"\n", wrong, key, filepath.Join(bin, "harbor"))
+	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
+	s.nameProgram("payments", program)
+	later := s.status("v0").Nodes[2].PID
+
+	s.refused("harbor validator restart", "the node of quill came back unable to sign")
+	output, _ := s.try("harbor validator status --json")
+	require.Regexp(t, fmt.Sprintf(`"pid":%d\b`, later), output, "the later ledger's node runs on")
+}
