@@ -30,7 +30,12 @@ export function connect(url: string, fetch?: typeof globalThis.fetch): Service {
 /** Returns the URL that is a number of slots from a node's, on the same host. A URL without a port has no such. */
 export function shiftPort(url: string, slots: number): string | undefined {
   if (slots === 0) return url;
-  const shifted = new URL(url);
+  let shifted: URL;
+  try {
+    shifted = new URL(url);
+  } catch {
+    return undefined; // Any validator can publish a host such as 10.0.0.256, and the other nodes must still be asked.
+  }
   const port = Number(shifted.port) + slots;
   if (!shifted.port || port < 1 || port > 65_535) return undefined;
   shifted.port = String(port);
