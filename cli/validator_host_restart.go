@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,16 @@ func (p *program) restartCommand() *cobra.Command {
 				err = restartNow(ctx, control)
 			case command.Flags().Changed("at"):
 				err = planRestart(ctx, control, at)
-			default:
+			case len(ledgers) > 0:
 				err = control.Roll(ctx, ledgers...)
+			default:
+				err = rollAll(ctx, control)
 			}
 			return err
 		})
 	command.Long = `Read validator.toml again, and restart the nodes one at a time on the installed program. It
-succeeds once every node has caught up, and stops at the first that does not come back.
+succeeds once every node has caught up, and stops at the first that does not come back. If the
+program is a new one, the supervisor then restarts on it too.
 
 With --at, the supervisor and all nodes restart together at that time, which is how all validators
 change over to a release that cannot talk to the old one. The command returns once that is planned.
@@ -42,6 +46,23 @@ With --at now it waits for the nodes to catch up.`
 	command.Flags().BoolVar(&cancel, "cancel", false, "call off the restart that --at has planned")
 	command.MarkFlagsMutuallyExclusive("at", "cancel", "ledger")
 	return command
+}
+
+// rollAll also replaces a supervisor that its nodes have left behind, since it runs the relay, which must know their rules.
+// A planned restart does that in its own time, and a new supervisor would start a node that is held.
+func rollAll(ctx context.Context, control supervisor.Control) error {
+	if err := control.Roll(ctx); err != nil {
+		return err
+	}
+	status, err := control.Status(ctx)
+	if err != nil {
+		return err
+	}
+	planned := status.Restart != nil && status.Restart.Failure == ""
+	if !status.Outdated || planned || slices.ContainsFunc(status.Nodes, func(n supervisor.Node) bool { return n.Held }) {
+		return nil
+	}
+	return restartNow(ctx, control)
 }
 
 func planRestart(ctx context.Context, control supervisor.Control, text string) error {
