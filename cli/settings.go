@@ -25,13 +25,33 @@ func (p *program) settingsCommand() *cobra.Command {
 			Example: "  harbor settings show",
 			RunE:    func(command *cobra.Command, _ []string) error { return p.showSettings(command.Context()) },
 		},
-		p.voteCommand(&cobra.Command{
-			Use:     "vote NAME=VALUE...",
-			Short:   "Vote, as a validator, to change settings",
-			Example: "  harbor settings vote trust_period=90s max_validators=100 --from v0",
-			Args:    cobra.MinimumNArgs(1),
-		}, p.proposeSettings),
+		p.settingsVoteCommand(),
 	)
+}
+
+func (p *program) settingsVoteCommand() *cobra.Command {
+	var present, proposed chain.Settings
+	propose := func(ctx context.Context, pairs []string) (provider.Motion, error) {
+		overview, err := askProvider(ctx, p, provider.OverviewQuery, struct{}{})
+		if err != nil {
+			return provider.Motion{}, err
+		}
+		present, proposed = overview.Settings, overview.Settings
+		return changeSettings(&proposed, pairs)
+	}
+	// Other votes can make a motion unsound, and a vote for it must still be free to be withdrawn.
+	check := func(context.Context, string) error {
+		if err := cmp.Or(proposed.Check(), proposed.CheckMargins(&present)); err != nil {
+			return fmt.Errorf("%w; see `harbor settings show`", err)
+		}
+		return nil
+	}
+	return p.voteCommand(&cobra.Command{
+		Use:     "vote NAME=VALUE...",
+		Short:   "Vote, as a validator, to change settings",
+		Example: "  harbor settings vote trust_period=90s max_validators=100 --from v0",
+		Args:    cobra.MinimumNArgs(1),
+	}, propose, check)
 }
 
 // settingTexts yields each setting's name and its value as chain.Settings.Set takes it.
@@ -45,13 +65,9 @@ func settingTexts(settings chain.Settings) iter.Seq2[string, string] {
 	}
 }
 
-// proposeSettings puts the changes in one order and spelling, so that votes for 60s and 1m add up.
-func (p *program) proposeSettings(ctx context.Context, pairs []string) (motion provider.Motion, err error) {
-	overview, err := askProvider(ctx, p, provider.OverviewQuery, struct{}{})
-	if err != nil {
-		return motion, err
-	}
-	settings, changed := overview.Settings, map[string]bool{}
+// changeSettings applies the changes, and returns them in one order and spelling, so that votes for 60s and 1m add up.
+func changeSettings(settings *chain.Settings, pairs []string) (motion provider.Motion, err error) {
+	changed := map[string]bool{}
 	for _, pair := range pairs {
 		name, text, found := strings.Cut(pair, "=")
 		if !found || changed[name] {
@@ -62,15 +78,12 @@ func (p *program) proposeSettings(ctx context.Context, pairs []string) (motion p
 		}
 		changed[name] = true
 	}
-	for name, text := range settingTexts(settings) {
+	for name, text := range settingTexts(*settings) {
 		if changed[name] {
 			motion.Settings = append(motion.Settings, provider.SettingChange{Name: name, Value: text})
 		}
 	}
 	slices.SortFunc(motion.Settings, func(a, b provider.SettingChange) int { return cmp.Compare(a.Name, b.Name) })
-	if err := cmp.Or(settings.Check(), settings.CheckMargins(&overview.Settings)); err != nil {
-		return motion, fmt.Errorf("%w; see `harbor settings show`", err)
-	}
 	return motion, nil
 }
 
