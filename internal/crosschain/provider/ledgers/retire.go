@@ -123,6 +123,10 @@ func (d Deadlines) VoteBy(v *app.View, r *Record) chain.Time {
 		return 0
 	}
 	due := next.Time.Add(s.UnbondingPeriod)
+	if d.earlier.Held.Time > due {
+		// Leases from before a change of settings outlast the withdrawal, however soon the vote comes.
+		return min(next.Time, v.Time-1)
+	}
 	// A vote and the retirement each come with a block, which may be up to an interval later.
 	return due - min(due-1, chain.Time(holdUnder(s).length()+2*s.BlockInterval))
 }
