@@ -107,9 +107,16 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	return s.settleAll(ctx)
 }
 
-func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) error {
-	before := l.state().process.ask(ctx)
-	err := l.restart()
+func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) (err error) {
+	// A node that the last restart took down still counts as running, or each retry would take down one more.
+	state := l.state()
+	before := cmp.Or(state.process.ask(ctx), state.beforeFailedRoll)
+	defer l.change(func(s *runnerState) {
+		if s.beforeFailedRoll = nil; err != nil {
+			s.beforeFailedRoll = before
+		}
+	})
+	err = l.restart()
 	// A node that was down says nothing about the installation, and a retired ledger needs none. Once the
 	// others have had their turn, settle reports a live one that is still down.
 	if l.retired.Load() != nil || before == nil && err != nil {

@@ -47,6 +47,8 @@ type runnerState struct {
 	lastCrash string
 	// looping means that its last crashes came too close together for the delay to grow any more.
 	looping bool
+	// beforeFailedRoll is its report from before its last rolling restart, if it did not come back from that.
+	beforeFailedRoll *Report
 }
 
 // failing reports whether a node is down, and starting it again has long been of no use.
