@@ -24,6 +24,8 @@ export class Dispatch {
   /** The tries that may have handed it to a node which has not refused it since. */
   readonly #unanswered = new Set<Attempt>();
   readonly #refusals = new Map<unknown, Refusal>();
+  /** The nodes that refused the connection, or served another ledger, at their last try. */
+  readonly #absent = new Set<unknown>();
   /** How often nodes have fallen silent, and have kept the transaction too long. Each makes the next wait longer. */
   #silences = 0;
   #neglects = 0;
@@ -66,6 +68,7 @@ export class Dispatch {
       if (predecessor) await predecessor.#awaitAhead(signal);
       if (signal.aborted) break;
       const attempt = this.nodes.attempt(signal);
+      this.#absent.delete(attempt.service);
       try {
         const receipt = await this.#offer(attempt);
         if (receipt) return receipt;
@@ -74,7 +77,10 @@ export class Dispatch {
         if (signal.aborted) break;
         cause = error;
         this.#silences++;
-        if (neverLeft(error)) this.#unanswered.delete(attempt);
+        if (neverLeft(error)) {
+          this.#unanswered.delete(attempt);
+          this.#absent.add(attempt.service);
+        }
       }
       this.#isAhead = false;
       const refusal = this.#lastingRefusal(tries);
@@ -90,14 +96,18 @@ export class Dispatch {
   #lastingRefusal(tries: number): Refusal | undefined {
     if (this.#mayBeHeld || this.#unanswered.size > 0) return undefined;
     const refusals = [...this.#refusals.values()];
-    // A halt keeps pools as they are, and only the node that holds a transaction from an earlier send knows of it.
     const verdicts = refusals.filter(({ code }) => code !== "halted");
-    return verdicts.length > 1 ? verdicts[0] : tries >= this.nodes.count ? refusals[0] : undefined;
+    if (verdicts.length > 1) return verdicts[0];
+    // A halt keeps pools as they are, and only the node that holds a transaction from an earlier send knows of it.
+    const isHalted = refusals.length > verdicts.length;
+    const heard = isHalted ? new Set([...this.#refusals.keys(), ...this.#absent]).size : tries;
+    return heard >= this.nodes.count ? refusals[0] : undefined;
   }
 
   async #noteRefusal(attempt: Attempt, refusal: Refusal): Promise<void> {
     this.#unanswered.delete(attempt);
     if (refusal.code === "expired") this.#mayBeHeld = true;
+    if (refusal.code === "wrong_ledger") this.#absent.add(attempt.service);
     if (passingRefusals.has(refusal.code)) return;
     // A node of another network finds every signature bad.
     if (refusal.code === "bad_signature") await checkServes(attempt, this.history.domain);

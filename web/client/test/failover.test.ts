@@ -88,6 +88,12 @@ test("a halt is reported only when every node has been asked whether it holds th
   await assert.rejects(sendTo(halted, halted, halted), { name: "RefusedError", code: "halted" });
 });
 
+test("a node that is catching up may hold a payment through a halt, and one that is down does not count", async () => {
+  const halted = refusing("halted");
+  await assert.rejects(sendTo(halted, halted, refusing("catching_up")), UndecidedError);
+  await assert.rejects(sendTo(halted, halted, failing("ECONNREFUSED")), { name: "RefusedError", code: "halted" });
+});
+
 test("after a refusal as expired, no other refusal ends a send", async () => {
   await assert.rejects(sendTo(refusing("expired"), refusing("fee_too_low"), refusing("fee_too_low")), UndecidedError);
 });
