@@ -20,4 +20,6 @@ holders who joined a validator that was already down and left again before the r
 `TestAWindowThatBeganBelowTheHorizonChargesAllWhoAreStillLiable` has the long window. The cross-chain model demands the exact second height. So does the audit for a consumer's report, unless a penalty may have held the horizon.
 The provider's own windows leave no report, so there the audit and the simulator accept any missed block that could have opened the window.
 
-**Cost.** One more look-up of a set and one more recorded height for a report. A penalty's `provider_height` is now the window's first where the stake was the same at both ends.
+**Cost.** One more look-up of a set and one more recorded height for a report. A penalty's `provider_height` is now the earlier of the two where the stake was the same at both.
+
+The window's very first P proved too early: [the earlier P now lies a tenth of the way in](bug-leaver-pays-for-later-outage.md).

@@ -26,7 +26,7 @@ func (v *validator) termOf(first, last uint64) (until uint64, found bool) {
 }
 
 // offerDowntime keeps what a report proves: the stake at its window's end, and under version 4 of the rules the
-// earliest in its window that was liable. Where a penalty may have held the horizon, that can be one of several.
+// earliest after its first tenth that was liable. Where a penalty may have held the horizon, that can be one of several.
 func (in *inbox) offerDowntime(b *block, ledger chain.LedgerID, report *chain.Downtime, binding bool) {
 	v := in.book.validators[report.Validator]
 	if v == nil {
@@ -43,7 +43,8 @@ func (in *inbox) offerDowntime(b *block, ledger chain.LedgerID, report *chain.Do
 		}
 	}
 	offer(report.ProviderHeight)
-	for first := max(report.FirstProviderHeight, in.book.horizon); b.rules >= chain.StrictRules && first < report.ProviderHeight; first++ {
+	onset := (9*report.FirstProviderHeight + report.ProviderHeight) / 10
+	for first := max(onset, in.book.horizon); b.rules >= chain.StrictRules && first < report.ProviderHeight; first++ {
 		isLast := !in.mayHaveLapsed(b, first)
 		binding = binding && isLast
 		if offer(first); isLast {

@@ -86,7 +86,7 @@ func (p *evidenceCheck) openingOf(name string, b *block) (first uint64) {
 			attended++
 			continue
 		}
-		named := chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Liable(height-1))}
+		named := chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Onset(height-1, b.Header.Height-2))}
 		if served >= window && (first == 0 || slices.Contains(b.events, named)) {
 			first = height - 1
 		}

@@ -13,13 +13,13 @@ type term struct {
 	penalty     *Penalty
 }
 
-// Liable returns the lowest provider height from one on that a new report can charge.
-func (m *Model) Liable(height uint64) uint64 { return max(height, m.cutoff) }
+// Onset returns the lowest provider height that a new report charges, by the P of its window's first block and of its last.
+func (m *Model) Onset(first, last uint64) uint64 { return max((9*first+last)/10, m.cutoff) }
 
 // ConvictOfDowntime takes a true report of a window, by the P of its first block and of its last.
 func (m *Model) ConvictOfDowntime(validator string, first, last uint64) {
 	heights := []uint64{last}
-	if since := m.Liable(first); m.rules >= chain.StrictRules && since < last {
+	if since := m.Onset(first, last); m.rules >= chain.StrictRules && since < last {
 		if _, seated := m.past[since].set.ByName(validator); seated {
 			heights = append(heights, since)
 		}
