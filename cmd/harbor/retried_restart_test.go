@@ -19,12 +19,14 @@ func TestARetriedRestartStopsAtTheNodeThatItTookDown(t *testing.T) {
 	broken := filepath.Join(s.dir, "broken")
 	script := "#!/bin/sh\n[ \"$1\" = version ] && exec '" + filepath.Join(bin, "harbor") + "' \"$@\"\nexit 1\n"
 	require.NoError(t, os.WriteFile(broken, []byte(script), 0o700))
-	s.nameProgram("payments", broken)
+	link := filepath.Join(s.dir, "builders-program")
+	repoint(t, link, broken)
+	s.nameProgram("payments", link)
 	for range 3 {
 		s.refused("harbor validator restart", "later ones were left running")
 	}
 
-	s.nameProgram("payments", filepath.Join(bin, "harbor"))
+	repoint(t, link, filepath.Join(bin, "harbor"))
 	s.run("harbor validator restart --ledger quill")
 	require.Equal(t, later, s.status("v0").Nodes[2].PID)
 	s.run("harbor validator restart")

@@ -120,7 +120,7 @@ func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) (err
 	// A node that was down says nothing about the installation, and a retired ledger needs none. Once the
 	// others have had their turn, settle reports a live one that is still down.
 	if l.retired.Load() != nil || before == nil && err != nil {
-		return nil //nolint:nilerr // The runner has logged it.
+		return nil // The runner has logged it.
 	}
 	if err != nil {
 		return fmt.Errorf("the node of %s did not start (%w)", l.genesis.Name, err)
