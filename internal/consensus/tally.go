@@ -23,13 +23,15 @@ type Tally struct {
 	verify    func([]chain.Signed) (bad []int)
 	// forgeries counts the bad signatures of each signer.
 	forgeries map[uint16]int
+	// late has each signer's last vote of each kind that came for a round no longer kept.
+	late map[lateKey]*lateVote
 }
 
 // mostForgeries is how many bad signatures a member may have checked at one height. Its lone votes are
 // then passed over, since each could cost another check.
 const mostForgeries = 4
 
-// keptRounds is how many rounds before the node's own are still counted and watched.
+// keptRounds is how many rounds before the node's own are still counted.
 const keptRounds = 4
 
 type boxKey struct {
@@ -61,7 +63,7 @@ const (
 
 // NewTally starts an empty tally, which checks batches of votes with verify.
 func NewTally(domain chain.Domain, set *chain.Set, verify func([]chain.Signed) (bad []int)) *Tally {
-	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify, forgeries: map[uint16]int{}}
+	return &Tally{domain: domain, set: set, boxes: map[boxKey]*box{}, verify: verify, forgeries: map[uint16]int{}, late: map[lateKey]*lateVote{}}
 }
 
 // Set returns the height's validators.
@@ -87,8 +89,12 @@ func (t *Tally) box(s *chain.Statement) *box {
 
 // Add takes a vote from its signer's own link. The signer must be a member.
 func (t *Tally) Add(vote *chain.Vote) {
-	if t.Keeps(vote.Round) && t.forgeries[vote.Signer] < mostForgeries {
+	switch {
+	case t.forgeries[vote.Signer] >= mostForgeries:
+	case t.Keeps(vote.Round):
 		t.add(vote, unchecked)
+	case vote.Round < t.round:
+		t.watchLate(vote)
 	}
 }
 
