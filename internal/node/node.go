@@ -269,6 +269,11 @@ func (n *Node) Trace() []trace.Block { return n.trace.Blocks() }
 // Block replaces the keys whose holders get no link.
 func (n *Node) Block(keys []chain.PublicKey) { n.mesh.Block(keys) }
 
+// Locate gives the peer addresses that validators now publish on the provider, by name.
+func (n *Node) Locate(addresses map[string]string) {
+	n.with(func(e *engine.Engine) { e.Locate(addresses) })
+}
+
 // Done is closed when the node can go no further, or has been closed.
 func (n *Node) Done() <-chan struct{} { return n.done }
 

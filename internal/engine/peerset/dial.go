@@ -1,6 +1,9 @@
 package peerset
 
 import (
+	"cmp"
+	"slices"
+
 	"harbor/chain"
 	"harbor/internal/p2p/peer"
 )
@@ -18,6 +21,8 @@ type Plan struct {
 	Swap bool
 	// Previous is the set before the current one, or nil.
 	Previous *chain.Set
+	// Published is where the provider now has each validator, by name. A halted consumer's own set cannot learn it.
+	Published map[string]string
 }
 
 // Dial tells the network whom to stay linked to. A follower gets other validators at each call.
@@ -32,9 +37,10 @@ func (s *Set) Dial(plan Plan) {
 			break
 		}
 		known = append(known, member.Key)
-		address, ok := chain.SlotAddress(member.Address, plan.Slot)
-		if ok && (plan.WholeSet || i < FollowerLinks) {
-			targets = append(targets, peer.Target{Key: member.Key, Address: address})
+		for _, base := range slices.Compact([]string{member.Address, cmp.Or(plan.Published[member.Name], member.Address)}) {
+			if address, ok := chain.SlotAddress(base, plan.Slot); ok && (plan.WholeSet || i < FollowerLinks) {
+				targets = append(targets, peer.Target{Key: member.Key, Address: address})
+			}
 		}
 	}
 	if plan.Previous != nil {

@@ -139,7 +139,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	s.updateRelay()
 	s.mu.Unlock()
 
-	untidy := s.tidyStates(ledgers, listedAt)
+	untidy := errors.Join(s.shareAddresses(ctx, c), s.tidyStates(ledgers, listedAt))
 	if time.Since(s.tidied) >= s.lookEvery() {
 		s.tidied = time.Now()
 		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))

@@ -112,6 +112,7 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 		if n.Uses != nil {
 			p.used.Store(math.Float64bits(*n.Uses))
 			s.shareCores()
+			s.locate(l, p)
 		}
 		if n.LacksState {
 			s.damagedStates.Store(genesis.FirstState, true)

@@ -23,6 +23,8 @@ type order struct {
 	// Retired is the provider's word on the ledger, and Reached the height up to which it has then read it.
 	Retired bool   `json:"retired,omitempty"`
 	Reached uint64 `json:"reached,omitempty"`
+	// Addresses is where the provider has each validator, by name.
+	Addresses map[string]string `json:"addresses,omitempty"`
 	// Machine is what the node shares its cores with.
 	Machine flow.Machine `json:"machine,omitzero"`
 	// Questions are those still open. A node answers each once.

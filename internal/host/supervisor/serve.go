@@ -61,6 +61,7 @@ func (s Site) serve(parent *child.Link) error {
 				return
 			}
 			running.Block(next.Blocked)
+			running.Locate(next.Addresses)
 			cores.hear(next.Machine)
 			for _, q := range next.Questions {
 				if q.ID > taken {
@@ -107,6 +108,9 @@ func summarize(running server.Node, validator string) (string, error) {
 	// A validator that has not registered has no record, which is summary enough.
 	self, _ := provider.ValidatorQuery.Answer(view, provider.ValidatorName{Validator: validator})
 	text := fmt.Appendln(nil, self.Status, self.InSet)
+	for _, member := range head.NextSigners.Members() {
+		text = append(text, member.Address...)
+	}
 	for id, record := range ledgers.From(view, 0) {
 		text = fmt.Appendln(text, id, record.State, len(record.Bid.Approvals))
 	}
