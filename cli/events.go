@@ -11,6 +11,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/console"
+	"harbor/internal/host/home"
 )
 
 func (p *program) eventsCommand() *cobra.Command {
@@ -44,7 +45,7 @@ that has been taken over go on with those of its successor.`,
 		filter.Waiting = p.noteWaits()
 		read := func(ctx context.Context) error { return p.printEvents(ctx, *name, &filter) }
 		if filter.Follow {
-			err = p.KeepConnected(command.Context(), read)
+			err = p.KeepConnected(command.Context(), home.LookEvery, read)
 		} else {
 			err = read(command.Context())
 		}

@@ -95,6 +95,14 @@ func (p *program) submitEvidence(ctx context.Context, evidence *chain.Evidence) 
 
 	before := v.Penalty
 	redundant, err := ledger.Deliver(ctx, &chain.Delivery{Evidence: evidence})
+	if anchor := evidence.Anchor; err != nil && anchor != nil && anchor.Header.ProviderHeight < charge.ProviderHeight {
+		// The header before the votes has older signers, by as long as a halt lasted, and so ages first.
+		if anchored, lack := p.anchorAtOwnHeight(ctx, *evidence); lack != nil {
+			err = fmt.Errorf("%w; the header of height %d could serve as a newer anchor, but: %w", err, charge.Height, lack)
+		} else {
+			redundant, err = ledger.Deliver(ctx, &chain.Delivery{Evidence: anchored})
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the evidence was not taken: %w", err)
 	}
@@ -116,6 +124,20 @@ func (p *program) submitEvidence(ctx context.Context, evidence *chain.Evidence) 
 		v.Status = "accepted"
 	}
 	return v, err
+}
+
+// anchorAtOwnHeight returns evidence with the header of its votes' height, from the ledger of the offence.
+func (p *program) anchorAtOwnHeight(ctx context.Context, evidence chain.Evidence) (*chain.Evidence, error) {
+	scene, err := p.ledger(ctx, byID(evidence.Ledger))
+	if err != nil {
+		return nil, err
+	}
+	header, err := scene.Header(ctx, evidence.First.Height)
+	if err != nil {
+		return nil, err
+	}
+	evidence.Anchor = &header.CertifiedHeader
+	return &evidence, nil
 }
 
 // proveCharge checks evidence here first. The provider turns away repeats unchecked, so it would

@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"harbor/internal/crosschain/relay/standalone"
 )
+
+// relayLooksEvery is short, since a spare that has lost the network shows it only once it is needed.
+const relayLooksEvery = 10 * time.Second
 
 func (p *program) relayCommand() *cobra.Command {
 	return &cobra.Command{
@@ -24,11 +29,16 @@ funds, keeps no state, and any number may run.`,
 			if err != nil {
 				return err
 			}
-			c, err := p.Connect()
-			if err != nil {
+			// Only the first start may fail. After a move, an outage is waited out like any other.
+			run := standalone.Run
+			return p.KeepConnected(command.Context(), relayLooksEvery, func(ctx context.Context) error {
+				c, err := p.Connect()
+				if err == nil {
+					err = run(ctx, c, log)
+				}
+				run = standalone.Resume
 				return err
-			}
-			return standalone.Run(command.Context(), c, log)
+			})
 		},
 	}
 }

@@ -3,21 +3,15 @@ package relay
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/internal/ledger"
-	"harbor/internal/sleep"
 )
 
-// longestSalvagePause is how seldom a retired ledger's evidence is offered again, in case a pool lost it.
-const longestSalvagePause = 30 * time.Second
-
-// A pouch is a node's list of evidence, less what the provider has applied.
+// A pouch is a node's list of evidence, less what the provider has applied or can no longer take.
 type pouch struct {
 	mu        sync.Mutex
 	unsettled []*chain.Evidence
@@ -29,18 +23,40 @@ func (p *pouch) fill(evidence []*chain.Evidence) {
 	p.unsettled = slices.Clone(evidence)
 }
 
-// offer takes each piece straight to the provider. A pool can be full or be lost, so a piece stays until
-// it has been applied.
-func (p *pouch) offer(ctx context.Context, provider Receiver) (failure error) {
+func (p *pouch) contents() []*chain.Evidence {
 	p.mu.Lock()
-	unsettled := slices.Clone(p.unsettled)
-	p.mu.Unlock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.unsettled)
+}
+
+func (p *pouch) drop(evidence *chain.Evidence) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unsettled = slices.DeleteFunc(p.unsettled, func(other *chain.Evidence) bool { return other == evidence })
+}
+
+func (p *pouch) holdsOldAnchor(horizon uint64) bool {
+	return slices.ContainsFunc(p.contents(), func(evidence *chain.Evidence) bool { return outlivesAnchor(evidence, horizon) })
+}
+
+// offer takes each piece straight to the provider. A pool can be full or be lost, so a piece stays until
+// it has been applied, or the horizon has passed it. Scene is the ledger of the offences.
+func (p *pouch) offer(ctx context.Context, scene Source, provider Node) (failure error) {
+	unsettled := p.contents()
+	if len(unsettled) == 0 {
+		return nil
+	}
+	newest, err := provider.Header(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("asking the provider for its horizon: %w", err)
+	}
 	for _, evidence := range unsettled {
-		err := provider.Deliver(ctx, &chain.Delivery{Evidence: evidence})
-		if errors.Is(err, ledger.ErrRedundant) {
-			p.mu.Lock()
-			p.unsettled = slices.DeleteFunc(p.unsettled, func(other *chain.Evidence) bool { return other == evidence })
-			p.mu.Unlock()
+		timely, err := inTime(ctx, evidence, scene, newest.Header.MaturedThrough)
+		if err == nil {
+			err = provider.Deliver(ctx, &chain.Delivery{Evidence: timely})
+		}
+		if errors.Is(err, ledger.ErrRedundant) || errors.Is(err, errPaid) {
+			p.drop(evidence)
 		} else if err != nil {
 			failure = err
 		}
@@ -48,52 +64,36 @@ func (p *pouch) offer(ctx context.Context, provider Receiver) (failure error) {
 	return failure
 }
 
-// Retired is the Node of a retired consumer. Nothing is carried to it. Its signers are liable until the
-// horizon reaches the retirement, so a relay brings the provider its reports and its last header.
-type Retired struct {
-	Node
-	// Reports counts the entries of its outbox that the provider has read, and At is the provider
-	// height of the retirement.
-	Reports, At uint64
+var errPaid = errors.New("the horizon has passed the offence")
+
+// inTime returns evidence in a form that needs no set from below the horizon, or errPaid if it has none.
+func inTime(ctx context.Context, evidence *chain.Evidence, scene Source, horizon uint64) (*chain.Evidence, error) {
+	anchor := evidence.Anchor
+	if anchor != nil && anchor.Header.ProviderHeight >= horizon {
+		return evidence, nil
+	}
+	if anchor != nil && !outlivesAnchor(evidence, horizon) {
+		return nil, errPaid
+	}
+	own, err := scene.Header(ctx, evidence.First.Height)
+	switch {
+	case err != nil && anchor == nil:
+		// The first block may not exist yet, and the genesis serves as well.
+		return evidence, nil
+	case err != nil:
+		return nil, fmt.Errorf("reading header %d, to anchor evidence in it: %w", evidence.First.Height, err)
+	case own.Header.ProviderHeight < horizon:
+		return nil, errPaid
+	}
+	anchored := *evidence
+	anchored.Anchor = own
+	return &anchored, nil
 }
 
-// salvage ends when none of the ledger's signers is liable any more, or with ctx.
-func (r Retired) salvage(ctx context.Context, id chain.LedgerID, provider Node, log *slog.Logger) {
-	for pause := time.Second; ; pause = min(2*pause, longestSalvagePause) {
-		tripCtx, cancel := context.WithTimeout(ctx, tripTimeout)
-		newest, err := provider.Header(tripCtx, 0)
-		over := err == nil && newest.Header.MaturedThrough >= r.At
-		if err == nil && !over {
-			err = errors.Join(r.offerAll(tripCtx, provider, newest.Header.MaturedThrough), Carry(tripCtx, id, r.Node, provider))
-		}
-		cancel()
-		if err != nil {
-			// Its nodes may be gone for good.
-			log.Debug("a retired ledger may still have evidence", "error", err)
-		}
-		if over || !sleep.For(ctx, pause) {
-			return
-		}
-	}
-}
-
-// offerAll brings what the node has detected, and each double-sign in the outbox that the provider never read.
-// These need no packet, which a provider before version 4 of the rules would refuse.
-func (r Retired) offerAll(ctx context.Context, provider Receiver, horizon uint64) error {
-	turn, failure := r.AwaitTurn(ctx, Turn{}, 0)
-	for evidence, after := slices.Clone(turn.Evidence), r.Reports; ; evidence = nil {
-		entries, err := r.Entries(ctx, after)
-		for _, entry := range entries {
-			if report, err := codec.Decode[chain.Report](entry); err == nil && report.DoubleSign != nil {
-				evidence = append(evidence, report.DoubleSign)
-			}
-		}
-		inTime := pouch{unsettled: slices.DeleteFunc(evidence, func(e *chain.Evidence) bool {
-			return e.Anchor != nil && e.Anchor.Header.ProviderHeight < horizon
-		})}
-		if failure = errors.Join(failure, err, inTime.offer(ctx, provider)); len(entries) == 0 {
-			return failure
-		}
-		after += uint64(len(entries))
-	}
+// outlivesAnchor reports whether the horizon has passed the signers of the block before an offence, but not
+// those of the offence. After a halt, the two are as far apart as the halt was long.
+func outlivesAnchor(evidence *chain.Evidence, horizon uint64) bool {
+	anchor := evidence.Anchor
+	return anchor != nil && anchor.Header.Height < evidence.First.Height &&
+		anchor.Header.ProviderHeight < horizon && anchor.Header.NextProviderHeight >= horizon
 }

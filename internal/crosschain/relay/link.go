@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -35,12 +34,12 @@ func startLink(ctx context.Context, id chain.LedgerID, provider, consumer Node, 
 	l := &link{id: id, provider: provider, consumer: consumer, toConsumer: sleep.NewBell(), toProvider: sleep.NewBell()}
 	ctx, l.stop = context.WithCancel(ctx)
 	if retired, is := consumer.(Retired); is {
-		l.running.Go(func() { retired.salvage(ctx, id, provider, log) })
+		l.running.Go(func() { (&salvage{Retired: retired, id: id, provider: provider}).run(ctx, log) })
 		return l
 	}
 	l.running.Go(func() { watchTurns(ctx, consumer, l.onTurn) })
-	l.running.Go(func() { answer(ctx, l.toConsumer, l.carryUpdates, log.With("to", "consumer")) })
-	l.running.Go(func() { answer(ctx, l.toProvider, l.carryReports, log.With("to", "provider")) })
+	l.running.Go(func() { answer(ctx, l.toConsumer, log.With("to", "consumer"), l.carryUpdates) })
+	l.running.Go(func() { answer(ctx, l.toProvider, log.With("to", "provider"), l.carryEvidence, l.carryReports) })
 	return l
 }
 
@@ -76,32 +75,37 @@ func (l *link) carryUpdates(ctx context.Context) error {
 	return Carry(ctx, chain.ProviderID, l.provider, l.consumer)
 }
 
-// carryReports takes detected evidence straight to the provider, so that a consumer which makes no
-// blocks hides nothing.
-func (l *link) carryReports(ctx context.Context) error {
-	failure := l.detected.offer(ctx, l.provider)
-	return errors.Join(Carry(ctx, l.id, l.consumer, l.provider), failure)
+// carryEvidence takes detected evidence straight to the provider, so that a consumer which makes no
+// blocks hides nothing. It goes before the packet, whose acknowledgement can move the horizon.
+func (l *link) carryEvidence(ctx context.Context) error {
+	return l.detected.offer(ctx, l.consumer, l.provider)
 }
 
-// answer makes one trip for each ring. A failed one is not repeated: the next leader's relay, or the
-// next ring, asks afresh where the receiver stands.
-func answer(ctx context.Context, b sleep.Bell, trip func(context.Context) error, log *slog.Logger) {
-	for failures := 0; ; {
+func (l *link) carryReports(ctx context.Context) error {
+	return Carry(ctx, l.id, l.consumer, l.provider)
+}
+
+// answer makes the trips in order for each ring, each with its own time. A failed one is not repeated: the
+// next leader's relay, or the next ring, asks afresh where the receiver stands.
+func answer(ctx context.Context, b sleep.Bell, log *slog.Logger, trips ...func(context.Context) error) {
+	for failures := make([]int, len(trips)); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-b:
 		}
-		tripCtx, cancel := context.WithTimeout(ctx, tripTimeout)
-		err := trip(tripCtx)
-		cancel()
-		if err == nil {
-			if failures >= failuresToWarn {
-				log.Info("relaying works again")
+		for i, trip := range trips {
+			tripCtx, cancel := context.WithTimeout(ctx, tripTimeout)
+			err := trip(tripCtx)
+			cancel()
+			if err == nil {
+				if failures[i] >= failuresToWarn {
+					log.Info("relaying works again")
+				}
+				failures[i] = 0
+			} else if failures[i]++; failures[i] == failuresToWarn && ctx.Err() == nil {
+				log.Warn("relaying keeps failing", "error", err)
 			}
-			failures = 0
-		} else if failures++; failures == failuresToWarn && ctx.Err() == nil {
-			log.Warn("relaying keeps failing", "error", err)
 		}
 	}
 }

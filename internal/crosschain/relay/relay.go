@@ -71,7 +71,7 @@ func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
 	// The provider's node pools what it detects, unless the offender keeps that pool full.
 	detected, offer := new(pouch), sleep.NewBell()
 	r.watchers.Go(func() {
-		answer(r.ctx, offer, func(ctx context.Context) error { return detected.offer(ctx, provider) }, log.With("to", "provider"))
+		answer(r.ctx, offer, log.With("to", "provider"), func(ctx context.Context) error { return detected.offer(ctx, provider, provider) })
 	})
 	r.watchers.Go(func() {
 		watchTurns(r.ctx, provider, func(turn Turn, newEvidence bool) {

@@ -22,12 +22,17 @@ type rig struct {
 	provider, quill, tessel *node
 }
 
+// rigOf returns a rig whose relay is yet to be started.
+func rigOf(n *ledgertest.Network) *rig {
+	mutex := new(sync.Mutex)
+	nodeOf := func(l *ledgertest.Ledger) *node { return &node{mutex: mutex, ledger: l, changed: make(chan struct{})} }
+	return &rig{network: n, provider: nodeOf(n.Provider), quill: nodeOf(n.Consumer("quill")), tessel: nodeOf(n.Consumer("tessel"))}
+}
+
 func withRig(t *testing.T, mode relay.Mode, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		n, quill := start(t, 4, ledgertest.Settings())
-		mutex := new(sync.Mutex)
-		nodeOf := func(l *ledgertest.Ledger) *node { return &node{mutex: mutex, ledger: l, changed: make(chan struct{})} }
-		r := &rig{network: n, provider: nodeOf(n.Provider), quill: nodeOf(quill), tessel: nodeOf(n.Consumer("tessel"))}
+		n, _ := start(t, 4, ledgertest.Settings())
+		r := rigOf(n)
 		r.Relay = relay.Start(r.provider, mode, slog.New(slog.DiscardHandler))
 		defer r.Close()
 		r.serve(r.quill, r.tessel)

@@ -33,6 +33,10 @@ func call[Request, Response any](ctx context.Context, r *remote,
 	if len(r.clients) == 0 {
 		return nil, errors.New("no node of the ledger is known")
 	}
+	if err := ctx.Err(); err != nil {
+		// The node that used up the time has been left, and the next is not to blame.
+		return nil, err
+	}
 	current := r.current.Load()
 	response, err := method(r.clients[current%uint64(len(r.clients))], ctx, request)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
@@ -94,11 +98,20 @@ func (r *remote) Place(ctx context.Context, from chain.LedgerID) (Place, error) 
 }
 
 func (r *remote) Deliver(ctx context.Context, delivery *chain.Delivery) error {
-	response, err := call(ctx, r, harborv1.LedgerServiceClient.Deliver, &harborv1.DeliverRequest{Delivery: codec.Encode(delivery)})
+	var refusal error
+	deliver := func(client harborv1.LedgerServiceClient, ctx context.Context, request *harborv1.DeliverRequest) (*harborv1.DeliverResponse, error) {
+		response, err := client.Deliver(ctx, request)
+		// A packet is made to fit this node's own word, but a sound node may well refuse evidence.
+		if delivery.Evidence != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			refusal, err = err, nil
+		}
+		return response, err
+	}
+	response, err := call(ctx, r, deliver, &harborv1.DeliverRequest{Delivery: codec.Encode(delivery)})
 	if response.GetRedundant() {
 		return ledger.ErrRedundant
 	}
-	return err
+	return errors.Join(err, refusal)
 }
 
 func (r *remote) AwaitTurn(ctx context.Context, last Turn, wait time.Duration) (Turn, error) {

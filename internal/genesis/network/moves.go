@@ -26,8 +26,9 @@ func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 }
 
 // AwaitMove is FollowMoves for as long as a command runs. It reports true once the home has other URLs or
-// another trust than the client, whoever found them, and false when the context ends.
-func AwaitMove(ctx context.Context, h home.Home, c *client.Client) bool {
+// another trust than the client, whoever found them, and false when the context ends. Without a sign
+// of a move it looks once in lookEvery.
+func AwaitMove(ctx context.Context, h home.Home, c *client.Client, lookEvery time.Duration) bool {
 	for looked := time.Now(); sleep.For(ctx, lookWithin); {
 		stored, err := h.Profile()
 		if err != nil {
@@ -37,8 +38,8 @@ func AwaitMove(ctx context.Context, h home.Home, c *client.Client) bool {
 		if !slices.Equal(stored.Providers, own.Providers) || stored.TrustFor != own.TrustFor {
 			return true
 		}
-		// A quiet consumer's headers seldom date the checkpoint, so the hour is by the clock too.
-		isDue := home.IsLookDue(stored, own.Checkpoint) || time.Since(looked) > home.LookEvery
+		// A quiet consumer's headers seldom date the checkpoint, so the time is by the clock too.
+		isDue := home.IsLookDue(stored, own.Checkpoint) || time.Since(looked) > lookEvery
 		if len(stored.Published) > 0 && isDue && look(ctx, h, c) == nil {
 			looked = time.Now()
 		}

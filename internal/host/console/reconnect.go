@@ -2,13 +2,15 @@ package console
 
 import (
 	"context"
+	"time"
 
 	"harbor/internal/genesis/network"
 )
 
 // KeepConnected runs a task that lasts, with Connect. Whenever validators have moved, it ends the task's
-// context, and runs it again with a client of their new URLs.
-func (c *Console) KeepConnected(ctx context.Context, task func(context.Context) error) error {
+// context, and runs it again with a client of their new URLs. The set does not show a move of an API alone,
+// which it looks for once in lookEvery.
+func (c *Console) KeepConnected(ctx context.Context, lookEvery time.Duration, task func(context.Context) error) error {
 	if c.Node != "" {
 		return task(ctx)
 	}
@@ -20,7 +22,7 @@ func (c *Console) KeepConnected(ctx context.Context, task func(context.Context) 
 		turn, endTurn := context.WithCancel(ctx)
 		moved := make(chan bool)
 		go func() {
-			hasMoved := network.AwaitMove(turn, c.Home, current)
+			hasMoved := network.AwaitMove(turn, c.Home, current, lookEvery)
 			endTurn()
 			moved <- hasMoved
 		}()

@@ -37,18 +37,33 @@ func Run(ctx context.Context, network *client.Client, log *slog.Logger) error {
 	if err := f.discover(ctx); err != nil {
 		return fmt.Errorf("asking the provider for its consumers: %w", err)
 	}
-	r := relay.Start(f.remote(network.Provider()), relay.Eager, log)
+	f.serve(ctx)
+	return nil
+}
+
+// Resume is Run for a relay that has run before, with a client of the URLs that validators have moved to. It
+// waits out an outage at the start too.
+func Resume(ctx context.Context, network *client.Client, log *slog.Logger) error {
+	f := &finder{network: network, http: api.NewHTTPClient(), log: log}
+	defer f.http.CloseIdleConnections()
+	log.Info("following the validators to their new addresses", "nodes", len(network.Provider().Nodes()))
+	_ = f.discover(ctx) // serve tries again, and warns.
+	f.serve(ctx)
+	return nil
+}
+
+func (f *finder) serve(ctx context.Context) {
+	r := relay.Start(f.remote(f.network.Provider()), relay.Eager, f.log)
 	defer r.Close()
-	for reachable := true; ; {
+	for warnedAt := (time.Time{}); ; {
 		r.SetConsumers(f.serving)
 		if !sleep.For(ctx, discoverEvery) {
-			return nil
+			return
 		}
-		err := f.discover(ctx)
-		if err != nil && reachable && ctx.Err() == nil {
-			log.Warn("the provider does not answer; still trying", "error", err)
+		if err := f.discover(ctx); err != nil && ctx.Err() == nil && time.Since(warnedAt) >= time.Minute {
+			warnedAt = time.Now()
+			f.log.Warn("the provider does not answer; still trying", "error", err)
 		}
-		reachable = err == nil
 	}
 }
 
