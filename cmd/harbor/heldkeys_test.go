@@ -39,7 +39,7 @@ func TestARestartStopsAtANodeThatComesBackUnableToSign(t *testing.T) {
 	program := filepath.Join(s.dir, "key-swapper")
 	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || cp %q %q\nexec %q \"$@\"\n", wrong, key, filepath.Join(bin, "harbor"))
 	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
-	s.nameProgram("payments", program)
+	s.nameProgram(program)
 	later := s.status("v0").Nodes[2].PID
 
 	s.refused("harbor validator restart", "the node of quill came back unable to sign")

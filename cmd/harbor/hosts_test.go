@@ -24,12 +24,12 @@ func (s *shell) awaitWork(validator string) {
 	s.run("harbor validator status " + validator + " --wait " + patience.String())
 }
 
-// nameProgram has v0 run an application on the program at path from its next restart.
-func (s *shell) nameProgram(application, path string) {
+// nameProgram has v0 run payments on the program at path from its next restart.
+func (s *shell) nameProgram(path string) {
 	h := devnet.ValidatorHome(s.home, "v0")
 	config, err := supervisor.LoadConfig(h)
 	require.NoError(s.t, err)
-	config.Programs = map[string]string{application: path}
+	config.Programs = map[string]string{"payments": path}
 	require.NoError(s.t, config.Save(h))
 }
 
@@ -76,7 +76,7 @@ func TestARestartChecksABuildersProgramAndFollowsItsLinkOnlyThen(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --detach")
 	link, other := filepath.Join(s.dir, "builders-program"), filepath.Join(s.dir, "other")
-	s.nameProgram("payments", link)
+	s.nameProgram(link)
 	s.refused("harbor validator restart --at 2999-01-01T00:00:00Z", "the node of quill would not start again")
 	repoint(t, link, filepath.Join(bin, "harbor"))
 	s.run("harbor validator restart")
@@ -102,7 +102,7 @@ func TestARestartPassesOverANodeThatWasDown(t *testing.T) {
 	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --set trust_period=3s --set maturity_period=1s --detach")
 	s.run("harbor consumer launch arena --app items --from alice --fund alice=1")
 	s.run("harbor validator hold --ledger quill")
-	s.nameProgram("payments", filepath.Join(s.dir, "absent"))
+	s.nameProgram(filepath.Join(s.dir, "absent"))
 	s.run("harbor validator restart --ledger provider")
 	s.refused("harbor validator release", "absent")
 

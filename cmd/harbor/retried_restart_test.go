@@ -21,7 +21,7 @@ func TestARetriedRestartStopsAtTheNodeThatItTookDown(t *testing.T) {
 	require.NoError(t, os.WriteFile(broken, []byte(script), 0o700))
 	link := filepath.Join(s.dir, "builders-program")
 	repoint(t, link, broken)
-	s.nameProgram("payments", link)
+	s.nameProgram(link)
 	for range 3 {
 		s.refused("harbor validator restart", "later ones were left running")
 	}
