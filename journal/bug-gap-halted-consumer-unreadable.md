@@ -7,7 +7,7 @@
 **Cause.** A running node stays current while over a third of the power is level with it. A node that has just started needed a quorum's answers.
 
 **Fix.** A starting node is also caught up if its lease has run out, over a third of the power stands at exactly its height, and no linked validator is ahead. No block can be final without one of such a group.
-An emptied disk stands at the first height and does not count, and neither does a node that knows that it has lost its data. The rules for signing are unchanged.
+A node that knows that it has lost its data does not count. That an emptied disk would stay at the first height was [a wrong guess](bug-wiped-peer-vouches-for-stale-node.md). The rules for signing are unchanged.
 
 The rule is kept to halted ledgers, which take no transactions. On one that has only stalled, being caught up also opens the node to payments and tells a rolling restart to go on.
 

@@ -10,7 +10,6 @@ import (
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
 	"harbor/internal/ledger"
-	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/state"
 )
 
@@ -125,7 +124,7 @@ func (e *Engine) announce() {
 		}
 	}
 	if len(outside) > 0 {
-		e.post.Send(peerset.To(outside...).Urgent(&wire.Message{Status: e.ownStatus(false)}))
+		e.post.Send(peerset.To(outside...).Urgent(e.announcement()))
 	}
 }
 

@@ -44,6 +44,7 @@ type cluster struct {
 	checkpoint *light.Checkpoint
 	liable     light.Liable
 	retired    bool
+	loss       *engine.Loss
 }
 
 type letter struct {
@@ -133,8 +134,8 @@ func (c *cluster) startOn(disk *memdisk.Disk, keys ...chain.PrivateKey) *member 
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
 		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2, Checkpoint: c.checkpoint, Liable: c.liable,
-		Retired: func() bool { return c.retired },
-		Disk:    m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
+		Retired: func() bool { return c.retired }, Loss: c.loss,
+		Disk: m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},
 	})
 	require.NoError(c.t, err)

@@ -134,6 +134,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onCall(p, m.Call)
 	case m.Answer != nil:
 		e.onAnswer(p, m.Answer)
+	case m.Lost != nil:
+		p.SaidLost = true
 	case m.Late != nil:
 		p.LateAt = e.height.rules.Number
 	case m.Window != nil:

@@ -31,6 +31,10 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	}
 	isGreeting := p.Claimed == 0
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
+	// A question may have left before the peer knew that this node can read a Lost. Older programs send none.
+	if !status.Ask || status.Rules < chain.StrictRules {
+		p.Intact, p.SaidLost = !p.SaidLost, false
+	}
 	p.Trails = standing.Trails(status.Position.Height, e.height.rules.Number)
 	e.sync.OnStatus(p.ID, status, e.sync.PowerOf(e.head, p.Keys))
 	e.weighClaims()
@@ -53,6 +57,7 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		e.sendDecision(p, at.Height)
 	}
 	if status.Ask {
+		e.tellLoss(p)
 		e.sendStatus(p, false)
 	}
 }

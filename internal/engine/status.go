@@ -46,6 +46,8 @@ type health struct {
 	turn, caughtUp bool
 	// twin says how the node learnt that another process uses its key.
 	twin string
+	// toldLoss means that some peers take this node to have lost its data.
+	toldLoss bool
 	// passedOver counts the blocks in a row that had room for this node's transactions, and held none.
 	passedOver int
 	// askedAt is when a peer was last asked why the head has not moved.
@@ -71,9 +73,8 @@ func (e *Engine) Status() Status {
 		status.Validator = h.set.Members()[h.rules.Self].Name
 		status.Missed, status.TooLate = uint64(e.tallies.Missed(status.Validator)), e.latenessProblem()
 	}
-	if status.Problem == "" && status.Stalled && e.recovery.HasLostData() && e.takesPart() && !status.Signing {
-		status.Problem = "this node has lost its data, and signs only once over two thirds of the other validators' power has answered it; " +
-			"if they are gone for good, delete " + e.config.Loss.Marker + " and restart, at the risk of a fork"
+	if status.Problem == "" && !status.Signing {
+		status.Problem = e.lossProblem(status.Stalled)
 	}
 	if status.Problem == "" && status.Stalled && e.isHeadInTheFuture() {
 		status.Problem = "the newest block is stamped " + head.Time.String() + ", ahead of most validators' clocks, and the ledger waits until they reach that; " +
@@ -136,6 +137,7 @@ func (e *Engine) weighClaims() {
 	if e.claims.Weigh(view) && number > e.health.startHeight {
 		e.broadcast(&wire.Message{Status: e.ownStatus(true)})
 	}
+	e.getOverLoss()
 }
 
 // isReplaying reports whether the node's own log has got past its state, other than by the block being saved.

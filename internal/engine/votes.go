@@ -304,7 +304,7 @@ func (e *Engine) accept(certificate *chain.Certificate) {
 	}
 	// Peers take whoever is silent through a skipped round for dead, until its next word.
 	if moves && !skipped && e.takesPart() {
-		e.broadcast(&wire.Message{Status: e.ownStatus(false)})
+		e.broadcast(e.announcement())
 	}
 	// A lock may come after this validator's skip. A leader that lacks it would waste its round on a new block.
 	if now := h.rules.Lock(); now != nil && now.Round < h.round.Round && (moves || now != lock) && e.takesPart() {

@@ -39,6 +39,9 @@ type Peer struct {
 	// Rules and Current are from its last status.
 	Rules   uint32
 	Current bool
+	// Intact means that its last reply came without word of lost data, so that it can vouch for a height.
+	// SaidLost is that word, for the reply that comes next.
+	Intact, SaidLost bool
 	// OwesEcho, unless 0, is the number that it must send back before its word counts as fresh. It was last
 	// asked to at EchoAskedAt.
 	OwesEcho    uint32

@@ -106,7 +106,7 @@ func (c *Claims) isLevel() bool {
 	for _, p := range c.Peers.All() {
 		if p.Claimed > c.height {
 			ahead++
-		} else if p.Claimed > 0 && p.Seat >= 0 {
+		} else if p.Intact && p.Seat >= 0 {
 			level++
 		}
 	}
@@ -115,7 +115,7 @@ func (c *Claims) isLevel() bool {
 
 // isHaltedWithAThird reports whether over a third of the power stands at this very height past the lease, and no
 // validator is ahead. Then no later block can have been built on, and a quorum may never come back to say so.
-// An emptied disk stands at the first height, so it vouches for nothing.
+// An emptied disk comes to this very height by fetching this node's blocks, so it vouches for nothing.
 func (c *Claims) isHaltedWithAThird() bool {
 	if c.height <= 1 || c.Recovery.HasLostData() || !c.Halted() {
 		return false
@@ -128,7 +128,7 @@ func (c *Claims) isHaltedWithAThird() bool {
 			if p.Claimed > c.height {
 				return false
 			}
-			level = level || p.Claimed == c.height
+			level = level || p.Intact && p.Claimed == c.height
 		}
 		if level {
 			power += member.Power

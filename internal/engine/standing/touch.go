@@ -179,7 +179,7 @@ func (t *Touch) judge(height uint64, now time.Duration) {
 }
 
 func (t *Touch) isLevel(p *peerset.Peer, height uint64) bool {
-	return p.HeardAt > t.heardFrom && p.Claimed > 0 && !Trails(height, p.Claimed)
+	return p.HeardAt > t.heardFrom && p.Intact && !Trails(height, p.Claimed)
 }
 
 func (t *Touch) hearsEnough(height uint64) bool {

@@ -44,7 +44,12 @@ type Message struct {
 	Call   *Call   `codec:"added"`
 	Answer *Answer `codec:"added"`
 	Late   *Late   `codec:"added"`
+	Lost   *Lost   `codec:"added"`
 }
+
+// Lost comes just before each Status that does not ask, while the sender is under rule R4. Its height then
+// says nothing of how far the ledger has come.
+type Lost struct{}
 
 // Late asks the coming leaders to wait for the sender's commit, since it follows the ledger and yet blocks leave it out.
 type Late struct{}

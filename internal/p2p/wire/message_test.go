@@ -57,6 +57,7 @@ func samples() []*Message {
 		{Call: &Call{Nonce: chain.Hash{64}, Onward: []chain.PublicKey{{65}}}},
 		{Answer: &Answer{Nonce: chain.Hash{66}, Position: position, Key: chain.PublicKey{67}, Signature: chain.Signature{68}}},
 		{Late: &Late{}},
+		{Lost: &Lost{}},
 	}
 }
 

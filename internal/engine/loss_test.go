@@ -1,0 +1,110 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/engine"
+	"harbor/internal/knownbug"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/wire"
+)
+
+// startWiped adds a member that knows that it has lost its disk, and links it to some.
+func (c *cluster) startWiped(key chain.PrivateKey, peers ...*member) (m *member, recovered *bool) {
+	recovered = new(bool)
+	c.loss = &engine.Loss{OnRecovered: func() { *recovered = true }}
+	m, c.loss = c.start(key), nil
+	for _, other := range peers {
+		c.link(m, other)
+	}
+	return m, recovered
+}
+
+func (c *cluster) isolate(m *member) {
+	for _, other := range c.allBut(m) {
+		c.unlink(m, c.members[other])
+	}
+}
+
+func TestAWipedPeerDoesNotVouchForTheBlocksThatItWasGiven(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	disk := c.members[0].disk
+	for _, m := range c.members {
+		m.Stop()
+		require.NoError(t, m.Close())
+	}
+	c.members, c.letters = nil, nil
+	m := c.startOn(disk, keyOf(0))
+	wiped, _ := c.startWiped(keyOf(1), m)
+	c.pass(10 * time.Second)
+	require.Equal(t, m.Head().Height, wiped.Head().Height)
+	require.False(t, m.CaughtUp())
+
+	c.unlink(m, wiped)
+	c.link(m, wiped)
+	c.pass(10 * time.Second)
+	require.False(t, m.CaughtUp(), "the first status on a link comes before the word of a loss")
+}
+
+func TestAWipedPeerDoesNotPutANodeBackInTouch(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.members[0]
+	c.isolate(m)
+	c.pass(15 * time.Second)
+	require.Greater(t, c.members[1].Head().Height, m.Head().Height+3)
+	c.startWiped(keyOf(1), m)
+	end := c.now + 10*time.Second
+	c.until(func() bool {
+		require.False(t, m.CaughtUp())
+		return c.now > end
+	})
+}
+
+func TestAPeerVouchesAgainOnceItHasRecovered(t *testing.T) {
+	c := newCluster(t, 4)
+	c.isolate(c.members[0])
+	m, recovered := c.startWiped(keyOf(0), c.members[1:]...)
+	c.until(func() bool { return *recovered })
+	c.isolate(c.members[2])
+	c.isolate(c.members[3])
+	c.pass(10 * time.Second)
+	require.True(t, m.CaughtUp())
+	require.True(t, c.members[1].CaughtUp())
+}
+
+func TestAValidatorWithoutASeatGetsOverALostDisk(t *testing.T) {
+	c := newCluster(t, 4)
+	_, recovered := c.startWiped(ledgertest.SigningKey("standby"), c.members[:2]...)
+	c.pass(10 * time.Second)
+	require.False(t, *recovered, "half of the power clears no height")
+	c.link(c.members[4], c.members[2])
+	c.until(func() bool { return *recovered })
+}
+
+// newWipedBehindACut returns a wiped validator that has no link to the last one, which like an older program
+// answers no roll call.
+func newWipedBehindACut(t *testing.T) *member {
+	c := newCluster(t, 4)
+	c.isolate(c.members[0])
+	c.loses = func(l letter, message *wire.Message) bool { return l.to == 3 && message.Call != nil }
+	m, _ := c.startWiped(keyOf(0), c.members[1:3]...)
+	c.pass(20 * time.Second)
+	require.False(t, c.members[1].Status().Stalled)
+	return m
+}
+
+func TestAWipedValidatorSaysForWhomItWaitsWhileBlocksGoOn(t *testing.T) {
+	m := newWipedBehindACut(t)
+	m.cluster.until(func() bool { return m.Status().Problem != "" })
+	require.False(t, m.Status().Stalled)
+	require.Contains(t, m.Status().Problem, "no answer from "+ledgertest.Validator(3)+")")
+}
+
+func TestAWipedValidatorThatIsCutFromAnOlderProgramSignsAgain(t *testing.T) {
+	m := newWipedBehindACut(t)
+	knownbug.Expect(t, "wiped-node-behind-cut-among-old", func(t require.TestingT) { require.True(t, m.Status().Signing) })
+}
