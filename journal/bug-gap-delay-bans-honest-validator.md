@@ -10,7 +10,7 @@ permanent ban for downtime.
 | Idea | Why it fails |
 | --- | --- |
 | Excuse a validator that shows afterwards that it was running | A signature proves no time. One that was down can sign the missed blocks, or skips of its last height, when it returns |
-| Jail by default | The brief asks for the ban. `downtime_outcome = jail` is there for a network that prefers it |
+| Jail by default | Harbor promises the ban. `downtime_outcome = jail` is there for a network that prefers it |
 
 What limits the harm: the window is a day by default, the slash is 0.01%, one honest carrier is enough to get round a cut, and the supervisor warns after 30 blocks. A cut that takes a third of the power or more stops the ledger, so
 no window runs and nobody is reported. Delay short of a cut was a real bug, and is [mended](waiting-for-attendance.md) up to a stated bound.

@@ -1,6 +1,6 @@
 # Holders who left during an outage paid nothing for it
 
-**Found** by an independent tester (a model), in the area `known`: the manual admitted it, and the brief asks for the stake at the infraction.
+**Found** by an independent tester (a model), in the area `known`: the manual admitted it, and Harbor is to charge the stake at the infraction.
 
 **How it showed.** Alice backed a validator through 80 blocks of a window of 100, undelegated, and lost 0 of 200,000 to a slash of 10%, though her stake was still liable.
 With the default window anyone who watches has a day to leave. Redelegating did the same.

@@ -81,6 +81,11 @@ func (k *comparison) with(ctx context.Context, path string) error {
 		}
 		currencyOf = func(chain.LedgerID) (chain.Asset, error) { return currency, nil }
 	}
+	if isSource && isInUse(path) {
+		if counts, err := k.origin.mayInclude(currency, 0); err == nil && !counts {
+			return nil
+		}
+	}
 	sent, err := k.readSent(ctx, path)
 	if isSource && errors.Is(err, ErrOverlap) {
 		if counts, err := k.origin.mayInclude(currency, 0); !counts {

@@ -66,6 +66,15 @@ func openRecord(ctx context.Context, path string) (_ *record, _ []note, err erro
 	return r, notes, nil
 }
 
+// isInUse reports whether openRecord would have to wait.
+func isInUse(path string) bool {
+	dir, err := disk.OpenDir(path)
+	if err == nil {
+		err = dir.Close()
+	}
+	return errors.Is(err, disk.ErrLocked)
+}
+
 // resume opens a batch's record, and brings its payments up to what earlier runs have noted.
 func resume(ctx context.Context, path string, network chain.Hash, payments []Payment) (*record, error) {
 	r, notes, err := openRecord(ctx, path)
