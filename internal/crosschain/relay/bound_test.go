@@ -50,6 +50,8 @@ func TestTheBanAndTheSlashFollowARelaysStartWithinThePromisedBlocks(t *testing.T
 
 				r.Relay = relay.Start(r.provider, relay.Eager, slog.New(slog.DiscardHandler))
 				defer r.Close()
+				// The relay has then seen the provider's present block before it has any link.
+				synctest.Wait()
 				var quill relay.Node = r.quill
 				r.provider.change(func() {
 					if record := r.quillsRecord(); record.State == provider.StateRetired {

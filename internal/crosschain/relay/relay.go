@@ -57,6 +57,7 @@ type Relay struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
+	mode     Mode
 
 	mu        sync.Mutex
 	consumers map[chain.LedgerID]Node
@@ -66,7 +67,7 @@ type Relay struct {
 
 // Start begins a relay with no consumers. Nodes need not be up: it keeps trying until Close.
 func Start(provider Node, mode Mode, log *slog.Logger) *Relay {
-	r := &Relay{provider: provider, log: log, links: map[chain.LedgerID]*link{}}
+	r := &Relay{provider: provider, log: log, links: map[chain.LedgerID]*link{}, mode: mode}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	// The provider's node pools what it detects, unless the offender keeps that pool full.
 	detected, offer := new(pouch), sleep.NewBell()
@@ -132,6 +133,10 @@ func (r *Relay) reconcile() {
 	for id, node := range r.consumers {
 		if serves(id) && r.links[id] == nil {
 			r.links[id] = startLink(r.ctx, id, r.provider, node, r.log.With("ledger_id", id))
+			// The provider's present block may have been seen before the link was there.
+			if r.mode == Eager {
+				r.links[id].ringBoth()
+			}
 		}
 	}
 }
