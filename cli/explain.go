@@ -68,7 +68,7 @@ func explainFailure(receipt *client.Receipt) error {
 
 var refusalAdvice = map[string]string{
 	"unknown_sender":    "pay that account something on this ledger first, or open it with `harbor sponsor add`",
-	"fee_too_low":       "fund or sponsor the sender, or raise --max-fee",
+	"fee_too_low":       "fund or sponsor the sender, or raise --max-fee; a holder without funds can still undelegate all that it has with a validator",
 	"invalid_operation": "check the arguments against `harbor app show`",
 	"pool_full":         "try again shortly",
 	"after_failed":      "look up the transaction that --after names, with `harbor tx show`",

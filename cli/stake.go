@@ -17,12 +17,16 @@ import (
 
 func (p *program) stakeCommand() *cobra.Command {
 	return console.Group("stake", "Back validators with funds on the provider",
-		p.delegateCommand(),
+		p.stakeChange(&cobra.Command{
+			Use:     "delegate",
+			Short:   "Bond funds to a validator, whose fees and penalties they then share",
+			Example: "  harbor stake delegate --from alice --validator v1 --amount 1000",
+		}, "Delegated %s to %s", provider.Delegate.With),
 		p.stakeChange(&cobra.Command{
 			Use:     "undelegate",
 			Short:   "Start to withdraw stake",
 			Example: "  harbor stake undelegate --from alice --validator v1 --amount 1000",
-		}, "Undelegated %s from %s; `harbor stake show` tells when it is paid", provider.Undelegate.With, nil),
+		}, "Undelegated %s from %s; `harbor stake show` tells when it is paid", provider.Undelegate.With),
 		p.redelegateCommand(),
 		&cobra.Command{
 			Use:     "show ACCOUNT",
@@ -37,30 +41,15 @@ func (p *program) stakeCommand() *cobra.Command {
 	)
 }
 
-func (p *program) delegateCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "delegate",
-		Short:   "Bond funds to a validator, whose fees and penalties they then share",
-		Example: "  harbor stake delegate --from alice --validator v1 --amount 1000",
-	}
-	return p.stakeChange(command, "Delegated %s to %s", provider.Delegate.With, reserveCheck(command))
-}
-
-// stakeChange makes command send an operation, once that has passed the check, which may be nil.
-func (p *program) stakeChange(command *cobra.Command, summary string, with func(provider.StakeChange) chain.Operation, check stakeCheck) *cobra.Command {
+func (p *program) stakeChange(command *cobra.Command, summary string, with func(provider.StakeChange) chain.Operation) *cobra.Command {
 	s, amount := p.sending(command), amountFlag(command, "amount", "how much stake")
 	validator := requiredFlag(command, "validator", "the validator's `name`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := s.checkValidators(command.Context(), *validator); err != nil {
 			return err
 		}
-		operation := with(provider.StakeChange{Validator: *validator, Amount: *amount})
-		if check != nil {
-			if err := check(command.Context(), s, *amount, operation); err != nil {
-				return err
-			}
-		}
-		return s.send(command.Context(), chain.ProviderName, fmt.Sprintf(summary, console.Amount(*amount), *validator), operation)
+		return s.send(command.Context(), chain.ProviderName, fmt.Sprintf(summary, console.Amount(*amount), *validator),
+			with(provider.StakeChange{Validator: *validator, Amount: *amount}))
 	}
 	return command
 }

@@ -93,7 +93,6 @@ It may be in the set from the next block, so start it first, and let it catch up
 		Example: "  harbor validator register --stake 1000000",
 	}
 	command.Flags().Var(number{&stake, 1}, "stake", "what the operator delegates to it")
-	checkReserve := reserveCheck(command)
 	return p.changing(command, func(ctx context.Context, c *validatorChange) error {
 		record, err := c.subject()
 		if err != nil {
@@ -103,16 +102,12 @@ It may be in the set from the next block, so start it first, and let it catch up
 		if err := cmp.Or(record.Check(), c.checkProof(record), c.findOperator(record.Operator)); err != nil {
 			return err
 		}
-		registration := provider.Register.With(record.Registration)
-		if err := checkReserve(ctx, c.sender.sending, stake, registration); err != nil {
-			return err
-		}
 		if c.host != nil {
 			if status, err := c.host.control().Status(ctx); err != nil || !status.Ready {
 				p.Progress("This validator's nodes are not all at work, and it will miss blocks until they are. See `harbor validator run`.")
 			}
 		}
-		return c.sender.send(ctx, chain.ProviderName, "Registered "+record.Name, registration)
+		return c.sender.send(ctx, chain.ProviderName, "Registered "+record.Name, provider.Register.With(record.Registration))
 	})
 }
 

@@ -1,6 +1,6 @@
-# A holder that has bonded its whole balance cannot pay for undelegating
+# A holder that had bonded its whole balance could not pay for undelegating
 
-Found by an independent tester (a model), in the area of the core. The commands now keep a user out of it. The rule itself is **still open**.
+Found by an independent tester (a model), in the area of the core.
 
 ## How it showed
 
@@ -10,22 +10,27 @@ With a fee of 1, a holder of 1,000 delegated 999. Its undelegation was refused w
 
 A fee comes from the balance or from fee credit, before the transaction runs. Stake and unclaimed rewards pay none.
 
-## What was done
+## The fix
 
-`stake delegate` and `validator register` refuse to leave the sender less than two fees, unless forced. The promise names the exception. Any payment or sponsorship of one fee frees such a holder.
+Under rules 4 a sender that cannot pay sends one kind of transaction for nothing: a single undelegation of all that it has with a validator (`ledger.Waiver`, `provider/waiver.go`).
+Its payout then pays for whatever else it wants to do, such as a claim. Three things keep that from being a free flood:
 
-A program can still bond everything, a holder can spend its reserve, and a vote can raise the fee past it. These were considered for the ledger, and not built:
+- It uses up a holding, and making one costs a fee. One fee makes at most 16, so it buys at most 16 free transactions of one operation each.
+- A block holds it only if it succeeds.
+- A pool takes one such transaction of a sender at a time.
 
-| Rule | Why not |
+| Other rule | Why not |
 | --- | --- |
-| No fee for a sender that cannot pay | An undelegation can fail or take one unit, so a holder could fill blocks for nothing |
-| The fee comes out of the stake | It releases stake before its unbonding period, which another promise forbids. Admission would also have to run the operation |
+| No fee for any undelegation of a sender that cannot pay | One can fail or take one unit, so a holder could fill blocks for nothing |
+| The fee comes out of the stake | It releases stake before its unbonding period, which another promise forbids |
+| The fee is owed, and taken from the payout | A new record, and a holding that is smaller than the fee leaves for nothing all the same |
 | A delegation must leave some fees | It breaks programs that delegate all, and the next payment can spend the reserve |
+| The commands keep two fees back | This was built first. A program could still bond all, a vote could raise the fee, and scripts needed a new `--force`. It was removed |
 
 ## Tests
 
-`TestDelegatingKeepsBackTheFeesOfLeaving` runs the command, and fails without the check. `TestAHolderThatHasBondedItsWholeBalanceCanLeave` is expected to fail.
+`TestAHolderThatHasBondedItsWholeBalanceCanLeave` was expected to fail, and now passes. Three more in its file hold the bounds, and `TestAHolderWithNothingButStakeUndelegatesAll` runs the commands.
 
 ## The cost
 
-The two commands ask a node for the status and the balance before they sign. A script that bonds a whole balance needs `--force`.
+A sender without funds costs an entry node two more reads. The last validator's only holder cannot take all, and without funds it learns that only when its transaction expires.

@@ -2,7 +2,7 @@ package usertest
 
 import "testing"
 
-func TestDelegatingKeepsBackTheFeesOfLeaving(t *testing.T) {
+func TestAHolderWithNothingButStakeUndelegatesAll(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 0")
 	sh.vote("consumer upgrade provider --fee 1")
@@ -11,15 +11,9 @@ func TestDelegatingKeepsBackTheFeesOfLeaving(t *testing.T) {
 		sh.run("pay --ledger provider --from alice --to bob --amount 1 --max-fee 1")
 		return sh.balance("alice", "provider") == before-2
 	})
-	for _, holder := range []string{"dave", "erin"} {
-		sh.run("keys new " + holder)
-		sh.run("pay --ledger provider --from alice --amount 1000 --to " + holder)
-	}
-	sh.refuse("keep 3 of the balance", "stake delegate --from dave --validator v1 --amount 998")
-	sh.run("stake delegate --from dave --validator v1 --amount 997")
-	sh.run("stake undelegate --from dave --validator v1 --amount 997")
-
-	sh.run("stake delegate --from erin --validator v1 --amount 999 --force")
-	sh.run("sponsor add --ledger provider --from alice --to erin --amount 1")
-	sh.run("stake undelegate --from erin --validator v1 --amount 999")
+	sh.run("keys new dave")
+	sh.run("pay --ledger provider --from alice --to dave --amount 1000")
+	sh.run("stake delegate --from dave --validator v1 --amount 999")
+	sh.refuse("can still undelegate all", "stake undelegate --from dave --validator v1 --amount 998")
+	sh.run("stake undelegate --from dave --validator v1 --amount 999")
 }

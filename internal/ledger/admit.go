@@ -76,7 +76,10 @@ func (g *Gate) Admit(tx *chain.Tx) (Pledge, error) {
 	g.decoder.reset()
 	decoded := g.decoder.decode(g.machine.rules.Application, g.Head, tx, &watched)
 	charge := g.Head.chargeFor(tx)
-	if err := g.Head.check(g.view, decoded, g.Head.Time+1, g.latest); err != nil || charge == 0 {
+	switch err := g.Head.check(g.view, decoded, g.Head.Time+1, g.latest); {
+	case err != nil && g.machine.forgives(g.view, tx, err):
+		return waivedPledge, nil
+	case err != nil || charge == 0:
 		return Pledge{}, err
 	}
 	amount := charge
@@ -105,6 +108,10 @@ func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 		return true
 	}
 	*pledge = g.pledge(tx.Sender, charge, max(pledge.Amount, charge))
+	if charge > pledge.Balance && g.machine.waives(g.view, tx) {
+		*pledge = waivedPledge
+		return charge <= tx.MaxFee
+	}
 	return charge <= min(tx.MaxFee, pledge.Balance)
 }
 
@@ -142,7 +149,7 @@ func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) 
 	case !view.HasAccount(tx.Sender):
 		return fmt.Errorf("%w: %v has never held funds on this ledger", ErrUnknownSender, tx.Sender)
 	case charge > 0 && view.Balance(tx.Sender)+view.FeeCredit(tx.Sender) < charge:
-		return fmt.Errorf("%w: %v holds less than %d, counting any fee credit", ErrFeeTooLow, tx.Sender, charge)
+		return unpaidError{fmt.Errorf("%w: %v holds less than %d, counting any fee credit", ErrFeeTooLow, tx.Sender, charge)}
 	}
 	return nil
 }

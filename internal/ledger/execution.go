@@ -181,18 +181,16 @@ func (x *execution) apply(tx decodedTx) error {
 			failure = app.ErrAfterFailed
 		}
 	}
-	if err := x.head.check(&x.role.View, tx, x.app.Time, x.app.Time); err != nil {
+	switch err := x.head.check(&x.role.View, tx, x.app.Time, x.app.Time); {
+	case err == nil:
+		if err := x.takeCharge(tx.Tx); err != nil {
+			return err
+		}
+		if failure == nil {
+			failure = x.applySteps(tx)
+		}
+	case failure != nil || !x.forgives(&x.role.View, tx.Tx, err) || !x.succeedsUnpaid(tx):
 		return err
-	}
-	if err := x.run.PayFee(x.role.Context, tx.Sender, x.feeAccount(), x.head.Terms.Fee); err != nil {
-		return err
-	}
-	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
-		// The check has seen the funds, so this cannot fail.
-		_ = x.run.PayPrice(x.role.Context, tx.Sender, price)
-	}
-	if failure == nil {
-		failure = x.applySteps(tx)
 	}
 	x.used.ResultBytes += x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
 	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
@@ -201,6 +199,17 @@ func (x *execution) apply(tx decodedTx) error {
 	x.saved.add(savedTx{tx.ID, failure == nil}, x.app.Time)
 	if len(x.body.Txs)%savedPerPart == 0 {
 		x.saved.storeLastPart(x.own)
+	}
+	return nil
+}
+
+func (x *execution) takeCharge(tx *chain.Tx) error {
+	if err := x.run.PayFee(x.role.Context, tx.Sender, x.feeAccount(), x.head.Terms.Fee); err != nil {
+		return err
+	}
+	if price := x.room.priceOf(len(tx.Raw)); price > 0 {
+		// The check has seen the funds, so this cannot fail.
+		_ = x.run.PayPrice(x.role.Context, tx.Sender, price)
 	}
 	return nil
 }

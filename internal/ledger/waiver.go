@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"errors"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// A Waiver is a Role that holds funds which pay no fees, and so must let their owner ask for them without one.
+type Waiver interface {
+	// Waives reports whether a transaction may go free because its sender cannot pay. A block holds it only
+	// if it succeeds, and it must then use up something that was paid for, so that it cannot be repeated.
+	Waives(v *app.View, tx *chain.Tx) bool
+}
+
+// unpaidError is ErrFeeTooLow for a transaction that is valid but for its sender's funds.
+type unpaidError struct{ error }
+
+func (e unpaidError) Unwrap() error { return e.error }
+
+// waivedPledge is more than its sender holds, so a pool takes one such transaction of a sender at a time.
+var waivedPledge = Pledge{Amount: 1}
+
+// forgives reports whether the role lets a transaction pass that Head.check has refused.
+func (m *Machine) forgives(v *app.View, tx *chain.Tx, refusal error) bool {
+	return errors.As(refusal, new(unpaidError)) && m.waives(v, tx)
+}
+
+func (m *Machine) waives(v *app.View, tx *chain.Tx) bool {
+	role, isWaiver := m.rules.Role.(Waiver)
+	return isWaiver && role.Waives(v, tx)
+}
+
+// succeedsUnpaid runs a transaction that was forgiven. A failure leaves no trace, since nobody would pay for saving it.
+func (x *execution) succeedsUnpaid(tx decodedTx) bool {
+	work := x.used.Work
+	if x.applySteps(tx) != nil {
+		x.used.Work = work
+		return false
+	}
+	return true
+}
