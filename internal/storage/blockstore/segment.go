@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"harbor/internal/storage/disk"
 )
@@ -165,12 +166,25 @@ func (seg *segment) load(file disk.File) error {
 	}
 	blocks := seg.last - seg.first + 1
 	if seg.sealed {
+		file = badSectorsAsDamage{file}
 		if seg.index, err = readIndex(file, uint64(size), blocks); !errors.Is(err, errDamaged) {
 			return err
 		}
 	}
 	seg.index, seg.staged, err = scan(file, uint64(size), seg.first, blocks)
 	return err
+}
+
+// badSectorsAsDamage lets a sealed segment be scanned and mended, where one bad sector would hide all its blocks.
+// An open one holds votes too, so a read that fails there stops the start.
+type badSectorsAsDamage struct{ disk.File }
+
+func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {
+	read, err := f.File.ReadAt(into, offset)
+	if errors.Is(err, syscall.EIO) {
+		err = errDamaged
+	}
+	return read, err
 }
 
 // touch notes the use of a sealed segment's index, and drops the least recently used. One that
