@@ -28,6 +28,10 @@ import (
 // uploadWithin bounds a whole upload, so that a trickle cannot hold one of the few places.
 const uploadWithin = 10 * time.Minute
 
+// exportRoom is how many times the state must fit on the disk: for the export, for the node's next snapshot, and
+// for the blocks meanwhile. Anyone may ask for an export, and a full disk stops the node.
+const exportRoom = 3
+
 // replayWait is how long an export waits for a restarted node to replay its blocks.
 const replayWait = 30 * time.Second
 
@@ -183,7 +187,7 @@ func (s *service) Export(ctx context.Context, request *harborv1.ExportRequest, s
 
 // writeLastState writes the state after the last block that the node holds. It asks for no sign that the
 // node is current, since a dead ledger gives none, and the header says how old the state is.
-func (s *service) writeLastState(ctx context.Context, file io.Writer, minHeight uint64) (header *chain.CertifiedHeader, _ error) {
+func (s *service) writeLastState(ctx context.Context, file *os.File, minHeight uint64) (header *chain.CertifiedHeader, _ error) {
 	// A node that has restarted first replays its own blocks.
 	held := max(s.node.Blocks().Last(), 1)
 	s.awaitHeightFor(ctx, held, replayWait)
@@ -196,6 +200,9 @@ func (s *service) writeLastState(ctx context.Context, file io.Writer, minHeight 
 		}
 		if header, err = s.header(head.Height); err != nil {
 			return err
+		}
+		if need := exportRoom * head.Room.Size; uint64(disk.FreeBytes(filepath.Dir(file.Name()))) < need {
+			return refuse(connect.CodeResourceExhausted, "an export needs %d MiB of free disk on this node; ask another, or free some", need>>20+1)
 		}
 		return s.diskError(snapshot.Write(file, version, codec.Encode(header)))
 	})
