@@ -5,8 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync"
-	"sync/atomic"
+	"slices"
 
 	"harbor/app"
 	"harbor/chain"
@@ -56,6 +55,8 @@ func ownLastState(ctx context.Context, h home.Home, config *supervisor.Config, i
 type lastState struct {
 	export
 	tree *state.Tree
+	// header is that block's, unless the state was read from an export.
+	header *chain.Header
 }
 
 func (s *lastState) succession() chain.Succession {
@@ -97,23 +98,50 @@ func madeNoBlock(ctx context.Context, ledger *client.Ledger, record *provider.Le
 	if record.State != provider.StateRetired || record.ReportedHeight > 0 || own != nil && own.Header.Height > 0 {
 		return false
 	}
+	answers, _ := ledger.Survey(ctx)
+	hasSome := slices.ContainsFunc(answers, func(s *client.Status) bool { return claimedHeight(s) > 0 })
+	hasNone := slices.ContainsFunc(answers, func(s *client.Status) bool { return s.Node.GetCaughtUp() })
+	return !hasSome && ledger.Seen() == 0 && (own != nil || hasNone)
+}
+
+func claimedHeight(s *client.Status) uint64 { return max(s.Height, s.Node.GetNetworkHeight()) }
+
+// leastEnd returns a height that a retired ledger is known to have reached, by the provider's record, by a
+// validator's own node if config is set, and by any certified block after the newest header at hand, which may be nil.
+func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, h home.Home, config *supervisor.Config, held *chain.Header) uint64 {
+	end := record.ReportedHeight
+	if config != nil {
+		end = max(end, ownNodesClaim(ctx, ledger, h, config))
+	}
+	if held != nil && held.Height >= end {
+		if end = held.Height; ledger.IsFollowed(ctx, held) {
+			end++
+		}
+	}
+	return end
+}
+
+// ownNodesClaim is 0 if the validator's node of the ledger does not answer.
+func ownNodesClaim(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config) uint64 {
+	genesis, err := h.Genesis(ledger.Domain().Ledger)
+	if err != nil {
+		return 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusWithin)
 	defer cancel()
-	var hasNone, hasSome atomic.Bool
-	var asking sync.WaitGroup
-	for _, url := range ledger.Nodes() {
-		asking.Go(func() {
-			switch status, err := ledger.At(url).Status(ctx); {
-			case err != nil:
-			case status.Height > 0:
-				hasSome.Store(true)
-			case status.Node.GetCaughtUp():
-				hasNone.Store(true)
-			}
-		})
+	status, err := ledger.At(config.Node(h, genesis).API).Status(ctx)
+	if err != nil {
+		return 0
 	}
-	asking.Wait()
-	return !hasSome.Load() && ledger.Seen() == 0 && (own != nil || hasNone.Load())
+	return claimedHeight(status)
+}
+
+// nodesEndAt reports whether over two thirds of a ledger's nodes stand at a height, and know of no later one.
+// A single copy, among silent nodes, may be of any age.
+func nodesEndAt(ctx context.Context, ledger *client.Ledger, height uint64) bool {
+	answers, asked := ledger.Survey(ctx)
+	level := slices.DeleteFunc(answers, func(s *client.Status) bool { return s.Height != height || claimedHeight(s) > height })
+	return 3*len(level) > 2*asked
 }
 
 func throughScratchFile(ledger *client.Ledger, fetch func(path string) (*chain.Header, error)) (last *lastState, _ error) {
@@ -138,5 +166,5 @@ func successorOf(ledger *client.Ledger, path string, header *chain.Header) (*las
 	if err != nil {
 		return nil, err
 	}
-	return &lastState{export{FirstState: tree.Root(), reading: reading{ledger.Name(), id, header.Height, header.Time}}, tree}, nil
+	return &lastState{export{FirstState: tree.Root(), reading: reading{ledger.Name(), id, header.Height, header.Time}}, tree, header}, nil
 }

@@ -35,8 +35,8 @@ func withScratchFile(use func(path string) error) error {
 type export struct {
 	File       string     `json:"file"`
 	FirstState chain.Hash `json:"first_state"`
-	// Final means that the ledger is retired, and that the provider has read no later block of it. Nothing
-	// certifies which block was its last, and the file's height is what binds a successor.
+	// Final means that the ledger is retired, that no later block of it is known, and that over two thirds of its
+	// nodes end at this one. The file's height is what binds a successor.
 	Final bool `json:"final"`
 	reading
 	// network is known only of a file that has been read.
@@ -70,7 +70,11 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		record, _ := p.ledgerRecord(brief, byID(ledger.Domain().Ledger))
 		retired := record.State == provider.StateRetired
 		var own *supervisor.LastState
-		if config, err := supervisor.LoadConfig(p.Home); err == nil && retired {
+		config, err := supervisor.LoadConfig(p.Home)
+		if err != nil {
+			config = nil
+		}
+		if retired {
 			// Other nodes may have what the validator's own cannot give.
 			own, _ = ownLastState(ctx, p.Home, config, record.ID)
 		}
@@ -80,16 +84,24 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		}
 		e, successor := last.export, last.tree.Pin()
 		defer successor.Release()
-		e.File, e.Final = cmp.Or(*out, ledger.Name()+".state"), retired && e.Height >= record.ReportedHeight
+		e.File = cmp.Or(*out, ledger.Name()+".state")
+		var reached uint64
+		if retired {
+			reached = leastEnd(ctx, ledger, &record, p.Home, config, last.header)
+			e.Final = e.Height >= reached && nodesEndAt(ctx, ledger, e.Height)
+		}
 		if err := writeExport(e.File, successor, exportNote{ledger.Domain(), e.Height}); err != nil {
 			return err
 		}
 		return p.Print(e, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote the state of %s at height %d to %s.\n", e.Ledger, e.Height, console.Text(e.File))
-			if retired && !e.Final {
-				fmt.Fprintf(w, "%s reached block %d, so validators will refuse this state. Start a node that has that block, and export again.\n", e.Ledger, record.ReportedHeight)
-			} else if !e.Final {
+			switch {
+			case !retired:
 				fmt.Fprintf(w, "%s is not known to be retired, so later blocks may change what it holds.\n", e.Ledger)
+			case e.Height < reached:
+				fmt.Fprintf(w, "%s reached block %d or more, so validators will refuse this state. Export it again on the host of a validator that has its last block.\n", e.Ledger, reached)
+			case !e.Final:
+				fmt.Fprintf(w, "Too few nodes of %s confirm that height. Validators that hold a later block will refuse this state, so compare heights with them.\n", e.Ledger)
 			}
 		})
 	}

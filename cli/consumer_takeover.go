@@ -69,7 +69,7 @@ func errUnaccounted(launch *provider.LedgerDetail) error {
 }
 
 // stateToCompare returns what a successor must start from, which the provider cannot check, since it never sees
-// who owns what. That is never older than a block that the provider or the validator's own node is known to have,
+// who owns what. That is never older than a block that the ledger is known to have,
 // unless the operator both names a file and forces it.
 func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, s scrutiny) (*lastState, error) {
 	ledger, err := p.ledger(ctx, byID(retired.ID))
@@ -78,10 +78,6 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 	}
 	h, config := p.hostOf(s.validator)
 	own, err := ownLastState(ctx, h, config, retired.ID)
-	known := retired.ReportedHeight
-	if own != nil {
-		known = max(known, own.Header.Height)
-	}
 	var last *lastState
 	switch {
 	case s.ownExport != "" && s.force:
@@ -95,11 +91,18 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 			err = fmt.Errorf("the first state cannot be compared with the last of %s (%w); start a node of it, or pass an export that you made yourself as --state", retired.Name, err)
 		}
 	}
-	if err == nil && last.Height < known {
+	if err != nil {
+		return nil, err
+	}
+	held := last.header
+	if own != nil && (held == nil || own.Header.Height > held.Height) {
+		held = &own.Header
+	}
+	if known := leastEnd(ctx, ledger, retired, h, config, held); last.Height < known {
 		return nil, fmt.Errorf("the state to compare with is that of block %d, but %s reached block %d, so a successor would undo saved transactions; "+
 			"start a node that has that block, or give it up with --force and an export that you made yourself as --state", last.Height, retired.Name, known)
 	}
-	return last, err
+	return last, nil
 }
 
 func loadExport(path string) (*lastState, error) {
@@ -111,7 +114,7 @@ func loadExport(path string) (*lastState, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--state: %w", err)
 	}
-	return &lastState{file, tree}, nil
+	return &lastState{export: file, tree: tree}, nil
 }
 
 // isOversized reports whether a first state is larger than any node takes from a launcher. Only a successor's

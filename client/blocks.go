@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"harbor/api"
@@ -33,7 +32,7 @@ func (l *Ledger) Header(ctx context.Context, height uint64) (*Header, error) {
 	})
 }
 
-// surveyWithin is how long Newest waits for nodes that are frozen or cut off.
+// surveyWithin is how long a call to all waits for nodes that are frozen or cut off.
 const surveyWithin = 3 * time.Second
 
 // Newest is Header of the newest block, for a caller to whom a ledger's very last one matters. If the
@@ -42,14 +41,8 @@ func (l *Ledger) Newest(ctx context.Context) (*Header, error) {
 	if err := l.checkUsable(); err != nil {
 		return nil, err
 	}
-	brief, cancel := context.WithTimeout(ctx, surveyWithin)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, n := range l.nodes {
-		// Each header that verifies raises Seen, which Header does not go below.
-		asking.Go(func() { _, _ = l.askHeader(brief, n, &harborv1.GetHeaderRequest{}) })
-	}
-	asking.Wait()
+	// Each header that verifies raises Seen, which Header does not go below.
+	l.askAll(ctx, func(ctx context.Context, n *node) { _, _ = l.askHeader(ctx, n, &harborv1.GetHeaderRequest{}) })
 	if newest := l.seen.newest.Load(); newest != nil && newest.Header.Height == l.Seen() {
 		return newest, nil
 	}

@@ -196,7 +196,9 @@ func (r *eventReader) askForSuccessor(ctx context.Context) error {
 		if err != nil {
 			return r.unreadable(successor, err)
 		}
-		last = newest.Header.Height
+		if last = newest.Header.Height; l.IsFollowed(ctx, &newest.Header) {
+			return r.unreadable(successor, fmt.Errorf("it has a block after %d that does not verify", last))
+		}
 	}
 	if r.filter.After.Height > last+1 || r.filter.After.Height > last && r.filter.After.Index > 0 {
 		return fmt.Errorf("cursor %v is past block %d, from which ledger %d took over %v, so what followed was undone; settle that, and go on from 0:0@%[3]d",
@@ -224,7 +226,7 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 		start := cursorOn(r.successor.ID, 1, 0)
 		return []EventPage{{Cursor: start}}, true, r.enter(ctx, next, start)
 	case !isFinal && !r.filter.Follow:
-		return nil, false, nil
+		return nil, r.findsLaterBlock(ctx), nil
 	}
 	pages, err = r.read(ctx, isFinal)
 	if ctx.Err() != nil {
@@ -241,6 +243,18 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 		return pages, true, nil
 	}
 	return nil, true, r.endure(ctx, err)
+}
+
+// findsLaterBlock keeps a node that lacks a stopped consumer's last blocks from ending the pages early. If those
+// blocks cannot be verified, reading them then fails.
+func (r *eventReader) findsLaterBlock(ctx context.Context) bool {
+	l := r.ledger
+	newest := l.seen.newest.Load()
+	if l.domain.Ledger == chain.ProviderID || l.isLive() || newest == nil || newest.Header.Height <= r.last && !l.IsFollowed(ctx, &newest.Header) {
+		return false
+	}
+	r.last = max(r.last+1, newest.Header.Height)
+	return true
 }
 
 // endure returns the error that ends the reader, after a read that brought nothing. For a follower, an outage is only a wait.

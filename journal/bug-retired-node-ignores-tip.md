@@ -1,19 +1,19 @@
-# A node never fetches a retired ledger's blocks once its signers are replaced
-
-**Open.** No fix was tried: it changes what a node believes, and came too late to be tested well.
+# A node never fetched a retired ledger's blocks once its signers were replaced
 
 **Found by** an independent tester (a model), who was testing the fixes for retirement and votes.
 
-**How it shows.** A node is down at a ledger's end, or loses its disk later, and the keys or the stake have since changed. It stayed at block 10 of 31
-with three peers, logging "an old validator set is not believed". Clients still verify and export the ledger from the nodes that have it, but each lost disk removes a copy for good.
-Until it is fixed, copy a retired ledger's data when a validator moves.
+**How it showed.** A node was down at a ledger's end, or lost its disk later, and the keys or the stake had since changed. It stayed at block 10 of 31
+with three peers, logging "an old validator set is not believed". Each lost disk removed a copy for good.
 
-Seen once, on a ledger with no [tip](the-end-of-a-ledger.md): such a node said `caught_up: true` at block 5 of 34, and `consumer export` on its host wrote block 5 as `final: true`.
-Compare the heights on several validators before launching a successor. That case has no test.
+**Cause.** `Sync.vouch` took an anchor only by overlap with the checkpoint, or from liable signers. Clients believed the provider's [tip](the-end-of-a-ledger.md), and nodes knew only its height.
 
-**Cause, from reading.** `Sync.vouch` in internal/engine/catchup/anchor.go accepts an anchor only by overlap with the checkpoint, or by `Liable`. Clients believe the provider's tip, and nodes are
-told only its height (`Retirement.Reached`). For the export, `isReadable` ignores what peers claim, and `findLastState` falls back to the host's own copy.
+**Fix.** The tip is an anchor too. If a source's newest header is above it and nobody vouches for that, the trial goes on with the source's header at the tip's height. So a source must
+produce the header before the node commits to it, and one on another history gets nowhere.
 
-**What a fix needs.** The supervisor passes the tip's hash to the node, and `Sync` takes it as an anchor. No export is called final while its node's `network_height` is higher.
+The node asks the provider itself, as it does about liability, and only while it doubts a set. The report suggested passing the hash down from the supervisor. That would have left out
+followers, nodes under an old supervisor, a ledger that has halted but is not retired, and a tip that rises after the retirement.
 
-**Test.** `TestANodeFetchesARetiredLedgersBlocksAfterItsSignersAreReplaced` in cli/usertest, expected to fail.
+**Tests.** `TestANodeFetchesARetiredLedgersBlocksAfterItsSignersAreReplaced`, which was expected to fail, and `TestTheTipProvesItsAncestorsAndNothingElse`.
+
+**Cost.** A doubting node makes one proven query a second at first, and one a minute in the end. Blocks above the tip still cannot be fetched once their signers are paid.
+Such a node stops at the tip, and [says that it is behind](bug-export-calls-old-state-final.md).

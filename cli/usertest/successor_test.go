@@ -48,7 +48,7 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 	sh.refuse("would undo saved transactions", approve+"2 --from v0 --state", stale)
 
 	operator := shell{t, devnet.ValidatorHome(sh.home, "v0")}
-	require.Equal(t, true, operator.json("consumer export quill --out", last)["final"], "with no node of the ledger up")
+	require.Equal(t, false, operator.json("consumer export quill --out", last)["final"], "no node of the ledger is up to confirm it")
 	sh.run(launch+"--deposit 1 --state", last)
 	sh.vote(approve + "3")
 	sh.awaitRunning("heir")

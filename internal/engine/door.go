@@ -25,8 +25,9 @@ type Door struct {
 	clients *mempool.Pool
 	machine atomic.Pointer[ledger.Machine]
 	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
-	currentUntil atomic.Int64
-	coming       atomic.Pointer[timetable]
+	currentUntil  atomic.Int64
+	networkHeight atomic.Uint64
+	coming        atomic.Pointer[timetable]
 }
 
 // A timetable says when blocks are expected, from the one being decided.
@@ -46,6 +47,9 @@ func (t *timetable) stampAfter(uptime time.Duration) chain.Time {
 
 // CaughtUp reports whether the node's state is recent enough to answer from.
 func (d *Door) CaughtUp() bool { return int64(d.clock.Uptime()) < d.currentUntil.Load() }
+
+// NetworkHeight is the newest block that over a third of the power claims.
+func (d *Door) NetworkHeight() uint64 { return d.networkHeight.Load() }
 
 // PinHead returns the newest final block and its state, which the caller releases.
 func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load().PinHead() }

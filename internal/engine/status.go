@@ -130,6 +130,10 @@ func (e *Engine) sawTwin(how string) {
 func (e *Engine) weighClaims() {
 	number := e.height.rules.Number
 	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
+	// A retired ledger's node answers without a quorum, so it must notice peers that are ahead under newer keys.
+	if view.Doubts && e.config.Retired() {
+		view.Heirs = e.config.Checkpoint.Set
+	}
 	if e.claims.NetworkHeight > number+1 {
 		e.sync.NetworkHolds(e.claims.NetworkHeight - 2)
 	}
@@ -137,6 +141,7 @@ func (e *Engine) weighClaims() {
 	if e.claims.Weigh(view) && number > e.health.startHeight {
 		e.broadcast(&wire.Message{Status: e.ownStatus(true)})
 	}
+	e.networkHeight.Store(e.claims.NetworkHeight - 1)
 	e.getOverLoss()
 }
 

@@ -57,6 +57,8 @@ type Config struct {
 	Consent Consent
 	// Liable, on a consumer, asks the provider about a set that the checkpoint does not cover.
 	Liable light.Liable
+	// Tip, on a consumer, gives the newest header that the provider is proven to have read of it.
+	Tip func() light.Link
 	// Retired is set if the ledger is already known to have ended.
 	Retired *Retirement
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.
@@ -173,7 +175,7 @@ func (n *Node) startEngine() (err error) {
 	}
 	opened, err := engine.Open(engine.Config{
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss, Nonce: drawNonce(),
-		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
+		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired,
 		Segments: blockstore.Options{Unprune: n.config.Index},

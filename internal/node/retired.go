@@ -15,6 +15,8 @@ func (n *Node) isRetired() bool { return n.retirement.Load() != nil }
 // isReadable reports whether the node may answer from its state. A retired ledger may never have a quorum
 // again to say that a node has caught up, so there it must only lack no block that is known to exist.
 func (n *Node) isReadable() bool {
-	r := n.retirement.Load()
-	return n.engine.CaughtUp() || r != nil && n.newest.Load().Height >= max(r.Reached, n.engine.Blocks().Last())
+	if r := n.retirement.Load(); r != nil {
+		return n.newest.Load().Height >= max(r.Reached, n.engine.Blocks().Last(), n.engine.NetworkHeight())
+	}
+	return n.engine.CaughtUp()
 }

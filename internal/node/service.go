@@ -37,7 +37,9 @@ func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinH
 
 func (s service) Status() (status server.Status) {
 	s.with(func(e *engine.Engine) { status.Status = e.Status() })
-	status.CaughtUp = status.CaughtUp || s.isReadable()
+	if s.isRetired() {
+		status.CaughtUp = s.isReadable()
+	}
 	if err := s.handlers.stuck(); err != nil {
 		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()
 	}

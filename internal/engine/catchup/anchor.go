@@ -13,7 +13,7 @@ import (
 
 // A node that is behind its checkpoint passes through sets that may have withdrawn, and can sign
 // anything at no cost. It takes no block on their word. It finds an anchor, which is a later header
-// that liable validators signed, and follows parent hashes down from there to its own head.
+// that liable validators signed or that the provider read while they were, and follows parent hashes down from there to its own head.
 
 const (
 	// maxLinked bounds the hashes held below an anchor. Peers have a snapshot far nearer than that.
@@ -88,14 +88,22 @@ func (s *Sync) isLiable(providerHeight uint64, set *chain.Set) bool {
 	return s.config.Liable != nil && s.config.Liable(providerHeight, set)
 }
 
-// vouch decides whether liable validators signed a header. errNotYet leaves that open, and any other
+func (s *Sync) tip() light.Link {
+	if s.config.Tip == nil {
+		return light.Link{}
+	}
+	return s.config.Tip()
+}
+
+// vouch decides whether liable validators signed a header, or it is the tip. errNotYet leaves that open, and any other
 // error is the fault of the source.
 func (s *Sync) vouch(record *blockstore.Record, fetch light.Fetch) error {
 	checkpoint, domain, header := s.config.Checkpoint, s.config.Domain, &record.CertifiedHeader
 	if domain.Ledger == chain.ProviderID && header.Header.Height > checkpoint.ProviderHeight {
 		return light.Reach(domain, checkpoint.ProviderHeight+1, checkpoint.Set, header, record.Signers, fetch)
 	}
-	if light.Overlaps(checkpoint.Set, record.Signers, &header.Certificate) || s.isLiable(header.Header.ProviderHeight, record.Signers) {
+	if light.Overlaps(checkpoint.Set, record.Signers, &header.Certificate) || s.isLiable(header.Header.ProviderHeight, record.Signers) ||
+		s.tip() == light.LinkOf(&header.Header) {
 		return nil
 	}
 	s.asker.wakeBy(s.asker.now + liableEvery)
@@ -152,6 +160,10 @@ func (s *Sync) findAnchor(head *ledger.Head) {
 	case !errors.Is(err, errNotYet):
 		s.trial = nil
 		s.asker.reject(got)
+	case s.tip().Height > head.Height && s.tip().Height < t.height:
+		// The source may hold blocks that the provider never read, and for which nobody vouches any more.
+		t.height, t.record = s.tip().Height, nil
+		s.asker.wakeBy(s.asker.now)
 	}
 }
 

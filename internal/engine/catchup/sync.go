@@ -37,6 +37,8 @@ type Config struct {
 	Checkpoint *light.Checkpoint
 	// Liable, if set, speaks for sets that the checkpoint is too far from, such as a halted consumer's.
 	Liable light.Liable
+	// Tip, if set, gives the newest header that the provider has read of this consumer, or a zero link. It answers at once.
+	Tip func() light.Link
 	// SnapshotGap is how many blocks ahead a snapshot must be to beat running them.
 	SnapshotGap uint64
 	Disk        disk.FS

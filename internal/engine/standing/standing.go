@@ -49,6 +49,8 @@ type View struct {
 	Replaying bool
 	// Doubts means that the height's validators may have nothing left to lose.
 	Doubts bool
+	// Heirs, if set, are later validators whose claims count toward NetworkHeight as well.
+	Heirs *chain.Set
 }
 
 // Weigh works everything out afresh, and reports whether the node has just joined its peers.
@@ -61,8 +63,12 @@ func (c *Claims) Weigh(v View) (joins bool) {
 	if set := c.Peers.Members(); c.set == nil || set.Hash() != c.set.Hash() {
 		c.set, c.NetworkHeight = set, 0
 	}
-	claimed := c.heightOfAThird()
-	c.NetworkHeight = max(c.NetworkHeight, claimed)
+	claimed := c.heightOfAThird(c.set, c.Peers.At)
+	if c.NetworkHeight = max(c.NetworkHeight, claimed); v.Heirs != nil {
+		c.NetworkHeight = max(c.NetworkHeight, c.heightOfAThird(v.Heirs, func(seat int) []*peerset.Peer {
+			return slices.DeleteFunc(slices.Clone(c.Peers.All()), func(p *peerset.Peer) bool { return !p.SpeaksFor(v.Heirs, seat) })
+		}))
+	}
 	// If those who hold the block are gone, the rest must decide it again, so Behind goes by live links.
 	if c.Behind = v.Doubts || claimed > v.Height; v.Doubts {
 		c.joined = false
@@ -73,13 +79,12 @@ func (c *Claims) Weigh(v View) (joins bool) {
 	return joins
 }
 
-func (c *Claims) heightOfAThird() uint64 {
+func (c *Claims) heightOfAThird(set *chain.Set, at func(seat int) []*peerset.Peer) uint64 {
 	type claim struct{ height, power uint64 }
 	var claims []claim
-	set := c.Peers.Members()
 	for seat, member := range set.Members() {
 		ahead := claim{power: member.Power}
-		for _, p := range c.Peers.At(seat) {
+		for _, p := range at(seat) {
 			ahead.height = max(ahead.height, p.Claimed)
 		}
 		if ahead.height > c.height {

@@ -67,7 +67,12 @@ func (l *liability) isLiable(providerHeight uint64, set *chain.Set) bool {
 }
 
 func (l *liability) inquire(providerHeight uint64, set *chain.Set) error {
-	profile, err := l.home.Profile()
+	return askProvider(l.home, func(ctx context.Context, c *client.Client) error { return c.VerifyLiable(ctx, providerHeight, set) })
+}
+
+// askProvider lends a client that starts from the home's present checkpoint.
+func askProvider(h home.Home, ask func(context.Context, *client.Client) error) error {
+	profile, err := h.Profile()
 	if err != nil {
 		return err
 	}
@@ -78,7 +83,7 @@ func (l *liability) inquire(providerHeight uint64, set *chain.Set) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), client.DefaultPatience)
 	defer cancel()
-	return c.VerifyLiable(ctx, providerHeight, set)
+	return ask(ctx, c)
 }
 
 func (l *liability) record(v *verdict, err error) {

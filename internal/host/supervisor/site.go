@@ -45,6 +45,7 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 		config.FirstStates = s.Home.States()
 	} else {
 		config.Liable = newLiability(s.Home, config.Log).isLiable
+		config.Tip = (&tipFinder{home: s.Home, ledger: genesis.Ledger}).newest
 		config.Application, err = s.Application(genesis.Terms.Application)
 	}
 	return config, err

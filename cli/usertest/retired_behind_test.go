@@ -1,0 +1,64 @@
+package usertest
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
+)
+
+// replaceSigners rotates the keys of v0 to v2, and waits until the old ones have long had nothing to lose.
+func (sh shell) replaceSigners() {
+	var rotated float64
+	for i := range 3 {
+		rotated = sh.json("validator rotate-key --home", string(devnet.ValidatorHome(sh.home, devnet.Name(i))))["height"].(float64)
+	}
+	sh.await("the old keys are no longer liable", func() bool {
+		return sh.json("query --ledger provider overview")["answer"].(map[string]any)["horizon"].(float64) > rotated+12
+	})
+}
+
+// report returns what a validator's node of quill says of itself, which is nothing while it is down.
+func (sh shell) report(validator string) supervisor.Report {
+	status, err := devnet.Control(sh.home, validator).Status(sh.Context())
+	require.NoError(sh, err)
+	for _, node := range status.Nodes {
+		if node.Ledger == "quill" && node.Report != nil {
+			return *node.Report
+		}
+	}
+	return supervisor.Report{}
+}
+
+func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set block_interval=300ms --set maturity_period=1s --set trust_period=12s --set unbonding_period=14s")
+	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
+	// The provider reads nothing more, so nothing will prove the block that v3 misses.
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "quill"))
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	paid := uint64(sh.json("pay --ledger quill --from alice --to bob --amount 7")["height"].(float64))
+	sh.retire("quill")
+	sh.replaceSigners()
+	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
+	sh.await("v3 has heard its peers", func() bool { return sh.report("v3").NetworkHeight >= paid })
+	require.Less(t, sh.report("v3").Height, paid)
+
+	stale, behind := filepath.Join(t.TempDir(), "stale"), shell{t, devnet.ValidatorHome(sh.home, "v3")}
+	require.Equal(t, false, behind.json("consumer export quill --out", stale)["final"])
+	require.False(t, sh.report("v3").CaughtUp)
+	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
+	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v3")
+
+	level := shell{t, devnet.ValidatorHome(sh.home, "v0")}
+	require.Equal(t, true, level.json("consumer export quill --out", filepath.Join(t.TempDir(), "last"))["final"])
+
+	sh.control(supervisor.Control.Hold, "quill")
+	require.Equal(t, false, behind.json("consumer export quill --out", stale)["final"], "silence confirms nothing")
+}
