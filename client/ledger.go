@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -74,6 +75,18 @@ func (l *Ledger) At(urls ...string) *Ledger {
 	return other
 }
 
+// AtFirst is At for nodes that are tried before some others. Each group is in random order.
+func (l *Ledger) AtFirst(first, others []string) *Ledger {
+	others = slices.DeleteFunc(slices.Clone(others), func(url string) bool { return slices.Contains(first, url) })
+	urls := slices.Concat(first, others)
+	for _, group := range [][]string{urls[:len(first)], urls[len(first):]} {
+		rand.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
+	}
+	ordered := l.At(urls...)
+	ordered.preferred.Store(0)
+	return ordered
+}
+
 // Name returns the ledger's name.
 func (l *Ledger) Name() string { return l.name }
 
@@ -94,3 +107,12 @@ func (l *Ledger) Nodes() []string {
 
 // Seen returns the highest height that has been verified. No query is answered from below it.
 func (l *Ledger) Seen() uint64 { return l.seen.height.Load() }
+
+// URLsBeside returns where the ledger's nodes would be on the hosts of some provider's nodes. It leaves out what is malformed.
+func (l *Ledger) URLsBeside(providers []string) []string {
+	hosts := Profile{Providers: slices.DeleteFunc(slices.Clone(providers), func(url string) bool {
+		_, err := api.ParseURL(url)
+		return err != nil
+	})}
+	return hosts.urlsOf(l.name, l.slot)
+}

@@ -12,4 +12,4 @@ Replacing the clients inside the relay, as the report suggested, would have left
 
 **Test.** `TestASpareRelayFollowsValidatorsThatMove`, with a home that runs nothing else.
 
-**Cost.** Two proven queries every 10 s, and a restart of the relay's links at each move. A relay that reaches no node while all of them move needs a newer network file. It follows the present set, so it does not find a ledger that only former validators run.
+**Cost.** Two proven queries every 10 s, and a restart of the relay's links at each move. A relay that reaches no node while all of them move needs a newer network file. Ledgers that only former validators run were [a later fix](bug-relay-misses-former-validators.md).

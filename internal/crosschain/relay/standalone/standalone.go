@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"harbor/api"
@@ -27,6 +28,10 @@ type finder struct {
 	http    *http.Client
 	log     *slog.Logger
 	serving map[chain.LedgerID]relay.Node
+	// former is as of formerAt, and beyond holds the URLs that it added to each ledger's.
+	former   []staking.Validator
+	formerAt time.Time
+	beyond   map[chain.LedgerID][]string
 }
 
 // Run relays for every consumer, as they launch and retire, until ctx ends. It fails only if the
@@ -53,7 +58,7 @@ func Resume(ctx context.Context, network *client.Client, log *slog.Logger) error
 }
 
 func (f *finder) serve(ctx context.Context) {
-	r := relay.Start(f.remote(f.network.Provider()), relay.Eager, f.log)
+	r := relay.Start(f.remote(f.network.Provider().Nodes()), relay.Eager, f.log)
 	defer r.Close()
 	for warnedAt := (time.Time{}); ; {
 		r.SetConsumers(f.serving)
@@ -73,32 +78,41 @@ func (f *finder) discover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	serving := make(map[chain.LedgerID]relay.Node, len(ledgers))
+	if time.Since(f.formerAt) >= formerEvery {
+		former, err := formerValidators(ctx, f.network.Provider())
+		if err != nil {
+			return err
+		}
+		f.former, f.formerAt = former, time.Now()
+	}
+	serving, beyond := map[chain.LedgerID]relay.Node{}, map[chain.LedgerID][]string{}
 	for _, l := range ledgers {
 		if l.ID == chain.ProviderID || l.State == staking.StateLaunching {
 			continue
 		}
-		node := f.serving[l.ID]
-		if node == nil {
-			if node = f.remote(f.network.Open(l.Name, l.ID, l.Slot)); l.State != staking.StateRetired {
-				f.log.Info("relaying", "ledger", l.Name, "ledger_id", l.ID)
-			}
+		node, ledger := f.serving[l.ID], f.network.Open(l.Name, l.ID, l.Slot)
+		if node == nil && l.State != staking.StateRetired {
+			f.log.Info("relaying", "ledger", l.Name, "ledger_id", l.ID)
+		}
+		if beyond[l.ID] = f.formerURLs(ledger, l.LaunchHeight); node == nil || !slices.Equal(beyond[l.ID], f.beyond[l.ID]) {
+			node = f.remote(ledger.Nodes(), beyond[l.ID])
 		}
 		if _, known := node.(relay.Retired); !known && l.State == staking.StateRetired {
 			node = relay.Retired{Node: node, Reports: l.Reports, At: l.Deadline.Height}
 		}
 		serving[l.ID] = node
 	}
-	f.serving = serving
+	f.serving, f.beyond = serving, beyond
 	return nil
 }
 
-// remote takes a ledger's nodes in random order, so that relays do not all lean on the first.
-func (f *finder) remote(l *client.Ledger) relay.Node {
-	urls := l.Nodes()
-	clients := make([]harborv1.LedgerServiceClient, len(urls))
-	for i, pick := range rand.Perm(len(urls)) {
-		clients[i] = api.Dial(f.http, urls[pick])
+// remote takes one group of a ledger's nodes after another, each in random order, so that relays do not all lean on the first.
+func (f *finder) remote(groups ...[]string) relay.Node {
+	var clients []harborv1.LedgerServiceClient
+	for _, urls := range groups {
+		for _, pick := range rand.Perm(len(urls)) {
+			clients = append(clients, api.Dial(f.http, urls[pick]))
+		}
 	}
 	return relay.Remote(clients...)
 }
