@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -56,7 +57,7 @@ func (l *Ledger) GetFirstStateWithin(ctx context.Context, root chain.Hash, path 
 		if err != nil {
 			return err
 		}
-		return download(stream, (*harborv1.GetFirstStateResponse).GetData, moved, root, path, limit)
+		return download(stream, (*harborv1.GetFirstStateResponse).GetData, moved, root, path, limit, (*disk.Replacement).Keep)
 	})
 }
 
@@ -67,6 +68,8 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 		return nil, err
 	}
 	floor := header.Header.Height
+	// Two nodes may finish at once, with the states of different blocks.
+	var keeping sync.Mutex
 	err = l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
 		stream, err := n.service().Export(ctx, &harborv1.ExportRequest{MinHeight: floor})
 		if err != nil {
@@ -75,13 +78,22 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 		if !stream.Receive() {
 			return cmp.Or(stream.Err(), errors.New("it sent no state"))
 		}
-		if header, err = l.believe(ctx, n, stream.Msg().Block); err != nil {
+		offered, err := l.believe(ctx, n, stream.Msg().Block)
+		if err != nil {
 			return err
 		}
-		if header.Header.Height < floor {
-			return fmt.Errorf("it offered the state of height %d, and %d has been seen", header.Header.Height, floor)
+		if offered.Header.Height < floor {
+			return fmt.Errorf("it offered the state of height %d, and %d has been seen", offered.Header.Height, floor)
 		}
-		return download(stream, (*harborv1.ExportResponse).GetData, moved, header.Header.State, path, maxFileBytes)
+		return download(stream, (*harborv1.ExportResponse).GetData, moved, offered.Header.State, path, maxFileBytes, func(file *disk.Replacement) error {
+			keeping.Lock()
+			defer keeping.Unlock()
+			err := file.Keep()
+			if err == nil {
+				header = offered
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -89,8 +101,10 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 	return header, nil
 }
 
-// download keeps the rest of a stream at path, if it is a snapshot of the state with that root.
-func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(int), root chain.Hash, path string, limit int64) (err error) {
+// download has keep put the rest of a stream at path, if it is a snapshot of the state with that root.
+func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*Part) []byte, moved func(int), root chain.Hash, path string, limit int64,
+	keep func(*disk.Replacement) error,
+) (err error) {
 	file, err := disk.Replace(path, 0o644)
 	if err != nil {
 		return err
@@ -120,5 +134,5 @@ func download[Part any](stream *connect.ServerStreamForClient[Part], data func(*
 	if err != nil {
 		return fmt.Errorf("it sent a false state: %w", err)
 	}
-	return file.Keep()
+	return keep(file)
 }

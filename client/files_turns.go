@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harbor/api"
@@ -18,37 +19,86 @@ const (
 	// slow link may be the client's own, so each node that falls short halves the rate, down to lastRate.
 	firstRate = 1 << 20
 	lastRate  = firstRate >> 8
+	mostLanes = 4
 )
 
 var errSlow = errors.New("it moved the file too slowly")
 
-// A transfer moves a file to or from one node, and calls moved with the size of each part.
+// A transfer moves a file to or from one node, and calls moved with the size of each part. Several may run at once.
 type transfer func(ctx context.Context, n *node, moved func(bytes int)) error
 
-// eachNode tries a transfer on one node after another, until it has worked on so many or none are
-// left. Files are too large to ask two nodes at once, so a status call first passes over the frozen.
+// A turn is how a transfer went on one node.
+type turn struct {
+	node  *node
+	moved int64
+	err   error
+}
+
+// lanesAfter is how many nodes may send a file at once. A file is verified only at its end, so one that comes steadily
+// may still be false. Each further lane comes four times as late, since it takes link and disk from a true one.
+func lanesAfter(spent time.Duration) int {
+	lanes := 1
+	for opens := partWithin; spent >= opens && lanes < mostLanes; opens *= 4 {
+		lanes++
+	}
+	return lanes
+}
+
+// eachNode tries a transfer on one node after another, until it has worked on so many or none are left. If one is
+// enough and it takes long, others run beside it. Files are too large to do that from the start, so a status call
+// first passes over the frozen.
 func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 	if err := l.checkUsable(); err != nil {
 		return err
 	}
+	racing, stop := context.WithCancel(ctx)
+	var running atomic.Int64
+	ended := make(chan turn)
+	defer func() {
+		for stop(); running.Load() > 0; running.Add(-1) {
+			<-ended
+		}
+	}()
+	began, ticker := time.Now(), time.NewTicker(partWithin)
+	defer ticker.Stop()
 	first := int(l.preferred.Load()) % len(l.nodes)
 	queue, silent := slices.Concat(l.nodes[first:], l.nodes[:first]), map[*node]bool{}
-	failure, worked, rate := &NodeError{Ledger: l.name}, 0, int64(firstRate)
-	for len(queue) > 0 && worked < enough && ctx.Err() == nil {
-		n := queue[0]
-		queue, failure.Asked = queue[1:], min(failure.Asked+1, len(l.nodes))
-		moved, err := l.tryTransfer(ctx, n, rate, do)
-		switch {
-		case err == nil:
-			worked++
+	// lacking are those that moved nothing. They may get the file while another holds up the end.
+	var lacking []*node
+	failure, worked, lanes, rate := &NodeError{Ledger: l.name}, 0, 1, int64(firstRate)
+	for worked < enough && ctx.Err() == nil && (len(queue) > 0 || running.Load() > 0) {
+		if len(queue) > 0 && running.Load() < int64(lanes) {
+			n, whole := queue[0], rate
+			queue, failure.Asked = queue[1:], min(failure.Asked+1, len(l.nodes))
+			running.Add(1)
+			go func() {
+				moved, err := l.tryTransfer(racing, n, func() int64 { return whole / running.Load() }, do)
+				ended <- turn{n, moved, err}
+			}()
 			continue
-		case errors.Is(err, errSilent) && !silent[n] && len(l.nodes) > 1:
-			// Its name may have been slow to look up. The dial goes on while a few others have their turn.
-			silent[n], queue = true, slices.Insert(queue, min(opinions, len(queue)), n)
-		case errors.Is(err, errSlow) && moved >= api.FilePartBytes && rate > lastRate:
-			rate, queue = rate/2, append(queue, n)
 		}
-		failure.note(n, err)
+		select {
+		case <-ticker.C:
+			if enough == 1 {
+				if lanes = lanesAfter(time.Since(began)); len(queue) == 0 {
+					queue, lacking = lacking, nil
+				}
+			}
+		case t := <-ended:
+			switch running.Add(-1); {
+			case t.err == nil:
+				worked++
+				continue
+			case errors.Is(t.err, errSilent) && !silent[t.node] && len(l.nodes) > 1:
+				// Its name may have been slow to look up. The dial goes on while a few others have their turn.
+				silent[t.node], queue = true, slices.Insert(queue, min(opinions, len(queue)), t.node)
+			case errors.Is(t.err, errSlow) && t.moved >= api.FilePartBytes && rate > lastRate:
+				rate, queue = rate/2, append(queue, t.node)
+			case t.moved == 0 && !errors.Is(t.err, errSlow) && !errors.Is(t.err, errSilent):
+				lacking = append(lacking, t.node)
+			}
+			failure.note(t.node, t.err)
+		}
 	}
 	switch {
 	case worked > 0:
@@ -59,8 +109,8 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 	return failure
 }
 
-// tryTransfer gives one node its turn, in which each byte earns time at rate.
-func (l *Ledger) tryTransfer(ctx context.Context, n *node, rate int64, do transfer) (moved int64, _ error) {
+// tryTransfer gives one node its turn, in which each byte earns time at its share of the rate.
+func (l *Ledger) tryTransfer(ctx context.Context, n *node, rate func() int64, do transfer) (moved int64, _ error) {
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes)), 3*hedgeAfter), func() { cancel(errSilent) })
@@ -72,7 +122,7 @@ func (l *Ledger) tryTransfer(ctx context.Context, n *node, rate int64, do transf
 	watchdog := time.AfterFunc(time.Until(deadline), func() { cancel(errSlow) })
 	defer watchdog.Stop()
 	err = do(attempt, n, func(bytes int) {
-		left := min(time.Until(deadline)+time.Duration(bytes)*time.Second/time.Duration(rate), partWithin)
+		left := min(time.Until(deadline)+time.Duration(bytes)*time.Second/time.Duration(rate()), partWithin)
 		moved, deadline = moved+int64(bytes), time.Now().Add(left)
 		watchdog.Reset(left)
 	})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,14 +55,16 @@ func fetchFrom(t *testing.T, size int, within, lookup time.Duration, nodes ...se
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
+		var first sync.Once
 		require.NoError(t, l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
-			from = index[n]
-			for sent := 0; sent < size; sent += nodes[from].part {
-				if !sleep.For(ctx, nodes[from].every) {
+			sends := nodes[index[n]]
+			for sent := 0; sent < size; sent += sends.part {
+				if !sleep.For(ctx, sends.every) {
 					return ctx.Err()
 				}
-				moved(nodes[from].part)
+				moved(sends.part)
 			}
+			first.Do(func() { from = index[n] })
 			return nil
 		}))
 	})

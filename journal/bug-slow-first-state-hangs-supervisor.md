@@ -32,3 +32,4 @@ The supervisor waits three seconds for missing files, and then starts everything
 
 A thin link loses a minute or more for each halving, at most eight times. A file is verified only at its end, so a node that sends rubbish at the full rate still holds a fetch
 until the size limit: 68 minutes for 4 GiB, and twice that for each slow node before it. Only that file's node, and those of other missing files, wait for it.
+[Racing nodes](bug-false-first-state-delays-start.md) has since ended that.

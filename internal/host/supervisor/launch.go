@@ -158,8 +158,8 @@ func (l *launcher) checkState(ctx context.Context, c *client.Client, listed *pro
 	return l.verdict
 }
 
-// fetchState asks those who have approved, if any will serve it, since they must hold it.
-func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *provider.Ledger) (err error) {
+// fetchState first asks those who have approved, since they must hold it. One of them must not keep it from the others.
+func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *provider.Ledger) error {
 	if l.Home.HasState(listed.FirstState) {
 		return nil
 	}
@@ -168,14 +168,16 @@ func (l *launcher) fetchState(ctx context.Context, c *client.Client, listed *pro
 		// A quorum has approved it, whatever size its launch gave.
 		limit = network.LongestState
 	}
-	for _, holders := range slices.CompactFunc([][]string{listed.Approvals, nil}, slices.Equal) {
-		var urls []string
-		if urls, err = network.PublishedURLs(ctx, c.Provider(), holders...); err != nil {
-			return err
-		}
-		if err = network.FetchState(ctx, l.Home, c.Provider().At(urls...), listed.FirstState, limit); err == nil {
-			return nil
-		}
+	approvers, err := network.PublishedURLs(ctx, c.Provider(), listed.Approvals...)
+	if err != nil {
+		return err
+	}
+	all, err := network.PublishedURLs(ctx, c.Provider())
+	if err != nil {
+		return err
+	}
+	if err = network.FetchState(ctx, l.Home, c.Provider().AtFirst(approvers, all), listed.FirstState, limit); err == nil {
+		return nil
 	}
 	l.Log.Debug("no validator served the first state", "ledger", l.name, "cause", err)
 	return errors.New("waiting for a validator that has its first state")
