@@ -12,18 +12,34 @@ import (
 
 // An origin says which payments of other ledgers the first state of a batch's currency may include. A copy of a
 // ledger has its balances under a new currency and any name, and nothing records what it is a copy of.
-// So any ledger that has ended counts, with what it paid before the launch.
+// A ledger can be exported while it runs, so every older one counts, with what it paid before the launch.
 type origin struct {
-	currency chain.Asset
-	genesis  func() (*chain.Genesis, error)
-	record   func(chain.LedgerID) (provider.Ledger, error)
+	genesis func() (*chain.Genesis, error)
+	record  func() (provider.Ledger, error)
+	// savedAt returns the time of another ledger's block.
+	savedAt func(block) (chain.Time, error)
+}
+
+type block struct {
+	ledger chain.LedgerID
+	height uint64
 }
 
 func newOrigin(ctx context.Context, c *client.Client, ledger *client.Ledger, currency chain.Asset) *origin {
 	return &origin{
-		currency: currency,
-		genesis:  sync.OnceValues(func() (*chain.Genesis, error) { return ledger.Genesis(ctx) }),
-		record:   remembering(func(id chain.LedgerID) (provider.Ledger, error) { return c.Record(ctx, id) }),
+		genesis: sync.OnceValues(func() (*chain.Genesis, error) { return ledger.Genesis(ctx) }),
+		record:  sync.OnceValues(func() (provider.Ledger, error) { return c.Record(ctx, currency) }),
+		savedAt: remembering(func(b block) (chain.Time, error) {
+			source, err := c.LedgerByID(ctx, b.ledger)
+			if err != nil {
+				return 0, err
+			}
+			header, err := source.Header(ctx, b.height)
+			if err != nil {
+				return 0, err
+			}
+			return header.Header.Time, nil
+		}),
 	}
 }
 
@@ -32,31 +48,45 @@ func (o *Order) mayCopy(currency chain.Asset) bool {
 	return o.Asset == o.Currency && currency != chain.ProviderID && currency < o.Currency
 }
 
-// mayInclude is about a payment in another ledger's own currency, which no block before validFrom can hold.
-func (o *origin) mayInclude(source chain.LedgerID, validFrom chain.Time) (bool, error) {
-	genesis, err := o.genesis()
-	// This much needs no provider.
-	if err == nil && (genesis.ProviderHeight == 0 || genesis.Time < validFrom) {
-		return false, nil
+// mayInclude is about a payment in another ledger's own currency.
+func (o *origin) mayInclude(payment sentTx) (bool, error) {
+	if may, err := o.launchedAfter(client.ValidFrom(payment.ID)); !may || payment.height == 0 {
+		return may, err
 	}
-	var own, other provider.Ledger
-	if own, err = o.record(o.currency); err == nil {
-		other, err = o.record(source)
+	if surely, err := o.launchedAfter(payment.ID.Expiry()); surely || err != nil {
+		return surely, err
 	}
+	// The launch fell within the transaction's life, so only its block can tell. Unless that is proven, it counts.
+	savedAt, err := o.savedAt(block{payment.Ledger, payment.height})
 	if err != nil {
-		return false, fmt.Errorf("an earlier batch on ledger %d may have paid some of these rows, and the provider must say whether this ledger could be a copy of it: %w", source, err)
+		// Each further block would cost another wait.
+		o.savedAt = func(block) (chain.Time, error) { return 0, err }
 	}
-	return other.State != provider.StateRunning && validFrom <= own.LaunchTime, nil
+	return o.launchedAfter(savedAt)
 }
 
-// remembering makes a look-up that asks about each ledger once.
-func remembering[T any](lookUp func(chain.LedgerID) (T, error)) func(chain.LedgerID) (T, error) {
-	known := map[chain.LedgerID]T{}
-	return func(id chain.LedgerID) (answer T, err error) {
-		answer, asked := known[id]
+// launchedAfter reports whether the currency's first state may be from a time or later.
+func (o *origin) launchedAfter(at chain.Time) (bool, error) {
+	genesis, err := o.genesis()
+	// This much needs no provider.
+	if err == nil && (genesis.ProviderHeight == 0 || genesis.Time < at) {
+		return false, nil
+	}
+	own, err := o.record()
+	if err != nil {
+		return false, fmt.Errorf("an earlier batch on another ledger may have paid some of these rows, and the provider must say whether this ledger could be a copy of it: %w", err)
+	}
+	return at <= own.LaunchTime, nil
+}
+
+// remembering makes a look-up that asks each question once.
+func remembering[K comparable, T any](lookUp func(K) (T, error)) func(K) (T, error) {
+	known := map[K]T{}
+	return func(key K) (answer T, err error) {
+		answer, asked := known[key]
 		if !asked {
-			if answer, err = lookUp(id); err == nil {
-				known[id] = answer
+			if answer, err = lookUp(key); err == nil {
+				known[key] = answer
 			}
 		}
 		return answer, err

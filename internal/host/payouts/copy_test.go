@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
@@ -60,7 +61,7 @@ func TestALedgerThatMayBeACopyDoesNotPayItsSourcesRowsAgain(t *testing.T) {
 			again.Currency, again.Asset, again.Memo = id, id, memo
 			return checkOverlap(t, h, again, c, ledger)
 		}
-		require.NoError(t, payOn(4, ""), "quill runs on")
+		require.ErrorContains(t, payOn(4, ""), "on ledger 1, of which this one may be a copy", "quill runs on")
 
 		n.Edit(func(n *ledgertest.Network) { n.Pass(provider.Motion{Retire: new(chain.LedgerID(1))}) })
 		require.ErrorContains(t, payOn(4, ""), "on ledger 1, of which this one may be a copy")
@@ -90,4 +91,40 @@ func TestABatchThatAnEarlierReleaseBeganIsFinished(t *testing.T) {
 	require.ErrorContains(t, err, "row 3 has the account")
 	require.ErrorContains(t, err, "partly paid, so do not run it with another --memo")
 	require.NotContains(t, err.Error(), "pay every row")
+}
+
+func TestAPaymentSavedJustAfterALaunchIsNotInItsFirstState(t *testing.T) {
+	n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}})
+	h, order := home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2)
+	b, err := Open(t.Context(), h, order, nil)
+	require.NoError(t, err)
+	n.Edit(func(n *ledgertest.Network) {
+		n.Step()
+		require.NoError(t, b.prepare(b.Payments, signerOf(order, n.Now.Add(chain.Minute))))
+		save := func(p *Payment) {
+			p.Status, p.Height, p.open = api.StatusSucceeded, n.Consumer("quill").Head().Height, nil
+		}
+		save(b.Payments[0])
+		n.Launch("late")
+		n.Step()
+		save(b.Payments[1])
+	})
+	require.NoError(t, b.record.note(b.Payments))
+	require.NoError(t, b.Close())
+	quill := n.Serve("quill")
+	payOnLate := func(amount uint64) error {
+		c, err := client.New(client.Profile{
+			Network: order.Network, Checkpoint: n.Checkpoint(), Providers: []string{n.Serve("provider").URL},
+			URLs: map[string][]string{"quill": {quill.URL}, "late": {n.Serve("late").URL}},
+		}, client.Options{})
+		require.NoError(t, err)
+		defer c.Close()
+		again := toBob(order.Network, amount)
+		again.Currency, again.Asset = 2, 2
+		return checkOverlap(t, h, again, c, c.Open("late", 2, 2))
+	}
+	require.ErrorIs(t, payOnLate(1), ErrOverlap)
+	require.NoError(t, payOnLate(2))
+	quill.Kill()
+	require.ErrorIs(t, payOnLate(2), ErrOverlap, "nothing proves when it was saved")
 }

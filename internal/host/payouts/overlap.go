@@ -81,14 +81,9 @@ func (k *comparison) with(ctx context.Context, path string) error {
 		}
 		currencyOf = func(chain.LedgerID) (chain.Asset, error) { return currency, nil }
 	}
-	if isSource && isInUse(path) {
-		if counts, err := k.origin.mayInclude(currency, 0); err == nil && !counts {
-			return nil
-		}
-	}
-	sent, err := k.readSent(ctx, path)
+	sent, err := k.readSent(ctx, path, isSource)
 	if isSource && errors.Is(err, ErrOverlap) {
-		if counts, err := k.origin.mayInclude(currency, 0); !counts {
+		if counts, err := k.origin.launchedAfter(0); !counts {
 			return err
 		}
 	}
@@ -98,12 +93,13 @@ func (k *comparison) with(ctx context.Context, path string) error {
 	var first *Payment
 	var paidBy *chain.Tx
 	var paidIn chain.Asset
-	for _, tx := range sent {
+	for _, payment := range sent {
+		tx := payment.Tx
 		// An earlier release let this batch begin after that payment, so its row is meant again.
 		if k.label.isUnchecked && other.isUnchecked && tx.ID.Expiry() < k.record.firstExpiry {
 			continue
 		}
-		p, currency, err := k.rowPaidBy(tx, currencyOf)
+		p, currency, err := k.rowPaidBy(payment, currencyOf)
 		if err != nil {
 			return err
 		}
@@ -130,27 +126,38 @@ func (b *Batch) advice() string {
 	return "leave out the rows that were sent before, or give another --memo to pay every row"
 }
 
+// A sentTx is a transaction of another batch, with its height if it is known to be saved.
+type sentTx struct {
+	*chain.Tx
+	height uint64
+}
+
 // readSent returns the transactions by which another batch may have paid, if it has this one's network, sender and memo.
-func (b *Batch) readSent(ctx context.Context, path string) (map[int]*chain.Tx, error) {
-	r, notes, err := openRecord(ctx, path)
+// It does not wait for a batch on a ledger of which this may be a copy, since no copy has what is paid from now on.
+func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (_ map[int]sentTx, err error) {
+	var other reading
+	if isSource {
+		other, err = peekRecord(path)
+	} else {
+		other, err = readRecord(ctx, path)
+	}
 	if err != nil {
 		return nil, err
 	}
-	damage := r.checkWhole()
-	if err := r.close(); err != nil {
-		return nil, err
-	}
-	sent := map[int]*chain.Tx{}
-	for _, n := range notes {
+	sent, damage := map[int]sentTx{}, other.damage
+	for _, n := range other.notes {
 		switch n.Status {
 		case api.StatusSucceeded:
+			if payment, noted := sent[n.Payment]; noted {
+				sent[n.Payment] = sentTx{payment.Tx, n.Height}
+			}
 		case api.StatusUnknown:
 			tx, err := chain.ParseTx(b.order.Network, n.Signed)
 			// All of a batch's transactions agree in these. Another network's has another id.
 			if err == nil && (tx.ID != n.ID || tx.Sender != b.order.From || tx.Memo != b.order.Memo) {
 				return nil, nil
 			}
-			sent[n.Payment], damage = tx, errors.Join(damage, err)
+			sent[n.Payment], damage = sentTx{Tx: tx}, errors.Join(damage, err)
 		default:
 			delete(sent, n.Payment)
 		}
@@ -163,7 +170,7 @@ func (b *Batch) readSent(ctx context.Context, path string) (map[int]*chain.Tx, e
 }
 
 // rowPaidBy returns the due row that a batch's transaction pays, or nil, and the currency of the transaction's ledger.
-func (k *comparison) rowPaidBy(tx *chain.Tx, currencyOf func(chain.LedgerID) (chain.Asset, error)) (*Payment, chain.Asset, error) {
+func (k *comparison) rowPaidBy(tx sentTx, currencyOf func(chain.LedgerID) (chain.Asset, error)) (*Payment, chain.Asset, error) {
 	paid, named, err := paymentOf(tx.Operations[0])
 	p := k.rows[paid]
 	if err != nil || p == nil {
@@ -183,7 +190,7 @@ func (k *comparison) rowPaidBy(tx *chain.Tx, currencyOf func(chain.LedgerID) (ch
 	}
 	counts := currency == k.order.Currency && asset == k.order.Asset
 	if asset == currency && k.order.mayCopy(currency) {
-		counts, err = k.origin.mayInclude(tx.Ledger, client.ValidFrom(tx.ID))
+		counts, err = k.origin.mayInclude(tx)
 	}
 	if !counts {
 		return nil, 0, err

@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,13 +39,14 @@ type record struct {
 
 const (
 	journalFile = "journal"
+	sentFile    = "sent"
 	// lockPoll spaces the tries for a lock that another process holds.
 	lockPoll = 100 * time.Millisecond
 )
 
 // openRecord returns a batch's record and its notes, once no other process has it open.
 func openRecord(ctx context.Context, path string) (_ *record, _ []note, err error) {
-	r := &record{sentPath: filepath.Join(path, "sent")}
+	r := &record{sentPath: filepath.Join(path, sentFile)}
 	for r.dir, err = disk.OpenDir(path); errors.Is(err, disk.ErrLocked); r.dir, err = disk.OpenDir(path) {
 		if !sleep.For(ctx, lockPoll) {
 			return nil, nil, context.Cause(ctx)
@@ -57,22 +59,48 @@ func openRecord(ctx context.Context, path string) (_ *record, _ []note, err erro
 	if r.journal, texts, err = disk.OpenJournal(r.dir, journalFile); err != nil {
 		return nil, nil, errors.Join(err, r.dir.Close())
 	}
-	notes := make([]note, len(texts))
-	for i, text := range texts {
-		if err := json.Unmarshal(text, &notes[i]); err != nil {
-			return nil, nil, errors.Join(fmt.Errorf("the record of the batch in %s cannot be read: %w", path, err), r.close())
-		}
+	notes, err := parseNotes(path, texts)
+	if err != nil {
+		return nil, nil, errors.Join(err, r.close())
 	}
 	return r, notes, nil
 }
 
-// isInUse reports whether openRecord would have to wait.
-func isInUse(path string) bool {
-	dir, err := disk.OpenDir(path)
-	if err == nil {
-		err = dir.Close()
+func parseNotes(path string, texts [][]byte) ([]note, error) {
+	notes := make([]note, len(texts))
+	for i, text := range texts {
+		if err := json.Unmarshal(text, &notes[i]); err != nil {
+			return nil, fmt.Errorf("the record of the batch in %s cannot be read: %w", path, err)
+		}
 	}
-	return errors.Is(err, disk.ErrLocked)
+	return notes, nil
+}
+
+// A reading is another batch's notes, and why some may be missing.
+type reading struct {
+	notes  []note
+	damage error
+}
+
+// readRecord waits for a batch that is running.
+func readRecord(ctx context.Context, path string) (reading, error) {
+	r, notes, err := openRecord(ctx, path)
+	if err != nil {
+		return reading{}, err
+	}
+	return reading{notes, r.checkWhole()}, r.close()
+}
+
+// peekRecord returns what a batch has noted so far, even if it is running.
+func peekRecord(path string) (reading, error) {
+	// This comes first, since it is written after the journal.
+	sent, unsized := readSentSize(filepath.Join(path, sentFile))
+	texts, size, err := disk.PeekJournal(filepath.Join(path, journalFile))
+	if err != nil {
+		return reading{}, fmt.Errorf("the record of the batch in %s cannot be read: %w", path, err)
+	}
+	notes, err := parseNotes(path, texts)
+	return reading{notes, cmp.Or(unsized, checkSize(size, sent))}, err
 }
 
 // resume opens a batch's record, and brings its payments up to what earlier runs have noted.
@@ -97,14 +125,26 @@ func resume(ctx context.Context, path string, network chain.Hash, payments []Pay
 }
 
 func (r *record) checkWhole() error {
-	sent, err := home.ReadJSON[int64](r.sentPath)
-	switch {
+	sent, err := readSentSize(r.sentPath)
+	return cmp.Or(err, checkSize(r.journal.Size(), sent))
+}
+
+func readSentSize(path string) (int64, error) {
+	switch sent, err := home.ReadJSON[int64](path); {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err == nil && r.journal.Size() < *sent:
+		return 0, nil
+	case err != nil:
+		return 0, err
+	default:
+		return *sent, nil
+	}
+}
+
+func checkSize(size, sent int64) error {
+	if size < sent {
 		return errors.New("it has lost payments that were sent")
 	}
-	return err
+	return nil
 }
 
 func (n *note) apply(network chain.Hash, payments []Payment) (err error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 )
 
 // journalMark is the first record of every journal, and names the format's version.
@@ -53,6 +54,29 @@ func (j *Journal) recover() (records [][]byte, err error) {
 	if _, err := io.ReadFull(io.NewSectionReader(j.file, 0, size), rest); err != nil {
 		return nil, err
 	}
+	if records, err = j.parse(rest); err != nil {
+		return nil, err
+	}
+	return records, CutTo(j.file, j.size)
+}
+
+// PeekJournal returns the whole records of a journal that another process may be writing, and their size. It changes nothing.
+func PeekJournal(path string) (records [][]byte, size int64, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxJournalBytes))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, 0, err
+	}
+	var j Journal
+	records, err = j.parse(data)
+	return records, j.size, err
+}
+
+// parse moves size past each sound record.
+func (j *Journal) parse(rest []byte) (records [][]byte, _ error) {
 	for len(rest) >= lengthBytes {
 		end := lengthBytes + int64(binary.BigEndian.Uint32(rest)) + ChecksumBytes
 		if end > int64(len(rest)) {
@@ -69,7 +93,7 @@ func (j *Journal) recover() (records [][]byte, err error) {
 		}
 		rest, j.size = rest[end:], j.size+end
 	}
-	return records, CutTo(j.file, j.size)
+	return records, nil
 }
 
 // Append adds records with one write and one flush. A crash meanwhile may keep only the first few.
