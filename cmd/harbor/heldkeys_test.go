@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,32 @@ func TestARestartStopsAtANodeThatComesBackUnableToSign(t *testing.T) {
 	s.refused("harbor validator restart", "the node of quill came back unable to sign")
 	output, _ := s.try("harbor validator status --json")
 	require.Regexp(t, fmt.Sprintf(`"pid":%d\b`, later), output, "the later ledger's node runs on")
+}
+
+func TestAKeyPreparedBesideAWrongOneIsWrittenBack(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --consumers 0 --set block_interval=200ms --detach")
+	h := devnet.ValidatorHome(s.home, "v1")
+	first, second := h.Path("signing", "1.key"), h.Path("signing", "2.key")
+	right := readText(first)
+	s.run("harbor devnet down")
+	flipKey(t, first)
+	s.start("harbor devnet up")
+	awaitWrongKey := func() {
+		eventually(t, "the node reports a wrong key", func() bool {
+			output, _ := s.try("harbor validator status v1 --json")
+			return strings.Contains(output, `"wrong_key":true`)
+		})
+	}
+	awaitWrongKey()
+	s.run("harbor validator rotate-key v1 --prepare")
+	awaitWrongKey()
+	prepared := readText(second)
+	require.NotEmpty(t, prepared)
+
+	// The right key can still take the wrong one's place.
+	require.NoError(t, os.Remove(second))
+	require.NoError(t, os.WriteFile(first, []byte(right), 0o600))
+	s.run("harbor validator restart v1")
+	require.Equal(t, []string{right, prepared}, []string{readText(first), readText(second)})
 }

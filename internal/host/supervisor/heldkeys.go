@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/home"
 )
@@ -50,9 +51,7 @@ func (s *supervisor) keepKeys(ctx context.Context) error {
 // unstored returns the keys that a ledger's node started with, and would not start with now.
 func (s *supervisor) unstored(l *ledger) []signingKey {
 	stored, _ := readSigningKeys(s.Home) // A node starts with none of them if one cannot be read.
-	return slices.DeleteFunc(slices.Clone(l.keys), func(held signingKey) bool {
-		return slices.ContainsFunc(stored, func(k signingKey) bool { return k.key.Public() == held.key.Public() })
-	})
+	return slices.DeleteFunc(slices.Clone(l.keys), func(held signingKey) bool { return hasKey(stored, held.key.Public()) })
 }
 
 // forgetSpentKeys lets go of the keys that ledgers are seen to have done with, so that one which the operator
@@ -61,8 +60,11 @@ func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 	published, unread := s.published(ctx)
 	_ = each(ledgers, func(_ int, l *ledger) error {
 		switch report := l.state().process.ask(ctx); {
-		case l.retired.Load() != nil, report != nil && (report.Ended || report.WrongKey):
+		case l.retired.Load() != nil, report != nil && report.Ended:
 			l.keys = nil
+		case report != nil && report.WrongKey:
+			// One of them may have been prepared, and be published at any time.
+			l.keys = s.notInTheWay(l.keys, published.Key)
 		case report != nil && unread == nil && report.ProviderHeight >= published.KeySince:
 			// The newest comes first, and one that is newer than the published key awaits its own publication.
 			inUse := slices.IndexFunc(l.keys, func(held signingKey) bool { return held.key.Public() == published.Key })
@@ -70,6 +72,28 @@ func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 		}
 		return nil
 	})
+}
+
+// notInTheWay returns the held keys that a node would start with if they were written back. It leaves out one whose
+// place the operator has given to another, or that would keep a node from reading the published key.
+func (s *supervisor) notInTheWay(held []signingKey, published chain.PublicKey) (kept []signingKey) {
+	stored, _ := readSigningKeys(s.Home)
+	for _, key := range held {
+		next := stored
+		if !slices.ContainsFunc(stored, func(k signingKey) bool { return k.number == key.number }) {
+			next = append(slices.Clone(stored), key)
+			slices.SortFunc(next, func(a, b signingKey) int { return cmp.Compare(b.number, a.number) })
+			next = next[:min(len(next), keysRead)]
+		}
+		if hasKey(next, key.key.Public()) && (hasKey(next, published) || !hasKey(stored, published)) {
+			kept, stored = append(kept, key), next
+		}
+	}
+	return kept
+}
+
+func hasKey(keys []signingKey, public chain.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(k signingKey) bool { return k.key.Public() == public })
 }
 
 // published is self, if the provider's node answers at once.

@@ -46,6 +46,9 @@ func SigningKeys(h home.Home) (keys []chain.PrivateKey, _ error) {
 	return keys, err
 }
 
+// keysRead is how many of the newest keys a node starts with.
+const keysRead = 2
+
 // A signingKey is a key with the number of its file.
 type signingKey struct {
 	number int
@@ -66,7 +69,7 @@ func readSigningKeys(h home.Home) ([]signingKey, error) {
 		case err != nil:
 			return nil, err
 		default:
-			if keys = append(keys, signingKey{number, key}); len(keys) == 2 {
+			if keys = append(keys, signingKey{number, key}); len(keys) == keysRead {
 				return keys, nil
 			}
 		}
