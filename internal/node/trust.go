@@ -38,8 +38,8 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 	if c.Genesis.Ledger == chain.ProviderID {
 		held, err := blocks.Ancestors(checkpoint.ProviderHeight, 1)
 		if err == nil && held[0].NextSigners != checkpoint.Set.Hash() {
-			return 0, fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so one is from a false history; "+
-				"if you trust the checkpoint, empty the data folder of every ledger", checkpoint.ProviderHeight, c.Dir)
+			return 0, fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so the profile is damaged or one is from a false history; "+
+				"first move profile.json aside and run `harbor network join` with a file that you trust, and only if this remains, empty the data folder of every ledger", checkpoint.ProviderHeight, c.Dir)
 		}
 	}
 	vouchedAt = checkpoint.Time

@@ -21,6 +21,9 @@ func (s *supervisor) keepProfile() (*client.Profile, error) {
 	s.profiling.Lock()
 	defer s.profiling.Unlock()
 	profile, damage := s.Home.Profile()
+	if damage == nil && s.profile != nil && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
+		damage = fmt.Errorf("its checkpoint has other validators for provider block %d than it had", profile.Checkpoint.ProviderHeight)
+	}
 	if damage == nil {
 		s.profile = profile
 		return profile, nil
@@ -36,8 +39,13 @@ func (s *supervisor) keepProfile() (*client.Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be read, nor written back: %w", s.Home.ProfilePath(), err)
 	}
-	s.Log.Warn("the profile could not be read, and has been written back; what was there is in profile.json"+damagedExtension, "cause", damage)
+	s.Log.Warn("the profile was lost or damaged, and has been written back; what was there is in profile.json"+damagedExtension, "cause", damage)
 	return s.profile, nil
+}
+
+// contradicts reports whether a checkpoint was altered in place. A new one, as from a join, has another height.
+func contradicts(now, before light.Checkpoint) bool {
+	return now.Network == before.Network && now.ProviderHeight == before.ProviderHeight && now.Set.Hash() != before.Set.Hash()
 }
 
 // guardProfile is keepProfile where nobody waits for the answer.
@@ -95,6 +103,8 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 		return err
 	}
 	learned := c.Profile()
+	// An alteration shows only against the checkpoint that was last read.
+	defer s.guardProfile()
 	return s.Home.EditProfile(func(stored *client.Profile) {
 		stored.Merge(learned)
 		shorten(stored)
