@@ -14,7 +14,7 @@ import (
 type Cursor struct {
 	Height uint64
 	Index  uint32
-	// Ledger is the consumer that the place is on. With 0, it is whichever ledger is being read, unless OnProvider is set.
+	// Ledger is the consumer that the place is on. With 0, the place is on the provider, or is any ledger's start.
 	Ledger chain.LedgerID
 	// OnProvider tells the provider's id, which is 0, from none. Its text form is "@0".
 	OnProvider bool
@@ -25,6 +25,8 @@ func cursorOn(ledger chain.LedgerID, height uint64, index uint32) Cursor {
 }
 
 func (c Cursor) hasID() bool { return c.Ledger != 0 || c.OnProvider }
+
+func (c Cursor) isStart() bool { return c.Height <= 1 && c.Index == 0 }
 
 func (c Cursor) String() string {
 	if !c.hasID() {

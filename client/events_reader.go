@@ -98,27 +98,15 @@ func (r *eventReader) pause(ctx context.Context, cause error) error {
 // ledgerOf returns the ledger that a cursor is on.
 func (l *Ledger) ledgerOf(ctx context.Context, cursor Cursor) (*Ledger, error) {
 	switch {
-	case !cursor.hasID() && cursor != Cursor{} && l.byName:
-		return l, l.checkNameIsItsOwn(ctx, cursor)
+	case !cursor.hasID() && !cursor.isStart() && l.domain.Ledger != chain.ProviderID:
+		// Release 0.2.0 wrote the provider's cursors without an id, and nothing else tells them from a consumer's.
+		return nil, fmt.Errorf("cursor %v has no ledger's id, so it may be the provider's; add the id of the ledger that it is from, as in %[1]v@%d", cursor, l.domain.Ledger)
 	case !cursor.hasID():
 		return l, l.liftDoubt(ctx)
 	case cursor.Ledger != l.domain.Ledger:
 		return l.withoutDoubt().relative(ctx, cursor)
 	}
 	return l.withoutDoubt(), nil
-}
-
-// checkNameIsItsOwn refuses a cursor without an id if it could be that of another ledger of the name.
-func (l *Ledger) checkNameIsItsOwn(ctx context.Context, cursor Cursor) error {
-	others, err := l.namesakesSince(ctx, 0)
-	switch {
-	case err != nil:
-		return fmt.Errorf("cursor %v has no ledger's id, so the provider must say whether another had the name %s: %w", cursor, l.name, err)
-	case len(others) > 0:
-		return fmt.Errorf("cursor %v has no ledger's id, and ledgers %d and %d have both had the name %s; add the id of the one that it is from, as in %[1]v@%[2]d",
-			cursor, others[0].ID, l.domain.Ledger, l.name)
-	}
-	return nil
 }
 
 // relative returns the ledger of a cursor, if it is of the same line.

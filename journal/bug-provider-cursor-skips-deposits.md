@@ -9,7 +9,12 @@
 **Fix.** Both clients write `@0` and tell it from a missing id. Go's `Cursor` and the API's have a new flag, `OnProvider`, and a consumer's node refuses a cursor that has it.
 Making `ledger_id` optional would have changed its type in generated code.
 
+That left the provider's cursors that 0.2.0 had stored. Release 0.2.0 gave every consumer's cursor an id, so both clients now refuse one without an id on a consumer, unless it is the start.
+This replaces the check of whether another ledger had had the name. Comparing the place with both ledgers' blocks cannot work: a page's cursor, such as `8:0`, is a place on every ledger that is so high.
+
 **Test.** `TestTheProvidersCursorServesOnlyThere`, `TestAConsumerRefusesTheProvidersCursor`, and "the provider's cursor is refused on a consumer" in TypeScript.
 
-**Cost.** The provider's cursors are two characters longer. One that was stored without an id still serves on any ledger, since nothing tells it from a consumer's of that form; it is
-replaced at the next event.
+**Cost.** The provider's cursors are two characters longer. A consumer's cursor from 0.1.0, or one written by hand, needs `@` and the id, as the refusal says.
+
+**Left open.** A node's `StreamEvents` still takes a cursor without an id. The manual of 0.2.0 let a caller store only the height and the index, and such a program would break when
+someone else upgraded a node. The provider still takes a consumer's cursor from 0.1.0.

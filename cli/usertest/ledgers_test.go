@@ -116,7 +116,7 @@ func giveBadInput(sh shell) {
 		"settings vote trust_period=1h --from v0":                 "trust_period",
 		"events --ledger quill --after yesterday":                 "not a cursor",
 		`tx call pay {"amout":1} --ledger quill --from alice`:     `field "amout": there is no such field; their form is {"to": address, "amount": uint64}`,
-		"events --ledger quill --after 999999:1":                  "past the newest block",
+		"events --ledger quill --after 999999:1@1":                "past the newest block",
 		"query weather --ledger tessel":                           "it has balance, supply, harbor-assets, harbor-transfer, harbor-credit, item, items",
 		"evidence submit " + sh.file(`{"first": 1}`):              "not evidence",
 		"receipt verify " + os.DevNull:                            "not a receipt",

@@ -5,7 +5,7 @@ import { formatAddress, parseAddress } from "./chain/address.js";
 import { UnreachableError } from "./errors.js";
 import type { Block } from "./history.js";
 import type { Lineage, Takeover } from "./lineage.js";
-import { askUnlessLive, briefly, findState, NamePassedError, newestOf, opinions, type Source } from "./newest.js";
+import { askUnlessLive, findState, NamePassedError, newestOf, opinions, type Source } from "./newest.js";
 import { type Attempt, waitMs } from "./nodes.js";
 import { cursorAt, type PlacedEvent, placeEvents } from "./placed.js";
 
@@ -187,21 +187,12 @@ async function startOf(asked: Source, lineage: Lineage, { after = "0:0", signal 
   if (source !== asked && (await lineage.currencyOf(source, signal)) !== (await lineage.currencyOf(asked, signal))) {
     throw new RangeError(`cursor ${after} is from ledger ${id}, which has another currency than ledger ${asked.id}`);
   }
-  if (id === undefined && height > 0) await checkNameIsItsOwn(asked, lineage, after, signal);
+  // Release 0.2.0 wrote the provider's cursors without an id, and nothing else tells them from a consumer's.
+  if (id === undefined && asked.id !== 0 && (height > 1 || index > 0)) {
+    throw new RangeError(
+      `cursor ${after} has no ledger's id, so it may be the provider's; ` +
+        `add the id of the ledger that it is from, as in ${after}@${asked.id}`,
+    );
+  }
   return { source, height: Math.max(height, 1), passed: height > 0 ? index : 0 };
-}
-
-/** Refuses a cursor without an id if it could be that of an earlier ledger of the name. */
-async function checkNameIsItsOwn(source: Source, lineage: Lineage, cursor: string, signal?: AbortSignal) {
-  const { id, name, nodes, history } = source;
-  if (id === 0) return;
-  const genesis = await briefly((brief) => nodes.ask((attempt) => history.genesis(attempt), brief), signal);
-  // A founding ledger is the first of its name, and so can be read while the provider is down.
-  if (genesis?.providerHeight === 0n) return;
-  const earlier = (await lineage.relativesOf(source, signal)).namesakes.find((other) => other < id);
-  if (!earlier) return;
-  throw new RangeError(
-    `cursor ${cursor} has no ledger's id, and ledgers ${earlier} and ${id} have both had the name ${name}; ` +
-      `add the id of the one that it is from, as in ${cursor}@${earlier}`,
-  );
 }

@@ -107,7 +107,7 @@ test("a name means the successor, also to an old profile, and a cursor keeps its
   assert.deepEqual([tessel.domain.ledger_id, retired.domain.ledger_id, retired.name], [3, 2, "tessel"]);
   assert.deepEqual(await read(tessel, { after: "0:0@2" }), followed);
   assert.deepEqual(await read(tessel, { after: followed[0]?.cursor }), followed.slice(1));
-  await assert.rejects(read(tessel, { after: "5:0" }), /ledgers 2 and 3 have both had the name tessel/);
+  await assert.rejects(read(tessel, { after: "5:0" }), /has no ledger's id/);
   await assert.rejects(read(tessel, { after: "5:0@1" }), /another currency/);
   await assert.rejects(read(tessel, { after: "9999:0@2" }), /what followed was undone/);
 });
@@ -120,7 +120,7 @@ test("nodes cannot name a false successor", async () => {
 test("nodes cannot keep quiet about a successor or a namesake", async () => {
   const quiet = () => misled(profile.providers, { successor: undefined, namesakes: [] });
   assert.deepEqual(await read(await quiet().ledger(2)), followed);
-  await assert.rejects(read(await quiet().ledger(3), { after: "5:0" }), /both had the name/);
+  assert.equal((await quiet().ledger("tessel")).domain.ledger_id, 3);
 });
 
 /** Returns a client to which the provider's nodes give no answer for as long as `isSilent` says. */
@@ -172,6 +172,7 @@ test("the provider's cursor is refused on a consumer, and one that was stored wi
   const provider = await client.ledger(0);
   const after: string = (await provider.events().next()).value?.cursor;
   await assert.rejects(read(await client.ledger(1), { after }), /another currency/);
+  await assert.rejects(read(await client.ledger(1), { after: "2:0" }), /may be the provider's/);
   for (const stored of [after, "2:0"]) {
     assert.equal((await provider.events({ after: stored }).next()).value?.cursor, "3:0@0");
   }
