@@ -10,7 +10,8 @@
 
 They go by name, not as seeds. So a node dials nobody outside its set, a link that exists costs no dial, and a member that has rotated its key or left the provider's set is still found. Restarting a node without peers, the other suggestion, would have needed a timer, and skips rounds.
 
-**Test.** `TestAMemberIsAlsoDialledWhereTheProviderNowHasIt` fails without the node's part. No test fails without the supervisor's: `TestAHaltedConsumerResumesThoughAllItsValidatorsHaveMoved` passes
-with the fix, but passed without it too, for a reason that was not traced. The tester's script now sees Quill resume.
+**Test.** `TestAMemberIsAlsoDialledWhereTheProviderNowHasIt` fails without the node's part. `TestAHaltedConsumerResumesThoughAllItsValidatorsHaveMoved` fails without the supervisor's.
+At first it passed either way, because it waited for the state `running`. Without the fix, the status said `running` at height 25, and 8 s later the height was still 25: a node says `halted` only once it has
+caught up, and `stalled` only some seconds after its start, and the move had just restarted it. The test now waits for a block that has the moves, and makes a payment. The tester's script now sees Quill resume.
 
 **Cost.** One more list of validators at each look of a supervisor, and about 6 KB in each order among 150. The move of a validator that has left the set is noticed only at the slow look, within ten minutes. A node without a supervisor is not told. `validator update` can still wait two minutes for a halted consumer's node and then fail with the move done, while too few peers are in reach.

@@ -89,8 +89,11 @@ func TestAHaltedConsumerResumesThoughAllItsValidatorsHaveMoved(t *testing.T) {
 			return err == nil && link.Close() == nil && sh.json("validator show " + devnet.Name(i))["address"] == host.Peer.At(0)
 		})
 	}
+	moved := sh.newest("provider").ProviderHeight
 	sh.control(supervisor.Control.ResumeRelay, "quill")
-	sh.awaitState("quill", "running")
+	// For some seconds after its restart a node without peers says "running". Only a block shows a quorum.
+	sh.await("quill has applied the moves", func() bool { return sh.newest("quill").ProviderHeight >= moved })
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
 }
 
 func TestEvidenceIsSubmittedThoughTheHorizonHasPassedItsAnchor(t *testing.T) {
