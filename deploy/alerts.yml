@@ -84,6 +84,14 @@ groups:
           summary: "{{ $labels.ledger }}: the node reports a problem, such as its key running on two hosts."
           action: "`harbor validator status` says what it is."
 
+      - alert: HarborProviderUnread
+        expr: harbor_provider_unread == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The supervisor cannot read the provider, so no new ledger gets a node."
+          action: "`harbor validator status` gives the cause. Put that right, or run `harbor validator restart --at now`."
+
       - alert: HarborFallingBehind
         expr: harbor_network_height - harbor_height > 30 unless harbor_retired == 1
         for: 10m

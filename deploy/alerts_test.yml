@@ -96,6 +96,19 @@ tests:
         eval_time: 10s
         exp_samples:
           - { labels: '{alertname="HarborWrongSigningKey"}', value: 1 }
+  - name: a supervisor that cannot read the provider pages once that lasts
+    interval: 10s
+    input_series:
+      - series: 'harbor_provider_unread{ledger="provider"}'
+        values: '1 1 0 1+0x60'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="HarborProviderUnread"}', value: 1 }
   - name: a stuck handler is no lost quorum
     interval: 10s
     input_series:

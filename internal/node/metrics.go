@@ -146,6 +146,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		emit(prometheus.CounterValue, count.Name+"_total", count.Help, float64(count.Value))
 	}
 	if head.Domain.Ledger == chain.ProviderID {
+		flag("provider_unread", "Whether the supervisor's last read of this node failed, though the node is at work.", g.isUnread.Load())
 		gauge("horizon", "The provider height up to which withdrawals are paid.", float64(head.MaturedThrough))
 		g.collectHolders(out)
 		return

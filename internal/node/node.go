@@ -104,6 +104,7 @@ type Node struct {
 	// newest is the head as last announced, so that no receipt waits for the hold on the engine.
 	newest     atomic.Pointer[ledger.Head]
 	retirement atomic.Pointer[Retirement]
+	isUnread   atomic.Bool
 	// verifying admits one batch of signatures at a time, and delivering one packet or piece of evidence,
 	// so that a flood leaves consensus its share.
 	verifying, delivering sync.Mutex
@@ -275,6 +276,9 @@ func (n *Node) Block(keys []chain.PublicKey) { n.mesh.Block(keys) }
 func (n *Node) Locate(addresses map[string]string) {
 	n.with(func(e *engine.Engine) { e.Locate(addresses) })
 }
+
+// NoteUnread sets whether the supervisor's reads of this node fail, for the metrics.
+func (n *Node) NoteUnread(isUnread bool) { n.isUnread.Store(isUnread) }
 
 // Done is closed when the node can go no further, or has been closed.
 func (n *Node) Done() <-chan struct{} { return n.done }

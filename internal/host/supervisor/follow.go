@@ -58,11 +58,13 @@ func (s *supervisor) follow(ctx context.Context) {
 
 // noteLook keeps a failure for the status. One that the provider's node explains, by being down or behind, shows there already.
 func (s *supervisor) noteLook(ctx context.Context, failure error) {
+	p := s.all()[0].state().process
 	if failure != nil {
-		if report := s.all()[0].state().process.ask(ctx); report == nil || !report.CaughtUp || report.Stalled {
+		if report := p.ask(ctx); report == nil || !report.CaughtUp || report.Stalled {
 			failure = nil
 		}
 	}
+	p.tellUnread(failure != nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unread == nil {

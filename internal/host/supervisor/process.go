@@ -25,6 +25,8 @@ type order struct {
 	Reached uint64 `json:"reached,omitempty"`
 	// Addresses is where the provider has each validator, by name.
 	Addresses map[string]string `json:"addresses,omitempty"`
+	// Unread means that the supervisor cannot read this node, which is the provider's.
+	Unread bool `json:"unread,omitempty"`
 	// Machine is what the node shares its cores with.
 	Machine flow.Machine `json:"machine,omitzero"`
 	// Questions are those still open. A node answers each once.
@@ -125,6 +127,19 @@ func (p *process) retire(reached uint64) {
 	defer p.mu.Unlock()
 	p.want.Retired, p.want.Reached = true, reached
 	p.unsent.Ring()
+}
+
+// tellUnread has the provider's node serve the metric, since a supervisor serves none.
+func (p *process) tellUnread(unread bool) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.want.Unread != unread {
+		p.want.Unread = unread
+		p.unsent.Ring()
+	}
 }
 
 // awaitObeyed returns once an order is in force, or the process or ctx has ended.

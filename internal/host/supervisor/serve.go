@@ -62,6 +62,7 @@ func (s Site) serve(parent *child.Link) error {
 			}
 			running.Block(next.Blocked)
 			running.Locate(next.Addresses)
+			running.NoteUnread(next.Unread)
 			cores.hear(next.Machine)
 			for _, q := range next.Questions {
 				if q.ID > taken {
