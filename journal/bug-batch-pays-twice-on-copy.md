@@ -6,7 +6,8 @@
 
 **Cause.** Batches were compared only within one currency. A ledger that never dealt with others is succeeded by a copy, which has the balances under a currency of its own.
 
-**Fix.** `CheckOverlap` also counts a payment in another ledger's own currency if that ledger is retiring or retired, and this currency launched after the payment became valid.
+**Fix.** `CheckOverlap` also counts a payment in an older ledger's own currency, if this currency launched after the payment. The first fix counted only ledgers that were retiring or retired.
+But a running ledger can be exported too, and there the batch paid again, as a test then showed.
 Nothing records what a copy is a copy of, or from which height, so the run refuses and does not skip rows. A ledger's own genesis clears it without the provider if it is older
 than the payment. Otherwise the provider's silence is a refusal.
 
@@ -14,9 +15,15 @@ than the payment. Otherwise the provider's silence is a refusal.
 | --- | --- |
 | Count only ledgers of the same name | The manual's own example launches `mint`'s export as `mint2` |
 | Remember exports in the home | The payer is seldom the one who exports |
-| Count every ledger that is older | The same airdrop on a second ledger would be refused while the first runs on |
+| Count only ledgers that have ended | It spared the same airdrop on a second ledger, and paid twice on a copy of a running one. A refusal costs only another memo |
+| Look for the payee in the first state | One who had spent the payment before the export is not there, and was paid all the same |
 
-**Test.** `TestALedgerThatMayBeACopyDoesNotPayItsSourcesRowsAgain`, with the journals of both releases.
+Counting running ledgers needed two more changes. A transaction is valid from about a minute before it is signed, so a batch that was paid just after a launch would have been refused
+on the new ledger. If the launch falls within a saved transaction's life, its block's proven time now decides, and without that proof it counts. And a batch would again have
+[waited for one on another ledger](bug-batch-waits-for-other-ledger.md), so such a journal is read without its lock. That is sound because no copy has what is paid after its launch.
 
-**Cost.** Rows that were paid on a ledger that has since ended need another memo on any newer ledger, even an unrelated one. A copy of a ledger that still runs is not
-recognised, and the batch pays there again, in the copy's currency. A run reads the journals of older currencies with its sender and memo, and waits for such a batch if it is running.
+**Test.** `TestALedgerThatMayBeACopyDoesNotPayItsSourcesRowsAgain`, with the journals of both releases, and `TestABatchDoesNotWaitForOneOnALedgerThatItMayBeACopyOf`. Both failed under the first fix.
+`TestAPaymentSavedJustAfterALaunchIsNotInItsFirstState` covers the block's time.
+
+**Cost.** Rows that were paid on any ledger need another memo on one that launches later, even an unrelated one. A run reads the journals of older currencies with its sender and memo.
+The comparison is between two ledgers' clocks, so it trusts that an export, a launch and its approval take longer than those differ.

@@ -6,7 +6,7 @@ Found by an independent tester (a model), who was breaking the fixes for batches
 
 **Cause.** [The check for copies](bug-batch-pays-twice-on-copy.md) read the record of every batch on an earlier ledger, and waited for its lock. Only then did it ask whether this ledger could be a copy of that one.
 
-**Fix.** If the other record is in use, the question comes first. Always asking first would have made batches with no row in common depend on the provider. A batch still waits, without a message, for one on a ledger that it may be a copy of.
+**Fix.** The other record is read without its lock. The first fix asked the question first if the record was in use, and still waited for a ledger of which this may be a copy. Once running ledgers counted as sources, that was every older one.
 
 **Test.** `TestABatchDoesNotWaitForOneOnALedgerThatItCannotBeACopyOf` in `internal/host/payouts`.
 

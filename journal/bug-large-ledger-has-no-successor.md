@@ -14,4 +14,4 @@ The other way was to have each supervisor build the file from its own copy. That
 
 **Test.** `TestASuccessorOfAnySizeKeepsItsApplicationsVersion`, with the limit lowered to 64 KiB. For that, `firststate.MaxBytes` is a variable.
 
-**Cost.** `approve` holds the state in memory, as it did for its export. Files are still fetched only up to 4 GiB.
+**Cost.** `approve` holds the state in memory, as it did for its export. Files are [fetched up to 16 GiB](bug-state-over-1gib-cannot-be-fetched.md).

@@ -13,5 +13,7 @@ one from memory, and the next restart ended its last copy. With one validator of
 
 **Cost.** Deleting a prepared key does not call it off while the validator runs, since it comes back.
 
-**Left open (read, not run).** A node that reports a wrong key still has none of its keys guarded, so that the operator can put the right one in their place.
-A key prepared in that state is guarded only from the node's first start after the publication.
+**Beside a wrong key.** A node that reported a wrong key had none of its keys guarded, so that the operator could put the right one in their place. But `rotate-key --prepare` is the
+usual cure for a wrong key, and that key was lost in the same way. Now such a node's key is let go only if it is in the way: another has its file, two are above it, or writing it back would
+push the published key out of the newest two. Keeping only the newest was the first idea, and loses a key that was prepared before another.
+`TestAKeyPreparedBesideAWrongOneIsWrittenBack` failed without this, and `TestANodeWithTheWrongKeyKeepsThoseThatAreNotInTheWay` has the cases. A wrong key that is only deleted now comes back, so replace it.

@@ -18,8 +18,16 @@
 | The node's own deadline for answering an export | That of any call | Starts with the first part |
 
 **Test.** `TestASnapshotIsFetchedThoughItsChunksCannotAllBeKept`, `TestTheMostChunksFitWhateverTheKeys` (with one entry to a chunk), `TestTheLargestStateNeedsFewerChunksThanASnapshotMayHave` (arithmetic),
-`TestALimitThatNoSnapshotCouldHoldIsRefused` and `TestALargerLimitFromEarlierRulesIsLoweredAtTheMove`. No test in the project moves a gigabyte, and nothing was run at 8 GiB. The export's two waits, and going on
-past the format, have no test.
+`TestALimitThatNoSnapshotCouldHoldIsRefused` and `TestALargerLimitFromEarlierRulesIsLoweredAtTheMove`. The export's two waits, and going on past the format, have no test.
+
+Two more tests fill a ledger by transactions until it is at its limit, by default 4 MiB. Each was run once with `-state-mib`, on three shared cores and with values of 1,000 bytes:
+
+| Test | State | File | Chunks | Time, with the filling |
+| --- | --- | --- | --- | --- |
+| `TestAFullStateIsWrittenAsASnapshotAndRestoredFromItsChunks` | 8,191 MiB | 7,790 MiB | 31,076 | 114 s |
+| `TestAFullStateIsExported`, through the real server and client | 6,899 MiB | 6,561 MiB | 26,176 | 128 s |
+
+The export was the largest whose two files fit 15 GB of disk. Neither ran peer links, a successor's launch, or small values. The manual still gave 4 GiB for a successor's first state, which no code had any longer.
 
 **Cost.** A download begun by an earlier release is fetched again. An earlier release cannot read a snapshot whose manifest is over 2 MiB, which it could not have written either. A ledger that had voted for over 8 GiB loses that room.
 

@@ -30,4 +30,4 @@ The tip is a floor for a successor and never a ceiling.
   A ledger whose set was paid under version 3 has no tip. Validators' own copies still give both a successor.
 - A header below the tip needs a node for its ancestors. Validators stop a retired ledger's node when a new ledger takes its ports.
 - A validator that approves from another host compares with the nodes that answer and with the tip, and not with its own disk.
-- A state's file is fetched up to 4 GiB, though a vote can allow a larger state.
+- A state's file was fetched only up to 4 GiB, though a vote could allow a larger state. That is [mended](bug-state-over-1gib-cannot-be-fetched.md).
