@@ -280,7 +280,9 @@ func (e *Engine) takeOffer(p *peerset.Peer, m *wire.Vote, signer chain.PublicKey
 // judgeWay takes a final block, in whose round this node may have taken part. If it went by without the
 // node's transactions, or the node had to fetch it, its carrier is changed.
 func (e *Engine) judgeWay(block flow.Outcome, tookPart bool) {
-	passedOver := block.Saved == 0 && block.Spare > 0 && e.forwarder.HasSent(e.head.Height)
+	// What comes while a height is delayed goes to its next leader, but the block that was built before may still win.
+	builtAt := e.now() - e.agreedClock().Since(e.head.Time).Std()
+	passedOver := block.Saved == 0 && block.Spare > 0 && e.forwarder.HasSent(e.head.Height, builtAt)
 	if passedOver || !tookPart || e.height.round.block.State() != roundblock.Valid {
 		e.rider.Doubt()
 	}

@@ -96,9 +96,12 @@ func (f *Forwarder) OnFinal(height uint64, allowance flow.Allowance) {
 	f.via, f.allowance, f.backlogSent = nil, allowance, 0
 }
 
-// HasSent reports whether fresh transactions have gone to the leaders of a height.
-func (f *Forwarder) HasSent(height uint64) bool {
-	return slices.ContainsFunc(f.sent, func(b *batch) bool { return b.height == height && b.fresh > 0 })
+// HasSent reports whether fresh transactions that had come by some uptime have gone to the leaders of a height.
+func (f *Forwarder) HasSent(height uint64, by time.Duration) bool {
+	wasInTime := func(entry *mempool.Entry) bool { return entry.Arrived <= by }
+	return slices.ContainsFunc(f.sent, func(b *batch) bool {
+		return b.height == height && b.fresh > 0 && slices.ContainsFunc(b.entries, wasInTime)
+	})
 }
 
 // OnLinked sends again what an earlier link to the same validator may have lost.
