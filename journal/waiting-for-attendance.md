@@ -60,6 +60,7 @@ Where nobody asks, nothing waits. The default exam's calm and cut phases are the
 
 - Of the random exam's seeds 1 to 24, seed 23 now breaks its bound on waits: 6 of 557 transactions are late, with 2,332 ms against 2,044. The first guess was the long wait, which led to the rule on arrears, but that changed nothing.
   Its trace shows no long wait. The run parts from the old one by a millisecond 20 s earlier, and the late transactions meet a fresh cut. About one seed in a hundred broke that bound before; too few were run to compare the rates.
+  It was later traced to [an older fault](bug-overtaken-validator-not-told.md), which is fixed.
 - After a restart it attended nothing at 600 ms with blocks of 10 ms, or at 1,500 ms with blocks of 100 ms. Among four, 450 ms was already too far for blocks of 10 ms. A node fetches at most 32 blocks in a round trip, so it probably
   never catches up there. That was not traced. Nor does one attend whose flush is longer than the interval. The manual states both limits.
 - `Late` goes only over direct links. A validator that is both late and behind a cut from most leaders gets no long wait.

@@ -195,6 +195,10 @@ func (e *Engine) onVote(p *peerset.Peer, m *wire.Vote) error {
 	if m.Window > 0 && !m.Carried {
 		e.window.Hear(p, m.Window, e.now())
 	}
+	// Only the head's certificate is at hand. Whoever asks for an older one must learn that there are blocks to fetch.
+	if m.Subscribe && vote.Kind == chain.KindPrepare && vote.Height < e.head.Height && e.affords(p, peerset.CostOfAnswer) {
+		e.send(p, e.announcement())
+	}
 	current, err := e.atHeight(p, vote.Height)
 	tally := e.tallies.At(vote.Height)
 	switch {
