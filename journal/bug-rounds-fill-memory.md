@@ -19,4 +19,4 @@ An independent tester (a model) found it, in the area `stress`. With every clock
 
 **Not chosen.** Dropping voted blocks from before the lock's round, as was suggested. In such a stall there is no lock. And any block that a node prepared may have a certificate that it has not seen; if all dropped it, those who are locked on it could never go on.
 
-**Still open.** A stall in which some validators prepare each round's block still grows by one empty block a round, about 10 KB among 150. A faulty leader can still fill its own.
+**Still open.** A stall in which some validators prepare each round's block still [grows by one empty block a round](bug-stall-grows-empty-blocks.md). A faulty leader can still fill its own.

@@ -99,8 +99,13 @@ func (r *Rules) refuses(p *proposal) bool {
 
 // pace is how long the current round lasts at least. Some skips wait for no timeout, and with a third
 // of the power faulty or away they could run through rounds, a flush each, as fast as messages travel.
+// One with a proposal may come to last its whole timeout, since those who prepare that block must keep it.
 func (r *Rules) pace() time.Duration {
-	return min(paceStep*time.Duration(r.round-min(r.round, freeRounds)), slowestPace)
+	slowest := slowestPace
+	if r.current.proposal != nil {
+		slowest = max(slowest, r.timeout())
+	}
+	return min(paceStep*time.Duration(r.round-min(r.round, freeRounds)), slowest)
 }
 
 // skip sends skip once, and from then on repeats at growing intervals until the round ends.
