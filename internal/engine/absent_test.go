@@ -85,3 +85,20 @@ func TestAStallAmongManyNamesAllWhoAreFrozenInTime(t *testing.T) {
 		require.ElementsMatch(t, frozen, m.Status().Absent)
 	}
 }
+
+func TestAStallNamesInTimeHoweverManyFreezeAndWhenever(t *testing.T) {
+	const validators, watchers = 48, 8
+	c := newCluster(t, validators)
+	// More freeze during the stall, then so many that the rest are out of touch, and then some return.
+	for _, alive := range []int{30, 27, 12, watchers, 30} {
+		var frozen []string
+		for index := alive; index < validators; index++ {
+			frozen = append(frozen, ledgertest.Validator(index))
+		}
+		c.loses = func(l letter, _ *wire.Message) bool { return l.from >= alive || l.to >= alive }
+		c.pass(15 * time.Second)
+		for _, m := range c.members[:watchers] {
+			require.ElementsMatch(t, frozen, m.Status().Absent, "with %d alive", alive)
+		}
+	}
+}

@@ -188,8 +188,8 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 			ask = append(ask, p)
 		}
 		// While the round still has time, most who are unheard merely have nothing to say.
-		if alarm.Now >= h.rules.Due+gap && h.round.givesUpAt == 0 {
-			ask = append(ask, e.touch.Unheard(h.rules.Due, alarm.Now)...)
+		if stalled := e.stalled(); stalled || alarm.Now >= h.rules.Due+gap && h.round.givesUpAt == 0 {
+			ask = append(ask, e.touch.Unheard(h.rules.Due, alarm.Now, stalled)...)
 		}
 		if len(e.config.Keys) == 0 && len(e.peers.All()) < peerset.FollowerLinks/2 && e.stalled() {
 			e.dial()

@@ -34,8 +34,12 @@ type Peer struct {
 	HeardAt time.Duration
 	// AskedAt is when it was last asked where it stands, and OwesSince when it first left that unanswered, or 0.
 	AskedAt, OwesSince time.Duration
+	// PolledAt is when it was last asked only to see whether it is alive.
+	PolledAt time.Duration
 	// Claimed is the highest height that it has said it is at, or 0 before its first status.
 	Claimed uint64
+	// Greeting is the position in its first status.
+	Greeting chain.Position
 	// Rules and Current are from its last status.
 	Rules   uint32
 	Current bool

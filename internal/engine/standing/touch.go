@@ -53,6 +53,9 @@ const (
 	longestStall = 2 * time.Second
 	// youngHead is the age up to which a block shows by itself that the node is in touch.
 	youngHead = 3 * time.Second
+	// With a step a second and the wait for an answer, these name a frozen validator within 15 s.
+	pollEvery = 7 * time.Second
+	pollSteps = 4
 )
 
 // Progress takes a certificate that has brought the node to a height or a round of it, the age of its head, and
@@ -200,15 +203,23 @@ func (t *Touch) hearsEnough(height uint64) bool {
 	return set.IsOverThird(power)
 }
 
-// Unheard returns a few validators to ask that have not spoken since an overdue block was due. Watch would find
-// the frozen ones only by chance. Each is asked once, and none by a node that is out of touch.
-func (t *Touch) Unheard(due, now time.Duration) []*peerset.Peer {
-	if t.lost || !t.WholeSet {
+// Unheard returns some validators to ask that have not spoken since an overdue block was due, or for pollEvery.
+// Watch would find the frozen ones only by chance. Once the ledger has stalled, pollSteps calls reach them all.
+func (t *Touch) Unheard(due, now time.Duration, stalled bool) []*peerset.Peer {
+	if !t.WholeSet {
 		return nil
 	}
-	unheard := t.Peers.Spread(AskedAtOnce, func(p *peerset.Peer) bool { return p.HeardAt < due && p.OwesSince == 0 })
+	count, since := AskedAtOnce, max(due, now-pollEvery)
+	if stalled {
+		count = (t.Peers.Members().Len() + pollSteps - 1) / pollSteps
+	}
+	// Out of touch, Watch asks that many each second anyway.
+	if t.lost {
+		count = max(count-AskedAtOnce, 0)
+	}
+	unheard := t.Peers.Spread(count, func(p *peerset.Peer) bool { return max(p.HeardAt, p.AskedAt, p.PolledAt) < since })
 	for _, p := range unheard {
-		p.OwesSince = now
+		p.PolledAt, p.OwesSince = now, cmp.Or(p.OwesSince, now)
 	}
 	return unheard
 }
