@@ -112,10 +112,11 @@ func PartDigest(domain Domain, word []byte) Hash {
 }
 
 // PositionDigest is what a validator signs to tell the process that drew a nonce how far it has got.
-func PositionDigest(domain Domain, nonce Hash, position Position) Hash {
+func PositionDigest(domain Domain, nonce Hash, position Position, lostData bool) Hash {
 	return hashOf("position", &struct {
 		Domain   Domain
 		Nonce    Hash
 		Position Position
-	}{domain, nonce, position})
+		LostData bool
+	}{domain, nonce, position, lostData})
 }

@@ -70,7 +70,7 @@ With three unreliable peers, 150 of 150 seeds then finished within a minute, aga
   set wipes its disks showed otherwise: those nodes are a quorum of the first set, and tell a wiped node that
   nothing has happened yet. It then answers from the genesis until it meets a later validator. It signs
   nothing that conflicts, and a client that passes its last height is not misled. The check therefore
-  holds only within the fault budget of the set that the node asks.
+  holds only within the fault budget of the set that the node asks. [Rule R5](bug-known-27-wiped-old-set-vouches.md) later cured this for nodes that know of their loss.
 
 ## Left as it is
 
@@ -78,5 +78,6 @@ With three unreliable peers, 150 of 150 seeds then finished within a minute, aga
   its slow blocks raise everyone's patience. In seed 30858 of an early version, with a fifth of the power,
   it made the blocks that it led take 3 to 5 s. Nothing punishes that.
 - If no validator of a node's own set offers a snapshot, strangers and newer validators weigh the same, so
-  one stranger can stall its restore. Blocks still come.
+  one stranger can stall its restore. Blocks still come. Since cured: without a validator's offer the sources take turns
+  (`TestStrangersFalseSnapshotsDoNotHideAnothersTrueOne`).
 - The timeout of a round with a proposal grows to 30 s, so recovery after a long-contested height can take that long.

@@ -30,6 +30,9 @@
 //	R3  Otherwise it signs only a skip, without waiting. Skips are never evidence.
 //	R4  If it knows that it has lost its disk, it gives itself no answer, and a quorum in R1 and R2 is
 //	    over two thirds of the others' power. That lasts until it flushes a height that they cleared.
+//	R5  In R1 and R2, at least a third of the power must have answered without knowing of a loss.
+//	R6  Under R4, a block's certificate answers for its signers, if the block's attendance was signed
+//	    after their answers by validators that meet R5 and make a quorum with this one.
 //
 // Its former self could reach a position only through a certificate from the position before, and
 // an honest member of any quorum signed that certificate and remembers it. So the node never signs

@@ -6,9 +6,16 @@ import (
 	"harbor/chain"
 )
 
+// An Answer is a position that the holder of a key stated after this node started.
+type Answer struct {
+	chain.Position
+	// Lost means that it knows that it has lost its data, so its former self may have been further.
+	Lost bool
+}
+
 // Recovery decides where a node that has just started, from a disk of any age, may sign.
 type Recovery struct {
-	answers map[chain.PublicKey]chain.Position
+	answers map[chain.PublicKey]Answer
 	// cleared is the last position found safe. A verdict is never carried to another height: a set
 	// that left long ago may since have wiped its disks, and would vouch for anything.
 	cleared chain.Position
@@ -19,9 +26,9 @@ type Recovery struct {
 
 // NewRecovery starts with the node's own disk as the answer of its own keys.
 func NewRecovery(own []chain.PublicKey, onDisk chain.Position) *Recovery {
-	r := &Recovery{answers: map[chain.PublicKey]chain.Position{}, own: own}
+	r := &Recovery{answers: map[chain.PublicKey]Answer{}, own: own}
 	for _, key := range own {
-		r.answers[key] = onDisk
+		r.answers[key] = Answer{Position: onDisk}
 	}
 	return r
 }
@@ -40,17 +47,34 @@ func (r *Recovery) Recovers(final uint64) bool {
 	return recovers
 }
 
-// OnAnswer takes a position that the holder of key stated after this node started.
-func (r *Recovery) OnAnswer(key chain.PublicKey, position chain.Position) {
-	if lowest, answered := r.answers[key]; !answered || position.Before(lowest) {
-		r.answers[key] = position
+// OnAnswer keeps a key's lowest answer, among its intact ones if it has given any.
+func (r *Recovery) OnAnswer(key chain.PublicKey, answer Answer) {
+	kept, answered := r.answers[key]
+	if !answered || kept.Lost && !answer.Lost || kept.Lost == answer.Lost && answer.Before(kept.Position) {
+		r.answers[key] = answer
 	}
 }
 
-// HasAnswered reports whether the holder of key has.
-func (r *Recovery) HasAnswered(key chain.PublicKey) bool {
-	_, answered := r.answers[key]
-	return answered
+// OnBlock applies R6 to a final block: its attendance, which parent signed, and its certificate, which set did.
+// An attendance that was signed after those signers' answers dates the block, and so every signature on it.
+func (r *Recovery) OnBlock(attendance *chain.Certificate, parent *chain.Set, commit *chain.Certificate, set *chain.Set) {
+	if !r.lostData || attendance == nil {
+		return
+	}
+	if t := r.weigh(parent, chain.Position{Height: attendance.Height}, attendance.Has); !parent.IsQuorum(t.intact+t.leftOut) || !meetsEveryQuorum(parent, t.intact) {
+		return
+	}
+	for seat, member := range set.Members() {
+		if commit.Has(seat) {
+			r.OnAnswer(member.Key, Answer{Position: commit.Position})
+		}
+	}
+}
+
+// AnswerOf returns what the holder of key has answered, if it has.
+func (r *Recovery) AnswerOf(key chain.PublicKey) (_ Answer, answered bool) {
+	answer, answered := r.answers[key]
+	return answer, answered
 }
 
 // Forget drops an answer, which bounds what strangers can make a node remember. It is always safe.
@@ -73,16 +97,27 @@ func (r *Recovery) MaySign(at chain.Position, set, previous *chain.Set) bool {
 
 // QuorumBefore reports whether a quorum of set answered with a position before limit.
 func (r *Recovery) QuorumBefore(set *chain.Set, limit chain.Position) bool {
-	var power, leftOut uint64
-	for _, member := range set.Members() {
-		if r.lostData && slices.Contains(r.own, member.Key) {
-			leftOut += member.Power
-		} else if answer, answered := r.answers[member.Key]; answered && answer.Before(limit) {
-			power += member.Power
+	t := r.weigh(set, limit, func(int) bool { return true })
+	isQuorum := 3*(t.intact+t.lost) > 2*(set.Power()-t.leftOut) // R4
+	return isQuorum && meetsEveryQuorum(set, t.intact)          // R5
+}
+
+func meetsEveryQuorum(set *chain.Set, power uint64) bool { return !set.IsQuorum(set.Power() - power) }
+
+// A turnout is the power that answered with a position before some limit, and the node's own if R4 leaves it out.
+type turnout struct{ intact, lost, leftOut uint64 }
+
+func (r *Recovery) weigh(set *chain.Set, limit chain.Position, counts func(seat int) bool) (t turnout) {
+	for seat, member := range set.Members() {
+		switch answer, answered := r.answers[member.Key]; {
+		case r.lostData && slices.Contains(r.own, member.Key):
+			t.leftOut += member.Power
+		case !answered || !answer.Before(limit) || !counts(seat):
+		case answer.Lost:
+			t.lost += member.Power
+		default:
+			t.intact += member.Power
 		}
 	}
-	if leftOut > 0 {
-		return 3*power > 2*(set.Power()-leftOut) // R4
-	}
-	return set.IsQuorum(power)
+	return t
 }

@@ -80,9 +80,13 @@ func idOf(index int) peer.ID { return peer.ID{byte(index)} }
 func keyOf(index int) chain.PrivateKey { return ledgertest.SigningKey(ledgertest.Validator(index)) }
 
 func found(t testing.TB, validators int) (*chain.Genesis, *state.Tree) {
+	return foundOn(t, validators, chain.NewestRules)
+}
+
+func foundOn(t testing.TB, validators int, rules uint32) (*chain.Genesis, *state.Tree) {
 	tree := state.New()
 	draft := tree.Draft()
-	founding := provider.Founding{Time: ledgertest.Epoch, Settings: ledgertest.Settings()}
+	founding := provider.Founding{Time: ledgertest.Epoch, Settings: ledgertest.Settings(), Rules: rules}
 	require.NoError(t, app.Fund(draft, ledgertest.Address("alice"), ledgertest.Funds))
 	for i := range validators {
 		name := ledgertest.Validator(i)
@@ -108,6 +112,11 @@ func newCluster(t testing.TB, validators int) *cluster {
 // newClusterOf is newCluster for the ledger that origin gives to each validator.
 func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *chain.Genesis, *state.Tree)) *cluster {
 	c := &cluster{t: t, origin: origin}
+	c.launch(validators)
+	return c
+}
+
+func (c *cluster) launch(validators int) {
 	for i := range validators {
 		c.set = c.start(keyOf(i)).Head().NextSigners
 	}
@@ -117,7 +126,6 @@ func newClusterOf(t testing.TB, validators int, origin func() (ledger.Rules, *ch
 		}
 	}
 	c.reach(3)
-	return c
 }
 
 // start adds a member that has no link yet.

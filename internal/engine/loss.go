@@ -36,17 +36,23 @@ func (e *Engine) lossProblem(stalled bool) string {
 	if !e.recovery.HasLostData() || !hasWaited || !e.takesPart() {
 		return ""
 	}
-	var silent []string
+	var silent, wiped []string
 	for _, member := range e.height.set.Members() {
-		if !e.recovery.HasAnswered(member.Key) {
+		if answer, answered := e.recovery.AnswerOf(member.Key); !answered {
 			silent = append(silent, member.Name)
+		} else if answer.Lost {
+			wiped = append(wiped, member.Name)
 		}
 	}
 	problem := "this node has lost its data, and signs only once over two thirds of the other validators' power has answered it"
 	if len(silent) > 0 {
 		problem += " (no answer from " + strings.Join(silent, ", ") + ")"
 	}
-	return problem + "; if they are gone for good, delete " + e.config.Loss.Marker + " and restart, at the risk of a fork"
+	problem += ", and a third of all power has done so with its data intact"
+	if len(wiped) > 0 {
+		problem += " (these have lost their data too: " + strings.Join(wiped, ", ") + ")"
+	}
+	return problem + "; if that can never be, delete " + e.config.Loss.Marker + " and restart, at the risk of a fork"
 }
 
 // announcement is a status that nobody asked for. Under R4 it is a question, since that vouches for nothing.

@@ -8,7 +8,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -85,26 +84,14 @@ func TestAValidatorWithoutASeatGetsOverALostDisk(t *testing.T) {
 	c.until(func() bool { return *recovered })
 }
 
-// newWipedBehindACut returns a wiped validator that has no link to the last one, which like an older program
-// answers no roll call.
-func newWipedBehindACut(t *testing.T) *member {
+func TestAWipedValidatorSaysForWhomItWaitsWhileBlocksGoOn(t *testing.T) {
 	c := newCluster(t, 4)
 	c.isolate(c.members[0])
 	c.loses = func(l letter, message *wire.Message) bool { return l.to == 3 && message.Call != nil }
 	m, _ := c.startWiped(keyOf(0), c.members[1:3]...)
 	c.pass(20 * time.Second)
 	require.False(t, c.members[1].Status().Stalled)
-	return m
-}
-
-func TestAWipedValidatorSaysForWhomItWaitsWhileBlocksGoOn(t *testing.T) {
-	m := newWipedBehindACut(t)
-	m.cluster.until(func() bool { return m.Status().Problem != "" })
+	c.until(func() bool { return m.Status().Problem != "" })
 	require.False(t, m.Status().Stalled)
 	require.Contains(t, m.Status().Problem, "no answer from "+ledgertest.Validator(3)+")")
-}
-
-func TestAWipedValidatorThatIsCutFromAnOlderProgramSignsAgain(t *testing.T) {
-	m := newWipedBehindACut(t)
-	knownbug.Expect(t, "wiped-node-behind-cut-among-old", func(t require.TestingT) { require.True(t, m.Status().Signing) })
 }

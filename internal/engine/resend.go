@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/standing"
 	"harbor/internal/p2p/wire"
@@ -26,14 +27,15 @@ func (e *Engine) sendStatus(p *peerset.Peer, ask bool) {
 
 // onStatus records a peer's answer, and sends it whatever it turns out to lack.
 func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
-	for _, key := range p.Keys {
-		e.recovery.OnAnswer(key, status.Position)
-	}
 	isGreeting := p.Claimed == 0
+	if isGreeting {
+		p.Greeting = status.Position
+	}
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
 	// A question may have left before the peer knew that this node can read a Lost. Older programs send none.
 	if !status.Ask || status.Rules < chain.StrictRules {
 		p.Intact, p.SaidLost = !p.SaidLost, false
+		e.takeAnswer(p, status.Position)
 	}
 	p.Trails = standing.Trails(status.Position.Height, e.height.rules.Number)
 	e.sync.OnStatus(p.ID, status, e.sync.PowerOf(e.head, p.Keys))
@@ -59,6 +61,17 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	if status.Ask {
 		e.tellLoss(p)
 		e.sendStatus(p, false)
+	}
+}
+
+// takeAnswer takes a peer's reply for the restart rules. A node gets over a loss only by a further block, so
+// what the reply says of one is also true of a greeting from the same height.
+func (e *Engine) takeAnswer(p *peerset.Peer, position chain.Position) {
+	if p.Greeting.Height == position.Height {
+		position = p.Greeting
+	}
+	for _, key := range p.Keys {
+		e.recovery.OnAnswer(key, consensus.Answer{Position: position, Lost: !p.Intact})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
@@ -39,6 +40,12 @@ const (
 
 func takesCalls(p *peerset.Peer) bool { return p.Seat >= 0 && p.Rules >= chain.StrictRules }
 
+// hasVouched is false for a validator that has answered only without its data, since it may recover.
+func (e *Engine) hasVouched(key chain.PublicKey) bool {
+	answer, answered := e.recovery.AnswerOf(key)
+	return answered && !answer.Lost
+}
+
 // callRoll asks a few peers for the answers that are missing, while this validator may not sign.
 func (e *Engine) callRoll(alarm *pace.Alarm) {
 	c, members := &e.rollCall, e.height.set.Members()
@@ -51,7 +58,7 @@ func (e *Engine) callRoll(alarm *pace.Alarm) {
 		call := &wire.Call{Nonce: e.config.Nonce}
 		for left := len(members); left > 0 && len(call.Onward) < wire.MaxOnward; left-- {
 			c.next = (c.next + 1) % len(members)
-			if key := members[c.next].Key; !e.recovery.HasAnswered(key) {
+			if key := members[c.next].Key; !e.hasVouched(key) {
 				call.Onward = append(call.Onward, key)
 			}
 		}
@@ -69,8 +76,8 @@ func (e *Engine) onCall(p *peerset.Peer, call *wire.Call) {
 	default:
 		// It may be asked for either key around a rotation.
 		for _, key := range e.config.Keys {
-			answer := &wire.Answer{Nonce: call.Nonce, Position: e.flushedPosition(), Key: key.Public()}
-			answer.Signature = key.Sign(chain.PositionDigest(e.config.Genesis.Domain, answer.Nonce, answer.Position))
+			answer := &wire.Answer{Nonce: call.Nonce, Position: e.flushedPosition(), Lost: e.recovery.HasLostData(), Key: key.Public()}
+			answer.Signature = key.Sign(chain.PositionDigest(e.config.Genesis.Domain, answer.Nonce, answer.Position, answer.Lost))
 			e.send(p, &wire.Message{Answer: answer})
 		}
 	}
@@ -105,12 +112,12 @@ func (e *Engine) onAnswer(p *peerset.Peer, answer *wire.Answer) {
 		}
 	}
 	_, isMember := e.height.set.ByKey(answer.Key)
-	if answer.Nonce != e.config.Nonce || p.Seat < 0 || !isMember || e.recovery.HasAnswered(answer.Key) || !e.affords(p, peerset.CostOfAnswer/2) {
+	if answer.Nonce != e.config.Nonce || p.Seat < 0 || !isMember || e.hasVouched(answer.Key) || !e.affords(p, peerset.CostOfAnswer/2) {
 		return
 	}
 	e.config.Work.VoteSignatures.Add(1)
-	if answer.Key.Verify(chain.PositionDigest(e.config.Genesis.Domain, answer.Nonce, answer.Position), answer.Signature) {
-		e.recovery.OnAnswer(answer.Key, answer.Position)
+	if answer.Key.Verify(chain.PositionDigest(e.config.Genesis.Domain, answer.Nonce, answer.Position, answer.Lost), answer.Signature) {
+		e.recovery.OnAnswer(answer.Key, consensus.Answer{Position: answer.Position, Lost: answer.Lost})
 		e.weighClaims()
 	}
 }

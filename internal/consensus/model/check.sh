@@ -15,6 +15,7 @@ safe      1 2 4 1 1 LOST    UNEVEN   NONE
 safe      2 1 4 1 1 LOST    UNEVEN   NONE
 safe      2 1 5 0 1 LOST    HANDOVER NONE
 safe      2 1 5 0 1 RETIRED HANDOVER NONE
+safe      1 2 2 0 2 WIPED   EQUAL    NONE
 forked    1 2 3 1 0 INTACT  EQUAL    WEAK_QUORUM
 forked    1 2 3 1 0 INTACT  EQUAL    NO_LOCK
 forked    1 3 3 1 1 INTACT  EQUAL    UNFLUSHED_LOCK
@@ -25,6 +26,7 @@ conflict  2 1 4 0 1 LOST    EQUAL    EARLY_R2
 conflict  2 1 5 0 1 LOST    HANDOVER WRONG_SET
 conflict  2 1 5 0 1 RETIRED HANDOVER NO_HEIRS
 forked    1 2 4 0 2 WIPED   EQUAL    NO_R4
+forked    1 2 2 0 2 WIPED   EQUAL    NO_R5
 forked    1 3 3 1 1 LOST    EQUAL    NONE
 '
 

@@ -1,5 +1,5 @@
 /*
- * Harbor's consensus rules C1 to C6 and restart rules R1 to R4, numbered as in internal/consensus.
+ * Harbor's consensus rules C1 to C6 and restart rules R1 to R5, numbered as in internal/consensus.
  * README.md says what is abstracted. check.sh sets these:
  *
  *   HEIGHTS, ROUNDS  how many of each are voted on
@@ -35,6 +35,7 @@
 #define WRONG_SET      8 /* R2 asks the set of h in place of that of h-1 */
 #define NO_HEIRS       9 /* R2 asks the set of h-1 alone */
 #define NO_R4          10 /* a validator that knows of its loss counts itself */
+#define NO_R5          11 /* a quorum may be all of validators that know of their loss */
 
 /*
  * A position is one number. Height 0 stands for the past: it is final, and everyone starts in it.
@@ -94,9 +95,10 @@ byte barred[HONEST]; /* the positions, from FIRST, that R1 and R2 deny since the
 byte restarts;
 byte forgetful;      /* who lost data last, or will first */
 byte owed;           /* the height that it has to finish before it counts as recovered */
+byte emptied;        /* who has lost its disk and knows it, as a mask */
 byte watched;        /* one vote, picked at will, that its signer must never contradict */
 
-hidden byte p, v, box, spare, group, heirs_agree, conflict, forked; /* scratch, inside one step */
+hidden byte p, v, box, spare, group, cleared, heirs_agree, conflict, forked; /* scratch, inside one step */
 
 #define me                _pid
 #define here              position[me]
@@ -179,7 +181,10 @@ inline attend(block) {
 
 /* Whoever has left the set and wiped its disk answers as if it had never begun. */
 #define HAS_WIPED(v) (DISK == RETIRED && (v) > 0 && (v) < HONEST - 1 && HEIGHT(position[HONEST - 1]) > 2)
-/* Where losses overlap, whoever may ever lose its disk may have done so before it answers. */
+/*
+ * Where losses overlap, whoever may ever lose its disk may have done so before it answers. If it has not yet, it
+ * also counts as intact wherever its true position is early enough.
+ */
 #define ANSWER(v)    (HAS_WIPED(v) || DISK == WIPED && (v) < RESTARTS -> 0 : position[v])
 
 /* R4. It is kept up after the recovery, so WIPED is for one height only. */
@@ -189,6 +194,16 @@ inline attend(block) {
 #define CLEARS(g, h) QUORUM(g, h)
 #endif
 
+/* Sets cleared to whether the answers from before a position clear it for the set of h. R5 is the second half. */
+inline ask(limit, h) {
+	those(ANSWER(v) < (limit));
+	cleared = CLEARS(group, h);
+#if DISK == WIPED && FLAW != NO_R5 && FLAW != NO_R4
+	those(position[v] < (limit) && !HAS(emptied, v));
+	cleared = cleared && !QUORUM(EVERYONE & ~group, h)
+#endif
+}
+
 /*
  * R1 and R2, for every position at once. Positions only rise, so the lowest answer that a peer can
  * give is its position now, and the validator's own disk is one of them. The Byzantine answer
@@ -197,15 +212,15 @@ inline attend(block) {
 inline apply_restart_rules() {
 	barred[me] = 0;
 	for (p : FIRST .. END - 1) {
-		those(ANSWER(v) < p - 1 + (FLAW == EARLY_R1));
+		ask(p - 1 + (FLAW == EARLY_R1), HEIGHT(p));
 		if
-		:: ROUND(p) >= 1 && (CLEARS(group, HEIGHT(p)) || FLAW == NO_R1) /* R1 */
+		:: ROUND(p) >= 1 && (cleared || FLAW == NO_R1) /* R1 */
 		:: else ->
-			those(HEIGHT(ANSWER(v)) <= HEIGHT(p));
-			heirs_agree = CLEARS(group, HEIGHT(p)) || FLAW == NO_HEIRS;
-			those(HEIGHT(ANSWER(v)) < HEIGHT(p) - 1 + (FLAW == EARLY_R2));
+			ask(AT(HEIGHT(p) + 1, 0), HEIGHT(p));
+			heirs_agree = cleared || FLAW == NO_HEIRS;
+			ask(AT(HEIGHT(p) - 1 + (FLAW == EARLY_R2), 0), HEIGHT(p) - (FLAW != WRONG_SET));
 			if
-			:: CLEARS(group, HEIGHT(p) - (FLAW != WRONG_SET)) && heirs_agree || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
+			:: cleared && heirs_agree || FLAW == NO_R2 && ROUND(p) == 0 /* R2 */
 			:: else -> barred[me] = barred[me] | BIT(p - FIRST)
 			fi
 		fi
@@ -254,6 +269,7 @@ end:
 	:: d_step {
 		MAY_LOSE_DISK(me) && (DISK == WIPED || me == forgetful || restarts > 0 && HEIGHT(position[forgetful]) > owed) ->
 		forgetful = me;
+		emptied = emptied | ((DISK == WIPED) << me);
 		owed = (restarts + 1 < RESTARTS -> HEIGHT(reached[me]) : 0);
 		unlock();
 		move_to(0);

@@ -63,8 +63,10 @@ type Call struct {
 
 // An Answer is a Status's Position, signed with a Call's nonce so that it is fresh whoever brings it.
 type Answer struct {
-	Nonce     chain.Hash
-	Position  chain.Position
+	Nonce    chain.Hash
+	Position chain.Position
+	// Lost is what a Lost says before a Status.
+	Lost      bool
 	Key       chain.PublicKey
 	Signature chain.Signature
 }

@@ -55,7 +55,7 @@ func samples() []*Message {
 		{Ride: &Ride{Position: position, Hears: []byte{61}, Ends: true}},
 		{Echo: &Echo{Number: 62, Height: 63}},
 		{Call: &Call{Nonce: chain.Hash{64}, Onward: []chain.PublicKey{{65}}}},
-		{Answer: &Answer{Nonce: chain.Hash{66}, Position: position, Key: chain.PublicKey{67}, Signature: chain.Signature{68}}},
+		{Answer: &Answer{Nonce: chain.Hash{66}, Position: position, Lost: true, Key: chain.PublicKey{67}, Signature: chain.Signature{68}}},
 		{Late: &Late{}},
 		{Lost: &Lost{}},
 	}
