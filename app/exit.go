@@ -15,6 +15,8 @@ const (
 	ExitRoom = 32_768
 	// ownRoom is kept beyond those for what Harbor's own rules send, so that no flood holds up the fees.
 	ownRoom = 64
+	// reservedRoom lies beyond ExitRoom from version 4, and is shared equally among the destinations.
+	reservedRoom = 8192
 )
 
 // A transfer that comes back has used the way in as well, so for the rest of a period it weighs on its
@@ -47,26 +49,41 @@ func (v *View) returnPeriod() uint32 { return 1 + uint32(chain.Duration(v.Time)/
 // hasExit counts the transfers that wait once for the ledger, again if they are the sender's, and again if
 // they have its destination. So a flood meets the limit at a third of the room, or a half if it has many
 // senders or many destinations, and the rest stays free for others.
+//
+// With many of both it could take all. So from version 4 of the rules an id that is unlikely to be a ledger's
+// counts as the destination of all that wait, and each of the others has a reserve.
 func (c *Context) hasExit(port *Port, from chain.Address, destination chain.LedgerID) bool {
-	used, room := port.Sent-port.Confirmed, uint64(ExitRoom)
+	waiting, room, reserves := port.Sent-port.Confirmed, uint64(ExitRoom), uint64(0)
 	if c.Rules < chain.FairRules {
 		room = MaxWaiting
 	} else if c.Ledger == chain.ProviderID {
 		// Its own are confirmed within their block.
 		room /= 3
 	}
-	if c.namespace != Namespace {
-		return used < room+ownRoom
+	if c.Rules >= chain.StrictRules {
+		reserves = reservedRoom
 	}
+	if c.namespace != Namespace {
+		return waiting < room+reserves+ownRoom
+	}
+	own := c.loadOf(from, destination, room)
+	if c.isBeyondReach(destination) {
+		return waiting+max(waiting, own) < room
+	}
+	return waiting+own < room || reserves > 0 && own < reserves/(c.reach()+1)
+}
+
+// loadOf adds up what weighs on a sender and on a destination, with no term over a limit.
+func (c *Context) loadOf(from chain.Address, destination chain.LedgerID, limit uint64) (sum uint64) {
 	if bank := c.View.bank(); c.Rules >= chain.FairRules {
 		for _, period := range [...]uint32{0, c.returnPeriod()} {
 			for _, p := range partiesTo(from, destination, period) {
 				load, _ := loads.Get(bank, p)
-				used += min(load, room)
+				sum += min(load, limit)
 			}
 		}
 	}
-	return used < room
+	return sum
 }
 
 func addLoad(bank *Context, p party, weight uint64) {

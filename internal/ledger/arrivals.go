@@ -67,6 +67,15 @@ func (b *Block) Receive(t chain.Transfer, refusal error) (taken bool) {
 // Confirm forgets the first count transfers that the ledger sent, which the provider has taken.
 func (b *Block) Confirm(count uint64) { b.execution.run.Confirm(b.Context, count) }
 
+// NoteLaunches tells the ledger's exit of the new destinations among some notices.
+func (b *Block) NoteLaunches(notices []chain.Notice) {
+	for _, notice := range notices {
+		if notice.Kind == chain.NoticeLaunched {
+			b.execution.run.NoteLaunch(b.Moment, notice.Ledger)
+		}
+	}
+}
+
 func (x *execution) react(t chain.Transfer) error {
 	reaction := x.rules.Application.Reaction(&t)
 	if reaction == nil {

@@ -38,6 +38,7 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	}
 	for i := range updates {
 		p.takeNews(b.Context, &updates[i])
+		b.NoteLaunches(updates[i].Notices)
 	}
 	p.Newest, p.Updates, p.Horizon = providerBlock{header.Height, header.Time}, header.Log, header.MaturedThrough
 	p.trust(b.Context, set)

@@ -68,7 +68,7 @@ func (r *role) Deliver(b *ledger.Block, delivery *chain.Delivery) error {
 
 func (*role) End(b *ledger.Block) ledger.Outcome {
 	transfer.ServeProvider(b)
-	next, err := end(b.Context, b.Previous.NextSigners)
+	next, err := end(b)
 	if err != nil {
 		// No input leads here, only a pool that holds less than its books say. Going on would
 		// certify wrong balances.
@@ -77,7 +77,8 @@ func (*role) End(b *ledger.Block) ledger.Outcome {
 	return outcome(b.Context, next)
 }
 
-func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
+func end(b *ledger.Block) (next *chain.Set, err error) {
+	c, signers := b.Context, b.Previous.NextSigners
 	if err := penalty.Settle(c); err != nil {
 		return nil, err
 	}
@@ -91,6 +92,7 @@ func end(c *app.Context, signers *chain.Set) (next *chain.Set, err error) {
 	for _, r := range launched {
 		told.notices = append(told.notices, chain.Notice{Ledger: r.ID, Kind: chain.NoticeLaunched})
 	}
+	b.NoteLaunches(told.notices)
 
 	if next, err = validators.Elect(c, signers, settings.MaxValidators, told.settings != nil); err != nil {
 		return nil, err

@@ -1,0 +1,84 @@
+package transfer_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app"
+	"harbor/chain"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func TestACrowdThatFloodsEverNewDestinationsFailsNoBystander(t *testing.T) {
+	t.Parallel()
+	crowd := make([]string, 400)
+	for i := range crowd {
+		crowd[i] = fmt.Sprint("flooder", i)
+	}
+	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill"}, Accounts: append([]string{"bob"}, crowd...)})
+	n.Step()
+	quill, nowhere := n.Consumer("quill"), chain.LedgerID(1000)
+	var own []*ledgertest.Sent
+	for range 8 {
+		for _, sender := range crowd {
+			for range 2 {
+				var transfers []chain.Operation
+				for range chain.MaxOperations {
+					nowhere++
+					transfers = append(transfers, app.SendTransfer.With(app.Remittance{Ledger: nowhere, To: ledgertest.Address(sender), Asset: quill.ID(), Amount: 1}))
+				}
+				quill.Send(sender, transfers...)
+			}
+		}
+		own = append(own, pour(quill, "bob", chain.ProviderID, 4*chain.MaxOperations, "")...)
+		n.Step()
+	}
+	require.Zero(t, failures(own))
+}
+
+func TestACrowdThatFloodsOneDestinationAfterAnotherLeavesRoomForTheRest(t *testing.T) {
+	const quill, tessel = 1, 2
+	crowd := make([]string, 128)
+	for i := range crowd {
+		crowd[i] = fmt.Sprint("flooder", i)
+	}
+	for name, c := range map[string]struct {
+		from        chain.LedgerID
+		rules       uint32
+		laterLedger bool
+		fails       bool
+	}{
+		"on a consumer":                      {from: quill},
+		"on the provider":                    {from: chain.ProviderID},
+		"on a consumer, to a later ledger":   {from: quill, laterLedger: true},
+		"on the provider, to a later ledger": {from: chain.ProviderID, laterLedger: true},
+		"under version 3":                    {from: quill, rules: chain.FairRules, fails: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill", "tessel"}, Accounts: append([]string{"bob"}, crowd...), Rules: c.rules})
+			n.Step()
+			from, spared := (&world{Network: n}).ledgers()[c.from], chain.LedgerID(tessel)
+			for i := 0; c.laterLedger && spared <= quill+chain.MaxLedgers; i++ {
+				if i > 0 {
+					previous := n.Consumers[len(n.Consumers)-1]
+					previous.Stopped = true
+					(&world{Network: n}).retire(previous)
+				}
+				spared = n.Launch(fmt.Sprint("later", i)).ID()
+			}
+			// Each destination takes half of the room that is left.
+			for i := range 16 {
+				for _, sender := range crowd[8*i:][:8] {
+					pour(from, sender, chain.LedgerID(10+i), max(2048>>i, chain.MaxOperations), "")
+				}
+			}
+			own := pour(from, "bob", spared, 3*chain.MaxOperations, "")
+			n.Step()
+			require.NotZero(t, own[len(own)-1].Height)
+			require.Equal(t, c.fails, failures(own) > 0)
+		})
+	}
+}
