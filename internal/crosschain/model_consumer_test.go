@@ -148,6 +148,10 @@ func (m *model) consumerBlock(c *consumer, block *ledgertest.Block) {
 }
 
 func (m *model) applyPacket(c *consumer, packet *chain.Packet, now chain.Time) {
+	if _, transfers := packet.SplitTransfers(); transfers != nil && packet.Header.Height == c.newest && c.ledger.Head().Rules >= chain.StrictRules {
+		require.LessOrEqual(m.t, now, m.past[c.p].time.Add(m.settings.TrustPeriod), "a header came again past the lease")
+		return
+	}
 	require.Greater(m.t, packet.Header.Height, c.newest)
 	require.LessOrEqual(m.t, packet.After.Length, m.past[c.newest].log.Length, "an update was skipped")
 	if c.newest = packet.Header.Height; now <= m.past[c.newest].time.Add(m.settings.TrustPeriod) {

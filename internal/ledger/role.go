@@ -50,6 +50,8 @@ type Block struct {
 	Attendance *Attendance
 	// Arriving is where Deliver leaves the transfers that End is to take.
 	Arriving []chain.Transfer
+	// Freed counts the ledger's own transfers that the block has confirmed.
+	Freed int
 
 	execution *execution
 }

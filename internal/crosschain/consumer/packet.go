@@ -17,6 +17,9 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 	if header.Network != b.Network || header.Ledger != chain.ProviderID {
 		return fmt.Errorf("a consumer takes packets only from its own provider, not from ledger %d of network %v", header.Ledger, header.Network)
 	}
+	if header.Height == p.Newest.Height && b.Rules >= chain.StrictRules {
+		return p.takeAgain(b, packet)
+	}
 	if header.Height <= p.Newest.Height {
 		return fmt.Errorf("provider block %d is %w", header.Height, ledger.ErrRedundant)
 	}
@@ -24,10 +27,7 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 		// Were it taken, old heartbeats could make any number of hand-overs, which count toward maturity.
 		return fmt.Errorf("the heartbeat is older than trust_period, and all before it is %w", ledger.ErrRedundant)
 	}
-	trusted := b.Previous.NextSigners
-	if trusted.Hash() != p.Trusted {
-		trusted = trustedSet(b)
-	}
+	trusted := p.trusted(b)
 	packet, batch, err := transfer.Unpack(&b.View, packet)
 	if err != nil {
 		return err
@@ -51,6 +51,14 @@ func (p *progress) applyPacket(b *ledger.Block, packet *chain.Packet) error {
 		transfer.Accept(b, batch)
 	}
 	return nil
+}
+
+// trusted decodes a set only if it is not the one that signs.
+func (p *progress) trusted(b *ledger.Block) *chain.Set {
+	if b.Previous.NextSigners.Hash() == p.Trusted {
+		return b.Previous.NextSigners
+	}
+	return trustedSet(b)
 }
 
 // isFresh is true also of a header that is ahead of now. A quorum of the provider has checked its

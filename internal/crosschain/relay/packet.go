@@ -87,6 +87,10 @@ func NextPacket(ctx context.Context, source Source, place *Place) (*chain.Packet
 }
 
 func packetToward(ctx context.Context, source Source, place *Place, newest *chain.CertifiedHeader) (*chain.Packet, error) {
+	if newest.Header.Ledger == chain.ProviderID && newest.Header.Height == place.Height {
+		// It goes again for its transfers alone, and its updates are applied.
+		return &chain.Packet{CertifiedHeader: *newest, After: place.Log}, nil
+	}
 	b := backlog{source: source, place: place}
 	if missing := newest.Header.Log.Length - place.Log.Length; missing > 0 {
 		entries, err := source.Entries(ctx, place.Log.Length)

@@ -26,9 +26,11 @@ func offerFor(ctx context.Context, source Source, place *transfer.Place) transfe
 }
 
 func (p *Place) wantsTransfers(offer *transfer.Offer, header *chain.Header) bool {
-	// Only the provider takes a header twice, for the sake of a consumer that has stopped.
-	isOld := header.Height < p.Height || header.Height == p.Height && header.Ledger == chain.ProviderID
-	if offer.Proof == nil || isOld || header.Log.Length < p.Log.Length {
+	if offer.Proof == nil || header.Height < p.Height || header.Log.Length < p.Log.Length {
+		return false
+	}
+	// Before version 4 of the rules only the provider takes a header twice.
+	if header.Height == p.Height && header.Ledger == chain.ProviderID && p.Transfers.Rules < chain.StrictRules {
 		return false
 	}
 	if offer.Sent > p.Transfers.Received || offer.Received >= p.Transfers.Confirmed+confirmEvery {

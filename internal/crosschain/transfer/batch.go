@@ -171,9 +171,17 @@ var (
 
 // Accept takes a verified batch from the provider into a block. All of a block's batches start at the same transfer.
 func Accept(b *ledger.Block, batch *Batch) {
-	if b.Confirm(paced(&b.View, batch.Received)); len(batch.Transfers) > len(b.Arriving) {
+	before := b.Port().Confirmed
+	b.Confirm(paced(b, batch.Received))
+	b.Freed += int(b.Port().Confirmed - before)
+	if len(batch.Transfers) > len(b.Arriving) {
 		b.Arriving = batch.Transfers
 	}
+}
+
+// Adds reports whether Accept would change anything on a consumer. The batch may be nil.
+func Adds(b *ledger.Block, batch *Batch) bool {
+	return batch != nil && (len(batch.Transfers) > len(b.Arriving) || paced(b, batch.Received) > b.Port().Confirmed)
 }
 
 // confirmPace is how much of a consumer's exit one packet frees, from version 3 of the rules. It is less than
@@ -181,12 +189,16 @@ func Accept(b *ledger.Block, batch *Batch) {
 var confirmPace = limit{count: 3072, bytes: 360 << 10}
 
 // paced returns how many of the transfers that the provider has taken the ledger now counts as confirmed.
-func paced(v *app.View, taken uint64) uint64 {
-	if v.Rules < chain.FairRules || v.Ledger == chain.ProviderID {
+func paced(b *ledger.Block, taken uint64) uint64 {
+	if b.Rules < chain.FairRules || b.Ledger == chain.ProviderID {
 		return taken
 	}
-	confirmed, freed := v.Port().Confirmed, Batch{Sent: taken}
-	freed.readTransfers(v, confirmed, false, confirmPace)
+	confirmed, freed, pace := b.Port().Confirmed, Batch{Sent: taken}, confirmPace
+	if b.Rules >= chain.StrictRules {
+		// A block's packets share it.
+		pace.count -= b.Freed
+	}
+	freed.readTransfers(&b.View, confirmed, false, pace)
 	return confirmed + uint64(len(freed.Transfers))
 }
 

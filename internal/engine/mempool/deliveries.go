@@ -21,8 +21,8 @@ var ErrFull = errors.New("too much evidence from that ledger already waits for a
 // ErrHeld is ledger.ErrRedundant for a copy of evidence that still waits for a block.
 var ErrHeld = fmt.Errorf("the pool holds that evidence: %w", ledger.ErrRedundant)
 
-// Deliveries is a pool of checked packets and evidence. It keeps the newest packet from each
-// ledger, and one piece of evidence for each offender and height, so copies cost it nothing.
+// Deliveries is a pool of checked packets and evidence. It keeps at most two packets from each
+// ledger (packets.go), and one piece of evidence for each offender and height, so copies cost it nothing.
 type Deliveries struct {
 	held []*chain.Delivery
 }
@@ -44,25 +44,24 @@ func slotOf(d *chain.Delivery) slot {
 
 // Wants tells whether a delivery is worth trying. One that is no better than what is held is redundant.
 func (p *Deliveries) Wants(d *chain.Delivery) error {
+	if err := d.Check(); err != nil {
+		return err
+	}
+	if d.Packet != nil {
+		return p.wantsPacket(d.Packet)
+	}
 	_, err := p.placeFor(d)
 	return err
 }
 
-// placeFor returns the index of the delivery that d would replace, or -1 if it would be added.
+// placeFor returns the index of the evidence that d would replace, or -1 if it would be added.
 func (p *Deliveries) placeFor(d *chain.Delivery) (int, error) {
-	if err := d.Check(); err != nil {
-		return -1, err
-	}
 	own, neighbours, bySigner := slotOf(d), 0, map[uint16][]int{}
 	for i, held := range p.held {
 		switch other := slotOf(held); {
-		case other == own && own.evidence:
-			return -1, ErrHeld
-		case other == own && !isBetter(d.Packet, held.Packet):
-			return -1, ledger.ErrRedundant
 		case other == own:
-			return i, nil
-		case own.evidence && other.ledger == own.ledger:
+			return -1, ErrHeld
+		case other.ledger == own.ledger:
 			if neighbours++; other.evidence {
 				bySigner[other.signer] = append(bySigner[other.signer], i)
 			}
@@ -94,15 +93,14 @@ func (p *Deliveries) displaced(own slot, bySigner map[uint16][]int) (int, error)
 	return newest, nil
 }
 
-// isBetter lets no packet without transfers keep out one of the same header that has them.
-func isBetter(packet, held *chain.Packet) bool {
-	_, proof := packet.SplitTransfers()
-	_, heldProof := held.SplitTransfers()
-	return cmp.Or(cmp.Compare(packet.Header.Height, held.Header.Height), cmp.Compare(len(proof), len(heldProof))) > 0
-}
-
 // Add puts a delivery that has been tried in the pool, if the pool still wants it.
 func (p *Deliveries) Add(d *chain.Delivery) error {
+	if err := d.Check(); err != nil {
+		return err
+	}
+	if d.Packet != nil {
+		return p.addPacket(d)
+	}
 	at, err := p.placeFor(d)
 	if err != nil {
 		return err
@@ -125,7 +123,7 @@ func (p *Deliveries) RemoveSaved(saved []chain.Delivery) {
 	for i := range saved {
 		d := &saved[i]
 		p.held = slices.DeleteFunc(p.held, func(held *chain.Delivery) bool {
-			return slotOf(held) == slotOf(d) && (d.Packet == nil || held.Packet.Header.Height <= d.Packet.Header.Height)
+			return slotOf(held) == slotOf(d) && (d.Packet == nil || isSpent(held.Packet, d.Packet))
 		})
 	}
 }

@@ -27,7 +27,7 @@ func (l *lease) check(b *block) error {
 	switch {
 	case b.Time > end && len(b.txs) > 0:
 		return fmt.Errorf("it holds %d transactions, %v after the lease ended", len(b.txs), b.Time.Since(end))
-	case b.Time > end && len(packets) == 0:
+	case b.Time > end && (len(packets) == 0 || packets[0].Header.Height <= l.read):
 		return fmt.Errorf("it comes %v after the lease ended, and is no hand-over", b.Time.Since(end))
 	}
 	if noticed := l.self.noticed; noticed != 0 && noticed <= l.read {

@@ -31,7 +31,7 @@ func newUpdates(genesis *chain.Genesis, provider *timeline) *updates {
 
 func (u *updates) check(b *block) error {
 	for _, packet := range b.packets() {
-		if err := u.apply(packet, b.Time); err != nil {
+		if err := u.apply(packet, b); err != nil {
 			return fmt.Errorf("the packet of provider block %d: %w", packet.Header.Height, err)
 		}
 	}
@@ -44,14 +44,16 @@ func (u *updates) check(b *block) error {
 	return nil
 }
 
-func (u *updates) apply(packet *chain.Packet, now chain.Time) error {
+func (u *updates) apply(packet *chain.Packet, b *block) error {
 	to, err := u.provider.at(packet.Header.Height)
+	_, transfers := packet.SplitTransfers()
+	mayRepeat := transfers != nil && b.rules >= chain.StrictRules
 	switch {
 	case err != nil:
 		return err
 	case packet.Header.Hash() != to.hash:
 		return errors.New("its header is not the provider's final one")
-	case packet.Header.Height <= u.read:
+	case packet.Header.Height < u.read || packet.Header.Height == u.read && !mayRepeat:
 		return fmt.Errorf("it comes after that of block %d", u.read)
 	}
 	entries, err := unread(packet, u.provider.moments[u.read].log)
@@ -68,7 +70,7 @@ func (u *updates) apply(packet *chain.Packet, now chain.Time) error {
 	if len(entries) > 0 && !sameMembers(to.set, slices.Collect(maps.Values(u.members))) {
 		return errors.New("its updates do not make the set that the provider's stake does")
 	}
-	if u.read = packet.Header.Height; now <= to.time.Add(to.settings.TrustPeriod) {
+	if u.read = packet.Header.Height; b.Time <= to.time.Add(to.settings.TrustPeriod) {
 		u.p = u.read
 	}
 	return nil

@@ -15,8 +15,15 @@ func (e *Evidence) updatesInOrder(f *finding) {
 		for _, b := range l.blocks {
 			f.saw("blocks")
 			f.require(b.ProviderHeight == p && b.Signers == l.setAfter(b.Height-1), "%v block %d has other signers than its parent named", l, b.Height)
-			for _, packet := range b.packets() {
-				f.require(packet.Header.Ledger == chain.ProviderID && packet.Header.Height > applied,
+			for _, delivery := range b.deliveries {
+				if delivery.Packet == nil {
+					continue
+				}
+				packet, transfers := delivery.Packet.SplitTransfers()
+				// A header may come again for its transfers, but never in a hand-over.
+				isAgain := packet.Header.Height == applied && transfers != nil && b.rules >= chain.StrictRules &&
+					p <= provider.height() && b.Time <= provider.timeAt(p).Add(l.genesis.Settings.TrustPeriod)
+				f.require(packet.Header.Ledger == chain.ProviderID && (packet.Header.Height > applied || isAgain),
 					"%v block %d applied provider block %d after %d", l, b.Height, packet.Header.Height, applied)
 				end, joined := packet.After, packet.After == log
 				for _, entry := range packet.Entries {
