@@ -8,7 +8,7 @@
 //
 // Since chain.FairRules, a window pauses while its validator is outside the set, and ends only on the
 // word of leaders with over a third of the power. Before, leaving the set closed it. Since
-// chain.StrictRules, attending now and then does not put off the end of a window that was never paused.
+// chain.StrictRules, attending now and then does not put off the end of a window.
 package attendance
 
 import (
@@ -141,8 +141,13 @@ func (w *watch) ends(c *app.Context, record *ledger.Attendance, present bool, wi
 		return false
 	}
 	// In the first half an attendance still voids the hearing, so the witnesses are never those of a window's start alone.
-	keeps := 2*served > length && w.isUnbroken(c)
-	return (keeps || !present) && w.hear(c, record, present, keeps) && served >= length
+	unbroken := w.isUnbroken(c)
+	keeps := 2*served > length && unbroken
+	witnessed := (keeps || !present) && w.hear(c, record, present, keeps)
+	if c.Rules >= chain.StrictRules && !unbroken && !present && w.callRoll(c, record, length) {
+		witnessed = true
+	}
+	return witnessed && served >= length
 }
 
 // count takes in one more block, and returns how many of the window's were attended.

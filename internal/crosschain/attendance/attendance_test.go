@@ -24,11 +24,11 @@ const (
 )
 
 type counter struct {
-	draft         *state.Draft
-	context       *app.Context
-	with, without *chain.Set
-	start         chain.Time
-	height        uint64
+	draft          *state.Draft
+	context        *app.Context
+	with, without  *chain.Set
+	start          chain.Time
+	height, window uint64
 	// recorders is how many validators, from v1 on, lead in turn.
 	recorders uint64
 	reports   []chain.Downtime
@@ -48,7 +48,7 @@ func newCounterOn(t require.TestingT, validators int, rules uint32) *counter {
 	without, err := chain.NewSet(members[1:])
 	require.NoError(t, err)
 	draft := state.New().Draft()
-	return &counter{draft: draft, context: app.NewRun(draft).Context("c/", app.Moment{Rules: rules}), with: with, without: without, recorders: uint64(validators - 1)}
+	return &counter{draft: draft, context: app.NewRun(draft).Context("c/", app.Moment{Rules: rules}), window: window, with: with, without: without, recorders: uint64(validators - 1)}
 }
 
 // run observes blocks in which v0 does one thing and the others attend.
@@ -68,7 +68,7 @@ func (c *counter) run(blocks, deed int) {
 		c.height++
 		record := &ledger.Attendance{Height: c.height, Time: chain.Time(c.height), ProviderHeight: 2 * c.height, Signers: set, Certificate: certificate}
 		record.Recorder = fmt.Sprintf("v%d", 1+c.height%c.recorders)
-		c.reports = append(c.reports, attendance.Observe(c.context, record, window, c.start)...)
+		c.reports = append(c.reports, attendance.Observe(c.context, record, c.window, c.start)...)
 	}
 }
 

@@ -68,7 +68,7 @@ func (a *attendance) confirm(report *chain.Downtime, rules uint32) error {
 		return fmt.Errorf("it was not in the set for all of the %d blocks up to %d", window, report.Height)
 	case 100*present >= 5*window:
 		return fmt.Errorf("it attended %d of the %d blocks up to %d", present, window, report.Height)
-	case rules >= chain.FairRules && !a.isWitnessed(report, rules):
+	case rules >= chain.FairRules && !a.isWitnessed(report, rules) && (rules < chain.StrictRules || !a.isMostlyMissed(report)):
 		return errors.New("the leaders that left it out since it last attended hold no more than a third of the power")
 	}
 	return nil
