@@ -1,48 +1,78 @@
 package audit
 
 import (
-	"maps"
+	"fmt"
 	"slices"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 )
 
+const (
+	voteLifetime = 7 * chain.Day
+	// mostVotes is how many one validator may have open. Before version 4 of the rules it was earlyVotes, and one more displaced the oldest.
+	mostVotes, earlyVotes = 64, 8
+)
+
 // An assembly counts validators' votes, so that the audit knows the settings in force and which
 // consumers were voted out.
 type assembly struct {
 	settings *chain.Settings
-	open     []*tally
+	// open has each validator's votes, oldest first.
+	open map[string][]standingVote
 	// passed motions wait for their height.
 	passed   []provider.Motion
 	votedOut map[chain.LedgerID]bool
+	// newestTerms is the id of the last motion on each ledger's terms that was carried out.
+	newestTerms map[chain.LedgerID]chain.Hash
 	// decided is the last block whose votes have been counted.
 	decided uint64
 }
 
-type tally struct {
+type standingVote struct {
 	motion provider.Motion
-	voters map[string]bool
+	id     chain.Hash
+	cast   chain.Time
 }
 
-func (a *assembly) vote(ballot provider.Ballot) {
-	motion := ballot.Motion
-	i := slices.IndexFunc(a.open, func(t *tally) bool { return t.motion.ID() == motion.ID() })
-	if ballot.Withdraw {
-		if i >= 0 {
-			delete(a.open[i].voters, ballot.Validator)
-		}
-		return
+func newAssembly(settings *chain.Settings) *assembly {
+	return &assembly{settings: settings, open: map[string][]standingVote{}, votedOut: map[chain.LedgerID]bool{}, newestTerms: map[chain.LedgerID]chain.Hash{}}
+}
+
+func (a *assembly) vote(b *block, ballot provider.Ballot) error {
+	motion, id := ballot.Motion, ballot.Motion.ID()
+	if !ballot.Withdraw && a.isSettled(motion, id) {
+		return nil
 	}
-	// A vote that comes after its quorum is not kept for another time.
-	decided := slices.ContainsFunc(a.passed, func(m provider.Motion) bool { return m.ID() == motion.ID() })
-	if decided || motion.Retire == nil && motion.AtHeight <= a.decided+1 && *a.amended(motion, chain.FirstRules) == *a.settings {
-		return
+	own := slices.DeleteFunc(a.open[ballot.Validator], func(v standingVote) bool { return v.id == id })
+	if !ballot.Withdraw {
+		own = append(own, standingVote{motion, id, b.Time})
 	}
-	if i < 0 {
-		i, a.open = len(a.open), append(a.open, &tally{motion, map[string]bool{}})
+	if b.rules < chain.StrictRules {
+		own = own[max(len(own)-earlyVotes, 0):]
 	}
-	a.open[i].voters[ballot.Validator] = true
+	a.open[ballot.Validator] = own
+	// A vote on terms or a retirement may have been for what was already so, which the audit cannot always tell.
+	sure := slices.DeleteFunc(slices.Clone(own), func(v standingVote) bool { return v.motion.Terms != nil || v.motion.Retire != nil })
+	if len(sure) > mostVotes {
+		return fmt.Errorf("%s has %d votes open", ballot.Validator, len(sure))
+	}
+	return nil
+}
+
+// isSettled reports whether a vote comes after its quorum. It is then not kept for another time.
+func (a *assembly) isSettled(motion provider.Motion, id chain.Hash) bool {
+	switch {
+	case slices.ContainsFunc(a.passed, func(m provider.Motion) bool { return m.ID() == id }):
+		return true
+	case motion.AtHeight > a.decided+1:
+		return false
+	case motion.Retire != nil:
+		return a.votedOut[*motion.Retire]
+	case motion.Terms != nil:
+		return a.newestTerms[motion.Terms.Ledger] == id
+	}
+	return *a.amended(motion, chain.FirstRules) == *a.settings
 }
 
 // amended returns the settings after a motion. One that they could not stand changes nothing.
@@ -60,29 +90,37 @@ func (a *assembly) amended(motion provider.Motion, rules uint32) *chain.Settings
 }
 
 // decide carries out what a quorum of a block's signers has voted for.
-func (a *assembly) decide(height uint64, rules uint32, signers *chain.Set) {
-	a.decided = height
-	a.open = slices.DeleteFunc(a.open, func(t *tally) bool {
-		seated := map[string]bool{}
-		var power, total uint64
-		for _, member := range signers.Members() {
-			if total += member.Power; t.voters[member.Name] {
-				power, seated[member.Name] = power+member.Power, true
+func (a *assembly) decide(b *block, signers *chain.Set) {
+	a.decided = b.Height
+	power := map[chain.Hash]uint64{}
+	for name, own := range a.open {
+		seat, seated := signers.ByName(name)
+		a.open[name] = slices.DeleteFunc(own, func(v standingVote) bool { return !seated || b.Time.Since(v.cast) > voteLifetime })
+		for _, v := range a.open[name] {
+			power[v.id] += signers.Members()[seat].Power
+		}
+	}
+	// Motions that pass together take effect in the order of their first voter's name, and then of its votes.
+	for _, member := range signers.Members() {
+		a.open[member.Name] = slices.DeleteFunc(a.open[member.Name], func(v standingVote) bool {
+			passes := overTwoThirds(power[v.id], signers.Power())
+			if passes && !slices.ContainsFunc(a.passed, func(m provider.Motion) bool { return m.ID() == v.id }) {
+				a.passed = append(a.passed, v.motion)
 			}
-		}
-		maps.DeleteFunc(t.voters, func(name string, _ bool) bool { return !seated[name] })
-		if overTwoThirds(power, total) {
-			a.passed = append(a.passed, t.motion)
-			return true
-		}
-		return power == 0
-	})
+			return passes
+		})
+	}
 	a.passed = slices.DeleteFunc(a.passed, func(motion provider.Motion) bool {
-		if motion.AtHeight > height {
+		if motion.AtHeight > b.Height {
 			return false
 		}
-		if a.settings = a.amended(motion, rules); motion.Retire != nil {
+		switch {
+		case motion.Retire != nil:
 			a.votedOut[*motion.Retire] = true
+		case motion.Terms != nil:
+			a.newestTerms[motion.Terms.Ledger] = motion.ID()
+		default:
+			a.settings = a.amended(motion, b.rules)
 		}
 		return true
 	})

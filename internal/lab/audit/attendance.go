@@ -21,14 +21,15 @@ type attendance struct {
 type attended struct {
 	providerHeight uint64
 	signers        chain.Certificate
-	// recorder led the block that lists the signers.
+	// recorder and rules are those of the block that lists the signers.
 	recorder string
+	rules    uint32
 }
 
 func (a *attendance) check(b *block) error {
 	if b.Height > 1 {
 		a.records[b.Height-2].signers.Signers = slices.Clone(b.attendance.Signers)
-		a.records[b.Height-2].recorder = b.Leader
+		a.records[b.Height-2].recorder, a.records[b.Height-2].rules = b.Leader, b.rules
 	}
 	a.records = append(a.records, attended{providerHeight: b.ProviderHeight})
 	for i := range a.reports {

@@ -60,7 +60,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	for _, l := range launches {
 		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}}
 	}
-	votes := &assembly{settings: settings, votedOut: map[chain.LedgerID]bool{}}
+	votes := newAssembly(settings)
 	present := &attendance{counter: counter{invariant: Innocence}, timeline: t}
 	brought := &inbox{counter{invariant: Quorum}, t, stake, map[charge][]*proof{}, map[chain.LedgerID]bool{}}
 	slashes := &penalties{

@@ -23,7 +23,7 @@ type election struct {
 
 func (e *election) check(b *block) error {
 	before := e.timeline.newest()
-	e.assembly.decide(b.Height, b.rules, before.set)
+	e.assembly.decide(b, before.set)
 	set, err := elect(e.book, before.set, e.assembly.settings.MaxValidators)
 	switch {
 	case err != nil:

@@ -6,6 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/stakemodel"
 )
 
 // innocence checks that a validator is banned or jailed only on a proof of an offence, and that a
@@ -32,10 +33,7 @@ func (n *innocence) check(b *block) error {
 		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded)) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
 			if n.attendance.confirm(&report, b.rules) == nil {
-				for _, opening := range n.attendance.openings(&report) {
-					report.FirstProviderHeight = opening - 1
-					n.inbox.offerDowntime(b, chain.ProviderID, &report, false)
-				}
+				n.offerOwn(b, report, slices.Contains(b.ownEvents(), recorded))
 			}
 		}
 	}
@@ -60,4 +58,28 @@ func (n *innocence) check(b *block) error {
 		}
 	}
 	return nil
+}
+
+// offerOwn keeps what a window of the provider's own blocks proves. If the provider has recorded its end, on no
+// consumer's word, and it can have opened at only one block, then the provider had to weigh all of it.
+func (n *innocence) offerOwn(b *block, report chain.Downtime, isRecorded bool) {
+	t, a := n.inbox.timeline, n.attendance
+	openings := stakemodel.Openings(report.Height, func(height uint64) (duty stakemodel.Duty) {
+		grace := t.longest(1, height, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
+		duty.Seated, duty.Attended = a.deed(report.Validator, height)
+		duty.Excused = t.moments[height].time < t.moments[0].time.Add(grace) || !duty.Seated && a.records[height-1].rules < chain.FairRules
+		duty.Window = t.moments[height].settings.DowntimeWindow
+		return duty
+	})
+	if b.rules < chain.StrictRules {
+		// Only a window's end was charged, and the first rules kept no launch_grace across a vote.
+		openings = a.openings(&report)
+	}
+	isRelayed := slices.ContainsFunc(n.inbox.proofs[charge{validator: report.Validator, offence: provider.OffenceDowntime}], func(p *proof) bool {
+		return p.ledger != chain.ProviderID && p.providerHeight == report.ProviderHeight
+	})
+	for _, opening := range openings {
+		report.FirstProviderHeight = opening - 1
+		n.inbox.offerDowntime(b, chain.ProviderID, &report, b.rules >= chain.StrictRules && isRecorded && !isRelayed && len(openings) == 1)
+	}
 }

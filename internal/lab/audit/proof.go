@@ -13,7 +13,7 @@ type proof struct {
 	// offered is the provider block that it first came in.
 	offered uint64
 	// binding means that the provider had to weigh it in that block. It may put off the tail of a
-	// long outbox, and it makes no report of its own downtime that the audit could see.
+	// long outbox, and the audit cannot always tell where a window of its own began.
 	binding bool
 }
 

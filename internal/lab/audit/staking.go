@@ -87,7 +87,10 @@ func (s *staking) enter(b *block, sender chain.Address, operation chain.Operatio
 		})
 	case provider.Vote.Kind():
 		return with(operation, func(ballot provider.Ballot) error {
-			return operate(ballot.Validator, func(*validator) { s.assembly.vote(ballot) })
+			if err := operate(ballot.Validator, func(*validator) {}); err != nil {
+				return err
+			}
+			return s.assembly.vote(b, ballot)
 		})
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/stakemodel"
 )
 
 // evidenceCheck makes sure that each accusation in a provider block is true, and shows it to the model.
@@ -72,23 +73,21 @@ func provenDowntime(providerHeight uint64) string {
 	return fmt.Sprintf("/%s/%d", provider.OffenceDowntime, providerHeight)
 }
 
-// openingOf returns the P at which a window began that ended with a provider block's parent. Of the missed blocks
-// that could have opened it, that is the one that the penalty names, or else the newest.
+// openingOf returns the P at which a window began that ended with a provider block's parent. If an earlier window
+// leaves that in doubt, it is the one that the penalty names, or else the newest.
 func (p *evidenceCheck) openingOf(name string, b *block) (first uint64) {
-	c, window := b.ledger, p.plan.settings.DowntimeWindow
-	var served, attended uint64
-	for height := b.Header.Height - 1; height > 0 && 20*attended < window; height-- {
+	c, settings := b.ledger, &p.plan.settings
+	openings := stakemodel.Openings(b.Header.Height-1, func(height uint64) stakemodel.Duty {
 		index, seated := c.signersOf(height).ByName(name)
-		if !seated {
-			continue
+		return stakemodel.Duty{
+			Seated: seated, Attended: seated && c.blocks[height+1].body.Attendance.Has(index), Window: settings.DowntimeWindow,
+			Excused: c.blocks[height].Header.Time < c.genesis.Time.Add(settings.LaunchGrace) || !seated && c.blocks[height+1].rules < chain.FairRules,
 		}
-		if served++; c.blocks[height+1].body.Attendance.Has(index) {
-			attended++
-			continue
-		}
-		named := chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Onset(height-1, b.Header.Height-2))}
-		if served >= window && (first == 0 || slices.Contains(b.events, named)) {
-			first = height - 1
+	})
+	for _, opening := range openings {
+		first = opening - 1
+		if slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Onset(first, b.Header.Height-2))}) {
+			break
 		}
 	}
 	return first

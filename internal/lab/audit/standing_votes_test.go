@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func voteOf(validator string, motion provider.Motion) chain.Operation {
+	return provider.Vote.With(provider.Ballot{Validator: validator, Motion: motion})
+}
+
+func TestAVoteThatWasLostMakesNoQuorum(t *testing.T) {
+	smaller := motionFor("max_validators", "3")
+	others := func(count int) func(*ledgertest.Network) {
+		return func(n *ledgertest.Network) {
+			for i := range uint64(count) {
+				n.Do("v0", voteOf("v0", provider.Motion{Terms: &provider.TermsChange{Fee: new(1 + i)}}))
+			}
+		}
+	}
+	wait := func(period chain.Duration) func(*ledgertest.Network) {
+		return func(n *ledgertest.Network) { n.Now = n.Now.Add(period) }
+	}
+	for name, c := range map[string]struct {
+		rules     uint32
+		meanwhile func(*ledgertest.Network)
+		seats     int
+	}{
+		"lapsed":                    {chain.StrictRules, wait(7 * chain.Day), 4},
+		"about to lapse":            {chain.StrictRules, wait(7*chain.Day - 2*chain.Second), 3},
+		"displaced":                 {chain.FairRules, others(8), 4},
+		"about to be displaced":     {chain.FairRules, others(7), 3},
+		"kept by the present rules": {chain.StrictRules, others(8), 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t, ledgertest.Config{Stakes: ledgertest.Equal(4, 1000), Rules: c.rules})
+			n := r.net
+			n.Do("v0", voteOf("v0", smaller))
+			c.meanwhile(n)
+			n.Do("v1", voteOf("v1", smaller))
+			n.Do("v2", voteOf("v2", smaller))
+			n.Step()
+			require.Equal(t, c.seats, n.Provider.Head().NextSigners.Len())
+			r.take(t)
+			_, err := r.audit()
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestAVotePastTheLimitIsCaught(t *testing.T) {
+	r := found(t, ledgertest.Config{Stakes: ledgertest.Equal(4, 1000)})
+	vote := func(i int) chain.Operation { return voteOf("v0", motionFor("max_validators", fmt.Sprint(10+i))) }
+	for i := range 64 {
+		r.net.Do("v0", vote(i))
+	}
+	require.NotEmpty(t, r.net.Attempt("v0", vote(64)))
+	r.take(t)
+	_, err := r.audit()
+	require.NoError(t, err)
+
+	r.take(t)
+	own := r.ledgers[chain.ProviderName]
+	r.certified, own.history.Txs, own.all[len(own.all)-1].results[0].Failure = true, nil, ""
+	r.requireViolation(t, Stake, "votes open")
+}
