@@ -17,7 +17,7 @@
 It came after [the long wait](waiting-for-attendance.md), without which it would have banned more distant validators.
 
 **What is left.** A validator that leaves the set once in each window keeps the old rule for that window, and so does a window that was open at the move to rules 4. It must still attend often enough that its
-witnesses never reach a third.
+witnesses never reach a third. [A later rule](bug-paused-window-put-off.md) closed that.
 
 **Tests.** `TestAValidatorThatReturnsJustBeforeItsWindowEndsIsReported` and `TestAttendingBeforeTheWitnessesAddUpDodgesNoReport`, each under rules 3 and 4. A third test plays the minority that chooses the seatings. The audit
 looks past an attendance only where the rule does.

@@ -15,7 +15,7 @@ Refusing the unjailing until every consumer had reported would have let one slow
 **Left as it was.** A window that spans an unjailing counts for neither term. It is the old outage's paused window, finished by the first blocks after the return, and a new window opens at the next miss.
 An unjailing under rules 3 left no record, so its penalty stays closed.
 
-**Tests.** `TestAReportThatComesAfterTheUnjailingRaisesThePenaltyAndJailsNobody` and `TestALateReportRaisesThePenaltyOfItsOwnOutageAndNotThatOfALaterOne`. The cross-chain model and the audit
+**Tests.** `TestAReportThatComesAfterTheUnjailingRaisesThePenaltyAndJailsNobody` and `TestALateReportRaisesThePenaltyOfItsOwnOutageAndNotThatOfALaterOne`. Both fail on the code before the fix. The cross-chain model and the audit
 keep a penalty for each term, and demand the raise.
 
 **Cost.** One small record for each unjailing.

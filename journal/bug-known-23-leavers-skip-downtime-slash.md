@@ -18,7 +18,7 @@ holders who joined a validator that was already down and left again before the r
 
 **Tests.** `TestHoldersWhoLeaveDuringAnOutagePayForIt` plays an undelegation, a redelegation and a newcomer, on the provider and on a consumer, under rules 3 and 4.
 `TestAWindowThatBeganBelowTheHorizonChargesAllWhoAreStillLiable` has the long window. The cross-chain model demands the exact second height. So does the audit for a consumer's report, unless a penalty may have held the horizon.
-The provider's own windows leave no report, so there the audit and the simulator accept any missed block that could have opened the window.
+The provider's own windows leave no report, so there the audit and the simulator [replay the attendance](bug-audit-lax-on-own-downtime.md). Both tests fail on the code before the fix.
 
 **Cost.** One more look-up of a set and one more recorded height for a report. A penalty's `provider_height` is now the earlier of the two where the stake was the same at both.
 
