@@ -57,7 +57,8 @@ func (c *Context) Emit(event chain.Event) {
 	switch {
 	case event.Kind == chain.EventTransfer || event.Kind == chain.EventFee || event.Kind == chain.EventBurn,
 		c.Rules >= AssetRules && slices.Contains(assetEvents, event.Kind),
-		c.Rules >= chain.FairRules && (event.Kind == chain.EventMemo || event.Kind == chain.EventSponsored):
+		c.Rules >= chain.FairRules && (event.Kind == chain.EventMemo || event.Kind == chain.EventSponsored),
+		c.Rules >= chain.StrictRules && event.Kind == chain.EventHasMemo:
 		panic(fmt.Sprintf("events of kind %q are the ledger's own", event.Kind))
 	case len(event.Kind) == 0 || len(event.Kind) > 32 || len(event.Subject) > 128 || event.Amount > chain.MaxAmount:
 		panic("an event needs a kind of 1 to 32 bytes, a subject of at most 128 and an amount below 2^53")

@@ -17,3 +17,7 @@ const (
 	EventFee      = "fee"
 	EventBurn     = "burn"
 )
+
+// EventHasMemo ends the result of a transaction that has a memo, from version 4 of the rules. It names no account.
+// A receipt's proof thus shows that there is a memo, which the transaction's id alone does not.
+const EventHasMemo = "tx:memo"

@@ -10,8 +10,8 @@ import (
 	"harbor/light"
 )
 
-// horizonWithin is how old a provider's header may be and still say who is liable. A false node can
-// show a set as liable for that long after its release.
+// horizonWithin is how old a provider's header may be and still say who is liable. False nodes can
+// show a set as liable for that long after its release, but only if no honest one answers.
 const horizonWithin = time.Minute
 
 // VerifyLiable proves that set is the provider's after a block, and that its stake can still be
@@ -34,6 +34,10 @@ func (c *Client) VerifyLiable(ctx context.Context, providerHeight uint64, set *c
 func (c *Client) horizon(ctx context.Context) (uint64, error) {
 	profile := c.Profile()
 	newest, err := c.anyProvider.Header(ctx, 0)
+	if err == nil && !isRecent(newest.Header.Time) {
+		// Either the provider has stopped, or these nodes hide a release. Any other node would show that.
+		newest, err = c.anyProvider.Newest(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}

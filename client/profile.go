@@ -30,7 +30,13 @@ type Profile struct {
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.
 	Ledgers map[string]Known `json:"ledgers,omitempty"`
+	// ProvenBlocks are the hashes of receipts' blocks that took nodes to prove, since their validators have been
+	// replaced. With them those receipts verify offline. The newest proof is last.
+	ProvenBlocks []chain.Hash `json:"proven_blocks,omitempty"`
 }
+
+// mostProvenBlocks keeps that list under 80 KB of JSON.
+const mostProvenBlocks = 1024
 
 // Known is what a profile remembers of one ledger.
 type Known struct {
@@ -77,6 +83,19 @@ func (p *Profile) Merge(other Profile) {
 	for name, known := range other.Ledgers {
 		p.learn(name, known)
 	}
+	p.learnBlocks(other.ProvenBlocks...)
+}
+
+// learnBlocks adds proven blocks in place of those that were proven longest ago, and reports any change.
+func (p *Profile) learnBlocks(hashes ...chain.Hash) bool {
+	news := slices.DeleteFunc(slices.Clone(hashes), func(hash chain.Hash) bool { return slices.Contains(p.ProvenBlocks, hash) })
+	if len(news) == 0 {
+		return false
+	}
+	// Clones share the old list.
+	all := slices.Concat(p.ProvenBlocks, news)
+	p.ProvenBlocks = all[max(len(all)-mostProvenBlocks, 0):]
+	return true
 }
 
 // Follow takes the URLs that the validators publish now. Providers gains and loses only what has

@@ -13,6 +13,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/light"
 )
 
 // A Receipt proves that a transaction is saved, and what it did. Its JSON form holds all that
@@ -62,7 +63,7 @@ func (r *Receipt) withMemoOf(tx *chain.Tx) *Receipt {
 
 func (r *Receipt) provesMemo() bool {
 	if r.Memo == "" {
-		return len(r.TxBody) == 0
+		return len(r.TxBody) == 0 && !slices.Contains(r.Events, chain.Event{Kind: chain.EventHasMemo})
 	}
 	body, err := codec.Decode[chain.TxBody](r.TxBody)
 	return err == nil && body.Memo == r.Memo && chain.TxIDOf(r.Header.Network, r.TxBody, body.Guard.Expiry) == r.ID
@@ -151,7 +152,8 @@ func (r *Receipt) checkComplete() error {
 }
 
 // VerifyReceipt checks every field of a receipt. It needs a node only if the profile does not know
-// the ledger yet, or the validator set has moved far from the checkpoint, in either direction.
+// the ledger yet, or the validator set has moved far from the checkpoint, in either direction, and the
+// block is not among the profile's ProvenBlocks.
 func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	if err := r.checkComplete(); err != nil {
 		return err
@@ -164,7 +166,7 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	case r.Status != api.SavedStatus(r.Failure):
 		return errors.New("the receipt's status is not its result's")
 	case !r.provesMemo():
-		return errors.New("the receipt's memo is not its transaction's")
+		return errors.New("the receipt's memo is not its transaction's, or was removed")
 	}
 	result := chain.ProvenResult{Result: chain.Result{Tx: r.ID, Failure: r.Failure, Events: r.Events}, Index: r.Index, Proof: r.Proof}
 	if err := verifyResult(&result, r.Header); err != nil {
@@ -179,8 +181,27 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	}
 	// This passes by the cache, because the receipt's own certificate must be good.
 	header := &Header{chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, r.Signers}
-	if err := c.newLedger("", Known{ID: r.Header.Ledger}, ledger.everywhere().Nodes()).verifyFar(ctx, header); err != nil {
+	if err := c.newLedger("", Known{ID: r.Header.Ledger}, ledger.everywhere().Nodes()).verifyReceiptHeader(ctx, header); err != nil {
 		return fmt.Errorf("the receipt's block does not verify: %w", err)
 	}
+	return nil
+}
+
+// verifyReceiptHeader is verifyFar, which for a set that has been replaced needs nodes only once.
+func (l *Ledger) verifyReceiptHeader(ctx context.Context, header *Header) error {
+	err := l.advanceFar(ctx, header)
+	if !errors.Is(err, light.ErrOldSet) {
+		return err
+	}
+	hash := header.Header.Hash()
+	if slices.Contains(l.client.Profile().ProvenBlocks, hash) {
+		return nil
+	}
+	if err = l.verifyFar(ctx, header); IsOutage(err) {
+		return fmt.Errorf("%w; for a machine without a network, verify the receipt online, and then export that home's network file", err)
+	} else if err != nil {
+		return err
+	}
+	l.client.update(func(p *Profile) bool { return p.learnBlocks(hash) })
 	return nil
 }

@@ -192,7 +192,11 @@ func (x *execution) apply(tx decodedTx) error {
 	case failure != nil || !x.forgives(&x.role.View, tx.Tx, err) || !x.succeedsUnpaid(tx):
 		return err
 	}
-	x.used.ResultBytes += x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: x.run.TakeEvents()})
+	events := x.run.TakeEvents()
+	if tx.Memo != "" && x.role.Rules >= chain.StrictRules {
+		events = append(events, chain.Event{Kind: chain.EventHasMemo})
+	}
+	x.used.ResultBytes += x.results.add(&chain.Result{Tx: tx.ID, Failure: app.FailureCode(failure), Events: events})
 	x.used.Txs, x.used.TxBytes = x.used.Txs+1, x.used.TxBytes+len(tx.Raw)
 	x.body.Txs = append(x.body.Txs, tx.Raw)
 	x.encoded.Add(tx.Raw)

@@ -61,6 +61,9 @@ func (h Home) SetProfile(profile client.Profile) error {
 		return h.writeProfile(&profile)
 	}
 	return h.EditProfile(func(stored *client.Profile) {
+		// Of proven blocks, those of the new profile are the last to make room.
+		stored.Merge(profile)
+		profile.ProvenBlocks = nil
 		profile.Merge(*stored)
 		*stored = profile
 	})

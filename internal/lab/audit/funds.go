@@ -29,13 +29,13 @@ func newFunds(first, late *statement) *funds {
 	return f
 }
 
-// onlyPays reports whether events can be a transaction's fee and the price of its own bytes.
+// onlyPays reports whether events can be a transaction's fee and the price of its own bytes, with the mark of its memo.
 func onlyPays(tx *chain.Tx, events []chain.Event) bool {
 	var price uint64
 	for _, event := range events {
 		if event.Kind == chain.EventBurn && (event.From == tx.Sender || event.From == chain.CreditPool) {
 			price += event.Amount
-		} else if event.Kind != chain.EventFee {
+		} else if event.Kind != chain.EventFee && (tx.Memo == "" || event != chain.Event{Kind: chain.EventHasMemo}) {
 			return false
 		}
 	}

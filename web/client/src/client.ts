@@ -26,6 +26,8 @@ export interface Profile {
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */
   ledgers?: Record<string, Place & Seen>;
+  /** The hashes of receipts' blocks that took nodes to prove. With them those receipts verify offline. */
+  proven_blocks?: readonly string[];
 }
 
 interface Place {
@@ -56,7 +58,12 @@ export class Client {
     }
     this.#profile = profile;
     this.#options = options;
-    this.#trust = new Trust(profile.checkpoint, parsePeriod(profile.trust_for), this.#nodesOf(providerName, 0));
+    this.#trust = new Trust(
+      profile.checkpoint,
+      parsePeriod(profile.trust_for),
+      this.#nodesOf(providerName, 0),
+      profile.proven_blocks,
+    );
     const { [providerName]: provider, ...consumers } = profile.ledgers ?? {};
     const source = this.#sourceOf(providerName, { id: 0, slot: 0 }, provider);
     this.#lineage = new Lineage(source, (id, signal) => this.#entryOf(id, { signal }));
@@ -69,7 +76,9 @@ export class Client {
     // Of two ledgers with one name the newer has the higher id, and so is written last.
     const entries = [...this.#entries.values()].sort((a, b) => a.id - b.id);
     const ledgers = entries.map(({ id, slot, ledger, history }) => [ledger.name, { id, slot, ...history.seen }]);
-    return { ...this.#profile, checkpoint: this.#trust.checkpoint, ledgers: Object.fromEntries(ledgers) };
+    const { checkpoint, provenBlocks } = this.#trust;
+    const proven = provenBlocks.length > 0 && { proven_blocks: provenBlocks };
+    return { ...this.#profile, checkpoint, ledgers: Object.fromEntries(ledgers), ...proven };
   }
 
   /**
@@ -123,7 +132,7 @@ export class Client {
 
   /**
    * Checks every field of a receipt, given as JSON text or parsed. It needs a node only if the profile does not know the
-   * ledger yet, or the validator set has moved far from the checkpoint.
+   * ledger yet, or the validator set has moved far from the checkpoint and the block is not in `proven_blocks`.
    */
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
@@ -131,7 +140,7 @@ export class Client {
     const { name, slot } = await this.#entryOf(id, options);
     if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
     const nodes = this.#nodesOf(name, slot);
-    await this.#trust.verify(id, signed, (read) => nodes.askOnce(read, options.signal), options.signal);
+    await this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, options.signal), options.signal);
     return receipt;
   }
 

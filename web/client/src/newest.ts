@@ -7,7 +7,7 @@ import type { History } from "./history.js";
 import type { Attempt, Nodes } from "./nodes.js";
 
 /** A ledger with a block this recent has not been retired, exported and launched again since. */
-const liveMs = 5000;
+export const liveMs = 5000;
 
 /** The longest that a network's block interval may be. */
 const longestIntervalMs = 10_000;

@@ -109,6 +109,20 @@ export class Nodes {
     return this.#askAround(read, Date.now() + this.patienceMs, 0, signal);
   }
 
+  /** Asks every node at once, and returns the first good answer. Each gets one try. */
+  async askAll<T>(read: Read<T>, signal?: AbortSignal): Promise<T> {
+    const stopper = new AbortController();
+    const readAt = (service: Service) => {
+      const either = AbortSignal.any([stopper.signal, ...(signal ? [signal] : [])]);
+      return read({ service, options: { signal: either, timeoutMs: this.patienceMs } });
+    };
+    try {
+      return await Promise.any(this.#services.map(readAt));
+    } finally {
+      stopper.abort();
+    }
+  }
+
   /** Asks each node at most once: the next as soon as one fails, and two more, then four at a time, while they are silent. */
   async #askAround<T>(read: Read<T>, deadline: number, heldMs: number, signal?: AbortSignal): Promise<T> {
     signal?.throwIfAborted();

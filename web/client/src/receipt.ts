@@ -91,6 +91,10 @@ export function openReceipt(value: unknown): { receipt: Receipt; signed: SignedH
   };
   const bare = makeReceipt(claimed.ledger, signed, claimed);
   const receipt = claimed.transaction_body ? withMemo(bare, hexToBytes(claimed.transaction_body)) : bare;
+  // From version 4 of the rules, a result says that its transaction has a memo.
+  if (!receipt.memo && receipt.events.some((event) => sortedJson(event) === sortedJson({ kind: "tx:memo" }))) {
+    throw new Error("the receipt's memo was removed; use it as it was made");
+  }
   if (sortedJson(receipt) !== sortedJson(claimed)) {
     throw new Error("the receipt has a field that was added, removed or rewritten; use it as it was made");
   }

@@ -9,32 +9,39 @@ import { advance, type Checkpoint, merge, OldSetError, verifyLiable } from "./li
 import { keyOf } from "./lineage.js";
 import { type Link, Links, milestoneIn } from "./link.js";
 import { required, signedHeaderOf } from "./messages.js";
+import { liveMs } from "./newest.js";
 import type { Attempt, Nodes } from "./nodes.js";
 
 /** How old a provider's header may be and still say who is liable. */
 const horizonWithinMs = 60_000;
+/** How long every node of the provider is waited for, once one has shown no recent header. */
+const surveyMs = 3000;
 /** How long the provider is waited for where the client can do without it. */
 const briefMs = 1200;
+/** Keeps the proven blocks of a profile under 80 KB of JSON. */
+const mostProvenBlocks = 1024;
 
 /** Runs a read on one of a ledger's nodes, or on each in turn. */
 export type Via = <T>(read: (attempt: Attempt) => Promise<T>) => Promise<T>;
 
-function brief(signal?: AbortSignal): AbortSignal {
-  return AbortSignal.any([AbortSignal.timeout(briefMs), ...(signal ? [signal] : [])]);
+function brief(signal?: AbortSignal, limitMs = briefMs): AbortSignal {
+  return AbortSignal.any([AbortSignal.timeout(limitMs), ...(signal ? [signal] : [])]);
 }
 
 /** Holds a client's checkpoint, and moves it forward with each header that it verifies. */
 export class Trust {
   #checkpoint: Checkpoint;
   #lastSet: ValidatorSet;
+  #provenBlocks: readonly string[];
   #renewedAt = 0;
   readonly #links = new Links();
   readonly #trustForMs: number;
   readonly #provider: Nodes;
 
   /** A `trustForMs` of 0 is for ever. */
-  constructor(checkpoint: Checkpoint, trustForMs: number, provider: Nodes) {
+  constructor(checkpoint: Checkpoint, trustForMs: number, provider: Nodes, provenBlocks: readonly string[] = []) {
     this.#checkpoint = checkpoint;
+    this.#provenBlocks = provenBlocks;
     this.#lastSet = new ValidatorSet(checkpoint.validators);
     this.#trustForMs = trustForMs;
     this.#provider = provider;
@@ -43,6 +50,11 @@ export class Trust {
   /** The newest checkpoint. */
   get checkpoint(): Checkpoint {
     return this.#checkpoint;
+  }
+
+  /** What Profile.proven_blocks is now. */
+  get provenBlocks(): readonly string[] {
+    return this.#provenBlocks;
   }
 
   /**
@@ -70,6 +82,20 @@ export class Trust {
       }
     }
     if (ledgerId !== 0) await this.#renew(signal);
+  }
+
+  /** Is verify for a receipt's header, which for a set that has been replaced needs nodes only once. */
+  async verifyReceiptHeader(signed: SignedHeader, via: Via, signal?: AbortSignal): Promise<void> {
+    const [{ ledger_id }, hash] = [signed.header, signed.certificate.block];
+    try {
+      await this.#advance(ledger_id, signed, signal);
+      if (ledger_id !== 0) await this.#renew(signal);
+    } catch (doubt) {
+      if (!(doubt instanceof OldSetError)) throw doubt;
+      if (this.#provenBlocks.includes(hash)) return;
+      await this.verify(ledger_id, signed, via, signal);
+      this.#provenBlocks = [...new Set([...this.#provenBlocks, hash])].slice(-mostProvenBlocks);
+    }
   }
 
   /** Verifies a header that a node sent. */
@@ -100,11 +126,15 @@ export class Trust {
     );
   }
 
-  async #verifySigners(ledgerId: number, signed: SignedHeader, signal: AbortSignal | undefined, hurried: boolean) {
+  async #advance(ledgerId: number, signed: SignedHeader, signal?: AbortSignal): Promise<void> {
     if (this.#isOlderThan(this.#trustForMs)) throw new CheckpointTooOldError();
+    const next = await advance(this.#checkpoint, ledgerId, signed, (height) => this.#providerHeader(height, signal));
+    this.#checkpoint = merge(this.#checkpoint, next);
+  }
+
+  async #verifySigners(ledgerId: number, signed: SignedHeader, signal: AbortSignal | undefined, hurried: boolean) {
     try {
-      const next = await advance(this.#checkpoint, ledgerId, signed, (height) => this.#providerHeader(height, signal));
-      this.#checkpoint = merge(this.#checkpoint, next);
+      await this.#advance(ledgerId, signed, signal);
     } catch (doubt) {
       // The provider's own newest set is never older than a checkpoint.
       if (!(doubt instanceof OldSetError) || ledgerId === 0) throw doubt;
@@ -139,17 +169,27 @@ export class Trust {
   }
 
   /** The horizon is never from before the checkpoint, nor from long ago. */
-  #horizon(signal?: AbortSignal): Promise<number> {
+  async #horizon(signal?: AbortSignal): Promise<number> {
     const { network, provider_height } = this.#checkpoint;
     const withinMs = Math.min(horizonWithinMs, this.#trustForMs / 2 || horizonWithinMs);
-    return this.#provider.ask(async (attempt) => {
+    let horizon = 0;
+    const askForAge = async (attempt: Attempt) => {
       const { block } = await attempt.service.getHeader({}, attempt.options);
       const { header } = await this.believe({ network, ledger_id: 0 }, attempt, block);
-      if (header.height < provider_height || Date.now() - parseTime(header.time) > withinMs) {
+      const ageMs = Date.now() - parseTime(header.time);
+      if (header.height < provider_height || ageMs > withinMs) {
         throw new Error(`its newest block, ${header.height}, is too old`);
       }
-      return header.matured_through;
-    }, signal);
+      horizon = Math.max(horizon, header.matured_through);
+      return ageMs;
+    };
+    if ((await this.#provider.ask(askForAge, signal)) < liveMs) return horizon;
+    // Either the provider has stopped, or that node hides a release. Any other node would show that.
+    const askForRecent = async (attempt: Attempt) => {
+      if ((await askForAge(attempt)) >= liveMs) throw new Error("it has no recent block");
+    };
+    await this.#provider.askAll(askForRecent, brief(signal, surveyMs)).catch(() => signal?.throwIfAborted());
+    return horizon;
   }
 
   /** Keeps the checkpoint young for a client that reads only a quiet consumer, whose headers seldom date it. */

@@ -1,10 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { GetHeaderRequestSchema, GetHeaderResponseSchema, GetValidatorsResponseSchema } from "../src/api.js";
 import { type Certificate, commitDigest, type Header, hashHeader, type SignedHeader } from "../src/chain/header.js";
 import { Key } from "../src/chain/key.js";
 import { ValidatorSet } from "../src/chain/set.js";
 import { advance, type Checkpoint, OldSetError, verifyLiable } from "../src/light.js";
+import { Nodes } from "../src/nodes.js";
+import { Trust } from "../src/trust.js";
+import { answer } from "./stubs.js";
 
 const zeros = "00".repeat(32);
 const network = "ab".repeat(32);
@@ -118,4 +123,57 @@ test("strangers with trusted names are refused, even with a provider that they f
 
 test("a header of one ledger proves nothing on another", async () => {
   await assert.rejects(advance(checkpointAt(0), 2, certify(0, {}), noProvider), /another ledger/);
+});
+
+/** Is what a node of the provider answers, whose newest header is `newest`. */
+function answerOf(newest: SignedHeader, url: string, request: Uint8Array): Response {
+  // A request for validators has its height in the same place.
+  const {
+    header: h,
+    certificate: c,
+    signers,
+  } = provider[Number(fromBinary(GetHeaderRequestSchema, request).height) - 1] ?? newest;
+  if (url.endsWith("/GetValidators")) {
+    const validators = signers.members.map((member) => ({ ...member, power: BigInt(member.power) }));
+    return answer(toBinary(GetValidatorsResponseSchema, create(GetValidatorsResponseSchema, { validators })));
+  }
+  const header = {
+    ...h,
+    height: BigInt(h.height),
+    timeMs: BigInt(Date.parse(h.time)),
+    providerHeight: BigInt(h.provider_height),
+    nextSigners: h.next_signers,
+    maturedThrough: BigInt(h.matured_through),
+    log: { hash: h.log.hash },
+  };
+  const certificate = {
+    height: header.height,
+    block: c.block,
+    signers: hexToBytes(c.signers),
+    signatures: hexToBytes(c.signatures.join("")),
+  };
+  return answer(toBinary(GetHeaderResponseSchema, create(GetHeaderResponseSchema, { block: { header, certificate } })));
+}
+
+test("one honest node shows that a set has just been paid", async () => {
+  const headAt = (height: number, ageMs: number, matured_through: number) => {
+    const time = new Date(Date.now() - ageMs).toISOString();
+    return certify(firstAfter(14), { ledger_id: 0, height, provider_height: height - 1, time, matured_through });
+  };
+  const [before, now] = [headAt(15, 20_000, 0), headAt(35, 0, 9)];
+  const verifyAmong = (heads: SignedHeader[]) => {
+    const serving: typeof fetch = async (url, init) =>
+      answerOf(heads[Number(new URL(String(url)).port) - 1] ?? assert.fail(), String(url), init?.body as Uint8Array);
+    const nodes = new Nodes(
+      "provider",
+      heads.map((_, index) => `http://node.invalid:${index + 1}`),
+      { fetch: serving },
+    );
+    const byFounders = certify(0, { provider_height: 2 });
+    return new Trust(checkpointAt(12), 0, nodes).verify(1, byFounders, () => Promise.reject(new Error("no link")));
+  };
+  const liars = Array.from({ length: 10 }, () => before);
+  // A provider that has just stopped looks the same.
+  await verifyAmong(liars);
+  await assert.rejects(verifyAmong([...liars, now]), /no longer liable/);
 });

@@ -1,6 +1,8 @@
 // A devnet whose founders are replaced and paid, and then sign what they like.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { commitDigest, type Header, hashHeader } from "../src/chain/header.js";
@@ -69,6 +71,20 @@ test("their true receipt verifies from the milestone above it", async () => {
   assert.deepEqual(await new Client(await freshProfile(), { fetch: counting }).verifyReceipt(genuine), genuine);
   const pages = calls.filter((url) => url.endsWith("GetAncestors")).length;
   assert.equal(pages, Math.ceil((1024 - genuine.height) / 512));
+});
+
+test("their true receipt verifies offline once either client has proven it, and a forged one does not", async () => {
+  const online = new Client(await freshProfile());
+  await online.verifyReceipt(genuine);
+  await assert.rejects(online.verifyReceipt(forge({})));
+  const file = join(devnet.home, "receipt.json");
+  writeFileSync(file, JSON.stringify(genuine));
+  await devnet.run("harbor receipt verify", file);
+  const { proven_blocks } = JSON.parse(devnet.read("profile.json"));
+  assert.deepEqual(online.profile.proven_blocks, proven_blocks);
+  const vault = new Client({ ...online.profile, providers: [] });
+  assert.deepEqual(await vault.verifyReceipt(genuine), genuine);
+  await assert.rejects(vault.verifyReceipt(forge({})), /been replaced/);
 });
 
 test("a retired ledger that only they signed verifies from the provider's tip", async () => {

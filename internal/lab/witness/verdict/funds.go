@@ -141,7 +141,7 @@ func (a *accounts) judge(l *ledger, p place, f *finding) {
 	}
 	w.fails = w.fails || tx.After != nil && !l.succeededBefore(*tx.After, p)
 	events := slices.DeleteFunc(slices.Clone(result.Events), func(event chain.Event) bool {
-		return event.Kind == chain.EventFee && event.Amount == l.genesis.Terms.Fee
+		return event.Kind == chain.EventFee && event.Amount == l.genesis.Terms.Fee || tx.Memo != "" && event == chain.Event{Kind: chain.EventHasMemo}
 	})
 	if result.Failure != "" {
 		f.saw("failures")

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+func TestOneHonestNodeShowsThatASetHasJustBeenPaid(t *testing.T) {
+	t.Parallel()
+	w := serveWorld(t, servertest.NewUnder(t, 2*time.Minute, ledgertest.Settings()))
+	founders := w.Checkpoint().Set
+	w.Edit(func(n *ledgertest.Network) {
+		foundersLeave(n)
+		n.Run(90 * chain.Second)
+	})
+	// The liars show a true header of 25 s ago, when the founders were still liable.
+	profile := w.freshProfile()
+	before := w.headerAt(profile.Checkpoint.ProviderHeight)
+	w.Edit(func(n *ledgertest.Network) {
+		n.Run(20 * chain.Second)
+		require.Greater(t, n.Provider.Head().MaturedThrough, uint64(10))
+	})
+	w.Run()
+	profile.Providers = nil
+	for range 5 {
+		liar := w.Serve(chain.ProviderName)
+		lieIn(func(r *harborv1.GetHeaderResponse) {
+			if r.Block.Header.Height > before.Header.Height {
+				r.Block = before
+			}
+		})(liar)
+		profile.Providers = append(profile.Providers, liar.URL)
+	}
+	verify := func() error {
+		c := w.connect(profile, client.Options{})
+		c.Provider().Prefer(0)
+		return c.VerifyLiable(t.Context(), 0, founders)
+	}
+	require.NoError(t, verify(), "a provider that has just stopped looks the same")
+	profile.Providers = append(profile.Providers, w.provider.URL)
+	require.ErrorContains(t, verify(), "no longer liable")
+}
