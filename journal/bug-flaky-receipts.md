@@ -11,3 +11,5 @@
 **Test.** The same. The failure was not reproduced: it needs two nodes that saw different commits first.
 
 **Cost.** None. The product is unchanged.
+
+**A second reading.** The new test is as strict, but for which quorum signed and in which round. `receipt verify` checks each receipt's own certificate, past the cache, and with it the kind and height that are no longer compared.

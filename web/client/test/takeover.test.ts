@@ -3,7 +3,10 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetHeaderRequestSchema, QueryResponseSchema, shiftPort } from "../src/api.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { connect, GetHeaderRequestSchema, type QueryResponse, QueryResponseSchema, shiftPort } from "../src/api.js";
+import { Writer } from "../src/chain/codec.js";
+import { type Entry, provenEntries } from "../src/chain/state.js";
 import {
   Client,
   type EventOptions,
@@ -28,6 +31,8 @@ let followed: PlacedEvent[];
 let readDuringLaunch: unknown;
 /** How much later than the retirement a reader of the retired ledger had its checkpoint. */
 let renewedMs: number;
+/** A true proof of the retired ledger's lineage, from when it had no successor. */
+let beforeTakeover: QueryResponse;
 let early: Transfer;
 let late: Transfer;
 
@@ -74,6 +79,11 @@ before(async () => {
   const takeOver = async () => {
     await devnet.retire("tessel");
     const [retiredAt, reader] = [Date.now(), new Client(profile)];
+    beforeTakeover = await connect(profile.providers[0] ?? "").query({
+      name: "lineage",
+      requestJson: '{"id":2}',
+      prove: true,
+    });
     await devnet.proposeSuccessor("tessel");
     await eventually("the last block is not recent", async () => {
       return Date.now() - Date.parse((await (await new Client(profile).ledger(2)).header()).header.time) > 5000;
@@ -121,6 +131,59 @@ test("nodes cannot keep quiet about a successor or a namesake", async () => {
   const quiet = () => misled(profile.providers, { successor: undefined, namesakes: [] });
   assert.deepEqual(await read(await quiet().ledger(2)), followed);
   assert.equal((await quiet().ledger("tessel")).domain.ledger_id, 3);
+});
+
+/** Returns a proof in which `rewrite` has replaced the first entry whose key has a prefix and ends as given. */
+function withEntry(
+  proof: Uint8Array,
+  prefix: string,
+  ending: number,
+  rewrite: (entry: Entry) => Uint8Array[],
+  root: string,
+) {
+  const entry =
+    provenEntries(root, proof).find(({ key }) => Buffer.from(key).includes(prefix) && key.at(-1) === ending) ??
+    assert.fail(`the proof has no such entry of ${prefix}`);
+  const [whole, old] = [Buffer.from(proof), Buffer.concat(shown(entry))];
+  const at = whole.indexOf(old);
+  return Buffer.concat([whole.subarray(0, at), ...rewrite(entry), whole.subarray(at + old.length)]);
+}
+
+const shown = ({ key, value }: Entry) => [Uint8Array.of(2, key.length), key, new Writer().bytes(value).finish()];
+/** Is an entry's true hash in its place, so that the proof still belongs to the state. */
+const pruned = ({ key, value }: Entry) => [
+  Uint8Array.of(0),
+  sha256(Buffer.concat([Uint8Array.of(3, key.length), key, value])),
+];
+
+test("nodes cannot prove that there is no successor, or another one", async () => {
+  const editing =
+    (prefix: string, ending: number, rewrite: (entry: Entry) => Uint8Array[]) => (truth: QueryResponse) => ({
+      ...truth,
+      proof: withEntry(truth.proof, prefix, ending, rewrite, truth.block?.header?.state ?? ""),
+    });
+  const lies: [RegExp, (truth: QueryResponse) => QueryResponse][] = [
+    [/another state/, editing("a/heir/", 2, ({ key }) => shown({ key, value: Uint8Array.of(1) }))],
+    [/leaves out an entry/, editing("a/heir/", 2, pruned)],
+    [/leaves out an entry/, editing("a/handover/", 3, pruned)],
+    [/leaves out an entry/, editing("a/ledger-name/", ~3 & 255, pruned)],
+    [/another state/, (truth) => ({ ...truth, proof: beforeTakeover.proof })],
+    [/behind height/, () => beforeTakeover],
+  ];
+  for (const [refusal, lie] of lies) {
+    const among = (liars: readonly string[], patienceMs?: number) => {
+      const forging: typeof fetch = async (url, init) => {
+        const response = await fetch(url, init);
+        if (!String(url).endsWith("/Query") || !liars.includes(new URL(String(url)).origin) || !response.ok)
+          return response;
+        const truth = fromBinary(QueryResponseSchema, new Uint8Array(await response.arrayBuffer()));
+        return answer(toBinary(QueryResponseSchema, truth.answerJson.includes('"namesakes"') ? lie(truth) : truth));
+      };
+      return new Client(profile, { fetch: forging, patienceMs }).ledger(2);
+    };
+    await assert.rejects(read(await among(profile.providers, 2000)), refusal);
+    assert.deepEqual(await read(await among(profile.providers.slice(0, -1))), followed);
+  }
 });
 
 /** Returns a client to which the provider's nodes give no answer for as long as `isSilent` says. */
