@@ -38,7 +38,10 @@ type describedLedger struct {
 	code *app.Application
 }
 
-func (p *program) describedLedger(ctx context.Context, name string) (l describedLedger, err error) {
+// A describer gets a description from nodes. A command that signs nothing can take one that is unverified.
+type describer func(*client.Ledger, context.Context) (*schema.Application, error)
+
+func (p *program) describedLedger(ctx context.Context, name string, describe describer) (l describedLedger, err error) {
 	if l.Ledger, err = p.ledger(ctx, name); err != nil {
 		return l, err
 	}
@@ -47,7 +50,7 @@ func (p *program) describedLedger(ctx context.Context, name string) (l described
 	case l.code != nil:
 		l.description = l.code.Describe()
 	default:
-		l.description, err = l.Describe(ctx)
+		l.description, err = describe(l.Ledger, ctx)
 	}
 	return l, err
 }
@@ -116,7 +119,7 @@ func (p *program) appCommand() *cobra.Command {
 	}
 	name := ledgerFlag(show)
 	show.RunE = func(command *cobra.Command, _ []string) error {
-		ledger, err := p.describedLedger(command.Context(), *name)
+		ledger, err := p.describedLedger(command.Context(), *name, (*client.Ledger).Describe)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbor/chain"
+	"harbor/client"
 )
 
 func (p *program) txCallCommand() *cobra.Command {
@@ -29,7 +30,7 @@ Several go in one transaction, and succeed or fail together. "harbor app show" l
 	}
 	s, name := p.sending(command), ledgerFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		ledger, err := p.describedLedger(command.Context(), *name)
+		ledger, err := p.describedLedger(command.Context(), *name, (*client.Ledger).Describe)
 		if err != nil {
 			return err
 		}
@@ -62,7 +63,7 @@ The answer is verified if this program holds the application. Otherwise it is on
 		if len(request) > 0 && !json.Valid(request) {
 			return errors.New("the request is not JSON; put it in single quotes, as in '{\"item\": 7}'")
 		}
-		ledger, err := p.describedLedger(command.Context(), *name)
+		ledger, err := p.describedLedger(command.Context(), *name, (*client.Ledger).DescribeUnverified)
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ const (
 type Options struct {
 	// Node is the URL of the only node to ask. The provider's nodes are then needed only to prove
 	// what that node cannot: a validator set that has moved far, a name without its first block, a
-	// retirement, or the date of a checkpoint that no recent transaction gives.
+	// retirement, or the date of a checkpoint that no recent transaction gives. Describe asks the validators.
 	Node string
 	// Save is given the profile whenever its checkpoint, ledgers or heights have moved forward. Calls
 	// do not overlap, and each ends before the answer that caused it is returned. A slow provider's

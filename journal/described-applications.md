@@ -24,8 +24,8 @@ codec, and one from descriptions in each language. A file of vectors, made from 
 A description is a node's word too. A false one cannot invent a recipient, but it can swap an item's number and its price.
 
 Its hash could have gone into a ledger's terms, where it would be proven. But then marking one field as optional, or adding a
-query, would need a vote of the validators, and ledgers that run today would have none. So clients ask until two nodes give
-the same text, as they do before they believe a refusal. Two nodes that lie together still succeed. For that case a program
+query, would need a vote of the validators, and ledgers that run today would have none. So clients first asked until two nodes gave
+the same text. Two that lied together still succeeded, and [validators now sign it](bug-false-description.md). A program
 that holds the application uses its own code, and a web page can ship the description.
 
 Queries are worse off: a proof is checked by running the query's code. Plain `harbor` gives the node's answer and says so.

@@ -321,7 +321,8 @@ func (n *Node) startAPI() (err error) {
 		}
 	}
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, History: history, Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
+		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Keys: n.config.Keys, History: history,
+		Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
+	"harbor/chain"
 )
 
 // Options may all be left zero.
@@ -20,6 +21,8 @@ type Options struct {
 	FirstStates string
 	// Scratch is where an export is written while it is sent. The default is the system's.
 	Scratch string
+	// Keys sign the application's description. A follower has none.
+	Keys []chain.PrivateKey
 	// History is nil unless the node keeps an index.
 	History *History
 	// Metrics is served at /metrics, and Root at every path that is not the API's.

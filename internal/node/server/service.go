@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
@@ -49,7 +50,7 @@ type service struct {
 	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
 	headerReads chan struct{}
-	description func() ([]byte, error)
+	description func() (*harborv1.GetApplicationResponse, error)
 	runaways    runaways
 }
 

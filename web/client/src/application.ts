@@ -1,9 +1,16 @@
-import type { Service } from "./api.js";
-import type { Domain } from "./chain/header.js";
+import { Writer } from "./chain/codec.js";
+import { digestOf } from "./chain/hash.js";
+import { verifySignature } from "./chain/key.js";
+import type { Validator } from "./chain/set.js";
 import type { Operation } from "./chain/transaction.js";
+import { UnreachableError } from "./errors.js";
 import type { Cancellable, Ledger } from "./ledger.js";
-import { checkServes, type Nodes } from "./nodes.js";
+import { newestOf, type Source } from "./newest.js";
+import type { Attempt } from "./nodes.js";
 import { checkRequest, type Description, describedOperation } from "./schema.js";
+
+/** Bounds the signatures that are checked of one node, which has two keys around a rotation. */
+const mostEndorsements = 4;
 
 /** A ledger's operations and queries, by name. Get one from Ledger.application. */
 export class Application {
@@ -29,17 +36,34 @@ export class Application {
 }
 
 /**
- * No block commits to a description, and a false one could reorder the arguments that a key signs. So two nodes must
- * give the same, unless the client knows only one.
+ * A false description could reorder the arguments that a key signs. So validators with over a third of the power must
+ * have signed it, and every node is asked for its signature.
  */
-export function fetchDescription(nodes: Nodes, domain: Domain, signal?: AbortSignal): Promise<Description> {
-  const witnesses = new Map<Service, string>();
-  return nodes.ask(async (attempt) => {
-    const { service, options } = attempt;
-    await checkServes(attempt, domain);
-    const { descriptionJson } = await service.getApplication({}, options);
-    const agreeing = [...witnesses.set(service, descriptionJson).values()].filter((text) => text === descriptionJson);
-    if (agreeing.length < Math.min(nodes.count, 2)) throw new Error("no second node gives the same description");
+export async function fetchDescription(source: Source, signal?: AbortSignal): Promise<Description> {
+  const { header, signers } = await newestOf(source, signal);
+  const endorsers = new Map<string, Set<Validator>>();
+  let most = 0;
+  const askForEndorsed = async ({ service, options }: Attempt) => {
+    const { descriptionJson, endorsements } = await service.getApplication({}, options);
+    const signed = new Writer().hash(header.network).uint(header.ledger_id).string(descriptionJson);
+    const digest = digestOf("description", signed.finish());
+    const members = endorsers.get(digest.join()) ?? new Set();
+    endorsers.set(digest.join(), members);
+    for (const { key, signature } of endorsements.slice(0, mostEndorsements)) {
+      const member = signers.members.find((one) => one.key === key);
+      if (member && verifySignature(key, digest, signature)) members.add(member);
+    }
+    const power = [...members].reduce((sum, member) => sum + member.power, 0);
+    most = Math.max(most, power);
+    if (!signers.isOverThird(power)) throw new Error("too few have signed its description");
     return JSON.parse(descriptionJson) as Description;
-  }, signal);
+  };
+  return source.nodes.askAll(askForEndorsed, signal).catch((cause: unknown) => {
+    signal?.throwIfAborted();
+    throw new UnreachableError(
+      `no description of ${source.name}'s application is signed by over a third of its power, only by ${most} of ` +
+        `${signers.power}; the profile must reach that many validators, of release 0.3.0 or later, or else pass your own`,
+      { cause },
+    );
+  });
 }

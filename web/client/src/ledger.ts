@@ -45,10 +45,10 @@ export class Ledger {
     return this.#source.history.domain;
   }
 
-  /** Returns the ledger's operations and queries by name. Without a `description` of your own, two nodes must agree on one. */
+  /** Returns the ledger's operations and queries by name. Without a `description` of your own, it takes one that validators signed. */
   async application({ description, signal }: Cancellable & { description?: Description } = {}): Promise<Application> {
     if (!description) await this.#confirmName(signal);
-    return new Application(this, description ?? (await fetchDescription(this.#source.nodes, this.domain, signal)));
+    return new Application(this, description ?? (await fetchDescription(this.#source, signal)));
   }
 
   /** Signs a draft. Without a `maxFee` it asks a node for the prices; a false answer cannot raise what is charged. */

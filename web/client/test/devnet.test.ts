@@ -7,6 +7,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import {
+  EndorsementSchema,
   GetApplicationResponseSchema,
   GetBlockResponseSchema,
   GetBlocksResponseSchema,
@@ -15,6 +16,8 @@ import {
   QueryResponseSchema,
   RefusalSchema,
 } from "../src/api.js";
+import { Writer } from "../src/chain/codec.js";
+import { digestOf } from "../src/chain/hash.js";
 import {
   AfterFailedError,
   assets,
@@ -126,20 +129,39 @@ test("a query's whole numbers stay exact, however large", async () => {
   await assert.rejects((await open("tessel")).queryUnverified("item", { item: large }), new RegExp(`${large}`));
 });
 
-test("one node cannot change what an operation's fields mean", async () => {
-  let answers = 0;
-  const liar = lying("GetApplication", GetApplicationResponseSchema, (answer) => {
-    if (answers++ === 0) answer.descriptionJson = answer.descriptionJson.replaceAll('"price"', '"cost"');
-  });
-  const game = await (await open("tessel", liar)).application();
+test("nodes without a third of the power cannot change what an operation's fields mean", async () => {
+  const { domain } = await open("tessel");
+  const faulty = new Key(devnet.read("devnet", "v0", "signing", "1.key"));
+  const swapping = (liars: number) =>
+    lying("GetApplication", GetApplicationResponseSchema, (answer) => {
+      if (liars-- <= 0) return;
+      const text = answer.descriptionJson.replace(/"item"|"price"/g, (name) =>
+        name === '"item"' ? '"price"' : '"item"',
+      );
+      const digest = digestOf(
+        "description",
+        new Writer().hash(domain.network).uint(domain.ledger_id).string(text).finish(),
+      );
+      answer.descriptionJson = text;
+      // Beside the node's signature of the true text go the faulty validator's, twice, and a stranger's.
+      for (const key of [faulty, faulty, Key.generate()]) {
+        const signature = Buffer.from(key.sign(digest)).toString("hex");
+        answer.endorsements.push(create(EndorsementSchema, { key: key.publicKey, signature }));
+      }
+    });
+  const game = await (await open("tessel", swapping(2))).application();
   assert.deepEqual(game.operation("sell", { price: 2, item: 1 }), items.sell(1, 2));
+  await assert.rejects((await open("tessel", swapping(4))).application(), /only by 1000000 of 4000000/);
 });
 
 test("a payment is saved once however often it is sent, and harbor verifies its receipt", async () => {
   const [quill, bob] = [await open("quill"), Key.generate()];
   const tx = await quill.sign(alice, { operations: [pay(bob.address, 25)], memo: "invoice №7" });
   const receipt = await quill.send(tx);
-  assert.deepEqual(receipt.events, [{ kind: "transfer", from: alice.address, to: bob.address, amount: 25 }]);
+  assert.deepEqual(receipt.events, [
+    { kind: "transfer", from: alice.address, to: bob.address, amount: 25 },
+    { kind: "tx:memo" },
+  ]);
   assert.equal((await quill.send(tx)).height, receipt.height);
   assert.equal(await balance(quill, bob), 25);
 
@@ -208,6 +230,8 @@ test("harbor's own receipt verifies, but not under another ledger's name", async
   const { memo, transaction_body } = other;
   for (const forged of [{ memo }, { memo, transaction_body }, { transaction_body: undefined }])
     await assert.rejects(new Client(profile).verifyReceipt({ ...receipt, ...forged }), /memo|field/);
+  const stripped = { ...receipt, memo: undefined, transaction_body: undefined };
+  await assert.rejects(new Client(profile).verifyReceipt(stripped), /memo was removed/);
   assert.deepEqual(await new Client(profile).verifyReceipt(receipt), receipt);
   await assert.rejects(new Client(profile).verifyReceipt({ ...receipt, ledger: "quill" }), /another ledger/);
 });

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"harbor/chain"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server"
 	"harbor/internal/storage/accountindex"
 )
@@ -35,6 +37,11 @@ type Port struct {
 // Serve adds a node of a ledger that holds every block, and serves it.
 func (n *Network) Serve(name string) *Port { return n.NewNode(name, 1).Serve() }
 
+// ServeAs is Serve for a node that has a validator's signing key.
+func (n *Network) ServeAs(name, validator string) *Port {
+	return n.NewNode(name, 1).serve(server.Options{Keys: []chain.PrivateKey{ledgertest.SigningKey(validator)}})
+}
+
 // ServeIndexed is Serve for a node with an index, which covers the blocks up to a height.
 func (n *Network) ServeIndexed(name string, through uint64) *Port {
 	node := n.NewNode(name, 1)
@@ -44,16 +51,17 @@ func (n *Network) ServeIndexed(name string, through uint64) *Port {
 		results, err := node.Blocks().Results(height)
 		require.NoError(n.t, errors.Join(err, index.Add(results)))
 	}
-	return node.serve(&server.History{Index: index, FirstState: node.ledger.FirstState()})
+	return node.serve(server.Options{History: &server.History{Index: index, FirstState: node.ledger.FirstState()}})
 }
 
 // Serve serves the node's API.
-func (n *Node) Serve() *Port { return n.serve(nil) }
+func (n *Node) Serve() *Port { return n.serve(server.Options{}) }
 
-func (n *Node) serve(history *server.History) *Port {
+func (n *Node) serve(options server.Options) *Port {
 	t := n.network.t
 	p := &Port{Node: n, FirstStates: t.TempDir(), thaw: func() {}}
-	handler := server.New(n, server.Options{FirstStates: p.FirstStates, Scratch: t.TempDir(), History: history})
+	options.FirstStates, options.Scratch = p.FirstStates, t.TempDir()
+	handler := server.New(n, options)
 	p.http = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		p.Calls.Add(1)
 		if lie := p.lie.Load(); lie != nil {
