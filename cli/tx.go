@@ -180,8 +180,8 @@ func (r *txReport) describe(w io.Writer, book addressBook) {
 		console.Row(w, "Ledger", r.Ledger+"; if it was signed for another, ask that one")
 		console.Row(w, "Expiry", r.Expiry)
 		if r.RetiredAt != 0 {
-			console.Row(w, "Retired", fmt.Sprintf("%v, so waiting will not decide it", r.RetiredAt))
-			console.Row(w, "Searched", fmt.Sprintf("it is in no block up to %d, the last that the nodes gave; nothing can prove that none followed", r.AbsentThrough))
+			console.Row(w, "Retired", fmt.Sprintf("%v, so no block will decide it", r.RetiredAt))
+			console.Row(w, "Searched", fmt.Sprintf("it is in no block up to %d, the last that the nodes gave; too few validators have signed that none followed", r.AbsentThrough))
 			console.Row(w, "Next step", retiredAdvice+", such as one exported at that height")
 		}
 		return

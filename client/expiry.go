@@ -24,20 +24,10 @@ func ValidFrom(id chain.TxID) chain.Time {
 // that the map lacks.
 func (l *Ledger) settle(ctx context.Context, ids []chain.TxID) (map[chain.TxID]*Receipt, error) {
 	newest, err := l.Header(ctx, 0)
-	r := l.retirement(ctx)
-	if r != nil {
-		// Without the provider's answer the ids only stay open.
-		if lineage, err := l.Lineage(ctx); err == nil {
-			r.successor = lineage.Successor
-		}
+	if r := l.retirement(ctx); r != nil {
+		return l.settleRetired(ctx, r, ids, newest, err)
 	}
-	switch {
-	case r != nil && err != nil:
-		return r.decide(ids, nil, nil, err)
-	case r != nil:
-		found, err := l.search(ctx, ids, newest)
-		return r.decide(ids, newest, found, err)
-	case err != nil:
+	if err != nil {
 		return nil, err
 	}
 	outlived := slices.DeleteFunc(slices.Clone(ids), func(id chain.TxID) bool { return id.Expiry() >= newest.Header.Time })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/api"
 	"harbor/chain"
@@ -11,8 +12,8 @@ import (
 )
 
 // Retired is why a transaction's fate stays open: its ledger has ended, so no block will come to
-// outlive the expiry. The retirement is proven. Which block was the last is not, since nothing
-// certifies that until a successor takes over: a node may lack or hide the one that holds the transaction.
+// outlive the expiry. The retirement is proven. Which block was the last is not, since no quorum
+// has closed the ledger and no successor has taken over: a node may lack or hide the one that holds the transaction.
 type Retired struct {
 	Ledger string
 	// At is a time that no block with transactions is later than.
@@ -27,7 +28,7 @@ func (r *Retired) Error() string {
 	if r.Unread != nil {
 		return fmt.Sprintf("%s, and its blocks cannot be searched for the transaction: %v", r.ended(), r.Unread)
 	}
-	return fmt.Sprintf("%s; the transaction is in no block up to %d, the last that its nodes gave, but nothing can prove that none followed",
+	return fmt.Sprintf("%s; the transaction is in no block up to %d, the last that its nodes gave, but too few validators have signed that none followed",
 		r.ended(), r.Searched)
 }
 
@@ -43,6 +44,8 @@ type retirement struct {
 	asOf chain.Time
 	// successor is nil unless one is proven.
 	successor *provider.Handover
+	// closed means that no block can follow the newest that was searched.
+	closed bool
 }
 
 // retirement returns nil unless the provider soon proves one. A consumer is usable without the
@@ -67,12 +70,33 @@ func (l *Ledger) isLive() bool {
 }
 
 // rulesOut reports whether no block that counts can hold a transaction that was not found. Either it became valid
-// only after every lease had ended, or the search reached the block from which a successor took over. It must have
+// only after every lease had ended, or the search reached the block at which the ledger was closed or taken over. It must have
 // expired as well: an id does not name its ledger, and the right one could still save it.
 func (r *retirement) rulesOut(id chain.TxID) bool {
 	s := r.successor
-	searchedAll := s != nil && (s.NoBlocks || s.Height > 0 && r.Searched >= s.Height)
+	searchedAll := r.closed || s != nil && (s.NoBlocks || s.Height > 0 && r.Searched >= s.Height)
 	return (searchedAll || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
+}
+
+// settleRetired is settle on a ledger that has ended. unread is why there is no newest header, if there is none.
+func (l *Ledger) settleRetired(ctx context.Context, r *retirement, ids []chain.TxID, newest *Header, unread error) (map[chain.TxID]*Receipt, error) {
+	// Without the provider's answer the ids only stay open.
+	if lineage, err := l.Lineage(ctx); err == nil {
+		r.successor = lineage.Successor
+	}
+	var found map[chain.TxID]*Receipt
+	if unread == nil {
+		found, unread = l.search(ctx, ids, newest)
+	}
+	settled, err := r.decide(ids, newest, found, unread)
+	awaitsClosing := func(id chain.TxID) bool {
+		_, isSettled := settled[id]
+		return !isSettled && id.Expiry() < r.asOf
+	}
+	if r.closed = unread == nil && slices.ContainsFunc(ids, awaitsClosing) && l.isClosedAt(ctx, newest); r.closed {
+		return r.decide(ids, newest, found, nil)
+	}
+	return settled, err
 }
 
 // decide settles ids by what a search up to newest found, or without it if it failed with unread. Its

@@ -7,7 +7,6 @@ import (
 
 	"harbor/api"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -19,10 +18,4 @@ func TestATakeoverGivesARetiredLedgersLastTransactionsAFinalStatus(t *testing.T)
 	require.ErrorIs(t, err, client.ErrExpired)
 	require.Equal(t, api.StatusSucceeded, w.lookUp(w.good, w.saved).Status)
 	require.Equal(t, api.StatusUnknown, w.lookUp(w.bad, w.saved).Status, "that node lacks a block that the successor has")
-}
-
-func TestARetiredLedgersLastTransactionsGetAFinalStatusWithoutASuccessor(t *testing.T) {
-	w := newRetiredWorld(t)
-	status := w.lookUp(w.good, w.lost).Status
-	knownbug.Expect(t, "known-11-unknown-for-ever", func(t require.TestingT) { require.Equal(t, api.StatusExpired, status) })
 }

@@ -1,22 +1,40 @@
 # A payment to a ledger that halted and was retired got no outcome
 
-**Open without a successor.**
+**Open where the ledger's last validators are gone or paid, and it has no successor.**
 
 **Found by.** An independent tester (a model), in the area `known`. It was known from earlier reading.
 
-**How it shows.** Relays are down from a halt until the retirement. A payment that was sent in between stays `unknown` long after its expiry, with every node up.
+**How it showed.** Relays were down from a halt until the retirement. A payment that was sent in between stayed `unknown` long after its expiry, with every node up.
 
-**Cause.** A transaction is proven expired by a later block, and nothing proves which block was a retired ledger's last.
+**Cause.** A transaction is proven expired by a later block, and nothing proved which block was a retired ledger's last.
 
-**What is fixed.** Once a successor has taken over, the Go client and `harbor` search through its `handover_height`. What is absent there is `expired`: any later block has no effect. Anyone can launch a successor, so a final status can always be had.
-`TestATakeoverGivesARetiredLedgersLastTransactionsAFinalStatus` shows it, and that a node which lacks the handover's block decides nothing. The TypeScript client and the node's `GetTransaction` still say `unknown`.
+**Fix.** Two things now prove it, to the Go client, `harbor` and TypeScript. The node's own `GetTransaction` still says `unknown`.
 
-**What is not.** Without a successor the answer stays `unknown`. `TestARetiredLedgersLastTransactionsGetAFinalStatusWithoutASuccessor` is expected to fail. Three ways were weighed, and none was built:
+- A successor's `handover_height`. What is absent up to it is `expired`, since any later block has no effect.
+- A quorum of **closings**. A retired ledger's node signs the hash of its last block, which says that it has committed no next block and never will. Its status carries the signature.
 
-| Way | Why not |
+A certificate of a next block and a quorum of closings share over a third of the power, so an honest validator would have to be in both. These checks keep that true:
+
+| Risk | Check |
+| --- | --- |
+| The validator committed a block whose certificate only another holds | It does not close while its signer has a lock at the next height. That survives restarts and later rounds |
+| It has lost its disk, and with it the lock | It does not close |
+| It restarts, and signs before it hears of the retirement again | It first writes the file `closed` in its data folder, and a node that finds one signs nothing |
+| Validators that have been paid lie for free | The closers must hold over a third of the checkpoint's power within every quorum of the old set. The Go client also accepts a quorum of a set that is still liable |
+
+A validator that was restored from a backup cannot know what it signed, and counts as faulty here.
+
+| Other way | Why not |
 | --- | --- |
 | The provider's tip counts as the last block | It may be below a saved payment, and `expired` would then invite a second one |
-| One last hand-over after the retirement | It is the block that [spoils a takeover](bug-retired-ledger-moves-under-takeover.md), and runs the application days after its end. It needs a quorum and a liable set, and decides nothing that expires after it |
-| Over a third of the last set sign that they have voted on nothing later | Sound while they are liable, but it needs a new signed statement, a call to gather it and a place on the provider to outlast the stake |
+| One last hand-over after the retirement | It is the block that [spoils a takeover](bug-retired-ledger-moves-under-takeover.md). A ledger that heard its notice cannot make one at all |
+| Closings by over a third, as first weighed | They would share no honest validator with a certificate if some of them were faulty |
+| Close only if no next block was even prepared | It needs no promise for the future, but the validators that kept going through a stall could never close |
 
-**Cost.** One more query when a transaction on a retired ledger is settled.
+**Tests.** `TestARetiredLedgersLastTransactionsGetAFinalStatusWithoutASuccessor`, which was expected to fail, `TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger`,
+`TestANodeThatHasClosedItsLedgerSignsNothingAfterARestart`, `TestValidatorsWhoHaveBeenPaidCannotCloseALedger`, `TestATakeoverGivesARetiredLedgersLastTransactionsAFinalStatus` and web/client/test/ending.test.ts.
+
+**What is left.** If a third of the last set is gone or locked, a certificate may exist that no reader sees, so `unknown` is the true answer. If the set has since been replaced and paid, or the nodes have stopped, its closings
+count no more or cannot be had. The provider would have to store them in time, which was not built. `TestAFinalStatusOutlastsTheValidatorsWhoClosedTheLedger` is expected to fail. Anyone can launch a successor, which decides both cases.
+
+**Cost.** One field in the status, and one empty file. Settling an open transaction on a retired ledger asks every node, for up to 3 s if one is frozen. No block or rule changes.

@@ -290,7 +290,9 @@ type NodeStatus struct {
 	WrongKey bool `protobuf:"varint,13,opt,name=wrong_key,json=wrongKey,proto3" json:"wrong_key,omitempty"`
 	// The validators that seem to be down: the last 5 s of blocks left them out, or the ledger has stopped and they do
 	// not answer this node. A node without a signing key cannot tell the second.
-	Absent        []string `protobuf:"bytes,14,rep,name=absent,proto3" json:"absent,omitempty"`
+	Absent []string `protobuf:"bytes,14,rep,name=absent,proto3" json:"absent,omitempty"`
+	// On a retired ledger: the validator's signature that it has committed no block after this node's newest, and never will.
+	Closing       []byte `protobuf:"bytes,15,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *NodeStatus) GetWrongKey() bool {
 func (x *NodeStatus) GetAbsent() []string {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetClosing() []byte {
+	if x != nil {
+		return x.Closing
 	}
 	return nil
 }
@@ -4027,7 +4036,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"stateBytes\x12*\n" +
 	"\x11state_limit_bytes\x18\x13 \x01(\x04R\x0fstateLimitBytes\x12\x1f\n" +
 	"\vstate_price\x18\x14 \x01(\x04R\n" +
-	"statePrice\"\xa3\x03\n" +
+	"statePrice\"\xbd\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -4045,7 +4054,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rwindow_missed\x18\v \x01(\x04R\fwindowMissed\x12'\n" +
 	"\x0fwindow_attended\x18\f \x01(\x04R\x0ewindowAttended\x12\x1b\n" +
 	"\twrong_key\x18\r \x01(\bR\bwrongKey\x12\x16\n" +
-	"\x06absent\x18\x0e \x03(\tR\x06absent\"\x17\n" +
+	"\x06absent\x18\x0e \x03(\tR\x06absent\x12\x18\n" +
+	"\aclosing\x18\x0f \x01(\fR\aclosing\"\x17\n" +
 	"\x15GetApplicationRequest\"\x7f\n" +
 	"\x16GetApplicationResponse\x12)\n" +
 	"\x10description_json\x18\x01 \x01(\tR\x0fdescriptionJson\x12:\n" +

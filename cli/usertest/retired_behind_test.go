@@ -53,6 +53,7 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	stale, behind := filepath.Join(t.TempDir(), "stale"), shell{t, devnet.ValidatorHome(sh.home, "v3")}
 	require.Equal(t, false, behind.json("consumer export quill --out", stale)["final"])
 	require.False(t, sh.report("v3").CaughtUp)
+	require.True(t, sh.report("v0").CaughtUp)
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
 	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v3")
 

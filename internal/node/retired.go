@@ -1,14 +1,45 @@
 package node
 
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"harbor/internal/storage/disk"
+)
+
+// closedFile, in the node's folder, says that the node may have promised to sign nothing more.
+const closedFile = "closed"
+
 // A Retirement is the provider's word that the node's ledger has ended. A ledger that was halted never hears it.
 type Retirement struct {
 	// Reached is the height of the newest block that the provider has read.
 	Reached uint64
+	// noted means that closedFile is on the disk.
+	noted atomic.Bool
 }
 
 // Retire makes the node sign nothing more, since a later block would be missing from a successor. It goes
-// on fetching the blocks that exist, and serves readers.
-func (n *Node) Retire(r *Retirement) { n.retirement.Store(r) }
+// on fetching the blocks that exist, and serves readers. A node that has closed its ledger needs no telling.
+func (n *Node) Retire(r *Retirement) {
+	if r != nil {
+		n.retirement.Store(r)
+	} else if _, err := os.Stat(filepath.Join(n.config.Dir, closedFile)); err == nil {
+		n.retirement.CompareAndSwap(nil, new(Retirement))
+	}
+}
+
+// mayClose reports whether the ledger is retired, and this validator's node will know that at every later start.
+func (n *Node) mayClose() bool {
+	r := n.retirement.Load()
+	if r == nil || len(n.config.Keys) == 0 {
+		return false
+	}
+	if !r.noted.Load() && os.WriteFile(filepath.Join(n.config.Dir, closedFile), nil, 0o600) == nil && disk.SyncDir(n.config.Dir) == nil {
+		r.noted.Store(true)
+	}
+	return r.noted.Load()
+}
 
 func (n *Node) isRetired() bool { return n.retirement.Load() != nil }
 

@@ -36,7 +36,12 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinHead() }
 
 func (s service) Status() (status server.Status) {
-	s.with(func(e *engine.Engine) { status.Status = e.Status() })
+	mayClose := s.mayClose()
+	s.with(func(e *engine.Engine) {
+		if status.Status = e.Status(); mayClose {
+			status.Closing = e.Closing()
+		}
+	})
 	if s.isRetired() {
 		status.CaughtUp = s.isReadable()
 	}

@@ -31,6 +31,9 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 	if genesis.Ledger != chain.ProviderID {
 		response.LeaseEndMs = uint64(head.LeaseEnd)
 	}
+	if status.Closing != nil {
+		response.Node.Closing = status.Closing[:]
+	}
 	if head.Retiring {
 		response.RetireAtMs = uint64(head.RetireAt)
 	}

@@ -2,10 +2,11 @@
 
 import { Code, ConnectError, type Service } from "./api.js";
 import { formatAddress, parseAddress } from "./chain/address.js";
+import { isFollowed } from "./ending.js";
 import { UnreachableError } from "./errors.js";
 import type { Block } from "./history.js";
 import type { Lineage, Takeover } from "./lineage.js";
-import { askUnlessLive, findState, NamePassedError, newestOf, opinions, type Source } from "./newest.js";
+import { askUnlessLive, findState, isLive, NamePassedError, newestOf, opinions, type Source } from "./newest.js";
 import { type Attempt, waitMs } from "./nodes.js";
 import { cursorAt, type PlacedEvent, placeEvents } from "./placed.js";
 
@@ -100,7 +101,11 @@ export async function* readEvents(
     if (blocks.length > 0) continue;
 
     if (takeover) {
-      const { successor } = takeover;
+      const { successor, lastHeight } = takeover;
+      if (lastHeight === undefined && height > 1) {
+        await endure(() => seekLaterBlock(source, signal));
+        if (height <= source.history.highest) continue;
+      }
       [source, height, passed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0];
       // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
       yield { events: [], cursor: cursorAt(source.id, height) };
@@ -120,7 +125,16 @@ async function isAtEnd(source: Source, height: number, signal?: AbortSignal): Pr
       `the cursor is past the newest block of ${name}, ${history.highest}; check that it is this ledger's`,
     );
   }
+  if (height > history.highest && history.highest > 0 && source.id !== 0 && !isLive(source))
+    await seekLaterBlock(source, signal);
   return height > history.highest;
+}
+
+/** Verifies a stopped ledger's block after the newest known, or throws, if any node has one. The others would hide it. */
+async function seekLaterBlock(source: Source, signal?: AbortSignal): Promise<void> {
+  const { header } = await newestOf(source, signal);
+  if (!(await isFollowed(source, header, signal))) return;
+  await source.nodes.ask((attempt) => source.history.header(attempt, header.height + 1), signal);
 }
 
 async function nextBlocks(

@@ -3,6 +3,7 @@ import { Application, fetchDescription } from "./application.js";
 import type { Domain, SignedHeader } from "./chain/header.js";
 import type { Key } from "./chain/key.js";
 import { type Draft, sign, type Transaction } from "./chain/transaction.js";
+import { findEnd } from "./ending.js";
 import { QueryError } from "./errors.js";
 import { type EventOptions, type EventPage, readEvents } from "./events.js";
 import { parseExact, stringifyExact } from "./json.js";
@@ -66,7 +67,9 @@ export class Ledger {
     if (tx.network !== this.domain.network || tx.ledger_id !== this.domain.ledger_id) {
       throw new RangeError(`the transaction was signed for another ledger than ${this.name}`);
     }
-    const dispatch = new Dispatch(this.name, this.#source.nodes, this.#source.history, tx);
+    const dispatch = new Dispatch(this.name, this.#source.nodes, this.#source.history, tx, (stop) =>
+      findEnd(this.#source, this.#lineage, stop),
+    );
     this.#sending.set(tx.id, dispatch);
     try {
       return await dispatch.run(this.#sending.get(tx.after ?? ""), signal);

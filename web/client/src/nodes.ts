@@ -123,6 +123,14 @@ export class Nodes {
     }
   }
 
+  /** Asks every node at once, and returns all good answers. It waits only briefly for those that are silent. */
+  async survey<T>(read: Read<T>, signal?: AbortSignal): Promise<T[]> {
+    const options = { signal, timeoutMs: waitMs };
+    const outcomes = await Promise.allSettled(this.#services.map((service) => read({ service, options })));
+    signal?.throwIfAborted();
+    return outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? [outcome.value] : []));
+  }
+
   /** Asks each node at most once: the next as soon as one fails, and two more, then four at a time, while they are silent. */
   async #askAround<T>(read: Read<T>, deadline: number, heldMs: number, signal?: AbortSignal): Promise<T> {
     signal?.throwIfAborted();

@@ -41,6 +41,8 @@ export class Dispatch {
     readonly nodes: Nodes,
     readonly history: History,
     readonly tx: Transaction,
+    /** Gives the last height that can ever count, if the ledger is proven to have ended. */
+    readonly findEnd: (signal: AbortSignal) => Promise<number | undefined>,
   ) {}
 
   /** Returns the receipt, or throws as Ledger.send describes. */
@@ -83,6 +85,10 @@ export class Dispatch {
         }
       }
       this.#isAhead = false;
+      // One look for each round of the nodes is enough.
+      const isDue = Date.now() > this.tx.expiryMs && (tries - 1) % this.nodes.count === 0;
+      const saved = isDue && (await this.#settleIfEnded(signal));
+      if (saved) return saved;
       const refusal = this.#lastingRefusal(tries);
       if (refusal) throw new RefusedError(refusal.code, refusal.detail);
       this.nodes.moveOn(attempt);
@@ -177,16 +183,39 @@ export class Dispatch {
     throw new AfterFailedError(id);
   }
 
-  // No node's word counts here, or one lie could make a user pay twice. This reads the results of every block that
-  // could hold the transaction, up to a final one that is later than its expiry.
+  /** Decides the transaction on a ledger that will never have a block later than its expiry. */
+  async #settleIfEnded(signal: AbortSignal): Promise<Receipt | undefined> {
+    const { id } = this.tx;
+    const decide = async () => {
+      const last = await this.findEnd(signal);
+      if (last === undefined) return undefined;
+      return (await this.nodes.askOnce((attempt) => this.#search(attempt, id, last), signal)) ?? "absent";
+    };
+    // Without a proof it only stays open.
+    const outcome = await decide().catch(() => undefined);
+    if (outcome === "absent") throw new ExpiredError(id);
+    return outcome;
+  }
+
   async #settle(attempt: Attempt, id: string): Promise<Receipt> {
-    const expiryMs = expiryOf(id);
-    let height = await this.history.firstSince(attempt, expiryMs - maxLifetimeMs);
+    const receipt = await this.#search(attempt, id);
+    if (!receipt) throw new ExpiredError(id);
+    return receipt;
+  }
+
+  // No node's word counts here, or one lie could make a user pay twice. This reads the results of every block that
+  // could hold the transaction, up to a final one that is later than its expiry, or past the last that counts.
+  async #search(attempt: Attempt, id: string, last?: number): Promise<Receipt | undefined> {
+    const [expiryMs, validMs] = [expiryOf(id), expiryOf(id) - maxLifetimeMs];
+    if (last === 0 || (last && parseTime((await this.history.header(attempt, last)).header.time) < validMs))
+      return undefined;
+    let height = await this.history.firstSince(attempt, validMs);
     for (;;) {
       const blocks = await this.history.blocks(attempt, height, { wait: false });
+      if (blocks.length === 0 && last && height > last) return undefined;
       if (blocks.length === 0) throw new Error("it has no block that is later than the expiry");
       for (const block of blocks) {
-        if (parseTime(block.header.time) > expiryMs) throw new ExpiredError(id);
+        if (parseTime(block.header.time) > expiryMs) return undefined;
         // A result starts with its transaction's id.
         const index = block.results.findIndex((result) => bytesToHex(result.subarray(0, 32)) === id);
         const found = block.results[index];

@@ -26,6 +26,8 @@ type Conduct struct {
 	Swallowing, Stranded bool
 	// Refusal is given to every transaction.
 	Refusal *engine.Refusal
+	// Closes names the validator with whose key the node closes the ledger at its head.
+	Closes string
 	// Wanted and Evidence are what a relay is told.
 	Wanted   bool
 	Evidence []*chain.Evidence
@@ -162,7 +164,11 @@ func (n *Node) Status() server.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	halted := n.conduct.Refusal != nil && n.conduct.Refusal.Code == engine.RefusedHalted
-	return server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Stranded: n.conduct.Stranded, Halted: halted, PoolTxs: len(n.pool)}}
+	status := server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Stranded: n.conduct.Stranded, Halted: halted, PoolTxs: len(n.pool)}}
+	if status.Validator = n.conduct.Closes; status.Validator != "" {
+		status.Closing = new(ledgertest.SigningKey(status.Validator).Sign(chain.ClosingDigest(n.head.Domain, n.head.Hash)))
+	}
+	return status
 }
 
 // Changed implements server.Node.

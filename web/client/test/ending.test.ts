@@ -1,0 +1,85 @@
+// A ledger halts and is retired, with a transaction that no block holds and none has outlived.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema } from "../src/api.js";
+import { Client, ExpiredError, Key, type Profile, pay, type Transaction } from "../src/index.js";
+import { Devnet, eventually } from "./devnet.js";
+import { answer } from "./stubs.js";
+
+const devnet = new Devnet();
+let profile: Profile;
+let saved: Transaction;
+let lost: Transaction;
+
+/** Sends through nodes of which only so many show that they have closed the ledger. */
+async function send(tx: Transaction, closers: number) {
+  const shown = new Set<string>();
+  const hiding: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
+    const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    if (status.node?.closing.length && shown.size < closers) shown.add(status.node.validator);
+    if (status.node && !shown.has(status.node.validator)) status.node.closing = new Uint8Array(64);
+    return answer(toBinary(GetStatusResponseSchema, status));
+  };
+  return (await new Client(profile, { fetch: hiding, patienceMs: 4000 }).ledger(2)).send(tx);
+}
+
+const outcomeOf = (tx: Transaction, closers: number) => send(tx, closers).catch((error: unknown) => error);
+const expires = (closers: number) =>
+  eventually("it is proven expired", async () => (await outcomeOf(lost, closers)) instanceof ExpiredError);
+
+before(async () => {
+  const periods = "--set block_interval=200ms --set trust_period=8s --set maturity_period=1s";
+  await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 ${periods}`);
+  await devnet.run("harbor transfer send --ledger tessel --to-ledger provider --from alice --to bob --amount 5 --wait");
+  profile = JSON.parse(devnet.read("profile.json"));
+  const [alice, tessel] = [new Key(devnet.read("keys", "alice.key")), await new Client(profile).ledger(2)];
+  const payment = () =>
+    tessel.sign(alice, { operations: [pay(Key.generate().address, 1)], expiryMs: Date.now() + 15_000 });
+  saved = await payment();
+  await tessel.send(saved);
+  await devnet.run("harbor-lab fault relay-stop --ledger tessel");
+  lost = await payment();
+  await devnet.retire("tessel");
+  await eventually("its time has passed", async () => Date.now() > lost.expiryMs);
+});
+after(() => devnet.remove());
+
+test("a quorum that has closed a retired ledger decides its last transactions, and half does not", async () => {
+  await expires(3);
+  assert.equal((await send(saved, 3)).status, "succeeded");
+  assert.ok(!((await outcomeOf(lost, 2)) instanceof ExpiredError));
+});
+
+test("events do not end early where the last blocks cannot be had, and a certificate shows them", async () => {
+  const { height: last } = (await (await new Client(profile).ledger(2)).header()).header;
+  // Every node stands at the block before the last, except to a question for that one by its height.
+  const lagging: typeof fetch = async (url, init) => {
+    if (String(url).endsWith("/GetHeader") && tesselPorts.has(new URL(String(url)).port)) {
+      const request = fromBinary(GetHeaderRequestSchema, init?.body as Uint8Array);
+      request.height ||= BigInt(last - 1);
+      return fetch(url, { ...init, body: toBinary(GetHeaderRequestSchema, request) });
+    }
+    const response = await fetch(url, init);
+    if (!String(url).endsWith("/GetBlocks") || !response.ok) return response;
+    const page = fromBinary(GetBlocksResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    page.blocks = page.blocks.filter(({ block }) => Number(block?.header?.height) < last);
+    return answer(toBinary(GetBlocksResponseSchema, page));
+  };
+  const tesselPorts = new Set(profile.providers.map((url) => String(Number(new URL(url).port) + 2)));
+  const tessel = await new Client({ ...profile, ledgers: {} }, { fetch: lagging, patienceMs: 2000 }).ledger(2);
+  const readAll = async () => {
+    for await (const page of tessel.events({ after: `${last - 2}:0@2` })) assert.ok(page.cursor);
+  };
+  await assert.rejects(readAll, new RegExp(`lacks block ${last}`));
+});
+
+test("a successor decides them with no such signature", async () => {
+  await devnet.proposeSuccessor("tessel");
+  await devnet.approveSuccessor("tessel");
+  await expires(0);
+  assert.equal((await send(saved, 0)).status, "succeeded");
+});
