@@ -128,6 +128,13 @@ func (r *Rules) OnProposal(header *chain.Header, arrived chain.Time) bool {
 	return true
 }
 
+// Refuse treats the current proposal like one whose time is wrong: it is prepared only under a lock.
+func (r *Rules) Refuse() {
+	if p := r.current.proposal; p != nil {
+		p.fresh = false
+	}
+}
+
 // OnValid takes the news that a block is whole, and has been run to the roots in its header.
 func (r *Rules) OnValid(block chain.Hash) {
 	if !slices.Contains(r.runnable, block) {

@@ -127,6 +127,17 @@ func (e *Engine) follow(alarm *pace.Alarm) {
 	}
 }
 
+// putsOffFairTurns reports whether another's block of round 0 leaves out a move to newer rules that is due. Without
+// fair turns, a minority could lead every such block, and so keep the rules that let it.
+func (e *Engine) putsOffFairTurns(block *chain.Block) bool {
+	h := e.height
+	if e.head.Rules >= chain.FairRules || h.round.Round > 0 || h.round.leader != nil || ledger.QuorumRules(h.set, e.rulesOf) < chain.FairRules {
+		return false
+	}
+	body, err := chain.DecodeBody(block.Body)
+	return err == nil && (len(body.Deliveries) == 0 || !body.Deliveries[0].MovesRules())
+}
+
 // judgeBlock takes the verdict on the round's block, and reports whether one has just been reached.
 func (e *Engine) judgeBlock() bool {
 	h := e.height
@@ -136,6 +147,9 @@ func (e *Engine) judgeBlock() bool {
 	}
 	switch state := h.round.block.State(); {
 	case state == roundblock.Valid:
+		if e.putsOffFairTurns(block) {
+			h.rules.Refuse()
+		}
 		e.addCandidate(block)
 	case state == roundblock.Unread:
 		// It is fetched whole once it has a certificate.

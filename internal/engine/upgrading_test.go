@@ -15,23 +15,30 @@ import (
 	"harbor/internal/storage/state"
 )
 
+// newClusterOn returns a cluster that has yet to launch its four validators.
+func newClusterOn(t *testing.T, rules uint32) *cluster {
+	return &cluster{t: t, origin: func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		genesis, tree := foundOn(t, 4, rules)
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
+	}}
+}
+
+// passAsOlder delivers a status with another version of the rules, and reports that the letter is dealt with.
+func (c *cluster) passAsOlder(l letter, m *wire.Message, rules uint32) bool {
+	m.Status.Rules = rules
+	require.NoError(c.t, c.members[l.to].hear(l.from, m))
+	return true
+}
+
 // newHalfUpgradedCluster returns four validators on version 3 of the rules. All but those with the first two keys
 // pass for older programs, which read no roll call and no word of a loss.
 func newHalfUpgradedCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, origin: func() (ledger.Rules, *chain.Genesis, *state.Tree) {
-		genesis, tree := foundOn(t, 4, chain.FairRules)
-		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
-	}}
+	c := newClusterOn(t, chain.FairRules)
 	isOlder := func(index int) bool {
 		return !slices.Contains([]chain.PublicKey{keyOf(0).Public(), keyOf(1).Public()}, c.members[index].keys[0])
 	}
 	c.loses = func(l letter, m *wire.Message) bool {
-		if m.Status == nil || !isOlder(l.from) && !isOlder(l.to) {
-			return false
-		}
-		m.Status.Rules = chain.FairRules
-		require.NoError(t, c.members[l.to].hear(l.from, m))
-		return true
+		return m.Status != nil && (isOlder(l.from) || isOlder(l.to)) && c.passAsOlder(l, m, chain.FairRules)
 	}
 	c.launch(4)
 	return c
@@ -73,4 +80,24 @@ func TestOldBlocksDoNotAnswerForAnOlderProgramThatIsAhead(t *testing.T) {
 		return c.now > end
 	})
 	require.Equal(t, last, m.Head().Height)
+}
+
+func TestALeaderCannotKeepALedgerOnRulesWithoutFairTurns(t *testing.T) {
+	c := newClusterOn(t, chain.AssetRules)
+	// The clinger is told that nobody has newer rules, and so offers none.
+	clings := func(int) bool { return true }
+	c.loses = func(l letter, m *wire.Message) bool {
+		return m.Status != nil && clings(l.to) && c.passAsOlder(l, m, chain.AssetRules)
+	}
+	c.launch(4)
+	clinger := c.comingLeader()
+	clings = func(index int) bool { return index == clinger.index }
+	others := c.allBut(clinger)
+	for i, index := range others {
+		a, b := c.members[index], c.members[others[(i+1)%len(others)]]
+		c.unlink(a, b)
+		c.link(a, b)
+	}
+	c.requireBlock(4, 1, nil)
+	c.until(func() bool { return clinger.Head().Rules >= chain.FairRules })
 }
