@@ -144,3 +144,10 @@ type Terms struct {
 	// Fee is what each transaction pays to its block's leader.
 	Fee uint64 `json:"fee"`
 }
+
+// TrustFor returns how long a checkpoint is good for. The last third of the unbonding period is
+// left for evidence against a lying set to arrive. A set that a consumer's header dates may have
+// left a trust period before, but stays liable until that header matures.
+func (s *Settings) TrustFor() Duration {
+	return max(min(s.UnbondingPeriod/3*2, max(s.UnbondingPeriod-s.TrustPeriod, s.MaturityPeriod)), Millisecond)
+}

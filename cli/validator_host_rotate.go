@@ -9,14 +9,16 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/supervisor"
 )
 
 func (p *program) rotateKeyCommand() *cobra.Command {
-	var prepare bool
+	var prepare, force bool
 	command := &cobra.Command{
 		Use:   "rotate-key [NAME]",
 		Short: "Give this validator a new signing key",
@@ -26,6 +28,7 @@ The validator still answers for what the old key signed.`,
 		Example: "  harbor validator rotate-key",
 	}
 	command.Flags().BoolVar(&prepare, "prepare", false, "stop before publishing, for an operator whose key is elsewhere")
+	command.Flags().BoolVar(&force, "force", false, "replace a published key that is lost, even if a ledger has stopped and may need it")
 	p.changing(command, func(ctx context.Context, c *validatorChange) error {
 		if c.host != nil {
 			if !prepare {
@@ -37,7 +40,7 @@ The validator still answers for what the old key signed.`,
 					return err
 				}
 			}
-			if err := c.prepareKey(ctx); err != nil {
+			if err := c.prepareKey(ctx, force); err != nil {
 				return err
 			}
 		}
@@ -60,7 +63,7 @@ The validator still answers for what the old key signed.`,
 
 // prepareKey leaves the nodes holding an unpublished key beside the published one. It reuses the key
 // of a rotation that was cut short.
-func (c *validatorChange) prepareKey(ctx context.Context) error {
+func (c *validatorChange) prepareKey(ctx context.Context, force bool) error {
 	registered, err := c.validatorRecord(ctx, c.host.Name)
 	if err != nil {
 		return err
@@ -72,6 +75,12 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 	if len(keys) > 1 && keys[1].Public() == registered.Key {
 		return c.roll(ctx, supervisor.Control.RollForRotation)
 	}
+	if !force && !hasKey(keys, registered.Key) {
+		if err := c.checkAllGoOn(ctx); err != nil {
+			return fmt.Errorf("this home lacks the published key %v, and %w. A stopped ledger cannot take up a new key, so restore that one to %s; "+
+				"pass --force only if it is lost for good", registered.Key, err, c.host.Path("signing"))
+		}
+	}
 	// If neither key is the published one, no node holds that one either, and there is nothing left to protect.
 	if len(keys) > 1 && keys[0].Public() == registered.Key {
 		if err := c.host.checkUnused(ctx, registered.KeySince); err != nil {
@@ -82,6 +91,48 @@ func (c *validatorChange) prepareKey(ctx context.Context) error {
 		return err
 	}
 	return c.roll(ctx, supervisor.Control.RollForRotation)
+}
+
+func hasKey(keys []chain.PrivateKey, public chain.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == public })
+}
+
+// checkAllGoOn waits for a new block on every ledger that is meant to make them.
+func (p *program) checkAllGoOn(ctx context.Context) error {
+	records, err := p.ledgerRecords(ctx)
+	if err != nil {
+		return err
+	}
+	overview, err := askProvider(ctx, p, provider.OverviewQuery, struct{}{})
+	if err != nil {
+		return err
+	}
+	c, err := p.Connect()
+	if err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, client.DefaultPatience+3*overview.Settings.BlockInterval.Std())
+	defer cancel()
+	var group errgroup.Group
+	for _, record := range records {
+		if record.State != provider.StateRunning {
+			continue
+		}
+		group.Go(func() error {
+			ledger, first := c.Open(record.Name, record.ID, record.Slot), uint64(0)
+			if poll(waiting, func() (bool, error) {
+				header, err := ledger.Newest(waiting)
+				if err == nil {
+					first = cmp.Or(first, header.Header.Height)
+				}
+				return err == nil && header.Header.Height > first, nil
+			}) != nil {
+				return fmt.Errorf("%s is not seen to make blocks without it", record.Name)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // gatherKeys returns the home's signing keys, with any that only its nodes still held. It refuses if the
@@ -99,7 +150,7 @@ func (h *host) gatherKeys(ctx context.Context, published chain.PublicKey) ([]cha
 		return nil, unkept
 	}
 	// The supervisor is of a release that remembers no keys.
-	if slices.ContainsFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == published }) {
+	if hasKey(keys, published) {
 		return keys, nil
 	}
 	status, err := h.control().Status(ctx)

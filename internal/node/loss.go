@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,9 @@ import (
 // wholeFile is the partner of Config.Marker, in the node's folder. It says that the folder holds all that the
 // node has signed, unless it is from a backup.
 const wholeFile = "whole"
+
+// recoveredPrefix begins the name of an empty file, which ends in the height at which the node got over a loss.
+const recoveredPrefix = "recovered-at-"
 
 // findLoss tells a folder that was lost from that of a node which has never run, though both are empty. The
 // partner is written before the marker, so a marker alone means a loss.
@@ -36,28 +40,36 @@ func (n *Node) findLoss() (*engine.Loss, error) {
 	}
 	n.config.Log.Warn("this node has lost its data, and will not sign on its own word", "dir", n.config.Dir)
 	return &engine.Loss{Marker: marker, OnRecovered: func() {
+		recovered := fmt.Sprint(recoveredPrefix, n.newest.Load().Height)
 		n.jobs.start(func() {
-			if err := n.markWhole(); err != nil {
+			if err := n.mark(recovered, wholeFile); err != nil {
 				n.config.Log.Warn("the next start will take this node's data for lost", "cause", err)
 			}
 		}, func() {})
 	}}, nil
 }
 
-func (n *Node) markWhole() error {
-	file, err := n.dir.Open(wholeFile)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+// LostDataSince reports whether the node of a folder and a marker has lost its data, and had not got over that before a height.
+func LostDataSince(dir, marker string, height uint64) bool {
+	_, noMarker := os.Stat(marker)
+	_, notWhole := os.Stat(filepath.Join(dir, wholeFile))
+	return noMarker == nil && notWhole != nil || highestMark(dir, recoveredPrefix) >= max(height, 1)
 }
 
 func (n *Node) writeMarkers() error {
-	if err := n.markWhole(); err != nil {
+	if err := n.mark(wholeFile); err != nil {
 		return err
 	}
-	if err := os.WriteFile(n.config.Marker, nil, 0o600); err != nil {
+	return WriteMarker(n.config.Marker)
+}
+
+// WriteMarker says that a node has run, unless that is known. Its next start takes a folder that is not whole for lost.
+func WriteMarker(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
-	return disk.SyncDir(filepath.Dir(n.config.Marker))
+	return disk.SyncDir(filepath.Dir(path))
 }

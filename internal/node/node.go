@@ -95,6 +95,8 @@ type Node struct {
 	jobs   jobs
 	// vouchedAt is the time of the newest reason that the node had, at its start, to trust its validators.
 	vouchedAt chain.Time
+	// markedRules is the newest version of the rules that this process has marked in the folder.
+	markedRules uint32
 
 	work trace.Work
 	// longestHold is the longest that one event has held the engine, in nanoseconds.
@@ -257,6 +259,7 @@ func (n *Node) everySecond(do func()) {
 func rest(worked time.Duration) { time.Sleep(min(worked, 20*time.Millisecond)) }
 
 func (n *Node) onFinal(final engine.Final) {
+	n.markRules(final.Head.Rules)
 	n.newest.Store(final.Head)
 	n.head.raise()
 	n.metrics.observe(final)

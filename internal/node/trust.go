@@ -18,14 +18,19 @@ type Consent struct {
 // stopIfUntrusted ends a node that has been cut off for so long that its set may have left. It comes before every
 // event, since those who have left can stamp a block as they like, and one such block would renew the trust.
 func (n *Node) stopIfUntrusted(now chain.Time) {
-	if c := &n.config; c.hasExpired(max(n.vouchedAt, n.engine.Head().Time), now) && n.engine.Err() == nil {
-		n.stop(c.staleTrust(n.engine.Blocks()))
+	head, trustFor := n.engine.Head(), n.config.TrustFor
+	// A vote may have shortened the periods since the profile was read. Those of a block that is being replayed are outdated.
+	if head.Time >= n.vouchedAt {
+		trustFor = min(trustFor, head.Settings.TrustFor())
+	}
+	if c := &n.config; c.hasExpired(max(n.vouchedAt, head.Time), now, trustFor) && n.engine.Err() == nil {
+		n.stop(c.staleTrust(n.engine.Blocks(), trustFor))
 		n.engine.Stop()
 	}
 }
 
-func (c *Config) hasExpired(vouchedAt, now chain.Time) bool {
-	return c.Checkpoint != nil && c.TrustFor != 0 && now.Since(vouchedAt) > c.TrustFor
+func (c *Config) hasExpired(vouchedAt, now chain.Time, trustFor chain.Duration) bool {
+	return c.Checkpoint != nil && trustFor != 0 && now.Since(vouchedAt) > trustFor
 }
 
 // checkTrust refuses to start from what would let validators who have left lead the node. It returns the time of
@@ -49,15 +54,15 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 			vouchedAt = max(vouchedAt, min(c.Consent.Time, now))
 		}
 	}
-	if c.hasExpired(vouchedAt, now) {
-		return 0, c.staleTrust(blocks)
+	if c.hasExpired(vouchedAt, now, c.TrustFor) {
+		return 0, c.staleTrust(blocks, c.TrustFor)
 	}
 	return vouchedAt, nil
 }
 
-func (c *Config) staleTrust(blocks *blockstore.Store) error {
+func (c *Config) staleTrust(blocks *blockstore.Store, trustFor chain.Duration) error {
 	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; "+
-		"get a newer file from `harbor network export`, and pass it to `harbor network join`", c.Dir, c.TrustFor)
+		"get a newer file from `harbor network export`, and pass it to `harbor network join`", c.Dir, trustFor)
 	last, err := blocks.Header(blocks.Last())
 	if err != nil || c.Genesis.Ledger != chain.ProviderID || !c.holdsSeat(blocks) {
 		return stale

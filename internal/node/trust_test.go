@@ -103,3 +103,20 @@ func TestAValidatorThatOutlivesItsTrustStopsBeforeItsNextEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeTrustsNoLongerThanItsNewestBlocksPeriodsAllow(t *testing.T) {
+	n := startAlone(t, func(c *Config) {
+		c.Genesis.Validators = append(c.Genesis.Validators, chain.Validator{Name: "v1", Power: 1, Key: chain.NewPrivateKey().Public()})
+		checkpoint, err := light.CheckpointOf(c.Genesis)
+		require.NoError(t, err)
+		// The profile is from before a vote for shorter periods.
+		c.Checkpoint, c.TrustFor = &checkpoint, 10*c.Genesis.Settings.TrustFor()
+	})
+	allowed := n.config.Genesis.Time.Add(n.config.Genesis.Settings.TrustFor())
+	n.with(func(e *engine.Engine) {
+		n.stopIfUntrusted(allowed)
+		require.NoError(t, e.Err())
+		n.stopIfUntrusted(allowed + 1)
+	})
+	require.ErrorContains(t, n.Err(), "get a newer file")
+}

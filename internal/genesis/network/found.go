@@ -67,7 +67,7 @@ func fundStake(store app.Store, founding *provider.Founding) error {
 // hosts and ports that its validators publish.
 func FirstProfile(genesis *chain.Genesis, apis []string) (client.Profile, error) {
 	checkpoint, err := light.CheckpointOf(genesis)
-	trustFor := trustUnder(&genesis.Settings)
+	trustFor := genesis.Settings.TrustFor()
 	return client.Profile{Network: genesis.Network, Checkpoint: checkpoint, TrustFor: trustFor, Providers: apiURLs(apis), Published: apiURLs(apis)}, err
 }
 

@@ -62,8 +62,8 @@ func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 		switch report := l.state().process.ask(ctx); {
 		case l.retired.Load() != nil, report != nil && report.Ended:
 			l.keys = nil
-		case report != nil && report.WrongKey:
-			// One of them may have been prepared, and be published at any time.
+		case report != nil && (report.WrongKey || unread == nil && !hasKey(l.keys, published.Key)):
+			// One of them may be published at any time, by a rotation or by the validator's registration.
 			l.keys = s.notInTheWay(l.keys, published.Key)
 		case report != nil && unread == nil && report.ProviderHeight >= published.KeySince:
 			// The newest comes first, and one that is newer than the published key awaits its own publication.

@@ -87,6 +87,14 @@ func (s *supervisor) programFor(installed *installation, config *Config, genesis
 		application, ConfigPath(s.Home))
 }
 
+// checkRules keeps a program from a ledger that has moved past it. Release 0.2.0 would delete that ledger's snapshots.
+func (p program) checkRules(ledger string, reached uint32) error {
+	if reached > max(p.Rules, chain.FirstRules) {
+		return fmt.Errorf("%s lacks version %d of Harbor's rules, which %s is on; install a newer program", p.path, reached, ledger)
+	}
+	return nil
+}
+
 // checkProgram returns what would keep a consumer's node that runs now from starting on an installation.
 func (s *supervisor) checkProgram(ctx context.Context, installed *installation, config *Config, l *ledger) error {
 	report := l.state().process.ask(ctx)

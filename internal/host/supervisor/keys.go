@@ -88,3 +88,8 @@ func AddSigningKey(h home.Home, key chain.PrivateKey) error {
 	}
 	return home.WriteKey(signingKeyPath(h, slices.Max(append(numbers, 0))+1), key)
 }
+
+// markerPath is where a node's Marker is kept: with the keys, so that it is backed up and moved with them.
+func markerPath(h home.Home, id chain.LedgerID) string {
+	return h.Path("signing", fmt.Sprintf("ledger-%d.ran", id))
+}

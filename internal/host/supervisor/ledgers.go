@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
+	"harbor/internal/node"
 )
 
 // A ledger is one that this validator runs.
@@ -89,10 +91,10 @@ func StartsNode(arguments []string) bool {
 }
 
 func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) {
-	genesis := l.genesis
-	program, err := s.programFor(s.program.Load(), s.config.Load(), genesis)
+	genesis, config := l.genesis, s.config.Load()
+	program, err := s.programFor(s.program.Load(), config, genesis)
 	if err == nil {
-		err = s.rewriteGenesis(genesis)
+		err = s.prepareStart(program, config, genesis)
 	}
 	if err != nil {
 		return nil, err
@@ -103,7 +105,6 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if s.JSON {
 		args = append(args, "--json")
 	}
-	config := s.config.Load()
 	p := &process{domain: genesis.Domain, api: api.Dial(s.http, config.Node(s.Home, genesis).API)}
 	p.onNotice = func(n notice) {
 		if n.Changed {
@@ -125,6 +126,30 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 		first.Retired, first.Reached = true, record.ReportedHeight
 	}
 	return p, p.start(command, first)
+}
+
+// prepareStart refuses a start that would do harm, and writes what the node must find.
+func (s *supervisor) prepareStart(from program, config *Config, genesis *chain.Genesis) (err error) {
+	dir := config.Node(s.Home, genesis).Dir
+	if reached := node.RulesReached(dir); reached > from.Rules {
+		// It may have been installed since the programs were pinned.
+		if from.Build, err = askBuild(context.Background(), s.Home, from.path); err != nil {
+			return err
+		}
+		if err := from.checkRules(genesis.Name, reached); err != nil {
+			return err
+		}
+	}
+	// A backup from before a ledger's launch has no marker for it, though its node may have signed since.
+	if _, err := os.Stat(dir); err != nil && genesis.Ledger != chain.ProviderID {
+		providers := config.Node(s.Home, s.ledger(chain.ProviderID).genesis).Dir
+		if node.LostDataSince(providers, markerPath(s.Home, chain.ProviderID), genesis.ProviderHeight) {
+			if err := node.WriteMarker(markerPath(s.Home, genesis.Ledger)); err != nil {
+				return err
+			}
+		}
+	}
+	return s.rewriteGenesis(genesis)
 }
 
 func (s *supervisor) all() []*ledger {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
 
@@ -40,8 +41,12 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *installati
 	if installed.Build, err = askBuild(ctx, s.Home, installed.path); err != nil {
 		return nil, nil, err
 	}
-	if report := s.ledger(chain.ProviderID).state().process.ask(ctx); report != nil && report.Rules > max(installed.Rules, chain.FirstRules) {
-		return nil, nil, fmt.Errorf("%s lacks version %d of Harbor's rules, which the provider is on; install a newer program", installed.path, report.Rules)
+	rules := node.RulesReached(config.Node(s.Home, s.ledger(chain.ProviderID).genesis).Dir)
+	if report := s.ledger(chain.ProviderID).state().process.ask(ctx); report != nil {
+		rules = max(rules, report.Rules)
+	}
+	if err := installed.checkRules(chain.ProviderName, rules); err != nil {
+		return nil, nil, err
 	}
 	if err := each(s.all()[1:], func(_ int, l *ledger) error { return s.checkProgram(ctx, installed, config, l) }); err != nil {
 		return nil, nil, err
@@ -110,7 +115,10 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 func (s *supervisor) rollOne(ctx context.Context, l *ledger, rotating bool) (err error) {
 	// A node that the last restart took down still counts as running, or each retry would take down one more.
 	state := l.state()
-	before := cmp.Or(state.process.ask(ctx), state.beforeFailedRoll)
+	before := state.process.ask(ctx)
+	if !before.Working() {
+		before = cmp.Or(state.beforeFailedRoll, before)
+	}
 	defer l.change(func(s *runnerState) {
 		if s.beforeFailedRoll = nil; err != nil {
 			s.beforeFailedRoll = before

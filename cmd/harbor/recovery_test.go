@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+)
+
+func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
+	office := devnetShell(t)
+	office.run(smallDevnet + " --validators 1 --consumers 0 --set block_interval=200ms --detach")
+	var ports devnet.Reservation
+	t.Cleanup(ports.Release)
+	host := newShell(t)
+	free, err := ports.Choose(host.home, 1)
+	require.NoError(t, err)
+	network := filepath.Join(host.dir, "network.json")
+	office.run("harbor network export " + network)
+	host.run("harbor network join " + network)
+	host.run(fmt.Sprintf("harbor validator init newcomer --address %v --api %v", free[0].Peer, free[0].API))
+	host.start("harbor validator run")
+	host.awaitWork("")
+
+	path := host.home.Path("signing", "1.key")
+	key := readText(path)
+	require.NoError(t, os.Remove(path))
+	host.run("harbor validator restart")
+	require.Equal(t, key, readText(path))
+}
+
+func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
+	hosts := found(t, "north", "south")
+	north := hosts[0]
+	running := north.start("harbor validator run")
+	hosts[1].start("harbor validator run")
+	north.awaitWork("")
+	north.run("harbor pay --ledger provider --from north --to north --amount 1")
+	require.NoError(t, running.stop(syscall.SIGTERM))
+	flipKey(t, north.home.Path("signing", "1.key"))
+	north.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
+	require.NoFileExists(t, north.home.Path("signing", "2.key"))
+	north.run("harbor validator rotate-key --prepare --force")
+	require.FileExists(t, north.home.Path("signing", "2.key"))
+}
+
+func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	eventually(t, "quill is on the newest rules", func() bool {
+		report := s.status("v0").Nodes[1].Report
+		return report != nil && report.Rules > 3
+	})
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+	older, started := filepath.Join(s.dir, "older"), filepath.Join(s.dir, "started")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || touch %q\necho '{\"rules\":3,\"applications\":{\"payments\":9}}'\n", started)
+	require.NoError(t, os.WriteFile(older, []byte(script), 0o700))
+
+	s.run("harbor validator hold --ledger quill")
+	s.nameProgram(older)
+	s.run("harbor validator restart --ledger provider")
+	s.refused("harbor validator release", "lacks version")
+	require.NoFileExists(t, started)
+}
+
+func TestALedgerThatIsNewerThanTheBackupCountsAsLostToo(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --set block_interval=200ms --detach")
+	s.awaitWork("v1")
+	s.run("harbor devnet down")
+	h := devnet.ValidatorHome(s.home, "v1")
+	require.NoError(t, os.RemoveAll(h.Path("data")))
+	require.NoError(t, os.Remove(h.Path("signing", "ledger-1.ran")))
+	s.run("harbor devnet up --detach")
+	s.awaitWork("v1")
+	losses := func() int {
+		return strings.Count(readText(devnet.LogPath(s.home, "v1")), "has lost its data, and will not sign")
+	}
+	require.Equal(t, 2, losses())
+
+	// One that launches after the recovery has never run here.
+	eventually(t, "the provider's node has recovered", func() bool { _, err := os.Stat(h.Path("data", "0-provider", "whole")); return err == nil })
+	s.run("harbor consumer launch arena --app items --from alice --fund alice=1")
+	s.awaitWork("v1")
+	require.Equal(t, 2, losses())
+}
+
+func TestARetriedRestartStopsAtTheNodeThatItLeftIdle(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	s.run("harbor consumer launch arena --app items --from alice --fund alice=1")
+	s.awaitWork("v0")
+	later := s.status("v0").Nodes[2].PID
+
+	// Quill's node starts on a folder that it takes for lost, so it runs and never signs.
+	program, folder := filepath.Join(s.dir, "forgetful"), devnet.ValidatorHome(s.home, "v0").Path("data", "1-quill")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || rm -rf %q\nexec %q \"$@\"\n", folder, filepath.Join(bin, "harbor"))
+	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
+	s.nameProgram(program)
+	for range 2 {
+		s.refused("harbor validator restart", "later ones were left running")
+	}
+	output, _ := s.try("harbor validator status --json")
+	require.Regexp(t, fmt.Sprintf(`"pid":%d\b`, later), output)
+}
