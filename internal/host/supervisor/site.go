@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 
@@ -57,7 +56,7 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	if err != nil {
 		return config, err
 	}
-	config.Validator, config.Marker = own.Name, s.Home.Path("signing", fmt.Sprintf("ledger-%d.ran", genesis.Ledger))
+	config.Validator, config.Marker = own.Name, markerPath(s.Home, genesis.Ledger)
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
 	if genesis.Ledger == chain.ProviderID {
