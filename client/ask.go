@@ -144,17 +144,18 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest
 		answer T
 		err    error
 	}
-	replies := make(chan reply, len(l.nodes))
+	nodes := l.nodes()
+	replies := make(chan reply, len(nodes))
 	first, asked, verdicts, outcome := int(l.preferred.Load()), 0, 0, hopeless
 	wanted, width := 1, 1
 	failure.pruned = 0
 	hedge := time.NewTimer(0)
 	defer hedge.Stop()
-	for failed := 0; failed < len(l.nodes); {
-		for asked < min(wanted, len(l.nodes)) {
-			index := (first + asked) % len(l.nodes)
+	for failed := 0; failed < len(nodes); {
+		for asked < min(wanted, len(nodes)) {
+			index := (first + asked) % len(nodes)
 			go func() {
-				answer, err := do(ctx, l.nodes[index])
+				answer, err := do(ctx, nodes[index])
 				replies <- reply{index, answer, err}
 			}()
 			asked++
@@ -175,7 +176,7 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest
 			}
 			if failed++; ctx.Err() == nil {
 				wanted++
-				failure.note(l.nodes[r.index], r.err)
+				failure.note(nodes[r.index], r.err)
 			}
 			if isPassing(r.err) {
 				outcome = worthRetrying
@@ -189,16 +190,16 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest
 				}
 			}
 		case <-ctx.Done():
-			failed = len(l.nodes)
+			failed = len(nodes)
 		}
 	}
 	// The next call starts with those that this one did not get to.
-	l.preferred.CompareAndSwap(int64(first), int64((first+asked)%len(l.nodes)))
+	l.preferred.CompareAndSwap(int64(first), int64((first+asked)%len(nodes)))
 	if failure.Err == nil {
-		failure.note(l.nodes[first], errSilent)
+		failure.note(nodes[first%len(nodes)], errSilent)
 	}
 	if failure.pruned > 0 {
-		failure.Asked = len(l.nodes)
+		failure.Asked = len(nodes)
 	}
 	return none, outcome
 }
@@ -214,7 +215,7 @@ func askFresh[T any](ctx context.Context, l *Ledger, wait time.Duration, do call
 	// Having an answer already, the caller should not wait long for a better one.
 	ctx, cancel := context.WithTimeout(ctx, 3*hedgeAfter)
 	defer cancel()
-	for asked := 1; !content && asked < min(opinions, len(l.nodes)); asked++ {
+	for asked := 1; !content && asked < min(opinions, len(l.nodes())); asked++ {
 		l.moveOn()
 		if next, err := ask(ctx, l, 0, do); err == nil {
 			var rank uint64
@@ -227,12 +228,13 @@ func askFresh[T any](ctx context.Context, l *Ledger, wait time.Duration, do call
 }
 
 // moveOn makes the next call start at another node.
-func (l *Ledger) moveOn() { l.preferred.Store((l.preferred.Load() + 1) % int64(len(l.nodes))) }
+func (l *Ledger) moveOn() { l.preferred.Store((l.preferred.Load() + 1) % int64(len(l.nodes()))) }
 
 func (l *Ledger) checkUsable() error {
-	if len(l.nodes) == 0 {
+	if len(l.nodes()) == 0 {
 		return fmt.Errorf("the profile has no URL for ledger %s; add one, or name a node", l.name)
 	}
+	l.client.lookForMoves()
 	_, err := l.client.checkpoint()
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -30,9 +31,9 @@ type Options struct {
 	// what that node cannot: a validator set that has moved far, a name without its first block, a
 	// retirement, or the date of a checkpoint that no recent transaction gives. Describe asks the validators.
 	Node string
-	// Save is given the profile whenever its checkpoint, ledgers or heights have moved forward. Calls
+	// Save is given the profile whenever its checkpoint, URLs, ledgers or heights have moved on. Calls
 	// do not overlap, and each ends before the answer that caused it is returned. A slow provider's
-	// renewal of the checkpoint may come between answers, but not after Close.
+	// renewal of the checkpoint, or new URLs, may come between answers, but not after Close.
 	Save func(Profile)
 	// Patience is how long a call goes on while no node serves it.
 	Patience time.Duration
@@ -52,6 +53,9 @@ type Client struct {
 	// provider is what the user gets. anyProvider ignores Options.Node, for the client's own proofs.
 	provider, anyProvider *Ledger
 
+	// moved holds the profile's URLs, once they have changed.
+	moved atomic.Pointer[Profile]
+
 	mu      sync.Mutex
 	profile Profile
 	seen    map[chain.LedgerID]*seen
@@ -59,6 +63,7 @@ type Client struct {
 	renewedAt time.Time
 	// endRenewal is nil unless that request is under way.
 	endRenewal func()
+	lookout
 }
 
 // New returns a client. It makes no connection until the first call.
@@ -69,6 +74,7 @@ func New(profile Profile, options Options) (*Client, error) {
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	c := &Client{network: profile.Network, options: options, http: api.NewHTTPClient(), profile: profile.clone()}
 	c.seen = map[chain.LedgerID]*seen{}
+	c.lookedAt, c.lookedSet = time.Now(), profile.Checkpoint.Set
 	// Only a size below one is an error.
 	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)
 	c.headers, _ = lru.New[chain.Hash, *Header](cachedHeaders)
@@ -83,20 +89,22 @@ func New(profile Profile, options Options) (*Client, error) {
 			urls = append(slices.Clone(urls), options.Node)
 		}
 	}
-	c.anyProvider = c.newLedger(chain.ProviderName, Known{}, urls)
+	c.anyProvider = c.newLedger(chain.ProviderName, Known{}, urls).following()
 	if c.provider = c.anyProvider; options.Node != "" {
 		c.provider = c.anyProvider.At(options.Node)
 	}
 	return c, nil
 }
 
-// Close ends the connections that are not in use, and any renewal of the checkpoint.
+// Close ends the connections that are not in use, and any renewal of the checkpoint or look for moves.
 func (c *Client) Close() {
 	c.mu.Lock()
-	endRenewal := c.endRenewal
+	ends := []func(){c.endRenewal, c.endLook}
 	c.mu.Unlock()
-	if endRenewal != nil {
-		endRenewal()
+	for _, end := range ends {
+		if end != nil {
+			end()
+		}
 	}
 	c.http.CloseIdleConnections()
 }

@@ -24,7 +24,7 @@ func (l *Ledger) Describe(ctx context.Context) (*schema.Application, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.client.options.Patience)
 	defer cancel()
-	nodes := l.everywhere().nodes
+	nodes := l.everywhere().nodes()
 	answers := make(chan *harborv1.GetApplicationResponse)
 	for _, n := range nodes {
 		go func() {

@@ -74,7 +74,7 @@ func (c *Client) Open(name string, id chain.LedgerID, slot uint8) *Ledger {
 	if c.options.Node != "" {
 		urls = []string{c.options.Node}
 	}
-	return c.newLedger(name, Known{ID: id, Slot: slot}, urls)
+	return c.newLedger(name, Known{ID: id, Slot: slot}, urls).following()
 }
 
 // Record returns what the provider proves of a ledger that has launched, whatever Options.Node says.

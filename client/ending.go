@@ -16,7 +16,7 @@ func (l *Ledger) askAll(ctx context.Context, do func(context.Context, *node)) {
 	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, n := range l.nodes {
+	for _, n := range l.nodes() {
 		asking.Go(func() { do(ctx, n) })
 	}
 	asking.Wait()
@@ -34,7 +34,7 @@ func (l *Ledger) Survey(ctx context.Context) (answers []*Status, asked int) {
 			answers = append(answers, status)
 		}
 	})
-	return answers, len(all.nodes)
+	return answers, len(all.nodes())
 }
 
 // IsFollowed reports whether a node holds a later block that the header's next signers have certified. If they are

@@ -115,7 +115,7 @@ func (l *Ledger) firstSince(ctx context.Context, since chain.Time) (uint64, erro
 // finalBlocks is Blocks for a height that is known to be final, so an empty page is the node's fault.
 func (l *Ledger) finalBlocks(ctx context.Context, span BlockRange) ([]*Block, error) {
 	span.Wait = hedgeAfter
-	for range max(len(l.nodes), opinions) {
+	for range max(len(l.nodes()), opinions) {
 		if blocks, err := l.Blocks(ctx, span); err != nil || len(blocks) > 0 {
 			return blocks, err
 		}

@@ -9,3 +9,10 @@ func (s *Sender) HoldUp(meanwhile func()) {
 	defer s.unlock()
 	meanwhile()
 }
+
+// Age makes it as long since the client's last look for moves as one may be.
+func (c *Client) Age() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookedAt = c.lookedAt.Add(-lookEvery)
+}

@@ -25,11 +25,12 @@ type holder struct {
 func delayBy(t *testing.T, holders ...holder) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
-		conduct := map[*node]holder{}
+		conduct, listed := map[*node]holder{}, new(roster)
+		l.roster.Store(listed)
 		for i, h := range holders {
 			service := new(lateNode)
-			l.nodes = append(l.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
-			conduct[l.nodes[i]] = h
+			listed.nodes = append(listed.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
+			conduct[listed.nodes[i]] = h
 		}
 		began := time.Now()
 		require.NoError(t, l.eachNode(t.Context(), 1, func(ctx context.Context, n *node, moved func(int)) error {

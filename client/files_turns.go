@@ -61,15 +61,16 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 	}()
 	began, ticker := time.Now(), time.NewTicker(partWithin)
 	defer ticker.Stop()
-	first := int(l.preferred.Load()) % len(l.nodes)
-	queue, silent := slices.Concat(l.nodes[first:], l.nodes[:first]), map[*node]bool{}
+	nodes := l.nodes()
+	first := int(l.preferred.Load()) % len(nodes)
+	queue, silent := slices.Concat(nodes[first:], nodes[:first]), map[*node]bool{}
 	// lacking are those that moved nothing. They may get the file while another holds up the end.
 	var lacking []*node
 	failure, worked, lanes, rate := &NodeError{Ledger: l.name}, 0, 1, int64(firstRate)
 	for worked < enough && ctx.Err() == nil && (len(queue) > 0 || running.Load() > 0) {
 		if len(queue) > 0 && running.Load() < int64(lanes) {
 			n, whole := queue[0], rate
-			queue, failure.Asked = queue[1:], min(failure.Asked+1, len(l.nodes))
+			queue, failure.Asked = queue[1:], min(failure.Asked+1, len(nodes))
 			running.Add(1)
 			go func() {
 				moved, err := l.tryTransfer(racing, n, func() int64 { return whole / running.Load() }, do)
@@ -89,7 +90,7 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 			case t.err == nil:
 				worked++
 				continue
-			case errors.Is(t.err, errSilent) && !silent[t.node] && len(l.nodes) > 1:
+			case errors.Is(t.err, errSilent) && !silent[t.node] && len(nodes) > 1:
 				// Its name may have been slow to look up. The dial goes on while a few others have their turn.
 				silent[t.node], queue = true, slices.Insert(queue, min(opinions, len(queue)), t.node)
 			case errors.Is(t.err, errSlow) && t.moved >= api.FilePartBytes && rate > lastRate:
@@ -113,7 +114,7 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 func (l *Ledger) tryTransfer(ctx context.Context, n *node, rate func() int64, do transfer) (moved int64, _ error) {
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes)), 3*hedgeAfter), func() { cancel(errSilent) })
+	silence := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes())), 3*hedgeAfter), func() { cancel(errSilent) })
 	status, err := l.askStatus(attempt, n)
 	if silence.Stop(); err != nil {
 		return 0, causeOf(attempt, err)

@@ -47,11 +47,12 @@ type sending struct {
 func fetchFrom(t *testing.T, size int, within, lookup time.Duration, nodes ...sending) (from int) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
-		index := map[*node]int{}
+		index, listed := map[*node]int{}, new(roster)
+		l.roster.Store(listed)
 		for i := range nodes {
 			service := &lateNode{lookup: lookup}
-			l.nodes = append(l.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
-			index[l.nodes[i]] = i
+			listed.nodes = append(listed.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
+			index[listed.nodes[i]] = i
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()

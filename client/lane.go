@@ -33,7 +33,8 @@ var errRedial = errors.New("its connection is silent")
 
 // A lane is a Sender's stream to one node. The Sender's lock guards its fields.
 type lane struct {
-	index int
+	// index is its place among the lanes.
+	index atomic.Int64
 	node  *node
 	wake  sleep.Bell
 	health
@@ -252,7 +253,7 @@ func (s *Sender) read(ctx context.Context, lane *lane, n *node, progress *harbor
 			return err
 		}
 		receipts = append(receipts, believed...)
-		s.ledger.preferred.Store(int64(lane.index))
+		s.ledger.preferred.Store(lane.index.Load())
 	}
 	s.mu.Lock()
 	defer s.unlock()

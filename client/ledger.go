@@ -18,7 +18,7 @@ type Ledger struct {
 	name   string
 	slot   uint8
 	domain chain.Domain
-	nodes  []*node
+	roster atomic.Pointer[roster]
 	// preferred is the node that answered last, where the next call starts.
 	preferred atomic.Int64
 	seen      *seen
@@ -66,10 +66,7 @@ func (c *Client) seenOn(id chain.LedgerID) *seen {
 // At returns the same ledger, served by those nodes alone.
 func (l *Ledger) At(urls ...string) *Ledger {
 	other := &Ledger{client: l.client, name: l.name, slot: l.slot, domain: l.domain, seen: l.seen, byName: l.byName, doubt: l.doubt}
-	for _, url := range urls {
-		dial := func() harborv1.LedgerServiceClient { return api.Dial(l.client.http, url) }
-		other.nodes = append(other.nodes, &node{url, sync.OnceValue(dial)})
-	}
+	other.roster.Store(&roster{nodes: l.client.nodesAt(urls)})
 	// A random start spreads clients over the nodes.
 	other.preferred.Store(rand.Int64N(int64(max(len(urls), 1))))
 	return other
@@ -87,6 +84,14 @@ func (l *Ledger) AtFirst(first, others []string) *Ledger {
 	return ordered
 }
 
+func (c *Client) nodesAt(urls []string) (nodes []*node) {
+	for _, url := range urls {
+		dial := func() harborv1.LedgerServiceClient { return api.Dial(c.http, url) }
+		nodes = append(nodes, &node{url, sync.OnceValue(dial)})
+	}
+	return nodes
+}
+
 // Name returns the ledger's name.
 func (l *Ledger) Name() string { return l.name }
 
@@ -96,10 +101,11 @@ func (l *Ledger) String() string { return fmt.Sprintf("%s (id %d)", l.name, l.do
 // Domain returns the network's id and the ledger's.
 func (l *Ledger) Domain() chain.Domain { return l.domain }
 
-// Nodes returns the URLs of the ledger's nodes, in the profile's order.
+// Nodes returns the URLs of the ledger's nodes, in the profile's order. They change as validators move.
 func (l *Ledger) Nodes() []string {
-	urls := make([]string, len(l.nodes))
-	for i, n := range l.nodes {
+	nodes := l.nodes()
+	urls := make([]string, len(nodes))
+	for i, n := range nodes {
 		urls[i] = n.url
 	}
 	return urls

@@ -135,6 +135,7 @@ func (l *Ledger) withoutDoubt() *Ledger {
 		return l
 	}
 	plain := l.At(l.Nodes()...)
+	plain.roster.Store(l.roster.Load())
 	plain.doubt = nil
 	return plain
 }

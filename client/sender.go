@@ -55,7 +55,9 @@ type Sender struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// lanes begins with one for each node of the roster.
+	roster  *roster
 	lanes   []*lane
 	flights map[chain.TxID]*flight
 	// sent counts the calls of Send, to keep their order.
@@ -73,9 +75,7 @@ func (l *Ledger) NewSender(options SenderOptions) *Sender {
 	s := &Sender{ledger: l, options: options, flights: map[chain.TxID]*flight{}, chains: newChains()}
 	s.waiting = flightSet{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	for i, n := range l.nodes {
-		s.lanes = append(s.lanes, &lane{index: i, node: n, flights: flightSet{}, wake: sleep.NewBell()})
-	}
+	s.followMoves()
 	s.running.Go(s.watch)
 	return s
 }
@@ -174,6 +174,7 @@ func (s *Sender) watch() {
 	for asleep := time.Now(); sleep.For(s.ctx, tickEvery); asleep = time.Now() {
 		s.mu.Lock()
 		now := time.Now()
+		s.followMoves()
 		// If this process was held up, its streams get a tick to read what came meanwhile.
 		heldUp := now.Sub(asleep) > 3*tickEvery
 		if heldUp {

@@ -169,7 +169,7 @@ func (l *Ledger) advanceFar(ctx context.Context, header *Header) error {
 // failure is put to a second one.
 func (c *Client) withProvider(ctx context.Context, prove func(light.Fetch) error) error {
 	err := prove(c.providerHeaders(ctx))
-	if _, unserved := errors.AsType[*NodeError](err); err == nil || unserved || errors.Is(err, light.ErrOldSet) || len(c.anyProvider.nodes) < 2 {
+	if _, unserved := errors.AsType[*NodeError](err); err == nil || unserved || errors.Is(err, light.ErrOldSet) || len(c.anyProvider.nodes()) < 2 {
 		return err
 	}
 	c.anyProvider.moveOn()

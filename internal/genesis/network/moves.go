@@ -29,13 +29,15 @@ func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 // another trust than the client, whoever found them, and false when the context ends. Without a sign
 // of a move it looks once in lookEvery.
 func AwaitMove(ctx context.Context, h home.Home, c *client.Client, lookEvery time.Duration) bool {
+	// The client follows moves too, but its caller may have copied the URLs.
+	started := c.Profile().Providers
 	for looked := time.Now(); sleep.For(ctx, lookWithin); {
 		stored, err := h.Profile()
 		if err != nil {
 			continue
 		}
 		own := c.Profile()
-		if !slices.Equal(stored.Providers, own.Providers) || stored.TrustFor != own.TrustFor {
+		if !slices.Equal(stored.Providers, started) || stored.TrustFor != own.TrustFor {
 			return true
 		}
 		// A quiet consumer's headers seldom date the checkpoint, so the time is by the clock too.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/light"
@@ -135,9 +134,8 @@ const LookEvery = time.Hour
 // IsLookDue reports whether validators may have moved since a stored profile last looked, given a client's checkpoint.
 func IsLookDue(stored *client.Profile, after light.Checkpoint) bool {
 	before := stored.Checkpoint
-	samePlace := func(a, b chain.Validator) bool { return a.Name == b.Name && a.Address == b.Address }
 	return stored.LookDue || after.ProviderHeight > before.ProviderHeight &&
-		(after.Time.Std().Truncate(LookEvery).After(before.Time.Std()) || !slices.EqualFunc(before.Set.Members(), after.Set.Members(), samePlace))
+		(after.Time.Std().Truncate(LookEvery).After(before.Time.Std()) || !before.Set.IsPlacedAs(after.Set))
 }
 
 // Close saves what the client has learned, and ends its idle connections.

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/sleep"
+)
+
+const (
+	// lookEvery is how often a client that is in use asks where the validators are. Their set does not show a move of an API alone.
+	lookEvery = time.Minute
+	// lookAgainAfter spaces the looks while the set does show a move.
+	lookAgainAfter = time.Second
+)
+
+// lookout is what a client keeps to follow validators that move. The client's lock guards it.
+type lookout struct {
+	lookedAt time.Time
+	// lookedSet is the checkpoint's as of the last look that succeeded.
+	lookedSet *chain.Set
+	// endLook is nil unless a look is under way.
+	endLook func()
+}
+
+// PublishedURLs returns the provider APIs of the validators in the set, proven. With names, it
+// returns only those validators'.
+func PublishedURLs(ctx context.Context, from *Ledger, names ...string) (urls []string, _ error) {
+	err := QueryPages(ctx, from, provider.ValidatorsQuery, provider.ValidatorsRequest{}, func(page Answer[provider.ValidatorList]) *provider.ValidatorsRequest {
+		for _, v := range page.Value.Validators {
+			if _, err := api.ParseURL("http://" + v.API); err == nil && v.InSet && (len(names) == 0 || slices.Contains(names, v.Name)) {
+				urls = append(urls, "http://"+v.API)
+			}
+		}
+		return page.Value.Next
+	})
+	if err != nil {
+		return nil, err
+	}
+	return urls, nil
+}
+
+// lookForMoves starts a look, if one is due. No call waits for it.
+func (c *Client) lookForMoves() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.options.Node != "" || len(c.profile.Published) == 0 || c.endLook != nil {
+		return
+	}
+	set, since := c.profile.Checkpoint.Set, time.Since(c.lookedAt)
+	if set == c.lookedSet || set.IsPlacedAs(c.lookedSet) {
+		if c.lookedSet = set; since < lookEvery {
+			return
+		}
+	} else if since < lookAgainAfter {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	c.endLook = func() { cancel(); <-ended }
+	go func() {
+		defer close(ended)
+		defer cancel()
+		published, err := PublishedURLs(ctx, c.anyProvider)
+		c.update(func(p *Profile) bool {
+			c.lookedAt, c.endLook = time.Now(), nil
+			if err != nil {
+				return false
+			}
+			before := *p
+			c.lookedSet = set
+			if p.Follow(published); !slices.Equal(before.Providers, p.Providers) {
+				c.moved.Store(&Profile{Providers: p.Providers, URLs: p.URLs})
+				return true
+			}
+			return !slices.Equal(before.Published, p.Published)
+		})
+	}()
+}
+
+// A roster is a ledger's nodes at one time. It never changes.
+type roster struct {
+	nodes []*node
+	// follows means that the nodes are the profile's, as of a move. Otherwise they are those that the caller named.
+	follows bool
+	asOf    *Profile
+}
+
+// following makes a new ledger take the profile's URLs after each move.
+func (l *Ledger) following() *Ledger {
+	l.roster.Store(&roster{nodes: l.roster.Load().nodes, follows: true})
+	return l
+}
+
+// nodes returns the ledger's nodes. A caller that indexes them asks only once.
+func (l *Ledger) nodes() []*node { return l.currentRoster().nodes }
+
+func (l *Ledger) currentRoster() *roster {
+	old, moved := l.roster.Load(), l.client.moved.Load()
+	if !old.follows || old.asOf == moved {
+		return old
+	}
+	next := &roster{nodes: old.nodes, follows: true, asOf: moved}
+	if urls := moved.urlsOf(l.name, l.slot); len(urls) > 0 {
+		next.nodes = l.client.nodesAt(urls)
+	}
+	l.roster.CompareAndSwap(old, next)
+	return l.roster.Load()
+}
+
+// followMoves gives the sender a lane for each of the ledger's nodes, in their order. A lane whose node is no longer
+// listed stays behind those until its stream ends, since it may still bring receipts.
+func (s *Sender) followMoves() {
+	current := s.ledger.currentRoster()
+	if current == s.roster && !slices.ContainsFunc(s.lanes[len(current.nodes):], (*lane).isIdle) {
+		return
+	}
+	var lanes []*lane
+	rest := s.lanes
+	for _, n := range current.nodes {
+		if i := slices.IndexFunc(rest, func(l *lane) bool { return l.node.url == n.url }); i >= 0 {
+			lanes = append(lanes, rest[i])
+			rest = slices.Delete(rest, i, i+1)
+		} else {
+			lanes = append(lanes, &lane{node: n, flights: flightSet{}, wake: sleep.NewBell()})
+		}
+	}
+	s.roster, s.lanes = current, slices.Concat(lanes, slices.DeleteFunc(rest, (*lane).isIdle))
+	for i, lane := range s.lanes {
+		lane.index.Store(int64(i))
+	}
+	for _, f := range s.flights {
+		if i := int(f.entry.index.Load()); i >= len(s.lanes) || s.lanes[i] != f.entry {
+			f.entry = s.lanes[i%len(current.nodes)]
+		}
+	}
+}
+
+func (l *lane) isIdle() bool { return l.hangUp == nil && len(l.flights) == 0 }

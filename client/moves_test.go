@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func TestAClientOutlivesEveryURLThatItStartedWith(t *testing.T) {
+	w := runningWorld(t)
+	profile := w.profile()
+	profile.Published, profile.URLs = profile.Providers, nil
+	var saved atomic.Pointer[client.Profile]
+	c := w.connect(profile, client.Options{Save: func(p client.Profile) { saved.Store(&p) }})
+	ledger, quill, pinned := c.Provider(), c.Open("quill", 1, 1), c.Provider().At(w.provider.URL)
+	sender := ledger.NewSender(client.SenderOptions{Persist: true})
+	defer sender.Close()
+	mustSend := func() {
+		outcome := make(chan error, 1)
+		require.NoError(t, sender.Send(w.payment(ledger, 1, 0), client.AnyNode, func(_ *client.Receipt, err error) { outcome <- err }))
+		require.NoError(t, <-outcome)
+	}
+	mustSend()
+
+	old := w.provider
+	// The set shows the first move. The second is of the API alone.
+	for _, isShown := range []bool{true, false} {
+		next, before := w.Serve("provider"), quill.Nodes()
+		moved := provider.Addresses{Validator: "v0", Address: "moved.example:7000", API: strings.TrimPrefix(next.URL, "http://")}
+		w.Edit(func(n *ledgertest.Network) { n.Provider.Send("v0", provider.Update.With(moved)) })
+		require.Eventually(t, func() bool {
+			if !isShown {
+				c.Age()
+			}
+			_, err := ledger.Header(t.Context(), 0)
+			return err == nil && slices.Equal(ledger.Nodes(), []string{next.URL})
+		}, 30*time.Second, 20*time.Millisecond, "shown: %v", isShown)
+		old.Kill()
+		old = next
+
+		mustSend()
+		w.mustPay(ledger, 1)
+		require.Equal(t, []string{next.URL}, saved.Load().Providers)
+		require.NotEqual(t, before, quill.Nodes())
+	}
+	require.EqualValues(t, 5, w.paid(ledger))
+	require.Equal(t, []string{w.provider.URL}, pinned.Nodes())
+}
