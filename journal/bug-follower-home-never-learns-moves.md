@@ -15,5 +15,4 @@ It says on standard error when it waits.
 
 **Cost.** A follower reads its profile every 2 s. While a look is due and the provider is silent, each command spends up to 2 s on it. A home that has already lost every URL must join again.
 
-**Not mended.** A Go program's `Client` still keeps its URLs. A `Sender` has a lane for each node, and calls index the list without a lock, so changing it in place would touch
-the path of every payment. Such a program must call `Profile.Follow` and make a new client, as the command does.
+A Go program's `Client` [follows moves too](bug-go-client-keeps-its-urls.md).
