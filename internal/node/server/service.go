@@ -147,7 +147,7 @@ func (s *service) storeError(height uint64, err error) error {
 		return refuse(connect.CodeUnavailable, "block %d cannot be read now; ask another node", height)
 	}
 	blocks := s.node.Blocks()
-	if missing, _, fetching := blocks.Missing(); fetching && missing >= height {
+	if !blocks.IsPruned(height) {
 		return refuse(connect.CodeUnavailable, "this node has not fetched block %d yet, and holds those from %d; try again, or ask another",
 			height, blocks.First())
 	}

@@ -21,6 +21,13 @@ func parseFloorName(name string) (floor uint64, ok bool) {
 	return floor, ok && err == nil && floor > 0
 }
 
+// IsPruned reports whether a block is gone for good. Any other that is absent will be fetched.
+func (s *Store) IsPruned(height uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return height < s.floor
+}
+
 // OlderThan returns the highest height up to top below which every block is known to be older than a time, or 0 if
 // none that is held is. It reads only indexes. A gap does not hide the blocks below it.
 func (s *Store) OlderThan(time chain.Time, top uint64) (below uint64) {
