@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
 )
 
@@ -173,8 +174,15 @@ func TestALedgerThatWasRetiredWhileHaltedIsNamedAsTheCause(t *testing.T) {
 
 	const show = "tx show --ledger quill --wait 30s"
 	id := sh.parse(lost)["id"].(string)
+	sh.await("its validators have closed it", func() bool { return sh.json(show, id)["status"] == "expired" })
+	sh.refuse("expired without being saved", "tx send", sh.file(lost))
+
+	// Half of them cannot prove that no block follows.
+	for _, validator := range []string{"v0", "v1"} {
+		require.NoError(t, devnet.Control(sh.home, validator).Hold(t.Context(), "quill"))
+	}
 	require.Subset(t, sh.json(show, id), object{"status": "unknown", "absent_through": sh.status("quill")["height"]})
-	require.Contains(t, sh.run(show, id), "waiting will not decide it")
+	require.Contains(t, sh.run(show, id), "no block will decide it")
 	require.Equal(t, "succeeded", sh.json(show, saved["id"].(string))["status"])
 	sh.refuse("quill was retired", "tx send", sh.file(lost))
 	sh.refuse("(halted): quill was retired", pay)
