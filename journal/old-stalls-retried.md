@@ -23,3 +23,6 @@ So [full links](block-window.md) still make a ledger save less than it did under
 ## The simulator
 
 Before the rules R5 and R6, 200 fresh random runs (from seed 467332977835648) and 120 random exams (from 6744397731389635) passed. After them, so did 200 runs from 3281408658172008.
+
+Of the exam's seeds 1 to 120, seed 105 then broke Waits: 9 of 335 transactions were late, with 2,931 ms against 2,378. It had passed before. No fault was in force, and every block of that time was of round 0.
+An adversary's block took 24 transactions at the start of the probe, and the one-core validators needed the next three for what had piled up. That looks like the [known kind](random-exam.md#what-is-left), and was not traced further.
