@@ -11,5 +11,6 @@
 Comparing with the node's own verified checkpoint was the suggestion. It would also undo a `network join` by which an operator brings a node back from a false history, which is what the node's check is for.
 
 **Test.** `TestAnAlteredCheckpointIsWrittenBackBeforeARestart` failed with the tester's message. Its first version waited for ever, since a checkpoint stays at the genesis until stake moves.
+Its second failed now and then under `-race`, with the node back at work but no `.damaged` file. The supervisor was refreshing the profile each second, and the test now rules that out.
 
 **Cost.** None in normal use. An alteration is not mended if no supervisor ran, or if another command had moved the checkpoint in the last ten seconds. The node then refuses to start, with the new advice.

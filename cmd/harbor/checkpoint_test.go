@@ -11,14 +11,17 @@ import (
 
 func TestAnAlteredCheckpointIsWrittenBackBeforeARestart(t *testing.T) {
 	s := devnetShell(t)
-	s.run(smallDevnet + " --validators 1 --consumers 0 --set block_interval=200ms --set unbonding_period=8s --set maturity_period=4s --set trust_period=4s --detach")
+	// With this period a supervisor refreshes the profile only as it starts. A later refresh would replace the alteration.
+	s.run(smallDevnet + " --validators 1 --consumers 0 --set block_interval=200ms --set unbonding_period=21d --detach")
 	s.run("harbor stake delegate --from alice --validator v0 --amount 1")
 	h := devnet.ValidatorHome(s.home, "v0")
 	eventually(t, "the profile's checkpoint has left the genesis", func() bool {
+		s.run("harbor validator restart --at now")
+		s.awaitWork("v0")
+		s.run("harbor validator restart")
 		profile, err := h.Profile()
 		return err == nil && profile.Checkpoint.ProviderHeight > 0
 	})
-	s.run("harbor validator restart")
 	damage(t, h.ProfilePath(), func(text string) string {
 		return regexp.MustCompile(`("power":\s*\d+)`).ReplaceAllString(text, "${1}1")
 	})
