@@ -167,7 +167,12 @@ func (s *Sender) inquire(f *flight) {
 	s.inquiring[id] = true
 	s.running.Go(func() {
 		s.inquiries <- struct{}{}
-		found, err := s.ledger.Transaction(s.ctx, id, 0)
+		// A node can know of an expiry one block before there is proof of it.
+		var wait time.Duration
+		if isOverdue(id, time.Now()) {
+			wait = s.ledger.client.options.Patience
+		}
+		found, err := s.ledger.Transaction(s.ctx, id, wait)
 		<-s.inquiries
 		s.mu.Lock()
 		defer s.unlock()
