@@ -11,3 +11,4 @@ Found by an independent tester (a model), who was testing the fixes for starting
 **Test.** `TestAValidatorWithoutASeatGetsOverALostDisk` fails without the fix. It also shows that half of the power does not end R4.
 
 **Cost.** One pass over the set at each status and height, while R4 lasts. A standby that is seated within a few blocks of its loss, or that reaches no quorum, is still under R4 when it takes its seat.
+The first fix [missed a standby that always trails](bug-far-standby-never-recovers.md).

@@ -20,5 +20,5 @@ Only the last was run. The first draft missed two places that send a status unas
 
 **Test.** `TestAWipedPeerDoesNotVouchForTheBlocksThatItWasGiven` fails without the fix. `TestAPeerVouchesAgainOnceItHasRecovered` guards the way back.
 
-**Cost.** A new link vouches half a round trip later. A wiped node on a ledger that makes no block stays under R4, and vouches for nobody.
+**Cost.** A new link vouches half a round trip later. A wiped node on a ledger that makes no block stayed under R4 and vouched for nobody, which [could stop that ledger for good](bug-moved-validators-never-resume-consumer.md).
 A restored backup, or a wiped node with an older program, does not know of its loss and still vouches.

@@ -16,6 +16,8 @@ type Answer struct {
 // Recovery decides where a node that has just started, from a disk of any age, may sign.
 type Recovery struct {
 	answers map[chain.PublicKey]Answer
+	// idle are the newest answers of those who had neither voted for a block at their height nor skipped their round.
+	idle map[chain.PublicKey]Answer
 	// cleared is the last position found safe. A verdict is never carried to another height: a set
 	// that left long ago may since have wiped its disks, and would vouch for anything.
 	cleared chain.Position
@@ -26,7 +28,7 @@ type Recovery struct {
 
 // NewRecovery starts with the node's own disk as the answer of its own keys.
 func NewRecovery(own []chain.PublicKey, onDisk chain.Position) *Recovery {
-	r := &Recovery{answers: map[chain.PublicKey]Answer{}, own: own}
+	r := &Recovery{answers: map[chain.PublicKey]Answer{}, idle: map[chain.PublicKey]Answer{}, own: own}
 	for _, key := range own {
 		r.answers[key] = Answer{Position: onDisk}
 	}
@@ -47,6 +49,27 @@ func (r *Recovery) Recovers(final uint64) bool {
 	return recovers
 }
 
+// OnIdle takes the answer of one who has neither voted for a block at its height nor skipped its round.
+func (r *Recovery) OnIdle(key chain.PublicKey, answer Answer) { r.idle[key] = answer }
+
+// Settles applies R7 to the node's flushed position, and reports whether that ends R4. No block had a certificate
+// at that height, nor that round a skip certificate, so its former self had no lock and was no further.
+func (r *Recovery) Settles(at chain.Position, set *chain.Set) bool {
+	// Whoever has wiped its disk without knowing it is idle at height 1.
+	if !r.lostData || at.Height == 1 {
+		return false
+	}
+	isLevel := func(seat int) bool { return r.idle[set.Members()[seat].Key].Height == at.Height }
+	if !r.weigh(r.idle, set, chain.Position{Height: at.Height, Round: at.Round + 1}, isLevel).clears(set) {
+		return false
+	}
+	r.lostData = false
+	for _, key := range r.own {
+		r.answers[key] = Answer{Position: at}
+	}
+	return true
+}
+
 // OnAnswer keeps a key's lowest answer, among its intact ones if it has given any.
 func (r *Recovery) OnAnswer(key chain.PublicKey, answer Answer) {
 	kept, answered := r.answers[key]
@@ -61,7 +84,7 @@ func (r *Recovery) OnBlock(attendance *chain.Certificate, parent *chain.Set, com
 	if !r.lostData || attendance == nil {
 		return
 	}
-	if t := r.weigh(parent, chain.Position{Height: attendance.Height}, attendance.Has); !parent.IsQuorum(t.intact+t.leftOut) || !meetsEveryQuorum(parent, t.intact) {
+	if t := r.weigh(r.answers, parent, chain.Position{Height: attendance.Height}, attendance.Has); !parent.IsQuorum(t.intact+t.leftOut) || !meetsEveryQuorum(parent, t.intact) {
 		return
 	}
 	for seat, member := range set.Members() {
@@ -78,7 +101,10 @@ func (r *Recovery) AnswerOf(key chain.PublicKey) (_ Answer, answered bool) {
 }
 
 // Forget drops an answer, which bounds what strangers can make a node remember. It is always safe.
-func (r *Recovery) Forget(key chain.PublicKey) { delete(r.answers, key) }
+func (r *Recovery) Forget(key chain.PublicKey) {
+	delete(r.answers, key)
+	delete(r.idle, key)
+}
 
 // MaySign applies R1 and R2. set is that of the position's height, and previous that of the height
 // before, or nil at height 1.
@@ -97,7 +123,10 @@ func (r *Recovery) MaySign(at chain.Position, set, previous *chain.Set) bool {
 
 // QuorumBefore reports whether a quorum of set answered with a position before limit.
 func (r *Recovery) QuorumBefore(set *chain.Set, limit chain.Position) bool {
-	t := r.weigh(set, limit, func(int) bool { return true })
+	return r.weigh(r.answers, set, limit, func(int) bool { return true }).clears(set)
+}
+
+func (t turnout) clears(set *chain.Set) bool {
 	isQuorum := 3*(t.intact+t.lost) > 2*(set.Power()-t.leftOut) // R4
 	return isQuorum && meetsEveryQuorum(set, t.intact)          // R5
 }
@@ -107,9 +136,9 @@ func meetsEveryQuorum(set *chain.Set, power uint64) bool { return !set.IsQuorum(
 // A turnout is the power that answered with a position before some limit, and the node's own if R4 leaves it out.
 type turnout struct{ intact, lost, leftOut uint64 }
 
-func (r *Recovery) weigh(set *chain.Set, limit chain.Position, counts func(seat int) bool) (t turnout) {
+func (r *Recovery) weigh(answers map[chain.PublicKey]Answer, set *chain.Set, limit chain.Position, counts func(seat int) bool) (t turnout) {
 	for seat, member := range set.Members() {
-		switch answer, answered := r.answers[member.Key]; {
+		switch answer, answered := answers[member.Key]; {
 		case r.lostData && slices.Contains(r.own, member.Key):
 			t.leftOut += member.Power
 		case !answered || !answer.Before(limit) || !counts(seat):

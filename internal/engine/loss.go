@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
@@ -16,15 +17,40 @@ func (e *Engine) tellLoss(p *peerset.Peer) {
 	}
 }
 
-// getOverLoss has a node without a seat clear a height, which ends R4, and tells peers once that has ended.
-func (e *Engine) getOverLoss() {
+// tellIdle follows a reply to a peer that may be under R4, on a ledger where no block may ever end that.
+func (e *Engine) tellIdle(p *peerset.Peer) {
+	if p.Intact || p.Rules < chain.StrictRules || !e.halted() && !e.config.Retired() {
+		return
+	}
+	at, signed := e.flushedPosition(), e.pen.Signer.Memory()
+	backsBlock := signed.Position.Height == at.Height && (len(signed.Blocks) > 0 || signed.Lock != nil)
+	if !backsBlock && (signed.Position != at || len(signed.Statements) == 0) {
+		e.send(p, &wire.Message{Idle: &wire.Idle{Position: at, Lost: e.recovery.HasLostData()}})
+	}
+}
+
+func (e *Engine) onIdle(p *peerset.Peer, idle *wire.Idle) {
 	if e.recovery.HasLostData() {
+		for _, key := range p.Keys {
+			e.recovery.OnIdle(key, consensus.Answer{Position: idle.Position, Lost: idle.Lost})
+		}
+		e.weighClaims()
+	}
+}
+
+// getOverLoss ends R4 where no vote of the node's own will: without a seat, or without blocks. It tells peers
+// once that has ended.
+func (e *Engine) getOverLoss() {
+	if h := e.height; e.recovery.HasLostData() && e.flushedPosition() == h.round.Position && !e.sync.Doubts(e.head) {
 		// The set of an old block may have wiped its disks too, and would clear anything.
-		isNew := e.head.Time > e.claims.StartTime && !e.claims.Behind && e.flushedPosition() == e.height.round.Position
-		if e.height.rules.Self < 0 && isNew {
+		if h.rules.Self < 0 && e.head.Time > e.claims.StartTime {
 			e.maySign()
 		}
-	} else if e.health.toldLoss {
+		if !e.claims.Behind && e.recovery.Settles(h.round.Position, h.set) {
+			e.config.Loss.OnRecovered()
+		}
+	}
+	if !e.recovery.HasLostData() && e.health.toldLoss {
 		e.health.toldLoss = false
 		e.broadcast(e.announcement())
 	}

@@ -66,7 +66,7 @@ func (e *Engine) Receive(id peer.ID, raw []byte) error {
 	}
 	e.advance()
 	if e.touch.WantsEcho(p, e.now()) {
-		e.send(p, &wire.Message{Echo: &wire.Echo{Number: p.OwesEcho}})
+		e.send(p, p.Echo(e.now()))
 	}
 	return err
 }
@@ -136,6 +136,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onAnswer(p, m.Answer)
 	case m.Lost != nil:
 		p.SaidLost = true
+	case m.Idle != nil:
+		e.onIdle(p, m.Idle)
 	case m.Late != nil:
 		p.LateAt = e.height.rules.Number
 	case m.Window != nil:

@@ -61,17 +61,21 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	if status.Ask {
 		e.tellLoss(p)
 		e.sendStatus(p, false)
+		e.tellIdle(p)
 	}
 }
 
-// takeAnswer takes a peer's reply for the restart rules. A node gets over a loss only by a further block, so
-// what the reply says of one is also true of a greeting from the same height.
+// takeAnswer takes a peer's reply for the restart rules. A greeting from the same height may be lower. It is
+// dropped once the peer has told of a loss, or it would later pass for an intact answer.
 func (e *Engine) takeAnswer(p *peerset.Peer, position chain.Position) {
 	if p.Greeting.Height == position.Height {
 		position = p.Greeting
 	}
 	for _, key := range p.Keys {
 		e.recovery.OnAnswer(key, consensus.Answer{Position: position, Lost: !p.Intact})
+	}
+	if !p.Intact {
+		p.Greeting = chain.Position{}
 	}
 }
 
@@ -80,8 +84,8 @@ func (e *Engine) onEcho(p *peerset.Peer, echo *wire.Echo) {
 		if e.affords(p, peerset.CostOfMessage) {
 			e.send(p, &wire.Message{Echo: &wire.Echo{Number: echo.Number, Height: e.flushedPosition().Height}})
 		}
-	} else if echo.Number == p.OwesEcho {
-		p.OwesEcho = 0
+	} else {
+		p.OnEcho(echo.Number)
 		e.noteHeight(p, echo.Height)
 	}
 }

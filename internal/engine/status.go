@@ -159,8 +159,11 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 	if len(ask) > 0 {
 		e.skipRound(peerset.To(ask...))
 	}
+	for _, p := range e.proof.Watch(h.rules.Number, alarm) {
+		e.send(p, p.Echo(alarm.Now))
+	}
 	if e.claims.CaughtUp() {
-		until = e.touch.Until()
+		until = min(e.touch.Until(), e.proof.Until())
 	}
 	if e.currentUntil.Store(int64(until)); s.caughtUp != e.CaughtUp() {
 		s.caughtUp = !s.caughtUp

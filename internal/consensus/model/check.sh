@@ -13,6 +13,8 @@ safe      1 2 4 0 2 LOST    EQUAL    NONE
 safe      1 2 4 0 2 WIPED   EQUAL    NONE
 safe      1 2 4 1 1 LOST    UNEVEN   NONE
 safe      2 1 4 1 1 LOST    UNEVEN   NONE
+safe      1 2 4 0 1 HALTED  EQUAL    NONE
+safe      1 3 2 0 2 HALTED  EQUAL    NONE
 safe      2 1 5 0 1 LOST    HANDOVER NONE
 safe      2 1 5 0 1 RETIRED HANDOVER NONE
 safe      1 2 2 0 2 WIPED   EQUAL    NONE
@@ -27,6 +29,8 @@ conflict  2 1 5 0 1 LOST    HANDOVER WRONG_SET
 conflict  2 1 5 0 1 RETIRED HANDOVER NO_HEIRS
 forked    1 2 4 0 2 WIPED   EQUAL    NO_R4
 forked    1 2 2 0 2 WIPED   EQUAL    NO_R5
+forked    1 3 2 0 2 HALTED  EQUAL    BUSY_R7
+conflict  1 3 2 0 2 HALTED  EQUAL    SKIPPED_R7
 forked    1 3 3 1 1 LOST    EQUAL    NONE
 '
 

@@ -1,12 +1,12 @@
 /*
- * Harbor's consensus rules C1 to C6 and restart rules R1 to R5, numbered as in internal/consensus.
+ * Harbor's consensus rules C1 to C6 and restart rules R1 to R7, numbered as in internal/consensus.
  * README.md says what is abstracted. check.sh sets these:
  *
  *   HEIGHTS, ROUNDS  how many of each are voted on
  *   HONEST           validators 0 to HONEST-1 follow the rules
  *   BYZANTINE        the power of the rest, who have signed every possible message
  *   RESTARTS         how many restarts there may be, in all
- *   DISK             the worst that a restart may find: INTACT, LOST, RETIRED or WIPED
+ *   DISK             the worst that a restart may find: INTACT, LOST, RETIRED, WIPED or HALTED
  *   SET              who has which power
  *   FLAW             a mistake to plant, or NONE
  */
@@ -19,6 +19,7 @@
 #define LOST    1
 #define RETIRED 2 /* LOST, and those who left at a HANDOVER wipe theirs once the heir has finished height 2 */
 #define WIPED   3 /* LOST, but its validator knows it, and losses may overlap */
+#define HALTED  4 /* LOST, but its validator knows it until R7 holds, and then the next may lose its own */
 
 #define EQUAL    0 /* one each */
 #define UNEVEN   1 /* validator 0 has one, and the others two each */
@@ -36,6 +37,8 @@
 #define NO_HEIRS       9 /* R2 asks the set of h-1 alone */
 #define NO_R4          10 /* a validator that knows of its loss counts itself */
 #define NO_R5          11 /* a quorum may be all of validators that know of their loss */
+#define BUSY_R7        12 /* R7 counts those who have voted for a block at the height */
+#define SKIPPED_R7     13 /* R7 counts those who have skipped their round */
 
 /*
  * A position is one number. Height 0 stands for the past: it is final, and everyone starts in it.
@@ -73,6 +76,7 @@
  */
 #define PREPARE 0
 #define COMMIT  1
+#define SKIP    2
 #define VOTES(kind, p, block)     votes[(((p) - FIRST) * 2 + (kind)) * 2 + (block)]
 #define CERTIFIED(kind, p, block) IS_QUORUM(BYZANTINE + VOTES(kind, p, block), HEIGHT(p))
 byte votes[HEIGHTS * ROUNDS * 4];
@@ -81,7 +85,8 @@ bool begun;              /* the last height has a vote: its blocks are alike, so
 
 /*
  * C5 and R3. A skip is always allowed and stops nothing else, so everyone sends one on entering a
- * round. Its skip certificate then exists once a quorum has reached it.
+ * round. Its skip certificate then exists once a quorum has reached it. With HALTED a skip is a step
+ * of its own, since R7 asks about it.
  */
 byte reached[HONEST];
 
@@ -96,9 +101,10 @@ byte restarts;
 byte forgetful;      /* who lost data last, or will first */
 byte owed;           /* the height that it has to finish before it counts as recovered */
 byte emptied;        /* who has lost its disk and knows it, as a mask */
+bit busy[HONEST];     /* with HALTED: it has voted for a block at its height */
 byte watched;        /* one vote, picked at will, that its signer must never contradict */
 
-hidden byte p, v, box, spare, group, cleared, heirs_agree, conflict, forked; /* scratch, inside one step */
+hidden byte p, v, box, spare, allowed, group, cleared, heirs_agree, conflict, forked; /* scratch, inside one step */
 
 #define me                _pid
 #define here              position[me]
@@ -133,9 +139,10 @@ inline unlock() {
 }
 
 inline move_to(next) {
+	busy[me] = busy[me] && HEIGHT(next) == HEIGHT(here);
 	here = next;
 	voted[me] = 0;
-	reached[me] = (here > reached[me] -> here : reached[me])
+	reached[me] = (here > reached[me] && DISK != HALTED -> here : reached[me])
 }
 
 inline sign(kind, block) {
@@ -143,6 +150,7 @@ inline sign(kind, block) {
 		conflict = (me < 2 && watched == VOTE(kind, 1 - block));
 		assert(!conflict); /* PROPERTY: no honest validator signs two conflicting messages */
 		voted[me] = voted[me] | BIT(kind);
+		busy[me] = (DISK == HALTED);
 		begun = begun || HEIGHT(here) == HEIGHTS;
 		if
 		:: !CERTIFIED(kind, here, block) -> VOTES(kind, here, block) = VOTES(kind, here, block) + OWN_POWER
@@ -188,8 +196,11 @@ inline attend(block) {
 #define ANSWER(v)    (HAS_WIPED(v) || DISK == WIPED && (v) < RESTARTS -> 0 : position[v])
 
 /* R4. It is kept up after the recovery, so WIPED is for one height only. */
+#define OTHERS_CLEAR(g, h) (3 * POWER((g) & ~BIT(me), h) > 2 * POWER(EVERYONE & ~BIT(me), h))
 #if DISK == WIPED && FLAW != NO_R4
-#define CLEARS(g, h) (3 * POWER((g) & ~BIT(me), h) > 2 * POWER(EVERYONE & ~BIT(me), h))
+#define CLEARS(g, h) OTHERS_CLEAR(g, h)
+#elif DISK == HALTED
+#define CLEARS(g, h) (HAS(emptied, me) -> OTHERS_CLEAR(g, h) : QUORUM(g, h))
 #else
 #define CLEARS(g, h) QUORUM(g, h)
 #endif
@@ -198,7 +209,7 @@ inline attend(block) {
 inline ask(limit, h) {
 	those(ANSWER(v) < (limit));
 	cleared = CLEARS(group, h);
-#if DISK == WIPED && FLAW != NO_R5 && FLAW != NO_R4
+#if (DISK == WIPED || DISK == HALTED) && FLAW != NO_R5 && FLAW != NO_R4
 	those(position[v] < (limit) && !HAS(emptied, v));
 	cleared = cleared && !QUORUM(EVERYONE & ~group, h)
 #endif
@@ -267,13 +278,40 @@ end:
 	 * as faulty until it has recovered, so nobody else may lose any before then, except with WIPED.
 	 */
 	:: d_step {
-		MAY_LOSE_DISK(me) && (DISK == WIPED || me == forgetful || restarts > 0 && HEIGHT(position[forgetful]) > owed) ->
+		MAY_LOSE_DISK(me) && (DISK != HALTED || (emptied & ~BIT(me)) == 0) &&
+			(DISK == WIPED || DISK == HALTED || me == forgetful || restarts > 0 && HEIGHT(position[forgetful]) > owed) ->
 		forgetful = me;
-		emptied = emptied | ((DISK == WIPED) << me);
+		emptied = emptied | ((DISK == WIPED || DISK == HALTED) << me);
 		owed = (restarts + 1 < RESTARTS -> HEIGHT(reached[me]) : 0);
 		unlock();
 		move_to(0);
 		apply_restart_rules()
 	}
+
+#if DISK == HALTED
+	:: d_step {
+		VOTING && ROUND(here) < ROUNDS - 1 && !HAS(voted[me], SKIP) ->
+		voted[me] = voted[me] | BIT(SKIP);
+		reached[me] = (here > reached[me] -> here : reached[me]);
+		reduce()
+	}
+
+	/* R7. From then on it counts itself, and keeps what its earlier answers allowed. */
+	:: d_step {
+		VOTING && HAS(emptied, me) ->
+		those(HEIGHT(position[v]) == HEIGHT(here) && position[v] <= here &&
+			(!busy[v] || FLAW == BUSY_R7) && (!HAS(voted[v], SKIP) || FLAW == SKIPPED_R7));
+		cleared = OTHERS_CLEAR(group, HEIGHT(here)) && !QUORUM(EVERYONE & ~group | emptied, HEIGHT(here));
+		if
+		:: cleared ->
+			emptied = emptied & ~BIT(me);
+			allowed = ~barred[me];
+			restarts--;
+			apply_restart_rules();
+			barred[me] = barred[me] & ~allowed
+		:: else
+		fi
+	}
+#endif
 	od
 }

@@ -46,10 +46,9 @@ type Peer struct {
 	// Intact means that its last reply came without word of lost data, so that it can vouch for a height.
 	// SaidLost is that word, for the reply that comes next.
 	Intact, SaidLost bool
-	// OwesEcho, unless 0, is the number that it must send back before its word counts as fresh. It was last
-	// asked to at EchoAskedAt.
-	OwesEcho    uint32
-	EchoAskedAt time.Duration
+	// FreshAsOf is an uptime after which it has provably spoken: when the link began, or the sending of the newest
+	// echo that it has returned. It was last sent one at EchoAskedAt.
+	FreshAsOf, EchoAskedAt time.Duration
 	// Trails means that it has said that it is several blocks behind, and has not been seen to catch up.
 	Trails bool
 	// LateAt is the height that this node was at when the peer last asked to be waited for, or 0.
@@ -159,7 +158,7 @@ func (s *Set) seat(p *Peer) {
 
 // Add takes a new link.
 func (s *Set) Add(id peer.ID, keys []chain.PublicKey, now time.Duration) *Peer {
-	p := &Peer{ID: id, Keys: keys, HeardAt: now, budget: s.strangersBudget(now)}
+	p := &Peer{ID: id, Keys: keys, HeardAt: now, FreshAsOf: now, budget: s.strangersBudget(now)}
 	s.all, s.byID[id] = append(s.all, p), p
 	for _, key := range keys {
 		s.setHolders(key, append(s.byKey[key], p))

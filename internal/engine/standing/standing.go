@@ -80,25 +80,34 @@ func (c *Claims) Weigh(v View) (joins bool) {
 }
 
 func (c *Claims) heightOfAThird(set *chain.Set, at func(seat int) []*peerset.Peer) uint64 {
-	type claim struct{ height, power uint64 }
+	return reachedByAThird(set, c.height, func(seat int) (height uint64) {
+		for _, p := range at(seat) {
+			height = max(height, p.Claimed)
+		}
+		return height
+	})
+}
+
+// reachedByAThird returns the highest value that over a third of the power has reached, or else floor.
+func reachedByAThird[T cmp.Ordered](set *chain.Set, floor T, of func(seat int) T) T {
+	type claim struct {
+		value T
+		power uint64
+	}
 	var claims []claim
 	for seat, member := range set.Members() {
-		ahead := claim{power: member.Power}
-		for _, p := range at(seat) {
-			ahead.height = max(ahead.height, p.Claimed)
-		}
-		if ahead.height > c.height {
-			claims = append(claims, ahead)
+		if value := of(seat); value > floor {
+			claims = append(claims, claim{value, member.Power})
 		}
 	}
-	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(b.height, a.height) })
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(b.value, a.value) })
 	var power uint64
 	for _, each := range claims {
 		if power += each.power; set.IsOverThird(power) {
-			return each.height
+			return each.value
 		}
 	}
-	return c.height
+	return floor
 }
 
 // isLevel reports whether the node holds every block that peers had finished with when it started.

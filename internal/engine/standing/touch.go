@@ -39,8 +39,8 @@ type Touch struct {
 	// asked and answered are the power of the waves since the last verdict.
 	asked, answered uint64
 	lost            bool
-	// losses counts the times that the node has lost touch, and numbers the echoes.
-	losses uint32
+	// lostAt is when the node last lost touch.
+	lostAt time.Duration
 }
 
 // AskedAtOnce is how many peers a node asks where they stand.
@@ -67,7 +67,7 @@ func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
 		return
 	}
 	*t = Touch{
-		Peers: t.Peers, Pace: t.Pace, WholeSet: t.WholeSet, losses: t.losses,
+		Peers: t.Peers, Pace: t.Pace, WholeSet: t.WholeSet, lostAt: t.lostAt,
 		heardFrom: overdueAt - t.Pace.Patience(), askAt: overdueAt,
 	}
 }
@@ -75,29 +75,21 @@ func (t *Touch) Progress(height uint64, headAge, overdueAt, now time.Duration) {
 // noticeFreeze begins a new inquiry if the node has not run for a while.
 func (t *Touch) noticeFreeze(now time.Duration) {
 	if t.askAt != 0 && now > t.askAt+longestStall {
-		t.lose()
+		t.lose(now)
 		t.heardFrom, t.askAt, t.judgeAt, t.inquiries, t.open = now, now, 0, 0, false
 	}
 }
 
-func (t *Touch) lose() {
-	t.lost = true
-	t.losses++
-	for _, p := range t.Peers.All() {
-		p.OwesEcho, p.EchoAskedAt = t.losses, 0
-	}
-}
+func (t *Touch) lose(now time.Duration) { t.lost, t.lostAt = true, now }
 
 // isFresh reports whether a peer's messages are newer than the last loss of touch. An older program cannot show it.
-func isFresh(p *peerset.Peer) bool { return p.OwesEcho == 0 || p.Rules < chain.StrictRules }
+func (t *Touch) isFresh(p *peerset.Peer) bool {
+	return p.FreshAsOf >= t.lostAt || p.Rules < chain.StrictRules
+}
 
 // WantsEcho reports whether to ask a peer that has just spoken for the echo that it owes.
 func (t *Touch) WantsEcho(p *peerset.Peer, now time.Duration) bool {
-	if isFresh(p) || p.EchoAskedAt != 0 && now < p.EchoAskedAt+askEvery {
-		return false
-	}
-	p.EchoAskedAt = now
-	return true
+	return !t.isFresh(p) && (p.EchoAskedAt < t.lostAt || now >= p.EchoAskedAt+askEvery)
 }
 
 // Skipped takes the node's own skip, after which every live validator speaks within a round trip.
@@ -176,13 +168,13 @@ func (t *Touch) judge(height uint64, now time.Duration) {
 		t.askAt = now
 	default:
 		if t.asked, t.answered, t.askAt = 0, 0, min(t.askAt, now+askEvery); !t.lost {
-			t.lose()
+			t.lose(now)
 		}
 	}
 }
 
 func (t *Touch) isLevel(p *peerset.Peer, height uint64) bool {
-	return p.HeardAt > t.heardFrom && p.Intact && !Trails(height, p.Claimed)
+	return p.HeardAt > t.heardFrom && vouches(p, height)
 }
 
 func (t *Touch) hearsEnough(height uint64) bool {
@@ -191,7 +183,7 @@ func (t *Touch) hearsEnough(height uint64) bool {
 	for seat, member := range set.Members() {
 		heard := seat == t.Peers.Self()
 		for _, p := range t.Peers.At(seat) {
-			level := t.isLevel(p, height) && isFresh(p)
+			level := t.isLevel(p, height) && t.isFresh(p)
 			if heard = heard || level; level && p.Current && !t.WholeSet {
 				return true
 			}

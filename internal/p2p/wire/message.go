@@ -45,6 +45,15 @@ type Message struct {
 	Answer *Answer `codec:"added"`
 	Late   *Late   `codec:"added"`
 	Lost   *Lost   `codec:"added"`
+	Idle   *Idle   `codec:"added"`
+}
+
+// Idle says that the sender's ledger is halted or retired, and that it has voted for no block at its height,
+// nor skipped its round. It follows a reply to a peer that may be under rule R4, and is an answer in the sense of rule R7.
+type Idle struct {
+	Position chain.Position
+	// Lost is what a Lost says before a Status.
+	Lost bool
 }
 
 // Lost comes just before each Status that does not ask, while the sender is under rule R4. Its height then

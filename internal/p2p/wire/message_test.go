@@ -58,6 +58,7 @@ func samples() []*Message {
 		{Answer: &Answer{Nonce: chain.Hash{66}, Position: position, Lost: true, Key: chain.PublicKey{67}, Signature: chain.Signature{68}}},
 		{Late: &Late{}},
 		{Lost: &Lost{}},
+		{Idle: &Idle{Position: position, Lost: true}},
 	}
 }
 

@@ -1,0 +1,24 @@
+package peerset
+
+import (
+	"time"
+
+	"harbor/internal/p2p/wire"
+)
+
+// An echo's number is when it was sent, so that any number of them can be on their way.
+func echoNumber(uptime time.Duration) uint32 { return uint32(uptime.Milliseconds()) }
+
+// Echo returns a question whose answer shows how old the peer's messages are.
+func (p *Peer) Echo(now time.Duration) *wire.Message {
+	p.EchoAskedAt = now
+	return &wire.Message{Echo: &wire.Echo{Number: echoNumber(now)}}
+}
+
+// OnEcho takes the number in an answer. No number can pass for later than the last question.
+func (p *Peer) OnEcho(number uint32) {
+	p.FreshAsOf = max(p.FreshAsOf, p.EchoAskedAt-time.Duration(echoNumber(p.EchoAskedAt)-number)*time.Millisecond)
+}
+
+// IgnoresEcho reports whether the peer has been silent since it was last sent one.
+func (p *Peer) IgnoresEcho() bool { return p.FreshAsOf < p.EchoAskedAt && p.HeardAt <= p.EchoAskedAt }

@@ -1,0 +1,71 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/wire"
+)
+
+// readLate runs the cluster for a span, while each letter to the member waits for what delay then gives.
+// None is lost, and they keep their order.
+func (m *member) readLate(span time.Duration, delay func() time.Duration, afterEach func()) {
+	c := m.cluster
+	var waiting []letter
+	var dues []time.Duration
+	c.loses = func(l letter, _ *wire.Message) bool {
+		if l.to == m.index {
+			waiting, dues = append(waiting, l), append(dues, c.now+delay())
+		}
+		return l.to == m.index
+	}
+	for end := c.now + span; c.now < end; afterEach() {
+		for c.pass(20 * time.Millisecond); len(dues) > 0 && dues[0] <= c.now; waiting, dues = waiting[1:], dues[1:] {
+			m.read(waiting[:1], afterEach)
+		}
+	}
+	c.loses = nil
+	m.read(waiting, func() {})
+}
+
+func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
+	c := newCluster(t, 4)
+	m, start := c.members[0], c.now
+	m.readLate(time.Minute, func() time.Duration { return (c.now - start) / 2 }, func() {
+		if m.CaughtUp() {
+			require.Less(t, m.Now().Since(m.Head().Time).Std(), 10*time.Second, "it answers from block %d of %d", m.Head().Height, c.members[1].Head().Height)
+		}
+	})
+	c.until(m.CaughtUp)
+}
+
+func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m := c.members[0]
+	m.readLate(30*time.Second, func() time.Duration { return 80 * time.Millisecond }, func() { require.True(t, m.CaughtUp()) })
+}
+
+func TestAStandbyThatAlwaysTrailsGetsOverALostDisk(t *testing.T) {
+	c := newCluster(t, 4)
+	m, recovered := c.startWiped(ledgertest.SigningKey("standby"), c.members[:4]...)
+	// It hears of each block at once, and has the one before only after that.
+	var blocks []letter
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.to == m.index && message.Block != nil {
+			blocks = append(blocks, l)
+		}
+		return l.to == m.index && message.Block != nil
+	}
+	for height := uint64(4); height < 20; height++ {
+		late := blocks
+		blocks = nil
+		c.until(func() bool { return m.NetworkHeight() >= height })
+		m.read(late, func() { require.Less(t, m.Head().Height, m.NetworkHeight()) })
+		c.pass(500 * time.Millisecond)
+	}
+	require.Greater(t, m.Head().Height, uint64(10))
+	require.True(t, *recovered)
+}

@@ -1,0 +1,97 @@
+package standing
+
+import (
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+)
+
+// A Proof dates what a node knows. A message may have waited on its link for any time, so peers that seem level
+// show nothing by themselves. Two things cannot be older than they seem: a block, by its stamp, and the answer to
+// an echo, by when that was sent. A node is current only for a few seconds past the newest of those.
+type Proof struct {
+	Peers *peerset.Set
+	// WholeSet is false for a follower, which goes by the word of any one validator.
+	WholeSet bool
+
+	// asOf is the uptime up to which the node is known to have missed nothing. Echoes may next go out at askAt.
+	asOf, askAt time.Duration
+}
+
+const (
+	proofLasts = 5 * time.Second
+	// renewAfter leaves time to ask a third of the power, and then everyone, over a round trip of two seconds.
+	renewAfter = 2 * time.Second
+)
+
+// OnHead takes the age of a new head. That is the newest block for an interval. A stamp from the future
+// shows a wrong clock, and so proves as little as an old one.
+func (f *Proof) OnHead(age, interval, now time.Duration) {
+	f.asOf = max(f.asOf, now-age.Abs()+interval)
+}
+
+// Until returns the uptime at which the proof runs out.
+func (f *Proof) Until() time.Duration { return f.asOf + proofLasts }
+
+// Watch returns the peers to send an echo to now, at some height. There are none while blocks come on time.
+func (f *Proof) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
+	if !alarm.Reached(f.asOf + renewAfter) {
+		return nil
+	}
+	if f.asOf = max(f.asOf, f.vouchedAsOf(height, alarm.Now)); !alarm.Reached(f.asOf + renewAfter) {
+		return nil
+	}
+	if alarm.Reached(f.Until()); !alarm.Reached(f.askAt) {
+		return nil
+	}
+	f.askAt = alarm.Now + askEvery
+	alarm.Set(f.askAt)
+	set, self := f.Peers.Members(), f.Peers.Self()
+	var power uint64
+	if self >= 0 {
+		power = set.Members()[self].Power
+	}
+	for _, seat := range f.Peers.ByPower() {
+		if set.IsOverThird(power) && alarm.Now < f.asOf+renewAfter+askEvery {
+			break
+		}
+		before := len(ask)
+		for _, p := range f.Peers.At(seat) {
+			if p.Intact && p.Rules >= chain.StrictRules && !p.IgnoresEcho() {
+				ask = append(ask, p)
+			}
+		}
+		if len(ask) > before {
+			power += set.Members()[seat].Power
+		}
+	}
+	return ask
+}
+
+// vouchedAsOf returns the latest uptime after which over a third of the power has said that it is not far ahead.
+func (f *Proof) vouchedAsOf(height uint64, now time.Duration) time.Duration {
+	var anyOne time.Duration
+	third := reachedByAThird(f.Peers.Members(), 0, func(seat int) (asOf time.Duration) {
+		if seat == f.Peers.Self() {
+			return now
+		}
+		for _, p := range f.Peers.At(seat) {
+			if !vouches(p, height) {
+				continue
+			}
+			// An older program returns no echo, so Touch alone judges it.
+			if asOf = max(asOf, p.FreshAsOf); p.Rules < chain.StrictRules {
+				asOf = now
+			}
+			if p.Current && !f.WholeSet {
+				anyOne = max(anyOne, asOf)
+			}
+		}
+		return asOf
+	})
+	return max(third, anyOne)
+}
+
+func vouches(p *peerset.Peer, height uint64) bool { return p.Intact && !Trails(height, p.Claimed) }
