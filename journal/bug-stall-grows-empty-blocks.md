@@ -20,4 +20,4 @@ Rounds without one keep the second, so restarts and dead leaders cost what they 
 
 **Cost.** Nothing changes before round 29. After hours of such a stall, the round in which the clocks are mended can last 30 s.
 
-**What is left.** It still grows: among 150 by about 29 MB a day, which reaches the limit after five weeks of one stall.
+**What is left.** It still grows: among 150 by about 29 MB a day, which reaches the limit after five weeks of one stall. `TestAStallDoesNotGrowWhatANodeMustKeep` is expected to fail.
