@@ -208,6 +208,16 @@ type (
 		Validator string
 		Amount    uint64
 	}
+	// Registration is for "register".
+	Registration struct {
+		Name         string
+		Key          chain.PublicKey
+		Proof        chain.Signature
+		Address, API string
+		Stake        uint64
+	}
+	// Departure is for "leave".
+	Departure struct{ Validator string }
 	// Redelegation is for "redelegate".
 	Redelegation struct {
 		Validator, To string

@@ -128,6 +128,9 @@ func (a *accounts) step(w *forecast, operation chain.Operation, height uint64) {
 	case "delegate":
 		w.mayFail = true
 		w.spend(chain.Address{}, arguments[record.StakeChange](operation).Amount)
+	case "register":
+		w.mayFail = true
+		w.spend(chain.Address{}, arguments[record.Registration](operation).Stake)
 	default:
 		w.mayFail = true
 	}

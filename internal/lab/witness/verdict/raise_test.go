@@ -30,11 +30,15 @@ func raised(t *testing.T, rules uint32) *Evidence {
 		n.Provider.Offer(evidence)
 		n.Run(8 * chain.Second)
 	}
+	e := providersRecord(t, n)
+	e.notes = []note{{Note: record.Note{Kind: record.NoteGuilty, Validator: "v1"}}}
+	return e
+}
 
+func providersRecord(t *testing.T, n *ledgertest.Network) *Evidence {
 	provider := &ledger{genesis: *n.Provider.Genesis, places: map[chain.TxID]place{}}
 	e := &Evidence{
 		setup: record.Setup{OwnNetwork: true}, ledgers: []*ledger{provider}, sets: map[chain.Hash][]chain.Validator{},
-		notes: []note{{Note: record.Note{Kind: record.NoteGuilty, Validator: "v1"}}},
 	}
 	for _, b := range n.Provider.Blocks {
 		wire := &record.Block{Body: b.Body.Encode()}

@@ -25,8 +25,10 @@ type stakeBook struct {
 	// left is all that was ever undelegated, and settled all of that since paid or slashed.
 	left, settled journal[holding, int64]
 	// cuts are what slashes took from withdrawals, dated by the withdrawal.
-	cuts      map[holding][]dated[int64]
-	barred    journal[string, bool]
+	cuts     map[holding][]dated[int64]
+	barred   journal[string, bool]
+	departed journal[string, bool]
+	// founders include those who registered later, whose founding stake is 0.
 	founders  []string
 	operators map[string]chain.Address
 	// founding is each founder's stake at the genesis. The journals hold only what changed since.
@@ -56,7 +58,7 @@ func (s *stakeBook) bond(h holding, height uint64, amount int64) {
 func (e *Evidence) stakeBook() *stakeBook {
 	s := &stakeBook{
 		stakes: journal[string, int64]{}, barred: journal[string, bool]{}, bonded: journal[holding, int64]{},
-		left: journal[holding, int64]{}, settled: journal[holding, int64]{},
+		left: journal[holding, int64]{}, settled: journal[holding, int64]{}, departed: journal[string, bool]{},
 		cuts: map[holding][]dated[int64]{}, founding: map[string]int64{}, operators: map[string]chain.Address{},
 	}
 	for _, b := range e.provider().blocks {
@@ -93,6 +95,12 @@ func (s *stakeBook) found(name string, operator chain.Address, stake int64) {
 func (s *stakeBook) applyOperations(tx *chain.Tx, height uint64) {
 	for _, operation := range tx.Operations {
 		switch operation.Kind {
+		case "register":
+			entry := arguments[record.Registration](operation)
+			s.found(entry.Name, tx.Sender, 0)
+			s.bond(holding{tx.Sender, entry.Name}, height, int64(entry.Stake))
+		case "leave":
+			s.departed.set(arguments[record.Departure](operation).Validator, height, true)
 		case "delegate":
 			change := arguments[record.StakeChange](operation)
 			s.bond(holding{tx.Sender, change.Validator}, height, int64(change.Amount))
@@ -137,8 +145,8 @@ func (s *stakeBook) withdrawal(event chain.Event) (h holding, left uint64, ok bo
 	return h, 0, false
 }
 
-// powerIsStake requires that each of the provider's sets is the unbanned validators with the most stake,
-// and that every answer about stake agrees with the book.
+// powerIsStake requires that each of the provider's sets is the validators with the most stake that are neither
+// banned nor gone, and that every answer about stake agrees with the book.
 func (e *Evidence) powerIsStake(f *finding) {
 	book, provider := e.stakeBook(), e.provider()
 	for _, b := range provider.blocks {
@@ -155,7 +163,8 @@ func (e *Evidence) powerIsStake(f *finding) {
 			var roster record.Roster
 			f.require(json.Unmarshal([]byte(r.answer), &roster) == nil, "%v listed no validators", r.source)
 			for _, v := range roster.Validators {
-				f.require(int64(v.Stake) == book.stake(v.Name, r.height) && (v.Status == "banned") == book.barred.at(v.Name, r.height),
+				banned, departed := book.barred.at(v.Name, r.height), book.departed.at(v.Name, r.height)
+				f.require(int64(v.Stake) == book.stake(v.Name, r.height) && (v.Status == "banned") == banned && (v.Status == "left") == (departed && !banned),
 					"%v showed %s as %s with %d at %d; the book has %d", r.source, v.Name, v.Status, v.Stake, r.height, book.stake(v.Name, r.height))
 			}
 		case "stake":
@@ -170,6 +179,7 @@ func (s *stakeBook) judgeSet(members []chain.Validator, after, seats uint64, f *
 	for _, m := range members {
 		f.require(int64(m.Power) == s.stake(m.Name, after), "after provider block %d, %s has power %d and stake %d", after, m.Name, m.Power, s.stake(m.Name, after))
 		f.require(!s.barred.at(m.Name, after), "after provider block %d, %s is banned and has a seat", after, m.Name)
+		f.require(!s.departed.at(m.Name, after), "after provider block %d, %s has left and has a seat", after, m.Name)
 		weakest = min(weakest, int64(m.Power))
 	}
 	if uint64(len(members)) < seats {
@@ -178,7 +188,8 @@ func (s *stakeBook) judgeSet(members []chain.Validator, after, seats uint64, f *
 	f.require(uint64(len(members)) <= seats, "after provider block %d the set has %d members", after, len(members))
 	for _, name := range s.founders {
 		seated := slices.ContainsFunc(members, func(m chain.Validator) bool { return m.Name == name })
-		f.require(seated || s.barred.at(name, after) || s.stake(name, after) <= weakest, "after provider block %d, %s lacks the seat that its stake earns", after, name)
+		isOut := s.barred.at(name, after) || s.departed.at(name, after)
+		f.require(seated || isOut || s.stake(name, after) <= weakest, "after provider block %d, %s lacks the seat that its stake earns", after, name)
 	}
 }
 
