@@ -56,14 +56,17 @@ func look(ctx context.Context, h home.Home, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	shorten, err := FollowPeriods(ctx, c.Provider())
+	fitTrust, err := FollowPeriods(ctx, c.Provider())
 	if err != nil {
 		return err
 	}
 	return h.EditProfile(func(profile *client.Profile) {
 		profile.Follow(published)
-		shorten(profile)
 		profile.Merge(basis)
 		profile.LookDue = false
+		newest := c.Profile()
+		profile.LookDue = home.IsLookDue(profile, newest.Checkpoint)
+		profile.Merge(newest)
+		fitTrust(profile)
 	})
 }

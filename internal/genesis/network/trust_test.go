@@ -11,7 +11,7 @@ import (
 	"harbor/internal/node/server/servertest"
 )
 
-func TestTrustFollowsTheProvidersPeriodsDownAndNeverUp(t *testing.T) {
+func TestTrustFollowsTheProvidersPeriodsDownWhateverTheCheckpoint(t *testing.T) {
 	settings := chain.DefaultSettings()
 	settings.UnbondingPeriod, settings.TrustPeriod = 12*chain.Day, 6*chain.Day
 	n := servertest.NewUnder(t, 0, settings)

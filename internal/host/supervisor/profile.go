@@ -98,7 +98,7 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 	if err != nil {
 		return err
 	}
-	shorten, err := network.FollowPeriods(ctx, c.Provider())
+	fitTrust, err := network.FollowPeriods(ctx, c.Provider())
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 	defer s.guardProfile()
 	return s.Home.EditProfile(func(stored *client.Profile) {
 		stored.Merge(learned)
-		shorten(stored)
+		fitTrust(stored)
 		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
 	})
 }
