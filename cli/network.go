@@ -19,6 +19,7 @@ import (
 	"harbor/internal/genesis/network"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
 )
 
 func (p *program) networkCommand() *cobra.Command {
@@ -153,7 +154,12 @@ func (p *program) joinNetwork(path string) error {
 }
 
 func (p *program) exportNetwork(ctx context.Context, path string) error {
-	c, err := p.Connect()
+	summary := "Wrote %s, for `harbor network join`. It rests on your word that the whole network has stood still."
+	profile, err := supervisor.ProfileAtStandstill(p.Home)
+	if err == nil && profile == nil {
+		summary = "Wrote %s, for `harbor network join`."
+		profile, err = p.freshProfile(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -161,25 +167,36 @@ func (p *program) exportNetwork(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	urls, err := network.PublishedURLs(ctx, c.Provider())
-	if err != nil {
-		return err
-	}
-	shorten, err := network.FollowPeriods(ctx, c.Provider())
-	if err != nil {
-		return err
-	}
-	if err := p.learnLedgers(ctx, c); err != nil {
-		return err
-	}
-	profile := c.Profile()
-	shorten(&profile)
-	profile.Providers, profile.Published = urls, urls
-	file := network.Invitation(genesis, profile)
+	profile.Published = profile.Providers
+	file := network.Invitation(genesis, *profile)
 	if err := file.Export(p.Home, path); err != nil {
 		return err
 	}
-	return p.describeNetwork(file, fmt.Sprintf("Wrote %s, for `harbor network join`.", path))
+	return p.describeNetwork(file, fmt.Sprintf(summary, path))
+}
+
+// freshProfile returns a profile of the provider's newest block, with the URLs that validators publish.
+func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
+	c, err := p.Connect()
+	if err != nil {
+		return nil, err
+	}
+	urls, err := network.PublishedURLs(ctx, c.Provider())
+	if err != nil {
+		return nil, err
+	}
+	if err := p.learnLedgers(ctx, c); err != nil {
+		return nil, err
+	}
+	// It comes last, since trust grows only for the checkpoint of its own answer.
+	fitTrust, err := network.FollowPeriods(ctx, c.Provider())
+	if err != nil {
+		return nil, err
+	}
+	profile := c.Profile()
+	fitTrust(&profile)
+	profile.Providers = urls
+	return &profile, nil
 }
 
 // learnLedgers puts every ledger that has launched in the profile, which is all that signing and verifying need offline.

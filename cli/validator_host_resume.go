@@ -13,6 +13,7 @@ func (p *program) resumeNetworkCommand() *cobra.Command {
 		Short: "Let this validator go on after the whole network has stood still for longer than trust_for",
 		Long: `Let this validator go on after the whole network has stood still for longer than trust_for.
 BLOCK is the hash of its newest provider block, which its node names as it refuses to start.
+Once that node runs, this host can export a network file for nodes that name no block.
 Ask the other operators first. If the network went on without you, those who have left could lead
 your node onto a fork; get a newer file from one who has stayed, and run ` + "`harbor network join`.",
 		Example: "  harbor validator resume-network 94edb5c8dafa3f0c6a1e7b52d8c4f19a0b3e6d7c8f2a5b4e1d0c9f8a7b6e5d4c",
@@ -30,7 +31,8 @@ your node onto a fork; get a newer file from one who has stayed, and run ` + "`h
 			if err != nil {
 				return err
 			}
-			return p.Printf(consent, "The provider's node will start if its newest block is %v. The other nodes follow once the checkpoint is renewed.", block)
+			return p.Printf(consent, "The nodes will start if the provider's newest block here is %v. If this host lacks that block, "+
+				"pass `harbor network join` a file from `harbor network export` on a host that has resumed.", block)
 		},
 	}
 }

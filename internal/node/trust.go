@@ -6,13 +6,17 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/storage/blockstore"
+	"harbor/light"
 )
 
 // A Consent is an operator's word that the whole network has stood still at a block of the provider. To a node
 // that looks the same as having been away while its validators left.
 type Consent struct {
+	// Block is the network's id if there has been no block.
 	Block chain.Hash `json:"block"`
 	Time  chain.Time `json:"time"`
+	// Keep, if set, is given the checkpoint that the consent amounts to, by which nodes that lack the block can start.
+	Keep func(light.Checkpoint) error `json:"-"`
 }
 
 // stopIfUntrusted ends a node that has been cut off for so long that its set may have left. It comes before every
@@ -50,8 +54,14 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 	vouchedAt = checkpoint.Time
 	if last, err := blocks.Header(blocks.Last()); err == nil {
 		vouchedAt = max(vouchedAt, last.Header.Time)
-		if c.Consent.Block == last.Certificate.Block {
-			vouchedAt = max(vouchedAt, min(c.Consent.Time, now))
+	}
+	if at, found := c.standstill(blocks); found && c.Consent.Block == at.block {
+		// Nobody is paid while no block is made, so the block's signers are as liable as when they signed.
+		renewed := light.Checkpoint{Network: c.Genesis.Network, ProviderHeight: max(at.height, 1) - 1, Time: min(c.Consent.Time, now), Set: at.signers}
+		if vouchedAt = max(vouchedAt, renewed.Time); c.Consent.Keep != nil && renewed.Time > checkpoint.Time {
+			if err := c.Consent.Keep(renewed); err != nil {
+				c.Log.Warn("the consent could not renew the profile's checkpoint", "cause", err)
+			}
 		}
 	}
 	if c.hasExpired(vouchedAt, now, c.TrustFor) {
@@ -63,19 +73,45 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 func (c *Config) staleTrust(blocks *blockstore.Store, trustFor chain.Duration) error {
 	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; "+
 		"get a newer file from `harbor network export`, and pass it to `harbor network join`", c.Dir, trustFor)
-	last, err := blocks.Header(blocks.Last())
-	if err != nil || c.Genesis.Ledger != chain.ProviderID || !c.holdsSeat(blocks) {
-		return stale
+	at, found := c.standstill(blocks)
+	if !found || !c.holdsSeat(at.signers) {
+		return fmt.Errorf("%w; after a standstill of the whole network, a validator that has its blocks and has been told to resume can export one", stale)
 	}
 	// The whole network may have been down that long, and then no newer checkpoint can exist.
-	return fmt.Errorf("%w; only if the whole network has stood still since about block %d, run `harbor validator resume-network %v`",
-		stale, last.Header.Height, last.Certificate.Block)
+	since := fmt.Sprintf("has stood still since about block %d", at.height)
+	if at.height == 0 {
+		since = "has never made a block"
+	}
+	return fmt.Errorf("%w; only if the whole network %s, run `harbor validator resume-network %v`", stale, since, at.block)
+}
+
+// A standstill is where the provider has stopped, if this node has missed nothing.
+type standstill struct {
+	block   chain.Hash
+	height  uint64
+	signers *chain.Set
+}
+
+// standstill finds none for a node that has lost its blocks, if its checkpoint shows that there were some.
+func (c *Config) standstill(blocks *blockstore.Store) (_ standstill, found bool) {
+	if c.Genesis.Ledger != chain.ProviderID {
+		return standstill{}, false
+	}
+	height := blocks.Last()
+	if height == 0 {
+		return standstill{c.Genesis.Network, 0, c.Checkpoint.Set}, c.Checkpoint.ProviderHeight == 0
+	}
+	last, err := blocks.Header(height)
+	if err != nil {
+		return standstill{}, false
+	}
+	signers, err := blocks.Signers(height)
+	return standstill{last.Certificate.Block, height, signers}, err == nil
 }
 
 // holdsSeat reports whether a quorum may need this node: it has a key of its newest block's set, or of the checkpoint's.
-func (c *Config) holdsSeat(blocks *blockstore.Store) bool {
-	signers, err := blocks.Signers(blocks.Last())
-	return err == nil && slices.ContainsFunc(c.Keys, func(key chain.PrivateKey) bool {
+func (c *Config) holdsSeat(signers *chain.Set) bool {
+	return slices.ContainsFunc(c.Keys, func(key chain.PrivateKey) bool {
 		_, wasSeated := signers.ByKey(key.Public())
 		_, isSeated := c.Checkpoint.Set.ByKey(key.Public())
 		return wasSeated || isSeated

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/host/home"
 	"harbor/internal/node"
+	"harbor/light"
 )
 
 const consentFile = "standstill.json"
@@ -26,5 +28,22 @@ func readConsent(h home.Home) (node.Consent, error) {
 	case err != nil:
 		return node.Consent{}, err
 	}
+	consent.Keep = func(renewed light.Checkpoint) error {
+		return h.EditProfile(func(stored *client.Profile) { stored.Checkpoint = stored.Checkpoint.Merge(renewed) })
+	}
 	return *consent, nil
+}
+
+// ProfileAtStandstill returns the home's profile if a consent is what keeps it good, and otherwise nil.
+// The provider may then answer nothing until more validators have that profile.
+func ProfileAtStandstill(h home.Home) (*client.Profile, error) {
+	consent, err := readConsent(h)
+	if err != nil || consent.Time == 0 {
+		return nil, err
+	}
+	profile, err := h.Profile()
+	if err != nil || profile.Checkpoint.Time != consent.Time || profile.TooOld() {
+		return nil, err
+	}
+	return profile, nil
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/client"
+)
+
+func TestAHostThatHasConsentedExportsAFileForThoseWhoCannot(t *testing.T) {
+	hosts := found(t, "north", "south")
+	for _, s := range hosts {
+		require.NoError(t, s.home.EditProfile(func(p *client.Profile) { p.Checkpoint.Time -= chain.Time(p.TrustFor + chain.Day) }))
+		s.start("harbor validator run")
+	}
+	north, south := hosts[0], hosts[1]
+	genesis, err := north.home.Genesis(chain.ProviderID)
+	require.NoError(t, err)
+	consent := "harbor validator resume-network " + genesis.Network.String()
+	eventually(t, "the node refuses to start", func() bool {
+		output, _ := north.try("harbor validator status")
+		return strings.Contains(output, consent)
+	})
+	north.run("harbor validator resume-network " + chain.Hash{1}.String())
+	_, _ = north.try("harbor validator release")
+	north.refused("harbor network export fresh.json", "too old")
+
+	north.run(consent)
+	eventually(t, "the consent has renewed the profile", func() bool {
+		_, _ = north.try("harbor validator release")
+		profile, err := north.home.Profile()
+		return err == nil && !profile.TooOld()
+	})
+	north.run("harbor network export fresh.json")
+	south.run("harbor network join " + filepath.Join(north.dir, "fresh.json"))
+	_, _ = south.try("harbor validator release")
+	south.awaitWork("")
+	north.run("harbor pay --ledger provider --from north --to north --amount 1")
+}
