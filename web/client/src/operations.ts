@@ -1,7 +1,7 @@
 // The operations of the built-in applications. Ledger.application has those of any other.
 
 import { parseAddress, parseParty } from "./chain/address.js";
-import { Writer } from "./chain/codec.js";
+import { sortedByName, Writer } from "./chain/codec.js";
 import type { Operation } from "./chain/transaction.js";
 
 function operation(kind: string, write: (out: Writer) => Writer): Operation {
@@ -46,7 +46,7 @@ export const stake = {
 export const items = {
   /** Without `to`, the sender is the first owner. */
   mint: (item: number, { to, attributes = {} }: { to?: string; attributes?: Record<string, string> } = {}) => {
-    const sorted = Object.entries(attributes).sort(([a], [b]) => (a < b ? -1 : 1));
+    const sorted = sortedByName(Object.entries(attributes));
     return operation("mint", (out) =>
       out
         .uint(item)

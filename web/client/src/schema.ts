@@ -2,7 +2,7 @@
 
 import { base64, hex } from "@scure/base";
 import { addressLength, parseParty } from "./chain/address.js";
-import { Writer } from "./chain/codec.js";
+import { sortedByName, Writer } from "./chain/codec.js";
 import { parsePeriod } from "./chain/time.js";
 
 /** What `harbor app show --json` prints, and what nodes serve. */
@@ -107,10 +107,7 @@ class Encoder {
     if (kind === "map") {
       const entries = Object.entries(isObject(value) ? value : mismatch(value, "an object"));
       writeLength(out, type, entries.length, "entries");
-      // Go orders names by their bytes, and JavaScript by its own units.
-      const order = (name: string) => hex.encode(new TextEncoder().encode(name));
-      entries.sort(([a], [b]) => (order(a) < order(b) ? -1 : 1));
-      for (const [name, entry] of entries) out.string(name).raw(this.#within(`.${name}`, element, entry));
+      for (const [name, entry] of sortedByName(entries)) out.string(name).raw(this.#within(`.${name}`, element, entry));
     } else {
       const items: unknown[] = Array.isArray(value) ? value : mismatch(value, "a list");
       writeLength(out, type, items.length, "elements");

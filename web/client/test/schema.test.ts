@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { describedOperation, type Type } from "../src/index.js";
+import { describedOperation, items, type Type } from "../src/index.js";
 
 const published: { type: Type; vectors: { arguments: unknown; body?: string; field?: string }[] } = JSON.parse(
   readFileSync(new URL("../../../app/schema/testdata/vectors.json", import.meta.url), "utf8"),
@@ -31,4 +31,9 @@ test("a hostile description costs little", () => {
   const huge = (element: Type): Type => ({ kind: "array", length: 60_000, element });
   const type = { kind: "struct", fields: [{ name: "a", type: huge(huge(huge({ kind: "struct" }))), optional: true }] };
   assert.throws(() => encode(type, {}), /too large/);
+});
+
+test("an item's attributes are in the order of their bytes", () => {
+  const { body } = items.mint(1, { attributes: { "🔥": "3", ＨＰ: "40", name: "axe" } });
+  assert.match(Buffer.from(body).toString(), /name.*ＨＰ.*🔥/su);
 });

@@ -61,6 +61,12 @@ export class Writer {
   }
 }
 
+/** Puts a map's entries in the order of their names' bytes, as Go does. JavaScript's own order is by UTF-16 units. */
+export function sortedByName<T>(entries: [string, T][]): [string, T][] {
+  const order = (name: string) => bytesToHex(new TextEncoder().encode(name));
+  return [...entries].sort(([a], [b]) => (order(a) < order(b) ? -1 : 1));
+}
+
 /** Reads what a Writer wrote, and refuses any other encoding of the same value. */
 export class Reader {
   #rest: Uint8Array;
