@@ -43,7 +43,7 @@ export async function* readEvents(
   confirmName: (signal?: AbortSignal) => Promise<void>,
 ): AsyncGenerator<EventPage> {
   const { follow = false, signal } = options;
-  const account = options.account && formatAddress(parseAddress(options.account));
+  const account = options.account === undefined ? undefined : formatAddress(parseAddress(options.account));
   const endure = async <T>(step: () => Promise<T>): Promise<T> => {
     for (;;) {
       try {

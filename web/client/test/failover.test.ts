@@ -132,3 +132,12 @@ test("a name may not repeat in one object", () => {
   const text = '{"a":"}\\":","b":[{"a":"a"},{"a":"{"}]}';
   assert.deepEqual(parseDistinct(text), JSON.parse(text));
 });
+
+test("an empty account is refused, and does not mean everyone's events", async () => {
+  await assert.rejects(
+    ledgerOf([serving(1)], 1)
+      .events({ account: "" })
+      .next(),
+    /is not an address/,
+  );
+});
