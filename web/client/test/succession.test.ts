@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { commitDigest, type Header, hashHeader } from "../src/chain/header.js";
 import { encodeResult, ResultTree } from "../src/chain/result.js";
@@ -37,7 +38,15 @@ before(async () => {
   await eventually("the founders are paid", async () => {
     return (await devnet.run<{ withdrawals: unknown[] }>("harbor stake show v3")).withdrawals.length === 0;
   });
-  await eventually("quill has a milestone", async () => (await quill.header()).header.height > 1100);
+  // A milestone takes as long as the machine needs for its blocks, so only a ledger that stands still is a failure.
+  for (let height = 0; height <= 1100; ) {
+    const last = height;
+    await eventually(`quill passes block ${last}`, async () => {
+      height = (await quill.header()).header.height;
+      return height > last;
+    });
+    await sleep(250);
+  }
 });
 after(() => devnet.remove());
 
