@@ -2,8 +2,8 @@
 
 import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
 import { type Client, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-web";
 import { LedgerService } from "./gen/harbor/v1/ledger_pb.js";
+import { transportTo } from "./transport.js";
 
 export { Code, ConnectError } from "@connectrpc/connect";
 export * from "./gen/harbor/v1/chain_pb.js";
@@ -24,7 +24,7 @@ function keepByteOrderMarks(): void {
 /** Returns the API of the node at a URL. */
 export function connect(url: string, fetch?: typeof globalThis.fetch): Service {
   keepByteOrderMarks();
-  return createClient(LedgerService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch }));
+  return createClient(LedgerService, transportTo(url, fetch));
 }
 
 /** Returns the URL that is a number of slots from a node's, on the same host. A URL without a port has no such. */

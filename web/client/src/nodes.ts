@@ -1,7 +1,8 @@
-import type { CallOptions } from "@connectrpc/connect";
+import { type CallOptions, createContextValues } from "@connectrpc/connect";
 import { connect, type GetStatusResponse, type Service } from "./api.js";
 import type { Domain } from "./chain/header.js";
 import { CheckpointTooOldError, UnreachableError } from "./errors.js";
+import { onArrival } from "./transport.js";
 
 /** The longest that a node is asked to hold a call open for news. */
 export const waitMs = 2000;
@@ -19,6 +20,11 @@ const triesPerRest = 4;
 /** Doubles a wait for each earlier round, twice at most, and adds up to half so that clients fall out of step. */
 export function backOff(firstMs: number, rounds: number): number {
   return firstMs * 2 ** Math.min(rounds, 2) * (1 + Math.random() / 2);
+}
+
+/** Returns the options of calls that last for as long as their answers keep coming. */
+function pacedOptions(signal?: AbortSignal, arrived: (ageMs: number) => void = () => {}): CallOptions {
+  return { signal, timeoutMs: callTimeoutMs, contextValues: createContextValues().set(onArrival, arrived) };
 }
 
 /** How a client reaches nodes. */
@@ -72,7 +78,7 @@ export class Nodes {
 
   /** Starts a try at the node whose turn it is. */
   attempt(signal?: AbortSignal): Attempt {
-    return { service: this.#serviceAt(this.#current), options: { signal, timeoutMs: callTimeoutMs } };
+    return { service: this.#serviceAt(this.#current), options: pacedOptions(signal) };
   }
 
   #serviceAt(place: number): Service {
@@ -137,19 +143,35 @@ export class Nodes {
     const [first, stopper] = [this.#current, new AbortController()];
     const cancel = () => stopper.abort(signal?.reason);
     let [asked, failed, width] = [0, 0, 1];
+    let [askedAt, heardAt, slowWaitMs] = [0, 0, callTimeoutMs];
     let hedge: ReturnType<typeof setTimeout> | undefined;
     const answer = new Promise<{ place: number; value: T }>((resolve, reject) => {
       const mayAskMore = () => asked < this.count && Date.now() <= deadline && !stopper.signal.aborted;
+      const widen = () => {
+        // More copies of an answer that is on its way would only share its link.
+        const leftMs = heardAt + hedgeMs - Date.now();
+        if (leftMs > 0) {
+          hedge = setTimeout(widen, leftMs);
+          return;
+        }
+        width = Math.min(2 * width, widestHedge);
+        for (let added = 0; added < width && mayAskMore(); added++) askNext();
+      };
+      // The node may be slow and not the link, so one more is asked, ever more seldom.
+      const arrived = (ageMs: number) => {
+        heardAt = Date.now();
+        if (ageMs < callTimeoutMs || heardAt - askedAt < slowWaitMs || asked === this.count) return;
+        slowWaitMs *= 2;
+        askNext();
+      };
       const askNext = () => {
         const place = first + asked++;
+        askedAt = Date.now();
         clearTimeout(hedge);
-        const silence = setTimeout(() => {
-          width = Math.min(2 * width, widestHedge);
-          for (let added = 0; added < width && mayAskMore(); added++) askNext();
-        }, heldMs + hedgeMs);
-        hedge = silence;
+        hedge = setTimeout(widen, heldMs + hedgeMs);
         // The time that an answer takes to verify is not the node's silence.
-        const options = { signal: stopper.signal, timeoutMs: callTimeoutMs, onHeader: () => clearTimeout(silence) };
+        const onHeader = () => place === first + asked - 1 && clearTimeout(hedge);
+        const options = { ...pacedOptions(stopper.signal, arrived), onHeader };
         read({ service: this.#serviceAt(place), options }).then(
           (value) => resolve({ place, value }),
           (cause: unknown) => {

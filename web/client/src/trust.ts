@@ -25,7 +25,10 @@ const mostProvenBlocks = 1024;
 export type Via = <T>(read: (attempt: Attempt) => Promise<T>) => Promise<T>;
 
 function brief(signal?: AbortSignal, limitMs = briefMs): AbortSignal {
-  return AbortSignal.any([AbortSignal.timeout(limitMs), ...(signal ? [signal] : [])]);
+  const timeout = AbortSignal.timeout(limitMs);
+  // Node 20 collects a timeout that has no listener of its own, and then it never fires.
+  timeout.addEventListener("abort", () => {});
+  return signal ? AbortSignal.any([timeout, signal]) : timeout;
 }
 
 /** Holds a client's checkpoint, and moves it forward with each header that it verifies. */

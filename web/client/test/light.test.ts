@@ -9,7 +9,7 @@ import { ValidatorSet } from "../src/chain/set.js";
 import { advance, type Checkpoint, OldSetError, verifyLiable } from "../src/light.js";
 import { Nodes } from "../src/nodes.js";
 import { Trust } from "../src/trust.js";
-import { answer } from "./stubs.js";
+import { answer, collectGarbage, silence } from "./stubs.js";
 
 const zeros = "00".repeat(32);
 const network = "ab".repeat(32);
@@ -176,4 +176,17 @@ test("one honest node shows that a set has just been paid", async () => {
   // A provider that has just stopped looks the same.
   await verifyAmong(liars);
   await assert.rejects(verifyAmong([...liars, now]), /no longer liable/);
+});
+
+test("a frozen provider is waited for only briefly, also in a program whose garbage is collected", async (t) => {
+  collectGarbage(t);
+  let calls = 0;
+  const frozen: typeof fetch = (_, init) => {
+    calls++;
+    return silence(init);
+  };
+  const trust = new Trust(checkpointAt(12), 0, new Nodes("provider", ["http://node.invalid"], { fetch: frozen }));
+  const byFounders = certify(0, { provider_height: 2 });
+  await trust.verify(1, byFounders, async <T>() => byFounders.certificate.block as T);
+  assert.equal(calls, 1);
 });

@@ -1,4 +1,15 @@
-// Stand-ins for what fetch gives.
+// Stand-ins for what fetch gives, and for a busy program.
+
+import type { TestContext } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+
+/** Collects garbage often until a test ends, as a program that does other work would. */
+export function collectGarbage(t: TestContext): void {
+  setFlagsFromString("--expose-gc");
+  const timer = setInterval(runInNewContext("gc"), 100);
+  t.after(() => clearInterval(timer));
+}
 
 /** Is the answer of a frozen node. */
 export function silence(init?: RequestInit): Promise<Response> {
