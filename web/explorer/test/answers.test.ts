@@ -5,7 +5,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { assets, Client, items, Key, type Operation, pay, stake } from "@harbor/client";
-import { GetTransactionResponseSchema, QueryResponseSchema } from "@harbor/client/api";
+import { GetStatusResponseSchema, GetTransactionResponseSchema, QueryResponseSchema } from "@harbor/client/api";
 import type { Page } from "playwright-core";
 import { Devnet, eventually } from "../../client/test/devnet.js";
 import { Visitor } from "./chromium.js";
@@ -207,6 +207,30 @@ test("a search that is repeated finds what has been saved since", async () => {
   await devnet.run("harbor tx send", file);
   await visitor.search(signed.id);
   await visitor.heading("Transaction").waitFor();
+});
+
+test("a search on a host that has pruned does not say that nothing matches", async () => {
+  const { id } = await save("quill", "alice", pay(feePool, 1));
+  await page.route(/\/(GetTransaction|GetStatus)$/, async (route) => {
+    const response = await route.fetch();
+    const body = route.request().url().endsWith("GetStatus")
+      ? changed(GetStatusResponseSchema, await response.body(), (status) => Object.assign(status, { firstHeight: 9n }))
+      : changed(GetTransactionResponseSchema, Buffer.of(), (answer) => Object.assign(answer, { status: "unknown" }));
+    return route.fulfill({ response, body });
+  });
+  try {
+    await visitor.search(id);
+    await visitor.notice(/lacks the older blocks of .*quill/).waitFor();
+    await page.getByText("no match in what could be searched").waitFor();
+  } finally {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }
+});
+
+test("a memo that has the form of an address is shown as it was written", async () => {
+  const funds = { ledger: 0, to: keyOf("bob").address, asset: 1, amount: 1, memo: feePool };
+  await visitor.open(`ledger/quill/tx/${(await save("quill", "alice", assets.send(funds))).id}`);
+  assert.match(await page.locator(".arguments").innerText(), new RegExp(`memo\\s+${feePool}`));
 });
 
 test("the rows of a slash add up to the loss, in its block and in its holder's activity", async () => {

@@ -31,7 +31,7 @@ export function SearchPage({ text }: { text: string }) {
   );
   // The frame keeps no height of a retired ledger.
   const measured = /^\d[\d,]*$/.test(wanted) ? ledgers.filter(({ state }) => state !== "launching") : [];
-  const retired = measured.filter(({ state }) => state === "retired");
+  const retired = [...measured, ...asked].filter(({ state }) => state === "retired");
   const statusOf = useReadings<Node, GetStatusResponse>(retired, (node, call) => readStatus(home, node, call));
   const withHeights = ledgers.map((ledger) => ({ ...ledger, status: ledger.status ?? statusOf(ledger).value }));
 
@@ -73,6 +73,9 @@ export function SearchPage({ text }: { text: string }) {
       .map(({ label }) => label),
     ...(validators.problem ? ["the list of validators"] : []),
   ];
+  const pruned = withHeights
+    .filter((ledger) => lookupOn(ledger).value?.status === "unknown" && (ledger.status?.firstHeight ?? 0n) > 1n)
+    .map(({ label }) => label);
   const isWaiting =
     live.some(({ state }) => state === "connecting") ||
     [validators, ...asked.map(lookupOn), ...retired.map(statusOf), ...games.map(itemOn)].some(
@@ -84,13 +87,14 @@ export function SearchPage({ text }: { text: string }) {
   }, [only]);
 
   const nothing =
-    silent.length > 0
+    silent.length + pruned.length > 0
       ? "There is no match in what could be searched."
       : "Nothing matches. Try an address, a transaction's id, a height such as “quill 120”, “item 7”, or the name of a ledger or validator.";
   return (
     <>
       <Heading above="Search" title={text} />
       {silent.length > 0 && <Notice>The search could not reach {listed(silent)}.</Notice>}
+      {pruned.length > 0 && <Notice>This host lacks the older blocks of {listed(pruned)}.</Notice>}
       <Card title="Matches">
         <Table
           rows={matches.slice(0, mostMatches)}

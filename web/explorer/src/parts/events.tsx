@@ -100,7 +100,11 @@ export function Arguments({ ledger, operation }: { ledger: Ledger; operation: Op
   if (typeof parsed !== "object" || parsed === null) return <UserText text={operation.argumentsJson} />;
   const shown = (name: string, value: unknown) => {
     if (typeof value === "string")
-      return /^hb1[a-z0-9]{38}$/.test(value) ? <AccountLink address={value} /> : <UserText text={value} />;
+      return name !== "memo" && /^hb1[a-z0-9]{38}$/.test(value) ? (
+        <AccountLink address={value} />
+      ) : (
+        <UserText text={value} />
+      );
     if (typeof value === "bigint") return exact(value);
     if (typeof value !== "number") return <UserText text={stringifyExact(value)} />;
     if (ledger.application === "items" && name === "item") return <ItemLink ledger={ledger} item={value} />;
