@@ -93,7 +93,12 @@ func (e *NodeError) note(n *node, err error) {
 type call[T any] func(context.Context, *node) (T, error)
 
 // ask returns the first good answer of any node. wait is how long the call tells a node to wait.
-func ask[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T]) (answer T, err error) {
+func ask[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T]) (T, error) {
+	return askLong(ctx, l, wait, nil, do)
+}
+
+// askLong is ask for an answer that may take long to arrive, whose bytes the call counts in flow.
+func askLong[T any](ctx context.Context, l *Ledger, wait time.Duration, flow *inflow, do call[T]) (answer T, err error) {
 	if err := l.checkUsable(); err != nil {
 		return answer, err
 	}
@@ -104,11 +109,11 @@ func ask[T any](ctx context.Context, l *Ledger, wait time.Duration, do call[T]) 
 	if deadline, set := ctx.Deadline(); set && time.Until(deadline) < l.client.options.Patience/2 {
 		widest = widestHedge
 	}
-	patient, cancel := context.WithTimeout(ctx, l.client.options.Patience+wait)
+	patient, cancel := flow.within(ctx, l.client.options.Patience+wait)
 	defer cancel()
 	failure := &NodeError{Ledger: l.name}
 	for {
-		answer, outcome := askAround(patient, l, wait, widest, do, failure)
+		answer, outcome := askAround(patient, l, wait, widest, flow, do, failure)
 		if outcome == answered {
 			return answer, nil
 		}
@@ -138,7 +143,7 @@ const (
 
 // askAround asks each node at most once. The next is asked at once when one fails, and also when
 // one is slow, since a frozen process looks no different. Each silence doubles how many are added, up to widest.
-func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest int, do call[T], failure *NodeError) (none T, _ roundOutcome) {
+func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest int, flow *inflow, do call[T], failure *NodeError) (none T, _ roundOutcome) {
 	type reply struct {
 		index  int
 		answer T
@@ -166,6 +171,10 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest
 		case <-hedge.C:
 			if verdicts > 1 {
 				return none, hopeless
+			}
+			if delay := flow.delaysHedge(); delay > 0 {
+				hedge.Reset(delay)
+				continue
 			}
 			width = min(2*width, widest)
 			wanted += width

@@ -98,12 +98,13 @@ func (l *Ledger) Blocks(ctx context.Context, span BlockRange) ([]*Block, error) 
 		WithBody: span.Body, WithResults: span.Results,
 		WaitMs: uint32(min(span.Wait, api.MaxWait).Milliseconds()), KnownSigners: checkpoint.Set.Hash().String(),
 	}
-	blocks, err := ask(ctx, l, span.Wait, func(ctx context.Context, n *node) ([]*Block, error) {
-		response, err := n.service().GetBlocks(ctx, request)
+	flow := new(inflow)
+	blocks, err := askLong(ctx, l, span.Wait, flow, func(ctx context.Context, n *node) ([]*Block, error) {
+		page, err := l.fetchPage(ctx, n, flow, request)
 		if err != nil {
 			return nil, err
 		}
-		return l.verifyPage(ctx, request, response.Blocks, checkpoint.Set)
+		return l.verifyPage(ctx, request, page, checkpoint.Set)
 	})
 	if err == nil && len(blocks) == 0 {
 		l.moveOn()

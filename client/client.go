@@ -29,13 +29,13 @@ const (
 type Options struct {
 	// Node is the URL of the only node to ask. The provider's nodes are then needed only to prove
 	// what that node cannot: a validator set that has moved far, a name without its first block, a
-	// retirement, or the date of a checkpoint that no recent transaction gives. Describe asks the validators.
+	// retirement, an asset, or the date of a checkpoint that no recent transaction gives. Describe asks the validators.
 	Node string
 	// Save is given the profile whenever its checkpoint, URLs, ledgers or heights have moved on. Calls
 	// do not overlap, and each ends before the answer that caused it is returned. A slow provider's
 	// renewal of the checkpoint, or new URLs, may come between answers, but not after Close.
 	Save func(Profile)
-	// Patience is how long a call goes on while no node serves it.
+	// Patience is how long a call goes on while no node serves it. A page of blocks that is arriving counts as served.
 	Patience time.Duration
 	// Applications are those whose queries this program runs. Query then proves that a ledger has not moved past
 	// their versions. For any other query of an upgraded ledger, it can only check that the node's answer agrees.
@@ -72,7 +72,7 @@ func New(profile Profile, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
-	c := &Client{network: profile.Network, options: options, http: api.NewHTTPClient(), profile: profile.clone()}
+	c := &Client{network: profile.Network, options: options, http: newHTTPClient(), profile: profile.clone()}
 	c.seen = map[chain.LedgerID]*seen{}
 	c.lookedAt, c.lookedSet = time.Now(), profile.Checkpoint.Set
 	// Only a size below one is an error.

@@ -35,6 +35,8 @@ type seen struct {
 	newest    atomic.Pointer[Header]
 	// currency never changes, so it is proven once.
 	currency atomic.Pointer[chain.Asset]
+	// pageBlocks, unless zero, is the most blocks to ask for at once.
+	pageBlocks atomic.Uint32
 }
 
 type node struct {

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/sleep"
+)
+
+// A stream is a node that sends some bytes every 100 ms, a number of times, and then ends its answer or freezes.
+type stream struct {
+	bytes, times int
+	freezes      bool
+}
+
+func TestOnlyBytesAtAFairRateEarnTime(t *testing.T) {
+	const forEver = 1 << 30
+	quick := stream{}
+	for name, c := range map[string]struct {
+		nodes  []stream
+		asked  int64
+		within time.Duration
+		fails  bool
+	}{
+		"a node that is sending gets no rival":   {[]stream{{37_000, 40, false}, quick}, 1, 5 * time.Second, false},
+		"one that freezes halfway gets one soon": {[]stream{{1 << 20, 2, true}, quick}, 2, 3 * hedgeAfter, false},
+		"so does one that drips":                 {[]stream{{10, forEver, false}, quick}, 2, 2 * hedgeAfter, false},
+		"one that never ends gets one later":     {[]stream{{4000, forEver, false}, quick}, 2, DefaultPatience, false},
+		"a drip does not outlast the patience":   {[]stream{{10, forEver, false}}, 1, DefaultPatience + time.Second, true},
+		"nor does a flood hold the call":         {[]stream{{1 << 20, forEver, false}}, 1, 2 * DefaultPatience, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l, streams := &Ledger{client: new(Client)}, map[*node]stream{}
+				l.roster.Store(new(roster))
+				for _, s := range c.nodes {
+					n := new(node)
+					streams[n], l.roster.Load().nodes = s, append(l.roster.Load().nodes, n)
+				}
+				var asked atomic.Int64
+				flow, began := new(inflow), time.Now()
+				ctx, cancel := flow.within(t.Context(), DefaultPatience)
+				defer cancel()
+				_, outcome := askAround(ctx, l, 0, 1, flow, func(ctx context.Context, n *node) (int, error) {
+					asked.Add(1)
+					for i := 0; i < streams[n].times && sleep.For(ctx, 100*time.Millisecond); i++ {
+						flow.count(streams[n].bytes)
+					}
+					if streams[n].freezes {
+						<-ctx.Done()
+					}
+					return 0, ctx.Err()
+				}, new(NodeError))
+				require.Equal(t, c.fails, outcome != answered)
+				require.Equal(t, c.asked, asked.Load())
+				require.Less(t, time.Since(began), c.within, "the clock is simulated")
+			})
+		})
+	}
+}
