@@ -46,39 +46,38 @@ func (p *program) remembered(request provider.LedgerRequest) (_ chain.LedgerID, 
 
 // asset returns the currency of the ledger that --asset names.
 func (p *program) asset(ctx context.Context, name string) (chain.Asset, error) {
-	request, err := provider.ParseLedger(name)
+	c, err := p.Connect()
 	if err != nil {
-		return 0, fmt.Errorf("--asset: %w", err)
+		return 0, err
 	}
-	id, currency, isKnown := p.remembered(request)
-	if !isKnown && request.Name == "" {
-		// An asset's own id serves offline. Only a successor's needs the provider to translate it.
-		currency, isKnown = request.ID, true
+	asset, err := c.Asset(ctx, name)
+	return asset, explainAsset(name, err)
+}
+
+// asset differs from the program's in that --sign-only may go by what the home remembers of a name.
+func (s *sending) asset(ctx context.Context, name string) (chain.Asset, error) {
+	if !s.signOnly {
+		return s.p.asset(ctx, name)
 	}
-	asking := ctx
-	if isKnown {
-		var cancel context.CancelFunc
-		asking, cancel = context.WithTimeout(ctx, offlineAfter)
-		defer cancel()
+	c, err := s.p.Connect()
+	if err != nil {
+		return 0, err
 	}
-	line, err := p.lineOf(asking, name)
-	switch {
-	case err == nil:
-		return line.Currency, nil
-	case !isKnown || errors.Is(err, app.ErrNotFound):
-		return 0, fmt.Errorf("--asset: %w", err)
-	case request.Name == "" || p.Node != "":
-		return currency, nil
+	asset, isProven, err := c.AssetOffline(ctx, name)
+	if err == nil && !isProven {
+		s.p.Progress("No node told whose name %s is now, so this transaction is in asset %d, as this home remembers it.", name, asset)
 	}
-	// The name may have passed to a ledger with another currency.
-	issuer, err := p.ledger(ctx, name)
-	switch {
-	case err != nil:
-		return 0, fmt.Errorf("--asset: %w", err)
-	case issuer.Domain().Ledger != id:
-		return issuer.Currency(ctx)
+	return asset, explainAsset(name, err)
+}
+
+func explainAsset(name string, err error) error {
+	if err == nil {
+		return nil
 	}
-	return currency, nil
+	if errors.Is(err, app.ErrNotFound) {
+		err = unknownLedger(name, err)
+	}
+	return fmt.Errorf("--asset: %w", err)
 }
 
 // lineName returns what commands take for the line of a ledger: the name that it has now, or the id if that

@@ -50,7 +50,7 @@ batch is refused, unless it has another --memo.`,
 		if err != nil {
 			return err
 		}
-		pay, err := p.paymentIn(command.Context(), *ledger, *asset)
+		pay, _, err := s.paymentIn(command.Context(), *ledger, *asset)
 		if err != nil {
 			return err
 		}
@@ -60,17 +60,18 @@ batch is refused, unless it has another --memo.`,
 	return command
 }
 
-// paymentIn returns how to pay the asset of a name on a ledger. Its own needs nothing of the provider.
-func (p *program) paymentIn(ctx context.Context, ledger, name string) (func(to chain.Address, amount uint64) chain.Operation, error) {
+// paymentIn returns how to pay the asset of a name on a ledger, and that asset. It is nil for the ledger's
+// own, which needs nothing of the provider.
+func (s *sending) paymentIn(ctx context.Context, ledger, name string) (func(to chain.Address, amount uint64) chain.Operation, *chain.Asset, error) {
 	if name == "" || name == ledger {
 		return func(to chain.Address, amount uint64) chain.Operation {
 			return payments.Pay.With(payments.Payment{To: to, Amount: amount})
-		}, nil
+		}, nil, nil
 	}
-	asset, err := p.asset(ctx, name)
+	asset, err := s.asset(ctx, name)
 	return func(to chain.Address, amount uint64) chain.Operation {
 		return app.PayAsset.With(app.AssetPayment{To: to, Asset: asset, Amount: amount})
-	}, err
+	}, &asset, err
 }
 
 func (p *program) balanceCommand() *cobra.Command {

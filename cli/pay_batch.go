@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"harbor/api"
+	"harbor/app"
 	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/client/transfers"
 	"harbor/internal/genesis/grants"
 	"harbor/internal/host/console"
 	"harbor/internal/host/home"
@@ -102,7 +104,9 @@ func (r *batchRun) prepare(ctx context.Context, ledger string) (err error) {
 	if r.ledger, err = r.p.ledger(ctx, ledger); err != nil {
 		return err
 	}
-	if r.pay, err = r.p.paymentIn(ctx, ledger, r.asset); err != nil {
+	// One look-up serves the batch's name, its operations and its funds, so that they cannot differ.
+	var named *chain.Asset
+	if r.pay, named, err = r.paymentIn(ctx, ledger, r.asset); err != nil {
 		return err
 	}
 	o := &r.order
@@ -110,10 +114,10 @@ func (r *batchRun) prepare(ctx context.Context, ledger string) (err error) {
 	if o.Currency, err = r.ledger.Currency(ctx); err != nil {
 		return err
 	}
-	if o.Asset = o.Currency; r.asset != "" && r.asset != ledger {
-		o.Asset, err = r.p.asset(ctx, r.asset)
+	if o.Asset = o.Currency; named != nil {
+		o.Asset = *named
 	}
-	return err
+	return nil
 }
 
 func (r *batchRun) readPayments() ([]payouts.Payment, error) {
@@ -218,7 +222,12 @@ func (r *batchRun) checkFunds(ctx context.Context, unpaid []*payouts.Payment, fe
 	if r.draft.MaxFee < fee {
 		return fmt.Errorf("the ledger's fee is %d, so raise --max-fee", fee)
 	}
-	needed := map[chain.Asset]uint64{r.order.Currency: min(fee, chain.MaxAmount/uint64(len(unpaid))+1) * uint64(len(unpaid))}
+	credit, err := client.Query(ctx, r.ledger, app.FeeCredit, app.BalanceRequest{Account: r.order.From})
+	if err != nil {
+		return err
+	}
+	fees := min(fee, chain.MaxAmount/uint64(len(unpaid))+1) * uint64(len(unpaid))
+	needed := map[chain.Asset]uint64{r.order.Currency: fees - min(fees, credit.Value)}
 	for _, payment := range unpaid {
 		needed[r.order.Asset] += payment.Amount
 	}
@@ -227,13 +236,13 @@ func (r *batchRun) checkFunds(ctx context.Context, unpaid []*payouts.Payment, fe
 		if asset != r.order.Currency {
 			name = r.asset
 		}
-		held, err := r.p.balance(ctx, byID(r.ledger.Domain().Ledger), r.order.From, name)
+		held, err := transfers.Balance(ctx, r.ledger, r.order.From, asset)
 		if err != nil {
 			return err
 		}
-		if held.Balance < needed[asset] {
+		if held.Value < needed[asset] {
 			return fmt.Errorf("the unpaid rows need %s with their fees, and %s holds %s, so fund it first",
-				describeFunds(needed[asset], name), r.from, console.Amount(held.Balance))
+				describeFunds(needed[asset], name), r.from, console.Amount(held.Value))
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,9 +46,9 @@ returned, exactly once. The memo travels with them, and may have 64 bytes.`,
 		if remittance.To, err = p.Home.Account(*to); err != nil {
 			return err
 		}
-		address := p.address
+		address := s.address
 		if s.signOnly && p.isOffline(ctx) {
-			address = p.addressOffline
+			address = s.addressOffline
 		}
 		if err := address(ctx, &remittance, *ledger, *destination, *asset); err != nil {
 			return err
@@ -86,15 +85,15 @@ returned, exactly once. The memo travels with them, and may have 64 bytes.`,
 }
 
 // address fills in the ids of a remittance, and refuses one that would only come back.
-func (p *program) address(ctx context.Context, r *app.Remittance, from, to, asset string) error {
+func (s *sending) address(ctx context.Context, r *app.Remittance, from, to, asset string) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
-	origin, err := p.lineOf(ctx, from)
+	origin, err := s.p.lineOf(ctx, from)
 	if err != nil {
 		return err
 	}
-	line, err := p.lineOf(ctx, to)
+	line, err := s.p.lineOf(ctx, to)
 	switch {
 	case err != nil:
 		return fmt.Errorf("--to-ledger: %w", err)
@@ -107,7 +106,7 @@ func (p *program) address(ctx context.Context, r *app.Remittance, from, to, asse
 		return fmt.Errorf("%s is retired, so it takes no transfers; its successor does, with --to-ledger %d", to, line.Heir)
 	}
 	if r.Ledger, r.Asset = line.Heir, origin.Currency; asset != "" {
-		r.Asset, err = p.asset(ctx, asset)
+		r.Asset, err = s.asset(ctx, asset)
 	}
 	return err
 }
@@ -119,24 +118,31 @@ func (p *program) isOffline(ctx context.Context) bool {
 	return err != nil
 }
 
-// addressOffline is address from what the profile remembers. A transfer to a ledger that has retired since comes back.
-func (p *program) addressOffline(_ context.Context, r *app.Remittance, from, to, asset string) error {
-	var ids [3]chain.LedgerID
-	var currencies [3]chain.Asset
-	for i, name := range []string{from, to, cmp.Or(asset, from)} {
-		request, err := provider.ParseLedger(name)
-		if err != nil {
-			return err
-		}
-		var isKnown bool
-		if ids[i], currencies[i], isKnown = p.remembered(request); !isKnown {
-			return fmt.Errorf("no node answers, and this home does not know ledger %s; join again with a fresh file from `harbor network export`", name)
-		}
+// addressOffline is address to a ledger that the profile remembers. A transfer to one that has retired since comes back.
+func (s *sending) addressOffline(ctx context.Context, r *app.Remittance, from, to, asset string) error {
+	request, err := provider.ParseLedger(to)
+	if err != nil {
+		return err
 	}
-	if currencies[0] == currencies[1] {
+	destination, currency, isKnown := s.p.remembered(request)
+	if !isKnown {
+		return fmt.Errorf("no node answers, and this home does not know ledger %s; join again with a fresh file from `harbor network export`", to)
+	}
+	origin, err := s.p.ledger(ctx, from)
+	if err != nil {
+		return err
+	}
+	if r.Asset, err = s.asset(ctx, byID(origin.Domain().Ledger)); err != nil {
+		return err
+	}
+	if r.Asset == currency {
 		return fmt.Errorf("the funds are on %s already; use `harbor pay`", to)
 	}
-	r.Ledger, r.Asset = ids[1], currencies[2]
+	if r.Ledger = destination; asset != "" && asset != from {
+		if r.Asset, err = s.asset(ctx, asset); err != nil {
+			return err
+		}
+	}
 	return r.Check()
 }
 

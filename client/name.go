@@ -24,7 +24,7 @@ func (e *namePassed) Error() string {
 	return fmt.Sprintf("the name %s has passed from ledger %d to ledger %d; ask for it again", e.from.name, e.from.domain.Ledger, e.to.domain.Ledger)
 }
 
-// ledgerNamed returns the newest ledger that has launched under a name.
+// ledgerNamed returns the newest ledger that has launched under a name, whatever Options.Node says.
 func (c *Client) ledgerNamed(ctx context.Context, name string) (*Ledger, error) {
 	known, remembered := c.Profile().Ledgers[name]
 	if !remembered {
@@ -34,6 +34,9 @@ func (c *Client) ledgerNamed(ctx context.Context, name string) (*Ledger, error) 
 		return proven, nil
 	}
 	l := c.Open(name, known.ID, known.Slot)
+	if c.options.Node != "" {
+		l = l.everywhere()
+	}
 	l.byName = true
 	switch runs, silence := l.runs(ctx); {
 	case silence != nil:

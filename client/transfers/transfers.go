@@ -15,7 +15,6 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/transfer"
 )
 
@@ -30,12 +29,7 @@ func LineOf(ctx context.Context, c *client.Client, id chain.LedgerID) (Line, err
 
 // Asset returns the currency of the newest ledger of a name, even one that is retired.
 func Asset(ctx context.Context, c *client.Client, name string) (chain.Asset, error) {
-	record, err := client.Query(ctx, c.Provider(), provider.LedgerQuery, provider.LedgerRequest{Name: name})
-	if err != nil {
-		return 0, err
-	}
-	line, err := LineOf(ctx, c, record.Value.ID)
-	return line.Currency, err
+	return c.Asset(ctx, name)
 }
 
 // Balance returns what an account holds of any asset on a ledger, the ledger's own included.

@@ -1,0 +1,18 @@
+package usertest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFeeCreditPaysABatchsFeesAndNoRow(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 1 --consumers 0 --set block_interval=300ms")
+	sh.newAccount("erin")
+	sh.run("consumer launch mint --app payments --from alice --fund alice=1000 --fund erin=30 --fee 1")
+	sh.run("sponsor add --ledger mint --from alice --to erin --amount 10")
+	const pay = "pay --ledger mint --from erin --batch"
+	require.EqualValues(sh, 2, sh.json(pay, sh.file("bob,10\ncarol,20\n"))["paid"])
+	sh.refuse("need 1 with their fees", pay, sh.file("bob,1\n"))
+}
