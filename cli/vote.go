@@ -26,7 +26,7 @@ func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.C
 	command.Long = strings.TrimSpace(command.Short+".\n"+command.Long) + "\n\n" + howVotesCount
 	o := p.operating(command)
 	height := numberFlag(command, "at-height", "the provider block that makes the change (default the one that completes the quorum)")
-	withdraw := command.Flags().Bool("withdraw", false, "take this vote back, if the motion has not passed")
+	withdraw := command.Flags().Bool("withdraw", false, "take back the vote that had the same flags, if the motion has not passed")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
 		motion, err := propose(ctx, args)
@@ -41,17 +41,17 @@ func (p *program) voteCommand(command *cobra.Command, propose func(ctx context.C
 		if err != nil {
 			return err
 		}
+		if *withdraw {
+			return o.withdrawVote(ctx, v.Name, motion)
+		}
 		for _, check := range checks {
-			if err := check(ctx, v.Name); err != nil && !*withdraw {
+			if err := check(ctx, v.Name); err != nil {
 				return err
 			}
 		}
-		receipt, err := o.submit(ctx, chain.ProviderName, provider.Vote.With(provider.Ballot{Validator: v.Name, Motion: motion, Withdraw: *withdraw}))
+		receipt, err := o.submit(ctx, chain.ProviderName, provider.Vote.With(provider.Ballot{Validator: v.Name, Motion: motion}))
 		if receipt == nil {
 			return err
-		}
-		if *withdraw {
-			return p.printReceipt(receipt, v.Name+" withdrew its vote")
 		}
 		return p.printReceipt(receipt, v.Name+" voted"+p.standingOf(ctx, motion))
 	}
@@ -70,7 +70,7 @@ func (p *program) standingOf(ctx context.Context, motion provider.Motion) string
 	if i := slices.IndexFunc(votes.Open, func(t provider.Tally) bool { return t.ID == motion.ID() }); i >= 0 {
 		return fmt.Sprintf("; the motion has %s of the power, and needs over two thirds", percentage(votes.Open[i].Power, votes.SetPower))
 	}
-	if slices.ContainsFunc(votes.Scheduled, func(m provider.Motion) bool { return m.ID() == motion.ID() }) {
+	if isScheduled(votes, motion) {
 		return fmt.Sprintf("; the motion has passed, and takes effect at provider height %d", motion.AtHeight)
 	}
 	return "; the motion has passed, or asks for what was already so"
