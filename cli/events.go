@@ -22,7 +22,8 @@ func (p *program) eventsCommand() *cobra.Command {
 For one account's past, ` + "`harbor history`" + ` is far quicker, on a node with an index.
 Store an event's cursor together with its effect and resume with --after, and each
 event takes effect exactly once. With --after or --follow, the events of a ledger
-that has been taken over go on with those of its successor.`,
+that has been taken over go on with those of its successor. With --json as well,
+a line of kind reader:progress gives a newer cursor after a minute without events.`,
 		Example: `  harbor events --ledger quill --account bob
   harbor events --ledger quill --account bob --after 12:3@1 --follow --json`,
 	}
@@ -43,11 +44,15 @@ that has been taken over go on with those of its successor.`,
 			}
 		}
 		filter.Waiting = p.noteWaits()
-		read := func(ctx context.Context) error { return p.printEvents(ctx, *name, &filter) }
+		var quiet quietSpell
+		read := func(ctx context.Context) error { return p.printEvents(ctx, *name, &filter, &quiet) }
 		if filter.Follow {
 			err = p.KeepConnected(command.Context(), home.LookEvery, read)
 		} else {
 			err = read(command.Context())
+		}
+		if failure := p.printProgress(&filter, &quiet); failure != nil {
+			return errors.Join(err, failure)
 		}
 		switch {
 		case filter.Follow && command.Context().Err() != nil:
@@ -76,7 +81,7 @@ func (p *program) noteWaits() func(cause error) {
 }
 
 // printEvents moves the filter's cursor along, so that it can be called again.
-func (p *program) printEvents(ctx context.Context, name string, filter *client.EventFilter) error {
+func (p *program) printEvents(ctx context.Context, name string, filter *client.EventFilter, quiet *quietSpell) error {
 	var ledger *client.Ledger
 	err := poll(ctx, func() (_ bool, err error) {
 		if ledger, err = p.ledger(ctx, name); filter.Follow && client.IsOutage(err) {
@@ -101,11 +106,24 @@ func (p *program) printEvents(ctx context.Context, name string, filter *client.E
 			return err
 		}
 		filter.After = page.Cursor
+		if quiet.pass(page); quiet.isCaughtUp() {
+			if err := p.printProgress(filter, quiet); err != nil {
+				return err
+			}
+		}
 	}
 	if count == 0 {
 		p.Progress("There are no such events on %s yet.", ledger.Name())
 	}
 	return nil
+}
+
+// printProgress gives a newer cursor to a script that will resume.
+func (p *program) printProgress(filter *client.EventFilter, quiet *quietSpell) error {
+	if !p.JSON || filter.OneLedger {
+		return nil
+	}
+	return console.PrintLines(p.Console, quiet.end(), nil)
 }
 
 func describeWithMemo(event client.Event, book addressBook) string {

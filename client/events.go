@@ -32,6 +32,8 @@ type EventPage struct {
 	// Cursor resumes after the page. Store it together with the events' effects, and each event
 	// takes effect exactly once.
 	Cursor Cursor
+	// Time is that of the page's block. It is zero on the page that only leads to a successor.
+	Time chain.Time
 }
 
 // An EventFilter chooses events.
@@ -94,7 +96,7 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 	}
 	pages := make([]EventPage, len(blocks))
 	for i, block := range blocks {
-		pages[i].Cursor = cursorOn(l.domain.Ledger, block.Header.Height+1, 0)
+		pages[i].Cursor, pages[i].Time = cursorOn(l.domain.Ledger, block.Header.Height+1, 0), block.Header.Time
 		if pages[i].Events, err = l.complete(ctx, block, matches[i]); err != nil {
 			return nil, err
 		}

@@ -187,10 +187,13 @@ func creditDeposits(sh shell) {
 		require.NoError(sh, err)
 		require.NoError(sh, follower.Start())
 		meanwhile()
-		for lines := bufio.NewScanner(pipe); count > 0 && lines.Scan(); count-- {
+		for lines := bufio.NewScanner(pipe); count > 0 && lines.Scan(); {
 			event := sh.parse(lines.Text())
+			if cursor = event["cursor"].(string); event["kind"] == "reader:progress" {
+				continue
+			}
 			require.Subset(sh, event, object{"kind": "transfer", "to": exchange})
-			credits, cursor = append(credits, event["amount"].(float64)), event["cursor"].(string)
+			credits, count = append(credits, event["amount"].(float64)), count-1
 		}
 		require.NoError(sh, follower.Process.Kill())
 		require.Error(sh, follower.Wait())
@@ -200,5 +203,7 @@ func creditDeposits(sh shell) {
 	deposit(4)
 	creditThenCrash(3, func() { deposit(5) })
 	require.Equal(sh, []float64{1, 2, 3, 4, 5}, credits)
-	require.Empty(sh, sh.run("events --ledger quill --account exchange --json --after "+cursor))
+	for line := range strings.Lines(sh.run("events --ledger quill --account exchange --json --after " + cursor)) {
+		require.Equal(sh, "reader:progress", sh.parse(line)["kind"], "no event is left")
+	}
 }

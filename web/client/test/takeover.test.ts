@@ -108,7 +108,9 @@ test("a follower goes on with the successor, whose deposits are in the same curr
       [3, 2, 2, "m2"],
     ],
   );
-  assert.deepEqual(followed, await devnet.lines(`harbor events --ledger 2 --after 0:0 --account ${account}`));
+  const lines = await devnet.lines<{ kind: string }>(`harbor events --ledger 2 --after 0:0 --account ${account}`);
+  const events = lines.filter(({ kind }) => kind !== "reader:progress");
+  assert.deepEqual(followed, events);
 });
 
 test("a name means the successor, also to an old profile, and a cursor keeps its own ledger", async () => {
