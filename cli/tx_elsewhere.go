@@ -94,7 +94,7 @@ func (e elsewhere) run(ctx context.Context) (unchecked []chain.LedgerID, _ error
 		case isNamesake && e.id.Expiry() < launched && r.ID < e.asked.Domain().Ledger:
 			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had that name; ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID)
 		case e.isOpen, isAnswered && found[i].Status == api.StatusExpired:
-		case isNamesake && (!isAnswered || found[i].Retired == nil):
+		case isNamesake:
 			doubt = cmp.Or(doubt, fmt.Errorf("the transaction is not on %v, but ledger %d has had that name too, and cannot rule it out; "+
 				"ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID))
 		default:
