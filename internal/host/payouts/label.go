@@ -3,16 +3,18 @@ package payouts
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
 )
 
 const (
-	// groupFile, in a batch's folder, holds Order.group. The batches of earlier releases have none until they run again.
+	// groupFile, in a batch's folder, holds Order.group and a checksum. The batches of earlier releases have none until they run again.
 	groupFile = "group"
 	// uncheckedFile marks a batch that such a release opened, and so did not compare with others.
 	uncheckedFile = "unchecked"
@@ -35,8 +37,13 @@ func readLabel(path string) (_ label, hasJournal bool) {
 	if !exists(filepath.Join(path, journalFile)) {
 		return label{}, false
 	}
-	group, err := os.ReadFile(filepath.Join(path, groupFile))
-	return label{string(group), errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile))}, true
+	text, err := os.ReadFile(filepath.Join(path, groupFile))
+	group, _, _ := strings.Cut(string(text), "\n")
+	if string(text) != withChecksum(group) {
+		// A damaged label could pass for another group's. Without one, the journal decides.
+		group = ""
+	}
+	return label{group, errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile))}, true
 }
 
 func (l label) write(path string) error {
@@ -45,7 +52,11 @@ func (l label) write(path string) error {
 			return err
 		}
 	}
-	return home.WriteFile(filepath.Join(path, groupFile), []byte(l.group))
+	return home.WriteFile(filepath.Join(path, groupFile), []byte(withChecksum(l.group)))
+}
+
+func withChecksum(group string) string {
+	return fmt.Sprintf("%s\n%08x", group, crc32.ChecksumIEEE([]byte(group)))
 }
 
 // currency returns that of the batch's ledger, if the label gives it.

@@ -93,6 +93,7 @@ func (k *comparison) with(ctx context.Context, path string) error {
 	var first *Payment
 	var paidBy *chain.Tx
 	var paidIn chain.Asset
+	var caution string
 	for _, payment := range sent {
 		tx := payment.Tx
 		// An earlier release let this batch begin after that payment, so its row is meant again.
@@ -102,6 +103,9 @@ func (k *comparison) with(ctx context.Context, path string) error {
 		p, currency, err := k.rowPaidBy(payment, currencyOf)
 		if err != nil {
 			return err
+		}
+		if p != nil && payment.height == 0 {
+			caution = "run that batch's file again first, since not all that it sent is known to be paid; after that, "
 		}
 		if p != nil && (first == nil || p.Row < first.Row) {
 			first, paidBy, paidIn = p, tx, currency
@@ -114,8 +118,8 @@ func (k *comparison) with(ctx context.Context, path string) error {
 	if paidIn != k.order.Currency {
 		where = fmt.Sprintf(" on ledger %d, of which this one may be a copy", paidBy.Ledger)
 	}
-	return fmt.Errorf("row %d has the account and the amount of transaction %v, from an earlier batch with the same sender and memo%s, so %w; %s",
-		first.Row, paidBy.ID, where, ErrOverlap, k.advice())
+	return fmt.Errorf("row %d has the account and the amount of transaction %v, from an earlier batch with the same sender and memo%s, so %w; %s%s",
+		first.Row, paidBy.ID, where, ErrOverlap, caution, k.advice())
 }
 
 func (b *Batch) advice() string {

@@ -1,0 +1,32 @@
+package payouts
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/host/home"
+)
+
+func TestADamagedLabelHidesNoPayment(t *testing.T) {
+	h, earlier := home.Home(t.TempDir()), toBob(chain.Hash{1}, 1, 2)
+	begin(t, h, earlier, 2, 0, true)
+	path := h.Path("batches", earlier.name(), groupFile)
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, damaged := range [][]byte{whole[:len(whole)/2], bytes.Replace(whole, []byte("01"), []byte("03"), 1), nil} {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.ErrorIs(t, checkOverlap(t, h, toBob(earlier.Network, 2, 3), nil, nil), ErrOverlap)
+	}
+}
+
+func TestNobodyIsToldToLeaveOutARowThatMayBeUnpaid(t *testing.T) {
+	h, earlier := home.Home(t.TempDir()), toBob(chain.Hash{1}, 1, 2)
+	begin(t, h, earlier, 2, 0, true)
+	err := checkOverlap(t, h, toBob(earlier.Network, 2, 3), nil, nil)
+	require.ErrorIs(t, err, ErrOverlap)
+	require.ErrorContains(t, err, "run that batch's file again first")
+}
