@@ -15,11 +15,13 @@ import (
 	"harbor/app"
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/node/queryprocess"
 )
 
 // Main runs the command that the process's arguments name, and exits. The program can run the
 // built-in applications and the given ones. A given one replaces a built-in one of the same name.
 func Main(applications ...*app.Application) {
+	queryprocess.Enable(applications...)
 	p := newProgram(console.Standard(), applications)
 	if arguments := os.Args[1:]; supervisor.StartsNode(arguments) {
 		// Such a node stops when its link ends. Catching signals too would cost each one three threads.

@@ -60,6 +60,8 @@ func upgradeByVote(sh shell) {
 	sh.run(call + "add 5")
 	sh.refuse("application_panic", call+"add 13")
 	sh.refuse(`no operation "reset"`, call+"reset {}")
+	sh.refuse("crashes on this request", "query digits 0 --ledger votes")
+	require.EqualValues(sh, 3, sh.json("query digits 100 --ledger votes")["answer"])
 
 	require.Contains(sh, sh.run("consumer upgrade votes --version 2 --validator v3"), "25.0% of the power")
 	require.Contains(sh, sh.run("settings show"), "consumer upgrade votes --version 2")

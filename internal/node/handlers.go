@@ -12,6 +12,7 @@ import (
 
 	"harbor/app"
 	"harbor/internal/ledger"
+	"harbor/internal/node/queryprocess"
 )
 
 const (
@@ -50,7 +51,7 @@ func (w *handlerWatch) onFault(handler ledger.Handler, err error) {
 	}
 	if unlogged, due := w.mayLog(handler.String()); due {
 		w.log.Error("the application failed, and what it did was undone; tell its builder", "in", handler.String(),
-			"code", app.FailureCode(err), "cause", fmt.Sprintf("%.1000s", err), "unlogged_before", unlogged, "stack", app.PanicStack(err))
+			"code", app.FailureCode(err), "cause", fmt.Sprintf("%.1000s", err), "unlogged_before", unlogged, "stack", queryprocess.Stack(err))
 	}
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/consumer"
 	"harbor/internal/ledger"
+	"harbor/internal/node/queryprocess"
 	"harbor/internal/storage/state"
 )
 
@@ -65,11 +67,18 @@ func (s *service) answer(query app.AnyQuery, request *harborv1.QueryRequest, rea
 	text := []byte(request.RequestJson)
 	if !s.runaways.run(query.Name(), reader, func(lent app.Reader) {
 		failure = s.node.Rules().Watch.Query(query.Name(), func() (err error) {
-			answer, err = query.AnswerJSON(app.NewView(lent, app.Namespace, moment), text)
+			answer, err = s.queries.Answer(s.node.Rules().Application, query, lent, moment, text)
 			return err
 		})
 	}) {
 		return errRunaway(query.Name())
+	}
+	switch {
+	case errors.Is(failure, queryprocess.ErrCrashed):
+		// With a proof, the client would run the query too.
+		return refuse(connect.CodeFailedPrecondition, "query %q crashes on this request, as a recursion without end does; tell the application's builder", query.Name())
+	case errors.Is(failure, queryprocess.ErrUnavailable):
+		return connect.NewError(connect.CodeUnavailable, failure)
 	}
 	if response.AnswerJson = validText(string(answer)); failure != nil {
 		response.Failure, response.Detail = app.FailureCode(failure), validText(failure.Error())

@@ -17,6 +17,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
+	"harbor/internal/node/queryprocess"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/state"
 )
@@ -52,6 +53,7 @@ type service struct {
 	headerReads chan struct{}
 	description func() (*harborv1.GetApplicationResponse, error)
 	runaways    runaways
+	queries     *queryprocess.Pool
 }
 
 func newService(node Node, options Options) *service {
@@ -62,6 +64,7 @@ func newService(node Node, options Options) *service {
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
+		queries: queryprocess.NewPool(options.Log),
 	}
 	s.description = sync.OnceValues(s.describe)
 	return s

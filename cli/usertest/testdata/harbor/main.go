@@ -24,14 +24,23 @@ var (
 		total.Set(c, 0)
 		return nil
 	}).Since(2)
-	hang = app.NewOperation("hang", func(*app.Context, struct{}) error { select {} })
-	show = app.NewQuery("total", func(v *app.View, _ struct{}) (uint64, error) { return total.Get(v), nil })
+	hang   = app.NewOperation("hang", func(*app.Context, struct{}) error { select {} })
+	show   = app.NewQuery("total", func(v *app.View, _ struct{}) (uint64, error) { return total.Get(v), nil })
+	digits = app.NewQuery("digits", func(_ *app.View, n uint64) (uint64, error) { return countDigits(n), nil })
 )
+
+// countDigits never ends for 0.
+func countDigits(n uint64) uint64 {
+	if n >= 1 && n <= 9 {
+		return 1
+	}
+	return 1 + countDigits(n/10)
+}
 
 func main() {
 	// A test of the limit on first states asks for one that is quick to reach.
 	if _, err := os.Stat(filepath.Join(os.Getenv(home.Variable), "small-first-states")); err == nil {
 		firststate.MaxBytes = 64 << 10
 	}
-	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang}, Queries: []app.AnyQuery{show}})
+	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang}, Queries: []app.AnyQuery{show, digits}})
 }

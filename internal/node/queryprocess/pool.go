@@ -1,0 +1,75 @@
+// Package queryprocess runs a builder's queries in a child of the node. Anyone may call a query with any request, and
+// Go cannot recover from some faults, such as a recursion without end. Here those end only the child.
+//
+// The child is the node's own program. It holds no state, and asks the node for each entry that the query reads.
+package queryprocess
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"harbor/app"
+)
+
+// Besides the query's own failures, Answer has these.
+var (
+	// ErrCrashed comes with app.ErrPanic. The same request would crash any other process that ran the query.
+	ErrCrashed = errors.New("the query crashed")
+	// ErrUnavailable means that no process could be started, or that something else ended it.
+	ErrUnavailable = errors.New("the process for queries failed")
+)
+
+// maxIdle is as many as a node has workers for queries.
+const maxIdle = 2
+
+// A Pool starts processes as calls need them.
+type Pool struct {
+	log  *slog.Logger
+	idle chan *process
+}
+
+// NewPool starts no process yet.
+func NewPool(log *slog.Logger) *Pool { return &Pool{log, make(chan *process, maxIdle)} }
+
+// Answer is AnswerJSON of one of an application's queries. It runs in this process unless Enable has named the application.
+func (p *Pool) Answer(application *app.Application, query app.AnyQuery, state app.Reader, moment app.Moment, request []byte) ([]byte, error) {
+	if app.IsCommon(query) || !slices.Contains(apart, application) {
+		return query.AnswerJSON(app.NewView(state, app.Namespace, moment), request)
+	}
+	child, err := p.take()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	// The state may panic, which leaves the child in the middle of a call.
+	var result *outcome
+	defer func() { p.release(child, result != nil) }()
+	result, err = child.run(call{application.Name, query.Name(), moment, request}, state, func(stack string) {
+		p.log.Error("a query has not returned; tell the application's builder", "query", query.Name(), "stack", stack)
+	})
+	if err != nil {
+		return nil, child.explain(err)
+	}
+	return result.Answer, result.failure()
+}
+
+func (p *Pool) take() (*process, error) {
+	select {
+	case child := <-p.idle:
+		return child, nil
+	default:
+		return start()
+	}
+}
+
+func (p *Pool) release(child *process, isSound bool) {
+	if isSound {
+		select {
+		case p.idle <- child:
+			return
+		default:
+		}
+	}
+	child.stop()
+}

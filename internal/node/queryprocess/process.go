@@ -1,0 +1,124 @@
+package queryprocess
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"time"
+
+	"harbor/app"
+)
+
+// A process is the node's end of one child. It serves one call at a time.
+type process struct {
+	command      *exec.Cmd
+	calls, steps *os.File
+	to           *gob.Encoder
+	from         *gob.Decoder
+	trace        trace
+}
+
+// ownProgram avoids the program's path where it can, since after an upgrade that may hold another version.
+func ownProgram() (string, error) {
+	if runtime.GOOS == "linux" {
+		return "/proc/self/exe", nil
+	}
+	return os.Executable()
+}
+
+func start() (*process, error) {
+	program, err := ownProgram()
+	if err != nil {
+		return nil, err
+	}
+	theirCalls, calls, callsErr := os.Pipe()
+	steps, theirSteps, stepsErr := os.Pipe()
+	defer closeAll(theirCalls, theirSteps)
+	p := &process{command: exec.Command(program, argument), calls: calls, steps: steps, to: gob.NewEncoder(calls), from: gob.NewDecoder(steps)}
+	p.command.Args[0], p.command.ExtraFiles = os.Args[0], []*os.File{theirCalls, theirSteps}
+	p.command.Stderr, p.command.WaitDelay = &p.trace, time.Second
+	if err = errors.Join(callsErr, stepsErr); err == nil {
+		_, err = p.command.StdinPipe()
+	}
+	if err == nil {
+		err = p.command.Start()
+	}
+	if err != nil {
+		closeAll(calls, steps)
+		return nil, err
+	}
+	return p, nil
+}
+
+func closeAll(pipes ...*os.File) {
+	for _, pipe := range pipes {
+		_ = pipe.Close() // Nothing in a pipe is worth keeping.
+	}
+}
+
+func (p *process) run(c call, state app.Reader, onStuck func(stack string)) (*outcome, error) {
+	p.trace.take()
+	err := p.to.Encode(c)
+	for err == nil {
+		var s step
+		switch err = p.from.Decode(&s); {
+		case err != nil:
+		case s.Outcome != nil:
+			return s.Outcome, nil
+		case s.Read != nil:
+			err = p.to.Encode(s.Read.from(state))
+		default:
+			onStuck(s.StuckAt)
+		}
+	}
+	return nil, err
+}
+
+func (r *read) from(state app.Reader) (e entry) {
+	if r.IsSeek {
+		e.Key, e.Value, e.Found = state.Seek(r.Prefix, r.Key)
+	} else {
+		e.Value, e.Found = state.Get(r.Key)
+	}
+	return e
+}
+
+// stop may be called twice. A child that is already exiting keeps its status.
+func (p *process) stop() {
+	_ = p.command.Process.Kill()
+	_ = p.command.Wait()
+	closeAll(p.calls, p.steps)
+}
+
+// explain says why a call broke off. A child that ended by a signal is no sign of a faulty query.
+func (p *process) explain(broken error) error {
+	if p.stop(); p.command.ProcessState.ExitCode() <= 0 {
+		return fmt.Errorf("%w: %w (%v)", ErrUnavailable, broken, p.command.ProcessState)
+	}
+	return &failure{fmt.Errorf("%w: %w", ErrCrashed, app.ErrPanic.Because("%v", p.command.ProcessState)), p.trace.take()}
+}
+
+// A trace keeps the start of what a child writes to standard error, where Go reports a fatal fault.
+type trace struct {
+	mutex sync.Mutex
+	text  []byte
+}
+
+func (t *trace) Write(text []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.text = append(t.text, text[:min(len(text), maxTraceBytes-len(t.text))]...)
+	return len(text), nil
+}
+
+func (t *trace) take() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	text := string(t.text)
+	t.text = nil
+	return text
+}
