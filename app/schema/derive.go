@@ -56,7 +56,24 @@ func (d derivation) of(t reflect.Type, limit int) Type {
 	case isPairs(t):
 		return Type{Kind: Map, Max: limit, Element: new(d.of(t.Elem().Field(1).Type, limitOf(t.Elem().Field(1))))}
 	}
-	return d.custom(d.parts(t, limit))
+	parts := d.parts(t, limit)
+	if mayMisread(t, parts) {
+		// A struct of one field has that field's encoding.
+		parts = Type{Kind: Struct, Fields: []Field{{Name: "encoded", Type: parts}}}
+	}
+	return d.custom(parts)
+}
+
+// mayMisread reports whether a type's own code could take the JSON of its parts for another value, as one that holds
+// cents and reads 12 as 1,200 does. Then one text would be signed in two ways, with the code and without.
+func mayMisread(t reflect.Type, parts Type) bool {
+	switch reflect.New(t).Interface().(type) {
+	case json.Unmarshaler:
+		return true
+	case encoding.TextUnmarshaler:
+		return parts.Kind == Base64
+	}
+	return false
 }
 
 func (d derivation) custom(parts Type) Type {

@@ -107,6 +107,9 @@ func mapped[T any](all []T, text func(T) string) []string {
 // String gives the form for a person, such as {"lot": string, "tags"?: [string]}.
 func (t Type) String() string {
 	switch {
+	case t.Custom:
+		t.Custom = false
+		return "custom " + t.String()
 	case t.Kind == Struct:
 		return "{" + strings.Join(mapped(t.Fields, Field.String), ", ") + "}"
 	case t.Element == nil:
