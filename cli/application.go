@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ import (
 )
 
 // applicationOf returns the application that a ledger runs, or nil if this program does not hold it.
-func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger) (*app.Application, error) {
+func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger, describe describer) (*app.Application, error) {
 	if ledger.Domain().Ledger == chain.ProviderID {
 		return provider.Application, nil
 	}
@@ -27,7 +28,33 @@ func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger) (*ap
 	if err != nil || !slices.Contains(p.applicationNames(), genesis.Terms.Application) {
 		return nil, err
 	}
-	return p.application(genesis.Terms.Application)
+	application, err := p.application(genesis.Terms.Application)
+	if err != nil || !slices.Contains(builtInApplications(), application) {
+		return application, err
+	}
+	if isOther, err := runsNamesake(ctx, ledger, application, describe); isOther || err != nil {
+		return nil, err
+	}
+	return application, nil
+}
+
+// runsNamesake reports whether a ledger runs something else under a built-in application's name, as a builder's program may.
+func runsNamesake(ctx context.Context, ledger *client.Ledger, builtIn *app.Application, describe describer) (bool, error) {
+	own := builtIn.Describe()
+	isForeign := func(theirs schema.Operation) bool {
+		ours, err := own.Operation(theirs.Name)
+		return err != nil || !reflect.DeepEqual(ours.Arguments, theirs.Arguments)
+	}
+	described, err := describe(ledger, ctx)
+	if err != nil {
+		// A profile that reaches few validators can still use the built-in applications.
+		described, err = ledger.DescribeUnverified(ctx)
+	}
+	if err == nil && slices.ContainsFunc(described.Operations, isForeign) {
+		// One node's word must not put aside the code that verifies its answers.
+		described, err = ledger.Describe(ctx)
+	}
+	return err == nil && slices.ContainsFunc(described.Operations, isForeign), err
 }
 
 // A describedLedger is a ledger whose operations and queries can be used by name.
@@ -45,7 +72,7 @@ func (p *program) describedLedger(ctx context.Context, name string, describe des
 	if l.Ledger, err = p.ledger(ctx, name); err != nil {
 		return l, err
 	}
-	switch l.code, err = p.applicationOf(ctx, l.Ledger); {
+	switch l.code, err = p.applicationOf(ctx, l.Ledger, describe); {
 	case err != nil:
 	case l.code != nil:
 		l.description = l.code.Describe()

@@ -160,7 +160,7 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure
 			report.Sender, report.Memo = found.Tx.Sender, found.Tx.Memo
 			// Without the application's code the arguments are null, rather than a node's word.
-			application, _ := p.applicationOf(ctx, ledger)
+			application, _ := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
 			for _, operation := range found.Tx.Operations {
 				text := operationText{Kind: operation.Kind}
 				if application != nil && application.Operation(operation.Kind) != nil {
