@@ -45,7 +45,7 @@ func (p *program) funding(command *cobra.Command) *funding {
 }
 
 // build returns the first state's file and its root.
-func (f *funding) build(ctx context.Context, application *app.Application, launcher chain.Address) (file []byte, root chain.Hash, err error) {
+func (f *funding) build(ctx context.Context, application *app.Application, version uint32, launcher chain.Address) (file []byte, root chain.Hash, err error) {
 	granted, err := f.readGrants()
 	if err != nil {
 		return nil, root, err
@@ -70,6 +70,7 @@ func (f *funding) build(ctx context.Context, application *app.Application, launc
 		f.p.Progress("Without --fund the ledger has no funds, and only the launcher has an account.")
 		granted = []firststate.Grant{{Account: launcher}}
 	}
+	prepare = append(prepare, func(store app.Store) error { return checkPayees(store, application, version, granted) })
 	tree, err := firststate.Build(granted, prepare...)
 	if err != nil {
 		return nil, root, fmt.Errorf("the first state cannot be built: %w", err)
@@ -79,6 +80,17 @@ func (f *funding) build(ctx context.Context, application *app.Application, launc
 		err = fmt.Errorf("the first state is over the limit of %d MiB; fund fewer accounts, and pay the rest later", firststate.MaxBytes>>20)
 	}
 	return written.Bytes(), root, err
+}
+
+// checkPayees refuses the accounts that the application calls keyless at height 0.
+func checkPayees(store app.Store, application *app.Application, version uint32, granted []firststate.Grant) error {
+	view := app.NewUnmeteredView(store, app.Namespace, app.Moment{Version: version, Rules: chain.NewestRules})
+	for _, grant := range granted {
+		if application.IsKeyless != nil && application.IsKeyless(view, grant.Account) {
+			return fmt.Errorf("no key controls %v, which is an account of %s itself, so its funds would be lost", grant.Account, application.Name)
+		}
+	}
+	return nil
 }
 
 func (f *funding) inherit(ctx context.Context) (func(app.Store) error, error) {

@@ -116,7 +116,7 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 	if err := request.Check(); err != nil {
 		return request, nil, fmt.Errorf("the ledger cannot launch: %w", err)
 	}
-	firstState, request.FirstState, err = l.funding.build(ctx, application, key.Address())
+	firstState, request.FirstState, err = l.funding.build(ctx, application, request.Terms.Version, key.Address())
 	request.FirstStateBytes, request.Succession, request.HandoverHeight = uint64(len(firstState)), l.funding.succession, l.funding.handoverHeight
 	return request, firstState, err
 }
