@@ -18,3 +18,6 @@ This replaces the check of whether another ledger had had the name. Comparing th
 
 **Left open.** A node's `StreamEvents` still takes a cursor without an id. The manual of 0.2.0 let a caller store only the height and the index, and such a program would break when
 someone else upgraded a node. The provider still takes a consumer's cursor from 0.1.0.
+
+The request of such a program and one with a provider's old cursor are the same bytes, and both can name a place that the consumer has. So no node can refuse one and serve the other.
+`TestAConsumerRefusesAProvidersCursorFromBefore030` is expected to fail.
