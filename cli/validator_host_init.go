@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,9 +10,11 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
@@ -37,7 +40,7 @@ name, and is encrypted as by ` + "`harbor keys new`" + `. To keep that key off t
 and pass its address to --operator.`,
 		Example: "  harbor validator init north --address north.example.org:26000",
 		Args:    console.Arguments("NAME"),
-		RunE:    func(_ *cobra.Command, args []string) error { return p.initValidator(args[0], flags) },
+		RunE:    func(c *cobra.Command, args []string) error { return p.initValidator(c.Context(), args[0], flags) },
 	}
 	command.Flags().StringVar(&flags.address, "address", "", "the `host:port` at which peers reach this host, the first of 32 ports")
 	command.Flags().StringVar(&flags.api, "api", "", "the `host:port` at which users reach its API, the first of 32 ports (default 100 above --address)")
@@ -51,7 +54,7 @@ and pass its address to --operator.`,
 	return command
 }
 
-func (p *program) initValidator(name string, flags initFlags) error {
+func (p *program) initValidator(ctx context.Context, name string, flags initFlags) error {
 	if _, err := os.Stat(supervisor.ConfigPath(p.Home)); err == nil {
 		return fmt.Errorf("the home %s has a validator already; change it with `harbor validator update`, or use another --home", p.Home)
 	}
@@ -67,6 +70,11 @@ func (p *program) initValidator(name string, flags initFlags) error {
 	}
 	if err = cmp.Or(err, config.Check()); err != nil {
 		return err
+	}
+
+	if newOperator == nil && flags.api == "" && !flags.privateAPI && p.keepsAPIPrivate(ctx, config) {
+		p.Progress("%s publishes no API, so this host's is private too. To publish one, set api and clear api_listen in validator.toml.", name)
+		hideAPI(config)
 	}
 
 	// The configuration comes last, so that a command which was cut short can be run again.
@@ -119,7 +127,28 @@ func newValidatorConfig(name string, flags initFlags) (config *supervisor.Config
 		return nil, err
 	}
 	if flags.privateAPI {
-		config.API, config.APIListen = supervisor.Endpoint{}, supervisor.Endpoint{Host: "127.0.0.1", Port: config.API.Port}
+		hideAPI(config)
 	}
 	return config, nil
+}
+
+func hideAPI(config *supervisor.Config) {
+	config.API, config.APIListen = supervisor.Endpoint{}, supervisor.Endpoint{Host: "127.0.0.1", Port: config.API.Port}
+}
+
+// recordWithin bounds the wait of `validator init`, which must work without a network too.
+const recordWithin = 10 * time.Second
+
+// keepsAPIPrivate reports whether this is a new host for a registered validator that publishes no API.
+func (p *program) keepsAPIPrivate(ctx context.Context, config *supervisor.Config) bool {
+	if !p.Home.HasNetwork() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordWithin)
+	defer cancel()
+	registered, err := p.validatorRecord(ctx, config.Name)
+	if err != nil && !errors.Is(err, app.ErrNotFound) {
+		p.Progress("The provider cannot be asked whether %s keeps its API private. This host's will be published, unless you change validator.toml.", config.Name)
+	}
+	return err == nil && registered.Operator == config.Operator && registered.API == ""
 }

@@ -83,7 +83,7 @@ func (c *validatorChange) prepareKey(ctx context.Context, force bool) error {
 	}
 	// If neither key is the published one, no node holds that one either, and there is nothing left to protect.
 	if len(keys) > 1 && keys[0].Public() == registered.Key {
-		if err := c.host.checkUnused(ctx, registered.KeySince); err != nil {
+		if err := c.checkUnused(ctx, registered.KeySince); err != nil {
 			return err
 		}
 	}
@@ -163,10 +163,21 @@ func (h *host) gatherKeys(ctx context.Context, published chain.PublicKey) ([]cha
 
 // checkUnused refuses while a ledger may still need the key before the published one. A node holds
 // two keys, so a new one would push that one out.
-func (h *host) checkUnused(ctx context.Context, keySince uint64) error {
-	status, err := h.control().Status(ctx)
+func (c *validatorChange) checkUnused(ctx context.Context, keySince uint64) error {
+	status, err := c.host.control().Status(ctx)
 	if err != nil {
 		return err
+	}
+	records, err := c.ledgerRecords(ctx)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		isLive := record.State == provider.StateRunning || record.State == provider.StateRetiring
+		hasNode := slices.ContainsFunc(status.Nodes, func(node supervisor.Node) bool { return node.LedgerID == record.ID })
+		if isLive && !hasNode && record.LaunchHeight < keySince {
+			return fmt.Errorf("%s has not been seen to take up the last rotation (it has no node here yet); try again once it has", record.Name)
+		}
 	}
 	for _, node := range status.Nodes {
 		if !node.Retired && (node.Report == nil || !node.Report.Ended && node.Report.ProviderHeight < keySince) {

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -73,9 +74,16 @@ func (s *supervisor) noteLook(ctx context.Context, failure error) {
 	s.unread = failure
 }
 
-// lookEvery is short enough that a node which loses its disk finds a checkpoint that is still liable.
+// lookEvery is short enough that a node which loses its disk finds a checkpoint that is still good.
 func (s *supervisor) lookEvery() time.Duration {
-	return max(min(lookInterval, s.all()[0].genesis.Settings.UnbondingPeriod.Std()/8), time.Second)
+	trustFor := cmp.Or(chain.Duration(s.trustFor.Load()), s.all()[0].genesis.Settings.TrustFor())
+	s.profiling.Lock()
+	defer s.profiling.Unlock()
+	// After a vote for longer periods, the profile's trust lags.
+	if s.profile != nil && s.profile.TrustFor != 0 {
+		trustFor = min(trustFor, s.profile.TrustFor)
+	}
+	return max(min(lookInterval, trustFor.Std()/5), time.Second)
 }
 
 // connect returns a client of the validator's own provider node. That node has verified all that
@@ -116,6 +124,11 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	if err != nil {
 		return nil, err
 	}
+	trust, err := client.Query(ctx, c.Provider(), provider.TrustQuery, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	s.trustFor.Store(uint64(trust.Value.Most))
 	var live []chain.LedgerID
 	for _, listed := range ledgers {
 		retired := listed.State == provider.StateRetired

@@ -27,6 +27,8 @@ type ledger struct {
 	// retired is the provider's record of the ledger, once that says so.
 	retired     atomic.Pointer[staking.Ledger]
 	relayPaused atomic.Bool
+	// spared is what the node runs on, if a restart failed before it came to this one.
+	spared atomic.Pointer[setup]
 	// keeping is held while its LastState is written, and guards keepFails.
 	keeping   sync.Mutex
 	keepFails bool
@@ -91,8 +93,9 @@ func StartsNode(arguments []string) bool {
 }
 
 func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, error) {
-	genesis, config := l.genesis, s.config.Load()
-	program, err := s.programFor(s.program.Load(), config, genesis)
+	from := s.setupOf(l)
+	genesis, config := l.genesis, from.config
+	program, err := s.programFor(from.installed, config, genesis)
 	if err == nil {
 		err = s.prepareStart(program, config, genesis)
 	}

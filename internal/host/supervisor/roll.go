@@ -89,6 +89,9 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	if err := s.checkLinks(installed, config); err != nil {
 		return err
 	}
+	for _, l := range ledgers {
+		l.spared.Store(s.setupOf(l))
+	}
 	s.config.Store(config)
 	s.program.Store(installed)
 	defer s.changed.Ring()
@@ -96,7 +99,8 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 		defer s.reconnect()
 	}
 	var rolled []chain.LedgerID
-	for _, l := range ledgers {
+	for _, l := range s.inOrderOfFreePorts(ledgers, config) {
+		l.spared.Store(nil)
 		if err := s.rollOne(ctx, l, rotating); err != nil {
 			return fmt.Errorf("%w; later ones were left running as they were", err)
 		}

@@ -108,7 +108,7 @@ func summarize(running server.Node, validator string) (string, error) {
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
 	// A validator that has not registered has no record, which is summary enough.
 	self, _ := provider.ValidatorQuery.Answer(view, provider.ValidatorName{Validator: validator})
-	text := fmt.Appendln(nil, self.Status, self.InSet)
+	text := fmt.Appendln(nil, self.Status, self.InSet, head.Settings.TrustFor())
 	for _, member := range head.NextSigners.Members() {
 		text = append(text, member.Address...)
 	}

@@ -56,6 +56,8 @@ type supervisor struct {
 	restartNow sleep.Bell
 	// verified is the newest checkpoint that the provider's node has given.
 	verified atomic.Pointer[light.Checkpoint]
+	// trustFor is the chain.Duration that the provider's settings allow, or 0 until they have been read.
+	trustFor atomic.Uint64
 	// addresses has the peer address that each validator now publishes, by name.
 	addresses atomic.Pointer[map[string]string]
 	// damagedStates holds the roots of the first states that nodes could not load.

@@ -1,0 +1,57 @@
+package supervisor
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// A setup is the configuration and the programs that a node starts from.
+type setup struct {
+	config    *Config
+	installed *installation
+}
+
+func (s *supervisor) setupOf(l *ledger) *setup {
+	return cmp.Or(l.spared.Load(), &setup{s.config.Load(), s.program.Load()})
+}
+
+// release starts nodes that were held. The data folder may have been moved meanwhile, and the old path would look like a lost disk.
+func (s *supervisor) release(chosen []*ledger) error {
+	written, err := LoadConfig(s.Home)
+	if err != nil {
+		return err
+	}
+	if config := *s.config.Load(); written.dataFolder(s.Home) != config.dataFolder(s.Home) {
+		if slices.ContainsFunc(s.all(), func(l *ledger) bool { return !l.state().held }) {
+			return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
+		}
+		config.Data = written.Data
+		s.config.Store(&config)
+	}
+	return each(chosen, func(_ int, l *ledger) error {
+		if l.state().held {
+			l.spared.Store(nil)
+		}
+		return l.release()
+	})
+}
+
+// inOrderOfFreePorts keeps the order of a restart, except that a node waits for any whose port it is to take.
+func (s *supervisor) inOrderOfFreePorts(ledgers []*ledger, next *Config) (ordered []*ledger) {
+	ports := func(c *Config, l *ledger) []int {
+		return []int{int(c.peerListen().Port) + int(l.genesis.Slot), int(c.apiListen().Port) + int(l.genesis.Slot)}
+	}
+	for waiting := slices.Clone(ledgers); len(waiting) > 0; {
+		isFree := func(l *ledger) bool {
+			return !slices.ContainsFunc(waiting, func(other *ledger) bool {
+				taken := ports(s.setupOf(other).config, other)
+				return other != l && slices.ContainsFunc(ports(next, l), func(port int) bool { return slices.Contains(taken, port) })
+			})
+		}
+		first := max(slices.IndexFunc(waiting, isFree), 0)
+		ordered = append(ordered, waiting[first])
+		waiting = slices.Delete(waiting, first, first+1)
+	}
+	return ordered
+}
