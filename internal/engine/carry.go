@@ -26,8 +26,10 @@ func (e *Engine) enterRide() {
 		e.config.Work.RoundsCarried.Add(1)
 	}
 	e.carrier.Enter(round.Position, leader, now)
-	if letters := e.rider.Enter(round.Position, leader, now); !e.claims.Behind {
-		e.post.Send(letters...)
+	for _, letter := range e.rider.Enter(round.Position, leader, now) {
+		if !e.claims.Behind || letter.Message.Ride.Ends {
+			e.post.Send(letter)
+		}
 	}
 }
 
@@ -45,7 +47,7 @@ func (e *Engine) greet(now time.Duration) {
 // seek looks for a carrier while the leader is not heard.
 func (e *Engine) seek(alarm *pace.Alarm) {
 	h := e.height
-	if h.round.leader != nil || !e.takesPart() || h.rules.RoundStart() == consensus.Forever {
+	if h.round.leader != nil || !e.takesPart() || h.rules.RoundStart() == consensus.Forever || e.awaitsLeader(alarm) {
 		return
 	}
 	begun, proposalAt := h.rules.Expects(e.peers.TripTo(h.rules.Leader()), h.round.block.WorkedAt(alarm.Now))

@@ -35,8 +35,10 @@ func (e *Engine) finalize(alarm *pace.Alarm) bool {
 	}
 	commit := h.rules.Final()
 	if commit == nil || h.blocks[commit.Block] == nil {
-		e.askCommitters(alarm)
-		e.fetchCandidate(alarm)
+		if !e.onlyFetches() && !e.awaitsParts(alarm) {
+			e.askCommitters(alarm)
+			e.fetchCandidate(alarm)
+		}
 		return false
 	}
 	if late, attends := h.rules.Attend(e.mayAttend()); attends {
@@ -147,6 +149,9 @@ func (e *Engine) catchUp(alarm *pace.Alarm) bool {
 			e.addCandidate(&chain.Block{Header: record.Header, Body: record.Body})
 			return true
 		}
+	}
+	if e.awaitsParts(alarm) {
+		return false
 	}
 	found, at, err := e.sync.Advance(e.head, h.round.block.IsBegun(), alarm.Now)
 	if alarm.Set(at); len(e.config.Keys) == 0 && e.sync.WantsOtherPeers(alarm.Now) {

@@ -114,7 +114,8 @@ func (e *Engine) follow(alarm *pace.Alarm) {
 	}
 	if proposal := h.round.block.Proposal(); !h.saving && (proposal == nil || h.blocks[proposal.Vote.Block] == nil) {
 		certified := proposal != nil && h.certified(proposal.Vote.Block) != nil
-		h.round.block.Stream().Carrier = e.rider.Via()
+		stream := h.round.block.Stream()
+		stream.Carrier, stream.Waits = e.rider.Via(), e.onlyFetches() || e.awaitsParts(alarm)
 		e.post.Send(h.round.block.Follow(certified, e.window.CheckedBytes(h.failed), alarm)...)
 	}
 	if h.round.leader == nil && h.round.block.State() == roundblock.Streaming && e.takesPart() {

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,8 @@ type cluster struct {
 	liable     light.Liable
 	retired    bool
 	loss       *engine.Loss
+	// snapshotStep is 2 unless it is set.
+	snapshotStep uint64
 }
 
 type letter struct {
@@ -103,10 +106,14 @@ func foundOn(t testing.TB, validators int, rules uint32) (*chain.Genesis, *state
 
 // newCluster returns a provider's validators that have just made their third block.
 func newCluster(t testing.TB, validators int) *cluster {
-	return newClusterOf(t, validators, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+	return newClusterOf(t, validators, providerOf(t, validators))
+}
+
+func providerOf(t testing.TB, validators int) func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+	return func() (ledger.Rules, *chain.Genesis, *state.Tree) {
 		genesis, tree := found(t, validators)
 		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
-	})
+	}
 }
 
 // newClusterOf is newCluster for the ledger that origin gives to each validator.
@@ -141,7 +148,7 @@ func (c *cluster) startOn(disk *memdisk.Disk, keys ...chain.PrivateKey) *member 
 	var err error
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
-		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: 2, Checkpoint: c.checkpoint, Liable: c.liable,
+		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: cmp.Or(c.snapshotStep, 2), Checkpoint: c.checkpoint, Liable: c.liable,
 		Retired: func() bool { return c.retired }, Loss: c.loss,
 		Disk: m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},

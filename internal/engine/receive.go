@@ -138,6 +138,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		p.SaidLost = true
 	case m.Idle != nil:
 		e.onIdle(p, m.Idle)
+	case m.Spare != nil:
+		p.SparedUntil = e.now() + sparedFor
 	case m.Late != nil:
 		p.LateAt = e.height.rules.Number
 	case m.Window != nil:

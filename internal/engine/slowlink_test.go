@@ -12,13 +12,13 @@ import (
 
 // readLate runs the cluster for a span, while each letter to the member waits for what delay then gives.
 // None is lost, and they keep their order.
-func (m *member) readLate(span time.Duration, delay func() time.Duration, afterEach func()) {
+func (m *member) readLate(span time.Duration, delay func(letter) time.Duration, afterEach func()) {
 	c := m.cluster
 	var waiting []letter
 	var dues []time.Duration
 	c.loses = func(l letter, _ *wire.Message) bool {
 		if l.to == m.index {
-			waiting, dues = append(waiting, l), append(dues, c.now+delay())
+			waiting, dues = append(waiting, l), append(dues, c.now+delay(l))
 		}
 		return l.to == m.index
 	}
@@ -34,7 +34,7 @@ func (m *member) readLate(span time.Duration, delay func() time.Duration, afterE
 func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
 	c := newCluster(t, 4)
 	m, start := c.members[0], c.now
-	m.readLate(time.Minute, func() time.Duration { return (c.now - start) / 2 }, func() {
+	m.readLate(time.Minute, func(letter) time.Duration { return (c.now - start) / 2 }, func() {
 		if m.CaughtUp() {
 			require.Less(t, m.Now().Since(m.Head().Time).Std(), 10*time.Second, "it answers from block %d of %d", m.Head().Height, c.members[1].Head().Height)
 		}
@@ -45,7 +45,7 @@ func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
 func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {
 	c, _ := newHaltedCluster(t)
 	m := c.members[0]
-	m.readLate(30*time.Second, func() time.Duration { return 80 * time.Millisecond }, func() { require.True(t, m.CaughtUp()) })
+	m.readLate(30*time.Second, func(letter) time.Duration { return 80 * time.Millisecond }, func() { require.True(t, m.CaughtUp()) })
 }
 
 func TestAStandbyThatAlwaysTrailsGetsOverALostDisk(t *testing.T) {

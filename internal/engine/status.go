@@ -53,6 +53,10 @@ type health struct {
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt  time.Duration
 	lateness lateness
+	// spareAt, unless 0, is when a node that is still far behind next asks to be sent no new parts.
+	spareAt time.Duration
+	// thinUntil is the uptime until which it takes its link for thin.
+	thinUntil time.Duration
 }
 
 const (

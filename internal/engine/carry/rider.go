@@ -142,6 +142,12 @@ func (r *Rider) leave(unwanted func(*carrier) bool) (letters []peerset.Letter) {
 	return letters
 }
 
+// Alight ends every ride.
+func (r *Rider) Alight() []peerset.Letter {
+	r.search.via = nil
+	return r.leave(func(*carrier) bool { return true })
+}
+
 // Doubt takes the news that the round has gone badly for this validator. Its carrier, if it had one, is kept
 // only until another answers. The fault may be the leader's, so that costs the carrier nothing else.
 func (r *Rider) Doubt() {

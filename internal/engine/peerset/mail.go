@@ -1,6 +1,9 @@
 package peerset
 
 import (
+	"slices"
+	"time"
+
 	"harbor/internal/engine/job"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
@@ -36,6 +39,12 @@ func (s *Set) ToSeat(seat int) Audience { return To(s.At(seat)...) }
 
 // Everyone returns all members, the largest first.
 func (s *Set) Everyone() Audience { return s.Seats(func(int) bool { return true }) }
+
+// Readers returns the members, but for one seat, that have not asked to be spared the parts of new blocks.
+func (s *Set) Readers(but int, now time.Duration) Audience {
+	reads := func(p *Peer) bool { return now >= p.SparedUntil }
+	return s.Seats(func(seat int) bool { return seat != but && slices.ContainsFunc(s.At(seat), reads) })
+}
 
 // fewSends take no time worth saving.
 const fewSends = 32

@@ -51,6 +51,8 @@ type Peer struct {
 	FreshAsOf, EchoAskedAt time.Duration
 	// Trails means that it has said that it is several blocks behind, and has not been seen to catch up.
 	Trails bool
+	// SparedUntil is the uptime until which it has asked to be sent no parts of new blocks.
+	SparedUntil time.Duration
 	// LateAt is the height that this node was at when the peer last asked to be waited for, or 0.
 	LateAt uint64
 	// Offer is the bytes a second that it said, at OfferedAt, that it can take.

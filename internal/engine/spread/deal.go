@@ -86,7 +86,7 @@ func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now tim
 	p.word.Signature = s.Sign(p.word.Unsigned())
 	s.put(p, now).taken = true
 	if len(seats) == 0 {
-		return []peerset.Letter{s.Peers.Everyone().Bulk(&wire.Message{Part: p.word}).Beside()}, nil
+		return []peerset.Letter{s.Peers.Readers(-1, now).Bulk(&wire.Message{Part: p.word}).Beside()}, nil
 	}
 	for index, seat := range seats {
 		m := p.shard(index)

@@ -46,7 +46,11 @@ type Message struct {
 	Late   *Late   `codec:"added"`
 	Lost   *Lost   `codec:"added"`
 	Idle   *Idle   `codec:"added"`
+	Spare  *Spare  `codec:"added"`
 }
+
+// Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.
+type Spare struct{}
 
 // Idle says that the sender's ledger is halted or retired, and that it has voted for no block at its height,
 // nor skipped its round. It follows a reply to a peer that may be under rule R4, and is an answer in the sense of rule R7.

@@ -59,6 +59,7 @@ func samples() []*Message {
 		{Late: &Late{}},
 		{Lost: &Lost{}},
 		{Idle: &Idle{Position: position, Lost: true}},
+		{Spare: &Spare{}},
 	}
 }
 
