@@ -36,10 +36,12 @@ export function shiftPort(url: string, slots: number): string | undefined {
   } catch {
     return undefined; // Any validator can publish a host such as 10.0.0.256, and the other nodes must still be asked.
   }
-  const port = Number(shifted.port) + slots;
-  if (!shifted.port || port < 1 || port > 65_535) return undefined;
+  // URL drops a port that is the scheme's default.
+  const written = shifted.port || /^\w+:\/\/[^/]*:(\d+)(?:\/|$)/.exec(url)?.[1];
+  const port = Number(written) + slots;
+  if (!written || port < 1 || port > 65_535) return undefined;
   shifted.port = String(port);
-  return shifted.origin;
+  return shifted.origin + shifted.pathname.replace(/\/$/, "");
 }
 export { parseExact, stringifyExact } from "./json.js";
 export { checkRequest, type Description, formOf } from "./schema.js";

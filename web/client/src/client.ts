@@ -25,7 +25,7 @@ export interface Profile {
   /** By ledger name, URLs that replace that rule. */
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */
-  ledgers?: Record<string, Place & Seen>;
+  ledgers?: Record<string, Place & Seen & { currency?: number }>;
   /** The hashes of receipts' blocks that took nodes to prove. With them those receipts verify offline. */
   proven_blocks?: readonly string[];
 }
@@ -75,7 +75,12 @@ export class Client {
   get profile(): Profile {
     // Of two ledgers with one name the newer has the higher id, and so is written last.
     const entries = [...this.#entries.values()].sort((a, b) => a.id - b.id);
-    const ledgers = entries.map(({ id, slot, ledger, history }) => [ledger.name, { id, slot, ...history.seen }]);
+    const ledgers = entries.map(({ id, slot, name, history }) => {
+      // `harbor` needs a ledger's currency to sign without a node.
+      const known = this.#profile.ledgers?.[name];
+      const currency = known?.id === id && known.currency;
+      return [name, { id, slot, ...history.seen, ...(currency && { currency }) }];
+    });
     const { checkpoint, provenBlocks } = this.#trust;
     const proven = provenBlocks.length > 0 && { proven_blocks: provenBlocks };
     return { ...this.#profile, checkpoint, ledgers: Object.fromEntries(ledgers), ...proven };

@@ -4,8 +4,8 @@ import { type Domain, type SignedHeader, verifyCertificate } from "./chain/heade
 import { ValidatorSet } from "./chain/set.js";
 import { provenValue } from "./chain/state.js";
 import { parseTime } from "./chain/time.js";
-import { CheckpointTooOldError } from "./errors.js";
-import { advance, type Checkpoint, merge, OldSetError, verifyLiable } from "./light.js";
+import { CheckpointTooOldError, UnreachableError } from "./errors.js";
+import { advance, type Checkpoint, type FetchHeader, merge, OldSetError, verifyLiable } from "./light.js";
 import { keyOf } from "./lineage.js";
 import { type Link, Links, milestoneIn } from "./link.js";
 import { required, signedHeaderOf } from "./messages.js";
@@ -131,7 +131,7 @@ export class Trust {
 
   async #advance(ledgerId: number, signed: SignedHeader, signal?: AbortSignal): Promise<void> {
     if (this.#isOlderThan(this.#trustForMs)) throw new CheckpointTooOldError();
-    const next = await advance(this.#checkpoint, ledgerId, signed, (height) => this.#providerHeader(height, signal));
+    const next = await this.#withProvider((fetch) => advance(this.#checkpoint, ledgerId, signed, fetch), signal);
     this.#checkpoint = merge(this.#checkpoint, next);
   }
 
@@ -151,7 +151,7 @@ export class Trust {
 
   async #verifyLiable(signed: SignedHeader, signal?: AbortSignal): Promise<void> {
     const horizon = await this.#horizon(signal);
-    await verifyLiable(this.#checkpoint, signed, horizon, (height) => this.#providerHeader(height, signal));
+    await this.#withProvider((fetch) => verifyLiable(this.#checkpoint, signed, horizon, fetch), signal);
   }
 
   /**
@@ -216,14 +216,32 @@ export class Trust {
     return signedHeaderOf(message, this.#lastSet);
   }
 
-  #providerHeader(height: number, signal?: AbortSignal): Promise<SignedHeader> {
+  /** A made-up set's header fails only once the whole proof does. Then its node loses the turn, and one more is tried. */
+  async #withProvider<T>(prove: (fetch: FetchHeader) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    for (let tries = 1; ; tries++) {
+      let served: Attempt | undefined;
+      try {
+        return await prove(async (height) => {
+          const { signed, attempt } = await this.#providerHeader(height, signal);
+          served = attempt;
+          return signed;
+        });
+      } catch (error) {
+        if (!served || signal?.aborted || error instanceof UnreachableError) throw error;
+        this.#provider.moveOn(served);
+        if (tries >= Math.min(2, this.#provider.count)) throw error;
+      }
+    }
+  }
+
+  #providerHeader(height: number, signal?: AbortSignal): Promise<{ signed: SignedHeader; attempt: Attempt }> {
     return this.#provider.ask(async (attempt) => {
       const { block } = await attempt.service.getHeader({ height: BigInt(height) }, attempt.options);
       const signed = await this.#withSigners(attempt, required(block, "block"));
       // Checking here as well passes over a node that sends junk.
       verifyCertificate({ network: this.#checkpoint.network, ledger_id: 0 }, signed);
       if (signed.header.height !== height) throw new Error(`it sent another header than ${height}`);
-      return signed;
+      return { signed, attempt };
     }, signal);
   }
 }

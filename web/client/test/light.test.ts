@@ -6,6 +6,7 @@ import { GetHeaderRequestSchema, GetHeaderResponseSchema, GetValidatorsResponseS
 import { type Certificate, commitDigest, type Header, hashHeader, type SignedHeader } from "../src/chain/header.js";
 import { Key } from "../src/chain/key.js";
 import { ValidatorSet } from "../src/chain/set.js";
+import { Client } from "../src/client.js";
 import { advance, type Checkpoint, OldSetError, verifyLiable } from "../src/light.js";
 import { Nodes } from "../src/nodes.js";
 import { Trust } from "../src/trust.js";
@@ -126,13 +127,13 @@ test("a header of one ledger proves nothing on another", async () => {
 });
 
 /** Is what a node of the provider answers, whose newest header is `newest`. */
-function answerOf(newest: SignedHeader, url: string, request: Uint8Array): Response {
+function answerOf(newest: SignedHeader, url: string, request: Uint8Array, older = provider): Response {
   // A request for validators has its height in the same place.
   const {
     header: h,
     certificate: c,
     signers,
-  } = provider[Number(fromBinary(GetHeaderRequestSchema, request).height) - 1] ?? newest;
+  } = older[Number(fromBinary(GetHeaderRequestSchema, request).height) - 1] ?? newest;
   if (url.endsWith("/GetValidators")) {
     const validators = signers.members.map((member) => ({ ...member, power: BigInt(member.power) }));
     return answer(toBinary(GetValidatorsResponseSchema, create(GetValidatorsResponseSchema, { validators })));
@@ -189,4 +190,28 @@ test("a frozen provider is waited for only briefly, also in a program whose garb
   const byFounders = certify(0, { provider_height: 2 });
   await trust.verify(1, byFounders, async <T>() => byFounders.certificate.block as T);
   assert.equal(calls, 1);
+});
+
+test("a node of the provider that sends headers of a made-up set loses its turn", async () => {
+  const forged = provider.map(({ header }) => certify(9, { ...header, signers: setOf(9).hash }));
+  const serving: typeof fetch = async (url, init) => {
+    const older = String(url).includes("liar") ? forged : provider;
+    return answerOf(older.at(-1) ?? assert.fail(), String(url), init?.body as Uint8Array, older);
+  };
+  const trustAt = (height: number) =>
+    new Trust(
+      checkpointAt(height),
+      0,
+      new Nodes("provider", ["http://liar.invalid", "http://true.invalid"], { fetch: serving }),
+    );
+  const trust = trustAt(0);
+  await trust.verify(1, certify(6, { provider_height: 12 }), noProvider);
+  assert.deepEqual(trust.checkpoint, checkpointAt(12));
+  await assert.rejects(trustAt(0).verify(1, certify(9, { provider_height: 12 }), noProvider), /not the provider's set/);
+});
+
+test("a stored profile keeps the currencies that harbor has learned", () => {
+  const ledgers = { quill: { id: 4, slot: 1, height: 7, time, currency: 1 } };
+  const { profile } = new Client({ network, checkpoint: checkpointAt(0), trust_for: "0s", providers: [], ledgers });
+  assert.deepEqual(profile.ledgers?.quill, ledgers.quill);
 });
