@@ -227,6 +227,24 @@ test("a search on a host that has pruned does not say that nothing matches", asy
   }
 });
 
+test("a node that is catching up, and gives no count of updates, is not said to lack them all", async () => {
+  await page.route(/\/GetStatus$/, async (route) => {
+    const response = await route.fetch();
+    const body = changed(GetStatusResponseSchema, await response.body(), (status) => {
+      status.updates = status.ledgerId === 0 ? 77n : 0n;
+      if (status.node) status.node.caughtUp = status.ledgerId === 0;
+    });
+    return route.fulfill({ response, body });
+  });
+  try {
+    await visitor.open("ledger/quill");
+    await page.reload();
+    assert.match(await page.locator("dd", { hasText: "behind" }).innerText(), /^\d+ blocks?$/);
+  } finally {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }
+});
+
 test("a memo that has the form of an address is shown as it was written", async () => {
   const funds = { ledger: 0, to: keyOf("bob").address, asset: 1, amount: 1, memo: feePool };
   await visitor.open(`ledger/quill/tx/${(await save("quill", "alice", assets.send(funds))).id}`);

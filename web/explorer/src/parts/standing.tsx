@@ -10,15 +10,19 @@ export function Behind({ ledger: { id, status } }: { ledger: Ledger }) {
   if (id === 0 || !status || !provider) return null;
   // The two nodes are read at different moments, so the consumer can seem ahead.
   const updates = Math.max(Number(provider.updates - status.updates), 0);
+  // A node that is catching up cannot read its count, and says 0.
+  const isCounted = status.updates > 0n || status.node?.caughtUp;
   const blocks = Math.max(Number(provider.height - status.providerHeight), 0);
   return (
     <span>
       {counted(blocks, "block")}
       <span class="unit"> behind</span>
-      <span class={updates > 0 && status.state !== "running" ? "bad" : "muted"}>
-        {" "}
-        · {updates > 0 ? counted(updates, "update") : "in step"}
-      </span>
+      {isCounted && (
+        <span class={updates > 0 && status.state !== "running" ? "bad" : "muted"}>
+          {" "}
+          · {updates > 0 ? counted(updates, "update") : "in step"}
+        </span>
+      )}
     </span>
   );
 }
