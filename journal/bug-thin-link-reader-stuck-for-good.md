@@ -17,3 +17,5 @@ In the tester's script the reader takes 10 s and 3.5 MB. At 1 Mbit/s it took 69 
 
 **Cost.** A node that sends slowly on purpose delays a page by 5 to 8 s, where it was 0.6 s after the wait. The next call starts at the node that answered. A link that cannot carry one block in 20 s still gets nothing.
 Other answers, such as a query's proof, earn no time.
+
+**TypeScript** had the same stall, and its fix is in [a file of its own](bug-ts-thin-link-reader-stuck.md).
