@@ -64,7 +64,13 @@ func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
 
 	s.run("harbor validator hold --ledger quill")
 	s.nameProgram(older)
+	s.refused("harbor validator restart --ledger provider", "lacks version")
+
+	// One that is installed after the restart is checked as its node starts.
+	link := filepath.Join(s.dir, "link")
+	s.nameProgram(link)
 	s.run("harbor validator restart --ledger provider")
+	repoint(t, link, older)
 	s.refused("harbor validator release", "lacks version")
 	require.NoFileExists(t, started)
 }

@@ -15,6 +15,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/home"
+	"harbor/internal/node"
 )
 
 const programTimeout = 10 * time.Second
@@ -95,13 +96,17 @@ func (p program) checkRules(ledger string, reached uint32) error {
 	return nil
 }
 
-// checkProgram returns what would keep a consumer's node that runs now from starting on an installation.
+// checkProgram returns what would keep a consumer's node that runs now from starting on an installation, or harm any other.
 func (s *supervisor) checkProgram(ctx context.Context, installed *installation, config *Config, l *ledger) error {
+	next, err := s.programFor(installed, config, l.genesis)
 	report := l.state().process.ask(ctx)
 	if report == nil || report.Ended || l.retired.Load() != nil {
-		return nil
+		// A program that is missing does no harm. An old one would, and its supervisor may be about to take over.
+		if next.Applications == nil {
+			return nil
+		}
+		return next.checkRules(l.genesis.Name, node.RulesReached(config.Node(s.Home, l.genesis).Dir))
 	}
-	next, err := s.programFor(installed, config, l.genesis)
 	if err == nil && next.Applications == nil {
 		next.Build, err = askBuild(ctx, s.Home, next.path)
 	}

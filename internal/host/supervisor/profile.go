@@ -21,7 +21,8 @@ func (s *supervisor) keepProfile() (*client.Profile, error) {
 	s.profiling.Lock()
 	defer s.profiling.Unlock()
 	profile, damage := s.Home.Profile()
-	if damage == nil && s.profile != nil && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
+	// Until the provider's node has run, the checkpoint that was read first may be the altered one.
+	if damage == nil && s.profile != nil && s.verified.Load() != nil && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
 		damage = fmt.Errorf("its checkpoint has other validators for provider block %d than it had", profile.Checkpoint.ProviderHeight)
 	}
 	if damage == nil {

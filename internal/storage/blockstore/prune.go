@@ -96,6 +96,7 @@ func (s *Store) Sweep(horizon uint64) (swept bool, err error) {
 	s.horizon = max(s.horizon, horizon)
 	if len(s.segments) > 0 && s.segments[0].last < s.floor {
 		pruned = s.segments[0]
+		s.rereadDamaged(pruned)
 	}
 	if len(s.thin) > 0 {
 		thin = s.thin[0]

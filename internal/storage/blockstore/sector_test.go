@@ -1,6 +1,7 @@
 package blockstore_test
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,8 +51,7 @@ func (f wornFile) WriteAt(data []byte, offset int64) (int, error) {
 func TestABadSectorAtASealedSegmentsEndIsMendedAndStopsNoPruning(t *testing.T) {
 	l := small(3*tinySegment + 1).ledger(t)
 	folder := l.stored(t)
-	all := names(t, folder)
-	name := all[slices.IndexFunc(all, func(name string) bool { return strings.HasSuffix(name, ".sealed") })]
+	name := firstSealed(t, folder)
 	size := int64(len(readFile(t, folder, name)))
 	for _, from := range []int64{size - 1, size / 2} {
 		store := open(t, &worn{folder.Clone(), name, from})
@@ -61,4 +61,34 @@ func TestABadSectorAtASealedSegmentsEndIsMendedAndStopsNoPruning(t *testing.T) {
 
 		require.NoError(t, prune(open(t, &worn{folder.Clone(), name, from}), l.last(), 0))
 	}
+}
+
+func TestASegmentThatCannotBeReadAtAllIsTriedAgain(t *testing.T) {
+	l := small(3*tinySegment + 1).ledger(t)
+	folder := l.stored(t)
+	failing := &worn{folder, firstSealed(t, folder), 0}
+	store := open(t, failing)
+	_, err := store.Header(1)
+	require.Error(t, err)
+	failing.from = math.MaxInt64
+	require.Equal(t, heights(1, l.last()), l.held(t, store))
+}
+
+func firstSealed(t *testing.T, folder disk.FS) string {
+	all := names(t, folder)
+	return all[slices.IndexFunc(all, func(name string) bool { return strings.HasSuffix(name, ".sealed") })]
+}
+
+func TestPruningKeepsTheCertificatesThatAPassingErrorHid(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	folder := l.stored(t)
+	failing := &worn{folder, firstSealed(t, folder), math.MaxInt64}
+	store := open(t, failing)
+	require.True(t, l.holds(t, store, 1))
+	failing.from = 0
+	_, err := store.Header(2)
+	require.Error(t, err)
+	failing.from = math.MaxInt64
+	require.NoError(t, prune(store, l.last(), 0))
+	require.Equal(t, heights(1, l.last()), l.certified(t, store))
 }

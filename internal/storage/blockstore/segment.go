@@ -166,10 +166,14 @@ func (seg *segment) load(file disk.File) error {
 	}
 	blocks := seg.last - seg.first + 1
 	if seg.sealed {
-		file = badSectorsAsDamage{file}
-		if seg.index, err = readIndex(file, uint64(size), blocks); !errors.Is(err, errDamaged) {
+		if seg.index, err = readIndex(badSectorsAsDamage{file}, uint64(size), blocks); !errors.Is(err, errDamaged) {
 			return err
 		}
+		// If its start fails too, the fault is not one sector's, and may pass.
+		if _, _, err := readHead(file, 0); errors.Is(err, syscall.EIO) {
+			return err
+		}
+		file = badSectorsAsDamage{file}
 	}
 	seg.index, seg.staged, err = scan(file, uint64(size), seg.first, blocks)
 	return err
@@ -185,6 +189,13 @@ func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {
 		err = errDamaged
 	}
 	return read, err
+}
+
+// rereadDamaged has a sealed segment's damage looked at again, since a read that failed once may not fail now.
+func (s *Store) rereadDamaged(seg *segment) {
+	if seg.sealed && seg.index != nil && !seg.index.isComplete() {
+		seg.index, s.loaded = nil, slices.DeleteFunc(s.loaded, func(other *segment) bool { return other == seg })
+	}
 }
 
 // touch notes the use of a sealed segment's index, and drops the least recently used. One that
