@@ -76,7 +76,7 @@ func (c *validatorChange) prepareKey(ctx context.Context, force bool) error {
 		return c.roll(ctx, supervisor.Control.RollForRotation)
 	}
 	if !force && !hasKey(keys, registered.Key) {
-		if err := c.checkAllGoOn(ctx); err != nil {
+		if err := c.checkAllGoOnWithout(ctx, c.host.Name); err != nil {
 			return fmt.Errorf("this home lacks the published key %v, and %w. A stopped ledger cannot take up a new key, so restore that one to %s; "+
 				"pass --force only if it is lost for good", registered.Key, err, c.host.Path("signing"))
 		}
@@ -97,8 +97,8 @@ func hasKey(keys []chain.PrivateKey, public chain.PublicKey) bool {
 	return slices.ContainsFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == public })
 }
 
-// checkAllGoOn waits for a new block on every ledger that is meant to make them.
-func (p *program) checkAllGoOn(ctx context.Context) error {
+// checkAllGoOnWithout waits until a quorum of the other validators has signed new blocks on every running ledger.
+func (p *program) checkAllGoOnWithout(ctx context.Context, validator string) error {
 	records, err := p.ledgerRecords(ctx)
 	if err != nil {
 		return err
@@ -119,20 +119,34 @@ func (p *program) checkAllGoOn(ctx context.Context) error {
 			continue
 		}
 		group.Go(func() error {
-			ledger, first := c.Open(record.Name, record.ID, record.Slot), uint64(0)
-			if poll(waiting, func() (bool, error) {
-				header, err := ledger.Newest(waiting)
-				if err == nil {
-					first = cmp.Or(first, header.Header.Height)
-				}
-				return err == nil && header.Header.Height > first, nil
-			}) != nil {
+			if awaitQuorumWithout(waiting, c.Open(record.Name, record.ID, record.Slot), validator) != nil {
 				return fmt.Errorf("%s is not seen to make blocks without it", record.Name)
 			}
 			return nil
 		})
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// awaitQuorumWithout gathers signers over several blocks, since the validator's old host may still sign each of them.
+func awaitQuorumWithout(ctx context.Context, ledger *client.Ledger, validator string) error {
+	first, signed := uint64(0), map[string]bool{}
+	return poll(ctx, func() (bool, error) {
+		header, unread := ledger.Newest(ctx)
+		if unread == nil {
+			first = cmp.Or(first, header.Header.Height)
+		}
+		var power uint64
+		isNew := unread == nil && header.Header.Height > first
+		if isNew {
+			for seat, member := range header.Signers.Members() {
+				if signed[member.Name] = signed[member.Name] || header.Certificate.Has(seat); signed[member.Name] && member.Name != validator {
+					power += member.Power
+				}
+			}
+		}
+		return isNew && header.Signers.IsQuorum(power), nil
+	})
 }
 
 // gatherKeys returns the home's signing keys, with any that only its nodes still held. It refuses if the

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,16 +37,32 @@ func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
 func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	hosts := found(t, "north", "south")
 	north := hosts[0]
-	running := north.start("harbor validator run")
+	north.start("harbor validator run")
 	hosts[1].start("harbor validator run")
 	north.awaitWork("")
 	north.run("harbor pay --ledger provider --from north --to north --amount 1")
-	require.NoError(t, running.stop(syscall.SIGTERM))
-	flipKey(t, north.home.Path("signing", "1.key"))
-	north.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
-	require.NoFileExists(t, north.home.Path("signing", "2.key"))
-	north.run("harbor validator rotate-key --prepare --force")
-	require.FileExists(t, north.home.Path("signing", "2.key"))
+
+	// The old host still signs, so blocks come.
+	spare := newShell(t)
+	spare.run("harbor network join " + filepath.Join(north.dir, "network.json"))
+	spare.run("harbor validator init north --address 127.0.0.1:1000 --api 127.0.0.1:1100")
+	spare.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
+	require.NoFileExists(t, spare.home.Path("signing", "2.key"))
+	spare.run("harbor validator rotate-key --prepare --force")
+	require.FileExists(t, spare.home.Path("signing", "2.key"))
+}
+
+func TestANodeStartsAfterALossThoughItsMarkerCannotBeWritten(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --set block_interval=200ms --detach")
+	s.awaitWork("v1")
+	s.run("harbor devnet down")
+	h := devnet.ValidatorHome(s.home, "v1")
+	require.NoError(t, os.RemoveAll(h.Path("data")))
+	// Unlike a folder's mode, this stops root too.
+	repoint(t, h.Path("signing", "ledger-1.ran"), filepath.Join(s.dir, "absent", "marker"))
+	s.run("harbor devnet up --detach")
+	s.awaitWork("v1")
 }
 
 func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
@@ -82,6 +97,7 @@ func TestALedgerThatIsNewerThanTheBackupCountsAsLostToo(t *testing.T) {
 	s.run("harbor devnet down")
 	h := devnet.ValidatorHome(s.home, "v1")
 	require.NoError(t, os.RemoveAll(h.Path("data")))
+	require.NoError(t, os.MkdirAll(h.Path("data", "1-quill"), 0o700))
 	require.NoError(t, os.Remove(h.Path("signing", "ledger-1.ran")))
 	s.run("harbor devnet up --detach")
 	s.awaitWork("v1")

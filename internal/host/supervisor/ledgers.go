@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +18,7 @@ import (
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
 	"harbor/internal/node"
+	"harbor/internal/storage/disk"
 )
 
 // A ledger is one that this validator runs.
@@ -144,12 +144,11 @@ func (s *supervisor) prepareStart(from program, config *Config, genesis *chain.G
 		}
 	}
 	// A backup from before a ledger's launch has no marker for it, though its node may have signed since.
-	if _, err := os.Stat(dir); err != nil && genesis.Ledger != chain.ProviderID {
+	if !disk.WasOpened(dir) && genesis.Ledger != chain.ProviderID {
 		providers := config.Node(s.Home, s.ledger(chain.ProviderID).genesis).Dir
 		if node.LostDataSince(providers, markerPath(s.Home, chain.ProviderID), genesis.ProviderHeight) {
-			if err := node.WriteMarker(markerPath(s.Home, genesis.Ledger)); err != nil {
-				return err
-			}
+			// Keys may be on a read-only volume. The node then says that it cannot notice a loss.
+			_ = node.WriteMarker(markerPath(s.Home, genesis.Ledger))
 		}
 	}
 	return s.rewriteGenesis(genesis)

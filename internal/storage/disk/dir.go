@@ -126,3 +126,9 @@ func (f file) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// WasOpened reports whether a folder has been opened since it was made or emptied.
+func WasOpened(path string) bool {
+	_, err := os.Stat(filepath.Join(path, lockName))
+	return err == nil
+}
