@@ -8,6 +8,6 @@ Suspected from reading by an independent tester (a model), in the area of storag
 
 **Fix.** While a sealed segment is loaded, `EIO` counts as damage, in the index and in the scan, since one sector can hold both the index and the last blocks. What lies before it is served, and the rest is fetched and written over the sector. An open segment still stops the start, because it may hold a vote.
 
-**Cost.** A passing `EIO` can make a node fetch blocks that it had. Nothing is written over until a peer has sent the block.
+**Cost.** A passing `EIO` can make a node fetch blocks that it had. Nothing is written over until a peer has sent the block. That was too hopeful: see [what it broke](bug-passing-read-error-loses-headers.md).
 
 **Test.** `TestABadSectorAtASealedSegmentsEndIsMendedAndStopsNoPruning`. Its first two versions failed with the fix too, by their own fault: their sector did not heal when written, and then did not follow the file through its rename.

@@ -1,0 +1,13 @@
+# Two failed reads made a pruning node delete headers and certificates
+
+Found by an independent tester (a model), who was asked to break the newest fixes to a validator's host.
+
+**How it showed.** A network's only validator started while reads of one sealed segment failed for three seconds. Minutes later, on a sound disk, it pruned that segment and kept none of its 512 headers. Without pruning, the same reads hid the blocks until a restart.
+
+**Cause.** It was a regression of [the fix for bad sectors](bug-bad-sector-hides-segment.md), whose entry had guessed that a passing error costs only a fetch. Both the index and the scan's first read failed, which made an index without blocks. That stayed in memory, and pruning kept what it listed.
+
+**Fix.** If the file's start cannot be read either, the read fails and nothing is remembered. And pruning reads an incomplete segment's index afresh before it deletes the file. That also mends an older loss, of the one certificate whose read had once failed.
+
+**What is left.** A block whose own read failed once stays absent until a peer sends it or the node restarts.
+
+**Tests.** `TestASegmentThatCannotBeReadAtAllIsTriedAgain` and `TestPruningKeepsTheCertificatesThatAPassingErrorHid`.
