@@ -6,8 +6,8 @@ Found by an independent tester (a model), who was asked to break the newest fixe
 
 **Cause.** It was a regression of [the fix for bad sectors](bug-bad-sector-hides-segment.md), whose entry had guessed that a passing error costs only a fetch. Both the index and the scan's first read failed, which made an index without blocks. That stayed in memory, and pruning kept what it listed.
 
-**Fix.** If the file's start cannot be read either, the read fails and nothing is remembered. And pruning reads an incomplete segment's index afresh before it deletes the file. That also mends an older loss, of the one certificate whose read had once failed.
+**Fix.** If neither end of the file can be read, the read fails and nothing is taken for lost. The first form of that covered only the index, and the script without pruning still failed: a block's own failed read hid it too, as in 0.2.0. And pruning reads an incomplete segment's index afresh before it deletes the file. That also mends an older loss, of the one certificate whose read had once failed.
 
-**What is left.** A block whose own read failed once stays absent until a peer sends it or the node restarts.
+**What is left.** A block whose read failed once, in a file that was otherwise readable, stays absent until a peer sends it or the node restarts.
 
 **Tests.** `TestASegmentThatCannotBeReadAtAllIsTriedAgain` and `TestPruningKeepsTheCertificatesThatAPassingErrorHid`.

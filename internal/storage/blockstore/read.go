@@ -133,6 +133,9 @@ func (s *Store) entryIn(segments []*segment, height uint64) (*segment, *entry, e
 // lose forgets a frame that could not be read, be it the block's or its set's, unless it has been
 // replaced meanwhile. A sector that fails needs the same repair as one that lies.
 func (r *reading) lose(lost frame, cause error) error {
+	if err := checkReadable(r.file); err != nil {
+		return fmt.Errorf("cannot read block %d: %w", r.height, err)
+	}
 	s := r.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -68,10 +68,14 @@ func TestASegmentThatCannotBeReadAtAllIsTriedAgain(t *testing.T) {
 	folder := l.stored(t)
 	failing := &worn{folder, firstSealed(t, folder), 0}
 	store := open(t, failing)
-	_, err := store.Header(1)
-	require.Error(t, err)
-	failing.from = math.MaxInt64
-	require.Equal(t, heights(1, l.last()), l.held(t, store))
+	// The second fault meets an index that is in memory.
+	for range 2 {
+		failing.from = 0
+		_, err := store.Record(1)
+		require.Error(t, err)
+		failing.from = math.MaxInt64
+		require.Equal(t, heights(1, l.last()), l.held(t, store))
+	}
 }
 
 func firstSealed(t *testing.T, folder disk.FS) string {
@@ -85,7 +89,7 @@ func TestPruningKeepsTheCertificatesThatAPassingErrorHid(t *testing.T) {
 	failing := &worn{folder, firstSealed(t, folder), math.MaxInt64}
 	store := open(t, failing)
 	require.True(t, l.holds(t, store, 1))
-	failing.from = 0
+	failing.from = 1
 	_, err := store.Header(2)
 	require.Error(t, err)
 	failing.from = math.MaxInt64

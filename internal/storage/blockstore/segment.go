@@ -169,13 +169,26 @@ func (seg *segment) load(file disk.File) error {
 		if seg.index, err = readIndex(badSectorsAsDamage{file}, uint64(size), blocks); !errors.Is(err, errDamaged) {
 			return err
 		}
-		// If its start fails too, the fault is not one sector's, and may pass.
-		if _, _, err := readHead(file, 0); errors.Is(err, syscall.EIO) {
+		if err := checkReadable(file); err != nil {
 			return err
 		}
 		file = badSectorsAsDamage{file}
 	}
 	seg.index, seg.staged, err = scan(file, uint64(size), seg.first, blocks)
+	return err
+}
+
+// checkReadable fails if neither end of a file can be read. That is not one sector's fault, and may pass, so nothing is to be taken for lost.
+func checkReadable(file disk.File) error {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	for _, offset := range []int64{0, max(size-1, 0)} {
+		if _, err = file.ReadAt(make([]byte, 1), offset); !errors.Is(err, syscall.EIO) {
+			return nil
+		}
+	}
 	return err
 }
 
