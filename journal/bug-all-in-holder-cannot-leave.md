@@ -19,6 +19,8 @@ Its payout then pays for whatever else it wants to do, such as a claim. Three th
 - A block holds it only if it succeeds.
 - A pool takes one such transaction of a sender at a time.
 
+That missed [one that follows a failed transaction](bug-free-undelegations-slow-everyone.md).
+
 | Other rule | Why not |
 | --- | --- |
 | No fee for any undelegation of a sender that cannot pay | One can fail or take one unit, so a holder could fill blocks for nothing |
