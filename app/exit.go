@@ -15,8 +15,9 @@ const (
 	ExitRoom = 32_768
 	// ownRoom is kept beyond those for what Harbor's own rules send, so that no flood holds up the fees.
 	ownRoom = 64
-	// reservedRoom lies beyond ExitRoom from version 4, and is shared equally among the destinations.
-	reservedRoom = 8192
+	// From version 4 a reserve lies beyond the room, and is shared equally among the destinations. A consumer's is as
+	// large as its room, since a part must last for as long as a full queue takes to drain.
+	consumerReserve, providerReserve = ExitRoom, 8192
 )
 
 // A transfer that comes back has used the way in as well, so for the rest of a period it weighs on its
@@ -53,37 +54,39 @@ func (v *View) returnPeriod() uint32 { return 1 + uint32(chain.Duration(v.Time)/
 // With many of both it could take all. So from version 4 of the rules an id that is unlikely to be a ledger's
 // counts as the destination of all that wait, and each of the others has a reserve.
 func (c *Context) hasExit(port *Port, from chain.Address, destination chain.LedgerID) bool {
-	waiting, room, reserves := port.Sent-port.Confirmed, uint64(ExitRoom), uint64(0)
+	waiting, room, reserves := port.Sent-port.Confirmed, uint64(ExitRoom), uint64(consumerReserve)
 	if c.Rules < chain.FairRules {
 		room = MaxWaiting
 	} else if c.Ledger == chain.ProviderID {
 		// Its own are confirmed within their block.
-		room /= 3
+		room, reserves = room/3, providerReserve
 	}
-	if c.Rules >= chain.StrictRules {
-		reserves = reservedRoom
+	if c.Rules < chain.StrictRules {
+		reserves = 0
 	}
 	if c.namespace != Namespace {
 		return waiting < room+reserves+ownRoom
 	}
-	own := c.loadOf(from, destination, room)
+	ofSender, ofDestination := c.loadOf(from, destination, room)
+	own := ofSender + ofDestination
 	if c.isBeyondReach(destination) {
 		return waiting+max(waiting, own) < room
 	}
-	return waiting+own < room || reserves > 0 && own < reserves/(c.reach()+1)
+	return waiting+own < room || reserves > 0 && max(ofSender, ofDestination) < reserves/(c.reach()+1)
 }
 
 // loadOf adds up what weighs on a sender and on a destination, with no term over a limit.
-func (c *Context) loadOf(from chain.Address, destination chain.LedgerID, limit uint64) (sum uint64) {
+func (c *Context) loadOf(from chain.Address, destination chain.LedgerID, limit uint64) (ofSender, ofDestination uint64) {
+	var sums [2]uint64
 	if bank := c.View.bank(); c.Rules >= chain.FairRules {
 		for _, period := range [...]uint32{0, c.returnPeriod()} {
-			for _, p := range partiesTo(from, destination, period) {
+			for i, p := range partiesTo(from, destination, period) {
 				load, _ := loads.Get(bank, p)
-				sum += min(load, limit)
+				sums[i] += min(load, limit)
 			}
 		}
 	}
-	return sum
+	return sums[0], sums[1]
 }
 
 func addLoad(bank *Context, p party, weight uint64) {

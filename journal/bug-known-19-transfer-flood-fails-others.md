@@ -9,7 +9,7 @@ Known from reading, and shown on real processes by an independent tester (a mode
 **Fix** (rules 4, `app/exit.go` and `app/reach.go`). Ids are given out in order, so a ledger keeps one number: the newest launch that it has heard of. Its *reach* is 32 past that, or past its own id.
 
 - A transfer beyond the reach counts all that wait as its destination's. So a flood to such ids stops at half of the room. This needs no record of how a transfer was counted.
-- Each id within the reach has an equal part of 8,192 further places. A transfer that the sum refuses still goes if the load of its sender and its destination is below that part: 240 on a new network's first consumer.
+- Each id within the reach has an equal part of 8,192 further places. A transfer that the sum refuses still goes if the load of its sender and its destination is below that part: 240 on a new network's first consumer. That was too little, and [has grown](bug-spared-destination-still-fails.md).
 
 **A wrong guess.** The report suggested the first rule alone. But a crowd that floods one destination after another takes half of what is left each time, and 15 ids leave no place. A network with 12 consumers has nearly that many real ones.
 

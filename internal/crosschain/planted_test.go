@@ -50,7 +50,7 @@ var faultsWithTests = []struct {
 	{fault{"a full provider returns fees", "internal/ledger/arrivals.go", "b.Ledger == chain.ProviderID && t.To == chain.FeePool", "false"}, inProvider, "TestAProviderThatIsFull"},
 	{fault{"dust makes every claim fail", inProvider + "rewards/holder.go", "len(rewards) > AssetsPerClaim {", "false {"}, inProvider, "TestDustInManyCurrencies"},
 	{fault{"a packet takes 512 transfers", inTransfer + "batch.go", "limit{4096, 480 << 10,", "limit{512, 480 << 10,"}, inTransfer, "TestEveryLedgerCarries"},
-	{fault{"one account chokes the exit", "app/exit.go", "sum += min(load, limit)", "sum += min(load, 0)"}, inTransfer, "TestAFloodFailsForItsSenders"},
+	{fault{"one account chokes the exit", "app/exit.go", "sums[i] += min(load, limit)", "sums[i] += min(load, 0)"}, inTransfer, "TestAFloodFailsForItsSenders"},
 	{fault{"a waiting transfer is forgotten", inTransfer + "locate.go", "case s.Provider.Queued && ", "case false && "}, inTransfer, "TestAWaitingTransferIsInFlight"},
 	{fault{"a node that has restarted exports nothing", "internal/node/server/files.go", "\t\thead, version := s.node.PinLast()\n",
 		"\t\thead, version, err := s.node.Pin()\n\t\tif err != nil {\n\t\t\treturn err\n\t\t}\n"}, "client", "TestADeadLedgerIsExported"},
