@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
@@ -38,16 +39,16 @@ func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error 
 		return err
 	}
 	// Holders who left during the window pay too. A long one may have begun with stake that is no longer liable.
-	if first := max(onset(report), history.Cutoff(q.c)); first < report.ProviderHeight && o.charge(first) == nil {
+	if first := max(onset(q.c, report), history.Cutoff(q.c)); first < report.ProviderHeight && o.charge(first) == nil {
 		return nil
 	}
 	return err
 }
 
-// onset returns the P a tenth of the way through a window. A stray miss can open one long before the outage, but
+// onset returns the P a tenth of the way through a window, without its pauses. A stray miss can open one long before the outage, but
 // under 5% of it is attended, so by then the validator has missed more of its blocks than it has signed.
-func onset(report *chain.Downtime) uint64 {
-	return report.FirstProviderHeight + (report.ProviderHeight-report.FirstProviderHeight)/10
+func onset(c *app.Context, report *chain.Downtime) uint64 {
+	return history.PartWay(c, report.Validator, report.FirstProviderHeight, report.ProviderHeight, 10)
 }
 
 // An outage is a window of downtime that ended at a height of its scene.

@@ -56,7 +56,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	if elected, err := elect(stake, listed, settings.MaxValidators); err != nil || elected.Hash() != listed.Hash() {
 		return nil, nil, &Violation{Stake, r.genesis.Name, 0, "the genesis's set is not the top of the first state's stake"}
 	}
-	t := &timeline{moments: []moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings}}, consumers: map[chain.LedgerID]*consumer{}}
+	t := &timeline{moments: []moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings, 0}}, consumers: map[chain.LedgerID]*consumer{}}
 	for _, l := range launches {
 		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}}
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"harbor/chain"
+	"harbor/internal/lab/stakemodel"
 )
 
 // A term is the provider heights from one unjailing up to the next. Under version 4 of the rules its outages
@@ -43,7 +44,10 @@ func (in *inbox) offerDowntime(b *block, ledger chain.LedgerID, report *chain.Do
 		}
 	}
 	offer(report.ProviderHeight)
-	onset := (9*report.FirstProviderHeight + report.ProviderHeight) / 10
+	seating := stakemodel.Seating(func(height uint64) (*chain.Set, uint32) {
+		return in.timeline.moments[height].set, in.timeline.moments[height].rules
+	})
+	onset := seating.Tenth(report.Validator, report.FirstProviderHeight, report.ProviderHeight, b.Height-1)
 	for first := max(onset, in.book.horizon); b.rules >= chain.StrictRules && first < report.ProviderHeight; first++ {
 		isLast := !in.mayHaveLapsed(b, first)
 		binding = binding && isLast

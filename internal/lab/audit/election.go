@@ -37,7 +37,7 @@ func (e *election) check(b *block) error {
 	case b.Log == before.log:
 		return errors.New("the set changed and no update tells the consumers")
 	}
-	e.timeline.moments = append(e.timeline.moments, moment{b.hash, b.Time, b.Log, set, e.assembly.settings})
+	e.timeline.moments = append(e.timeline.moments, moment{b.hash, b.Time, b.Log, set, e.assembly.settings, b.rules})
 	return nil
 }
 

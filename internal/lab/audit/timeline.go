@@ -14,6 +14,8 @@ type moment struct {
 	// set is made from the stake after the block, and settings are those in force after it.
 	set      *chain.Set
 	settings *chain.Settings
+	// rules is the version that the block ran under.
+	rules uint32
 }
 
 // A timeline is what the audit of the provider leaves for that of the consumers.

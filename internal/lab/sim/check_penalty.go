@@ -86,7 +86,7 @@ func (p *evidenceCheck) openingOf(name string, b *block) (first uint64) {
 	})
 	for _, opening := range openings {
 		first = opening - 1
-		if slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Onset(first, b.Header.Height-2))}) {
+		if slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Onset(name, first, b.Header.Height-2))}) {
 			break
 		}
 	}

@@ -14,12 +14,15 @@ type term struct {
 }
 
 // Onset returns the lowest provider height that a new report charges, by the P of its window's first block and of its last.
-func (m *Model) Onset(first, last uint64) uint64 { return max((9*first+last)/10, m.cutoff) }
+func (m *Model) Onset(validator string, first, last uint64) uint64 {
+	seating := Seating(func(height uint64) (*chain.Set, uint32) { return m.past[height].set, m.past[height].rules })
+	return max(seating.Tenth(validator, first, last, m.height()-1), m.cutoff)
+}
 
 // ConvictOfDowntime takes a true report of a window, by the P of its first block and of its last.
 func (m *Model) ConvictOfDowntime(validator string, first, last uint64) {
 	heights := []uint64{last}
-	if since := m.Onset(first, last); m.rules >= chain.StrictRules && since < last {
+	if since := m.Onset(validator, first, last); m.rules >= chain.StrictRules && since < last {
 		if _, seated := m.past[since].set.ByName(validator); seated {
 			heights = append(heights, since)
 		}
