@@ -14,8 +14,8 @@ func TestAPauseDoesNotMoveTheStartOfAnOutage(t *testing.T) {
 		leavesAt, pausedAt, pause chain.Duration
 		loses                     uint64
 	}{
-		"a long pause after she left":   {leavesAt: 40, pausedAt: 50, pause: 500, loses: 20},
-		"she left in the first tenth":   {leavesAt: 2, pausedAt: 50, pause: 500},
+		"a long pause after she left":   {leavesAt: 15, pausedAt: 17, pause: 120, loses: 20},
+		"she left in the first tenth":   {leavesAt: 2, pausedAt: 17, pause: 120},
 		"a short pause before she left": {leavesAt: 5, pausedAt: 2, pause: 10},
 	} {
 		for _, scene := range []string{"provider", "quill"} {
