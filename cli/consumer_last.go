@@ -136,14 +136,6 @@ func ownNodesClaim(ctx context.Context, ledger *client.Ledger, h home.Home, conf
 	return claimedHeight(status)
 }
 
-// nodesEndAt reports whether over two thirds of a ledger's nodes stand at a height, and know of no later one.
-// A single copy, among silent nodes, may be of any age.
-func nodesEndAt(ctx context.Context, ledger *client.Ledger, height uint64) bool {
-	answers, asked := ledger.Survey(ctx)
-	level := slices.DeleteFunc(answers, func(s *client.Status) bool { return s.Height != height || claimedHeight(s) > height })
-	return 3*len(level) > 2*asked
-}
-
 func throughScratchFile(ledger *client.Ledger, fetch func(path string) (*chain.Header, error)) (last *lastState, _ error) {
 	err := withScratchFile(func(path string) error {
 		header, err := fetch(path)

@@ -35,8 +35,8 @@ func withScratchFile(use func(path string) error) error {
 type export struct {
 	File       string     `json:"file"`
 	FirstState chain.Hash `json:"first_state"`
-	// Final means that the ledger is retired, that no later block of it is known, and that over two thirds of its
-	// nodes end at this one. The file's height is what binds a successor.
+	// Final means that the ledger is retired, that no later block of it is known, and that a quorum of its
+	// validators has closed it at this one. The file's height is what binds a successor.
 	Final bool `json:"final"`
 	reading
 	// network is known only of a file that has been read.
@@ -88,7 +88,7 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		var reached uint64
 		if retired {
 			reached = leastEnd(ctx, ledger, &record, p.Home, config, last.header)
-			e.Final = e.Height >= reached && nodesEndAt(ctx, ledger, e.Height)
+			e.Final = e.Height >= reached && ledger.ClosedUnverified(ctx, last.header)
 		}
 		if err := writeExport(e.File, successor, exportNote{ledger.Domain(), e.Height}); err != nil {
 			return err

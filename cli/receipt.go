@@ -39,7 +39,7 @@ func (p *program) verifyReceipt(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.VerifyReceipt(ctx, receipt); err != nil {
+	if err := c.VerifyReceiptAnew(ctx, receipt); err != nil {
 		return fmt.Errorf("%w; do not rely on it, and see `harbor tx show`", err)
 	}
 	return p.Print(struct {

@@ -45,10 +45,14 @@ func (c *Client) LedgerByID(ctx context.Context, id chain.LedgerID) (*Ledger, er
 	if id == chain.ProviderID {
 		return c.provider, nil
 	}
-	for name, known := range c.Profile().Ledgers {
+	profile := c.Profile()
+	for name, known := range profile.Ledgers {
 		if known.ID == id {
 			return c.Open(name, id, known.Slot), nil
 		}
+	}
+	if former, remembered := profile.Former[id]; remembered {
+		return c.Open(former.Name, id, former.Slot), nil
 	}
 	if c.options.Node != "" {
 		if genesis, err := c.newLedger("", Known{ID: id}, []string{c.options.Node}).Genesis(ctx); err == nil {

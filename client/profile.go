@@ -30,6 +30,8 @@ type Profile struct {
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.
 	Ledgers map[string]Known `json:"ledgers,omitempty"`
+	// Former, by id, are the ledgers whose names have passed to later ones. Their receipts still bear those names.
+	Former map[chain.LedgerID]Former `json:"former_ledgers,omitempty"`
 	// ProvenBlocks are the hashes of receipts' blocks that took nodes to prove, since their validators have been
 	// replaced. With them those receipts verify offline. The newest proof is last.
 	ProvenBlocks []chain.Hash `json:"proven_blocks,omitempty"`
@@ -48,6 +50,12 @@ type Known struct {
 	Time   chain.Time `json:"time,omitzero"`
 	// Currency is the ledger's own asset, or zero if the profile has not learned it.
 	Currency chain.Asset `json:"currency,omitempty"`
+}
+
+// Former is what a profile remembers of a ledger whose name has passed on.
+type Former struct {
+	Name string `json:"name"`
+	Slot uint8  `json:"slot"`
 }
 
 // Check refuses a profile that a client could not start from.
@@ -83,6 +91,9 @@ func (p *Profile) Merge(other Profile) {
 	for name, known := range other.Ledgers {
 		p.learn(name, known)
 	}
+	for id, former := range other.Former {
+		p.learnFormer(id, former)
+	}
 	p.learnBlocks(other.ProvenBlocks...)
 }
 
@@ -114,9 +125,15 @@ func (p *Profile) Follow(published []string) {
 	}
 }
 
-// learn keeps the newest ledger of a name, which has the highest id, and reports any change.
+// learn gives a name to its newest ledger, which has the highest id, and reports any change.
 func (p *Profile) learn(name string, news Known) bool {
 	old, had := p.Ledgers[name]
+	switch {
+	case had && news.ID < old.ID:
+		return p.learnFormer(news.ID, Former{name, news.Slot})
+	case had && news.ID > old.ID:
+		p.learnFormer(old.ID, Former{name, old.Slot})
+	}
 	var currency chain.Asset
 	if news.ID == old.ID {
 		currency = cmp.Or(old.Currency, news.Currency)
@@ -134,9 +151,20 @@ func (p *Profile) learn(name string, news Known) bool {
 	return true
 }
 
+func (p *Profile) learnFormer(id chain.LedgerID, former Former) bool {
+	if p.Former[id] == former {
+		return false
+	}
+	if p.Former == nil {
+		p.Former = map[chain.LedgerID]Former{}
+	}
+	p.Former[id] = former
+	return true
+}
+
 func (p *Profile) clone() Profile {
 	clone := *p
-	clone.Ledgers = maps.Clone(p.Ledgers)
+	clone.Ledgers, clone.Former = maps.Clone(p.Ledgers), maps.Clone(p.Former)
 	return clone
 }
 

@@ -44,6 +44,8 @@ type retirement struct {
 	asOf chain.Time
 	// successor is nil unless one is proven.
 	successor *provider.Handover
+	// reached is the height of the newest block that the provider has read.
+	reached uint64
 	// closed means that no block can follow the newest that was searched.
 	closed bool
 }
@@ -60,7 +62,7 @@ func (l *Ledger) retirement(ctx context.Context) *retirement {
 	if err != nil || answer.Value.State != provider.StateRetired {
 		return nil
 	}
-	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time}
+	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time, reached: answer.Value.ReportedHeight}
 }
 
 // isLive reports whether a recent block has been seen.
@@ -93,7 +95,7 @@ func (l *Ledger) settleRetired(ctx context.Context, r *retirement, ids []chain.T
 		_, isSettled := settled[id]
 		return !isSettled && id.Expiry() < r.asOf
 	}
-	if r.closed = unread == nil && slices.ContainsFunc(ids, awaitsClosing) && l.isClosedAt(ctx, newest); r.closed {
+	if r.closed = unread == nil && r.Searched >= r.reached && slices.ContainsFunc(ids, awaitsClosing) && l.isClosedAt(ctx, newest); r.closed {
 		return r.decide(ids, newest, found, nil)
 	}
 	return settled, err

@@ -153,6 +153,7 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 
 	sh.vote("consumer retire tessel")
 	sh.await("it is retired", func() bool { return sh.status("tessel")["state"] == "retired" })
+	sh.await("its nodes have closed it", func() bool { return sh.json("consumer export tessel --out", path)["final"] == true })
 	require.Subset(t, sh.json("consumer export tessel --out", path), object{"final": true, "first_state": early["first_state"]})
 
 	sh.refuse("consumer export", "consumer launch tessel --app items --from alice --state", sh.file("alice,1"))

@@ -27,6 +27,13 @@ func (n *Node) findLoss() (*engine.Loss, error) {
 		return nil, nil
 	}
 	_, err := os.Stat(marker)
+	if errors.Is(err, fs.ErrNotExist) && n.isRetired() && !HoldsData(n.config.Dir) {
+		// No node is new to a ledger that has ended, so its marker may have gone with its data.
+		if err := WriteMarker(marker); err != nil {
+			n.config.Log.Warn("the next start will take this node's data for whole", "cause", err)
+		}
+		err = nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		// Keys may be on a read-only volume, and a full disk must not keep a node from pruning.
 		if err := n.writeMarkers(); err != nil {
@@ -47,6 +54,24 @@ func (n *Node) findLoss() (*engine.Loss, error) {
 			}
 		}, func() {})
 	}}, nil
+}
+
+// HoldsData reports whether a node's folder, which need not exist, has more than its lock and marks.
+func HoldsData(dir string) bool {
+	entries, _ := os.ReadDir(dir) // A folder that cannot be read stops its node.
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		info, err := entry.Info()
+		return err == nil && !info.IsDir() && info.Size() > 0
+	})
+}
+
+// RanUnmarked reports whether the node of a folder and a marker has only run under a release that wrote no markers.
+func RanUnmarked(dir, marker string) bool {
+	// In this order, since a node that starts meanwhile writes its marks before any data.
+	hasRun := HoldsData(dir)
+	_, notWhole := os.Stat(filepath.Join(dir, wholeFile))
+	_, noMarker := os.Stat(marker)
+	return hasRun && notWhole != nil && noMarker != nil
 }
 
 // LostDataSince reports whether the node of a folder and a marker has lost its data, and had not got over that before a height.

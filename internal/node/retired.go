@@ -29,10 +29,11 @@ func (n *Node) Retire(r *Retirement) {
 	}
 }
 
-// mayClose reports whether the ledger is retired, and this validator's node will know that at every later start.
+// mayClose reports whether the ledger is retired, this validator's node lacks no block that is known to exist, and it
+// will know of the retirement at every later start.
 func (n *Node) mayClose() bool {
 	r := n.retirement.Load()
-	if r == nil || len(n.config.Keys) == 0 {
+	if r == nil || len(n.config.Keys) == 0 || !n.isReadable() {
 		return false
 	}
 	if !r.noted.Load() && os.WriteFile(filepath.Join(n.config.Dir, closedFile), nil, 0o600) == nil && disk.SyncDir(n.config.Dir) == nil {

@@ -56,6 +56,9 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	if err != nil {
 		return config, err
 	}
+	if err := markEarlierRuns(s.Home, own); err != nil {
+		config.Log.Warn("data that was lost before the upgrade may go unnoticed", "cause", err)
+	}
 	config.Validator, config.Marker = own.Name, markerPath(s.Home, genesis.Ledger)
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)

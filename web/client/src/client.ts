@@ -26,6 +26,8 @@ export interface Profile {
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */
   ledgers?: Record<string, Place & Seen & { currency?: number }>;
+  /** By id, the ledgers whose names have passed to later ones. */
+  former_ledgers?: Record<string, { name: string; slot: number }>;
   /** The hashes of receipts' blocks that took nodes to prove. With them those receipts verify offline. */
   proven_blocks?: readonly string[];
 }
@@ -68,6 +70,9 @@ export class Client {
     const source = this.#sourceOf(providerName, { id: 0, slot: 0 }, provider);
     this.#lineage = new Lineage(source, (id, signal) => this.#entryOf(id, { signal }));
     this.#provider = this.#remember(source).ledger;
+    for (const [id, { name, slot }] of Object.entries(profile.former_ledgers ?? {})) {
+      this.#remember(this.#sourceOf(name, { id: Number(id), slot }));
+    }
     for (const [name, known] of Object.entries(consumers)) this.#remember(this.#sourceOf(name, known, known));
   }
 
@@ -83,7 +88,11 @@ export class Client {
     });
     const { checkpoint, provenBlocks } = this.#trust;
     const proven = provenBlocks.length > 0 && { proven_blocks: provenBlocks };
-    return { ...this.#profile, checkpoint, ledgers: Object.fromEntries(ledgers), ...proven };
+    const passed = entries
+      .filter(({ id, name }) => entries.some((later) => later.name === name && later.id > id))
+      .map(({ id, name, slot }) => [id, { name, slot }]);
+    const former = passed.length > 0 && { former_ledgers: Object.fromEntries(passed) };
+    return { ...this.#profile, checkpoint, ledgers: Object.fromEntries(ledgers), ...former, ...proven };
   }
 
   /**

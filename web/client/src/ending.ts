@@ -77,5 +77,6 @@ export async function findEnd(source: Source, lineage: Lineage, signal?: AbortSi
   const relatives = await briefly((brief) => lineage.relativesOf(source, brief), signal);
   if (relatives?.takeover?.lastHeight !== undefined) return relatives.takeover.lastHeight;
   const { header } = await newestOf(source, signal);
-  return (await isClosedAt(source, header, signal)) ? header.height : undefined;
+  const isLast = (await isClosedAt(source, header, signal)) && !(await isFollowed(source, header, signal));
+  return isLast ? header.height : undefined;
 }

@@ -3,8 +3,16 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema } from "../src/api.js";
+import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema, shiftPort } from "../src/api.js";
+import { Writer } from "../src/chain/codec.js";
+import { digestOf } from "../src/chain/hash.js";
+import { hashHeader } from "../src/chain/header.js";
+import { findEnd } from "../src/ending.js";
+import { History } from "../src/history.js";
 import { Client, ExpiredError, Key, type Profile, pay, type Transaction } from "../src/index.js";
+import { Lineage } from "../src/lineage.js";
+import { Nodes } from "../src/nodes.js";
+import { Trust } from "../src/trust.js";
 import { Devnet, eventually } from "./devnet.js";
 import { answer } from "./stubs.js";
 
@@ -75,6 +83,44 @@ test("events do not end early where the last blocks cannot be had, and a certifi
     for await (const page of tessel.events({ after: `${last - 2}:0@2` })) assert.ok(page.cursor);
   };
   await assert.rejects(readAll, new RegExp(`lacks block ${last}`));
+});
+
+test("closings at a block that another is certified to follow prove no end", async () => {
+  const tessel = await new Client(profile).ledger(2);
+  const { height: last } = (await tessel.header()).header;
+  const early = (await tessel.header(last - 1)).header;
+  const digest = digestOf("closing", new Writer().hash(early.network).uint(2).hash(hashHeader(early)).finish());
+  const tesselPorts = new Set(profile.providers.map((url) => String(Number(new URL(url).port) + 2)));
+  const endWhere = (showsLast: boolean) => {
+    const closingEarly: typeof fetch = async (url, init) => {
+      if (!tesselPorts.has(new URL(String(url)).port)) return fetch(url, init);
+      if (String(url).endsWith("/GetHeader")) {
+        const request = fromBinary(GetHeaderRequestSchema, init?.body as Uint8Array);
+        if (!request.height || !showsLast) request.height = BigInt(last - 1);
+        return fetch(url, { ...init, body: toBinary(GetHeaderRequestSchema, request) });
+      }
+      const response = await fetch(url, init);
+      if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
+      const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await response.arrayBuffer()));
+      const { node = assert.fail("the status names no node") } = status;
+      node.closing = new Key(devnet.read("devnet", node.validator, "signing", "1.key")).sign(digest);
+      return answer(toBinary(GetStatusResponseSchema, status));
+    };
+    const nodesAt = (slot: number) =>
+      new Nodes(
+        `slot ${slot}`,
+        profile.providers.flatMap((url) => shiftPort(url, slot) ?? []),
+        { fetch: closingEarly },
+      );
+    const trust = new Trust(profile.checkpoint, 0, nodesAt(0));
+    const sourceOf = (id: number) => {
+      const history = new History({ network: profile.network, ledger_id: id }, trust);
+      return { id, name: `ledger ${id}`, nodes: nodesAt(id), history };
+    };
+    return findEnd(sourceOf(2), new Lineage(sourceOf(0), async (id) => sourceOf(id)));
+  };
+  assert.equal(await endWhere(false), last - 1);
+  assert.equal(await endWhere(true), undefined);
 });
 
 test("a successor decides them with no such signature", async () => {

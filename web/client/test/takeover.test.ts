@@ -7,6 +7,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { connect, GetHeaderRequestSchema, type QueryResponse, QueryResponseSchema, shiftPort } from "../src/api.js";
 import { Writer } from "../src/chain/codec.js";
 import { type Entry, provenEntries } from "../src/chain/state.js";
+import { History } from "../src/history.js";
 import {
   Client,
   type EventOptions,
@@ -19,13 +20,16 @@ import {
   transferOf,
   UnreachableError,
 } from "../src/index.js";
+import { Lineage } from "../src/lineage.js";
+import { Nodes } from "../src/nodes.js";
+import { Trust } from "../src/trust.js";
 import { Devnet, eventually } from "./devnet.js";
 import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
 const account = Key.generate().address;
 const deposit = (amount: number) =>
-  devnet.run(`harbor pay --ledger tessel --from alice --to ${account} --amount ${amount} --memo m${amount}`);
+  devnet.run<Receipt>(`harbor pay --ledger tessel --from alice --to ${account} --amount ${amount} --memo m${amount}`);
 let profile: Profile;
 let followed: PlacedEvent[];
 let readDuringLaunch: unknown;
@@ -33,6 +37,7 @@ let readDuringLaunch: unknown;
 let renewedMs: number;
 /** A true proof of the retired ledger's lineage, from when it had no successor. */
 let beforeTakeover: QueryResponse;
+let firstPayment: Receipt;
 let early: Transfer;
 let late: Transfer;
 
@@ -52,9 +57,9 @@ async function read(ledger: Ledger, options: EventOptions = {}): Promise<PlacedE
   return events;
 }
 
-/** Returns a client to which some nodes of the provider give a false lineage. */
-function misled(liars: readonly string[], lie: object): Client {
-  const misleading: typeof fetch = async (url, init) => {
+/** Returns a fetch through which some nodes of the provider give a false lineage. */
+function misleading(liars: readonly string[], lie: object): typeof fetch {
+  return async (url, init) => {
     const response = await fetch(url, init);
     if (!String(url).endsWith("/Query") || !liars.includes(new URL(String(url)).origin) || !response.ok)
       return response;
@@ -63,13 +68,14 @@ function misled(liars: readonly string[], lie: object): Client {
       answer.answerJson = JSON.stringify({ ...JSON.parse(answer.answerJson), ...lie });
     return new Response(toBinary(QueryResponseSchema, answer), { headers: { "Content-Type": "application/proto" } });
   };
-  return new Client(profile, { fetch: misleading });
 }
+
+const misled = (liars: readonly string[], lie: object) => new Client(profile, { fetch: misleading(liars, lie) });
 
 before(async () => {
   const periods = "--set trust_period=10s --set maturity_period=10s --set unbonding_period=20s";
   await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 ${periods}`);
-  await deposit(1);
+  firstPayment = await deposit(1);
   early = await sendAbroad();
   profile = JSON.parse(devnet.read("profile.json"));
   const following = read(await new Client(profile, { patienceMs: 60_000 }).ledger("tessel"), {
@@ -124,15 +130,41 @@ test("a name means the successor, also to an old profile, and a cursor keeps its
   await assert.rejects(read(tessel, { after: "9999:0@2" }), /what followed was undone/);
 });
 
+test("a receipt verifies offline after its ledger's name has passed on, from either client's profile", async () => {
+  const online = new Client(profile);
+  await online.ledger("tessel");
+  for (const stored of [online.profile, JSON.parse(devnet.read("profile.json"))]) {
+    assert.equal(stored.ledgers.tessel.id, 3);
+    const vault = new Client(stored, { fetch: () => Promise.reject(new TypeError("fetch failed")), patienceMs: 500 });
+    assert.deepEqual(await vault.verifyReceipt(firstPayment), firstPayment);
+  }
+});
+
 test("nodes cannot name a false successor", async () => {
   const retired = await misled(profile.providers, { successor: { id: 1 } }).ledger(2);
   assert.deepEqual(await read(retired), followed);
 });
 
 test("nodes cannot keep quiet about a successor or a namesake", async () => {
-  const quiet = () => misled(profile.providers, { successor: undefined, namesakes: [] });
+  const hidden = { successor: undefined, namesakes: [] };
+  const quiet = () => misled(profile.providers, hidden);
   assert.deepEqual(await read(await quiet().ledger(2)), followed);
-  assert.equal((await quiet().ledger("tessel")).domain.ledger_id, 3);
+  // This profile gives the name to ledger 2, so only a proven namesake can lead to ledger 3.
+  const remembering = quiet();
+  assert.equal(remembering.profile.ledgers?.tessel?.id, 2);
+  assert.equal((await remembering.ledger("tessel")).domain.ledger_id, 3);
+  // No client's look-up shows an earlier namesake, so the lineage is asked directly.
+  const nodes = new Nodes("provider", profile.providers, { fetch: misleading(profile.providers, hidden) });
+  const trust = new Trust(profile.checkpoint, 0, nodes);
+  const provider = {
+    id: 0,
+    name: "provider",
+    nodes,
+    history: new History({ network: profile.network, ledger_id: 0 }, trust),
+  };
+  const lineage = new Lineage(provider, () => assert.fail("only the provider is asked"));
+  assert.deepEqual((await lineage.relativesOf({ ...provider, id: 3 })).namesakes, [2]);
+  assert.deepEqual((await lineage.relativesOf({ ...provider, id: 2 })).namesakes, [3]);
 });
 
 /** Returns a proof in which `rewrite` has replaced the first entry whose key has a prefix and ends as given. */
