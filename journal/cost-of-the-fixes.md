@@ -22,4 +22,20 @@ Every run saved all 78,000 payments at a block a second, and passed the audit.
 Both first runs waited about 105 s of processor time for the machine's host, against 1 s in the others, so their lead means nothing. In the other two, p99 is the same within one step of the histogram.
 A consumer's node takes about 1% more processor time, and a supervisor 0.3 to 0.6 ms/s more, since it now watches its keys, its profile and late consumers.
 
+## After the later fixes
+
+Later fixes touched a payment's path again: the fee's code, the event `tx:memo`, a sender that follows moves, and the proof that a node is current. The same run, with `6b90125`:
+
+| Run | Build | p50, ms | p99, ms | Longest gap, ms | A consumer's node, ms/s | A supervisor, ms/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.2.0 | 703 | 1,239 | 1,107 | 60.9 | 2.4 |
+| 1 | Fixed | 619 | 1,119 | 1,056 | 47.2 | 2.5 |
+| 2 | 0.2.0 | 611 | 1,111 | 1,029 | 43.0 | 1.4 |
+| 2 | Fixed | 603 | 1,095 | 1,037 | 43.3 | 2.3 |
+| 3 | 0.2.0 | 611 | 1,103 | 1,068 | 44.8 | 1.7 |
+| 3 | Fixed | 607 | 1,103 | 1,038 | 44.8 | 2.2 |
+
+The first run of 0.2.0 waited 285 s of processor time for the host, against under 5 s in all others. Without it, p99 is the same, and the whole machine took 2% to 10% more processor time: 529 to 573 s against 520.
+A supervisor holds 3 MB more, and a consumer's node 2 MB. [A builder's queries](bug-recursive-query-kills-ledger.md) became about a hundred times slower.
+
 Not timed: three regions, 1,950 nodes, heavy transfers, whose packets are now trimmed, and queries, which now run on a goroutine of their own.
