@@ -7,7 +7,7 @@
 
 **Cause.** The search let a retired namesake pass if its blocks had been searched as far as its nodes gave them, though nothing proved that those were all.
 
-**What else was tried.** The lead named a namesake whose blocks cannot be read at all. That case was right: `Ledger.Transaction` fails, and so does the command. The test covers it too.
+**What else was tried.** The first suspicion was of a namesake whose blocks cannot be read at all. That case was right: `Ledger.Transaction` fails, and so does the command. The test covers it too.
 
 **Fix.** A namesake that does not prove the transaction absent makes the command fail, retired or not.
 
