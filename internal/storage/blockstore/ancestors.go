@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"errors"
+
 	"harbor/chain"
 	"harbor/light"
 )
@@ -11,12 +13,14 @@ func (s *Store) Ancestors(top uint64, count int) ([]chain.Header, error) {
 	count = min(max(count, 1), light.MaxAncestors)
 	headers, err := s.readRun(top)
 	if err != nil {
-		headers, err = s.headersDown(top, count)
+		if headers, err = s.headersDown(top, count); len(headers) > 0 {
+			err = nil
+		}
 	}
 	return headers[:min(count, len(headers))], err
 }
 
-// headersDown reads segments as far as they are unbroken. It fails only if it gets no header.
+// headersDown reads segments as far as they are unbroken. If it ends early, the error says why.
 func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err error) {
 	for err == nil && len(headers) < count {
 		var header *chain.CertifiedHeader
@@ -24,17 +28,17 @@ func (s *Store) headersDown(top uint64, count int) (headers []chain.Header, err 
 			headers = append(headers, header.Header)
 		}
 	}
-	if len(headers) > 0 {
-		err = nil
-	}
 	return headers, err
 }
 
-// runsIn returns the headers that a segment holds, cut at its holes.
+// runsIn returns the headers that a segment holds, cut at its holes. A read that fails is a hole too, and marks the segment.
 func (s *Store) runsIn(seg *segment) (runs [][]chain.Header) {
 	for top := seg.last; top >= seg.first; {
 		headers, err := s.headersDown(top, int(min(top-seg.first+1, light.MaxAncestors)))
-		if err == nil {
+		if err != nil && !errors.Is(err, ErrAbsent) {
+			seg.misread.Store(true)
+		}
+		if len(headers) > 0 {
 			runs = append(runs, headers)
 		}
 		top -= uint64(max(len(headers), 1))
@@ -81,7 +85,7 @@ func (s *Store) MissingAncestor() (light.Link, bool) {
 func (s *Store) highestAbsent(top uint64) uint64 {
 	for top > 0 {
 		place, found := s.search(top)
-		if r, kept := s.runOf(top); kept {
+		if r, kept := s.runs.of(top); kept {
 			top = r.first - 1
 		} else if found && s.segments[place].index == nil {
 			top = s.segments[place].first - 1

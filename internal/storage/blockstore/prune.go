@@ -80,7 +80,7 @@ func (s *Store) saveFloor(floor uint64) error {
 
 const unfinishedSweep = "pruned.new"
 
-// Sweep deletes one file that is no longer needed, and reports whether it found one. A pruned segment
+// Sweep deletes one file that is no longer needed, and reports whether to call it again. A pruned segment
 // leaves its headers, for good: see Ancestors. It also leaves its certificates and sets, until the
 // provider's horizon has passed the stake that they rest on. A horizon of 0 passes none.
 //
@@ -91,31 +91,58 @@ func (s *Store) Sweep(horizon uint64) (swept bool, err error) {
 	}
 	s.thinning.Lock()
 	defer s.thinning.Unlock()
-	var pruned, thin *segment
 	s.mutex.Lock()
 	s.horizon = max(s.horizon, horizon)
-	if len(s.segments) > 0 && s.segments[0].last < s.floor {
-		pruned = s.segments[0]
-		s.rereadDamaged(pruned)
-	}
-	if len(s.thin) > 0 {
-		thin = s.thin[0]
-	}
+	pruned, thin := s.nextToSweep(s.segments), s.nextToSweep(s.thin)
 	s.mutex.Unlock()
 	switch {
 	case pruned != nil:
-		err = s.removePruned(pruned, s.isLiable(pruned, horizon))
+		err = s.removePruned(pruned, horizon)
 	case thin != nil && !s.isLiable(thin, horizon):
 		// On a disk that is still full the headers stay where they are.
 		if err = s.keepHeadersOf(thin); disk.IsFull(err) {
 			return false, nil
-		} else if err == nil {
+		} else if err == nil && !s.putsOff(thin, horizon) {
 			err = s.remove(&s.thin, thin)
 		}
 	default:
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, seg := range slices.Concat(s.segments, s.thin) {
+			seg.putOff = false
+		}
 		return false, nil
 	}
 	return true, s.stopOn(err)
+}
+
+func (s *Store) nextToSweep(segments []*segment) *segment {
+	place := slices.IndexFunc(segments, func(seg *segment) bool { return !seg.putOff })
+	if place < 0 || segments[place].last >= s.floor {
+		return nil
+	}
+	seg := segments[place]
+	// A thin segment is looked at in every sweep, and may have holes for good.
+	if !seg.thin || seg.misread.Load() {
+		s.rereadDamaged(seg)
+	}
+	return seg
+}
+
+// putsOff leaves a segment to a later run of sweeps if a read of it has failed, since the failure may pass and the
+// file be the only copy. One with a bad sector goes once peers have sent its headers, and the horizon has passed them.
+func (s *Store) putsOff(seg *segment, horizon uint64) bool {
+	for top := seg.last; seg.misread.Load() && top >= seg.first; {
+		kept, err := s.readRun(top)
+		if err != nil || kept[0].NextProviderHeight >= horizon {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			seg.putOff = true
+			return true
+		}
+		top -= uint64(len(kept))
+	}
+	return false
 }
 
 // isLiable reports whether the newest header of a segment names a set that the horizon has not passed.
@@ -130,10 +157,14 @@ func (s *Store) isLiable(seg *segment, horizon uint64) bool {
 }
 
 // removePruned deletes a segment only once all that must outlast it is durable elsewhere.
-func (s *Store) removePruned(seg *segment, isLiable bool) error {
-	err := s.keepHeadersOf(seg)
-	if err == nil && isLiable {
+func (s *Store) removePruned(seg *segment, horizon uint64) error {
+	isLiable, err := s.isLiable(seg, horizon), s.keepHeadersOf(seg)
+	// What the segment holds is served from it for as long as it stays.
+	if err == nil && isLiable && !seg.misread.Load() {
 		err = s.keepThin(seg)
+	}
+	if s.putsOff(seg, horizon) {
+		return nil
 	}
 	if err == nil {
 		return s.remove(&s.segments, seg)
@@ -143,6 +174,9 @@ func (s *Store) removePruned(seg *segment, isLiable bool) error {
 	}
 	// The thin form has the headers too, so it will do until there is room for their own file.
 	thinned, err := s.thinOut(seg)
+	if s.putsOff(seg, horizon) {
+		return nil
+	}
 	if err == nil {
 		err = s.thinInReserve(seg, thinned)
 	}

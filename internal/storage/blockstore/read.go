@@ -104,7 +104,7 @@ func (s *Store) open(seg *segment, e *entry, height uint64) (*reading, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read block %d: %w", height, err)
 	}
-	return &reading{store: s, segment: seg, height: height, file: file, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
+	return &reading{store: s, segment: seg, height: height, file: watchedFile{file, seg}, block: e.Frame, set: seg.index.Sets[e.Set]}, nil
 }
 
 // entryOf returns the entry of a block that is there, and its segment with the index in memory.

@@ -37,16 +37,32 @@ func compareRuns(a, b run) int {
 	return cmp.Or(cmp.Compare(a.last, b.last), cmp.Compare(a.first, b.first))
 }
 
-func (s *Store) addRun(r run) {
-	if place, listed := slices.BinarySearchFunc(s.runs, r, compareRuns); !listed {
-		s.runs = slices.Insert(s.runs, place, r)
+// A runList is in order of the runs' last heights.
+type runList []run
+
+func (l *runList) add(r run) {
+	if place, listed := slices.BinarySearchFunc(*l, r, compareRuns); !listed {
+		*l = slices.Insert(*l, place, r)
 	}
+}
+
+func (l *runList) drop(r run) (wasListed bool) {
+	place, listed := slices.BinarySearchFunc(*l, r, compareRuns)
+	if listed {
+		*l = slices.Delete(*l, place, place+1)
+	}
+	return listed
+}
+
+func (s *Store) addRun(r run) {
+	s.runs.add(r)
+	s.misreadRuns.drop(r)
 	s.gap = nil
 }
 
-func (s *Store) runOf(height uint64) (run, bool) {
-	place, _ := slices.BinarySearchFunc(s.runs, run{last: height}, compareRuns)
-	for _, r := range s.runs[place:] {
+func (l *runList) of(height uint64) (run, bool) {
+	place, _ := slices.BinarySearchFunc(*l, run{last: height}, compareRuns)
+	for _, r := range (*l)[place:] {
 		if r.first <= height {
 			return r, true
 		}
@@ -79,7 +95,7 @@ func (r run) unpack(file disk.File) ([]chain.Header, error) {
 	}
 	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxRunBytes))
 	if err != nil {
-		return nil, err
+		return nil, errDamaged
 	}
 	headers, err := codec.DecodeShared[[]chain.Header](encoded)
 	if err != nil || uint64(len(headers)) != r.last-r.first+1 || headers[0].Height != r.last {
@@ -122,13 +138,16 @@ func (s *Store) writeRuns(temporary string, runs [][]chain.Header) error {
 	return nil
 }
 
-// readRun returns the headers from top down to the start of its run. A run that is damaged is
-// deleted, and MissingAncestor then names it.
+// readRun returns the headers from top down to the start of its run. MissingAncestor names a run that has failed. If it
+// is damaged it is deleted, and if the disk failed the read it is tried again.
 func (s *Store) readRun(top uint64) ([]chain.Header, error) {
 	var file disk.File
 	err := ErrAbsent
 	s.mutex.Lock()
-	r, found := s.runOf(top)
+	r, found := s.runs.of(top)
+	if !found {
+		r, found = s.misreadRuns.of(top)
+	}
 	if found {
 		file, err = s.fs.Open(r.name())
 	}
@@ -136,14 +155,23 @@ func (s *Store) readRun(top uint64) ([]chain.Header, error) {
 	if err != nil {
 		return nil, fmt.Errorf("header %d: %w", top, err)
 	}
-	headers, damage := r.unpack(file)
-	if err := file.Close(); damage == nil {
-		return headers[r.last-top:], err
-	}
+	headers, failure := r.unpack(file)
+	err = file.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if place, listed := slices.BinarySearchFunc(s.runs, r, compareRuns); listed {
-		s.runs, s.gap, err = slices.Delete(s.runs, place, place+1), nil, s.fs.Remove(r.name())
+	switch {
+	case failure == nil:
+		if s.misreadRuns.drop(r) {
+			s.addRun(r)
+		}
+		return headers[r.last-top:], err
+	case errors.Is(failure, errDamaged):
+		if s.runs.drop(r) || s.misreadRuns.drop(r) {
+			s.gap, err = nil, s.fs.Remove(r.name())
+		}
+	case s.runs.drop(r):
+		s.gap = nil
+		s.misreadRuns.add(r)
 	}
-	return nil, fmt.Errorf("header %d is %w until it is fetched again: %w", top, ErrAbsent, errors.Join(damage, err))
+	return nil, fmt.Errorf("header %d is %w until it is fetched again: %w", top, ErrAbsent, errors.Join(failure, err))
 }

@@ -96,3 +96,98 @@ func TestPruningKeepsTheCertificatesThatAPassingErrorHid(t *testing.T) {
 	require.NoError(t, prune(store, l.last(), 0))
 	require.Equal(t, heights(1, l.last()), l.certified(t, store))
 }
+
+// A fitful disk fails some reads of the files whose names have a prefix.
+type fitful struct {
+	*memdisk.Disk
+	prefix string
+	fails  func() bool
+}
+
+type fitfulFile struct {
+	disk.File
+	on *fitful
+}
+
+func (f *fitful) Open(name string) (disk.File, error) {
+	file, err := f.Disk.Open(name)
+	if strings.HasPrefix(name, f.prefix) {
+		file = fitfulFile{file, f}
+	}
+	return file, err
+}
+
+func (f fitfulFile) ReadAt(into []byte, offset int64) (int, error) {
+	if f.on.fails() {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(into, offset)
+}
+
+func TestReadsThatFailAmidPruningLoseNothing(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	whole := l.stored(t)
+	for _, horizon := range []uint64{0, math.MaxUint64} {
+		for _, length := range []int{1, 3, 40} {
+			for first, reads := 0, 1; first < reads; first++ {
+				reads = 0
+				folder := &fitful{whole.Clone(), firstSealed(t, whole), func() bool { return false }}
+				store := open(t, folder)
+				folder.fails = func() bool { reads++; return reads > first && reads <= first+length }
+				// The node may stop, and is then started again.
+				if prune(store, l.last(), horizon) != nil {
+					store = open(t, folder.Disk)
+				}
+				folder.fails = func() bool { return false }
+				require.NoError(t, prune(store, l.last(), horizon))
+				require.NotContains(t, names(t, folder), folder.prefix)
+				store = open(t, folder)
+				for height := uint64(1); height <= l.last(); height++ {
+					_, err := store.Ancestors(height, 1)
+					require.NoError(t, err, "%d reads failed after the first %d", length, first)
+				}
+				if horizon == 0 {
+					require.Equal(t, heights(1, l.last()), l.certified(t, store), "%d reads failed after the first %d", length, first)
+				}
+			}
+		}
+	}
+}
+
+func TestASegmentWithABadSectorStaysOnlyUntilItsHeadersAreFetched(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	folder := l.stored(t)
+	name := firstSealed(t, folder)
+	headers, err := open(t, folder).Ancestors(tinySegment, tinySegment)
+	require.NoError(t, err)
+	store := open(t, &worn{folder, name, int64(len(readFile(t, folder, name))) / 2})
+	require.NoError(t, prune(store, l.last(), math.MaxUint64))
+	require.Equal(t, []string{name}, slices.DeleteFunc(names(t, folder), func(name string) bool { return !strings.HasSuffix(name, ".sealed") }))
+
+	require.NoError(t, store.KeepAncestors(headers))
+	require.NoError(t, prune(store, l.last(), 0))
+	require.Contains(t, names(t, folder), name, "its certificates may be needed")
+	require.NoError(t, prune(store, l.last(), math.MaxUint64))
+	require.NotContains(t, names(t, folder), name)
+}
+
+func TestKeptHeadersOutlastAReadThatFails(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	failing := false
+	store := open(t, &fitful{l.stored(t), "headers-", func() bool { return failing }})
+	require.NoError(t, prune(store, l.last(), math.MaxUint64))
+	failing = true
+	_, err := store.Ancestors(1, 1)
+	require.Error(t, err)
+	_, isMissing := store.MissingAncestor()
+	require.False(t, isMissing, "the file above it cannot be read either")
+	failing = false
+	_, isMissing = store.MissingAncestor()
+	require.True(t, isMissing, "the sector may stay bad")
+	for height := uint64(1); height <= l.last(); height++ {
+		_, err = store.Ancestors(height, 1)
+		require.NoError(t, err)
+	}
+	_, isMissing = store.MissingAncestor()
+	require.False(t, isMissing)
+}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"harbor/internal/storage/disk"
@@ -30,6 +32,24 @@ type segment struct {
 	suspects []suspect
 	// staged is the newest candidate that a scan found.
 	staged staged
+	// misread says that the disk has failed a read, so the file may hold more than the index shows. It needs no mutex.
+	misread atomic.Bool
+	// putOff says that the present run of sweeps has had to leave it.
+	putOff bool
+}
+
+// A watchedFile tells its segment of the reads that fail.
+type watchedFile struct {
+	disk.File
+	of *segment
+}
+
+func (f watchedFile) ReadAt(into []byte, offset int64) (int, error) {
+	read, err := f.File.ReadAt(into, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.of.misread.Store(true)
+	}
+	return read, err
 }
 
 type suspect struct {
@@ -160,6 +180,7 @@ func (s *Store) indexOf(seg *segment) (*index, error) {
 }
 
 func (seg *segment) load(file disk.File) error {
+	file = watchedFile{file, seg}
 	size, err := file.Size()
 	if err != nil {
 		return err
@@ -208,6 +229,9 @@ func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {
 func (s *Store) rereadDamaged(seg *segment) {
 	if seg.sealed && seg.index != nil && !seg.index.isComplete() {
 		seg.index, s.loaded = nil, slices.DeleteFunc(s.loaded, func(other *segment) bool { return other == seg })
+	}
+	if seg.index == nil || seg.index.isComplete() {
+		seg.misread.Store(false)
 	}
 }
 

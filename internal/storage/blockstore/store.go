@@ -107,9 +107,9 @@ type Store struct {
 	horizon uint64
 	// hole is the highest height up to last that is not held, or floor−1.
 	hole uint64
-	// runs lists the files of kept headers in order of their last height, and gap is what
-	// MissingAncestor found, until that may have changed.
-	runs         []run
+	// runs lists the files of kept headers, but for those whose last read the disk failed.
+	runs, misreadRuns runList
+	// gap is what MissingAncestor found, until that may have changed.
 	gap          *gap
 	records      [cachedRecords]*Record
 	fingerprints [cachedFingerprints]blockFingerprints
