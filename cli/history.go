@@ -15,11 +15,12 @@ func (p *program) historyCommand() *cobra.Command {
 		Short: "List all that an account has done, from its opening balance",
 		Long: `List an account's opening balance, and then each of its events with the balance after it.
 This needs a node that keeps an index: start one with ` + "`harbor node run --index`" + `, and pass its URL to --node.
-Each line is verified, and the command fails unless they add up to the account's balance.`,
+Each line is verified, and the command fails if any is missing. To prove that, it reads the results of every block.`,
 		Example: "  harbor history bob --ledger quill --node http://127.0.0.1:8080",
 		Args:    console.Arguments("ACCOUNT"),
 	}
 	name := ledgerFlag(command)
+	trustsIndex := command.Flags().Bool("trust-index", false, "read only the blocks that the index names; a lying node can then leave out lines that cancel")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		account, err := p.Home.Account(args[0])
 		if err != nil {
@@ -29,8 +30,11 @@ Each line is verified, and the command fails unless they add up to the account's
 		if err != nil {
 			return err
 		}
-		book := p.addressBook()
-		for entries, err := range ledger.History(command.Context(), account) {
+		book, history := p.addressBook(), ledger.History
+		if *trustsIndex {
+			history = ledger.HistoryTrustingIndex
+		}
+		for entries, err := range history(command.Context(), account) {
 			if err == nil {
 				err = console.PrintLines(p.Console, entries, func(entry client.Entry) string {
 					return fmt.Sprintf("%-8d %v  %s; balance %s", entry.Height, entry.Time, describeWithMemo(entry.Event, book), console.Amount(entry.Balance))

@@ -24,17 +24,29 @@ type Entry struct {
 
 // History yields all that an account has done on this ledger, a page at a time, from a node that keeps an index.
 //
-// The opening balance and each entry are proven, and it ends in an error unless they add up to the proven
-// balance of today. A node could still leave out entries that cancel each other, which Events rules out.
+// The opening balance and each entry are proven, and no page is yielded unless it is complete. Only all of a block's
+// results prove that, so it reads as much as Events does.
 func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
+	return l.history(ctx, account, false)
+}
+
+// HistoryTrustingIndex is History for the node's own operator, and reads only the blocks that the index names. It ends in
+// an error unless the entries add up to today's proven balance, but a node could leave out some that cancel each other.
+func (l *Ledger) HistoryTrustingIndex(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
+	return l.history(ctx, account, true)
+}
+
+func (l *Ledger) history(ctx context.Context, account chain.Address, trustsIndex bool) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
-		if err := l.readHistory(ctx, account, func(page []Entry) bool { return yield(page, nil) }); err != nil {
+		if err := l.readHistory(ctx, account, trustsIndex, func(page []Entry) bool { return yield(page, nil) }); err != nil {
 			yield(nil, err)
 		}
 	}
 }
 
-func (l *Ledger) readHistory(ctx context.Context, account chain.Address, take func([]Entry) bool) error {
+var errLeftOut = errors.New("the node has left something out; if it is yours, delete its index folder and start it again")
+
+func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsIndex bool, take func([]Entry) bool) error {
 	closing, err := Query(ctx, l, app.Balance, app.BalanceRequest{Account: account})
 	if err != nil {
 		return err
@@ -43,6 +55,9 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, take fu
 	for from := uint64(1); from <= closing.Height; {
 		request := &harborv1.GetHistoryRequest{Account: account.String(), FromHeight: from, ToHeight: closing.Height}
 		page, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (historyPage, error) { return l.askHistory(ctx, n, account, request) })
+		if err == nil && !trustsIndex {
+			err = l.checkComplete(ctx, account, from, page)
+		}
 		if err != nil {
 			return err
 		}
@@ -55,8 +70,39 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, take fu
 		}
 	}
 	if balance != closing.Value {
-		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so the node has left something out; "+
-			"if it is yours, delete its index folder and start it again", int64(balance), closing.Value, closing.Height)
+		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance), closing.Value, closing.Height, errLeftOut)
+	}
+	return nil
+}
+
+// checkComplete finds each of the account's events in a page, in order, by reading all results of the blocks that it covers.
+func (l *Ledger) checkComplete(ctx context.Context, account chain.Address, from uint64, page historyPage) error {
+	filter, entries := EventFilter{Account: account}, page.entries
+	if from == 1 {
+		// The opening balance is in no block.
+		entries = entries[1:]
+	}
+	for from <= page.last {
+		blocks, err := l.finalBlocks(ctx, BlockRange{From: from, Count: int(min(page.last-from+1, api.MaxPageBlocks)), Results: true})
+		if err != nil {
+			return fmt.Errorf("the history cannot be shown to be complete from block %d on: %w", from, err)
+		}
+		for _, block := range blocks {
+			matches, err := filter.apply(block)
+			if err != nil {
+				return err
+			}
+			for _, m := range matches {
+				if len(entries) == 0 || entries[0].Height != m.Height || entries[0].Tx != m.Tx || entries[0].Event.Event != m.Event.Event {
+					return fmt.Errorf("the history lacks a %q event of block %d, so %w", m.Kind, m.Height, errLeftOut)
+				}
+				entries = entries[1:]
+			}
+		}
+		from += uint64(len(blocks))
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("the history repeats an event of block %d", entries[0].Height)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"iter"
 	"slices"
 	"testing"
 
@@ -8,10 +10,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/ledger/ledgertest"
 )
 
+type historyReader func(*client.Ledger, context.Context, chain.Address) iter.Seq2[[]client.Entry, error]
+
 func TestAHistoryIsWholeOrRefused(t *testing.T) {
+	t.Run("proven", func(t *testing.T) { requireWholeOrRefused(t, (*client.Ledger).History) })
+	t.Run("trusting the index", func(t *testing.T) { requireWholeOrRefused(t, (*client.Ledger).HistoryTrustingIndex) })
+}
+
+func requireWholeOrRefused(t *testing.T, history historyReader) {
 	w := newWorld(t, 0)
 	w.Step()
 	quill, balances := w.quill(), []uint64{ledgertest.Funds}
@@ -22,7 +33,7 @@ func TestAHistoryIsWholeOrRefused(t *testing.T) {
 	}
 	indexed := w.ServeIndexed("quill", 50)
 	read := func() (got []uint64, _ error) {
-		for entries, err := range w.quill().At(indexed.URL).History(t.Context(), bob) {
+		for entries, err := range history(w.quill().At(indexed.URL), t.Context(), bob) {
 			if err != nil {
 				return nil, err
 			}
@@ -52,4 +63,40 @@ func TestAHistoryIsWholeOrRefused(t *testing.T) {
 		_, err := read()
 		require.ErrorContains(t, err, cause)
 	}
+}
+
+func TestAHistoryWithoutTwoLinesThatCancelIsRefused(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Edit(func(n *ledgertest.Network) {
+		n.Consumer("quill").Send("alice", pay(bob, 500)...)
+		n.Step()
+		n.Consumer("quill").Send("bob", pay(carol, 500)...)
+		n.Step()
+	})
+	indexed := w.ServeIndexed("quill", 2)
+	read := func() (lines int, failure error) {
+		for entries, err := range w.quill().At(indexed.URL).History(t.Context(), bob) {
+			lines, failure = lines+len(entries), err
+		}
+		return lines, failure
+	}
+	lines, err := read()
+	require.NoError(t, err)
+	require.Equal(t, 3, lines)
+	lieIn(func(r *harborv1.GetHistoryResponse) { r.Blocks = nil })(indexed)
+	lines, err = read()
+	require.ErrorContains(t, err, "left something out")
+	require.Zero(t, lines, "a page with a gap is yielded")
+
+	// Nor can the node hide the same blocks from the check.
+	indexed.Lie(func(answer proto.Message) {
+		switch m := answer.(type) {
+		case *harborv1.GetHistoryResponse:
+			m.Blocks = nil
+		case *harborv1.GetBlocksResponse:
+			m.Blocks = nil
+		}
+	})
+	_, err = read()
+	require.ErrorContains(t, err, "cannot be shown to be complete")
 }

@@ -16,4 +16,14 @@ func TestAHolderWithNothingButStakeUndelegatesAll(t *testing.T) {
 	sh.run("stake delegate --from dave --validator v1 --amount 999")
 	sh.refuse("can still undelegate all", "stake undelegate --from dave --validator v1 --amount 998")
 	sh.run("stake undelegate --from dave --validator v1 --amount 999")
+
+	// No fee is waived for a part of a holding, so only the sponsor's credit can pay for that.
+	sh.run("keys new erin")
+	sh.run("pay --ledger provider --from alice --to erin --amount 1000")
+	sh.run("stake delegate --from erin --validator v1 --amount 999")
+	sh.run("sponsor add --ledger provider --from alice --to erin --amount 1")
+	sh.run("stake undelegate --from erin --validator v1 --amount 1")
+	sh.refuse("can still undelegate all", "stake undelegate --from erin --validator v1 --amount 1")
+	sh.run("sponsor add --ledger provider --from alice --to erin --amount 1")
+	sh.run("stake undelegate --from erin --validator v1 --amount 998")
 }
