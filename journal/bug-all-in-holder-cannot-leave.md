@@ -33,6 +33,9 @@ That missed [one that follows a failed transaction](bug-free-undelegations-slow-
 
 `TestAHolderThatHasBondedItsWholeBalanceCanLeave` was expected to fail, and now passes. Three more in its file hold the bounds, and `TestAHolderWithNothingButStakeUndelegatesAll` runs the commands.
 
+The fix dropped that test's case of a sponsored holder, which the waiver would have passed without any credit. It is back in a form that only the credit can pay for: the holder takes
+a part of its stake, and is refused a second part. `TestASponsoredHolderWithNothingButStakeLeavesOnItsCredit` shows that credit is charged before any fee is waived.
+
 ## The cost
 
 A sender without funds costs an entry node two more reads. The last validator's only holder cannot take all, and without funds it learns that only when its transaction expires.

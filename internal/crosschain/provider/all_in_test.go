@@ -1,10 +1,12 @@
 package provider_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
@@ -66,6 +68,21 @@ func TestAHolderThatCanPayForLeavingDoes(t *testing.T) {
 	w.Do("alice", delegate("v1", 100))
 	w.Do("alice", undelegate("v1", 100))
 	require.EqualValues(t, ledgertest.Funds-102, w.Provider.Balance("alice"))
+}
+
+func TestASponsoredHolderWithNothingButStakeLeavesOnItsCredit(t *testing.T) {
+	for _, options := range [][]option{nil, {beforeStrictRules}} {
+		w, bonded := allIn(t, options...)
+		alice := ledgertest.Address("alice")
+		w.Do("bob", app.Sponsor.With(app.Sponsorship{Account: alice, Amount: 1}))
+		sent := w.Provider.Send("alice", undelegate("v1", bonded))
+		w.Step()
+		require.NotZero(t, sent.Height)
+		require.Empty(t, sent.Failure)
+		require.True(t, slices.ContainsFunc(sent.Events, func(e chain.Event) bool { return e.Kind == chain.EventFee }), "its fee is waived")
+		w.runUntilPaid("alice")
+		require.Equal(t, bonded, w.Provider.Balance("alice"))
+	}
 }
 
 func TestAnUndelegationThatFailsIsNotSavedForNothing(t *testing.T) {
