@@ -68,6 +68,15 @@ type Notice struct {
 type Report struct {
 	DoubleSign *Evidence `json:"double_sign,omitempty"`
 	Downtime   *Downtime `json:"downtime,omitempty"`
+	Onset      *Onset    `json:"onset,omitempty" codec:"added"`
+}
+
+// An Onset says where the outage began whose Downtime comes just before it, from version 4 of the rules. It is an entry
+// of its own because a provider on older rules drops any that it cannot decode.
+type Onset struct {
+	Window Downtime `json:"window"`
+	// ProviderHeight is the P of the outage's first block.
+	ProviderHeight uint64 `json:"provider_height"`
 }
 
 // A Downtime says that a validator, in the set for a whole window, attended under 5% of it.

@@ -50,7 +50,7 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	}
 	for _, what := range []string{
 		"payout", "failed redelegate", "launches", provider.StateRetired, "hand-overs", "old packets",
-		"penalty for double_sign", "penalty for downtime", "evidence by outbox", "heavier evidence", "graver offence", "late evidence",
+		"penalty for double_sign", "penalty for downtime", "onset of an outage", "evidence by outbox", "heavier evidence", "graver offence", "late evidence",
 		"further offence", "peaks at different heights", "evidence of a retired ledger",
 		"fees paid from credit", "fees shared", "fees of a consumer", "reward claimed", "failed claim", "set-commission",
 		"charge on unbonding stake", "charge on bonded stake that was redelegated", "charge on unbonding stake that was redelegated",

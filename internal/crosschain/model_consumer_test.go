@@ -2,12 +2,14 @@ package crosschain
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -39,12 +41,22 @@ func (m *model) takePacket(packet *chain.Packet) {
 		require.Nil(m.t, proof, "transfers of a retired ledger")
 	}
 	require.LessOrEqual(m.t, packet.After.Length, c.consumed, "block %d skips reports", m.height())
+	var due *chain.Onset
 	for _, entry := range packet.Entries[c.consumed-packet.After.Length:] {
 		report, err := codec.Decode[chain.Report](entry)
 		require.NoError(m.t, err)
+		require.Equal(m.t, due, report.Onset)
+		if due = nil; report.Onset != nil {
+			if m.seen["onset of an outage"]++; m.isPastGrace(c, &report.Onset.Window) {
+				m.stake.ConvictOfOnset(&report.Onset.Window, report.Onset.ProviderHeight)
+			}
+			continue
+		}
 		if report.Downtime != nil {
 			m.checkDowntime(c, report.Downtime)
-			m.takeDowntime(c, report.Downtime)
+			if due = m.onsetOf(c, report.Downtime); m.isPastGrace(c, report.Downtime) {
+				m.stake.ConvictOfDowntime(report.Downtime)
+			}
 			continue
 		}
 		// A retired ledger does not hold the horizon.
@@ -54,6 +66,7 @@ func (m *model) takePacket(packet *chain.Packet) {
 		m.takeEvidence(report.DoubleSign)
 		m.seen["evidence by outbox"]++
 	}
+	require.Nil(m.t, due, "a report lacks its onset")
 	if m.network.Provider.Head().Rules >= chain.StrictRules {
 		c.tip = provider.Tip{Height: packet.Header.Height, Hash: packet.Header.Hash()}
 	}
@@ -81,6 +94,25 @@ func (m *model) checkDowntime(c *consumer, report *chain.Downtime) {
 		Validator: report.Validator, FirstProviderHeight: window[0].Header.ProviderHeight, FirstTime: window[0].Header.Time,
 		Height: report.Height, ProviderHeight: c.signedBy[report.Height-1],
 	}, *report)
+}
+
+// onsetOf returns the entry that must follow a report, or nil.
+func (m *model) onsetOf(c *consumer, report *chain.Downtime) *chain.Onset {
+	blocks := c.ledger.Blocks
+	first := uint64(1 + slices.IndexFunc(blocks, func(b *ledgertest.Block) bool { return b.Header.Time == report.FirstTime }))
+	moved := chain.Event{Kind: chain.EventRules, Subject: strconv.Itoa(int(chain.StrictRules))}
+	// A block's attendance is counted in the next.
+	if c.ledger.Head().Rules < chain.StrictRules || slices.ContainsFunc(blocks[first+1:], func(b *ledgertest.Block) bool { return slices.Contains(b.Events(), moved) }) {
+		return nil
+	}
+	began := stakemodel.Onset(first, report.Height, func(height uint64) stakemodel.Duty {
+		index, seated := blocks[height-1].Signers.ByName(report.Validator)
+		return stakemodel.Duty{Seated: seated, Attended: seated && blocks[height-1].Certificate.Has(index), Window: m.settings.DowntimeWindow}
+	})
+	if began == 0 || c.signedBy[began-1] == report.ProviderHeight {
+		return nil
+	}
+	return &chain.Onset{Window: *report, ProviderHeight: c.signedBy[began-1]}
 }
 
 // waited reports whether a period has passed since a provider block, in time and in blocks: just

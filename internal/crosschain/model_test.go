@@ -175,8 +175,6 @@ func (m *model) takeEvidence(evidence *chain.Evidence) bool {
 	return m.stake.Convict(o.validator, provider.OffenceDoubleSign, o.providerHeight)
 }
 
-func (m *model) takeDowntime(c *consumer, report *chain.Downtime) {
-	if report.FirstTime >= m.past[c.launch].time.Add(m.settings.LaunchGrace) {
-		m.stake.ConvictOfDowntime(report.Validator, report.FirstProviderHeight, report.ProviderHeight)
-	}
+func (m *model) isPastGrace(c *consumer, report *chain.Downtime) bool {
+	return report.FirstTime >= m.past[c.launch].time.Add(m.settings.LaunchGrace)
 }

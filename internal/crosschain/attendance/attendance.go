@@ -113,6 +113,7 @@ func advance(c *app.Context, open []watch, record *ledger.Attendance, window uin
 			w = watch{Validator: member.Name, FirstHeight: record.Height, FirstProviderHeight: record.ProviderHeight, FirstTime: record.Time}
 			w.open(c)
 		}
+		w.followOnset(c, record.Height, record.ProviderHeight, present, window)
 		switch attended := w.count(record.Height, present); {
 		case attended*dutyDivisor >= window:
 			// It has done its duty, whatever the rest of the window holds.

@@ -22,6 +22,7 @@ var unbroken = app.NewMap[string, chain.Time]("unbroken-window")
 func (w *watch) open(c *app.Context) {
 	if c.Rules >= chain.StrictRules {
 		unbroken.Set(c, w.Validator, w.FirstTime)
+		w.awaitOnset(c)
 	}
 }
 
@@ -35,6 +36,7 @@ func (w *watch) isUnbroken(c *app.Context) bool {
 
 // pause puts a window aside, from the first block that its validator has no seat for.
 func (w watch) pause(c *app.Context, height, window uint64) {
+	w.pauseOnset(c, height)
 	if w.isUnbroken(c) {
 		unbroken.Delete(c, w.Validator)
 	}

@@ -179,9 +179,8 @@ func TestDowntimeIsReportedAfterAWholeWindowOfDuty(t *testing.T) {
 	n.RunUntil(2*chain.Minute, func() bool { return quill.Head().Log.Length > 0 })
 
 	require.Equal(t, uint64(600), quill.Head().Height, "its duty began at 500")
-	require.Equal(t, []chain.Report{{Downtime: &chain.Downtime{
-		Validator: "v4", FirstProviderHeight: p, FirstTime: quill.Blocks[499].Header.Time, Height: 599, ProviderHeight: 598,
-	}}}, reports(t, quill))
+	window := chain.Downtime{Validator: "v4", FirstProviderHeight: p, FirstTime: quill.Blocks[499].Header.Time, Height: 599, ProviderHeight: 598}
+	require.Equal(t, []chain.Report{{Downtime: &window}, {Onset: &chain.Onset{Window: window, ProviderHeight: p}}}, reports(t, quill))
 	n.Step()
 	require.Equal(t, provider.StatusBanned, status(n, "v4"))
 }

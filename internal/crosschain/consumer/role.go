@@ -114,6 +114,9 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 	graceEnd := p.LaunchTime.Add(p.Settings.LaunchGrace)
 	for _, downtime := range attendance.Observe(b.Context, b.Attendance, p.Settings.DowntimeWindow, graceEnd) {
 		p.report(b.Context, chain.Report{Downtime: &downtime})
+		if onset, found := attendance.Onset(b, &downtime); found {
+			p.report(b.Context, chain.Report{Onset: onset})
+		}
 	}
 	p.mature(b)
 	p.sendFees(b)

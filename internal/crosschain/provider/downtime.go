@@ -1,10 +1,8 @@
 package provider
 
 import (
-	"errors"
 	"fmt"
 
-	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
@@ -15,40 +13,48 @@ import (
 
 // downtime takes a report that scene has certified, or that the provider has made of itself.
 func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error {
-	if err := chain.CheckName(report.Validator); err != nil {
-		return err
-	}
-	offender, err := validators.Named(q.c, report.Validator)
+	o, err := q.outageOf(scene, report)
 	if err != nil {
 		return err
 	}
-	if report.FirstProviderHeight > report.ProviderHeight {
-		return fmt.Errorf("the downtime window of %s ends before it begins", offender.Name)
+	return o.charge(report.ProviderHeight)
+}
+
+// onset makes the holders pay who left during an outage. A long one may have begun with stake that is no longer liable.
+func (q *inquiry) onset(scene *ledgers.Record, onset *chain.Onset) error {
+	o, err := q.outageOf(scene, &onset.Window)
+	if err != nil {
+		return err
 	}
-	o := outage{inquiry: q, scene: scene, offender: offender, height: report.Height}
+	first := max(onset.ProviderHeight, history.Cutoff(q.c))
+	if onset.ProviderHeight < onset.Window.FirstProviderHeight || first >= onset.Window.ProviderHeight {
+		return fmt.Errorf("the outage of %s began on no liable stake before its window's end", o.offender.Name)
+	}
+	return o.charge(first)
+}
+
+// outageOf returns a report's window, if that counts.
+func (q *inquiry) outageOf(scene *ledgers.Record, report *chain.Downtime) (*outage, error) {
+	if err := chain.CheckName(report.Validator); err != nil {
+		return nil, err
+	}
+	offender, err := validators.Named(q.c, report.Validator)
+	if err != nil {
+		return nil, err
+	}
+	if report.FirstProviderHeight > report.ProviderHeight {
+		return nil, fmt.Errorf("the downtime window of %s ends before it begins", offender.Name)
+	}
+	o := &outage{inquiry: q, scene: scene, offender: offender, height: report.Height}
 	if report.FirstProviderHeight < offender.UnjailedAt {
 		if o.served, err = penalty.OfPastOutage(&q.c.View, offender, report.FirstProviderHeight, report.ProviderHeight); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if report.FirstTime < scene.GraceEnd(q.c, q.settings) {
-		return fmt.Errorf("%w: the window began within launch_grace", ledger.ErrRedundant)
+		return nil, fmt.Errorf("%w: the window began within launch_grace", ledger.ErrRedundant)
 	}
-	err = o.charge(report.ProviderHeight)
-	if q.c.Rules < chain.StrictRules || err != nil && !errors.Is(err, ledger.ErrRedundant) {
-		return err
-	}
-	// Holders who left during the window pay too. A long one may have begun with stake that is no longer liable.
-	if first := max(onset(q.c, report), history.Cutoff(q.c)); first < report.ProviderHeight && o.charge(first) == nil {
-		return nil
-	}
-	return err
-}
-
-// onset returns the P a tenth of the way through a window, without its pauses. A stray miss can open one long before the outage, but
-// under 5% of it is attended, so by then the validator has missed more of its blocks than it has signed.
-func onset(c *app.Context, report *chain.Downtime) uint64 {
-	return history.PartWay(c, report.Validator, report.FirstProviderHeight, report.ProviderHeight, 10)
+	return o, nil
 }
 
 // An outage is a window of downtime that ended at a height of its scene.

@@ -33,6 +33,18 @@ func (q *inquiry) sender(packet *chain.Packet) (*ledgers.Record, error) {
 	return from, nil
 }
 
+// report weighs an entry of an outbox, whose header has the P newest.
+func (q *inquiry) report(from *ledgers.Record, report *chain.Report, newest uint64) {
+	switch doubleSign, downtime, onset := report.DoubleSign, report.Downtime, report.Onset; {
+	case doubleSign != nil && downtime == nil && onset == nil:
+		_ = q.doubleSign(doubleSign)
+	case downtime != nil && doubleSign == nil && onset == nil && downtime.ProviderHeight <= newest:
+		_ = q.downtime(from, downtime)
+	case onset != nil && doubleSign == nil && downtime == nil && onset.Window.ProviderHeight <= newest && q.c.Rules >= chain.StrictRules:
+		_ = q.onset(from, onset)
+	}
+}
+
 // packet consumes a consumer's outbox in order, and then takes its acknowledgement. Its transfers
 // wait for neither, and neither waits for them.
 func (q *inquiry) packet(packet *chain.Packet) error {
@@ -79,12 +91,8 @@ func (q *inquiry) packet(packet *chain.Packet) error {
 	q.lookups, q.inOutbox = inbox.Lookups, true
 	for ; len(entries) > 0 && q.lookups < lookupsPerBlock; entries = entries[1:] {
 		// An invalid report is consumed like any other, or it would block those behind it for ever.
-		switch report, err := codec.DecodeShared[chain.Report](entries[0]); {
-		case err != nil || (report.DoubleSign == nil) == (report.Downtime == nil):
-		case report.DoubleSign != nil:
-			_ = q.doubleSign(report.DoubleSign)
-		case report.Downtime.ProviderHeight <= header.ProviderHeight:
-			_ = q.downtime(from, report.Downtime)
+		if report, err := codec.DecodeShared[chain.Report](entries[0]); err == nil {
+			q.report(from, &report, header.ProviderHeight)
 		}
 		inbox.Log = inbox.Log.Append(entries[0])
 	}

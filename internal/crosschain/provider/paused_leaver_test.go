@@ -15,8 +15,8 @@ func TestAPauseDoesNotMoveTheStartOfAnOutage(t *testing.T) {
 		loses                     uint64
 	}{
 		"a long pause after she left":   {leavesAt: 15, pausedAt: 17, pause: 120, loses: 20},
-		"she left in the first tenth":   {leavesAt: 2, pausedAt: 17, pause: 120},
-		"a short pause before she left": {leavesAt: 5, pausedAt: 2, pause: 10},
+		"she left in the first tenth":   {leavesAt: 2, pausedAt: 17, pause: 120, loses: 20},
+		"a short pause before she left": {leavesAt: 5, pausedAt: 2, pause: 10, loses: 20},
 	} {
 		for _, scene := range []string{"provider", "quill"} {
 			t.Run(name+" on "+scene, func(t *testing.T) {

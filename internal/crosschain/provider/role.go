@@ -52,6 +52,9 @@ func (r *role) Begin(b *ledger.Block) {
 	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, own.GraceEnd(b, settings)) {
 		// A report that is turned away, such as one about a banned last validator, changes nothing.
 		_ = r.newInquiry(b).downtime(own, &report)
+		if onset, found := attendance.Onset(b, &report); found {
+			_ = r.newInquiry(b).onset(own, onset)
+		}
 	}
 }
 

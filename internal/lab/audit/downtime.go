@@ -1,9 +1,6 @@
 package audit
 
-import (
-	"harbor/chain"
-	"harbor/internal/lab/stakemodel"
-)
+import "harbor/chain"
 
 // A term is the provider heights from one unjailing up to the next. Under version 4 of the rules its outages
 // keep their penalty after it has ended.
@@ -26,32 +23,25 @@ func (v *validator) termOf(first, last uint64) (until uint64, found bool) {
 	return 0, first >= v.unjailedAt
 }
 
-// offerDowntime keeps what a report proves: the stake at its window's end, and under version 4 of the rules the
-// earliest after its first tenth that was liable. Where a penalty may have held the horizon, that can be one of several.
-func (in *inbox) offerDowntime(b *block, ledger chain.LedgerID, report *chain.Downtime, binding bool) {
+// offerDowntime keeps what a window proves of the stake after one provider block.
+func (in *inbox) offerDowntime(b *block, ledger chain.LedgerID, report *chain.Downtime, providerHeight uint64, binding bool) {
 	v := in.book.validators[report.Validator]
 	if v == nil {
 		return
 	}
 	until, found := v.termOf(report.FirstProviderHeight, report.ProviderHeight)
-	if !found || in.timeline.downtime(ledger, report, report.ProviderHeight) == nil {
-		return
+	if p := in.timeline.downtime(ledger, report, providerHeight); found && p != nil {
+		p.until = until
+		in.offer(b, p, nil, binding)
 	}
-	offer := func(providerHeight uint64) {
-		if p := in.timeline.downtime(ledger, report, providerHeight); p != nil {
-			p.until = until
-			in.offer(b, p, nil, binding)
-		}
-	}
-	offer(report.ProviderHeight)
-	seating := stakemodel.Seating(func(height uint64) (*chain.Set, uint32) {
-		return in.timeline.moments[height].set, in.timeline.moments[height].rules
-	})
-	onset := seating.Tenth(report.Validator, report.FirstProviderHeight, report.ProviderHeight, b.Height-1)
+}
+
+// offerOnset keeps the earliest stake of an outage that was liable. Where a penalty may have held the horizon, that can be one of several.
+func (in *inbox) offerOnset(b *block, ledger chain.LedgerID, report *chain.Downtime, onset uint64, binding bool) {
 	for first := max(onset, in.book.horizon); b.rules >= chain.StrictRules && first < report.ProviderHeight; first++ {
 		isLast := !in.mayHaveLapsed(b, first)
 		binding = binding && isLast
-		if offer(first); isLast {
+		if in.offerDowntime(b, ledger, report, first, binding); isLast {
 			return
 		}
 	}

@@ -64,27 +64,39 @@ func (in *inbox) read(b *block, packet *chain.Packet, reports map[chain.LedgerID
 		in.backlog[header.Ledger] = true
 	}
 	for _, entry := range entries {
-		if report, err := codec.Decode[chain.Report](entry); err == nil {
-			in.weigh(b, header.Ledger, &report)
+		if report, err := codec.Decode[chain.Report](entry); err != nil {
+			continue
+		} else if err := in.weigh(b, header.Ledger, &report); err != nil {
+			return err
 		}
 	}
 	from.outbox, from.acknowledged = header.Log, max(from.acknowledged, header.MaturedThrough)
 	return nil
 }
 
-func (in *inbox) weigh(b *block, ledger chain.LedgerID, report *chain.Report) {
+func (in *inbox) weigh(b *block, ledger chain.LedgerID, report *chain.Report) error {
 	from, binding := in.timeline.consumers[ledger], !in.backlog[ledger]
-	switch downtime := report.Downtime; {
+	isPastGrace := func(window *chain.Downtime) bool {
+		grace := in.timeline.longest(from.launched+1, b.Height-1, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
+		return window.FirstTime >= in.timeline.moments[from.launched].time.Add(grace)
+	}
+	switch downtime, onset := report.Downtime, report.Onset; {
+	case onset != nil:
+		last := len(from.downtimes) - 1
+		if report.DoubleSign != nil || downtime != nil || last < 0 || from.downtimes[last] != (outage{Downtime: onset.Window}) {
+			return fmt.Errorf("the onset of an outage of %s follows no report of it", onset.Window.Validator)
+		}
+		if from.downtimes[last].onset = &onset.ProviderHeight; isPastGrace(&onset.Window) {
+			in.offerOnset(b, ledger, &onset.Window, onset.ProviderHeight, binding)
+		}
 	case report.DoubleSign != nil && downtime == nil:
 		in.offer(b, in.timeline.doubleSign(b, report.DoubleSign), report.DoubleSign.Anchor, binding)
 	case report.DoubleSign == nil && downtime != nil:
-		from.downtimes = append(from.downtimes, *downtime)
-		grace := in.timeline.longest(from.launched+1, b.Height-1, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
-		graceEnd := in.timeline.moments[from.launched].time.Add(grace)
-		if downtime.FirstTime >= graceEnd {
-			in.offerDowntime(b, ledger, downtime, binding)
+		if from.downtimes = append(from.downtimes, outage{Downtime: *downtime}); isPastGrace(downtime) {
+			in.offerDowntime(b, ledger, downtime, downtime.ProviderHeight, binding)
 		}
 	}
+	return nil
 }
 
 // offer keeps a proof if every set that it needs is at or above the horizon.

@@ -32,8 +32,8 @@ func (n *innocence) check(b *block) error {
 		recorded := chain.Event{Kind: provider.EventProven, Subject: fmt.Sprintf("%s/%s/%d", claim.Validator, claim.Offence, b.Height-2)}
 		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded)) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
-			if n.attendance.confirm(&report, b.rules) == nil {
-				n.offerOwn(b, report, slices.Contains(b.ownEvents(), recorded))
+			if openings := n.ownOpenings(b, &report); n.attendance.confirm(&report, openings, b.rules) == nil {
+				n.offerOwn(b, report, openings, slices.Contains(b.ownEvents(), recorded))
 			}
 		}
 	}
@@ -60,26 +60,34 @@ func (n *innocence) check(b *block) error {
 	return nil
 }
 
-// offerOwn keeps what a window of the provider's own blocks proves. If the provider has recorded its end, on no
-// consumer's word, and it can have opened at only one block, then the provider had to weigh all of it.
-func (n *innocence) offerOwn(b *block, report chain.Downtime, isRecorded bool) {
+// ownOpenings returns the blocks at which a window of the provider's own may have opened.
+func (n *innocence) ownOpenings(b *block, report *chain.Downtime) []uint64 {
 	t, a := n.inbox.timeline, n.attendance
-	openings := stakemodel.Openings(report.Height, func(height uint64) (duty stakemodel.Duty) {
+	if b.rules < chain.StrictRules {
+		// Only a window's end was charged, and the first rules kept no launch_grace across a vote.
+		return a.openings(report)
+	}
+	return stakemodel.Openings(report.Height, func(height uint64) (duty stakemodel.Duty) {
 		grace := t.longest(1, height, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
 		duty.Seated, duty.Attended = a.deed(report.Validator, height)
 		duty.Excused = t.moments[height].time < t.moments[0].time.Add(grace) || !duty.Seated && a.records[height-1].rules < chain.FairRules
 		duty.Window = t.moments[height].settings.DowntimeWindow
 		return duty
 	})
-	if b.rules < chain.StrictRules {
-		// Only a window's end was charged, and the first rules kept no launch_grace across a vote.
-		openings = a.openings(&report)
-	}
+}
+
+// offerOwn keeps what a window of the provider's own blocks proves. If the provider has recorded its end, on no
+// consumer's word, and it can have opened at only one block, then the provider had to weigh all of it.
+func (n *innocence) offerOwn(b *block, report chain.Downtime, openings []uint64, isRecorded bool) {
 	isRelayed := slices.ContainsFunc(n.inbox.proofs[charge{validator: report.Validator, offence: provider.OffenceDowntime}], func(p *proof) bool {
 		return p.ledger != chain.ProviderID && p.providerHeight == report.ProviderHeight
 	})
+	binding := b.rules >= chain.StrictRules && isRecorded && !isRelayed && len(openings) == 1
 	for _, opening := range openings {
 		report.FirstProviderHeight = opening - 1
-		n.inbox.offerDowntime(b, chain.ProviderID, &report, b.rules >= chain.StrictRules && isRecorded && !isRelayed && len(openings) == 1)
+		n.inbox.offerDowntime(b, chain.ProviderID, &report, report.ProviderHeight, binding)
+		if onset := n.attendance.onset(&report, opening); onset != nil {
+			n.inbox.offerOnset(b, chain.ProviderID, &report, *onset, binding)
+		}
 	}
 }

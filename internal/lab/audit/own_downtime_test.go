@@ -30,7 +30,7 @@ func ownOutage(t *testing.T) (r *recording, onset *chain.Event, height uint64) {
 	r.take(t)
 	b, _ := r.ledgers[chain.ProviderName].find(t, provider.OffenceDowntime)
 	// The window opened at block 6, whose P is 5.
-	height = 5 + (b.Height-2-5)/10
+	height = 5
 	i := slices.Index(b.ownEvents(), chain.Event{Kind: provider.EventProven, Subject: fmt.Sprint("v1/downtime/", height)})
 	require.GreaterOrEqual(t, i, 0)
 	return r, &b.ownEvents()[i], height

@@ -38,7 +38,7 @@ type consumer struct {
 	outbox chain.LogEnd
 	// headers are those of its packets, and downtimes the reports in them, for its own audit to confirm.
 	headers   map[uint64]chain.Hash
-	downtimes []chain.Downtime
+	downtimes []outage
 }
 
 func (t *timeline) newest() *moment { return &t.moments[len(t.moments)-1] }

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -48,8 +49,10 @@ func (p *evidenceCheck) reportsIn(b *block) (reports []report, _ error) {
 	for _, event := range b.events {
 		name, further := strings.CutSuffix(event.Subject, provenDowntime(b.Header.Height-2))
 		if (event.Kind == provider.OffenceDowntime || further) && b.ledger.wasAbsent(name, b.Header.Height-1, p.plan.settings.DowntimeWindow) {
-			downtime := &chain.Downtime{Validator: name, Height: b.Header.Height - 1, FirstProviderHeight: p.openingOf(name, b)}
-			reports = append(reports, report{chain.Report{Downtime: downtime}, b.ledger})
+			downtime, onset := p.ownOutage(name, b)
+			if reports = append(reports, report{chain.Report{Downtime: downtime}, b.ledger}); onset != nil {
+				reports = append(reports, report{chain.Report{Onset: onset}, b.ledger})
+			}
 		}
 	}
 	for _, delivery := range b.body.Relayed() {
@@ -64,6 +67,9 @@ func (p *evidenceCheck) reportsIn(b *block) (reports []report, _ error) {
 		}
 		for ; *read < header.Log.Length; *read++ {
 			reports = append(reports, report{must(codec.Decode[chain.Report](scene.entries[*read])), scene})
+			if err := p.checkOnset(scene, *read); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return reports, nil
@@ -73,24 +79,54 @@ func provenDowntime(providerHeight uint64) string {
 	return fmt.Sprintf("/%s/%d", provider.OffenceDowntime, providerHeight)
 }
 
-// openingOf returns the P at which a window began that ended with a provider block's parent. If an earlier window
-// leaves that in doubt, it is the one that the penalty names, or else the newest.
-func (p *evidenceCheck) openingOf(name string, b *block) (first uint64) {
-	c, settings := b.ledger, &p.plan.settings
-	openings := stakemodel.Openings(b.Header.Height-1, func(height uint64) stakemodel.Duty {
+func (p *evidenceCheck) dutiesOf(c *chronicle, name string) func(height uint64) stakemodel.Duty {
+	settings := &p.plan.settings
+	return func(height uint64) stakemodel.Duty {
 		index, seated := c.signersOf(height).ByName(name)
 		return stakemodel.Duty{
 			Seated: seated, Attended: seated && c.blocks[height+1].body.Attendance.Has(index), Window: settings.DowntimeWindow,
 			Excused: c.blocks[height].Header.Time < c.genesis.Time.Add(settings.LaunchGrace) || !seated && c.blocks[height+1].rules < chain.FairRules,
 		}
-	})
-	for _, opening := range openings {
-		first = opening - 1
-		if slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Onset(name, first, b.Header.Height-2))}) {
+	}
+}
+
+// onsetOf returns the entry that is due after the report of a window that opened at some block, or nil.
+func (p *evidenceCheck) onsetOf(c *chronicle, window *chain.Downtime, opening uint64) *chain.Onset {
+	began := stakemodel.Onset(opening, window.Height, p.dutiesOf(c, window.Validator))
+	if c.blocks[opening+1].rules < chain.StrictRules || began == 0 || c.blocks[began].Header.ProviderHeight == window.ProviderHeight {
+		return nil
+	}
+	return &chain.Onset{Window: *window, ProviderHeight: c.blocks[began].Header.ProviderHeight}
+}
+
+// checkOnset demands that an entry of an outbox is followed by the onset that is due, and by no other.
+func (p *evidenceCheck) checkOnset(c *chronicle, index uint64) error {
+	var due, next chain.Report
+	if window := must(codec.Decode[chain.Report](c.entries[index])).Downtime; window != nil {
+		opening := slices.IndexFunc(c.blocks[1:], func(b *block) bool { return b.Header.Time == window.FirstTime })
+		due.Onset = p.onsetOf(c, window, uint64(opening+1))
+	}
+	if index+1 < uint64(len(c.entries)) {
+		next = must(codec.Decode[chain.Report](c.entries[index+1]))
+	}
+	if !reflect.DeepEqual(due.Onset, next.Onset) {
+		return fmt.Errorf("%v reports the onset %+v, where %+v is due", c, next.Onset, due.Onset)
+	}
+	return nil
+}
+
+// ownOutage returns the window that ended with a provider block's parent, and its onset. If an earlier window
+// leaves its opening in doubt, it is the one that the penalty names, or else the newest.
+func (p *evidenceCheck) ownOutage(name string, b *block) (window *chain.Downtime, onset *chain.Onset) {
+	window = &chain.Downtime{Validator: name, Height: b.Header.Height - 1, ProviderHeight: b.Header.Height - 2}
+	for _, opening := range stakemodel.Openings(window.Height, p.dutiesOf(b.ledger, name)) {
+		window.FirstProviderHeight = opening - 1
+		onset = p.onsetOf(b.ledger, window, opening)
+		if onset != nil && slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Liable(onset.ProviderHeight))}) {
 			break
 		}
 	}
-	return first
+	return window, onset
 }
 
 func (p *evidenceCheck) judge(r report) error {
@@ -104,10 +140,15 @@ func (p *evidenceCheck) judge(r report) error {
 		p.stake.Convict(offender, provider.OffenceDoubleSign, r.scene.blocks[first.Height-1].Header.NextProviderHeight)
 		return nil
 	}
-	if !r.scene.wasAbsent(r.Downtime.Validator, r.Downtime.Height, p.plan.settings.DowntimeWindow) {
+	if r.Onset != nil {
+		p.stake.ConvictOfOnset(&r.Onset.Window, r.Onset.ProviderHeight)
+		return nil
+	}
+	if !r.scene.wasAbsent(r.Downtime.Validator, r.Downtime.Height, p.plan.settings.DowntimeWindow) ||
+		r.Downtime.ProviderHeight != r.scene.blocks[r.Downtime.Height].Header.ProviderHeight {
 		return fmt.Errorf("it took a false report of downtime against %s", r.Downtime.Validator)
 	}
-	p.stake.ConvictOfDowntime(r.Downtime.Validator, r.Downtime.FirstProviderHeight, r.scene.blocks[r.Downtime.Height].Header.ProviderHeight)
+	p.stake.ConvictOfDowntime(r.Downtime)
 	return nil
 }
 

@@ -126,6 +126,9 @@ func (w *world) unsettled(horizon uint64) error {
 // accused returns whom an entry of a consumer's outbox is about.
 func (c *chronicle) accused(entry []byte) string {
 	report := must(codec.Decode[chain.Report](entry))
+	if report.Onset != nil {
+		return report.Onset.Window.Validator
+	}
 	if report.Downtime != nil {
 		return report.Downtime.Validator
 	}

@@ -13,28 +13,28 @@ type term struct {
 	penalty     *Penalty
 }
 
-// Onset returns the lowest provider height that a new report charges, by the P of its window's first block and of its last.
-func (m *Model) Onset(validator string, first, last uint64) uint64 {
-	seating := Seating(func(height uint64) (*chain.Set, uint32) { return m.past[height].set, m.past[height].rules })
-	return max(seating.Tenth(validator, first, last, m.height()-1), m.cutoff)
-}
+// ConvictOfDowntime takes a true report of a window.
+func (m *Model) ConvictOfDowntime(window *chain.Downtime) { m.convictAt(window, window.ProviderHeight) }
 
-// ConvictOfDowntime takes a true report of a window, by the P of its first block and of its last.
-func (m *Model) ConvictOfDowntime(validator string, first, last uint64) {
-	heights := []uint64{last}
-	if since := m.Onset(validator, first, last); m.rules >= chain.StrictRules && since < last {
-		if _, seated := m.past[since].set.ByName(validator); seated {
-			heights = append(heights, since)
+// Liable returns the provider height that an outage is charged at, if it began at some P.
+func (m *Model) Liable(onset uint64) uint64 { return max(onset, m.cutoff) }
+
+// ConvictOfOnset takes the P at which a window's outage truly began.
+func (m *Model) ConvictOfOnset(window *chain.Downtime, onset uint64) {
+	if since := m.Liable(onset); m.rules >= chain.StrictRules && since < window.ProviderHeight {
+		if _, seated := m.past[since].set.ByName(window.Validator); seated {
+			m.convictAt(window, since)
 		}
 	}
-	s := m.standings[validator]
+}
+
+func (m *Model) convictAt(window *chain.Downtime, height uint64) {
+	s, first, last := m.standings[window.Validator], window.FirstProviderHeight, window.ProviderHeight
 	served := slices.IndexFunc(s.served, func(t term) bool { return t.from <= first && last < t.until })
-	for _, height := range heights {
-		if first >= s.unjailedAt {
-			m.Convict(validator, provider.OffenceDowntime, height)
-		} else if served >= 0 && m.isNew(s.served[served].penalty, height) {
-			m.saw("report after an unjailing")
-			m.prove(s.served[served].penalty, height)
-		}
+	if first >= s.unjailedAt {
+		m.Convict(window.Validator, provider.OffenceDowntime, height)
+	} else if served >= 0 && m.isNew(s.served[served].penalty, height) {
+		m.saw("report after an unjailing")
+		m.prove(s.served[served].penalty, height)
 	}
 }

@@ -31,7 +31,6 @@ func Append(c *app.Context, previous, next *chain.Set, settings *chain.Settings,
 	if next == previous && settings == nil && len(notices) == 0 {
 		return
 	}
-	noteAbsences(c, previous, next)
 	update := chain.Update{Previous: LogEnd(c), Height: c.Height, Time: c.Time, Settings: settings, Notices: notices}
 	update.Records, update.Powers = difference(previous, next)
 	entry := codec.Encode(&update)
