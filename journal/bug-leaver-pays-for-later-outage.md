@@ -19,3 +19,5 @@ Moving it could jail a validator twice for one outage, and a second field change
 - A holder who leaves in the first tenth of a real outage pays nothing: 2.4 hours by default. Under version 3 it was the whole window.
 - The tenth is measured in provider heights, so it is only as even as a consumer's relay. It could fall in a pause, until [a later fix](bug-paused-window-spares-late-leaver.md).
 - A holder who backed a first outage of over 5% of the window can still pay, though it left in a short recovery.
+
+The tenth was an estimate. [An exact onset](bug-early-leaver-skips-downtime-slash.md) has since replaced it.

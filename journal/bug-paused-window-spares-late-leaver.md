@@ -19,3 +19,5 @@ The audit and the stake model find the same height another way, from the set aft
 
 **Cost, and limits.** One write when a validator leaves the set or returns, and one read for a report. The newest 256 absences of a validator are kept, which bounds the record.
 An older one, or one that began before rules 4, counts as time with a seat, as all did before. Stake that is no longer liable when the window ends cannot be charged.
+
+[An exact onset](bug-early-leaver-skips-downtime-slash.md) has since replaced both the tenth and the record of absences.

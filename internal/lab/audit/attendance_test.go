@@ -66,11 +66,10 @@ func TestTheAuditEndsAWindowAndFindsItsOnsetExactlyAsTheRuleDoes(t *testing.T) {
 			if len(reports) == 0 && rule.WindowOf(&c.View, "v0") == (rule.Window{}) {
 				break
 			}
-			if err := a.confirm(report, []uint64{1}, chain.StrictRules); len(reports) == 0 {
-				require.Error(t, err, "seed %d, block %d", seed, height)
+			err := a.confirm(report, []uint64{1}, chain.StrictRules)
+			require.Equal(t, len(reports) > 0, err == nil, "seed %d, block %d: %v", seed, height, err)
+			if err != nil {
 				continue
-			} else {
-				require.NoError(t, err, "seed %d", seed)
 			}
 			onset, _ := rule.Onset(c, &reports[0])
 			require.Equal(t, &onset.ProviderHeight, a.onset(report, 1), "seed %d", seed)

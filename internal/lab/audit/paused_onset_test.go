@@ -10,7 +10,7 @@ import (
 	"harbor/internal/ledger/ledgertest"
 )
 
-func TestTheAuditLeavesAPauseOutOfAnOutagesFirstTenth(t *testing.T) {
+func TestTheAuditFindsTheOnsetOfAWindowThatPaused(t *testing.T) {
 	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: []uint64{9000, 5000, 9000, 9000, 9000, 1000}, Accounts: []string{"bob"}}
 	config.Settings.DowntimeWindow, config.Settings.MaxValidators, config.Settings.UnbondingPeriod = 40, 5, 10*chain.Minute
 	r := found(t, config)
