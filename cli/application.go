@@ -102,15 +102,15 @@ func (l describedLedger) encode(described schema.Operation, arguments []byte) (c
 		body, err := described.Arguments.Encode(arguments)
 		return chain.Operation{Kind: described.Name, Body: body}, err
 	}
-	if err := described.Arguments.Check(arguments); err != nil {
-		return chain.Operation{}, err
-	}
 	declared := l.code.Operation(described.Name)
-	operation, err := declared.FromJSON(arguments)
+	body, err := described.Arguments.EncodeWith(arguments, func(text []byte) ([]byte, error) {
+		operation, err := declared.FromJSON(text)
+		return operation.Body, err
+	})
 	if err == nil {
-		_, err = declared.Decode(operation.Body)
+		_, err = declared.Decode(body)
 	}
-	return operation, err
+	return chain.Operation{Kind: described.Name, Body: body}, err
 }
 
 // query verifies the answer if it has the code to run over a proof.

@@ -56,3 +56,53 @@ func TestABuildersApplicationWithABuiltInNameIsEncodedByItsOwnDescription(t *tes
 	require.Equal(t, []chain.Operation{payments.Pay.With(payments.Payment{To: bob, Amount: 25})}, signed(homeOn(t, payments.Application)),
 		"the built-in one needs no validator's signature")
 }
+
+// A bidding reads its own JSON to have a default, and so ignores the fields that it lacks.
+type bidding struct {
+	Price uint64 `json:"price"`
+	Count uint64 `json:"count"`
+}
+
+func (b *bidding) UnmarshalJSON(text []byte) error {
+	type plain bidding
+	b.Count = 1
+	return json.Unmarshal(text, (*plain)(b))
+}
+
+func TestABuildersProgramSignsAllThatItIsGivenOrNothing(t *testing.T) {
+	type basket struct {
+		Bids []bidding `json:"bids"`
+	}
+	bid := app.NewOperation("bid", func(*app.Context, bidding) error { return nil })
+	bids := app.NewOperation("bids", func(*app.Context, basket) error { return nil })
+	market := &app.Application{Name: "market", Version: 1, Operations: []app.AnyOperation{bid, bids}}
+	own, plain := describedLedger{description: market.Describe(), code: market}, describedLedger{description: market.Describe()}
+
+	for text, want := range map[string]chain.Operation{
+		`{"encoded":{"price":12,"count":3}}`:            bid.With(bidding{12, 3}),
+		`{"bids":[{"Encoded":{"price":12,"count":0}}]}`: bids.With(basket{[]bidding{{12, 0}}}),
+	} {
+		for _, program := range []describedLedger{own, plain} {
+			got, err := program.operation(want.Kind, []byte(text))
+			require.NoError(t, err)
+			require.Equal(t, want, got, text)
+		}
+	}
+	for text, want := range map[string]bidding{`{"price":12}`: {12, 1}, `{"price":0,"count":1}`: {0, 1}} {
+		got, err := own.operation("bid", []byte(text))
+		require.NoError(t, err)
+		require.Equal(t, bid.With(want), got, text)
+	}
+	for text, cause := range map[string]string{
+		`{"bids":[{"prize":12}]}`:                                   `field "bids[0].prize": the application does not read it`,
+		`{"bids":[{"price":1,"price":12}]}`:                         "appears twice",
+		`{"bids":[{"encoded":{"price":12}}]}`:                       `"bids[0].encoded.count": it is missing`,
+		`{"bids":[{"price":1},{"encoded":{"price":12,"count":1}}]}`: `"bids[0].price": there is no such field`,
+		`{"bids":[{"count":2,"encoded":{"price":12,"count":1}}]}`:   `"bids[0].count": there is no such field`,
+	} {
+		_, err := own.operation("bids", []byte(text))
+		require.ErrorContains(t, err, cause, text)
+		_, err = plain.operation("bids", []byte(text))
+		require.Error(t, err, text)
+	}
+}

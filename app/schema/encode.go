@@ -34,22 +34,34 @@ type encoder struct {
 	out        []byte
 	onlyChecks bool
 	values     int
+	// unwrapped is whether some value was in the form that needs none of its type's code.
+	unwrapped bool
+	// unchecked are the values that only their type's code can judge.
+	unchecked []part
 }
 
 // leftOut stands for the value of an optional field that the JSON lacks.
 type leftOut struct{}
 
-func (e *encoder) run(t *Type, text []byte) ([]byte, error) {
+func parse(text []byte) (value any, _ error) {
 	if !json.Valid(text) {
 		return nil, errors.New("it is not JSON")
 	}
-	var value any
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	if err := decoder.Decode(&value); err != nil {
+	// A map's names may differ only in their capitals. A struct checks its own.
+	if err := CheckDistinct(text, func(name string) string { return name }); err != nil {
 		return nil, err
 	}
-	err := e.write(t, value, "")
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	err := decoder.Decode(&value)
+	return value, err
+}
+
+func (e *encoder) run(t *Type, text []byte) ([]byte, error) {
+	value, err := parse(text)
+	if err == nil {
+		err = e.write(t, value, "")
+	}
 	return e.out, err
 }
 
@@ -57,8 +69,10 @@ func (e *encoder) write(t *Type, value any, path string) error {
 	if e.values += 1 + len(path)/256; e.values > mostValues {
 		return errTooLarge
 	}
+	e.unwrapped = e.unwrapped || t.wraps(value)
 	switch holdsOthers := t.Element != nil; {
 	case e.onlyChecks && (t.Custom || t.Kind == Any):
+		e.unchecked = append(e.unchecked, part{path, value})
 		return nil
 	case t.Kind == Struct:
 		return e.writeStruct(t, value, path)
