@@ -51,33 +51,21 @@ func (p *program) asset(ctx context.Context, name string) (chain.Asset, error) {
 		return 0, err
 	}
 	asset, err := c.Asset(ctx, name)
-	return asset, explainAsset(name, err)
+	return asset, p.explainUnproven("--asset", name, err)
 }
 
-// asset differs from the program's in that --sign-only may go by what the home remembers of a name.
-func (s *sending) asset(ctx context.Context, name string) (chain.Asset, error) {
-	if !s.signOnly {
-		return s.p.asset(ctx, name)
-	}
-	c, err := s.p.Connect()
-	if err != nil {
-		return 0, err
-	}
-	asset, isProven, err := c.AssetOffline(ctx, name)
-	if err == nil && !isProven {
-		s.p.Progress("No node told whose name %s is now, so this transaction is in asset %d, as this home remembers it.", name, asset)
-	}
-	return asset, explainAsset(name, err)
-}
-
-func explainAsset(name string, err error) error {
+// explainUnproven says how to go on if nothing proves which ledger a flag means. What the home remembers of a
+// name is never signed, since the name may have passed to a ledger with another currency.
+func (p *program) explainUnproven(flag, name string, err error) error {
 	if err == nil {
 		return nil
 	}
 	if errors.Is(err, app.ErrNotFound) {
 		err = unknownLedger(name, err)
+	} else if id, _, isKnown := p.remembered(provider.LedgerRequest{Name: name}); isKnown {
+		err = fmt.Errorf("%w. Nothing proves whose name %s is now; if you mean the ledger that this home knows by it, pass %s %d", err, name, flag, id)
 	}
-	return fmt.Errorf("--asset: %w", err)
+	return fmt.Errorf("%s: %w", flag, err)
 }
 
 // lineName returns what commands take for the line of a ledger: the name that it has now, or the id if that

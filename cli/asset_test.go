@@ -51,3 +51,33 @@ func TestAnAssetsNameMeansItsNewestLedgerAtAnyNode(t *testing.T) {
 	w.refuse("--asset", "balance "+bob.String()+pinned)
 	require.EqualValues(t, 1, w.json("balance " + bob.String() + " --ledger 2 --asset 1")["asset_id"], "an id cannot pass")
 }
+
+func TestSigningAloneNeverGoesByARememberedName(t *testing.T) {
+	w := newWorld(t)
+	w.Edit(func(n *ledgertest.Network) {
+		retireQuill(n)
+		n.Launch("quill")
+		n.Step()
+	})
+	w.json("keys new dave")
+	const rest = " --ledger 2 --from dave --to dave --amount 1 --sign-only"
+	sent := func(flags string) app.Remittance {
+		var signed signedTx
+		require.NoError(t, json.Unmarshal([]byte(mustRunOffline(t, w.home, "transfer send "+flags+rest)), &signed))
+		tx, err := chain.ParseTx(w.Checkpoint().Network, signed.Bytes)
+		require.NoError(t, err)
+		remittance, err := codec.Decode[app.Remittance](tx.Operations[0].Body)
+		require.NoError(t, err)
+		return remittance
+	}
+	require.EqualValues(t, 3, sent("--to-ledger quill --node "+w.tessel.URL).Ledger)
+
+	w.join()
+	w.provider.Kill()
+	w.quill.Kill()
+	w.refuse("pass --asset 1", "pay --asset quill"+rest)
+	w.refuse("pass --asset 1", "transfer send --to-ledger provider --asset quill"+rest)
+	w.refuse("pass --to-ledger 1", "transfer send --to-ledger quill"+rest)
+	byID := sent("--to-ledger 1 --asset 1")
+	require.EqualValues(t, []uint32{1, 1}, []uint32{uint32(byID.Ledger), uint32(byID.Asset)})
+}

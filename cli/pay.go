@@ -68,7 +68,7 @@ func (s *sending) paymentIn(ctx context.Context, ledger, name string) (func(to c
 			return payments.Pay.With(payments.Payment{To: to, Amount: amount})
 		}, nil, nil
 	}
-	asset, err := s.asset(ctx, name)
+	asset, err := s.p.asset(ctx, name)
 	return func(to chain.Address, amount uint64) chain.Operation {
 		return app.PayAsset.With(app.AssetPayment{To: to, Asset: asset, Amount: amount})
 	}, &asset, err

@@ -106,7 +106,7 @@ func (s *sending) address(ctx context.Context, r *app.Remittance, from, to, asse
 		return fmt.Errorf("%s is retired, so it takes no transfers; its successor does, with --to-ledger %d", to, line.Heir)
 	}
 	if r.Ledger, r.Asset = line.Heir, origin.Currency; asset != "" {
-		r.Asset, err = s.asset(ctx, asset)
+		r.Asset, err = s.p.asset(ctx, asset)
 	}
 	return err
 }
@@ -118,11 +118,21 @@ func (p *program) isOffline(ctx context.Context) bool {
 	return err != nil
 }
 
-// addressOffline is address to a ledger that the profile remembers. A transfer to one that has retired since comes back.
+// addressOffline is address without the provider. A transfer to a ledger that has retired since goes to its successor, or comes back.
 func (s *sending) addressOffline(ctx context.Context, r *app.Remittance, from, to, asset string) error {
 	request, err := provider.ParseLedger(to)
 	if err != nil {
 		return err
+	}
+	if request.Name != "" && request.Name != chain.ProviderName {
+		c, err := s.p.Connect()
+		if err == nil {
+			// This proves whose name it is, and the profile learns that.
+			_, err = c.Asset(ctx, to)
+		}
+		if err != nil {
+			return s.p.explainUnproven("--to-ledger", to, err)
+		}
 	}
 	destination, currency, isKnown := s.p.remembered(request)
 	if !isKnown {
@@ -132,14 +142,14 @@ func (s *sending) addressOffline(ctx context.Context, r *app.Remittance, from, t
 	if err != nil {
 		return err
 	}
-	if r.Asset, err = s.asset(ctx, byID(origin.Domain().Ledger)); err != nil {
+	if r.Asset, err = s.p.asset(ctx, byID(origin.Domain().Ledger)); err != nil {
 		return err
 	}
 	if r.Asset == currency {
 		return fmt.Errorf("the funds are on %s already; use `harbor pay`", to)
 	}
 	if r.Ledger = destination; asset != "" && asset != from {
-		if r.Asset, err = s.asset(ctx, asset); err != nil {
+		if r.Asset, err = s.p.asset(ctx, asset); err != nil {
 			return err
 		}
 	}

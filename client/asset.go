@@ -25,13 +25,6 @@ func (c *Client) Asset(ctx context.Context, nameOrID string) (chain.Asset, error
 	return asset, nil
 }
 
-// AssetOffline is Asset for a signer that may have no network. If no node answers, a name means the
-// ledger that the profile remembers, and isProven is false.
-func (c *Client) AssetOffline(ctx context.Context, nameOrID string) (_ chain.Asset, isProven bool, _ error) {
-	asset, inDoubt, err := c.assetOf(ctx, nameOrID)
-	return asset, inDoubt == nil && err == nil, err
-}
-
 // assetOf also returns the ledger, if nothing shows that the name is still its own.
 func (c *Client) assetOf(ctx context.Context, nameOrID string) (_ chain.Asset, inDoubt *Ledger, _ error) {
 	request, err := provider.ParseLedger(nameOrID)

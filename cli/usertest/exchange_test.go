@@ -96,9 +96,12 @@ func signCold(sh shell) {
 	require.True(sh, !isEarly || strings.Contains(notice, "not valid yet"), notice)
 	require.Equal(sh, true, cold.json("receipt verify", sh.file(receipt))["valid"])
 
-	sh.run("tx send", sh.file(cold.run("transfer send --ledger mint --to-ledger quill --from vault --amount 5 --sign-only --expires-in 2m --to "+bob)))
+	cold.refuse("pass --to-ledger 1", "transfer send --ledger mint --to-ledger quill --from vault --amount 5 --sign-only --to "+bob)
+	sh.run("tx send", sh.file(cold.run("transfer send --ledger mint --to-ledger 1 --from vault --amount 5 --sign-only --expires-in 2m --to "+bob)))
 	require.EqualValues(sh, 100-7-5-2*2, sh.balance(vault, "mint"))
-	require.Contains(sh, cold.run("pay --ledger quill --asset mint --from vault --amount 1 --sign-only --to "+bob), `"transaction"`)
+	mint := profile.Ledgers["mint"].ID
+	cold.refuse(fmt.Sprint("pass --asset ", mint), "pay --ledger quill --asset mint --from vault --amount 1 --sign-only --to "+bob)
+	require.Contains(sh, cold.run(fmt.Sprint("pay --ledger quill --asset ", mint)+" --from vault --amount 1 --sign-only --to "+bob), `"transaction"`)
 	cold.refuse("has passed", "pay --ledger mint --from vault --amount 1 --sign-only --to vault --expires-at 2020-01-01T00:00:00Z")
 	cold.refuse("with its zone", "pay --ledger mint --from vault --amount 1 --sign-only --to vault --expires-at tomorrow")
 }
