@@ -60,17 +60,17 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, r.batch.Close()) }()
-	if r.markers, err = r.findMarkers(); err != nil {
+	c, err := s.p.Connect()
+	if err != nil {
+		return err
+	}
+	if r.markers, err = r.findMarkers(ctx, c); err != nil {
 		return err
 	}
 	if err := r.markUnfinished(); err != nil {
 		return err
 	}
 	wasPaid := slices.DeleteFunc(slices.Clone(r.batch.Payments), func(p *payouts.Payment) bool { return !p.IsPaid() })
-	c, err := s.p.Connect()
-	if err != nil {
-		return err
-	}
 	// A takeover may have undone some.
 	err = errors.Join(r.batch.Settle(ctx, c, r.ledger), r.markUnfinished())
 	before := len(slices.DeleteFunc(wasPaid, func(p *payouts.Payment) bool { return !p.IsPaid() }))
@@ -159,8 +159,8 @@ func (r *batchRun) markUnfinished() error {
 	return home.WriteFile(r.markers[0], []byte(r.batch.Name))
 }
 
-// findMarkers returns where the file's notes may be. It fails if one names another batch.
-func (r *batchRun) findMarkers() (markers []string, _ error) {
+// findMarkers returns where the file's notes may be. It fails if one names another batch, which may have paid a row.
+func (r *batchRun) findMarkers(ctx context.Context, c *client.Client) (markers []string, _ error) {
 	spelled, err := filepath.Abs(r.path)
 	if err != nil {
 		return nil, err
@@ -173,8 +173,12 @@ func (r *batchRun) findMarkers() (markers []string, _ error) {
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return nil, err
 		case err == nil && string(earlier) != r.batch.Name:
-			return nil, fmt.Errorf("%s was partly paid with other rows or flags, or on another ledger, so this run could pay some twice; "+
-				"run it as it was, with that ledger's id, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
+			if err := r.batch.CheckPaidNothing(ctx, c, string(earlier)); errors.Is(err, payouts.ErrPartlyPaid) {
+				return nil, fmt.Errorf("%s was partly paid with other rows or flags, or on another ledger, so this run could pay some twice; "+
+					"run it as it was, with that ledger's id, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
+			} else if err != nil {
+				return nil, fmt.Errorf("%s was run with other rows or flags, so this run could pay some twice: %w", r.path, err)
+			}
 		}
 		markers = append(markers, marker)
 	}
