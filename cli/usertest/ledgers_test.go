@@ -180,6 +180,18 @@ func creditDeposits(sh shell) {
 	}
 	var credits []float64
 	cursor := "0:0"
+	// These are the steps in the manual of 0.2.0, which stores only a deposit's cursor.
+	depositIn := func(text string) (amount float64, cursor string, is bool) {
+		line := sh.parse(text)
+		deposit, _ := line["deposit"].(map[string]any)
+		if deposit["to"] != exchange {
+			require.Equal(sh, "reader:progress", line["kind"], "the account has no other event")
+			return 0, "", false
+		}
+		require.Subset(sh, line, object{"kind": "transfer", "to": exchange, "amount": deposit["amount"]})
+		require.Subset(sh, deposit, object{"returned": false, "asset_id": 1.0})
+		return deposit["amount"].(float64), line["cursor"].(string), true
+	}
 	// The exchange dies after each few credits, with more already written to its pipe.
 	creditThenCrash := func(count int, meanwhile func()) {
 		follower := sh.command("events --ledger quill --account exchange --follow --json --after " + cursor)
@@ -188,12 +200,9 @@ func creditDeposits(sh shell) {
 		require.NoError(sh, follower.Start())
 		meanwhile()
 		for lines := bufio.NewScanner(pipe); count > 0 && lines.Scan(); {
-			event := sh.parse(lines.Text())
-			if cursor = event["cursor"].(string); event["kind"] == "reader:progress" {
-				continue
+			if amount, next, is := depositIn(lines.Text()); is {
+				credits, cursor, count = append(credits, amount), next, count-1
 			}
-			require.Subset(sh, event, object{"kind": "transfer", "to": exchange})
-			credits, count = append(credits, event["amount"].(float64)), count-1
 		}
 		require.NoError(sh, follower.Process.Kill())
 		require.Error(sh, follower.Wait())
@@ -204,6 +213,7 @@ func creditDeposits(sh shell) {
 	creditThenCrash(3, func() { deposit(5) })
 	require.Equal(sh, []float64{1, 2, 3, 4, 5}, credits)
 	for line := range strings.Lines(sh.run("events --ledger quill --account exchange --json --after " + cursor)) {
-		require.Equal(sh, "reader:progress", sh.parse(line)["kind"], "no event is left")
+		_, _, is := depositIn(line)
+		require.False(sh, is, "no deposit is left")
 	}
 }
