@@ -21,3 +21,6 @@ someone else upgraded a node. The provider still takes a consumer's cursor from 
 
 The request of such a program and one with a provider's old cursor are the same bytes, and both can name a place that the consumer has. So no node can refuse one and serve the other.
 `TestAConsumerRefusesAProvidersCursorFromBefore030` is expected to fail.
+
+**A second look** asked whether such a program's use was correct. The manual of 0.2.0 did say to store the id too. But its `ledger.proto` says that a cursor with id 0 is on "whichever ledger is asked",
+and a caller that starts at a height of its choice writes just that. So a refusal would break documented use, and the bug stays open.
