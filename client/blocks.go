@@ -98,8 +98,7 @@ func (l *Ledger) Blocks(ctx context.Context, span BlockRange) ([]*Block, error) 
 		WithBody: span.Body, WithResults: span.Results,
 		WaitMs: uint32(min(span.Wait, api.MaxWait).Milliseconds()), KnownSigners: checkpoint.Set.Hash().String(),
 	}
-	flow := new(inflow)
-	blocks, err := askLong(ctx, l, span.Wait, flow, func(ctx context.Context, n *node) ([]*Block, error) {
+	blocks, err := askFlowing(ctx, l, span.Wait, func(ctx context.Context, n *node, flow *inflow) ([]*Block, error) {
 		page, err := l.fetchPage(ctx, n, flow, request)
 		if err != nil {
 			return nil, err

@@ -30,6 +30,31 @@ type inflow struct {
 	// rival takes a share of the link, so rivalEvery doubles.
 	rivalAt    time.Time
 	rivalEvery time.Duration
+	hadRival   bool
+	// alone means that a node which is sending gets no rival.
+	alone bool
+}
+
+// askFlowing is ask for an answer that may take long to arrive, whose bytes the call counts in flow. If several nodes
+// sent and none finished, they may have starved each other. Then it asks once more, and leaves the link to one at a time.
+func askFlowing[T any](ctx context.Context, l *Ledger, wait time.Duration, do func(context.Context, *node, *inflow) (T, error)) (T, error) {
+	try := func(flow *inflow) (T, error) {
+		return askLong(ctx, l, wait, flow, func(ctx context.Context, n *node) (T, error) { return do(ctx, n, flow) })
+	}
+	flow := new(inflow)
+	answer, err := try(flow)
+	if !IsOutage(err) || !flow.wasShared() {
+		return answer, err
+	}
+	// The first may be what is slow, so the turn goes round from one such failure to the next.
+	l.moveOn()
+	return try(&inflow{alone: true})
+}
+
+func (f *inflow) wasShared() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.hadRival
 }
 
 // within is context.WithTimeout, with the time that bytes earn. It comes before the first request.
@@ -75,8 +100,8 @@ func (f *inflow) delaysHedge() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if f.silentAt.After(now) && !f.rivalAt.After(now) {
-		f.rivalEvery *= 2
+	if f.silentAt.After(now) && !f.rivalAt.After(now) && !f.alone {
+		f.rivalEvery, f.hadRival = 2*f.rivalEvery, true
 		f.rivalAt = now.Add(f.rivalEvery)
 		return 0
 	}

@@ -12,8 +12,11 @@ import (
 )
 
 // fetchPage asks a node for blocks. A node breaks off an answer that takes it too long to send, and would do so
-// again. So after a break, pages start from one block, and double while they come quickly.
+// again. So after a break, and at a rival of a slow node, pages start from one block. They double while they come quickly.
 func (l *Ledger) fetchPage(ctx context.Context, n *node, flow *inflow, wanted *harborv1.GetBlocksRequest) ([]*harborv1.EncodedBlock, error) {
+	if flow.wasShared() {
+		l.seen.pageBlocks.Store(1)
+	}
 	request, most, began := proto.CloneOf(wanted), l.seen.pageBlocks.Load(), time.Now()
 	if most > 0 {
 		request.Count = min(cmp.Or(request.Count, most), most)
