@@ -1,4 +1,3 @@
-import { shiftPort } from "./api.js";
 import { parsePeriod } from "./chain/time.js";
 import { UnreachableError } from "./errors.js";
 import { History, type Seen } from "./history.js";
@@ -6,11 +5,12 @@ import { parseDistinct } from "./json.js";
 import { type Cancellable, Ledger } from "./ledger.js";
 import type { Checkpoint } from "./light.js";
 import { Lineage } from "./lineage.js";
-import { askUnlessLive, briefly, findState, NamePassedError, type Source } from "./newest.js";
+import { Directory } from "./moves.js";
+import { askUnlessLive, briefly, findState, isLive, NamePassedError, newestOf, type Source } from "./newest.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { openReceipt, type Receipt } from "./receipt.js";
 import { type AskLedger, locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
-import { Trust } from "./trust.js";
+import { ForgedError, Trust } from "./trust.js";
 
 const providerName = "provider";
 
@@ -22,6 +22,10 @@ export interface Profile {
   trust_for: string;
   /** API URLs of the provider's nodes. A consumer is at each one's port plus its slot. */
   providers: readonly string[];
+  /** What the validators published at the last look. With it, `providers` follows those that move. */
+  published?: readonly string[];
+  /** Whether the checkpoint has shown signs of a move since that look. */
+  look_due?: boolean;
   /** By ledger name, URLs that replace that rule. */
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */
@@ -51,6 +55,7 @@ export class Client {
   readonly #trust: Trust;
   readonly #provider: Ledger;
   readonly #lineage: Lineage;
+  readonly #directory: Directory;
   /** Proven ledgers by id. */
   readonly #entries = new Map<number, Entry>();
 
@@ -60,6 +65,7 @@ export class Client {
     }
     this.#profile = profile;
     this.#options = options;
+    this.#directory = new Directory(profile, () => this.#lineage.provider);
     this.#trust = new Trust(
       profile.checkpoint,
       parsePeriod(profile.trust_for),
@@ -92,7 +98,13 @@ export class Client {
       .filter(({ id, name }) => entries.some((later) => later.name === name && later.id > id))
       .map(({ id, name, slot }) => [id, { name, slot }]);
     const former = passed.length > 0 && { former_ledgers: Object.fromEntries(passed) };
-    return { ...this.#profile, checkpoint, ledgers: Object.fromEntries(ledgers), ...former, ...proven };
+    return {
+      ...this.#directory.writeInto(this.#profile),
+      checkpoint,
+      ledgers: Object.fromEntries(ledgers),
+      ...former,
+      ...proven,
+    };
   }
 
   /**
@@ -147,6 +159,7 @@ export class Client {
   /**
    * Checks every field of a receipt, given as JSON text or parsed. It needs a node only if the profile does not know the
    * ledger yet, or the validator set has moved far from the checkpoint and the block is not in `proven_blocks`.
+   * If the provider answers, the receipt must hold from its newest block too, as with `harbor receipt verify`.
    */
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
@@ -154,8 +167,28 @@ export class Client {
     const { name, slot } = await this.#entryOf(id, options);
     if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
     const nodes = this.#nodesOf(name, slot);
-    await this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, options.signal), options.signal);
+    const { signal } = options;
+    const verify = () => this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, signal), signal);
+    const before = this.#trust.checkpoint;
+    await verify();
+    // An old checkpoint may accept signers that a later one will not, and the profile would then lack the block's proof.
+    await this.#refreshCheckpoint(signal);
+    if (this.#trust.checkpoint.provider_height === before.provider_height) return receipt;
+    await verify().catch((error: unknown) => {
+      signal?.throwIfAborted();
+      // Without nodes to ask, the first verdict stands.
+      if (error instanceof ForgedError) throw error;
+    });
     return receipt;
+  }
+
+  /** Only the first contact is brief, since proving a set that has moved far takes longer. */
+  async #refreshCheckpoint(signal?: AbortSignal): Promise<void> {
+    const { provider } = this.#lineage;
+    if (isLive(provider)) return;
+    const contact = (brief: AbortSignal) =>
+      provider.nodes.askOnce(({ service, options }) => service.getHeader({}, options), brief);
+    if (await briefly(contact, signal)) await newestOf(provider, signal).catch(() => signal?.throwIfAborted());
   }
 
   /**
@@ -197,8 +230,8 @@ export class Client {
   }
 
   #nodesOf(name: string, slot: number): Nodes {
-    const { providers, urls = {} } = this.#profile;
+    const { urls = {} } = this.#profile;
     const listed = Object.hasOwn(urls, name) ? urls[name] : undefined;
-    return new Nodes(name, listed ?? providers.flatMap((url) => shiftPort(url, slot) ?? []), this.#options);
+    return new Nodes(name, listed ?? this.#directory.whereaboutsOf(slot), this.#options);
   }
 }

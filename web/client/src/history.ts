@@ -4,7 +4,7 @@ import type { Domain, SignedHeader } from "./chain/header.js";
 import { ResultTree } from "./chain/result.js";
 import { parseTime } from "./chain/time.js";
 import { hashGenesis, required } from "./messages.js";
-import { type Attempt, waitMs } from "./nodes.js";
+import { type Attempt, callTimeoutMs, waitMs } from "./nodes.js";
 import type { Trust } from "./trust.js";
 
 // A certificate of 150 signatures is slow to check in JavaScript, so a page is kept short.
@@ -25,6 +25,8 @@ export interface Seen {
 /** Reads one ledger's headers and results from a node, and throws unless they verify. */
 export class History {
   #seen: Seen;
+  /** How many blocks to ask for. */
+  #count = pageBlocks;
 
   constructor(
     readonly domain: Domain,
@@ -89,10 +91,9 @@ export class History {
 
   /** Returns some blocks in order from a height on, or none if that height is not final yet. */
   async blocks(attempt: Attempt, from: number, { wait }: { wait: boolean }): Promise<Block[]> {
-    const request = { fromHeight: BigInt(from), count: pageBlocks, withResults: true, waitMs: wait ? waitMs : 0 };
-    const page = await attempt.service.getBlocks(request, attempt.options);
+    const page = await this.#fetchPage(attempt, from, wait);
     const blocks: Block[] = [];
-    for (const { block, results } of page.blocks.slice(0, pageBlocks)) {
+    for (const { block, results } of page) {
       const signed = await this.believe(attempt, block);
       const { height, tx_count, results: root } = signed.header;
       const tree = new ResultTree(results);
@@ -102,5 +103,20 @@ export class History {
       blocks.push({ ...signed, results, tree });
     }
     return blocks;
+  }
+
+  /**
+   * A node breaks off an answer that takes it too long to send. So once a page is slow, pages start from one block, also
+   * at the nodes that are then asked beside it. They double while they come quickly.
+   */
+  async #fetchPage({ service, options }: Attempt, from: number, wait: boolean) {
+    const [count, began] = [this.#count, Date.now()];
+    const request = { fromHeight: BigInt(from), count, withResults: true, waitMs: wait ? waitMs : 0 };
+    const slow = setTimeout(() => {
+      this.#count = 1;
+    }, callTimeoutMs);
+    const { blocks } = await service.getBlocks(request, options).finally(() => clearTimeout(slow));
+    if (blocks.length >= count && Date.now() - began < callTimeoutMs / 2) this.#count = Math.min(2 * count, pageBlocks);
+    return blocks.slice(0, count);
   }
 }

@@ -1,7 +1,9 @@
 // Which ledger took over which. All is read from a query's proof, which shows absence too, and nothing from its answer.
 
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { addressLength } from "./chain/address.js";
 import { Reader } from "./chain/codec.js";
+import type { SignedHeader } from "./chain/header.js";
 import { provenEntries, provenKeys, provenValue } from "./chain/state.js";
 import { isLive, newestOf, type Source } from "./newest.js";
 import type { Attempt } from "./nodes.js";
@@ -27,9 +29,13 @@ export function keyOf(collection: string, id?: number): Uint8Array {
 /** A part of a ledger's state, under a verified header. */
 class ProvenState {
   constructor(
-    readonly root: string,
+    readonly signed: SignedHeader,
     readonly proof: Uint8Array,
   ) {}
+
+  get root(): string {
+    return this.signed.header.state;
+  }
 
   /** Gives nothing for an entry that is proven absent. */
   read(collection: string, id?: number): Reader | undefined {
@@ -39,20 +45,33 @@ class ProvenState {
 }
 
 /** Runs a query for the entries that it reads, in a state no older than a height. */
-async function prove({ history }: Source, attempt: Attempt, name: string, request: object, lowest = 0) {
+export async function prove({ history }: Source, attempt: Attempt, name: string, request: object, lowest = 0) {
   const answer = await attempt.service.query(
     { name, requestJson: JSON.stringify(request), prove: true, minHeight: BigInt(lowest) },
     attempt.options,
   );
-  const { header } = await history.believe(attempt, answer.block);
-  if (header.height < lowest) throw new Error(`it is behind height ${lowest}`);
-  return new ProvenState(header.state, answer.proof);
+  const signed = await history.believe(attempt, answer.block);
+  if (signed.header.height < lowest) throw new Error(`it is behind height ${lowest}`);
+  return new ProvenState(signed, answer.proof);
 }
 
 function hasLaunched(state: ProvenState, id: number): boolean {
   const record = state.read("a/ledger", id);
   const [, , stage] = [record?.uint(), record?.string(), record?.string()];
   return stage !== undefined && stage !== "launching";
+}
+
+/** Returns a retired ledger's `reported_height`: its newest block that the provider has read. The layout is ledgers.Record's in Go. */
+function reportedHeightOf(state: ProvenState, id: number): number | undefined {
+  const record = state.read("a/ledger", id);
+  const [, , stage] = [record?.uint(), record?.string(), record?.string()];
+  if (!record || stage !== "retired") return undefined;
+  const skip = (numbers: number) => Array.from({ length: numbers }, () => record.uint());
+  // Its terms, its bid, its slot and its launch come first.
+  void [record.string(), skip(2)];
+  void [record.raw(addressLength), skip(1), record.hash(), skip(2), record.list(() => record.string()), skip(3)];
+  void [record.byte(), skip(2)];
+  return record.uint();
 }
 
 /** Returns what a ledger has taken over, or asks to. */
@@ -112,6 +131,15 @@ export class Lineage {
   /** Proves which relatives a ledger has, and that it has no other. */
   relativesOf({ id }: Source, signal?: AbortSignal): Promise<Relatives> {
     return this.#ask(id, (state) => ({ takeover: takeoverOf(state, id), namesakes: namesakesOf(state, id) }), signal);
+  }
+
+  /** Proves a ledger's takeover, and if it is retired, a height that it has reached. */
+  endOf({ id }: Source, signal?: AbortSignal): Promise<{ takeover?: Takeover; reached?: number }> {
+    return this.#ask(
+      id,
+      (state) => ({ takeover: takeoverOf(state, id), reached: reportedHeightOf(state, id) }),
+      signal,
+    );
   }
 
   async #ask<T>(id: number, find: (state: ProvenState) => T, signal?: AbortSignal): Promise<T> {

@@ -7,7 +7,8 @@ import { onArrival } from "./transport.js";
 /** The longest that a node is asked to hold a call open for news. */
 export const waitMs = 2000;
 
-const callTimeoutMs = waitMs + 2000;
+/** How long a call may take, unless its answer keeps coming. */
+export const callTimeoutMs = waitMs + 2000;
 const pauseMs = 250;
 
 /** How long a node may be silent before more are asked as well, and the most that are added at once. */
@@ -23,7 +24,7 @@ export function backOff(firstMs: number, rounds: number): number {
 }
 
 /** Returns the options of calls that last for as long as their answers keep coming. */
-function pacedOptions(signal?: AbortSignal, arrived: (ageMs: number) => void = () => {}): CallOptions {
+function pacedOptions(signal: AbortSignal, arrived: (ageMs: number) => void): CallOptions {
   return { signal, timeoutMs: callTimeoutMs, contextValues: createContextValues().set(onArrival, arrived) };
 }
 
@@ -54,42 +55,62 @@ export async function checkServes({ service, options }: Attempt, domain: Domain)
 /** Asks one node, and throws on an answer that does not verify. It may run on several nodes at once. */
 type Read<T> = (attempt: Attempt) => Promise<T>;
 
+/** Gives where the nodes are now. It returns the same array for as long as none has moved. */
+export type Whereabouts = () => readonly string[];
+
 /** The nodes of one ledger. Calls stay with one node for as long as it serves them well. */
 export class Nodes {
-  readonly #services: Service[];
   readonly #name: string;
+  readonly #whereabouts: Whereabouts;
+  readonly #fetch: NodeOptions["fetch"];
   readonly patienceMs: number;
+  #urls: readonly string[] | undefined;
+  #byUrl = new Map<string, Service>();
+  /** Is replaced whole at a move, so a call can use one list throughout. */
+  #services: readonly Service[] = [];
   #current = 0;
 
-  constructor(name: string, urls: readonly string[], { patienceMs = 10_000, fetch }: NodeOptions) {
+  constructor(name: string, urls: readonly string[] | Whereabouts, { patienceMs = 10_000, fetch }: NodeOptions) {
     this.#name = name;
+    this.#whereabouts = typeof urls === "function" ? urls : () => urls;
+    this.#fetch = fetch;
+    this.patienceMs = patienceMs;
+  }
+
+  /** The nodes as of now. One that has not moved stays the same object, and keeps its turn. */
+  get services(): readonly Service[] {
+    const urls = this.#whereabouts();
+    if (urls === this.#urls) return this.#services;
+    const inTurn = this.#services[this.#current];
     // The first is the user's choice. The rest are shuffled, so that its clients do not all move to the same one.
-    this.#services = urls
+    const nodes = urls
       .map((url, index) => ({ url, place: index && Math.random() }))
       .sort((a, b) => a.place - b.place)
-      .map(({ url }) => connect(url, fetch));
-    this.patienceMs = patienceMs;
+      .map(({ url }) => [url, this.#byUrl.get(url) ?? connect(url, this.#fetch)] as const);
+    [this.#urls, this.#byUrl, this.#services] = [urls, new Map(nodes), nodes.map(([, service]) => service)];
+    this.#current = inTurn ? Math.max(this.#services.indexOf(inTurn), 0) : 0;
+    return this.#services;
   }
 
   /** How many nodes there are. */
   get count(): number {
-    return this.#services.length;
+    return this.services.length;
   }
 
-  /** Starts a try at the node whose turn it is. */
+  /** Starts a try at the node whose turn it is. No other is asked beside it, so its answers earn no time. */
   attempt(signal?: AbortSignal): Attempt {
-    return { service: this.#serviceAt(this.#current), options: pacedOptions(signal) };
+    return { service: this.#serviceAt(this.services, this.#current), options: { signal, timeoutMs: callTimeoutMs } };
   }
 
-  #serviceAt(place: number): Service {
-    const service = this.#services[place % this.count];
+  #serviceAt(services: readonly Service[], place: number): Service {
+    const service = services[place % services.length];
     if (!service) throw new UnreachableError(`the profile gives no node of ${this.#name}; add one to it`);
     return service;
   }
 
   /** Gives the turn to the next node, unless a concurrent call has done so already. */
   moveOn({ service }: Attempt): void {
-    if (this.#services[this.#current] === service) this.#current = (this.#current + 1) % this.count;
+    if (this.#services[this.#current] === service) this.#current = (this.#current + 1) % this.#services.length;
   }
 
   /** Returns the first good answer of any node. `heldMs` is how long the read tells a node to wait for news. */
@@ -123,7 +144,7 @@ export class Nodes {
       return read({ service, options: { signal: either, timeoutMs: this.patienceMs } });
     };
     try {
-      return await Promise.any(this.#services.map(readAt));
+      return await Promise.any(this.services.map(readAt));
     } finally {
       stopper.abort();
     }
@@ -132,21 +153,34 @@ export class Nodes {
   /** Asks every node at once, and returns all good answers. It waits only briefly for those that are silent. */
   async survey<T>(read: Read<T>, signal?: AbortSignal): Promise<T[]> {
     const options = { signal, timeoutMs: waitMs };
-    const outcomes = await Promise.allSettled(this.#services.map((service) => read({ service, options })));
+    const outcomes = await Promise.allSettled(this.services.map((service) => read({ service, options })));
     signal?.throwIfAborted();
     return outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? [outcome.value] : []));
   }
 
-  /** Asks each node at most once: the next as soon as one fails, and two more, then four at a time, while they are silent. */
-  async #askAround<T>(read: Read<T>, deadline: number, heldMs: number, signal?: AbortSignal): Promise<T> {
+  /**
+   * Asks each node at most once: the next as soon as one fails, and two more, then four at a time, while they are silent.
+   * If several sent at length and none finished, they may have starved each other. Then it asks once more, `alone`.
+   */
+  async #askAround<T>(
+    read: Read<T>,
+    deadline: number,
+    heldMs: number,
+    signal?: AbortSignal,
+    alone = false,
+  ): Promise<T> {
     signal?.throwIfAborted();
-    const [first, stopper] = [this.#current, new AbortController()];
+    const { services } = this;
+    const [first, stopper, lengthy] = [this.#current, new AbortController(), new Set<number>()];
+    const passTurnTo = (place: number) => {
+      if (services === this.#services) this.#current = place % services.length || 0;
+    };
     const cancel = () => stopper.abort(signal?.reason);
     let [asked, failed, width] = [0, 0, 1];
     let [askedAt, heardAt, slowWaitMs] = [0, 0, callTimeoutMs];
     let hedge: ReturnType<typeof setTimeout> | undefined;
     const answer = new Promise<{ place: number; value: T }>((resolve, reject) => {
-      const mayAskMore = () => asked < this.count && Date.now() <= deadline && !stopper.signal.aborted;
+      const mayAskMore = () => asked < services.length && Date.now() <= deadline && !stopper.signal.aborted;
       const widen = () => {
         // More copies of an answer that is on its way would only share its link.
         const leftMs = heardAt + hedgeMs - Date.now();
@@ -158,9 +192,11 @@ export class Nodes {
         for (let added = 0; added < width && mayAskMore(); added++) askNext();
       };
       // The node may be slow and not the link, so one more is asked, ever more seldom.
-      const arrived = (ageMs: number) => {
+      const arrived = (place: number, ageMs: number) => {
         heardAt = Date.now();
-        if (ageMs < callTimeoutMs || heardAt - askedAt < slowWaitMs || asked === this.count) return;
+        if (ageMs < callTimeoutMs) return;
+        lengthy.add(place);
+        if (alone || heardAt - askedAt < slowWaitMs || asked === services.length) return;
         slowWaitMs *= 2;
         askNext();
       };
@@ -171,8 +207,8 @@ export class Nodes {
         hedge = setTimeout(widen, heldMs + hedgeMs);
         // The time that an answer takes to verify is not the node's silence.
         const onHeader = () => place === first + asked - 1 && clearTimeout(hedge);
-        const options = { ...pacedOptions(stopper.signal, arrived), onHeader };
-        read({ service: this.#serviceAt(place), options }).then(
+        const options = { ...pacedOptions(stopper.signal, (ageMs) => arrived(place, ageMs)), onHeader };
+        read({ service: this.#serviceAt(services, place), options }).then(
           (value) => resolve({ place, value }),
           (cause: unknown) => {
             failed++;
@@ -188,17 +224,20 @@ export class Nodes {
     });
     try {
       const { place, value } = await answer;
-      if (place !== first) this.#current = place % this.count;
+      if (place !== first) passTurnTo(place);
       return value;
     } catch (cause) {
       // The next call starts with those that this one did not get to.
-      if (this.#current === first) this.#current = (first + asked) % this.count || 0;
-      throw cause;
+      if (this.#current === first) passTurnTo(first + asked);
+      if (alone || lengthy.size < 2 || cause instanceof CheckpointTooOldError) throw cause;
     } finally {
       clearTimeout(hedge);
       signal?.removeEventListener("abort", cancel);
       stopper.abort();
     }
+    // The first may be what is slow, so the turn goes round from one such failure to the next.
+    if (asked === services.length) passTurnTo(first + 1);
+    return this.#askAround(read, Date.now() + this.patienceMs, heldMs, signal, true);
   }
 
   /** Rests after every few tries, and longer each time, so that nodes which fail at once are not flooded. */

@@ -106,8 +106,8 @@ export class Dispatch {
     if (verdicts.length > 1) return verdicts[0];
     // A halt keeps pools as they are, and only the node that holds a transaction from an earlier send knows of it.
     const isHalted = refusals.length > verdicts.length;
-    const heard = isHalted ? new Set([...this.#refusals.keys(), ...this.#absent]).size : tries;
-    return heard >= this.nodes.count ? refusals[0] : undefined;
+    const isHeard = (service: unknown) => this.#refusals.has(service) || this.#absent.has(service);
+    return (isHalted ? this.nodes.services.every(isHeard) : tries >= this.nodes.count) ? refusals[0] : undefined;
   }
 
   async #noteRefusal(attempt: Attempt, refusal: Refusal): Promise<void> {
@@ -189,7 +189,7 @@ export class Dispatch {
     const decide = async () => {
       const last = await this.findEnd(signal);
       if (last === undefined) return undefined;
-      return (await this.nodes.askOnce((attempt) => this.#search(attempt, id, last), signal)) ?? "absent";
+      return (await this.#search(id, signal, last)) ?? "absent";
     };
     // Without a proof it only stays open.
     const outcome = await decide().catch(() => undefined);
@@ -198,22 +198,29 @@ export class Dispatch {
   }
 
   async #settle(attempt: Attempt, id: string): Promise<Receipt> {
-    const receipt = await this.#search(attempt, id);
+    const receipt = await this.#search(id, attempt.options.signal).catch((cause: unknown) => {
+      // Another node's refused connection must not pass for this one's.
+      throw cause instanceof CheckpointTooOldError ? cause : new Error(`no node proves its expiry: ${cause}`);
+    });
     if (!receipt) throw new ExpiredError(id);
     return receipt;
   }
 
   // No node's word counts here, or one lie could make a user pay twice. This reads the results of every block that
   // could hold the transaction, up to a final one that is later than its expiry, or past the last that counts.
-  async #search(attempt: Attempt, id: string, last?: number): Promise<Receipt | undefined> {
-    const [expiryMs, validMs] = [expiryOf(id), expiryOf(id) - maxLifetimeMs];
-    if (last === 0 || (last && parseTime((await this.history.header(attempt, last)).header.time) < validMs))
-      return undefined;
-    let height = await this.history.firstSince(attempt, validMs);
+  async #search(id: string, signal?: AbortSignal, last?: number): Promise<Receipt | undefined> {
+    const [{ nodes, history }, expiryMs, validMs] = [this, expiryOf(id), expiryOf(id) - maxLifetimeMs];
+    const final = last && (await nodes.askOnce((attempt) => history.header(attempt, last), signal));
+    if (last === 0 || (final && parseTime(final.header.time) < validMs)) return undefined;
+    let height = await nodes.askOnce((attempt) => history.firstSince(attempt, validMs), signal);
     for (;;) {
-      const blocks = await this.history.blocks(attempt, height, { wait: false });
-      if (blocks.length === 0 && last && height > last) return undefined;
-      if (blocks.length === 0) throw new Error("it has no block that is later than the expiry");
+      const from = height;
+      const blocks = await nodes.askOnce(async (attempt) => {
+        const page = await history.blocks(attempt, from, { wait: false });
+        if (page.length > 0 || (last && from > last)) return page;
+        throw new Error("it has no block that is later than the expiry");
+      }, signal);
+      if (blocks.length === 0) return undefined;
       for (const block of blocks) {
         if (parseTime(block.header.time) > expiryMs) return undefined;
         // A result starts with its transaction's id.

@@ -6,9 +6,12 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { create, toBinary } from "@bufbuild/protobuf";
-import { Code, connect, QueryResponseSchema } from "../src/api.js";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { Code, connect, GetBlocksRequestSchema, GetBlocksResponseSchema, QueryResponseSchema } from "../src/api.js";
+import { CheckpointTooOldError } from "../src/errors.js";
+import { History } from "../src/history.js";
 import { Nodes } from "../src/nodes.js";
+import type { Trust } from "../src/trust.js";
 import { collectGarbage } from "./stubs.js";
 
 type Conduct = (response: ServerResponse) => unknown;
@@ -78,4 +81,71 @@ test("an answer past the largest that a node may send is refused", { timeout }, 
   const flooding = async () => new Response(body, { headers: { "Content-Type": "application/proto" } });
   await assert.rejects(connect("http://node.invalid", flooding).query({}), { code: Code.ResourceExhausted });
   assert.ok(mebibytes < 128);
+});
+
+/** Moves a test's mocked clock on until a call ends. */
+async function hurry<T>(t: TestContext, call: Promise<T>): Promise<T> {
+  let hasEnded = false;
+  const ending = call.finally(() => {
+    hasEnded = true;
+  });
+  ending.catch(() => {});
+  for (; !hasEnded; await new Promise(setImmediate)) t.mock.timers.tick(100);
+  return ending;
+}
+
+/** Mocks the clock, and returns four nodes behind one link of 50 KB a second. Each breaks off an answer after 50 s. */
+function behindThinLink(t: TestContext, answerTo: (request: Uint8Array) => Uint8Array): Nodes {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const senders = new Set<unknown>();
+  const thin: typeof fetch = async (_, init) => {
+    let rest = answerTo(init?.body as Uint8Array);
+    const breakAt = Date.now() + 50_000;
+    senders.add(init);
+    init?.signal?.addEventListener("abort", () => senders.delete(init));
+    const body = new ReadableStream({
+      async pull(stream) {
+        await new Promise((resume) => setTimeout(resume, 100));
+        if (Date.now() > breakAt) throw new TypeError("terminated");
+        if (rest.length === 0) return stream.close();
+        const share = Math.ceil(5000 / senders.size);
+        stream.enqueue(rest.subarray(0, share));
+        rest = rest.subarray(share);
+      },
+    });
+    return new Response(body, { headers: { "Content-Type": "application/proto" } });
+  };
+  return new Nodes(
+    "quill",
+    ["a", "b", "c", "d"].map((host) => `http://${host}.invalid`),
+    { fetch: thin },
+  );
+}
+
+test("an answer that needs the whole link gets it", { timeout }, async (t) => {
+  const large = toBinary(QueryResponseSchema, create(QueryResponseSchema, { answerJson: "7".repeat(1_500_000) }));
+  const reading = behindThinLink(t, () => large).ask(({ service, options }) => service.query({}, options));
+  assert.equal((await hurry(t, reading)).answerJson.length, 1_500_000);
+});
+
+test("a page that no node would finish is asked for in parts", { timeout }, async (t) => {
+  const nodes = behindThinLink(t, (request) => {
+    const { count } = fromBinary(GetBlocksRequestSchema, request);
+    const blocks = Array.from({ length: count }, () => ({ results: [new Uint8Array(200_000)] }));
+    return toBinary(GetBlocksResponseSchema, create(GetBlocksResponseSchema, { blocks }));
+  });
+  let hasArrived = false;
+  const history = new History({ network: "", ledger_id: 1 }, {} as Trust);
+  t.mock.method(history, "believe", () => {
+    hasArrived = true;
+    throw new CheckpointTooOldError();
+  });
+  await assert.rejects(
+    hurry(
+      t,
+      nodes.ask((attempt) => history.blocks(attempt, 1, { wait: false })),
+    ),
+  );
+  assert.ok(hasArrived);
 });

@@ -17,6 +17,7 @@ const devnet = new Devnet();
 const founders = ["v0", "v1", "v2", "v3"];
 let genuine: Receipt;
 let onRetired: Receipt;
+let founding: Profile;
 
 /** A profile whose checkpoint is of this moment. */
 async function freshProfile(): Promise<Profile> {
@@ -28,7 +29,8 @@ before(async () => {
   const periods = "--set block_interval=10ms --set unbonding_period=6s --set trust_period=6s --set maturity_period=1s";
   await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 --standby 4 ${periods}`);
   const alice = new Key(devnet.read("keys", "alice.key"));
-  const quill = await new Client(await freshProfile()).ledger("quill");
+  founding = await freshProfile();
+  const quill = await new Client(founding).ledger("quill");
   genuine = await quill.send(await quill.sign(alice, { operations: [pay(Key.generate().address, 1)] }));
   onRetired = await devnet.run<Receipt>("harbor pay --ledger tessel --from alice --to bob --amount 1");
   await devnet.retire("tessel");
@@ -38,8 +40,9 @@ before(async () => {
   await eventually("the founders are paid", async () => {
     return (await devnet.run<{ withdrawals: unknown[] }>("harbor stake show v3")).withdrawals.length === 0;
   });
-  // A milestone takes as long as the machine needs for its blocks, so only a ledger that stands still is a failure.
-  for (let height = 0; height <= 1100; ) {
+  // A busy machine needs over a minute for a milestone.
+  for (let height = 0, deadline = Date.now() + 180_000; height <= 1100; ) {
+    assert.ok(Date.now() < deadline, `gave up waiting for quill's milestone at block ${height}`);
     const last = height;
     await eventually(`quill passes block ${last}`, async () => {
       height = (await quill.header()).header.height;
@@ -94,6 +97,16 @@ test("their true receipt verifies offline once either client has proven it, and 
   const vault = new Client({ ...online.profile, providers: [] });
   assert.deepEqual(await vault.verifyReceipt(genuine), genuine);
   await assert.rejects(vault.verifyReceipt(forge({})), /been replaced/);
+});
+
+test("a client that has not heard of their replacement refuses a forgery, and proves a receipt for its vault", async () => {
+  const quiet = () => new Client({ ...founding, trust_for: "0s" });
+  await assert.rejects(quiet().verifyReceipt(forge({})), /is forged/);
+  const online = quiet();
+  await online.verifyReceipt(genuine);
+  const { proven_blocks } = online.profile;
+  const vault = new Client({ ...(await freshProfile()), proven_blocks, providers: [] });
+  assert.deepEqual(await vault.verifyReceipt(genuine), genuine);
 });
 
 test("a retired ledger that only they signed verifies from the provider's tip", async () => {

@@ -1,0 +1,111 @@
+// Follows validators that move, by the same rules as the Go client.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { shiftPort } from "./api.js";
+import { addressLength } from "./chain/address.js";
+import { Reader } from "./chain/codec.js";
+import type { Validator } from "./chain/set.js";
+import { provenEntries } from "./chain/state.js";
+import { parseTime } from "./chain/time.js";
+import type { Profile } from "./client.js";
+import { keyOf, prove } from "./lineage.js";
+import type { Source } from "./newest.js";
+import type { Attempt, Whereabouts } from "./nodes.js";
+
+/** How often a client that is in use asks where the validators are. Their set does not show a move of an API alone. */
+const lookEveryMs = 60_000;
+/** Spaces the looks while the set does show a move. */
+const lookAgainAfterMs = 1000;
+
+const placesOf = (validators: readonly Validator[]) =>
+  validators.map(({ name, address }) => `${name} ${address}`).join();
+
+/** Returns the provider APIs of the validators in the set, proven. The layout is validators.Record's in Go. */
+async function publishedUrls(provider: Source, attempt: Attempt): Promise<string[]> {
+  const lowest = Math.max(provider.history.highest, provider.history.trust.checkpoint.provider_height);
+  const [prefix, apis] = [bytesToHex(keyOf("a/v")), new Map<string, string>()];
+  let names: string[] | undefined;
+  // Each page brings the first name that is missing, so the set's size bounds them.
+  for (let from: string | undefined = ""; from !== undefined; from = names.find((name) => !apis.has(name))) {
+    const { signed, root, proof } = await prove(provider, attempt, "validators", { from }, lowest);
+    if (Date.now() - parseTime(signed.header.time) > lookEveryMs) throw new Error("it has no recent block");
+    for (const { key, value } of provenEntries(root, proof)) {
+      if (!bytesToHex(key).startsWith(prefix)) continue;
+      const record = new Reader(value);
+      const name = record.string();
+      // Its number, operator, key, the key's height and its peer address come between.
+      void [record.uint(), record.raw(addressLength), record.hash(), record.uint(), record.string()];
+      apis.set(name, record.string());
+    }
+    if (from && !apis.has(from)) throw new Error(`it does not show validator ${from}`);
+    names ??= signed.signers.members.map(({ name }) => name);
+  }
+  return (names ?? []).map((name) => `http://${apis.get(name)}`).filter((url) => URL.canParse(url));
+}
+
+/** Where a network's nodes are. */
+export class Directory {
+  #providers: readonly string[];
+  #published: readonly string[];
+  /** The checkpoint's validators as of the last look that succeeded, if they are known to have been followed. */
+  #looked: readonly Validator[] | undefined;
+  #lookedAt: number;
+  #isLooking = false;
+  readonly #provider: () => Source;
+
+  constructor({ providers, published = [], look_due, checkpoint }: Profile, provider: () => Source) {
+    [this.#providers, this.#published, this.#provider] = [providers, published, provider];
+    [this.#looked, this.#lookedAt] = [look_due ? undefined : checkpoint.validators, look_due ? 0 : Date.now()];
+  }
+
+  /** Returns a profile with what has been learned. */
+  writeInto({ look_due: _, ...profile }: Profile): Profile {
+    if (this.#published.length === 0) return profile;
+    const due = this.#showsMove() && { look_due: true };
+    return { ...profile, providers: this.#providers, published: this.#published, ...due };
+  }
+
+  /** Returns where the ledger in a slot is. Each use of it starts a look if one is due, and none waits for that. */
+  whereaboutsOf(slot: number): Whereabouts {
+    let [asOf, urls]: [readonly string[] | undefined, string[]] = [undefined, []];
+    return () => {
+      void this.#lookIfDue();
+      if (asOf !== this.#providers) {
+        asOf = this.#providers;
+        urls = asOf.flatMap((url) => shiftPort(url, slot) ?? []);
+      }
+      return urls;
+    };
+  }
+
+  #showsMove(): boolean {
+    const { validators } = this.#provider().history.trust.checkpoint;
+    if (this.#looked && validators !== this.#looked && placesOf(validators) === placesOf(this.#looked))
+      this.#looked = validators;
+    return validators !== this.#looked;
+  }
+
+  async #lookIfDue(): Promise<void> {
+    if (this.#published.length === 0 || this.#isLooking) return;
+    if (Date.now() - this.#lookedAt < (this.#showsMove() ? lookAgainAfterMs : lookEveryMs)) return;
+    this.#isLooking = true;
+    const provider = this.#provider();
+    const { validators } = provider.history.trust.checkpoint;
+    try {
+      this.#follow(await provider.nodes.askOnce((attempt) => publishedUrls(provider, attempt)));
+      this.#looked = validators;
+    } catch {
+      // It is tried again.
+    }
+    [this.#lookedAt, this.#isLooking] = [Date.now(), false];
+  }
+
+  /** Takes only what has changed since the last look, so whatever the user added or removed stays that way. */
+  #follow(published: readonly string[]): void {
+    const kept = this.#providers.filter((url) => published.includes(url) || !this.#published.includes(url));
+    const added = published.filter((url) => !this.#published.includes(url) && !kept.includes(url));
+    if (kept.length + added.length === 0 || published.length === 0) return;
+    if (added.length > 0 || kept.length < this.#providers.length) this.#providers = [...kept, ...new Set(added)];
+    this.#published = published;
+  }
+}

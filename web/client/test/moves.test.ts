@@ -1,0 +1,69 @@
+// A client that runs for long, while nodes move or misbehave.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { shiftPort } from "../src/api.js";
+import { Client, ExpiredError, Key, type Profile, pay } from "../src/index.js";
+import { Devnet, eventually } from "./devnet.js";
+
+const devnet = new Devnet();
+let profile: Profile;
+let alice: Key;
+
+before(async () => {
+  await devnet.run("harbor devnet up --detach --accounts 0 --consumers 1 --set block_interval=200ms");
+  await devnet.run("harbor balance bob --ledger quill");
+  profile = JSON.parse(devnet.read("profile.json"));
+  alice = new Key(devnet.read("keys", "alice.key"));
+});
+after(() => devnet.remove());
+
+const payment = () => ({ operations: [pay(Key.generate().address, 1)] });
+
+test("a node that keeps sending junk does not hold up the proof of an expiry", async () => {
+  const junky = shiftPort(profile.providers[0] ?? "", 1) ?? "";
+  let isSending = false;
+  const flooding: typeof fetch = async (url, init) => {
+    if (!String(url).startsWith(junky) || !String(url).endsWith("/GetBlocks")) return fetch(url, init);
+    isSending = true;
+    const body = new ReadableStream({ pull: async (stream) => stream.enqueue(await sleep(50, new Uint8Array(5000))) });
+    return new Response(body, { headers: { "Content-Type": "application/proto" } });
+  };
+  const quill = await new Client(profile, { fetch: flooding }).ledger(1);
+  const tx = await quill.sign(alice, { ...payment(), expiryMs: Date.now() - 1 });
+  await eventually("a block outlives it", async () => Date.parse((await quill.header()).header.time) > tx.expiryMs);
+  await assert.rejects(quill.send(tx, { signal: AbortSignal.timeout(60_000) }), ExpiredError);
+  assert.ok(isSending);
+});
+
+test("a client outlives every URL that it started with", async () => {
+  // The profile is from when the validators had other addresses, of which one still leads to a node.
+  const [first = "", old, own] = [profile.providers[0], "http://old.invalid", "http://own.invalid:7000"];
+  const oldUrl = `${old}:${new URL(first).port}`;
+  let hasGone = false;
+  const moving: typeof fetch = async (url, init) => {
+    const { hostname } = new URL(String(url));
+    if (hostname === "own.invalid" || (hostname === "old.invalid" && hasGone)) throw new TypeError("fetch failed");
+    return fetch(String(url).replace(old, `http://${new URL(first).hostname}`), init);
+  };
+  const validators = profile.checkpoint.validators.map((one) => ({
+    ...one,
+    address: `old.invalid:${one.name.length}`,
+  }));
+  const checkpoint = { ...profile.checkpoint, provider_height: 0, validators };
+  const client = new Client(
+    { ...profile, checkpoint, providers: [oldUrl, own], published: [oldUrl] },
+    { fetch: moving },
+  );
+  const [provider, quill] = [await client.ledger(0), await client.ledger(1)];
+  await devnet.run("harbor stake delegate --from alice --validator v0 --amount 1");
+  await eventually("it has followed", async () => {
+    await provider.header();
+    return !client.profile.providers.includes(oldUrl);
+  });
+  hasGone = true;
+  assert.deepEqual([...client.profile.providers].sort(), [own, ...profile.providers].sort());
+  assert.equal(client.profile.look_due, undefined);
+  assert.equal((await quill.send(await quill.sign(alice, payment()))).status, "succeeded");
+});
