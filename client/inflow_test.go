@@ -68,14 +68,14 @@ func TestAnAnswerThatNeedsTheWholeLinkGetsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
 		l.roster.Store(&roster{nodes: []*node{{}, {}, {}, {}}})
-		// The link carries 50 KB a second, so the answer alone takes 30 s. A node breaks it off after 50 s.
+		// The link carries 50 KB a second, so the answer alone takes 40 s. A node breaks it off after 50 s.
 		var senders atomic.Int64
 		_, err := askFlowing(t.Context(), l, 0, func(ctx context.Context, _ *node, flow *inflow) (size int, _ error) {
 			senders.Add(1)
 			defer senders.Add(-1)
 			ctx, cancel := context.WithTimeout(ctx, 50*time.Second)
 			defer cancel()
-			for size < 1_500_000 && sleep.For(ctx, 100*time.Millisecond) {
+			for size < 2_000_000 && sleep.For(ctx, 100*time.Millisecond) {
 				share := 5000 / int(senders.Load())
 				flow.count(share)
 				size += share
