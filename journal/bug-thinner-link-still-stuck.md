@@ -1,0 +1,22 @@
+# On a link of 0.4 Mbit/s, four nodes starved each other
+
+**Found by.** An independent tester (a model), in the area of the TypeScript client. Its report and script were lost, so the bug was found again from its name, and shown on a devnet behind a paced proxy.
+
+**How it showed.** Behind 30,000 payments, whose results are 2.6 MB in four blocks, neither client had reported the next deposit after 200 s and 10 MB.
+
+**Cause.** A node breaks off an answer after 50 s. A full page needs 43 s of that link, but [the rivals](bug-ts-thin-link-reader-stuck.md) that guard against a slow node took up to three quarters of it.
+TypeScript then asked for the same page again. Go asked for one block, but only after a break, and at all four nodes.
+
+**Fix.** In both clients:
+
+- A rival of a node that is sending is asked for one block, and pages then double while they come quickly.
+- If several nodes sent and none finished, the read is tried once more without rivals. So a block gets through whenever one node alone could deliver it.
+
+Dropping a rival when the first node's rate halves would waste less. It was not used, since a node that sends junk can halve its own rate.
+
+**Tests.** `TestAnAnswerThatNeedsTheWholeLinkGetsIt`, and in `links.test.ts` "an answer that needs the whole link gets it" and "a page that no node would finish is asked for in parts". All use a simulated clock.
+The Go test first passed without the fix: the last rival finished after the others had been broken off. Its answer is now larger.
+
+On the devnet TypeScript takes 139 s and Go 215 s, where the link alone needs 53 s. At 0.2 Mbit/s, one block of 8,192 payments takes 85 s and 110 s.
+
+**Cost.** Rivals still take most of a thin link. A read that fails after long answers fails later, by one more round, which a node that sends junk can stretch as far as any one call. A link that cannot carry one block in 50 s still gets nothing.
