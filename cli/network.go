@@ -147,7 +147,15 @@ func (p *program) joinNetwork(path string) error {
 	if file.Profile.TooOld() {
 		return fmt.Errorf("%s is over %v old, so its validators may have nothing left to lose; get a newer one from `harbor network export`", path, file.Profile.TrustFor)
 	}
+	// Trust in such a checkpoint would outlast its validators' stake.
+	if dated, now := file.Profile.Checkpoint.Time, chain.TimeOf(time.Now()); file.Profile.TrustFor != 0 && dated > now.Add(chain.Minute) {
+		return fmt.Errorf("%s is dated %v, and this machine's clock says %v; set right the clock here or on the host that exported it", path, dated, now)
+	}
 	if err := file.Join(p.Home); err != nil {
+		return err
+	}
+	// The file may show that the network went on, and the consent would then date a set that it was not given for.
+	if err := supervisor.WithdrawConsent(p.Home); err != nil {
 		return err
 	}
 	return p.describeNetwork(file, fmt.Sprintf("%s has joined the network. Compare its id with the other operators'.", p.Home))

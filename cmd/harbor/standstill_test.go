@@ -9,6 +9,8 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/genesis/network"
+	"harbor/internal/host/home"
 )
 
 func TestAHostThatHasConsentedExportsAFileForThoseWhoCannot(t *testing.T) {
@@ -30,14 +32,32 @@ func TestAHostThatHasConsentedExportsAFileForThoseWhoCannot(t *testing.T) {
 	north.refused("harbor network export fresh.json", "too old")
 
 	north.run(consent)
-	eventually(t, "the consent has renewed the profile", func() bool {
+	eventually(t, "the consent makes a file", func() bool {
 		_, _ = north.try("harbor validator release")
-		profile, err := north.home.Profile()
-		return err == nil && !profile.TooOld()
+		_, err := north.try("harbor network export fresh.json")
+		return err == nil
 	})
-	north.run("harbor network export fresh.json")
+	profile, err := north.home.Profile()
+	require.NoError(t, err)
+	require.True(t, profile.TooOld(), "commands verify nothing by a consent")
+	refusesFileFromTheFuture(t, south, filepath.Join(north.dir, "fresh.json"))
 	south.run("harbor network join " + filepath.Join(north.dir, "fresh.json"))
 	_, _ = south.try("harbor validator release")
 	south.awaitWork("")
+	eventually(t, "a new block has renewed the profile", func() bool {
+		profile, err := north.home.Profile()
+		return err == nil && !profile.TooOld()
+	})
 	north.run("harbor pay --ledger provider --from north --to north --amount 1")
+
+	north.run("harbor network join fresh.json")
+	require.NoFileExists(t, north.home.Path("standstill.json"))
+}
+
+func refusesFileFromTheFuture(t *testing.T, s *shell, path string) {
+	file, err := network.ParseFile([]byte(readText(path)))
+	require.NoError(t, err)
+	file.Profile.Checkpoint.Time += chain.Time(chain.Day)
+	require.NoError(t, home.WriteJSON(filepath.Join(s.dir, "fast.json"), file))
+	s.refused("harbor network join fast.json", "set right the clock")
 }

@@ -8,6 +8,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
@@ -74,4 +75,21 @@ func TestFoundersWhoNeverMadeABlockCanConsentToTheGenesis(t *testing.T) {
 	_, err = config.checkTrust(empty, later)
 	require.NoError(t, err)
 	require.Equal(t, later, kept.Time)
+}
+
+func TestAConsentThatIsAheadOfTheClockCountsForNothing(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{})
+	var kept light.Checkpoint
+	config, empty := stoodStill(t, n, &kept)
+	config.Consent.Block, config.Consent.Time = n.Provider.Genesis.Network, n.Now.Add(2*chain.Day)
+	_, err := config.checkTrust(empty, n.Now.Add(chain.Day))
+	require.ErrorContains(t, err, "get a newer file")
+	require.Zero(t, kept)
+
+	running := startAlone(t)
+	running.with(func(*engine.Engine) {
+		running.config.Consent.Time, running.vouchedAt = n.Now, n.Now
+		running.stopIfUntrusted(n.Now - 1)
+	})
+	require.ErrorContains(t, running.Err(), "set back")
 }

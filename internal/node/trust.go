@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,12 +10,16 @@ import (
 	"harbor/light"
 )
 
+// ErrStaleTrust ends a node that a newer checkpoint would let go on.
+var ErrStaleTrust = errors.New("get a newer file from `harbor network export`, and pass it to `harbor network join`")
+
 // A Consent is an operator's word that the whole network has stood still at a block of the provider. To a node
 // that looks the same as having been away while its validators left.
 type Consent struct {
 	// Block is the network's id if there has been no block.
 	Block chain.Hash `json:"block"`
-	Time  chain.Time `json:"time"`
+	// Time is by this host's clock alone. A consent that the clock has not reached counts for nothing.
+	Time chain.Time `json:"time"`
 	// Keep, if set, is given the checkpoint that the consent amounts to, by which nodes that lack the block can start.
 	Keep func(light.Checkpoint) error `json:"-"`
 }
@@ -27,10 +32,17 @@ func (n *Node) stopIfUntrusted(now chain.Time) {
 	if head.Time >= n.vouchedAt {
 		trustFor = min(trustFor, head.Settings.TrustFor())
 	}
-	if c := &n.config; c.hasExpired(max(n.vouchedAt, head.Time), now, trustFor) && n.engine.Err() == nil {
+	switch c := &n.config; {
+	case n.engine.Err() != nil:
+		return
+	case n.vouchedAt == c.Consent.Time && n.vouchedAt > now:
+		n.stop(fmt.Errorf("the consent to resume is dated %v, and the clock has been set back since", n.vouchedAt))
+	case c.hasExpired(max(n.vouchedAt, head.Time), now, trustFor):
 		n.stop(c.staleTrust(n.engine.Blocks(), trustFor))
-		n.engine.Stop()
+	default:
+		return
 	}
+	n.engine.Stop()
 }
 
 func (c *Config) hasExpired(vouchedAt, now chain.Time, trustFor chain.Duration) bool {
@@ -55,12 +67,12 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 	if last, err := blocks.Header(blocks.Last()); err == nil {
 		vouchedAt = max(vouchedAt, last.Header.Time)
 	}
-	if at, found := c.standstill(blocks); found && c.Consent.Block == at.block {
+	if at, found := c.standstill(blocks); found && c.Consent.Block == at.block && c.Consent.Time <= now {
 		// Nobody is paid while no block is made, so the block's signers are as liable as when they signed.
-		renewed := light.Checkpoint{Network: c.Genesis.Network, ProviderHeight: max(at.height, 1) - 1, Time: min(c.Consent.Time, now), Set: at.signers}
+		renewed := light.Checkpoint{Network: c.Genesis.Network, ProviderHeight: max(at.height, 1) - 1, Time: c.Consent.Time, Set: at.signers}
 		if vouchedAt = max(vouchedAt, renewed.Time); c.Consent.Keep != nil && renewed.Time > checkpoint.Time {
 			if err := c.Consent.Keep(renewed); err != nil {
-				c.Log.Warn("the consent could not renew the profile's checkpoint", "cause", err)
+				c.Log.Warn("the consent cannot serve this host's other nodes", "cause", err)
 			}
 		}
 	}
@@ -71,8 +83,8 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 }
 
 func (c *Config) staleTrust(blocks *blockstore.Store, trustFor chain.Duration) error {
-	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; "+
-		"get a newer file from `harbor network export`, and pass it to `harbor network join`", c.Dir, trustFor)
+	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; %w",
+		c.Dir, trustFor, ErrStaleTrust)
 	at, found := c.standstill(blocks)
 	if !found || !c.holdsSeat(at.signers) {
 		return fmt.Errorf("%w; after a standstill of the whole network, a validator that has its blocks and has been told to resume can export one", stale)

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"time"
 
 	"harbor/chain"
@@ -20,29 +21,56 @@ func ConsentToResume(h home.Home, block chain.Hash) (node.Consent, error) {
 	return consent, home.WriteJSON(h.Path(consentFile), consent)
 }
 
-func readConsent(h home.Home) (node.Consent, error) {
-	consent, err := home.ReadJSON[node.Consent](h.Path(consentFile))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return node.Consent{}, nil
-	case err != nil:
-		return node.Consent{}, err
+// WithdrawConsent ends any consent to resume.
+func WithdrawConsent(h home.Home) error {
+	if err := os.Remove(h.Path(consentFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	consent.Keep = func(renewed light.Checkpoint) error {
-		return h.EditProfile(func(stored *client.Profile) { stored.Checkpoint = stored.Checkpoint.Merge(renewed) })
-	}
-	return *consent, nil
+	return nil
 }
 
-// ProfileAtStandstill returns the home's profile if a consent is what keeps it good, and otherwise nil.
+// A keptConsent never enters the stored profile, whose date cannot be taken back, and by which commands verify receipts.
+type keptConsent struct {
+	node.Consent
+	// Renewed is what it amounts to, once the provider's node has found the block.
+	Renewed *light.Checkpoint `json:"checkpoint,omitempty"`
+}
+
+func readConsent(h home.Home) (keptConsent, error) {
+	kept, err := home.ReadJSON[keptConsent](h.Path(consentFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return keptConsent{}, nil
+	case err != nil:
+		return keptConsent{}, err
+	// It was given by a clock that was ahead. Left alone, it would come into force when its time came.
+	case kept.Time > chain.TimeOf(time.Now()):
+		return keptConsent{}, WithdrawConsent(h)
+	}
+	kept.Keep = func(renewed light.Checkpoint) error {
+		return home.WriteJSON(h.Path(consentFile), keptConsent{kept.Consent, &renewed})
+	}
+	return *kept, nil
+}
+
+// renew moves a checkpoint up to the consent's, and reports whether that is newer.
+func (c keptConsent) renew(checkpoint *light.Checkpoint) bool {
+	isNewer := c.Renewed != nil && c.Renewed.Network == checkpoint.Network && c.Renewed.Time > checkpoint.Time
+	if isNewer {
+		*checkpoint = checkpoint.Merge(*c.Renewed)
+	}
+	return isNewer
+}
+
+// ProfileAtStandstill returns the home's profile, renewed, if a consent is what makes it good, and otherwise nil.
 // The provider may then answer nothing until more validators have that profile.
 func ProfileAtStandstill(h home.Home) (*client.Profile, error) {
 	consent, err := readConsent(h)
-	if err != nil || consent.Time == 0 {
+	if err != nil || consent.Renewed == nil {
 		return nil, err
 	}
 	profile, err := h.Profile()
-	if err != nil || profile.Checkpoint.Time != consent.Time || profile.TooOld() {
+	if err != nil || !profile.TooOld() || !consent.renew(&profile.Checkpoint) || profile.TooOld() {
 		return nil, err
 	}
 	return profile, nil

@@ -62,11 +62,12 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	config.Validator, config.Marker = own.Name, markerPath(s.Home, genesis.Ledger)
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
-	if genesis.Ledger == chain.ProviderID {
-		if config.Consent, err = readConsent(s.Home); err != nil {
-			return config, err
-		}
+	consent, err := readConsent(s.Home)
+	if err != nil {
+		return config, err
 	}
+	config.Consent = consent.Consent
+	consent.renew(config.Checkpoint)
 	config.Keys, err = SigningKeys(s.Home)
 	return config, err
 }
