@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,7 @@ func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
 func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	hosts := found(t, "north", "south")
 	north := hosts[0]
-	north.start("harbor validator run")
+	running := north.start("harbor validator run")
 	hosts[1].start("harbor validator run")
 	north.awaitWork("")
 	north.run("harbor pay --ledger provider --from north --to north --amount 1")
@@ -50,6 +51,14 @@ func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	require.NoFileExists(t, spare.home.Path("signing", "2.key"))
 	spare.run("harbor validator rotate-key --prepare --force")
 	require.FileExists(t, spare.home.Path("signing", "2.key"))
+
+	// The old host has stopped, and so has the ledger.
+	require.NoError(t, running.stop(syscall.SIGTERM))
+	flipKey(t, north.home.Path("signing", "1.key"))
+	north.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
+	require.NoFileExists(t, north.home.Path("signing", "2.key"))
+	north.run("harbor validator rotate-key --prepare --force")
+	require.FileExists(t, north.home.Path("signing", "2.key"))
 }
 
 func TestANodeStartsAfterALossThoughItsMarkerCannotBeWritten(t *testing.T) {
@@ -91,13 +100,20 @@ func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
 }
 
 func TestALedgerThatIsNewerThanTheBackupCountsAsLostToo(t *testing.T) {
+	t.Run("with no data folder", func(t *testing.T) { countsAsLost(t, false) })
+	t.Run("with an emptied one", func(t *testing.T) { countsAsLost(t, true) })
+}
+
+func countsAsLost(t *testing.T, folderStays bool) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --set block_interval=200ms --detach")
 	s.awaitWork("v1")
 	s.run("harbor devnet down")
 	h := devnet.ValidatorHome(s.home, "v1")
 	require.NoError(t, os.RemoveAll(h.Path("data")))
-	require.NoError(t, os.MkdirAll(h.Path("data", "1-quill"), 0o700))
+	if folderStays {
+		require.NoError(t, os.MkdirAll(h.Path("data", "1-quill"), 0o700))
+	}
 	require.NoError(t, os.Remove(h.Path("signing", "ledger-1.ran")))
 	s.run("harbor devnet up --detach")
 	s.awaitWork("v1")
