@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -93,14 +94,49 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	url := "http://" + config.APIListen
 	err = p.Printf(map[string]any{"ledger": genesis.Name, "pid": os.Getpid(), "api": url, "dir": config.Dir},
 		"The node of %s is running, with its API at %s and its data in %s.", genesis.Name, url, config.Dir)
-	if err == nil {
+	if err != nil {
+		return cmp.Or(err, running.Close())
+	}
+	var own []string
+	if genesis.Ledger == chain.ProviderID {
+		own = []string{url}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	defer stop()
+	renewing.Go(func() {
+		network.KeepRenewed(ctx, p.Home, own, func(err error) { site.Log.Warn("the profile could not be renewed", "cause", err) })
+	})
+	// A follower keeps the port that was printed.
+	if config.Validator == "" {
+		flags.api = config.APIListen
+	}
+	return outlastTrust(ctx, site, flags, config, running)
+}
+
+// outlastTrust waits for a node to end. A node goes by the profile of its start, so it is started again if that has run out and the home has a better one.
+func outlastTrust(ctx context.Context, site supervisor.Site, flags nodeFlags, config node.Config, running *node.Node) error {
+	for {
 		select {
 		case <-ctx.Done():
+			return running.Close()
 		case <-running.Done():
-			err = running.Err()
 		}
+		ended := running.Err()
+		if err := running.Close(); !errors.Is(ended, node.ErrStaleTrust) {
+			return cmp.Or(ended, err)
+		}
+		next, err := nodeConfig(site, config.Genesis, flags)
+		if err != nil || next.Checkpoint.Time <= config.Checkpoint.Time && next.TrustFor == config.TrustFor {
+			return errors.Join(ended, err)
+		}
+		site.Log.Info("starting the node again, with the renewed profile")
+		if running, err = site.Start(next); err != nil {
+			return err
+		}
+		config = next
 	}
-	return cmp.Or(err, running.Close())
 }
 
 func nodeConfig(site supervisor.Site, genesis *chain.Genesis, flags nodeFlags) (config node.Config, err error) {

@@ -61,7 +61,10 @@ func look(ctx context.Context, h home.Home, c *client.Client) error {
 		return err
 	}
 	return h.EditProfile(func(profile *client.Profile) {
-		profile.Follow(published)
+		// A profile that has never looked has only its user's URLs.
+		if len(profile.Published) > 0 {
+			profile.Follow(published)
+		}
 		profile.Merge(basis)
 		profile.LookDue = false
 		newest := c.Profile()
