@@ -34,7 +34,8 @@
 //	R6  Under R4, a block's certificate answers for its signers, if the block's attendance was signed
 //	    after their answers by validators that meet R5 and make a quorum with this one.
 //	R7  R4 also ends without a block, if such a quorum stands at the node's height, in no later round,
-//	    and has neither voted for a block there nor skipped its round.
+//	    and has neither voted for a block there nor skipped its round. A node without a seat there needs
+//	    only that the quorum has no lock, in any round.
 //
 // Its former self could reach a position only through a certificate from the position before, and
 // an honest member of any quorum signed that certificate and remembers it. So the node never signs

@@ -16,7 +16,7 @@ type Answer struct {
 // Recovery decides where a node that has just started, from a disk of any age, may sign.
 type Recovery struct {
 	answers map[chain.PublicKey]Answer
-	// idle are the newest answers of those who had neither voted for a block at their height nor skipped their round.
+	// idle are the newest answers of those who were idle in the sense of R7.
 	idle map[chain.PublicKey]Answer
 	// cleared is the last position found safe. A verdict is never carried to another height: a set
 	// that left long ago may since have wiped its disks, and would vouch for anything.
@@ -41,6 +41,9 @@ func (r *Recovery) LoseData() { r.lostData = true }
 // HasLostData reports whether R4 still applies.
 func (r *Recovery) HasLostData() bool { return r.lostData }
 
+// AwaitsAnswers reports whether R4 applies, and no height has been cleared whose block would end it.
+func (r *Recovery) AwaitsAnswers() bool { return r.lostData && r.cleared.Height == 0 }
+
 // Recovers takes the height of a flushed final block, and reports whether that ends R4. The node was then
 // cleared at or below it, so its former self signed at no later height.
 func (r *Recovery) Recovers(final uint64) bool {
@@ -49,7 +52,7 @@ func (r *Recovery) Recovers(final uint64) bool {
 	return recovers
 }
 
-// OnIdle takes the answer of one who has neither voted for a block at its height nor skipped its round.
+// OnIdle takes the answer of one who is idle in the sense of R7.
 func (r *Recovery) OnIdle(key chain.PublicKey, answer Answer) { r.idle[key] = answer }
 
 // Settles applies R7 to the node's flushed position, and reports whether that ends R4. No block had a certificate
@@ -60,7 +63,12 @@ func (r *Recovery) Settles(at chain.Position, set *chain.Set) bool {
 		return false
 	}
 	isLevel := func(seat int) bool { return r.idle[set.Members()[seat].Key].Height == at.Height }
-	if !r.weigh(r.idle, set, chain.Position{Height: at.Height, Round: at.Round + 1}, isLevel).clears(set) {
+	limit := chain.Position{Height: at.Height, Round: at.Round + 1}
+	// Without a seat it signed in no round, and is sent no certificate that would take it to the others'.
+	if !Seats(set, r.own) {
+		limit = chain.Position{Height: at.Height + 1}
+	}
+	if !r.weigh(r.idle, set, limit, isLevel).clears(set) {
 		return false
 	}
 	r.lostData = false
@@ -68,6 +76,11 @@ func (r *Recovery) Settles(at chain.Position, set *chain.Set) bool {
 		r.answers[key] = Answer{Position: at}
 	}
 	return true
+}
+
+// Seats reports whether a set has one of some keys.
+func Seats(set *chain.Set, keys []chain.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key chain.PublicKey) bool { _, found := set.ByKey(key); return found })
 }
 
 // OnAnswer keeps a key's lowest answer, among its intact ones if it has given any.

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
 
@@ -31,12 +33,7 @@ func TestAFollowerReadsARetiredLedgerWhoseValidatorsHaveAllHadNewDisks(t *testin
 func TestALossOutlastsAHaltAtAHeightThatHasVotes(t *testing.T) {
 	for name, lost := range map[string]chain.Kind{"for a block": chain.KindCommit, "to skip": chain.KindSkip} {
 		t.Run(name, func(t *testing.T) {
-			c, _ := newConsumerCluster(t)
-			c.loses = func(_ letter, m *wire.Message) bool {
-				return m.Vote != nil && m.Vote.Vote.Kind == lost || m.Proposal != nil && lost == chain.KindSkip
-			}
-			c.until(func() bool { return c.members[0].Status().Halted })
-			c.pass(15 * time.Second)
+			c := haltWithout(t, lost)
 			c.isolate(c.members[0])
 			m, recovered := c.startWiped(keyOf(0), c.members[1:]...)
 			c.pass(10 * time.Second)
@@ -44,4 +41,51 @@ func TestALossOutlastsAHaltAtAHeightThatHasVotes(t *testing.T) {
 			require.False(t, *recovered)
 		})
 	}
+}
+
+// haltWithout returns a consumer that has halted while all votes of one kind are lost.
+func haltWithout(t *testing.T, lost chain.Kind) *cluster {
+	c, _ := newConsumerCluster(t)
+	c.loses = func(_ letter, m *wire.Message) bool {
+		return m.Vote != nil && m.Vote.Vote.Kind == lost || m.Proposal != nil && lost == chain.KindSkip
+	}
+	c.until(func() bool { return c.members[0].Status().Halted })
+	c.pass(15 * time.Second)
+	return c
+}
+
+func TestAStandbyGetsOverALossInAHaltUnlessABlockMayBeFinal(t *testing.T) {
+	for name, lost := range map[string]chain.Kind{"a skip": chain.KindSkip, "later rounds": chain.KindPrepare, "locks": chain.KindCommit} {
+		t.Run(name, func(t *testing.T) {
+			c := haltWithout(t, lost)
+			m, recovered := c.startWiped(ledgertest.SigningKey("standby"), c.members...)
+			require.Empty(t, m.Status().Problem)
+			c.pass(10 * time.Second)
+			require.Equal(t, c.members[0].Head().Height, m.Head().Height)
+			require.Equal(t, lost != chain.KindCommit, *recovered)
+			if problem := m.Status().Problem; *recovered {
+				require.Empty(t, problem)
+			} else {
+				require.Contains(t, problem, "has lost its data")
+				require.NotContains(t, problem, "delete")
+			}
+		})
+	}
+}
+
+func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
+	c := haltWithout(t, chain.KindSkip)
+	validators := slices.Clone(c.members)
+	var recovered []*bool
+	for i, old := range validators[:3] {
+		c.isolate(old)
+		m, done := c.startWiped(keyOf(i), slices.Delete(slices.Clone(validators), i, i+1)...)
+		c.pass(10 * time.Second)
+		validators[i], recovered = m, append(recovered, done)
+	}
+	c.loses = nil
+	c.pass(20 * time.Second)
+	knownbug.Expect(t, "new-disks-in-a-halt-with-votes", func(t require.TestingT) {
+		require.True(t, slices.ContainsFunc(recovered, func(done *bool) bool { return *done }), "three of four are under R4, so R5 lets nobody sign")
+	})
 }

@@ -23,8 +23,12 @@ func (e *Engine) tellIdle(p *peerset.Peer) {
 		return
 	}
 	at, signed := e.flushedPosition(), e.pen.Signer.Memory()
-	backsBlock := signed.Position.Height == at.Height && (len(signed.Blocks) > 0 || signed.Lock != nil)
-	if !backsBlock && (signed.Position != at || len(signed.Statements) == 0) {
+	hasSigned := signed.Position.Height == at.Height
+	isLocked := hasSigned && signed.Lock != nil
+	hasVoted := hasSigned && len(signed.Blocks) > 0 || signed.Position == at && len(signed.Statements) > 0
+	// A standby has no votes to forget at this height. It needs to know only that no block is final there.
+	isStandby := at.Height == e.height.rules.Number && !consensus.Seats(e.height.set, p.Keys)
+	if !isLocked && (isStandby || !hasVoted) {
 		e.send(p, &wire.Message{Idle: &wire.Idle{Position: at, Lost: e.recovery.HasLostData()}})
 	}
 }
@@ -58,6 +62,9 @@ func (e *Engine) getOverLoss() {
 
 // lossProblem says for whom a validator that does not sign is waiting, if R4 has held it back for a while.
 func (e *Engine) lossProblem(stalled bool) string {
+	if e.height.rules.Self < 0 {
+		return e.standbyLossProblem()
+	}
 	hasWaited := stalled || e.head.Time > e.claims.StartTime.Add(chain.DurationOf(stalledAfter))
 	if !e.recovery.HasLostData() || !hasWaited || !e.takesPart() {
 		return ""
@@ -79,6 +86,16 @@ func (e *Engine) lossProblem(stalled bool) string {
 		problem += " (these have lost their data too: " + strings.Join(wiped, ", ") + ")"
 	}
 	return problem + "; if that can never be, delete " + e.config.Loss.Marker + " and restart, at the risk of a fork"
+}
+
+// standbyLossProblem does not speak of the marker, since no ledger waits for a standby.
+func (e *Engine) standbyLossProblem() string {
+	hasWaited := e.config.Clock.Now().Since(e.claims.StartTime).Std() > stalledAfter
+	isLevel := e.CaughtUp() && !e.claims.Behind && e.flushedPosition() == e.height.round.Position
+	if !e.recovery.AwaitsAnswers() || !hasWaited || !isLevel || e.config.Retired() {
+		return ""
+	}
+	return "this standby has lost its data, and has yet to get over that; until it has, it may be unable to sign if it gets a seat"
 }
 
 // announcement is a status that nobody asked for. Under R4 it is a question, since that vouches for nothing.
