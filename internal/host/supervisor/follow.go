@@ -97,7 +97,7 @@ func (s *supervisor) connect() (*client.Client, error) {
 	if verified := s.verified.Load(); verified != nil && verified.Network == profile.Network {
 		checkpoint = checkpoint.Merge(*verified)
 	}
-	own := s.config.Load().Node(s.Home, s.all()[0].genesis).API
+	own := s.nodeOf(s.all()[0]).API
 	return client.New(client.Profile{Network: profile.Network, Checkpoint: checkpoint, Providers: []string{own}}, client.Options{})
 }
 

@@ -32,8 +32,9 @@ type ledger struct {
 	// keeping is held while its LastState is written, and guards keepFails.
 	keeping   sync.Mutex
 	keepFails bool
-	// remote is the node as the relay sees it. The supervisor's mu guards it.
-	remote relay.Node
+	// remote is the node as the relay sees it, at the URL remoteAt. The supervisor's mu guards both.
+	remote   relay.Node
+	remoteAt string
 	// keys are those that the node last started with, while it may need them. The supervisor's keeping guards them.
 	keys []signingKey
 }

@@ -1,16 +1,19 @@
 package supervisor
 
 import (
+	"slices"
+
 	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/crosschain/relay"
 )
 
-// reconnect starts the built-in relay afresh, on the addresses that the configuration now gives.
+// reconnect starts the built-in relay, and starts it afresh if a node's API has moved.
 func (s *supervisor) reconnect() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed {
+	hasMoved := func(l *ledger) bool { return l.remoteAt != s.nodeOf(l).API }
+	if s.closed || s.relay != nil && !slices.ContainsFunc(s.ledgers, hasMoved) {
 		return
 	}
 	if s.relay != nil {
@@ -58,7 +61,8 @@ func (s *supervisor) updateRelay() {
 
 func (s *supervisor) remote(l *ledger) relay.Node {
 	if l.remote == nil {
-		l.remote = relay.Remote(api.Dial(s.http, s.config.Load().Node(s.Home, l.genesis).API))
+		l.remoteAt = s.nodeOf(l).API
+		l.remote = relay.Remote(api.Dial(s.http, l.remoteAt))
 	}
 	return l.remote
 }

@@ -95,12 +95,9 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	s.config.Store(config)
 	s.program.Store(installed)
 	defer s.changed.Ring()
-	if config.apiListen() != old.apiListen() {
-		defer s.reconnect()
-	}
 	var rolled []chain.LedgerID
 	for _, l := range s.inOrderOfFreePorts(ledgers, config) {
-		l.spared.Store(nil)
+		s.stopSparing(l)
 		if err := s.rollOne(ctx, l, rotating); err != nil {
 			return fmt.Errorf("%w; later ones were left running as they were", err)
 		}

@@ -16,6 +16,15 @@ func (s *supervisor) setupOf(l *ledger) *setup {
 	return cmp.Or(l.spared.Load(), &setup{s.config.Load(), s.program.Load()})
 }
 
+// nodeOf says where a ledger's node is found. One that a failed restart has spared is not where the configuration says.
+func (s *supervisor) nodeOf(l *ledger) Node { return s.setupOf(l).config.Node(s.Home, l.genesis) }
+
+// stopSparing has a node's next start use the newest setup, and the relay look for it there.
+func (s *supervisor) stopSparing(l *ledger) {
+	l.spared.Store(nil)
+	s.reconnect()
+}
+
 // release starts nodes that were held. The data folder may have been moved meanwhile, and the old path would look like a lost disk.
 func (s *supervisor) release(chosen []*ledger) error {
 	written, err := LoadConfig(s.Home)
@@ -31,7 +40,7 @@ func (s *supervisor) release(chosen []*ledger) error {
 	}
 	return each(chosen, func(_ int, l *ledger) error {
 		if l.state().held {
-			l.spared.Store(nil)
+			s.stopSparing(l)
 		}
 		return l.release()
 	})

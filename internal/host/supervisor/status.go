@@ -46,7 +46,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 
 	status.Nodes = make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
-		state, node := l.state(), config.Node(s.Home, l.genesis)
+		state, node := l.state(), s.nodeOf(l)
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
 		if ask {
 			node.Report = state.process.ask(ctx)
