@@ -118,27 +118,36 @@ func (c *Crowd) readHome() (providers []string, err error) {
 
 // findNodes asks the provider for its validators. Each ledger listens on a validator's port plus its slot.
 func (c *Crowd) findNodes(ctx context.Context, providers []string) error {
+	var entries []*node
+	for _, url := range providers {
+		entries = append(entries, &node{Node: record.Node{Validator: url, Ledger: chain.ProviderName}, url: url, out: c.out})
+	}
+	roster, answered := readRoster(ctx, entries)
+	if !answered {
+		return fmt.Errorf("none of the profile's %d provider nodes lists the validators", len(providers))
+	}
+	for _, validator := range roster.Validators {
+		if err := c.addNodes(validator.Name, validator.API); err != nil {
+			return err
+		}
+		if validator.Status == "standby" {
+			c.standbys = append(c.standbys, validator.Name)
+		}
+	}
+	return nil
+}
+
+// readRoster returns all pages of the provider's list as one.
+func readRoster(ctx context.Context, providers []*node) (all record.Roster, answered bool) {
 	for question := (record.Question{}); ; {
-		var roster record.Roster
-		answered := len(providers) > 0 && persist(ctx, func(attempt int) bool {
-			url := providers[attempt%len(providers)]
-			entry := &node{Node: record.Node{Validator: url, Ledger: chain.ProviderName}, url: url, out: c.out}
-			answer := entry.query(ctx, "validators", question, 0)
-			return answer != nil && json.Unmarshal([]byte(answer.AnswerJSON), &roster) == nil
+		var page record.Roster
+		answered = len(providers) > 0 && persist(ctx, func(attempt int) bool {
+			answer := providers[attempt%len(providers)].query(ctx, "validators", question, 0)
+			return answer != nil && json.Unmarshal([]byte(answer.AnswerJSON), &page) == nil
 		})
-		if !answered {
-			return fmt.Errorf("none of the profile's %d provider nodes lists the validators", len(providers))
-		}
-		for _, validator := range roster.Validators {
-			if err := c.addNodes(validator.Name, validator.API); err != nil {
-				return err
-			}
-			if validator.Status == "standby" {
-				c.standbys = append(c.standbys, validator.Name)
-			}
-		}
-		if question.From = roster.Next; question.From == "" {
-			return nil
+		all.Validators = append(all.Validators, page.Validators...)
+		if question.From = page.Next; !answered || question.From == "" {
+			return all, answered
 		}
 	}
 }

@@ -16,6 +16,7 @@ const sampleSize = 20
 // transaction must have a final status, and nodes hand over the blocks against which all is checked.
 func (c *Crowd) Sweep(ctx context.Context) {
 	c.out.Note(record.Note{Kind: record.NoteSweep})
+	c.excuseLeavers(ctx)
 	alive := make([][]*node, len(c.ledgers))
 	each(c.ledgers, func(i int, l *ledger) {
 		alive[i] = c.payThroughEach(ctx, l)
@@ -24,6 +25,24 @@ func (c *Crowd) Sweep(ctx context.Context) {
 	// The provider goes last, so that its history covers every height that a consumer names.
 	each(c.ledgers[1:], func(i int, _ *ledger) { c.copyBlocks(ctx, alive[i+1]) })
 	c.copyBlocks(ctx, alive[0])
+}
+
+// excuseLeavers drops the silent nodes of validators that have left or are banned, since nobody has to run those.
+// On the witness's own network they all should run.
+func (c *Crowd) excuseLeavers(ctx context.Context) {
+	if c.config.OwnNetwork {
+		return
+	}
+	roster, _ := readRoster(ctx, c.ledgers[0].nodes) // Without it nobody is excused.
+	gone := map[string]bool{}
+	for _, validator := range roster.Validators {
+		gone[validator.Name] = validator.Status == "left" || validator.Status == "banned"
+	}
+	each(c.ledgers, func(_ int, l *ledger) {
+		l.nodes = slices.DeleteFunc(l.nodes, func(n *node) bool {
+			return gone[n.Validator] && n.call(ctx, "GetStatus", record.Request{}) == nil
+		})
+	})
 }
 
 func each[T any](all []T, do func(int, T)) {
