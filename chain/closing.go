@@ -8,3 +8,9 @@ func ClosingDigest(domain Domain, last Hash) Hash {
 		Last   Hash
 	}{domain, last})
 }
+
+// A Closing is a signature of a ClosingDigest. A validator makes one with the key of its seat, and again with each later key.
+type Closing struct {
+	Key       PublicKey
+	Signature Signature
+}

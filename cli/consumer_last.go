@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/ledger"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
@@ -119,6 +121,49 @@ func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledge
 		}
 	}
 	return end
+}
+
+// doubtOwnNode says why a validator on this host may have signed a block after held without its node's knowing, or nothing.
+func doubtOwnNode(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config, own *supervisor.LastState, held *chain.Header) string {
+	id := ledger.Domain().Ledger
+	if config == nil {
+		return ""
+	} else if config.HasLostData(h, id) {
+		return "has lost its data"
+	}
+	set, last, err := signersAfter(ctx, ledger, h, own, held)
+	if err != nil {
+		return "cannot tell whether this validator signed a later block"
+	}
+	if seat, seated := set.ByName(config.Name); seated && (own == nil || !config.RanAsSeat(h, id, last, set.Members()[seat].Key)) {
+		return "is not the one that held this validator's seat, as after a failover"
+	}
+	return ""
+}
+
+// signersAfter asks the ledger's nodes only if the validator's own copy is of another block, since they may all be gone.
+func signersAfter(ctx context.Context, from *client.Ledger, h home.Home, own *supervisor.LastState, held *chain.Header) (*chain.Set, chain.Hash, error) {
+	switch {
+	case held == nil:
+		return nil, chain.Hash{}, errors.New("no header is at hand")
+	case own == nil || own.Header.Height != held.Height:
+		return from.SignersAfter(ctx, held)
+	case held.Height == 0:
+		genesis, err := h.Genesis(from.Domain().Ledger)
+		if err != nil {
+			return nil, chain.Hash{}, err
+		}
+		set, err := chain.NewSet(genesis.Validators)
+		return set, genesis.Hash(), err
+	}
+	whole, err := disk.Read(own.Path, snapshot.Load)
+	if err != nil {
+		return nil, chain.Hash{}, err
+	}
+	version := whole.Pin()
+	defer version.Release()
+	set, err := ledger.NextSignersIn(version)
+	return set, own.Header.Hash(), err
 }
 
 // ownNodesClaim is 0 if the validator's node of the ledger does not answer.

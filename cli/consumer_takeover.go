@@ -102,9 +102,9 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 		return nil, fmt.Errorf("the state to compare with is that of block %d, but %s reached block %d, so a successor would undo saved transactions; "+
 			"start a node that has that block, or give it up with --force and an export that you made yourself as --state", last.Height, retired.Name, known)
 	}
-	if config != nil && config.HasLostData(h, retired.ID) && (held == nil || !ledger.ClosedUnverified(ctx, held)) {
-		return nil, fmt.Errorf("the node of %s at %s has lost its data, and too few validators have signed that block %d was the last, so a successor could undo saved transactions; "+
-			"start the nodes that kept theirs, or give up any later block with --force and an export that you made yourself as --state", retired.Name, config.Name, last.Height)
+	if doubt := doubtOwnNode(ctx, ledger, h, config, own, held); doubt != "" && (held == nil || !ledger.ClosedUnverified(ctx, held)) {
+		return nil, fmt.Errorf("the node of %s at %s %s, and too few validators have signed that block %d was the last, so a successor could undo saved transactions; "+
+			"start the nodes that kept their data, or give up any later block with --force and an export that you made yourself as --state", retired.Name, config.Name, doubt, last.Height)
 	}
 	return last, nil
 }

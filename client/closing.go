@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"harbor/chain"
 	"harbor/light"
@@ -13,28 +14,28 @@ func (l *Ledger) isClosedAt(ctx context.Context, header *Header) bool {
 	if err != nil {
 		return false
 	}
-	closed, isQuorum := l.closers(ctx, set, header.Header.Hash())
+	hasClosed := l.closers(ctx, header.Header.Hash())
 	checkpoint, err := l.client.checkpoint()
-	if err != nil || !isQuorum || l.everywhere().IsFollowed(ctx, &header.Header) {
+	if err != nil || !isClosedByQuorum(set, hasClosed) || l.everywhere().IsFollowed(ctx, &header.Header) {
 		return false
 	}
-	// Those who have been paid can say anything at no cost.
-	return light.CoversAmong(checkpoint.Set, set, closed) || l.client.VerifyLiable(ctx, header.Header.NextProviderHeight, set) == nil
+	// A key that no stake stands behind can say anything at no cost, so a validator counts once its present key has signed too.
+	presentSeat := func(v chain.Validator) (int, bool) {
+		seat, stays := checkpoint.Set.ByName(v.Name)
+		return seat, stays && hasClosed(v.Key) && hasClosed(checkpoint.Set.Members()[seat].Key)
+	}
+	return light.CoversAmong(checkpoint.Set, set, presentSeat) || l.client.VerifyLiable(ctx, header.Header.NextProviderHeight, set) == nil
 }
 
 // ClosedUnverified reports whether a quorum of a retired ledger's last validators has signed that no block follows a
 // header, or the genesis if its height is 0. That is only their word, since they may have been paid.
 func (l *Ledger) ClosedUnverified(ctx context.Context, header *chain.Header) bool {
-	set, last, err := l.signersAfter(ctx, header)
-	if err != nil {
-		return false
-	}
-	_, isQuorum := l.closers(ctx, set, last)
-	return isQuorum
+	set, last, err := l.SignersAfter(ctx, header)
+	return err == nil && isClosedByQuorum(set, l.closers(ctx, last))
 }
 
-// signersAfter returns the set that would sign a header's next block, and the hash that would be its parent.
-func (l *Ledger) signersAfter(ctx context.Context, header *chain.Header) (*chain.Set, chain.Hash, error) {
+// SignersAfter returns the set that would sign a header's next block, and the hash that would be its parent.
+func (l *Ledger) SignersAfter(ctx context.Context, header *chain.Header) (*chain.Set, chain.Hash, error) {
 	if header.Height > 0 {
 		set, err := l.NextSigners(ctx, &Header{CertifiedHeader: chain.CertifiedHeader{Header: *header}})
 		return set, header.Hash(), err
@@ -48,18 +49,31 @@ func (l *Ledger) signersAfter(ctx context.Context, header *chain.Header) (*chain
 	return set, genesis.Hash(), err
 }
 
-// closers returns, by seat, who has closed the ledger at a block.
-func (l *Ledger) closers(ctx context.Context, set *chain.Set, last chain.Hash) (closed []bool, isQuorum bool) {
+// closers returns a test of whether a key has closed the ledger at a block, by what any node has gathered.
+func (l *Ledger) closers(ctx context.Context, last chain.Hash) func(chain.PublicKey) bool {
 	answers, _ := l.Survey(ctx)
-	digest, closed := chain.ClosingDigest(l.domain, last), make([]bool, set.Len())
-	var power uint64
+	offered := map[string][]chain.Signature{}
 	for _, status := range answers {
-		seat, isMember := set.ByName(status.Node.GetValidator())
-		signature := status.Node.GetClosing()
-		if isMember && !closed[seat] && len(signature) == len(chain.Signature{}) && set.Members()[seat].Key.Verify(digest, chain.Signature(signature)) {
-			closed[seat] = true
-			power += set.Members()[seat].Power
+		// Each node gets one try for each key, which bounds what a liar costs.
+		tried := map[string]bool{}
+		for _, closing := range status.Node.GetClosings() {
+			if !tried[closing.Key] && len(closing.Signature) == len(chain.Signature{}) {
+				tried[closing.Key], offered[closing.Key] = true, append(offered[closing.Key], chain.Signature(closing.Signature))
+			}
 		}
 	}
-	return closed, set.IsQuorum(power)
+	digest := chain.ClosingDigest(l.domain, last)
+	return func(key chain.PublicKey) bool {
+		return slices.ContainsFunc(offered[key.String()], func(signature chain.Signature) bool { return key.Verify(digest, signature) })
+	}
+}
+
+func isClosedByQuorum(set *chain.Set, hasClosed func(chain.PublicKey) bool) bool {
+	var power uint64
+	for _, member := range set.Members() {
+		if hasClosed(member.Key) {
+			power += member.Power
+		}
+	}
+	return set.IsQuorum(power)
 }

@@ -122,14 +122,16 @@ func (r *retirement) decide(ids []chain.TxID, newest *Header, found map[chain.Tx
 func (l *Ledger) blameRetirement(ctx context.Context, err error) error {
 	refusal, refused := errors.AsType[*Refusal](err)
 	_, unserved := errors.AsType[*NodeError](err)
-	if _, named := errors.AsType[*Retired](err); named || !unserved && (!refused || refusal.Code != api.RefusedHalted) {
+	if _, named := errors.AsType[*Retired](err); named || !unserved && (!refused || refusal.Code != api.RefusedHalted && refusal.Code != api.RefusedCatchingUp) {
 		return err
 	}
 	r := l.retirement(ctx)
 	switch undecided, open := errors.AsType[*Undecided](err); {
 	case r == nil:
-	case refused:
+	case refused && refusal.Code == api.RefusedHalted:
 		refusal.Detail = r.ended()
+	case refused:
+		refusal.Detail = r.ended() + ", and this node cannot tell whether it has the last block"
 	case open:
 		undecided.Cause = fmt.Errorf("%s: %w", r.ended(), undecided.Cause)
 	default:

@@ -14,16 +14,16 @@ type Liable func(providerHeight uint64, set *chain.Set) bool
 // Covers reports whether every quorum of set holds over a third of trusted, so that Verify would
 // pass whatever set certifies. It errs toward false, by less than one member's power.
 func Covers(trusted, set *chain.Set) bool {
-	return trusted.Hash() == set.Hash() || CoversAmong(trusted, set, slices.Repeat([]bool{true}, set.Len()))
+	return trusted.Hash() == set.Hash() || CoversAmong(trusted, set, func(v chain.Validator) (int, bool) { return trusted.ByKey(v.Key) })
 }
 
-// CoversAmong is Covers where only some members count, by their index in set.
-func CoversAmong(trusted, set *chain.Set, counts []bool) bool {
+// CoversAmong is Covers where the caller says which members of set count, and as which seat of trusted.
+func CoversAmong(trusted, set *chain.Set, seatOf func(chain.Validator) (seat int, counts bool)) bool {
 	type member struct{ power, trusted int64 }
 	members := make([]member, set.Len())
 	for i, v := range set.Members() {
 		members[i].power = int64(v.Power)
-		if index, known := trusted.ByKey(v.Key); known && counts[i] {
+		if index, counts := seatOf(v); counts {
 			members[i].trusted = int64(trusted.Members()[index].Power)
 		}
 	}

@@ -291,8 +291,8 @@ type NodeStatus struct {
 	// The validators that seem to be down: the last 5 s of blocks left them out, or the ledger has stopped and they do
 	// not answer this node. A node without a signing key cannot tell the second.
 	Absent []string `protobuf:"bytes,14,rep,name=absent,proto3" json:"absent,omitempty"`
-	// On a retired ledger: the validator's signature that it has committed no block after this node's newest, and never will.
-	Closing       []byte `protobuf:"bytes,15,opt,name=closing,proto3" json:"closing,omitempty"`
+	// On a retired ledger: all the closings that this node has gathered of its newest block, at most 514.
+	Closings      []*Closing `protobuf:"bytes,15,rep,name=closings,proto3" json:"closings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,9 +425,63 @@ func (x *NodeStatus) GetAbsent() []string {
 	return nil
 }
 
-func (x *NodeStatus) GetClosing() []byte {
+func (x *NodeStatus) GetClosings() []*Closing {
 	if x != nil {
-		return x.Closing
+		return x.Closings
+	}
+	return nil
+}
+
+// A validator's signature that it has committed no block after some block, and never will.
+type Closing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of its seat, or one to which it has changed since.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closing) Reset() {
+	*x = Closing{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closing) ProtoMessage() {}
+
+func (x *Closing) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closing.ProtoReflect.Descriptor instead.
+func (*Closing) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Closing) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Closing) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -440,7 +494,7 @@ type GetApplicationRequest struct {
 
 func (x *GetApplicationRequest) Reset() {
 	*x = GetApplicationRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +506,7 @@ func (x *GetApplicationRequest) String() string {
 func (*GetApplicationRequest) ProtoMessage() {}
 
 func (x *GetApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[3]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +519,7 @@ func (x *GetApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApplicationRequest.ProtoReflect.Descriptor instead.
 func (*GetApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 type GetApplicationResponse struct {
@@ -480,7 +534,7 @@ type GetApplicationResponse struct {
 
 func (x *GetApplicationResponse) Reset() {
 	*x = GetApplicationResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +546,7 @@ func (x *GetApplicationResponse) String() string {
 func (*GetApplicationResponse) ProtoMessage() {}
 
 func (x *GetApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[4]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +559,7 @@ func (x *GetApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetApplicationResponse.ProtoReflect.Descriptor instead.
 func (*GetApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetApplicationResponse) GetDescriptionJson() string {
@@ -533,7 +587,7 @@ type Endorsement struct {
 
 func (x *Endorsement) Reset() {
 	*x = Endorsement{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +599,7 @@ func (x *Endorsement) String() string {
 func (*Endorsement) ProtoMessage() {}
 
 func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[5]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +612,7 @@ func (x *Endorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
 func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Endorsement) GetKey() string {
@@ -583,7 +637,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +649,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[6]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +662,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type GetGenesisResponse struct {
@@ -620,7 +674,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +686,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[7]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +699,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetGenesisResponse) GetGenesis() *Genesis {
@@ -669,7 +723,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +735,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[8]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +748,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -739,7 +793,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +805,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[9]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +818,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRequest) GetTransactions() [][]byte {
@@ -834,7 +888,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +900,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[10]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +913,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetAnswersRequest() bool {
@@ -958,7 +1012,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1024,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[11]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1037,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Refusal) GetIndex() uint32 {
@@ -1039,7 +1093,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1105,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[12]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1118,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Receipts) GetBlock() *CertifiedHeader {
@@ -1113,7 +1167,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1179,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[13]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1192,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTransactionRequest) GetId() string {
@@ -1169,7 +1223,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1235,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[14]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1248,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTransactionResponse) GetStatus() string {
@@ -1243,7 +1297,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1309,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[15]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1322,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transaction) GetId() string {
@@ -1338,7 +1392,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1404,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[16]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1417,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operation) GetKind() string {
@@ -1394,7 +1448,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1460,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[17]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1473,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1452,7 +1506,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1518,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1531,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHeaderResponse) GetBlock() *CertifiedHeader {
@@ -1497,7 +1551,7 @@ type StreamHeadersRequest struct {
 
 func (x *StreamHeadersRequest) Reset() {
 	*x = StreamHeadersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1563,7 @@ func (x *StreamHeadersRequest) String() string {
 func (*StreamHeadersRequest) ProtoMessage() {}
 
 func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1576,7 @@ func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersRequest.ProtoReflect.Descriptor instead.
 func (*StreamHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamHeadersRequest) GetFromHeight() uint64 {
@@ -1541,7 +1595,7 @@ type StreamHeadersResponse struct {
 
 func (x *StreamHeadersResponse) Reset() {
 	*x = StreamHeadersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1607,7 @@ func (x *StreamHeadersResponse) String() string {
 func (*StreamHeadersResponse) ProtoMessage() {}
 
 func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1620,7 @@ func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersResponse.ProtoReflect.Descriptor instead.
 func (*StreamHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamHeadersResponse) GetBlock() *CertifiedHeader {
@@ -1585,7 +1639,7 @@ type GetMilestoneRequest struct {
 
 func (x *GetMilestoneRequest) Reset() {
 	*x = GetMilestoneRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1651,7 @@ func (x *GetMilestoneRequest) String() string {
 func (*GetMilestoneRequest) ProtoMessage() {}
 
 func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1664,7 @@ func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneRequest.ProtoReflect.Descriptor instead.
 func (*GetMilestoneRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetMilestoneRequest) GetHeight() uint64 {
@@ -1633,7 +1687,7 @@ type GetMilestoneResponse struct {
 
 func (x *GetMilestoneResponse) Reset() {
 	*x = GetMilestoneResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1699,7 @@ func (x *GetMilestoneResponse) String() string {
 func (*GetMilestoneResponse) ProtoMessage() {}
 
 func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1712,7 @@ func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneResponse.ProtoReflect.Descriptor instead.
 func (*GetMilestoneResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetMilestoneResponse) GetBlock() *CertifiedHeader {
@@ -1686,7 +1740,7 @@ type GetAncestorsRequest struct {
 
 func (x *GetAncestorsRequest) Reset() {
 	*x = GetAncestorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1752,7 @@ func (x *GetAncestorsRequest) String() string {
 func (*GetAncestorsRequest) ProtoMessage() {}
 
 func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1765,7 @@ func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetAncestorsRequest) GetHeight() uint64 {
@@ -1738,7 +1792,7 @@ type GetAncestorsResponse struct {
 
 func (x *GetAncestorsResponse) Reset() {
 	*x = GetAncestorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1804,7 @@ func (x *GetAncestorsResponse) String() string {
 func (*GetAncestorsResponse) ProtoMessage() {}
 
 func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1817,7 @@ func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetAncestorsResponse) GetHeaders() [][]byte {
@@ -1791,7 +1845,7 @@ type GetBlocksRequest struct {
 
 func (x *GetBlocksRequest) Reset() {
 	*x = GetBlocksRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1857,7 @@ func (x *GetBlocksRequest) String() string {
 func (*GetBlocksRequest) ProtoMessage() {}
 
 func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1870,7 @@ func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBlocksRequest) GetFromHeight() uint64 {
@@ -1872,7 +1926,7 @@ type GetBlocksResponse struct {
 
 func (x *GetBlocksResponse) Reset() {
 	*x = GetBlocksResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1938,7 @@ func (x *GetBlocksResponse) String() string {
 func (*GetBlocksResponse) ProtoMessage() {}
 
 func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1951,7 @@ func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetBlocksResponse) GetBlocks() []*EncodedBlock {
@@ -1929,7 +1983,7 @@ type EncodedBlock struct {
 
 func (x *EncodedBlock) Reset() {
 	*x = EncodedBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1995,7 @@ func (x *EncodedBlock) String() string {
 func (*EncodedBlock) ProtoMessage() {}
 
 func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2008,7 @@ func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedBlock.ProtoReflect.Descriptor instead.
 func (*EncodedBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EncodedBlock) GetBlock() *CertifiedHeader {
@@ -1998,7 +2052,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2064,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2077,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -2065,7 +2119,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2131,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2144,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBlockResponse) GetBlock() *CertifiedHeader {
@@ -2145,7 +2199,7 @@ type GetValidatorsRequest struct {
 
 func (x *GetValidatorsRequest) Reset() {
 	*x = GetValidatorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2211,7 @@ func (x *GetValidatorsRequest) String() string {
 func (*GetValidatorsRequest) ProtoMessage() {}
 
 func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2224,7 @@ func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetValidatorsRequest) GetHeight() uint64 {
@@ -2191,7 +2245,7 @@ type GetValidatorsResponse struct {
 
 func (x *GetValidatorsResponse) Reset() {
 	*x = GetValidatorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2257,7 @@ func (x *GetValidatorsResponse) String() string {
 func (*GetValidatorsResponse) ProtoMessage() {}
 
 func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2270,7 @@ func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetValidatorsResponse) GetHeight() uint64 {
@@ -2243,7 +2297,7 @@ type GetAttendanceRequest struct {
 
 func (x *GetAttendanceRequest) Reset() {
 	*x = GetAttendanceRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2309,7 @@ func (x *GetAttendanceRequest) String() string {
 func (*GetAttendanceRequest) ProtoMessage() {}
 
 func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2322,7 @@ func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAttendanceRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetAttendanceRequest) GetCount() uint32 {
@@ -2290,7 +2344,7 @@ type GetAttendanceResponse struct {
 
 func (x *GetAttendanceResponse) Reset() {
 	*x = GetAttendanceResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2356,7 @@ func (x *GetAttendanceResponse) String() string {
 func (*GetAttendanceResponse) ProtoMessage() {}
 
 func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2369,7 @@ func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAttendanceResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetAttendanceResponse) GetFromHeight() uint64 {
@@ -2353,7 +2407,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2419,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2432,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Attendance) GetName() string {
@@ -2425,7 +2479,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2491,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2504,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryRequest) GetName() string {
@@ -2504,7 +2558,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2570,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2583,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueryResponse) GetAnswerJson() string {
@@ -2598,7 +2652,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2664,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2677,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -2667,7 +2721,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2733,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2746,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamEventsRequest) GetAfter() *Cursor {
@@ -2727,7 +2781,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2793,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2806,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*PlacedEvent {
@@ -2785,7 +2839,7 @@ type PlacedEvent struct {
 
 func (x *PlacedEvent) Reset() {
 	*x = PlacedEvent{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2851,7 @@ func (x *PlacedEvent) String() string {
 func (*PlacedEvent) ProtoMessage() {}
 
 func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2864,7 @@ func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacedEvent.ProtoReflect.Descriptor instead.
 func (*PlacedEvent) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PlacedEvent) GetCursor() *Cursor {
@@ -2860,7 +2914,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2926,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2939,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetHistoryRequest) GetAccount() string {
@@ -2924,7 +2978,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +2990,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3003,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetHistoryResponse) GetOpeningBalance() uint64 {
@@ -2992,7 +3046,7 @@ type HistoryBlock struct {
 
 func (x *HistoryBlock) Reset() {
 	*x = HistoryBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3058,7 @@ func (x *HistoryBlock) String() string {
 func (*HistoryBlock) ProtoMessage() {}
 
 func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3071,7 @@ func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
 func (*HistoryBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HistoryBlock) GetResults() *Receipts {
@@ -3046,7 +3100,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3112,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3125,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3103,7 +3157,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3169,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3182,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -3172,7 +3226,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3238,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3251,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetTransfersRequest) GetToLedgerId() uint32 {
@@ -3236,7 +3290,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3302,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3315,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetTransfersResponse) GetSent() uint64 {
@@ -3303,7 +3357,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3369,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3382,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -3374,7 +3428,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3440,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3453,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -3503,7 +3557,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3569,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3582,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -3548,7 +3602,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3614,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3627,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -3597,7 +3651,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3663,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3676,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -3663,7 +3717,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3729,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3742,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -3738,7 +3792,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3804,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3817,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -3788,7 +3842,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3854,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3867,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type GetFirstStateRequest struct {
@@ -3825,7 +3879,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +3891,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +3904,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -3870,7 +3924,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3936,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3949,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -3916,7 +3970,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +3982,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +3995,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -3963,7 +4017,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4029,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4042,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -4036,7 +4090,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"stateBytes\x12*\n" +
 	"\x11state_limit_bytes\x18\x13 \x01(\x04R\x0fstateLimitBytes\x12\x1f\n" +
 	"\vstate_price\x18\x14 \x01(\x04R\n" +
-	"statePrice\"\xbd\x03\n" +
+	"statePrice\"\xd3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12%\n" +
@@ -4054,8 +4108,11 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\rwindow_missed\x18\v \x01(\x04R\fwindowMissed\x12'\n" +
 	"\x0fwindow_attended\x18\f \x01(\x04R\x0ewindowAttended\x12\x1b\n" +
 	"\twrong_key\x18\r \x01(\bR\bwrongKey\x12\x16\n" +
-	"\x06absent\x18\x0e \x03(\tR\x06absent\x12\x18\n" +
-	"\aclosing\x18\x0f \x01(\fR\aclosing\"\x17\n" +
+	"\x06absent\x18\x0e \x03(\tR\x06absent\x12.\n" +
+	"\bclosings\x18\x0f \x03(\v2\x12.harbor.v1.ClosingR\bclosings\"9\n" +
+	"\aClosing\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x17\n" +
 	"\x15GetApplicationRequest\"\x7f\n" +
 	"\x16GetApplicationResponse\x12)\n" +
 	"\x10description_json\x18\x01 \x01(\tR\x0fdescriptionJson\x12:\n" +
@@ -4352,177 +4409,179 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
 	(*NodeStatus)(nil),             // 2: harbor.v1.NodeStatus
-	(*GetApplicationRequest)(nil),  // 3: harbor.v1.GetApplicationRequest
-	(*GetApplicationResponse)(nil), // 4: harbor.v1.GetApplicationResponse
-	(*Endorsement)(nil),            // 5: harbor.v1.Endorsement
-	(*GetGenesisRequest)(nil),      // 6: harbor.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),     // 7: harbor.v1.GetGenesisResponse
-	(*SubmitRequest)(nil),          // 8: harbor.v1.SubmitRequest
-	(*WatchRequest)(nil),           // 9: harbor.v1.WatchRequest
-	(*Progress)(nil),               // 10: harbor.v1.Progress
-	(*Refusal)(nil),                // 11: harbor.v1.Refusal
-	(*Receipts)(nil),               // 12: harbor.v1.Receipts
-	(*GetTransactionRequest)(nil),  // 13: harbor.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil), // 14: harbor.v1.GetTransactionResponse
-	(*Transaction)(nil),            // 15: harbor.v1.Transaction
-	(*Operation)(nil),              // 16: harbor.v1.Operation
-	(*GetHeaderRequest)(nil),       // 17: harbor.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),      // 18: harbor.v1.GetHeaderResponse
-	(*StreamHeadersRequest)(nil),   // 19: harbor.v1.StreamHeadersRequest
-	(*StreamHeadersResponse)(nil),  // 20: harbor.v1.StreamHeadersResponse
-	(*GetMilestoneRequest)(nil),    // 21: harbor.v1.GetMilestoneRequest
-	(*GetMilestoneResponse)(nil),   // 22: harbor.v1.GetMilestoneResponse
-	(*GetAncestorsRequest)(nil),    // 23: harbor.v1.GetAncestorsRequest
-	(*GetAncestorsResponse)(nil),   // 24: harbor.v1.GetAncestorsResponse
-	(*GetBlocksRequest)(nil),       // 25: harbor.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),      // 26: harbor.v1.GetBlocksResponse
-	(*EncodedBlock)(nil),           // 27: harbor.v1.EncodedBlock
-	(*GetBlockRequest)(nil),        // 28: harbor.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),       // 29: harbor.v1.GetBlockResponse
-	(*GetValidatorsRequest)(nil),   // 30: harbor.v1.GetValidatorsRequest
-	(*GetValidatorsResponse)(nil),  // 31: harbor.v1.GetValidatorsResponse
-	(*GetAttendanceRequest)(nil),   // 32: harbor.v1.GetAttendanceRequest
-	(*GetAttendanceResponse)(nil),  // 33: harbor.v1.GetAttendanceResponse
-	(*Attendance)(nil),             // 34: harbor.v1.Attendance
-	(*QueryRequest)(nil),           // 35: harbor.v1.QueryRequest
-	(*QueryResponse)(nil),          // 36: harbor.v1.QueryResponse
-	(*Cursor)(nil),                 // 37: harbor.v1.Cursor
-	(*StreamEventsRequest)(nil),    // 38: harbor.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),   // 39: harbor.v1.StreamEventsResponse
-	(*PlacedEvent)(nil),            // 40: harbor.v1.PlacedEvent
-	(*GetHistoryRequest)(nil),      // 41: harbor.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 42: harbor.v1.GetHistoryResponse
-	(*HistoryBlock)(nil),           // 43: harbor.v1.HistoryBlock
-	(*GetLogRequest)(nil),          // 44: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 45: harbor.v1.GetLogResponse
-	(*GetTransfersRequest)(nil),    // 46: harbor.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 47: harbor.v1.GetTransfersResponse
-	(*GetInboxRequest)(nil),        // 48: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 49: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 50: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 51: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 52: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 53: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 54: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 55: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 56: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 57: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 58: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 59: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 60: harbor.v1.Terms
-	(*Settings)(nil),               // 61: harbor.v1.Settings
-	(*Genesis)(nil),                // 62: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 63: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 64: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 65: harbor.v1.Validator
-	(*Result)(nil),                 // 66: harbor.v1.Result
-	(*Event)(nil),                  // 67: harbor.v1.Event
-	(*Certificate)(nil),            // 68: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 69: harbor.v1.LogEnd
+	(*Closing)(nil),                // 3: harbor.v1.Closing
+	(*GetApplicationRequest)(nil),  // 4: harbor.v1.GetApplicationRequest
+	(*GetApplicationResponse)(nil), // 5: harbor.v1.GetApplicationResponse
+	(*Endorsement)(nil),            // 6: harbor.v1.Endorsement
+	(*GetGenesisRequest)(nil),      // 7: harbor.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 8: harbor.v1.GetGenesisResponse
+	(*SubmitRequest)(nil),          // 9: harbor.v1.SubmitRequest
+	(*WatchRequest)(nil),           // 10: harbor.v1.WatchRequest
+	(*Progress)(nil),               // 11: harbor.v1.Progress
+	(*Refusal)(nil),                // 12: harbor.v1.Refusal
+	(*Receipts)(nil),               // 13: harbor.v1.Receipts
+	(*GetTransactionRequest)(nil),  // 14: harbor.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil), // 15: harbor.v1.GetTransactionResponse
+	(*Transaction)(nil),            // 16: harbor.v1.Transaction
+	(*Operation)(nil),              // 17: harbor.v1.Operation
+	(*GetHeaderRequest)(nil),       // 18: harbor.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),      // 19: harbor.v1.GetHeaderResponse
+	(*StreamHeadersRequest)(nil),   // 20: harbor.v1.StreamHeadersRequest
+	(*StreamHeadersResponse)(nil),  // 21: harbor.v1.StreamHeadersResponse
+	(*GetMilestoneRequest)(nil),    // 22: harbor.v1.GetMilestoneRequest
+	(*GetMilestoneResponse)(nil),   // 23: harbor.v1.GetMilestoneResponse
+	(*GetAncestorsRequest)(nil),    // 24: harbor.v1.GetAncestorsRequest
+	(*GetAncestorsResponse)(nil),   // 25: harbor.v1.GetAncestorsResponse
+	(*GetBlocksRequest)(nil),       // 26: harbor.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),      // 27: harbor.v1.GetBlocksResponse
+	(*EncodedBlock)(nil),           // 28: harbor.v1.EncodedBlock
+	(*GetBlockRequest)(nil),        // 29: harbor.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),       // 30: harbor.v1.GetBlockResponse
+	(*GetValidatorsRequest)(nil),   // 31: harbor.v1.GetValidatorsRequest
+	(*GetValidatorsResponse)(nil),  // 32: harbor.v1.GetValidatorsResponse
+	(*GetAttendanceRequest)(nil),   // 33: harbor.v1.GetAttendanceRequest
+	(*GetAttendanceResponse)(nil),  // 34: harbor.v1.GetAttendanceResponse
+	(*Attendance)(nil),             // 35: harbor.v1.Attendance
+	(*QueryRequest)(nil),           // 36: harbor.v1.QueryRequest
+	(*QueryResponse)(nil),          // 37: harbor.v1.QueryResponse
+	(*Cursor)(nil),                 // 38: harbor.v1.Cursor
+	(*StreamEventsRequest)(nil),    // 39: harbor.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),   // 40: harbor.v1.StreamEventsResponse
+	(*PlacedEvent)(nil),            // 41: harbor.v1.PlacedEvent
+	(*GetHistoryRequest)(nil),      // 42: harbor.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 43: harbor.v1.GetHistoryResponse
+	(*HistoryBlock)(nil),           // 44: harbor.v1.HistoryBlock
+	(*GetLogRequest)(nil),          // 45: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 46: harbor.v1.GetLogResponse
+	(*GetTransfersRequest)(nil),    // 47: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 48: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 49: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 50: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 51: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 52: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 53: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 54: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 55: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 56: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 57: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 58: harbor.v1.GetFirstStateResponse
+	(*ExportRequest)(nil),          // 59: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 60: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 61: harbor.v1.Terms
+	(*Settings)(nil),               // 62: harbor.v1.Settings
+	(*Genesis)(nil),                // 63: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 64: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 65: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 66: harbor.v1.Validator
+	(*Result)(nil),                 // 67: harbor.v1.Result
+	(*Event)(nil),                  // 68: harbor.v1.Event
+	(*Certificate)(nil),            // 69: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 70: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	60, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	61, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	61, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	62, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
-	5,  // 3: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
-	62, // 4: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
-	11, // 5: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
-	12, // 6: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	63, // 7: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	64, // 8: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
-	15, // 9: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	64, // 10: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	63, // 11: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
-	16, // 12: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	63, // 13: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	63, // 14: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	63, // 15: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
-	27, // 16: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	63, // 17: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	65, // 18: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	63, // 19: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	15, // 20: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	66, // 21: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	67, // 22: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	68, // 23: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	65, // 24: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	34, // 25: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	63, // 26: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	37, // 27: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	40, // 28: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	37, // 29: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	37, // 30: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	67, // 31: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	43, // 32: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
-	12, // 33: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
-	69, // 34: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	69, // 35: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	69, // 36: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	65, // 37: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	61, // 38: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	63, // 39: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 40: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	6,  // 41: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	3,  // 42: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
-	8,  // 43: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	9,  // 44: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	9,  // 45: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	13, // 46: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	17, // 47: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	19, // 48: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	21, // 49: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
-	23, // 50: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
-	25, // 51: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	28, // 52: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	30, // 53: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	32, // 54: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	35, // 55: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	38, // 56: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	41, // 57: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
-	44, // 58: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	46, // 59: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
-	48, // 60: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	50, // 61: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	52, // 62: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	54, // 63: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	56, // 64: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	58, // 65: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 66: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	7,  // 67: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	4,  // 68: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
-	10, // 69: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	10, // 70: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	10, // 71: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	14, // 72: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	18, // 73: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	20, // 74: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	22, // 75: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	24, // 76: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	26, // 77: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	29, // 78: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	31, // 79: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	33, // 80: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	36, // 81: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	39, // 82: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	42, // 83: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
-	45, // 84: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	47, // 85: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	49, // 86: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	51, // 87: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	53, // 88: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	55, // 89: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	57, // 90: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	59, // 91: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	66, // [66:92] is the sub-list for method output_type
-	40, // [40:66] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 3: harbor.v1.NodeStatus.closings:type_name -> harbor.v1.Closing
+	6,  // 4: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
+	63, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	12, // 6: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
+	13, // 7: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
+	64, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	65, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	16, // 10: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
+	65, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	64, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	17, // 13: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
+	64, // 14: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	64, // 15: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	64, // 16: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	28, // 17: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
+	64, // 18: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	66, // 19: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	64, // 20: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	16, // 21: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	67, // 22: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	68, // 23: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	69, // 24: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	66, // 25: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	35, // 26: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	64, // 27: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	38, // 28: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	41, // 29: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	38, // 30: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	38, // 31: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	68, // 32: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	44, // 33: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
+	13, // 34: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
+	70, // 35: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	70, // 36: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	70, // 37: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	66, // 38: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	62, // 39: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	64, // 40: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 41: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	7,  // 42: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	4,  // 43: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
+	9,  // 44: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	10, // 45: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	10, // 46: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	14, // 47: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	18, // 48: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	20, // 49: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	22, // 50: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	24, // 51: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	26, // 52: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	29, // 53: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	31, // 54: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	33, // 55: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	36, // 56: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	39, // 57: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	42, // 58: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
+	45, // 59: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	47, // 60: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	49, // 61: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	51, // 62: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	53, // 63: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	55, // 64: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	57, // 65: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	59, // 66: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 67: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	8,  // 68: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	5,  // 69: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
+	11, // 70: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	11, // 71: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	11, // 72: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	15, // 73: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	19, // 74: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	21, // 75: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	23, // 76: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	25, // 77: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	27, // 78: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	30, // 79: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	32, // 80: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	34, // 81: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	37, // 82: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	40, // 83: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	43, // 84: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	46, // 85: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	48, // 86: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	50, // 87: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	52, // 88: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	54, // 89: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	56, // 90: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	58, // 91: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	60, // 92: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	67, // [67:93] is the sub-list for method output_type
+	41, // [41:67] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
@@ -4537,7 +4596,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,13 +1,140 @@
 package engine
 
-import "harbor/chain"
+import (
+	"errors"
+	"slices"
 
-// Closing returns the validator's signature that a retired ledger ends at the head. It is nil unless the node is
-// sure to know all that it has signed. The caller must first have made the retirement outlast a restart.
-func (e *Engine) Closing() *chain.Signature {
-	isSure := !e.stopped() && !e.recovery.HasLostData() && e.health.twin == ""
-	if !e.config.Retired() || !isSure || e.height.rules.Final() != nil || e.blocks.Last() != e.head.Height {
+	"harbor/chain"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
+)
+
+// An Ending is the closings that a node has gathered of one block. Each node gathers everyone's, since a reader
+// cannot reach every validator, and they outlast the keys that made them.
+type Ending struct {
+	Last chain.Hash
+	// Own means that this very disk has closed the ledger there. A peer's word that the validator has is not enough to
+	// sign that again under a new key, since the old one may have been stolen.
+	Own      bool
+	Closings []chain.Closing `max:"1024"`
+}
+
+func (n *Ending) has(key chain.PublicKey) bool {
+	return slices.ContainsFunc(n.Closings, func(c chain.Closing) bool { return c.Key == key })
+}
+
+// Ending returns what the node holds of its head.
+func (e *Engine) Ending() Ending {
+	if e.ending.Last != e.head.Hash {
+		return Ending{Last: e.head.Hash}
+	}
+	return e.ending
+}
+
+// RecallEnding takes what Ending returned before a restart.
+func (e *Engine) RecallEnding(kept Ending) {
+	digest := chain.ClosingDigest(e.head.Domain, kept.Last)
+	kept.Closings = slices.DeleteFunc(kept.Closings, func(c chain.Closing) bool { return !c.Key.Verify(digest, c.Signature) })
+	e.ending = kept
+}
+
+// CloseLedger signs that a retired ledger ends at the head, if the node is sure to know all that it has signed. The
+// caller must first have made the retirement outlast a restart.
+func (e *Engine) CloseLedger() {
+	if !e.config.Retired() || e.stopped() || e.blocks.Last() != e.head.Height {
+		return
+	}
+	held := e.Ending()
+	isSure := !e.recovery.HasLostData() && e.health.twin == "" && e.height.rules.Final() == nil
+	if !held.Own && (!isSure || !e.pen.Signer.MayClose(e.height.set, e.head.Height)) {
+		return
+	}
+	if !held.Own || slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return !held.has(key) }) {
+		e.addClosings(e.pen.Signer.SignClosing(e.head.Hash))
+		e.ending.Own = true
+	}
+}
+
+// addClosings drops those whose keys no longer count, which bounds the list. Readers may hold the old one.
+func (e *Engine) addClosings(news []chain.Closing) {
+	held, counted := e.Ending(), append(e.closingKeys(), e.ownKeys()...)
+	e.ending = Ending{Last: held.Last, Own: held.Own}
+	for _, c := range slices.Concat(held.Closings, news) {
+		if slices.Contains(counted, c.Key) && !e.ending.has(c.Key) {
+			e.ending.Closings = append(e.ending.Closings, c)
+		}
+	}
+	var power uint64
+	for _, member := range e.height.set.Members() {
+		if e.ending.has(member.Key) {
+			power += member.Power
+		}
+	}
+	if e.height.set.IsQuorum(power) && e.config.Retired() {
+		e.closedAt.Store(new(e.head.Hash))
+	}
+}
+
+// closingKeys are those of the next block's signers, and the keys to which the checkpoint shows that they have changed.
+func (e *Engine) closingKeys() (keys []chain.PublicKey) {
+	for _, member := range e.height.set.Members() {
+		if keys = append(keys, member.Key); e.config.Checkpoint == nil {
+			continue
+		}
+		later := e.config.Checkpoint.Set
+		if seat, stays := later.ByName(member.Name); stays && later.Members()[seat].Key != member.Key {
+			keys = append(keys, later.Members()[seat].Key)
+		}
+	}
+	return keys
+}
+
+// SeekClosings asks the next peer for those that the node lacks. A follower is not told of a retirement, so it asks
+// during any halt.
+func (e *Engine) SeekClosings() {
+	mayHaveEnded := e.config.Retired() || len(e.config.Keys) == 0 && e.halted()
+	if !mayHaveEnded || e.stopped() || e.blocks.Last() != e.head.Height {
+		return
+	}
+	// What was recalled counts only now that the log has been replayed.
+	e.addClosings(nil)
+	lacking := slices.DeleteFunc(e.closingKeys(), e.ending.has)
+	peers := slices.DeleteFunc(slices.Clone(e.peers.All()), func(p *peerset.Peer) bool { return p.Rules < chain.StrictRules })
+	if len(lacking) > 0 && len(peers) > 0 {
+		// The turn of peerset.Next is shared with the question that a stopped ledger asks each second, so it would skip peers.
+		e.closingTurn++
+		e.send(peers[e.closingTurn%len(peers)], &wire.Message{WantClosings: &wire.WantClosings{Last: e.head.Hash, Keys: lacking}})
+	}
+	e.advance()
+}
+
+func (e *Engine) onWantClosings(p *peerset.Peer, want *wire.WantClosings) {
+	if want.Last != e.ending.Last || !e.affords(p, peerset.CostOfAnswer) {
+		return
+	}
+	wanted := slices.DeleteFunc(slices.Clone(e.ending.Closings), func(c chain.Closing) bool { return !slices.Contains(want.Keys, c.Key) })
+	if len(wanted) > 0 {
+		e.send(p, &wire.Message{Closings: &wire.Closings{Last: want.Last, Closings: wanted}})
+	}
+}
+
+func (e *Engine) onClosings(p *peerset.Peer, sent *wire.Closings) error {
+	if sent.Last != e.head.Hash || e.blocks.Last() != e.head.Height || !e.affords(p, peerset.CostOfDelivery) {
 		return nil
 	}
-	return e.pen.Signer.SignClosing(e.height.set, e.head.Height, e.head.Hash)
+	held, digest := e.Ending(), chain.ClosingDigest(e.head.Domain, sent.Last)
+	lacking := slices.DeleteFunc(e.closingKeys(), held.has)
+	var news []chain.Closing
+	for _, c := range sent.Closings {
+		i := slices.Index(lacking, c.Key)
+		if i < 0 {
+			continue
+		}
+		if !c.Key.Verify(digest, c.Signature) {
+			return errors.New("a closing is not signed by its key")
+		}
+		news, lacking = append(news, c), slices.Delete(lacking, i, i+1)
+	}
+	e.addClosings(news)
+	return nil
 }

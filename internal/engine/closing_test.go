@@ -9,16 +9,21 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
+func closingsOf(m *member) []chain.Closing {
+	m.CloseLedger()
+	return m.Ending().Closings
+}
+
 func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testing.T) {
 	c := newCluster(t, 4)
-	require.Nil(t, c.members[0].Closing(), "the ledger runs")
+	require.Empty(t, closingsOf(c.members[0]), "the ledger runs")
 	c.retired = true
 	for i, m := range c.members {
-		require.True(t, keyOf(i).Public().Verify(chain.ClosingDigest(c.genesis.Domain, m.Head().Hash), *m.Closing()))
+		require.True(t, keyOf(i).Public().Verify(chain.ClosingDigest(c.genesis.Domain, m.Head().Hash), closingsOf(m)[0].Signature))
 	}
 	wiped, _ := c.startWiped(keyOf(0))
-	require.Nil(t, wiped.Closing())
-	require.Nil(t, c.start().Closing(), "a follower has no say")
+	require.Empty(t, closingsOf(wiped))
+	require.Empty(t, closingsOf(c.start()), "a follower has no say")
 
 	// Every commit is lost on its way, so a certificate can exist that no node holds.
 	c = newCluster(t, 4)
@@ -36,12 +41,30 @@ func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testin
 	for i := range committed {
 		m := c.members[i]
 		require.Equal(t, next-1, m.Head().Height)
-		require.Nil(t, m.Closing())
+		require.Empty(t, closingsOf(m))
 		require.NoError(t, m.Close())
 		restarted := c.startOn(m.disk, keyOf(i))
 		for restarted.settle(); restarted.Head().Height < next-1; {
 			restarted.Tick()
 		}
-		require.Nil(t, restarted.Closing(), "after a restart")
+		require.Empty(t, closingsOf(restarted), "after a restart")
 	}
+}
+
+func TestAForgedClosingIsRefused(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.members[0]
+	forged := []chain.Closing{{Key: keyOf(1).Public(), Signature: keyOf(2).Sign(chain.ClosingDigest(c.genesis.Domain, m.Head().Hash))}}
+	require.Error(t, m.hear(2, &wire.Message{Closings: &wire.Closings{Last: m.Head().Hash, Closings: forged}}))
+	require.Empty(t, m.Ending().Closings)
+}
+
+func TestANewKeySignsNoClosingThatOnlyPeersHaveShown(t *testing.T) {
+	c := newCluster(t, 4)
+	c.retired = true
+	heir := c.start(chain.NewPrivateKey())
+	c.link(heir, c.members[0])
+	c.until(func() bool { return heir.Head().Hash == c.members[0].Head().Hash })
+	require.NoError(t, heir.hear(0, &wire.Message{Closings: &wire.Closings{Last: heir.Head().Hash, Closings: closingsOf(c.members[0])}}))
+	require.Equal(t, closingsOf(c.members[0]), closingsOf(heir))
 }

@@ -28,6 +28,8 @@ type Door struct {
 	currentUntil  atomic.Int64
 	networkHeight atomic.Uint64
 	coming        atomic.Pointer[timetable]
+	// closedAt is the block at which a quorum has closed a retired ledger, or nil.
+	closedAt atomic.Pointer[chain.Hash]
 }
 
 // A timetable says when blocks are expected, from the one being decided.
@@ -110,8 +112,10 @@ func (d *Door) untilRoom() time.Duration {
 }
 
 func (d *Door) closed(head *ledger.Head) *Refusal {
+	last := d.closedAt.Load()
 	switch now := max(d.clock.Now(), head.Time+1); {
-	case !d.CaughtUp():
+	// Nobody may be left to tell a retired ledger's node that it is current.
+	case !d.CaughtUp() && (last == nil || *last != head.Hash):
 		return refuse(RefusedCatchingUp, "this node is at block %d and has not caught up; try another, or again shortly", head.Height)
 	case head.Retiring && now > head.RetireAt:
 		return refuse(RefusedHalted, "%s is halted for good: it was retired at %v", d.genesis.Name, head.RetireAt)

@@ -146,6 +146,10 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.window.Hear(p, m.Window.Rate, e.now())
 	case m.WantCandidate != nil:
 		e.onWantCandidate(p, m)
+	case m.WantClosings != nil:
+		e.onWantClosings(p, m.WantClosings)
+	case m.Closings != nil:
+		return e.onClosings(p, m.Closings)
 	case e.sync.Doubts(e.head):
 	case m.Shard != nil:
 		return e.onPart(p, &m.Shard.Of, m.Shard)

@@ -13,9 +13,9 @@ func TestANodeThatHasClosedItsLedgerSignsNothingAfterARestart(t *testing.T) {
 	config.Dir = t.TempDir()
 	n, err := Start(config)
 	require.NoError(t, err)
-	require.Nil(t, n.Service().Status().Closing)
+	require.Empty(t, n.Service().Status().Closings)
 	n.Retire(new(Retirement))
-	require.Eventually(t, func() bool { return n.Service().Status().Closing != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return len(n.Service().Status().Closings) > 0 }, time.Minute, time.Millisecond)
 	require.NoError(t, n.Close())
 
 	untold, err := Start(config)

@@ -86,6 +86,8 @@ type Node struct {
 	trace    trace.Log
 	api      *server.Server
 	indexing errgroup.Group
+	// ending writes to the folder, so Close waits for it.
+	ending sync.WaitGroup
 
 	// mutex is the hold on the engine. Whichever goroutine has an event takes it and does the work,
 	// which spares a hand-over to another for each message.
@@ -154,6 +156,8 @@ func Start(config Config) (_ *Node, err error) {
 	if err := n.startEngine(); err != nil {
 		return nil, err
 	}
+	keepEnding := n.recallEnding()
+	n.ending.Go(func() { n.everySecond(keepEnding) })
 	if config.Validator != "" {
 		go n.everySecond((&keyAlarm{node: n}).look)
 	}
@@ -306,6 +310,7 @@ func (n *Node) Close() error {
 		errs = append(errs, n.api.Close())
 	}
 	errs = append(errs, n.indexing.Wait())
+	n.ending.Wait()
 	n.with((*engine.Engine).Stop)
 	if n.mesh != nil {
 		n.mesh.Close()

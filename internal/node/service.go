@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
@@ -36,14 +38,12 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinHead() }
 
 func (s service) Status() (status server.Status) {
-	mayClose := s.mayClose()
-	s.with(func(e *engine.Engine) {
-		if status.Status = e.Status(); mayClose {
-			status.Closing = e.Closing()
-		}
-	})
+	s.closeLedger()
+	s.with(func(e *engine.Engine) { status.Status, status.Closings = e.Status(), e.Ending().Closings })
 	if s.isRetired() {
 		status.CaughtUp = s.isReadable()
+		status.Halted = status.CaughtUp && time.Now().After(s.newest.Load().LeaseEnd.Std())
+		status.Stalled = status.Stalled && !status.Halted
 	}
 	if err := s.handlers.stuck(); err != nil {
 		status.CaughtUp, status.Stalled, status.Problem = false, true, err.Error()

@@ -18,8 +18,8 @@ type Status struct {
 	Window attendance.Window
 	// WrongKey means that the node lacks the signing key that the ledger has under its validator's name.
 	WrongKey bool
-	// Closing, if set, is the validator's signature that a retired ledger ends at Height.
-	Closing *chain.Signature
+	// Closings are the validators' signatures that a retired ledger ends at Height.
+	Closings []chain.Closing
 }
 
 // A Node is what the API needs of a running ledger. Its methods are called from many goroutines.

@@ -31,8 +31,8 @@ func (s *service) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harbo
 	if genesis.Ledger != chain.ProviderID {
 		response.LeaseEndMs = uint64(head.LeaseEnd)
 	}
-	if status.Closing != nil {
-		response.Node.Closing = status.Closing[:]
+	for _, closing := range status.Closings {
+		response.Node.Closings = append(response.Node.Closings, &harborv1.Closing{Key: closing.Key.String(), Signature: closing.Signature[:]})
 	}
 	if head.Retiring {
 		response.RetireAtMs = uint64(head.RetireAt)

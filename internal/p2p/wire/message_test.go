@@ -60,6 +60,8 @@ func samples() []*Message {
 		{Lost: &Lost{}},
 		{Idle: &Idle{Position: position, Lost: true}},
 		{Spare: &Spare{}},
+		{WantClosings: &WantClosings{Last: chain.Hash{69}, Keys: []chain.PublicKey{{70}}}},
+		{Closings: &Closings{Last: chain.Hash{71}, Closings: []chain.Closing{{Key: chain.PublicKey{72}, Signature: chain.Signature{73}}}}},
 	}
 }
 

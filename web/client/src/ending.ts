@@ -40,10 +40,9 @@ export async function isFollowed({ nodes, history }: Source, header: Header, sig
   return (await nodes.survey(askForLater, signal)).length > 0;
 }
 
-/** Reports whether every quorum of a set holds over a third of a trusted one, counting only some keys. */
-function coversAmong(trusted: ValidatorSet, set: ValidatorSet, keys: Set<string>): boolean {
-  const trust = new Map(trusted.members.filter(({ key }) => keys.has(key)).map(({ key, power }) => [key, power]));
-  const members = set.members.map(({ key, power }) => ({ power: BigInt(power), trust: BigInt(trust.get(key) ?? 0) }));
+/** Reports whether every quorum of a set holds over a third of a trusted one, by the trust in each name. */
+function coversAmong(trusted: ValidatorSet, set: ValidatorSet, trust: Map<string, number>): boolean {
+  const members = set.members.map(({ name, power }) => ({ power: BigInt(power), trust: BigInt(trust.get(name) ?? 0) }));
   // The worst quorum starts with those who bring the least trust for their power.
   members.sort((a, b) => Number(a.trust * b.power - b.trust * a.power));
   let [lacking, held] = [(2n * BigInt(set.power)) / 3n + 1n, 0n];
@@ -57,18 +56,25 @@ function coversAmong(trusted: ValidatorSet, set: ValidatorSet, keys: Set<string>
 /** Reports whether validators who still have their stake have signed that no block can follow a header. */
 async function isClosedAt({ nodes, history }: Source, header: Header, signal?: AbortSignal): Promise<boolean> {
   const statuses = await nodes.survey(({ service, options }) => service.getStatus({}, options), signal);
-  const closings = statuses.flatMap(({ node }) => (node?.closing.length === 64 ? [node] : []));
-  if (closings.length === 0) return false;
+  // Each node gets one try for each key, which bounds what a liar costs.
+  const offers = statuses.map(({ node }) => new Map(node?.closings.map(({ key, signature }) => [key, signature])));
+  if (offers.every(({ size }) => size === 0)) return false;
   const set = await nodes.askOnce((attempt) => nextSigners(attempt, header, header.height + 1), signal);
   const signed = new Writer().hash(header.network).uint(header.ledger_id).hash(hashHeader(header));
   const digest = digestOf("closing", signed.finish());
-  const closers = set.members.filter(({ name, key }) =>
-    closings.some(({ validator, closing }) => validator === name && verifySignature(key, digest, bytesToHex(closing))),
+  const hasClosed = (key: string) =>
+    offers.some((offer) => {
+      const signature = offer.get(key);
+      return signature?.length === 64 && verifySignature(key, digest, bytesToHex(signature));
+    });
+  const closers = set.members.filter(({ key }) => hasClosed(key));
+  if (!set.isQuorum(closers.reduce((sum, { power }) => sum + power, 0))) return false;
+  // A validator that has changed its key counts once the new one has signed too.
+  const trusted = new ValidatorSet(history.trust.checkpoint.validators);
+  const staked = trusted.members.filter(({ name, key }) =>
+    closers.some((closer) => closer.name === name && (closer.key === key || hasClosed(key))),
   );
-  return (
-    set.isQuorum(closers.reduce((sum, { power }) => sum + power, 0)) &&
-    coversAmong(new ValidatorSet(history.trust.checkpoint.validators), set, new Set(closers.map(({ key }) => key)))
-  );
+  return coversAmong(trusted, set, new Map(staked.map(({ name, power }) => [name, power])));
 }
 
 /** Returns the last height that can ever count on a ledger, if a takeover or its own validators prove one. */

@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema, shiftPort } from "../src/api.js";
 import { Writer } from "../src/chain/codec.js";
 import { digestOf } from "../src/chain/hash.js";
 import { hashHeader } from "../src/chain/header.js";
 import { findEnd } from "../src/ending.js";
+import { ClosingSchema } from "../src/gen/harbor/v1/ledger_pb.js";
 import { History } from "../src/history.js";
 import { Client, ExpiredError, Key, type Profile, pay, type Transaction } from "../src/index.js";
 import { Lineage } from "../src/lineage.js";
@@ -21,15 +22,17 @@ let profile: Profile;
 let saved: Transaction;
 let lost: Transaction;
 
-/** Sends through nodes of which only so many show that they have closed the ledger. */
+/** Sends through nodes that show the true closings of only so many keys. */
 async function send(tx: Transaction, closers: number) {
   const shown = new Set<string>();
   const hiding: typeof fetch = async (url, init) => {
     const response = await fetch(url, init);
     if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
     const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await response.arrayBuffer()));
-    if (status.node?.closing.length && shown.size < closers) shown.add(status.node.validator);
-    if (status.node && !shown.has(status.node.validator)) status.node.closing = new Uint8Array(64);
+    for (const closing of status.node?.closings ?? []) {
+      if (shown.size < closers) shown.add(closing.key);
+      if (!shown.has(closing.key)) closing.signature = new Uint8Array(64);
+    }
     return answer(toBinary(GetStatusResponseSchema, status));
   };
   return (await new Client(profile, { fetch: hiding, patienceMs: 4000 }).ledger(2)).send(tx);
@@ -103,7 +106,8 @@ test("closings at a block that another is certified to follow prove no end", asy
       if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
       const status = fromBinary(GetStatusResponseSchema, new Uint8Array(await response.arrayBuffer()));
       const { node = assert.fail("the status names no node") } = status;
-      node.closing = new Key(devnet.read("devnet", node.validator, "signing", "1.key")).sign(digest);
+      const key = new Key(devnet.read("devnet", node.validator, "signing", "1.key"));
+      node.closings = [create(ClosingSchema, { key: key.publicKey, signature: key.sign(digest) })];
       return answer(toBinary(GetStatusResponseSchema, status));
     };
     const nodesAt = (slot: number) =>

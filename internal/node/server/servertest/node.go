@@ -166,7 +166,8 @@ func (n *Node) Status() server.Status {
 	halted := n.conduct.Refusal != nil && n.conduct.Refusal.Code == engine.RefusedHalted
 	status := server.Status{Status: engine.Status{Height: n.head.Height, Time: n.head.Time, CaughtUp: !n.conduct.CatchingUp, Stranded: n.conduct.Stranded, Halted: halted, PoolTxs: len(n.pool)}}
 	if status.Validator = n.conduct.Closes; status.Validator != "" {
-		status.Closing = new(ledgertest.SigningKey(status.Validator).Sign(chain.ClosingDigest(n.head.Domain, n.head.Hash)))
+		key := ledgertest.SigningKey(status.Validator)
+		status.Closings = []chain.Closing{{Key: key.Public(), Signature: key.Sign(chain.ClosingDigest(n.head.Domain, n.head.Hash))}}
 	}
 	return status
 }

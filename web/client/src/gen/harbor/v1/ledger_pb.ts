@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harbor/v1/ledger.proto.
  */
 export const file_harbor_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCLJAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQipAIKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkSFQoNd2luZG93X21pc3NlZBgLIAEoBBIXCg93aW5kb3dfYXR0ZW5kZWQYDCABKAQSEQoJd3Jvbmdfa2V5GA0gASgIEg4KBmFic2VudBgOIAMoCRIPCgdjbG9zaW5nGA8gASgMIhcKFUdldEFwcGxpY2F0aW9uUmVxdWVzdCJgChZHZXRBcHBsaWNhdGlvblJlc3BvbnNlEhgKEGRlc2NyaXB0aW9uX2pzb24YASABKAkSLAoMZW5kb3JzZW1lbnRzGAIgAygLMhYuaGFyYm9yLnYxLkVuZG9yc2VtZW50Ii0KC0VuZG9yc2VtZW50EgsKA2tleRgBIAEoCRIRCglzaWduYXR1cmUYAiABKAkiEwoRR2V0R2VuZXNpc1JlcXVlc3QiOQoSR2V0R2VuZXNpc1Jlc3BvbnNlEiMKB2dlbmVzaXMYASABKAsyEi5oYXJib3IudjEuR2VuZXNpcyJQCg1TdWJtaXRSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBIPCgd3YWl0X21zGAIgASgNEhgKEHRyYW5zYWN0aW9uc19oZXgYAyADKAkiaQoMV2F0Y2hSZXF1ZXN0EhQKDHRyYW5zYWN0aW9ucxgBIAMoDBILCgNpZHMYAiADKAkSFAoMaGVhcnRiZWF0X21zGAMgASgNEg8KB2NvbXBhY3QYBCABKAgSDwoHYmFja2xvZxgFIAEoCCL9AQoIUHJvZ3Jlc3MSFwoPYW5zd2Vyc19yZXF1ZXN0GAEgASgIEhAKCGFjY2VwdGVkGAIgAygJEiQKCHJlZnVzYWxzGAMgAygLMhIuaGFyYm9yLnYxLlJlZnVzYWwSJQoIcmVjZWlwdHMYBCADKAsyEy5oYXJib3IudjEuUmVjZWlwdHMSDwoHZXhwaXJlZBgFIAMoCRIPCgd1bmtub3duGAYgAygJEg4KBmhlaWdodBgHIAEoBBIPCgd0aW1lX21zGAggASgEEhMKC2NhdGNoaW5nX3VwGAkgASgIEg8KB2Ryb3BwZWQYCiADKAkSEAoIc3RyYW5kZWQYCyABKAgiWgoHUmVmdXNhbBINCgVpbmRleBgBIAEoDRIKCgJpZBgCIAEoCRIMCgRjb2RlGAMgASgJEg4KBmRldGFpbBgEIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgFIAEoDSKeAQoIUmVjZWlwdHMSKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEigKB3Jlc3VsdHMYAiADKAsyFy5oYXJib3IudjEuUHJvdmVuUmVzdWx0Eg8KB2luZGV4ZXMYAyADKA0SFwoPZW5jb2RlZF9yZXN1bHRzGAQgAygMEhMKC2pvaW50X3Byb29mGAUgASgMIjQKFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIKCgJpZBgBIAEoCRIPCgd3YWl0X21zGAIgASgNIqkBChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEg4KBnN0YXR1cxgBIAEoCRIrCgt0cmFuc2FjdGlvbhgCIAEoCzIWLmhhcmJvci52MS5UcmFuc2FjdGlvbhInCgZyZXN1bHQYAyABKAsyFy5oYXJib3IudjEuUHJvdmVuUmVzdWx0EikKBWJsb2NrGAQgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciKhAQoLVHJhbnNhY3Rpb24SCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEhEKCWV4cGlyeV9tcxgDIAEoBBIPCgdtYXhfZmVlGAQgASgEEg0KBWFmdGVyGAUgASgJEgwKBG1lbW8YBiABKAkSKAoKb3BlcmF0aW9ucxgHIAMoCzIULmhhcmJvci52MS5PcGVyYXRpb24SCwoDcmF3GAggASgMIjEKCU9wZXJhdGlvbhIMCgRraW5kGAEgASgJEhYKDmFyZ3VtZW50c19qc29uGAIgASgJIkUKEEdldEhlYWRlclJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhAKCHNpbmNlX21zGAIgASgEEg8KB3dhaXRfbXMYAyABKA0iPgoRR2V0SGVhZGVyUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIisKFFN0cmVhbUhlYWRlcnNSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEIkIKFVN0cmVhbUhlYWRlcnNSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiJQoTR2V0TWlsZXN0b25lUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUAoUR2V0TWlsZXN0b25lUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyEg0KBXByb29mGAIgASgMIjQKE0dldEFuY2VzdG9yc1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNIicKFEdldEFuY2VzdG9yc1Jlc3BvbnNlEg8KB2hlYWRlcnMYASADKAwihwEKEEdldEJsb2Nrc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSDQoFY291bnQYAiABKA0SEQoJd2l0aF9ib2R5GAMgASgIEhQKDHdpdGhfcmVzdWx0cxgEIAEoCBIPCgd3YWl0X21zGAUgASgNEhUKDWtub3duX3NpZ25lcnMYBiABKAkiTAoRR2V0QmxvY2tzUmVzcG9uc2USJwoGYmxvY2tzGAEgAygLMhcuaGFyYm9yLnYxLkVuY29kZWRCbG9jaxIOCgZoZWlnaHQYAiABKAQifwoMRW5jb2RlZEJsb2NrEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIMCgRib2R5GAIgASgMEg8KB3Jlc3VsdHMYAyADKAwSJQoHc2lnbmVycxgEIAMoCzIULmhhcmJvci52MS5WYWxpZGF0b3IiRAoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBISCgpmcm9tX2luZGV4GAIgASgNEg0KBWNvdW50GAMgASgNIvYBChBHZXRCbG9ja1Jlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIsCgx0cmFuc2FjdGlvbnMYAiADKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SIgoHcmVzdWx0cxgDIAMoCzIRLmhhcmJvci52MS5SZXN1bHQSIAoGZXZlbnRzGAQgAygLMhAuaGFyYm9yLnYxLkV2ZW50EioKCmF0dGVuZGFuY2UYBSABKAsyFi5oYXJib3IudjEuQ2VydGlmaWNhdGUSFwoPZGVsaXZlcmllc19qc29uGAYgAygJIiYKFEdldFZhbGlkYXRvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBCJRChVHZXRWYWxpZGF0b3JzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEigKCnZhbGlkYXRvcnMYAiADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIiUKFEdldEF0dGVuZGFuY2VSZXF1ZXN0Eg0KBWNvdW50GAEgASgNImoKFUdldEF0dGVuZGFuY2VSZXNwb25zZRITCgtmcm9tX2hlaWdodBgBIAEoBBIRCgl0b19oZWlnaHQYAiABKAQSKQoKdmFsaWRhdG9ycxgDIAMoCzIVLmhhcmJvci52MS5BdHRlbmRhbmNlIkgKCkF0dGVuZGFuY2USDAoEbmFtZRgBIAEoCRILCgNkdWUYAiABKA0SEAoIYXR0ZW5kZWQYAyABKA0SDQoFbWFya3MYBCABKAkiawoMUXVlcnlSZXF1ZXN0EgwKBG5hbWUYASABKAkSFAoMcmVxdWVzdF9qc29uGAIgASgJEhIKCm1pbl9oZWlnaHQYAyABKAQSDQoFcHJvdmUYBCABKAgSFAoMa25vd25faGVpZ2h0GAUgASgEIqABCg1RdWVyeVJlc3BvbnNlEhMKC2Fuc3dlcl9qc29uGAEgASgJEg8KB2ZhaWx1cmUYAiABKAkSDgoGZGV0YWlsGAMgASgJEg4KBmhlaWdodBgEIAEoBBIPCgd0aW1lX21zGAUgASgEEg0KBXByb29mGAYgASgMEikKBWJsb2NrGAcgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciJPCgZDdXJzb3ISDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNEhEKCWxlZGdlcl9pZBgDIAEoDRITCgtvbl9wcm92aWRlchgEIAEoCCJYChNTdHJlYW1FdmVudHNSZXF1ZXN0EiAKBWFmdGVyGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgdhY2NvdW50GAIgASgJEg4KBmZvbGxvdxgDIAEoCCJhChRTdHJlYW1FdmVudHNSZXNwb25zZRImCgZldmVudHMYASADKAsyFi5oYXJib3IudjEuUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAIgASgLMhEuaGFyYm9yLnYxLkN1cnNvciJ8CgtQbGFjZWRFdmVudBIhCgZjdXJzb3IYASABKAsyES5oYXJib3IudjEuQ3Vyc29yEg8KB3RpbWVfbXMYAiABKAQSCgoCaWQYAyABKAkSHwoFZXZlbnQYBCABKAsyEC5oYXJib3IudjEuRXZlbnQSDAoEbWVtbxgFIAEoCSJMChFHZXRIaXN0b3J5UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEhMKC2Zyb21faGVpZ2h0GAIgASgEEhEKCXRvX2hlaWdodBgDIAEoBCKAAQoSR2V0SGlzdG9yeVJlc3BvbnNlEhcKD29wZW5pbmdfYmFsYW5jZRgBIAEoBBIVCg1vcGVuaW5nX3Byb29mGAIgASgMEicKBmJsb2NrcxgDIAMoCzIXLmhhcmJvci52MS5IaXN0b3J5QmxvY2sSEQoJdG9faGVpZ2h0GAQgASgEIkoKDEhpc3RvcnlCbG9jaxIkCgdyZXN1bHRzGAEgASgLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEhQKDHRyYW5zYWN0aW9ucxgCIAMoDCItCg1HZXRMb2dSZXF1ZXN0Eg0KBWFmdGVyGAEgASgEEg0KBWNvdW50GAIgASgNInQKDkdldExvZ1Jlc3BvbnNlEiEKBmJlZm9yZRgBIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSDwoHZW50cmllcxgCIAMoDBIeCgNlbmQYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEg4KBmhlaWdodBgEIAEoBCJMChNHZXRUcmFuc2ZlcnNSZXF1ZXN0EhQKDHRvX2xlZGdlcl9pZBgBIAEoDRINCgVhZnRlchgCIAEoBBIQCgh0b19ydWxlcxgDIAEoDSJVChRHZXRUcmFuc2ZlcnNSZXNwb25zZRIMCgRzZW50GAEgASgEEhAKCHJlY2VpdmVkGAIgASgEEg0KBXByb29mGAMgASgMEg4KBmhlaWdodBgEIAEoBCI/Cg9HZXRJbmJveFJlcXVlc3QSFgoOZnJvbV9sZWRnZXJfaWQYASABKA0SFAoMd2l0aF90cnVzdGVkGAIgASgIIuoCChBHZXRJbmJveFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIPCgd0aW1lX21zGAIgASgEEh4KA2xvZxgDIAEoCzIRLmhhcmJvci52MS5Mb2dFbmQSFwoPbWF0dXJlZF90aHJvdWdoGAQgASgEEiUKB3RydXN0ZWQYBSADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yEhMKC293bl90aW1lX21zGAYgASgEEiUKCHNldHRpbmdzGAcgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhcKD3Rha2VzX3RyYW5zZmVycxgIIAEoCBIaChJ0cmFuc2ZlcnNfcmVjZWl2ZWQYCSABKAQSGwoTdHJhbnNmZXJzX2NvbmZpcm1lZBgKIAEoBBIVCg1vd25fbGVkZ2VyX2lkGAsgASgNEg0KBXJ1bGVzGAwgASgNEiEKGWF3YWl0c19wcm9vZl9vZl90cmFuc2ZlcnMYDSABKAgiIgoORGVsaXZlclJlcXVlc3QSEAoIZGVsaXZlcnkYASABKAwiJAoPRGVsaXZlclJlc3BvbnNlEhEKCXJlZHVuZGFudBgBIAEoCCJSCg9XYWl0VHVyblJlcXVlc3QSFQoNc2VydmVkX2hlaWdodBgBIAEoBBIXCg9ldmlkZW5jZV9kaWdlc3QYAiABKAkSDwoHd2FpdF9tcxgDIAEoDSJtChBXYWl0VHVyblJlc3BvbnNlEg4KBndhbnRlZBgBIAEoCBIOCgZoYWx0ZWQYAiABKAgSDgoGaGVpZ2h0GAMgASgEEhAKCGV2aWRlbmNlGAQgAygMEhcKD2V2aWRlbmNlX2RpZ2VzdBgFIAEoCSIyChRQdXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGRhdGEYAiABKAwiFwoVUHV0Rmlyc3RTdGF0ZVJlc3BvbnNlIiQKFEdldEZpcnN0U3RhdGVSZXF1ZXN0EgwKBHJvb3QYASABKAkiJQoVR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlEgwKBGRhdGEYASABKAwiIwoNRXhwb3J0UmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEIkkKDkV4cG9ydFJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIMCgRkYXRhGAIgASgMMpgPCg1MZWRnZXJTZXJ2aWNlEkYKCUdldFN0YXR1cxIbLmhhcmJvci52MS5HZXRTdGF0dXNSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldFN0YXR1c1Jlc3BvbnNlEkkKCkdldEdlbmVzaXMSHC5oYXJib3IudjEuR2V0R2VuZXNpc1JlcXVlc3QaHS5oYXJib3IudjEuR2V0R2VuZXNpc1Jlc3BvbnNlElUKDkdldEFwcGxpY2F0aW9uEiAuaGFyYm9yLnYxLkdldEFwcGxpY2F0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlc3BvbnNlEjcKBlN1Ym1pdBIYLmhhcmJvci52MS5TdWJtaXRSZXF1ZXN0GhMuaGFyYm9yLnYxLlByb2dyZXNzEjcKBVdhdGNoEhcuaGFyYm9yLnYxLldhdGNoUmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzczABEjwKCFBpcGVsaW5lEhcuaGFyYm9yLnYxLldhdGNoUmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcygBMAESVQoOR2V0VHJhbnNhY3Rpb24SIC5oYXJib3IudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USRgoJR2V0SGVhZGVyEhsuaGFyYm9yLnYxLkdldEhlYWRlclJlcXVlc3QaHC5oYXJib3IudjEuR2V0SGVhZGVyUmVzcG9uc2USVAoNU3RyZWFtSGVhZGVycxIfLmhhcmJvci52MS5TdHJlYW1IZWFkZXJzUmVxdWVzdBogLmhhcmJvci52MS5TdHJlYW1IZWFkZXJzUmVzcG9uc2UwARJPCgxHZXRNaWxlc3RvbmUSHi5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVxdWVzdBofLmhhcmJvci52MS5HZXRNaWxlc3RvbmVSZXNwb25zZRJPCgxHZXRBbmNlc3RvcnMSHi5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVxdWVzdBofLmhhcmJvci52MS5HZXRBbmNlc3RvcnNSZXNwb25zZRJGCglHZXRCbG9ja3MSGy5oYXJib3IudjEuR2V0QmxvY2tzUmVxdWVzdBocLmhhcmJvci52MS5HZXRCbG9ja3NSZXNwb25zZRJDCghHZXRCbG9jaxIaLmhhcmJvci52MS5HZXRCbG9ja1JlcXVlc3QaGy5oYXJib3IudjEuR2V0QmxvY2tSZXNwb25zZRJSCg1HZXRWYWxpZGF0b3JzEh8uaGFyYm9yLnYxLkdldFZhbGlkYXRvcnNSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldFZhbGlkYXRvcnNSZXNwb25zZRJSCg1HZXRBdHRlbmRhbmNlEh8uaGFyYm9yLnYxLkdldEF0dGVuZGFuY2VSZXF1ZXN0GiAuaGFyYm9yLnYxLkdldEF0dGVuZGFuY2VSZXNwb25zZRI6CgVRdWVyeRIXLmhhcmJvci52MS5RdWVyeVJlcXVlc3QaGC5oYXJib3IudjEuUXVlcnlSZXNwb25zZRJRCgxTdHJlYW1FdmVudHMSHi5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBofLmhhcmJvci52MS5TdHJlYW1FdmVudHNSZXNwb25zZTABEkkKCkdldEhpc3RvcnkSHC5oYXJib3IudjEuR2V0SGlzdG9yeVJlcXVlc3QaHS5oYXJib3IudjEuR2V0SGlzdG9yeVJlc3BvbnNlEj0KBkdldExvZxIYLmhhcmJvci52MS5HZXRMb2dSZXF1ZXN0GhkuaGFyYm9yLnYxLkdldExvZ1Jlc3BvbnNlEk8KDEdldFRyYW5zZmVycxIeLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXF1ZXN0Gh8uaGFyYm9yLnYxLkdldFRyYW5zZmVyc1Jlc3BvbnNlEkMKCEdldEluYm94EhouaGFyYm9yLnYxLkdldEluYm94UmVxdWVzdBobLmhhcmJvci52MS5HZXRJbmJveFJlc3BvbnNlEkAKB0RlbGl2ZXISGS5oYXJib3IudjEuRGVsaXZlclJlcXVlc3QaGi5oYXJib3IudjEuRGVsaXZlclJlc3BvbnNlEkMKCFdhaXRUdXJuEhouaGFyYm9yLnYxLldhaXRUdXJuUmVxdWVzdBobLmhhcmJvci52MS5XYWl0VHVyblJlc3BvbnNlElQKDVB1dEZpcnN0U3RhdGUSHy5oYXJib3IudjEuUHV0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuUHV0Rmlyc3RTdGF0ZVJlc3BvbnNlKAESVAoNR2V0Rmlyc3RTdGF0ZRIfLmhhcmJvci52MS5HZXRGaXJzdFN0YXRlUmVxdWVzdBogLmhhcmJvci52MS5HZXRGaXJzdFN0YXRlUmVzcG9uc2UwARI/CgZFeHBvcnQSGC5oYXJib3IudjEuRXhwb3J0UmVxdWVzdBoZLmhhcmJvci52MS5FeHBvcnRSZXNwb25zZTABQhVaE2hhcmJvci9hcGkvaGFyYm9ydjFiBnByb3RvMw", [file_harbor_v1_chain]);
+  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCLJAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQiuQIKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkSFQoNd2luZG93X21pc3NlZBgLIAEoBBIXCg93aW5kb3dfYXR0ZW5kZWQYDCABKAQSEQoJd3Jvbmdfa2V5GA0gASgIEg4KBmFic2VudBgOIAMoCRIkCghjbG9zaW5ncxgPIAMoCzISLmhhcmJvci52MS5DbG9zaW5nIikKB0Nsb3NpbmcSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoDCIXChVHZXRBcHBsaWNhdGlvblJlcXVlc3QiYAoWR2V0QXBwbGljYXRpb25SZXNwb25zZRIYChBkZXNjcmlwdGlvbl9qc29uGAEgASgJEiwKDGVuZG9yc2VtZW50cxgCIAMoCzIWLmhhcmJvci52MS5FbmRvcnNlbWVudCItCgtFbmRvcnNlbWVudBILCgNrZXkYASABKAkSEQoJc2lnbmF0dXJlGAIgASgJIhMKEUdldEdlbmVzaXNSZXF1ZXN0IjkKEkdldEdlbmVzaXNSZXNwb25zZRIjCgdnZW5lc2lzGAEgASgLMhIuaGFyYm9yLnYxLkdlbmVzaXMiUAoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHd2FpdF9tcxgCIAEoDRIYChB0cmFuc2FjdGlvbnNfaGV4GAMgAygJImkKDFdhdGNoUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSCwoDaWRzGAIgAygJEhQKDGhlYXJ0YmVhdF9tcxgDIAEoDRIPCgdjb21wYWN0GAQgASgIEg8KB2JhY2tsb2cYBSABKAgi/QEKCFByb2dyZXNzEhcKD2Fuc3dlcnNfcmVxdWVzdBgBIAEoCBIQCghhY2NlcHRlZBgCIAMoCRIkCghyZWZ1c2FscxgDIAMoCzISLmhhcmJvci52MS5SZWZ1c2FsEiUKCHJlY2VpcHRzGAQgAygLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEg8KB2V4cGlyZWQYBSADKAkSDwoHdW5rbm93bhgGIAMoCRIOCgZoZWlnaHQYByABKAQSDwoHdGltZV9tcxgIIAEoBBITCgtjYXRjaGluZ191cBgJIAEoCBIPCgdkcm9wcGVkGAogAygJEhAKCHN0cmFuZGVkGAsgASgIIloKB1JlZnVzYWwSDQoFaW5kZXgYASABKA0SCgoCaWQYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZkZXRhaWwYBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ingEKCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIPCgdpbmRleGVzGAMgAygNEhcKD2VuY29kZWRfcmVzdWx0cxgEIAMoDBITCgtqb2ludF9wcm9vZhgFIAEoDCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIiUKE0dldE1pbGVzdG9uZVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlAKFEdldE1pbGVzdG9uZVJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchINCgVwcm9vZhgCIAEoDCI0ChNHZXRBbmNlc3RvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDSInChRHZXRBbmNlc3RvcnNSZXNwb25zZRIPCgdoZWFkZXJzGAEgAygMIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJImsKDFF1ZXJ5UmVxdWVzdBIMCgRuYW1lGAEgASgJEhQKDHJlcXVlc3RfanNvbhgCIAEoCRISCgptaW5faGVpZ2h0GAMgASgEEg0KBXByb3ZlGAQgASgIEhQKDGtub3duX2hlaWdodBgFIAEoBCKgAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiTwoGQ3Vyc29yEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDRIRCglsZWRnZXJfaWQYAyABKA0SEwoLb25fcHJvdmlkZXIYBCABKAgiWAoTU3RyZWFtRXZlbnRzUmVxdWVzdBIgCgVhZnRlchgBIAEoCzIRLmhhcmJvci52MS5DdXJzb3ISDwoHYWNjb3VudBgCIAEoCRIOCgZmb2xsb3cYAyABKAgiYQoUU3RyZWFtRXZlbnRzUmVzcG9uc2USJgoGZXZlbnRzGAEgAygLMhYuaGFyYm9yLnYxLlBsYWNlZEV2ZW50EiEKBmN1cnNvchgCIAEoCzIRLmhhcmJvci52MS5DdXJzb3IifAoLUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgd0aW1lX21zGAIgASgEEgoKAmlkGAMgASgJEh8KBWV2ZW50GAQgASgLMhAuaGFyYm9yLnYxLkV2ZW50EgwKBG1lbW8YBSABKAkiTAoRR2V0SGlzdG9yeVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRITCgtmcm9tX2hlaWdodBgCIAEoBBIRCgl0b19oZWlnaHQYAyABKAQigAEKEkdldEhpc3RvcnlSZXNwb25zZRIXCg9vcGVuaW5nX2JhbGFuY2UYASABKAQSFQoNb3BlbmluZ19wcm9vZhgCIAEoDBInCgZibG9ja3MYAyADKAsyFy5oYXJib3IudjEuSGlzdG9yeUJsb2NrEhEKCXRvX2hlaWdodBgEIAEoBCJKCgxIaXN0b3J5QmxvY2sSJAoHcmVzdWx0cxgBIAEoCzITLmhhcmJvci52MS5SZWNlaXB0cxIUCgx0cmFuc2FjdGlvbnMYAiADKAwiLQoNR2V0TG9nUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVjb3VudBgCIAEoDSJ0Cg5HZXRMb2dSZXNwb25zZRIhCgZiZWZvcmUYASABKAsyES5oYXJib3IudjEuTG9nRW5kEg8KB2VudHJpZXMYAiADKAwSHgoDZW5kGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIOCgZoZWlnaHQYBCABKAQiTAoTR2V0VHJhbnNmZXJzUmVxdWVzdBIUCgx0b19sZWRnZXJfaWQYASABKA0SDQoFYWZ0ZXIYAiABKAQSEAoIdG9fcnVsZXMYAyABKA0iVQoUR2V0VHJhbnNmZXJzUmVzcG9uc2USDAoEc2VudBgBIAEoBBIQCghyZWNlaXZlZBgCIAEoBBINCgVwcm9vZhgDIAEoDBIOCgZoZWlnaHQYBCABKAQiPwoPR2V0SW5ib3hSZXF1ZXN0EhYKDmZyb21fbGVkZ2VyX2lkGAEgASgNEhQKDHdpdGhfdHJ1c3RlZBgCIAEoCCLqAgoQR2V0SW5ib3hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBBIeCgNsb2cYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEhcKD21hdHVyZWRfdGhyb3VnaBgEIAEoBBIlCgd0cnVzdGVkGAUgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvchITCgtvd25fdGltZV9tcxgGIAEoBBIlCghzZXR0aW5ncxgHIAEoCzITLmhhcmJvci52MS5TZXR0aW5ncxIXCg90YWtlc190cmFuc2ZlcnMYCCABKAgSGgoSdHJhbnNmZXJzX3JlY2VpdmVkGAkgASgEEhsKE3RyYW5zZmVyc19jb25maXJtZWQYCiABKAQSFQoNb3duX2xlZGdlcl9pZBgLIAEoDRINCgVydWxlcxgMIAEoDRIhChlhd2FpdHNfcHJvb2Zfb2ZfdHJhbnNmZXJzGA0gASgIIiIKDkRlbGl2ZXJSZXF1ZXN0EhAKCGRlbGl2ZXJ5GAEgASgMIiQKD0RlbGl2ZXJSZXNwb25zZRIRCglyZWR1bmRhbnQYASABKAgiUgoPV2FpdFR1cm5SZXF1ZXN0EhUKDXNlcnZlZF9oZWlnaHQYASABKAQSFwoPZXZpZGVuY2VfZGlnZXN0GAIgASgJEg8KB3dhaXRfbXMYAyABKA0ibQoQV2FpdFR1cm5SZXNwb25zZRIOCgZ3YW50ZWQYASABKAgSDgoGaGFsdGVkGAIgASgIEg4KBmhlaWdodBgDIAEoBBIQCghldmlkZW5jZRgEIAMoDBIXCg9ldmlkZW5jZV9kaWdlc3QYBSABKAkiMgoUUHV0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRkYXRhGAIgASgMIhcKFVB1dEZpcnN0U3RhdGVSZXNwb25zZSIkChRHZXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJIiUKFUdldEZpcnN0U3RhdGVSZXNwb25zZRIMCgRkYXRhGAEgASgMIiMKDUV4cG9ydFJlcXVlc3QSEgoKbWluX2hlaWdodBgBIAEoBCJJCg5FeHBvcnRSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEZGF0YRgCIAEoDDKYDwoNTGVkZ2VyU2VydmljZRJGCglHZXRTdGF0dXMSGy5oYXJib3IudjEuR2V0U3RhdHVzUmVxdWVzdBocLmhhcmJvci52MS5HZXRTdGF0dXNSZXNwb25zZRJJCgpHZXRHZW5lc2lzEhwuaGFyYm9yLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEdlbmVzaXNSZXNwb25zZRJVCg5HZXRBcHBsaWNhdGlvbhIgLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0QXBwbGljYXRpb25SZXNwb25zZRI3CgZTdWJtaXQSGC5oYXJib3IudjEuU3VibWl0UmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcxI3CgVXYXRjaBIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MwARI8CghQaXBlbGluZRIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MoATABElUKDkdldFRyYW5zYWN0aW9uEiAuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlEkYKCUdldEhlYWRlchIbLmhhcmJvci52MS5HZXRIZWFkZXJSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEhlYWRlclJlc3BvbnNlElQKDVN0cmVhbUhlYWRlcnMSHy5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1JlcXVlc3QaIC5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1Jlc3BvbnNlMAESTwoMR2V0TWlsZXN0b25lEh4uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlcXVlc3QaHy5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVzcG9uc2USTwoMR2V0QW5jZXN0b3JzEh4uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1JlcXVlc3QaHy5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVzcG9uc2USRgoJR2V0QmxvY2tzEhsuaGFyYm9yLnYxLkdldEJsb2Nrc1JlcXVlc3QaHC5oYXJib3IudjEuR2V0QmxvY2tzUmVzcG9uc2USQwoIR2V0QmxvY2sSGi5oYXJib3IudjEuR2V0QmxvY2tSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEJsb2NrUmVzcG9uc2USUgoNR2V0VmFsaWRhdG9ycxIfLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVxdWVzdBogLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVzcG9uc2USUgoNR2V0QXR0ZW5kYW5jZRIfLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVxdWVzdBogLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVzcG9uc2USOgoFUXVlcnkSFy5oYXJib3IudjEuUXVlcnlSZXF1ZXN0GhguaGFyYm9yLnYxLlF1ZXJ5UmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwARJJCgpHZXRIaXN0b3J5EhwuaGFyYm9yLnYxLkdldEhpc3RvcnlSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEhpc3RvcnlSZXNwb25zZRI9CgZHZXRMb2cSGC5oYXJib3IudjEuR2V0TG9nUmVxdWVzdBoZLmhhcmJvci52MS5HZXRMb2dSZXNwb25zZRJPCgxHZXRUcmFuc2ZlcnMSHi5oYXJib3IudjEuR2V0VHJhbnNmZXJzUmVxdWVzdBofLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXNwb25zZRJDCghHZXRJbmJveBIaLmhhcmJvci52MS5HZXRJbmJveFJlcXVlc3QaGy5oYXJib3IudjEuR2V0SW5ib3hSZXNwb25zZRJACgdEZWxpdmVyEhkuaGFyYm9yLnYxLkRlbGl2ZXJSZXF1ZXN0GhouaGFyYm9yLnYxLkRlbGl2ZXJSZXNwb25zZRJDCghXYWl0VHVybhIaLmhhcmJvci52MS5XYWl0VHVyblJlcXVlc3QaGy5oYXJib3IudjEuV2FpdFR1cm5SZXNwb25zZRJUCg1QdXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXNwb25zZSgBElQKDUdldEZpcnN0U3RhdGUSHy5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlMAESPwoGRXhwb3J0EhguaGFyYm9yLnYxLkV4cG9ydFJlcXVlc3QaGS5oYXJib3IudjEuRXhwb3J0UmVzcG9uc2UwAUIVWhNoYXJib3IvYXBpL2hhcmJvcnYxYgZwcm90bzM", [file_harbor_v1_chain]);
 
 /**
  * @generated from message harbor.v1.GetStatusRequest
@@ -255,11 +255,11 @@ export type NodeStatus = Message<"harbor.v1.NodeStatus"> & {
   absent: string[];
 
   /**
-   * On a retired ledger: the validator's signature that it has committed no block after this node's newest, and never will.
+   * On a retired ledger: all the closings that this node has gathered of its newest block, at most 514.
    *
-   * @generated from field: bytes closing = 15;
+   * @generated from field: repeated harbor.v1.Closing closings = 15;
    */
-  closing: Uint8Array;
+  closings: Closing[];
 };
 
 /**
@@ -268,6 +268,32 @@ export type NodeStatus = Message<"harbor.v1.NodeStatus"> & {
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
   messageDesc(file_harbor_v1_ledger, 2);
+
+/**
+ * A validator's signature that it has committed no block after some block, and never will.
+ *
+ * @generated from message harbor.v1.Closing
+ */
+export type Closing = Message<"harbor.v1.Closing"> & {
+  /**
+   * The key of its seat, or one to which it has changed since.
+   *
+   * @generated from field: string key = 1;
+   */
+  key: string;
+
+  /**
+   * @generated from field: bytes signature = 2;
+   */
+  signature: Uint8Array;
+};
+
+/**
+ * Describes the message harbor.v1.Closing.
+ * Use `create(ClosingSchema)` to create a new message.
+ */
+export const ClosingSchema: GenMessage<Closing> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 3);
 
 /**
  * @generated from message harbor.v1.GetApplicationRequest
@@ -280,7 +306,7 @@ export type GetApplicationRequest = Message<"harbor.v1.GetApplicationRequest"> &
  * Use `create(GetApplicationRequestSchema)` to create a new message.
  */
 export const GetApplicationRequestSchema: GenMessage<GetApplicationRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 3);
+  messageDesc(file_harbor_v1_ledger, 4);
 
 /**
  * @generated from message harbor.v1.GetApplicationResponse
@@ -306,7 +332,7 @@ export type GetApplicationResponse = Message<"harbor.v1.GetApplicationResponse">
  * Use `create(GetApplicationResponseSchema)` to create a new message.
  */
 export const GetApplicationResponseSchema: GenMessage<GetApplicationResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 4);
+  messageDesc(file_harbor_v1_ledger, 5);
 
 /**
  * A validator's signature of H("description", network id, ledger id, description_json).
@@ -330,7 +356,7 @@ export type Endorsement = Message<"harbor.v1.Endorsement"> & {
  * Use `create(EndorsementSchema)` to create a new message.
  */
 export const EndorsementSchema: GenMessage<Endorsement> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 5);
+  messageDesc(file_harbor_v1_ledger, 6);
 
 /**
  * @generated from message harbor.v1.GetGenesisRequest
@@ -343,7 +369,7 @@ export type GetGenesisRequest = Message<"harbor.v1.GetGenesisRequest"> & {
  * Use `create(GetGenesisRequestSchema)` to create a new message.
  */
 export const GetGenesisRequestSchema: GenMessage<GetGenesisRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 6);
+  messageDesc(file_harbor_v1_ledger, 7);
 
 /**
  * @generated from message harbor.v1.GetGenesisResponse
@@ -360,7 +386,7 @@ export type GetGenesisResponse = Message<"harbor.v1.GetGenesisResponse"> & {
  * Use `create(GetGenesisResponseSchema)` to create a new message.
  */
 export const GetGenesisResponseSchema: GenMessage<GetGenesisResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 7);
+  messageDesc(file_harbor_v1_ledger, 8);
 
 /**
  * @generated from message harbor.v1.SubmitRequest
@@ -393,7 +419,7 @@ export type SubmitRequest = Message<"harbor.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 8);
+  messageDesc(file_harbor_v1_ledger, 9);
 
 /**
  * @generated from message harbor.v1.WatchRequest
@@ -443,7 +469,7 @@ export type WatchRequest = Message<"harbor.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 9);
+  messageDesc(file_harbor_v1_ledger, 10);
 
 /**
  * News of transactions. Only receipts prove anything.
@@ -532,7 +558,7 @@ export type Progress = Message<"harbor.v1.Progress"> & {
  * Use `create(ProgressSchema)` to create a new message.
  */
 export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 10);
+  messageDesc(file_harbor_v1_ledger, 11);
 
 /**
  * Why a node did not take a transaction.
@@ -580,7 +606,7 @@ export type Refusal = Message<"harbor.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 11);
+  messageDesc(file_harbor_v1_ledger, 12);
 
 /**
  * The receipts of one block, which share its header and certificate.
@@ -625,7 +651,7 @@ export type Receipts = Message<"harbor.v1.Receipts"> & {
  * Use `create(ReceiptsSchema)` to create a new message.
  */
 export const ReceiptsSchema: GenMessage<Receipts> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 12);
+  messageDesc(file_harbor_v1_ledger, 13);
 
 /**
  * @generated from message harbor.v1.GetTransactionRequest
@@ -649,7 +675,7 @@ export type GetTransactionRequest = Message<"harbor.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 13);
+  messageDesc(file_harbor_v1_ledger, 14);
 
 /**
  * @generated from message harbor.v1.GetTransactionResponse
@@ -685,7 +711,7 @@ export type GetTransactionResponse = Message<"harbor.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 14);
+  messageDesc(file_harbor_v1_ledger, 15);
 
 /**
  * A transaction, decoded.
@@ -741,7 +767,7 @@ export type Transaction = Message<"harbor.v1.Transaction"> & {
  * Use `create(TransactionSchema)` to create a new message.
  */
 export const TransactionSchema: GenMessage<Transaction> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 15);
+  messageDesc(file_harbor_v1_ledger, 16);
 
 /**
  * @generated from message harbor.v1.Operation
@@ -765,7 +791,7 @@ export type Operation = Message<"harbor.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 16);
+  messageDesc(file_harbor_v1_ledger, 17);
 
 /**
  * @generated from message harbor.v1.GetHeaderRequest
@@ -798,7 +824,7 @@ export type GetHeaderRequest = Message<"harbor.v1.GetHeaderRequest"> & {
  * Use `create(GetHeaderRequestSchema)` to create a new message.
  */
 export const GetHeaderRequestSchema: GenMessage<GetHeaderRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 17);
+  messageDesc(file_harbor_v1_ledger, 18);
 
 /**
  * @generated from message harbor.v1.GetHeaderResponse
@@ -815,7 +841,7 @@ export type GetHeaderResponse = Message<"harbor.v1.GetHeaderResponse"> & {
  * Use `create(GetHeaderResponseSchema)` to create a new message.
  */
 export const GetHeaderResponseSchema: GenMessage<GetHeaderResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 18);
+  messageDesc(file_harbor_v1_ledger, 19);
 
 /**
  * @generated from message harbor.v1.StreamHeadersRequest
@@ -834,7 +860,7 @@ export type StreamHeadersRequest = Message<"harbor.v1.StreamHeadersRequest"> & {
  * Use `create(StreamHeadersRequestSchema)` to create a new message.
  */
 export const StreamHeadersRequestSchema: GenMessage<StreamHeadersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 19);
+  messageDesc(file_harbor_v1_ledger, 20);
 
 /**
  * @generated from message harbor.v1.StreamHeadersResponse
@@ -851,7 +877,7 @@ export type StreamHeadersResponse = Message<"harbor.v1.StreamHeadersResponse"> &
  * Use `create(StreamHeadersResponseSchema)` to create a new message.
  */
 export const StreamHeadersResponseSchema: GenMessage<StreamHeadersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 20);
+  messageDesc(file_harbor_v1_ledger, 21);
 
 /**
  * @generated from message harbor.v1.GetMilestoneRequest
@@ -868,7 +894,7 @@ export type GetMilestoneRequest = Message<"harbor.v1.GetMilestoneRequest"> & {
  * Use `create(GetMilestoneRequestSchema)` to create a new message.
  */
 export const GetMilestoneRequestSchema: GenMessage<GetMilestoneRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 21);
+  messageDesc(file_harbor_v1_ledger, 22);
 
 /**
  * A milestone is the hash of an old header, which the state keeps. GetAncestors leads from there,
@@ -895,7 +921,7 @@ export type GetMilestoneResponse = Message<"harbor.v1.GetMilestoneResponse"> & {
  * Use `create(GetMilestoneResponseSchema)` to create a new message.
  */
 export const GetMilestoneResponseSchema: GenMessage<GetMilestoneResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 22);
+  messageDesc(file_harbor_v1_ledger, 23);
 
 /**
  * @generated from message harbor.v1.GetAncestorsRequest
@@ -919,7 +945,7 @@ export type GetAncestorsRequest = Message<"harbor.v1.GetAncestorsRequest"> & {
  * Use `create(GetAncestorsRequestSchema)` to create a new message.
  */
 export const GetAncestorsRequestSchema: GenMessage<GetAncestorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 23);
+  messageDesc(file_harbor_v1_ledger, 24);
 
 /**
  * @generated from message harbor.v1.GetAncestorsResponse
@@ -938,7 +964,7 @@ export type GetAncestorsResponse = Message<"harbor.v1.GetAncestorsResponse"> & {
  * Use `create(GetAncestorsResponseSchema)` to create a new message.
  */
 export const GetAncestorsResponseSchema: GenMessage<GetAncestorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 24);
+  messageDesc(file_harbor_v1_ledger, 25);
 
 /**
  * @generated from message harbor.v1.GetBlocksRequest
@@ -988,7 +1014,7 @@ export type GetBlocksRequest = Message<"harbor.v1.GetBlocksRequest"> & {
  * Use `create(GetBlocksRequestSchema)` to create a new message.
  */
 export const GetBlocksRequestSchema: GenMessage<GetBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 25);
+  messageDesc(file_harbor_v1_ledger, 26);
 
 /**
  * @generated from message harbor.v1.GetBlocksResponse
@@ -1012,7 +1038,7 @@ export type GetBlocksResponse = Message<"harbor.v1.GetBlocksResponse"> & {
  * Use `create(GetBlocksResponseSchema)` to create a new message.
  */
 export const GetBlocksResponseSchema: GenMessage<GetBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 26);
+  messageDesc(file_harbor_v1_ledger, 27);
 
 /**
  * @generated from message harbor.v1.EncodedBlock
@@ -1050,7 +1076,7 @@ export type EncodedBlock = Message<"harbor.v1.EncodedBlock"> & {
  * Use `create(EncodedBlockSchema)` to create a new message.
  */
 export const EncodedBlockSchema: GenMessage<EncodedBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 27);
+  messageDesc(file_harbor_v1_ledger, 28);
 
 /**
  * @generated from message harbor.v1.GetBlockRequest
@@ -1081,7 +1107,7 @@ export type GetBlockRequest = Message<"harbor.v1.GetBlockRequest"> & {
  * Use `create(GetBlockRequestSchema)` to create a new message.
  */
 export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 28);
+  messageDesc(file_harbor_v1_ledger, 29);
 
 /**
  * @generated from message harbor.v1.GetBlockResponse
@@ -1131,7 +1157,7 @@ export type GetBlockResponse = Message<"harbor.v1.GetBlockResponse"> & {
  * Use `create(GetBlockResponseSchema)` to create a new message.
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 29);
+  messageDesc(file_harbor_v1_ledger, 30);
 
 /**
  * @generated from message harbor.v1.GetValidatorsRequest
@@ -1150,7 +1176,7 @@ export type GetValidatorsRequest = Message<"harbor.v1.GetValidatorsRequest"> & {
  * Use `create(GetValidatorsRequestSchema)` to create a new message.
  */
 export const GetValidatorsRequestSchema: GenMessage<GetValidatorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 30);
+  messageDesc(file_harbor_v1_ledger, 31);
 
 /**
  * @generated from message harbor.v1.GetValidatorsResponse
@@ -1174,7 +1200,7 @@ export type GetValidatorsResponse = Message<"harbor.v1.GetValidatorsResponse"> &
  * Use `create(GetValidatorsResponseSchema)` to create a new message.
  */
 export const GetValidatorsResponseSchema: GenMessage<GetValidatorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 31);
+  messageDesc(file_harbor_v1_ledger, 32);
 
 /**
  * @generated from message harbor.v1.GetAttendanceRequest
@@ -1193,7 +1219,7 @@ export type GetAttendanceRequest = Message<"harbor.v1.GetAttendanceRequest"> & {
  * Use `create(GetAttendanceRequestSchema)` to create a new message.
  */
 export const GetAttendanceRequestSchema: GenMessage<GetAttendanceRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 32);
+  messageDesc(file_harbor_v1_ledger, 33);
 
 /**
  * @generated from message harbor.v1.GetAttendanceResponse
@@ -1222,7 +1248,7 @@ export type GetAttendanceResponse = Message<"harbor.v1.GetAttendanceResponse"> &
  * Use `create(GetAttendanceResponseSchema)` to create a new message.
  */
 export const GetAttendanceResponseSchema: GenMessage<GetAttendanceResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 33);
+  messageDesc(file_harbor_v1_ledger, 34);
 
 /**
  * @generated from message harbor.v1.Attendance
@@ -1258,7 +1284,7 @@ export type Attendance = Message<"harbor.v1.Attendance"> & {
  * Use `create(AttendanceSchema)` to create a new message.
  */
 export const AttendanceSchema: GenMessage<Attendance> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 34);
+  messageDesc(file_harbor_v1_ledger, 35);
 
 /**
  * @generated from message harbor.v1.QueryRequest
@@ -1301,7 +1327,7 @@ export type QueryRequest = Message<"harbor.v1.QueryRequest"> & {
  * Use `create(QueryRequestSchema)` to create a new message.
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 35);
+  messageDesc(file_harbor_v1_ledger, 36);
 
 /**
  * @generated from message harbor.v1.QueryResponse
@@ -1350,7 +1376,7 @@ export type QueryResponse = Message<"harbor.v1.QueryResponse"> & {
  * Use `create(QueryResponseSchema)` to create a new message.
  */
 export const QueryResponseSchema: GenMessage<QueryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 36);
+  messageDesc(file_harbor_v1_ledger, 37);
 
 /**
  * A place in the stream of events: after every earlier block, and after the first `index` events
@@ -1390,7 +1416,7 @@ export type Cursor = Message<"harbor.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 37);
+  messageDesc(file_harbor_v1_ledger, 38);
 
 /**
  * @generated from message harbor.v1.StreamEventsRequest
@@ -1421,7 +1447,7 @@ export type StreamEventsRequest = Message<"harbor.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 38);
+  messageDesc(file_harbor_v1_ledger, 39);
 
 /**
  * @generated from message harbor.v1.StreamEventsResponse
@@ -1445,7 +1471,7 @@ export type StreamEventsResponse = Message<"harbor.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 39);
+  messageDesc(file_harbor_v1_ledger, 40);
 
 /**
  * @generated from message harbor.v1.PlacedEvent
@@ -1488,7 +1514,7 @@ export type PlacedEvent = Message<"harbor.v1.PlacedEvent"> & {
  * Use `create(PlacedEventSchema)` to create a new message.
  */
 export const PlacedEventSchema: GenMessage<PlacedEvent> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 40);
+  messageDesc(file_harbor_v1_ledger, 41);
 
 /**
  * @generated from message harbor.v1.GetHistoryRequest
@@ -1517,7 +1543,7 @@ export type GetHistoryRequest = Message<"harbor.v1.GetHistoryRequest"> & {
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 41);
+  messageDesc(file_harbor_v1_ledger, 42);
 
 /**
  * @generated from message harbor.v1.GetHistoryResponse
@@ -1554,7 +1580,7 @@ export type GetHistoryResponse = Message<"harbor.v1.GetHistoryResponse"> & {
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 42);
+  messageDesc(file_harbor_v1_ledger, 43);
 
 /**
  * @generated from message harbor.v1.HistoryBlock
@@ -1580,7 +1606,7 @@ export type HistoryBlock = Message<"harbor.v1.HistoryBlock"> & {
  * Use `create(HistoryBlockSchema)` to create a new message.
  */
 export const HistoryBlockSchema: GenMessage<HistoryBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 43);
+  messageDesc(file_harbor_v1_ledger, 44);
 
 /**
  * @generated from message harbor.v1.GetLogRequest
@@ -1606,7 +1632,7 @@ export type GetLogRequest = Message<"harbor.v1.GetLogRequest"> & {
  * Use `create(GetLogRequestSchema)` to create a new message.
  */
 export const GetLogRequestSchema: GenMessage<GetLogRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 44);
+  messageDesc(file_harbor_v1_ledger, 45);
 
 /**
  * @generated from message harbor.v1.GetLogResponse
@@ -1644,7 +1670,7 @@ export type GetLogResponse = Message<"harbor.v1.GetLogResponse"> & {
  * Use `create(GetLogResponseSchema)` to create a new message.
  */
 export const GetLogResponseSchema: GenMessage<GetLogResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 45);
+  messageDesc(file_harbor_v1_ledger, 46);
 
 /**
  * @generated from message harbor.v1.GetTransfersRequest
@@ -1675,7 +1701,7 @@ export type GetTransfersRequest = Message<"harbor.v1.GetTransfersRequest"> & {
  * Use `create(GetTransfersRequestSchema)` to create a new message.
  */
 export const GetTransfersRequestSchema: GenMessage<GetTransfersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 46);
+  messageDesc(file_harbor_v1_ledger, 47);
 
 /**
  * @generated from message harbor.v1.GetTransfersResponse
@@ -1712,7 +1738,7 @@ export type GetTransfersResponse = Message<"harbor.v1.GetTransfersResponse"> & {
  * Use `create(GetTransfersResponseSchema)` to create a new message.
  */
 export const GetTransfersResponseSchema: GenMessage<GetTransfersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 47);
+  messageDesc(file_harbor_v1_ledger, 48);
 
 /**
  * @generated from message harbor.v1.GetInboxRequest
@@ -1736,7 +1762,7 @@ export type GetInboxRequest = Message<"harbor.v1.GetInboxRequest"> & {
  * Use `create(GetInboxRequestSchema)` to create a new message.
  */
 export const GetInboxRequestSchema: GenMessage<GetInboxRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 48);
+  messageDesc(file_harbor_v1_ledger, 49);
 
 /**
  * @generated from message harbor.v1.GetInboxResponse
@@ -1828,7 +1854,7 @@ export type GetInboxResponse = Message<"harbor.v1.GetInboxResponse"> & {
  * Use `create(GetInboxResponseSchema)` to create a new message.
  */
 export const GetInboxResponseSchema: GenMessage<GetInboxResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 49);
+  messageDesc(file_harbor_v1_ledger, 50);
 
 /**
  * @generated from message harbor.v1.DeliverRequest
@@ -1847,7 +1873,7 @@ export type DeliverRequest = Message<"harbor.v1.DeliverRequest"> & {
  * Use `create(DeliverRequestSchema)` to create a new message.
  */
 export const DeliverRequestSchema: GenMessage<DeliverRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 50);
+  messageDesc(file_harbor_v1_ledger, 51);
 
 /**
  * @generated from message harbor.v1.DeliverResponse
@@ -1866,7 +1892,7 @@ export type DeliverResponse = Message<"harbor.v1.DeliverResponse"> & {
  * Use `create(DeliverResponseSchema)` to create a new message.
  */
 export const DeliverResponseSchema: GenMessage<DeliverResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 51);
+  messageDesc(file_harbor_v1_ledger, 52);
 
 /**
  * The call returns once the node wants packets for a block above served_height, or its evidence
@@ -1898,7 +1924,7 @@ export type WaitTurnRequest = Message<"harbor.v1.WaitTurnRequest"> & {
  * Use `create(WaitTurnRequestSchema)` to create a new message.
  */
 export const WaitTurnRequestSchema: GenMessage<WaitTurnRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 52);
+  messageDesc(file_harbor_v1_ledger, 53);
 
 /**
  * @generated from message harbor.v1.WaitTurnResponse
@@ -1943,7 +1969,7 @@ export type WaitTurnResponse = Message<"harbor.v1.WaitTurnResponse"> & {
  * Use `create(WaitTurnResponseSchema)` to create a new message.
  */
 export const WaitTurnResponseSchema: GenMessage<WaitTurnResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 53);
+  messageDesc(file_harbor_v1_ledger, 54);
 
 /**
  * @generated from message harbor.v1.PutFirstStateRequest
@@ -1969,7 +1995,7 @@ export type PutFirstStateRequest = Message<"harbor.v1.PutFirstStateRequest"> & {
  * Use `create(PutFirstStateRequestSchema)` to create a new message.
  */
 export const PutFirstStateRequestSchema: GenMessage<PutFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 54);
+  messageDesc(file_harbor_v1_ledger, 55);
 
 /**
  * @generated from message harbor.v1.PutFirstStateResponse
@@ -1982,7 +2008,7 @@ export type PutFirstStateResponse = Message<"harbor.v1.PutFirstStateResponse"> &
  * Use `create(PutFirstStateResponseSchema)` to create a new message.
  */
 export const PutFirstStateResponseSchema: GenMessage<PutFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 55);
+  messageDesc(file_harbor_v1_ledger, 56);
 
 /**
  * @generated from message harbor.v1.GetFirstStateRequest
@@ -1999,7 +2025,7 @@ export type GetFirstStateRequest = Message<"harbor.v1.GetFirstStateRequest"> & {
  * Use `create(GetFirstStateRequestSchema)` to create a new message.
  */
 export const GetFirstStateRequestSchema: GenMessage<GetFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 56);
+  messageDesc(file_harbor_v1_ledger, 57);
 
 /**
  * @generated from message harbor.v1.GetFirstStateResponse
@@ -2018,7 +2044,7 @@ export type GetFirstStateResponse = Message<"harbor.v1.GetFirstStateResponse"> &
  * Use `create(GetFirstStateResponseSchema)` to create a new message.
  */
 export const GetFirstStateResponseSchema: GenMessage<GetFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 57);
+  messageDesc(file_harbor_v1_ledger, 58);
 
 /**
  * A node answers with the state after the last block that it holds, whether or not it is current.
@@ -2039,7 +2065,7 @@ export type ExportRequest = Message<"harbor.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 58);
+  messageDesc(file_harbor_v1_ledger, 59);
 
 /**
  * @generated from message harbor.v1.ExportResponse
@@ -2065,7 +2091,7 @@ export type ExportResponse = Message<"harbor.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 59);
+  messageDesc(file_harbor_v1_ledger, 60);
 
 /**
  * Every node of every ledger serves this. None of it is administrative.

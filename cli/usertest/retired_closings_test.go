@@ -1,0 +1,108 @@
+package usertest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/home"
+	"harbor/internal/host/supervisor"
+)
+
+// lastPayment retires quill, and returns the id of a payment that no block holds and none has outlived.
+func (sh shell) lastPayment() string {
+	sh.retire("quill")
+	return sh.json("pay --ledger quill --from alice --to bob --amount 2 --sign-only --expires-in 2s")["id"].(string)
+}
+
+func (sh shell) awaitFinal(id string) {
+	sh.Helper()
+	path := filepath.Join(sh.TempDir(), "state")
+	sh.await("the export is final, and the payment expired", func() bool {
+		export, _, err := sh.try("--json consumer export quill --out", path)
+		if err != nil || sh.parse(export)["final"] != true {
+			return false
+		}
+		shown, _, _ := sh.try("--json tx show --ledger quill", id)
+		return shown != "" && sh.parse(shown)["status"] == "expired"
+	})
+}
+
+// seeingOnly returns a user who reaches no node of quill but one validator's.
+func (sh shell) seeingOnly(validator string) shell {
+	user := shell{sh.T, home.Home(sh.TempDir())}
+	profile, err := sh.home.Profile()
+	require.NoError(sh, err)
+	config, err := supervisor.LoadConfig(devnet.ValidatorHome(sh.home, validator))
+	require.NoError(sh, err)
+	profile.URLs = map[string][]string{"quill": {config.API.URL(1)}}
+	require.NoError(sh, home.WriteJSON(user.home.Path("profile.json"), profile))
+	return user
+}
+
+func TestOneNodeProvesThatARetiredLedgerIsClosedAlsoAloneAfterARestart(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1"+briefPeriods)
+	id, user := sh.lastPayment(), sh.seeingOnly("v0")
+	user.awaitFinal(id)
+
+	// Each key and signature takes 96 bytes.
+	sh.await("v0 has kept a quorum's closings", func() bool {
+		kept, err := os.Stat(devnet.ValidatorHome(sh.home, "v0").Path(supervisor.DefaultData, "1-quill", "closings"))
+		return err == nil && kept.Size() > 3*96
+	})
+	sh.control(supervisor.Control.Hold, "quill")
+	require.NoError(t, devnet.Control(sh.home, "v0").Release(t.Context(), "quill"))
+	user.awaitFinal(id)
+	sh.refuse("refused (halted)", "pay --ledger quill --from alice --to bob --amount 1")
+}
+
+func TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set block_interval=200ms --set maturity_period=1s --set trust_period=6s --set unbonding_period=8s")
+	id := sh.lastPayment()
+	sh.awaitFinal(id)
+	sh.replaceSigners()
+	for i := range 3 {
+		operator := shell{t, devnet.ValidatorHome(sh.home, devnet.Name(i))}
+		require.NoError(t, os.Remove(operator.home.Path("signing", "1.key")))
+		operator.run("validator restart --ledger quill")
+	}
+	sh.awaitFinal(id)
+	require.False(t, sh.report("v0").WrongKey)
+}
+
+func TestAValidatorThatHasFailedOverApprovesNoSuccessorOnAnotherNodesWord(t *testing.T) {
+	t.Parallel()
+	var ports devnet.Reservation
+	t.Cleanup(ports.Release)
+	sh := startDevnet(t, "--consumers 1"+briefPeriods)
+	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
+	launcher, standby := sh.joinedHome(), sh.joinedHome()
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "quill"))
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	paid := sh.json("pay --ledger quill --from alice --to bob --amount 7")["height"].(float64)
+	sh.control(supervisor.Control.Hold, "quill")
+	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
+	sh.retire("quill")
+	sh.awaitLastStates("v3")
+
+	hosts, err := ports.Choose(sh.home, 1)
+	require.NoError(t, err)
+	standby.run("keys import v0", sh.home.Path("keys", "v0.key"))
+	standby.run(fmt.Sprintf("validator init v0 --address %v --api %v", hosts[0].Peer, hosts[0].API))
+	stale := filepath.Join(t.TempDir(), "stale")
+	require.Less(t, launcher.json("consumer export quill --out", stale)["height"], paid)
+	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
+	const approve = "consumer approve heir --takes-over quill --from v0"
+	standby.refuse("as after a failover", approve)
+	standby.refuse("could undo saved transactions", approve+" --state", stale)
+	standby.run(approve+" --force --state", stale)
+}
