@@ -173,6 +173,7 @@ func (a *auditor) checkConsumer(ctx context.Context, s *subject, t *timeline) er
 	if err == nil {
 		s.account = r.account
 		s.counts, err = inspect(r, checkers)
+		s.escapes = r.escapes
 	}
 	if err == nil {
 		err = a.checkBeyond(ctx, s, r.sightings)
@@ -184,6 +185,7 @@ func reportOn(subjects []*subject) *Report {
 	report := &Report{Counts: slices.Clone(units)}
 	for _, s := range subjects {
 		report.Blocks += s.end()
+		report.Escapes = append(report.Escapes, s.escapes...)
 		report.Ledgers = append(report.Ledgers, LedgerReport{s.Name(), s.end(), len(s.survey.witnesses), s.survey.unreachable, s.lateHeader != nil})
 		for _, count := range s.counts {
 			report.Counts[slices.IndexFunc(units, func(c Count) bool { return c.Invariant == count.Invariant })].Checked += count.Checked

@@ -19,8 +19,9 @@ type record struct {
 	history     *history.Batch
 	sightings   map[uint64][]sighting
 	blocks      iter.Seq2[*block, error]
-	// account is set by its checkers.
+	// account and escapes are set by its checkers.
 	account *assetmodel.Account
+	escapes []Escape
 }
 
 // A launch is a consumer and the provider block that started it.
@@ -56,7 +57,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	if elected, err := elect(stake, listed, settings.MaxValidators); err != nil || elected.Hash() != listed.Hash() {
 		return nil, nil, &Violation{Stake, r.genesis.Name, 0, "the genesis's set is not the top of the first state's stake"}
 	}
-	t := &timeline{moments: []moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings, 0}}, consumers: map[chain.LedgerID]*consumer{}}
+	t := &timeline{moments: []moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings, 0}}, consumers: map[chain.LedgerID]*consumer{}, book: stake}
 	for _, l := range launches {
 		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}}
 	}
@@ -89,7 +90,7 @@ func consumerCheckers(r *record, t *timeline) ([]checker, error) {
 	}
 	checkers, _ := commonCheckers(r, t)
 	return append(checkers,
-		newUpdates(g, t), newLease(g, t), newMaturity(g, t),
+		newUpdates(g, t), newLease(g, t), newMaturity(g, t), &unbrought{counter: counter{invariant: OnePenalty}, timeline: t, record: r},
 		&attendance{counter: counter{invariant: Innocence}, timeline: t, reports: self.downtimes},
 	), nil
 }
@@ -117,7 +118,9 @@ func inspect(r *record, checkers []checker) ([]Count, error) {
 	}
 	counts := make([]Count, len(checkers))
 	for i, c := range checkers {
-		if err := c.finish(); err != nil {
+		if err := c.finish(); errors.Is(err, errUnrelayed) {
+			return nil, err
+		} else if err != nil {
 			return nil, violation(c, err)
 		}
 		counts[i] = c.counted()

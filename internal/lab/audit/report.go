@@ -85,6 +85,15 @@ type Report struct {
 	Counts  []Count        `json:"checks"`
 	// Transfers counts those between the ledgers that were read.
 	Transfers *assetmodel.Balance `json:"transfers"`
+	Escapes   []Escape            `json:"escapes,omitempty"`
+}
+
+// An Escape is evidence that a consumer saved, and that no relay brought to the provider while the stake was liable.
+// It takes a retirement, and breaks no promise if the relays were down until then, which no block shows.
+type Escape struct {
+	Ledger    string `json:"ledger"`
+	Height    uint64 `json:"height"`
+	Validator string `json:"validator"`
 }
 
 // Checked returns the count of one invariant.

@@ -34,6 +34,7 @@ type subject struct {
 	lateHeader *client.Header
 	counts     []Count
 	account    *assetmodel.Account
+	escapes    []Escape
 }
 
 // fixEnd hears every node, and then takes the state that the audit will end with.

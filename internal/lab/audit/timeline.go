@@ -25,6 +25,8 @@ type timeline struct {
 	consumers map[chain.LedgerID]*consumer
 	// changes are the heights at which the settings changed under version 2 of the rules or later.
 	changes []uint64
+	// book is the stake after the newest moment.
+	book *book
 }
 
 // A consumer is a ledger as the provider's blocks show it.

@@ -1,0 +1,23 @@
+# The audit did not notice evidence that never reached the provider
+
+**Found by.** It was a known issue without a test.
+
+**How it showed.** A consumer saved evidence while its relays were cut. The offender was never punished, and the audit passed.
+
+**Cause.** The audit gathered proofs only from the provider's blocks.
+
+**Fix.** It now looks at the evidence in each consumer block whose outbox the provider has not been shown, unless the offender is banned.
+
+| The offender's stake at that height | The audit |
+| --- | --- |
+| Is no longer liable, which takes a retirement | Names the evidence in its report, under `escapes` |
+| Is liable, and the provider is a minute past that block | Stops, and asks for a relay. That is no violation, since the promise holds once a relay is up |
+| Is liable, and the block is younger | Passes, since the evidence may be on its way |
+
+The minute is a new threshold, twice a relay's longest pause. No block shows whether a relay is up, so nothing else tells late from lost.
+
+**Wrong guess.** The first row was a violation at first. `TestRandomHistoriesRaiseNoFalseAlarm` then found a correct network that failed, whose relays were cut until its ledger was retired.
+
+**Test.** `TestEvidenceThatNoRelayBringsIsNoticed`, which got no error before the fix. It runs the real ledgers in one process; the case was not run on a devnet.
+
+**What is left.** The audit cannot tell faulty relays from an outage that outlasted a retirement, so it only names both. It still overlooks a report of downtime that was never relayed, and graver evidence against one who is banned.
