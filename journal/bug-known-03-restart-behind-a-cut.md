@@ -10,4 +10,6 @@ It was known from earlier reading or from comparing the promises with the code, 
 
 **Cost.** Two added messages, only between programs with rules version 4. A carrier passes on eight calls a second, so that callers cannot spend its budget at the validators whom it asks. Eight faulty callers can therefore fill one carrier; the node then depends on the others that it tries.
 
-**Still open.** A validator without a seat makes no call, so behind such a cut it answers no query.
+**Without a seat.** Such a node makes no call, so behind a cut it never served. Carrying its calls would let any stranger spend a carrier's budget. It needs no answers to sign either,
+so once it has a block that is stamped after its start, it judges as a follower does, by most of the validators that it meets. Its proof of being current is unchanged.
+`TestANodeWithoutASeatThatStartsBehindACutServes` fails without that. On a stalled ledger it has no such block, and still needs a quorum's answers, or on a halted one a third's.

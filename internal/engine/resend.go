@@ -29,7 +29,10 @@ func (e *Engine) sendStatus(p *peerset.Peer, ask bool) {
 func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	isGreeting := p.Claimed == 0
 	if isGreeting {
-		p.Greeting = status.Position
+		// Only an echo shows that its lock is on no block that changes the set.
+		if p.Greeting = status.Position; status.Locked > 0 {
+			p.FreshAsOf = 0
+		}
 	}
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
 	// A question may have left before the peer knew that this node can read a Lost. Older programs send none.
@@ -81,7 +84,7 @@ func (e *Engine) takeAnswer(p *peerset.Peer, position chain.Position) {
 
 func (e *Engine) onEcho(p *peerset.Peer, echo *wire.Echo) {
 	if echo.Height == 0 {
-		if e.affords(p, peerset.CostOfMessage) {
+		if !e.handsOver() && e.affords(p, peerset.CostOfMessage) {
 			e.send(p, &wire.Message{Echo: &wire.Echo{Number: echo.Number, Height: e.flushedPosition().Height}})
 		}
 	} else {

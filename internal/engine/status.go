@@ -134,6 +134,7 @@ func (e *Engine) sawTwin(how string) {
 func (e *Engine) weighClaims() {
 	number := e.height.rules.Number
 	view := standing.View{Height: number, HeadTime: e.head.Time, Replaying: e.isReplaying(), Doubts: e.sync.Doubts(e.head)}
+	view.Seated = e.height.rules.Self >= 0
 	// A retired ledger's node answers without a quorum, so it must notice peers that are ahead under newer keys.
 	if view.Doubts && e.config.Retired() {
 		view.Heirs = e.config.Checkpoint.Set
@@ -155,6 +156,16 @@ func (e *Engine) isReplaying() bool {
 	return e.blocks.Last() > h.rules.Number || e.blocks.Last() == h.rules.Number && (!h.saving || h.logRead)
 }
 
+// handsOver reports whether this validator may have committed a block, past its head, that changes the set.
+func (e *Engine) handsOver() bool {
+	lock := e.pen.Signer.Memory().Lock
+	if lock == nil || lock.Height <= e.head.Height {
+		return false
+	}
+	block := e.height.blocks[lock.Block]
+	return block == nil || block.Header.NextSigners != block.Header.Signers
+}
+
 // watch keeps CaughtUp and Turn up to date, and asks around when the head has stopped moving. A node that
 // runs no round timer would otherwise never learn of a block that it missed.
 func (e *Engine) watch(alarm *pace.Alarm) {
@@ -163,7 +174,7 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 	if len(ask) > 0 {
 		e.skipRound(peerset.To(ask...))
 	}
-	for _, p := range e.proof.Watch(h.rules.Number, alarm) {
+	for _, p := range e.proof.Watch(h.rules.Number, e.handsOver(), alarm) {
 		e.send(p, p.Echo(alarm.Now))
 	}
 	if e.claims.CaughtUp() {

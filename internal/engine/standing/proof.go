@@ -11,6 +11,9 @@ import (
 // A Proof dates what a node knows. A message may have waited on its link for any time, so peers that seem level
 // show nothing by themselves. Two things cannot be older than they seem: a block, by its stamp, and the answer to
 // an echo, by when that was sent. A node is current only for a few seconds past the newest of those.
+//
+// A third of the power can hold back every block but one that it has already committed. If that block changes the set,
+// the ledger may go on without them. So a validator that is locked on such a block returns no echo, and does not count itself.
 type Proof struct {
 	Peers *peerset.Set
 	// WholeSet is false for a follower, which goes by the word of any one validator.
@@ -36,11 +39,12 @@ func (f *Proof) OnHead(age, interval, now time.Duration) {
 func (f *Proof) Until() time.Duration { return f.asOf + proofLasts }
 
 // Watch returns the peers to send an echo to now, at some height. There are none while blocks come on time.
-func (f *Proof) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
+// handsOver means that this node may have committed a block that changes the set.
+func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*peerset.Peer) {
 	if !alarm.Reached(f.asOf + renewAfter) {
 		return nil
 	}
-	if f.asOf = max(f.asOf, f.vouchedAsOf(height, alarm.Now)); !alarm.Reached(f.asOf + renewAfter) {
+	if f.asOf = max(f.asOf, f.vouchedAsOf(height, handsOver, alarm.Now)); !alarm.Reached(f.asOf + renewAfter) {
 		return nil
 	}
 	if alarm.Reached(f.Until()); !alarm.Reached(f.askAt) {
@@ -59,7 +63,7 @@ func (f *Proof) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
 		}
 		before := len(ask)
 		for _, p := range f.Peers.At(seat) {
-			if p.Intact && p.Rules >= chain.StrictRules && !p.IgnoresEcho() {
+			if dates(p, height) && p.Rules >= chain.StrictRules && !p.IgnoresEcho() {
 				ask = append(ask, p)
 			}
 		}
@@ -71,14 +75,14 @@ func (f *Proof) Watch(height uint64, alarm *pace.Alarm) (ask []*peerset.Peer) {
 }
 
 // vouchedAsOf returns the latest uptime after which over a third of the power has said that it is not far ahead.
-func (f *Proof) vouchedAsOf(height uint64, now time.Duration) time.Duration {
+func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) time.Duration {
 	var anyOne time.Duration
 	third := reachedByAThird(f.Peers.Members(), 0, func(seat int) (asOf time.Duration) {
-		if seat == f.Peers.Self() {
+		if seat == f.Peers.Self() && !handsOver {
 			return now
 		}
 		for _, p := range f.Peers.At(seat) {
-			if !vouches(p, height) {
+			if !dates(p, height) {
 				continue
 			}
 			// An older program returns no echo, so Touch alone judges it.
@@ -92,6 +96,11 @@ func (f *Proof) vouchedAsOf(height uint64, now time.Duration) time.Duration {
 		return asOf
 	})
 	return max(third, anyOne)
+}
+
+// dates reports whether a peer's echo would count. One that is ahead may be past a change of the set, and cut off there.
+func dates(p *peerset.Peer, height uint64) bool {
+	return vouches(p, height) && (p.Claimed <= height || p.Current)
 }
 
 func vouches(p *peerset.Peer, height uint64) bool { return p.Intact && !Trails(height, p.Claimed) }

@@ -45,6 +45,8 @@ type View struct {
 	// Height is the one being decided, and HeadTime the time of the block before.
 	Height   uint64
 	HeadTime chain.Time
+	// Seated means that the node is in that height's set.
+	Seated bool
 	// Replaying means that its own log holds that height.
 	Replaying bool
 	// Doubts means that the height's validators may have nothing left to lose.
@@ -74,7 +76,7 @@ func (c *Claims) Weigh(v View) (joins bool) {
 		c.joined = false
 		return false
 	}
-	joins = !c.joined && !v.Replaying && c.isLevel()
+	joins = !c.joined && !v.Replaying && c.isLevel(v)
 	c.joined = c.joined || joins
 	return joins
 }
@@ -111,11 +113,17 @@ func reachedByAThird[T cmp.Ordered](set *chain.Set, floor T, of func(seat int) T
 }
 
 // isLevel reports whether the node holds every block that peers had finished with when it started.
-func (c *Claims) isLevel() bool {
-	if c.Recovery != nil {
-		return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1}) || c.isHaltedWithAThird()
+func (c *Claims) isLevel(v View) bool {
+	if c.Recovery == nil {
+		return c.isLevelWithMost()
 	}
-	// A follower meets too few validators for a quorum, so it goes by most of those that it does.
+	// No carrier brings answers to a node without a seat. So with a block that is newer than its start, it may judge as a follower.
+	return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1}) || c.isHaltedWithAThird() ||
+		!v.Seated && v.HeadTime > c.StartTime && c.isLevelWithMost()
+}
+
+// isLevelWithMost is for a node that meets too few validators for a quorum, and goes by most of those that it does.
+func (c *Claims) isLevelWithMost() bool {
 	level, ahead := 0, 0
 	for _, p := range c.Peers.All() {
 		if p.Claimed > c.height {

@@ -1,0 +1,80 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/p2p/wire"
+)
+
+// cutAfterCommit has the first two of four members commit a block that delegates to the last, and hear no more from the
+// other two. It returns once that block is final.
+func cutAfterCommit(t *testing.T, amount uint64) (c *cluster, left []*member) {
+	c = newCluster(t, 4)
+	c.members[3].take(c.payment(func(body *chain.TxBody) {
+		if amount > 0 {
+			body.Operations = []chain.Operation{provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(3), Amount: amount})}
+		}
+	}))
+	committed := false
+	c.loses = func(l letter, m *wire.Message) bool {
+		isCommit := m.Vote != nil && m.Vote.Vote.Kind == chain.KindCommit
+		isFinal := m.Certificate != nil && m.Certificate.Kind == chain.KindCommit
+		committed = committed || isCommit
+		return l.to < 2 && (isCommit || isFinal || l.from >= 2 && committed && m.Certificate == nil)
+	}
+	c.until(func() bool { return c.members[3].Head().Height == 4 })
+	require.EqualValues(t, 1, must(c.members[3].Blocks().Header(4)).Header.TxCount)
+	c.loses = func(l letter, _ *wire.Message) bool { return l.to < 2 != (l.from < 2) }
+	return c, c.members[:2]
+}
+
+func TestValidatorsThatHaveCommittedAHandoverVouchForNobody(t *testing.T) {
+	c, left := cutAfterCommit(t, 100_000)
+	requireRefusal := func() {
+		for range 100 {
+			c.pass(100 * time.Millisecond)
+			for _, m := range left {
+				require.False(t, m.CaughtUp(), "it answers from block %d of %d", m.Head().Height, c.members[3].Head().Height)
+			}
+		}
+	}
+	c.pass(7 * time.Second)
+	require.Greater(t, c.members[3].Head().Height, uint64(7))
+	requireRefusal()
+	c.unlink(left[0], left[1])
+	c.link(left[0], left[1])
+	requireRefusal()
+
+	c.loses = nil
+	c.until(func() bool { return left[0].CaughtUp() && left[1].CaughtUp() })
+}
+
+func TestALockThatKeepsTheSetLeavesAStalledLedgerReadable(t *testing.T) {
+	c, left := cutAfterCommit(t, 0)
+	c.pass(10 * time.Second)
+	c.unlink(left[0], left[1])
+	c.link(left[0], left[1])
+	for range 100 {
+		c.pass(100 * time.Millisecond)
+		require.True(t, left[0].CaughtUp())
+	}
+	require.EqualValues(t, 3, left[0].Head().Height)
+}
+
+func TestANodeWithoutASeatThatStartsBehindACutServes(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.start(ledgertest.SigningKey("standby"))
+	c.link(m, c.members[0])
+	c.until(m.CaughtUp)
+	require.InDelta(t, c.members[0].Head().Height, m.Head().Height, 1)
+
+	c.unlink(m, c.members[0])
+	c.pass(7 * time.Second)
+	require.False(t, m.CaughtUp())
+}
