@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester (a model), in the area of the TypeScript client. Its report and script were lost, so the bug was found again from its name, and shown on a devnet behind a paced proxy.
 
-**How it showed.** Behind 30,000 payments, whose results are 2.6 MB in four blocks, neither client had reported the next deposit after 200 s and 10 MB.
+**How it showed.** Behind 30,000 payments, whose results are 2.6 MB in four blocks, TypeScript had not reported the next deposit after 480 s and 24 MB. Go took 344 s and 17 MB.
 
 **Cause.** A node breaks off an answer after 50 s. A full page needs 43 s of that link, but [the rivals](bug-ts-thin-link-reader-stuck.md) that guard against a slow node took up to three quarters of it.
 TypeScript then asked for the same page again. Go asked for one block, but only after a break, and at all four nodes.

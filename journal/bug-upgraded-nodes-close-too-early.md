@@ -15,7 +15,7 @@
 | A validator's home | If the provider's folder has data and has never been marked, each kept ledger without data gets a marker, and so counts as lost |
 | A node | One that starts without data on a ledger that it knows to be retired counts as lost |
 | The Go client | Closings count for nothing below the provider's `reported_height`, or if a node holds a certified later block |
-| TypeScript | Closings count for nothing if a node holds a certified later block. It does not read `reported_height`, and relies on the nodes' rule for that |
+| TypeScript | The same. At first it did not read `reported_height`, and relied on the nodes' rule for that. It now takes the height from the proof of the ledger's record, so like Go it needs the provider before it believes closings |
 
 **Wrong guesses.** The third rule alone was meant to cover the upgrade. It cannot: 0.2.0 keeps no record of a retirement, so the node starts before it hears of one.
 The Go client first asked only the pinned node for a later block, and the new test caught that.

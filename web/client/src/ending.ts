@@ -80,9 +80,10 @@ async function isClosedAt({ nodes, history }: Source, header: Header, signal?: A
 /** Returns the last height that can ever count on a ledger, if a takeover or its own validators prove one. */
 export async function findEnd(source: Source, lineage: Lineage, signal?: AbortSignal): Promise<number | undefined> {
   if (source.id === 0 || (await findState(source, signal)) !== "stopped") return undefined;
-  const relatives = await briefly((brief) => lineage.relativesOf(source, brief), signal);
-  if (relatives?.takeover?.lastHeight !== undefined) return relatives.takeover.lastHeight;
+  const { takeover, reached } = (await briefly((brief) => lineage.endOf(source, brief), signal)) ?? {};
+  if (takeover?.lastHeight !== undefined || reached === undefined) return takeover?.lastHeight;
   const { header } = await newestOf(source, signal);
+  if (header.height < reached) return undefined;
   const isLast = (await isClosedAt(source, header, signal)) && !(await isFollowed(source, header, signal));
   return isLast ? header.height : undefined;
 }

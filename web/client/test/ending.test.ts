@@ -45,7 +45,12 @@ const expires = (closers: number) =>
 before(async () => {
   const periods = "--set block_interval=200ms --set trust_period=8s --set maturity_period=1s";
   await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 ${periods}`);
-  await devnet.run("harbor transfer send --ledger tessel --to-ledger provider --from alice --to bob --amount 5 --wait");
+  // After two transfers, the provider has read a block that is not the first.
+  for (let sent = 0; sent < 2; sent++) {
+    await devnet.run(
+      "harbor transfer send --ledger tessel --to-ledger provider --from alice --to bob --amount 5 --wait",
+    );
+  }
   profile = JSON.parse(devnet.read("profile.json"));
   const [alice, tessel] = [new Key(devnet.read("keys", "alice.key")), await new Client(profile).ledger(2)];
   const payment = () =>
@@ -88,18 +93,18 @@ test("events do not end early where the last blocks cannot be had, and a certifi
   await assert.rejects(readAll, new RegExp(`lacks block ${last}`));
 });
 
-test("closings at a block that another is certified to follow prove no end", async () => {
+test("closings prove no end at a block that another is certified to follow, or below one that the provider has read", async () => {
   const tessel = await new Client(profile).ledger(2);
   const { height: last } = (await tessel.header()).header;
-  const early = (await tessel.header(last - 1)).header;
-  const digest = digestOf("closing", new Writer().hash(early.network).uint(2).hash(hashHeader(early)).finish());
   const tesselPorts = new Set(profile.providers.map((url) => String(Number(new URL(url).port) + 2)));
-  const endWhere = (showsLast: boolean) => {
+  const endWhere = async (showsLast: boolean, closedAt = last - 1) => {
+    const early = (await tessel.header(closedAt)).header;
+    const digest = digestOf("closing", new Writer().hash(early.network).uint(2).hash(hashHeader(early)).finish());
     const closingEarly: typeof fetch = async (url, init) => {
       if (!tesselPorts.has(new URL(String(url)).port)) return fetch(url, init);
       if (String(url).endsWith("/GetHeader")) {
         const request = fromBinary(GetHeaderRequestSchema, init?.body as Uint8Array);
-        if (!request.height || !showsLast) request.height = BigInt(last - 1);
+        if (!request.height || !showsLast) request.height = BigInt(closedAt);
         return fetch(url, { ...init, body: toBinary(GetHeaderRequestSchema, request) });
       }
       const response = await fetch(url, init);
@@ -125,6 +130,10 @@ test("closings at a block that another is certified to follow prove no end", asy
   };
   assert.equal(await endWhere(false), last - 1);
   assert.equal(await endWhere(true), undefined);
+  const provider = await new Client(profile).ledger(0);
+  const { reported_height } = await provider.queryUnverified<{ reported_height: number }>("ledger", { id: 2 });
+  assert.equal(await endWhere(false, reported_height), reported_height);
+  assert.equal(await endWhere(false, reported_height - 1), undefined);
 });
 
 test("a successor decides them with no such signature", async () => {
