@@ -13,14 +13,11 @@ import (
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/network"
 	"harbor/internal/sleep"
 )
 
-const (
-	// The provider's node says when there is something to see. The slow look keeps the profile fresh.
-	lookInterval = 10 * time.Minute
-	lookRetry    = 2 * time.Second
-)
+const lookRetry = 2 * time.Second
 
 // follow keeps the supervisor in step with the provider until ctx ends.
 func (s *supervisor) follow(ctx context.Context) {
@@ -74,16 +71,20 @@ func (s *supervisor) noteLook(ctx context.Context, failure error) {
 	s.unread = failure
 }
 
-// lookEvery is short enough that a node which loses its disk finds a checkpoint that is still good.
+// lookEvery keeps the profile fresh. The provider's node says when there is anything else to see.
 func (s *supervisor) lookEvery() time.Duration {
 	trustFor := cmp.Or(chain.Duration(s.trustFor.Load()), s.all()[0].genesis.Settings.TrustFor())
 	s.profiling.Lock()
 	defer s.profiling.Unlock()
+	// After a standstill, commands wait for the first new block to renew the profile.
+	if s.profile != nil && s.profile.TooOld() {
+		return time.Second
+	}
 	// After a vote for longer periods, the profile's trust lags.
 	if s.profile != nil && s.profile.TrustFor != 0 {
 		trustFor = min(trustFor, s.profile.TrustFor)
 	}
-	return max(min(lookInterval, trustFor.Std()/5), time.Second)
+	return network.RenewEvery(trustFor)
 }
 
 // connect returns a client of the validator's own provider node. That node has verified all that

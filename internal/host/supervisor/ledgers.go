@@ -27,7 +27,7 @@ type ledger struct {
 	// retired is the provider's record of the ledger, once that says so.
 	retired     atomic.Pointer[staking.Ledger]
 	relayPaused atomic.Bool
-	// spared is what the node runs on, if a restart failed before it came to this one.
+	// spared is what the node runs on, if the last restart did not come to this one.
 	spared atomic.Pointer[setup]
 	// keeping is held while its LastState is written, and guards keepFails.
 	keeping   sync.Mutex

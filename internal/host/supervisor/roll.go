@@ -89,7 +89,8 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	if err := s.checkLinks(installed, config); err != nil {
 		return err
 	}
-	for _, l := range ledgers {
+	// One node may be restarted as a trial, so those that were not named are spared too.
+	for _, l := range s.all() {
 		l.spared.Store(s.setupOf(l))
 	}
 	s.config.Store(config)

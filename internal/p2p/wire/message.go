@@ -69,6 +69,7 @@ type Spare struct{}
 
 // Idle says that the sender's ledger is halted or retired, and that it has voted for no block at its height,
 // nor skipped its round. It follows a reply to a peer that may be under rule R4, and is an answer in the sense of rule R7.
+// To a peer without a seat it says only that the sender has no lock.
 type Idle struct {
 	Position chain.Position
 	// Lost is what a Lost says before a Status.
