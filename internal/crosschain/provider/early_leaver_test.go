@@ -48,9 +48,8 @@ func TestAHolderWhoseLeavingUnseatsAValidatorPaysNothingForItsLastBlock(t *testi
 	w := foundWorld(t, setting("downtime_window", "40"), setting("downtime_slash", "1%"), setting("unbonding_period", "1h"),
 		setting("max_validators", "5"), delegation("alice", "v1", 2000), stakes(9000, 1000, 9000, 9000, 9000, 2000))
 	w.Run(10 * chain.Second)
-	// A block records who signed the one before.
-	w.Do("alice", undelegate("v1", 2000))
 	w.Provider.Absent = []string{"v1"}
+	w.Do("alice", undelegate("v1", 2000))
 	w.Run(10 * chain.Second)
 	w.Do("bob", delegate("v1", 3000))
 	w.Run(50 * chain.Second)
