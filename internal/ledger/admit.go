@@ -70,7 +70,14 @@ type Pledge struct {
 }
 
 // Admit tells whether the next block could hold a transaction, leaving aside what it must follow.
-func (g *Gate) Admit(tx *chain.Tx) (Pledge, error) {
+func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
+	if err = g.machine.rules.Watch.refusal(tx); err == nil {
+		runFor(tx, func() { pledge, err = g.admit(tx) })
+	}
+	return pledge, err
+}
+
+func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 	watched := g.machine.rules.Watch.take()
 	defer watched.release()
 	g.decoder.reset()

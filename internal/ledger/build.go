@@ -48,7 +48,12 @@ type Building struct {
 
 // Begin is Build without the end. It makes room for about so many transactions in all.
 func (m *Machine) Begin(offer Offer, expected int) (*Building, error) {
+	return m.begin(offer, expected, false)
+}
+
+func (m *Machine) begin(offer Offer, expected int, isCertified bool) (*Building, error) {
 	b := &Building{x: m.newExecution(offer.Time)}
+	b.x.isCertified = isCertified
 	if err := b.x.begin(offer.Leader, offer.Attendance, offer.movesFrom(m.head.Rules)); err != nil {
 		b.Discard()
 		return nil, err
@@ -69,7 +74,8 @@ func (b *Building) Add(txs []*chain.Tx) {
 	b.x.watched = b.x.rules.Watch.take()
 	defer b.x.watched.release()
 	for tx := range b.x.lookAhead(txs) {
-		if err := b.x.apply(tx); err != nil && b.refusal == nil {
+		var err error
+		if runFor(tx.Tx, func() { err = b.x.apply(tx) }); err != nil && b.refusal == nil {
 			b.refusal = fmt.Errorf("transaction %d: %w", len(b.x.body.Txs), err)
 		}
 	}

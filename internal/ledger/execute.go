@@ -24,7 +24,7 @@ func (m *Machine) Execute(block *chain.Block) (*Executed, error) {
 	if offer.Txs, err = chain.ParseTxs(m.head.Domain.Network, body.Txs); err != nil {
 		return nil, err
 	}
-	building, err := m.Begin(offer, len(offer.Txs))
+	building, err := m.begin(offer, len(offer.Txs), true)
 	if err != nil {
 		return nil, err
 	}

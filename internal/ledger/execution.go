@@ -69,6 +69,8 @@ type execution struct {
 	saved   *savedTxs
 	// watched shows the application's calls.
 	watched watched
+	// isCertified means that a quorum has run the block, so no quarantine applies.
+	isCertified bool
 }
 
 func (m *Machine) newExecution(time chain.Time) *execution {

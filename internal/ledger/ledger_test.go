@@ -32,7 +32,11 @@ var alice, bob = ledgertest.Key("alice"), ledgertest.Key("bob")
 func newPair(t testing.TB) *pair { return newPairOf(t, payments.Application) }
 
 func newPairOf(t testing.TB, application *app.Application) *pair {
-	rules := ledger.Rules{Role: consumer.NewRole(), Application: application}
+	return newWatchedPair(t, application, nil)
+}
+
+func newWatchedPair(t testing.TB, application *app.Application, watch *ledger.Watch) *pair {
+	rules := ledger.Rules{Role: consumer.NewRole(), Application: application, Watch: watch}
 	p := &pair{t: t, now: ledgertest.Epoch, genesis: &chain.Genesis{
 		Domain: chain.Domain{Network: chain.Hash{1}, Ledger: 1}, Name: "quill", Time: ledgertest.Epoch,
 		Settings: chain.DefaultSettings(), Terms: chain.Terms{Application: "payments", Version: 1, Fee: 1},

@@ -30,13 +30,7 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 			}
 			w.decoder.reset()
 			for i, tx := range next {
-				w.txs[i] = w.decoder.decode(x.rules.Application, x.head, tx, &x.watched)
-				var kind *string
-				if len(tx.Operations) == 1 {
-					kind = &tx.Operations[0].Kind
-				}
-				x.watched.begin(partHints, kind)
-				x.hints.Collect(tx.Sender, w.txs[i].steps)
+				runFor(tx, func() { w.txs[i] = x.prepare(tx) })
 			}
 			x.draft.Prefetch(x.hints.Take())
 			for _, tx := range w.txs[:len(next)] {
@@ -46,4 +40,19 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 			}
 		}
 	}
+}
+
+// prepare decodes a transaction, and collects what it will touch.
+func (x *execution) prepare(tx *chain.Tx) decodedTx {
+	if err := x.rules.Watch.refusal(tx); err != nil && !x.isCertified {
+		return decodedTx{Tx: tx, err: err}
+	}
+	decoded := x.ahead.decoder.decode(x.rules.Application, x.head, tx, &x.watched)
+	var kind *string
+	if len(tx.Operations) == 1 {
+		kind = &tx.Operations[0].Kind
+	}
+	x.watched.begin(partHints, kind)
+	x.hints.Collect(tx.Sender, decoded.steps)
+	return decoded
 }

@@ -6,14 +6,18 @@ import (
 	"sync/atomic"
 
 	"harbor/app"
+	"harbor/chain"
 )
 
-// A Watch shows what an application's code is doing, to a goroutine that holds nothing. No block
-// depends on it. A nil Watch watches nothing.
+// A Watch shows what an application's code is doing, to a goroutine that holds nothing. No final block's
+// outcome depends on it. A nil Watch watches nothing.
 type Watch struct {
 	// OnFault hears of each panic of a handler, a Check or a query, and of each failure of EveryBlock, on the
 	// goroutine that ran it. A block may be run several times, or never become final.
 	OnFault func(Handler, error)
+	// IsQuarantined, if set, names transactions that the node must not run unless their block has a certificate.
+	// It neither admits them nor votes for a block that holds one.
+	IsQuarantined func(chain.TxID) bool
 
 	// Each goroutine that makes calls has a slot. Any that finds none free goes unwatched.
 	slots [slots]slot

@@ -33,9 +33,12 @@ type Pool struct {
 // NewPool starts no process yet.
 func NewPool(log *slog.Logger) *Pool { return &Pool{log, make(chan *process, maxIdle)} }
 
+// IsBuilders reports whether Enable has named an application.
+func IsBuilders(application *app.Application) bool { return slices.Contains(apart, application) }
+
 // Answer is AnswerJSON of one of an application's queries. It runs in this process unless Enable has named the application.
 func (p *Pool) Answer(application *app.Application, query app.AnyQuery, state app.Reader, moment app.Moment, request []byte) ([]byte, error) {
-	if app.IsCommon(query) || !slices.Contains(apart, application) {
+	if app.IsCommon(query) || !IsBuilders(application) {
 		return query.AnswerJSON(app.NewView(state, app.Namespace, moment), request)
 	}
 	child, err := p.take()

@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"harbor/app"
 	"harbor/cli"
@@ -17,6 +18,10 @@ var (
 		total.Set(c, total.Get(c)+uint64(c.Version)*n)
 		if n == 13 {
 			panic("unlucky")
+		}
+		if n == 14 {
+			debug.SetMaxStack(1 << 20)
+			countDigits(0)
 		}
 		return nil
 	})
