@@ -1,14 +1,33 @@
 # A handler that recurses without end kills the nodes that run it
 
-**Open.** Found by looking for [a query's fault](bug-recursive-query-kills-ledger.md) elsewhere.
+**Open, and narrowed.** Found by looking for [a query's fault](bug-recursive-query-kills-ledger.md) elsewhere.
 
 **How it shows.** An operation's handler calls itself for ever, and neither touches the state nor calls `Spend`. The process that runs it dies with Go's stack overflow.
-That was run in `apptest`, and not on a network. A `Check`, `EveryBlock` or `OnArrival` runs in the node's process too. Each ledger has processes of its own.
+On a devnet all four nodes died together, restarted, and were sent the transaction again: each died 18 times in 75 s. A `Check`, `EveryBlock` or `OnArrival` runs in the node's process too. Each ledger has processes of its own.
 
 **What holds.** A recursion that spends any work fails with `too_much_work` within 4,000 calls. Work is counted, so that is the same on every node.
 
-**Why it is open.** Queries moved to a child process, and that does not carry over. A read across processes was measured at about 32 µs, so a block's 600,000 units of work would take 19 s.
-The outcome would also have to be the same on every node, and the depth at which a stack overflows depends on the compiler and the processor. A deep recursion that does end could then fail on
-some validators and succeed on others. A count of calls would be the same everywhere, but needs the builder's code to be rewritten or interpreted.
+**What was mended.** A transaction now kills each node at most once. Go's report of a crash shows the arguments of the outermost calls, so the ledger passes a transaction's id as one (`ledger/quarantine.go`).
+The node has that report written to a file, and reads it at its next start (`node/quarantine.go`). Until a minute after the transaction's expiry it does not admit it, propose it, or vote for a block that holds it.
+A certified block is always run, so no outcome depends on the list and no rule changed. On the same devnet each node died once, and the sender had the reason within seconds.
 
-**Tests.** `TestAHandlerThatRecursesAndSpendsNothingLeavesItsProcessRunning` is expected to fail. `TestAHandlerThatRecursesAndSpendsWorkRunsOutOfIt` passes.
+A record of the running transaction in a mapped file was the other choice. It would blame whatever else was running, and a full disk can kill a process that writes to such a file.
+
+**Why the first death stays.** Each way to survive it fails. These were weighed by reading, apart from the one figure.
+
+| Way | Why not |
+| --- | --- |
+| Recover, or end the goroutine | Go has neither for a stack overflow. The handler never calls Harbor's code, which so gets no turn |
+| Raise a fault in its thread, which Go turns into a panic | That is fatal whenever the thread is in the runtime, as it is while its stack is copied. It could also cut a write to the state in half |
+| Run handlers in a child, as queries are | A read across processes was measured at about 32 µs, so a block's 600,000 units of work would take 19 s |
+| Save the transaction as failed | The depth at which a stack overflows depends on the compiler and the processor. A deep recursion that does end would fail on some validators and succeed on others |
+| Count calls | That is the same everywhere, but the builder's code would have to be rewritten or interpreted |
+| Refuse the whole operation after a crash | One sender could then turn off any such operation for all, withdrawals included |
+
+**What remains.** The transaction pays no fee, and each newly signed one kills the nodes once more. `EveryBlock` and `OnArrival` belong to every valid block, so a recursion there stops the ledger, as a loop does.
+A node that the system kills for its memory before the stack reaches 1 GB leaves no report, nor does one run with `GOTRACEBACK=none`.
+
+**Tests.** `TestAHandlerThatRecursesAndSpendsNothingLeavesItsProcessRunning` is still expected to fail. `TestATransactionThatOverflowsTheStackIsRefusedOnceItHasKilledANode` runs real processes, and did not end without the change.
+`TestTheReportOfAStackOverflowNamesItsTransaction` will fail if a later Go changes its report. `TestAQuarantinedTransactionRunsOnlyInACertifiedBlock` and `TestAHandlerThatRecursesAndSpendsWorkRunsOutOfIt` pass.
+
+**Cost.** Two wrapped calls for each transaction in a block. `BenchmarkBlock/payments` took 6.6 to 8.2 µs a payment, and 6.7 to 7.7 µs before, in three runs each on a shared AMD EPYC.
