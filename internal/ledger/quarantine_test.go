@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"math"
 	"os"
 	"os/exec"
 	"runtime/debug"
@@ -14,7 +15,12 @@ import (
 	"harbor/internal/ledger"
 )
 
-func descend(n uint64) uint64 { return 1 + descend(n+1) }
+func descend(depth uint64) {
+	if depth == math.MaxUint64 {
+		panic("no stack is that deep")
+	}
+	descend(depth + 1)
+}
 
 // A maze recurses without end in the piece of code that it names.
 type maze string
