@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -40,6 +42,32 @@ func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
 		}
 	})
 	c.until(m.CaughtUp)
+}
+
+func TestOlderPeersDoNotVouchOverASlowLink(t *testing.T) {
+	c := newCluster(t, 4)
+	m, start := c.members[0], c.now
+	var waiting []letter
+	var dues []time.Duration
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.to == m.index && message.Echo == nil {
+			if message.Status != nil {
+				message.Status.Rules = chain.FairRules
+			}
+			waiting, dues = append(waiting, letter{l.from, l.to, wire.Encode(message)}), append(dues, c.now+(c.now-start)/2)
+		}
+		return l.to == m.index
+	}
+	var oldest time.Duration
+	for c.now < start+time.Minute {
+		for c.pass(20 * time.Millisecond); len(dues) > 0 && dues[0] <= c.now; waiting, dues = waiting[1:], dues[1:] {
+			m.read(waiting[:1], func() {})
+		}
+		if m.CaughtUp() {
+			oldest = max(oldest, m.Now().Since(m.Head().Time).Std())
+		}
+	}
+	knownbug.Expect(t, "old-peers-vouch-over-slow-link", func(t require.TestingT) { require.Less(t, oldest, 10*time.Second) })
 }
 
 func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {
