@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/catchup"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
@@ -28,6 +30,31 @@ func (e *Engine) addCandidate(block *chain.Block) {
 		h.blocks[hash] = block
 	}
 	h.rules.OnValid(hash)
+	if lock := h.pendingLock(); lock != nil && lock.Block == hash {
+		e.accept(lock)
+	}
+}
+
+// putsOff holds back a late round's prepare certificate until its block is here. Its signers may all have dropped that
+// block, and a third that was locked on it could then never vote again. To the rules this is only a late message.
+func (h *height) putsOff(certificate *chain.Certificate) bool {
+	if certificate.Kind != chain.KindPrepare || certificate.Round < signer.KeptRounds || h.blocks[certificate.Block] != nil {
+		return false
+	}
+	// One whose block is lost must not displace the one that the leader has shown.
+	pending, proposal := h.pendingLock(), h.round.block.Proposal()
+	if pending == nil || proposal == nil || proposal.Vote.Block != pending.Block {
+		h.round.putOff = certificate
+	}
+	return true
+}
+
+// pendingLock returns the certificate that waits for its block to become the lock, or nil.
+func (h *height) pendingLock() *chain.Certificate {
+	if h.round == nil || h.round.putOff == nil || !h.rules.Needs(h.round.putOff.Statement) {
+		return nil
+	}
+	return h.round.putOff
 }
 
 // spareCandidates is how many blocks a node keeps at one height without having voted for them.
@@ -59,7 +86,7 @@ func (e *Engine) dropSpareCandidates() {
 // certified returns a certificate that vouches for a block, or nil. The lock is preferred, since
 // those who prepared a block are sure to hold it.
 func (h *height) certified(hash chain.Hash) *chain.Certificate {
-	for _, certificate := range []*chain.Certificate{h.rules.Lock(), h.rules.Final()} {
+	for _, certificate := range []*chain.Certificate{h.rules.Lock(), h.rules.Final(), h.pendingLock()} {
 		if certificate != nil && certificate.Block == hash {
 			return certificate
 		}
@@ -67,11 +94,11 @@ func (h *height) certified(hash chain.Hash) *chain.Certificate {
 	return nil
 }
 
-// wanted returns the block that the node needs and has only a certificate for: the final one, or the
+// wanted returns the block that the node needs and has only a certificate for: the final one, a pending lock's, or the
 // lock's if that is to be proposed again.
 func (h *height) wanted() (hash chain.Hash, lacks bool) {
 	proposal := h.round.block.Proposal()
-	certificate, again := h.rules.Final(), proposal != nil && proposal.Lock != nil
+	certificate, again := cmp.Or(h.rules.Final(), h.pendingLock()), proposal != nil && proposal.Lock != nil
 	if certificate == nil && (again || h.round.leader != nil) {
 		certificate = h.rules.Lock()
 	}

@@ -117,6 +117,8 @@ func (e *Engine) sign(statement chain.Statement, then func(chain.Vote)) {
 	grounds := signer.Grounds{Opening: h.rules.Opening(), Lock: h.rules.Lock()}
 	if statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare {
 		grounds.Block, grounds.Draft = h.blocks[statement.Block], h.round.block.Draft()
+	} else if lock := grounds.Lock; lock != nil && lock.Round >= signer.KeptRounds {
+		grounds.Block = h.blocks[lock.Block]
 	}
 	h.rules.OnSigned(statement)
 	e.pen.Sign(h.set, statement, grounds, func(vote chain.Vote) {
@@ -281,6 +283,9 @@ func (e *Engine) checkAndAccept(certificate *chain.Certificate) error {
 // accept gives the rules a genuine certificate.
 func (e *Engine) accept(certificate *chain.Certificate) {
 	h := e.height
+	if h.putsOff(certificate) {
+		return
+	}
 	if round := h.round; certificate.Position == round.Position {
 		// Where R1 or R2 holds, the node's former self never signed. So another process did.
 		if self := h.rules.Self; self >= 0 && certificate.Has(self) && !h.rules.Signed(certificate.Kind) && e.takesPart() && e.maySign() {

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"slices"
 
 	"harbor/codec"
 	"harbor/internal/storage/disk"
@@ -42,18 +43,20 @@ func (s *Signer) compact() error {
 	return old.Close()
 }
 
-// stillNeeded encodes the records of the newest round, and of that height's earlier rounds the newest lock and every
-// block. Any of those blocks may have a certificate that this node has not seen, whose holders will ask for it.
+// stillNeeded encodes the records of the newest round, and of that height's earlier rounds the newest lock and the
+// blocks that the signer keeps.
 func stillNeeded(records []record) (raws [][]byte) {
+	var memory Memory
 	lock := -1
-	for i, r := range records {
-		if r.Lock != nil {
+	for i := range records {
+		if memory.add(&records[i]); records[i].Lock != nil {
 			lock = i
 		}
 	}
+	memory.shed()
 	for i, r := range records {
-		if newest := records[len(records)-1].Statement.Position; r.Statement.Position != newest {
-			if r.Opening = nil; r.Statement.Height != newest.Height || r.Block == nil && i != lock {
+		if r.Statement.Position != memory.Position {
+			if r.Opening = nil; r.Statement.Height != memory.Position.Height || !slices.Contains(memory.Blocks, r.Block) && i != lock {
 				continue
 			}
 		}

@@ -72,3 +72,28 @@ func TestACrashWhileTheJournalIsWrittenAnewLosesNothing(t *testing.T) {
 		s.requireRecalled(t, s.fs)
 	}
 }
+
+func TestPreparedBlocksDoNotFillTheJournal(t *testing.T) {
+	fs := memdisk.New()
+	signer, set := open(t, fs)
+	const rounds, lockedAt = 1500, 2 * KeptRounds
+	var lock *chain.Certificate
+	for round := range uint32(rounds) {
+		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: make([]byte, 10<<10)}
+		prepare := statement(chain.KindPrepare, 1, round, 0)
+		prepare.Block = block.Header.Hash()
+		_, err := sign(signer, set, prepare, Grounds{Block: block, Lock: lock})
+		require.NoError(t, err)
+		if round == lockedAt {
+			lock = &chain.Certificate{Statement: prepare}
+		}
+	}
+	require.Less(t, signer.journal.Size(), int64(3*emptyAbove))
+	reopened, _ := open(t, fs)
+	blocks := reopened.Memory().Blocks
+	require.Equal(t, signer.Memory().Blocks, blocks)
+	require.Len(t, blocks, KeptRounds+2)
+	for place, round := range map[int]uint32{KeptRounds - 1: KeptRounds - 1, KeptRounds: lockedAt, KeptRounds + 1: rounds - 1} {
+		require.Equal(t, round, blocks[place].Header.TxCount)
+	}
+}

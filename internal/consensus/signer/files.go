@@ -36,8 +36,9 @@ func (s *Signer) writeToLog(batch []staged) (stored bool, err error) {
 	if place < 0 || slices.ContainsFunc(batch[place+1:], hasBlock) {
 		return false, nil
 	}
+	// Past KeptRounds the journal must hold the lock, which says what compacting it may drop.
 	bearer := batch[place]
-	if bearer.draft == nil || !bearer.draft.IsOf(&bearer.Block.Header) || bearer.Statement.Height != batch[len(batch)-1].Statement.Height {
+	if batch[len(batch)-1].Statement.Round >= KeptRounds || bearer.draft == nil || !bearer.draft.IsOf(&bearer.Block.Header) || bearer.Statement.Height != batch[len(batch)-1].Statement.Height {
 		return false, nil
 	}
 	noted := slices.Clone(batch)
@@ -73,6 +74,7 @@ func (s *Signer) recall(journaled [][]byte) error {
 	for i := range records {
 		s.memory.add(&records[i])
 	}
+	s.memory.shed()
 	return nil
 }
 

@@ -27,11 +27,15 @@ const (
 	emptyAbove = 4 << 20
 )
 
+// KeptRounds is how many of a height's rounds have their blocks kept until it ends. Any of those may have a certificate
+// whose holders lack the block. A later round's certificate becomes a lock only with its block, which is then kept.
+const KeptRounds = 64
+
 // Grounds are what a signature rests on, and must survive a crash with it.
 type Grounds struct {
 	// Opening is the skip certificate that opened the round, and Lock the signer's lock.
 	Opening, Lock *chain.Certificate
-	// Block is the block that is proposed or prepared.
+	// Block is the block that is proposed or prepared, or else that of a lock past KeptRounds.
 	Block *chain.Block
 	// Draft is that block as the log would store it, if this node has run it.
 	Draft *blockstore.Draft
@@ -51,7 +55,7 @@ type Memory struct {
 	Opening, Lock *chain.Certificate
 	// Statements are those signed at Position.
 	Statements []chain.Statement
-	// Blocks are those proposed or prepared in any round of the height.
+	// Blocks are the first KeptRounds that were proposed or prepared at the height, the lock's and the newest.
 	Blocks []*chain.Block
 }
 
@@ -114,6 +118,24 @@ func (m *Memory) add(r *record) {
 	}
 }
 
+// shed drops the blocks that nobody can count on this signer for.
+func (m *Memory) shed() {
+	if len(m.Blocks) <= KeptRounds {
+		return
+	}
+	kept := slices.Clone(m.Blocks[:KeptRounds])
+	for _, block := range m.Blocks[KeptRounds:] {
+		if block == m.Blocks[len(m.Blocks)-1] || isLocked(block, m.Lock) {
+			kept = append(kept, block)
+		}
+	}
+	m.Blocks = kept
+}
+
+func isLocked(block *chain.Block, lock *chain.Certificate) bool {
+	return lock != nil && lock.Block == block.Header.Hash()
+}
+
 // Memory returns what has been flushed or staged.
 func (s *Signer) Memory() Memory { return s.memory }
 
@@ -151,6 +173,7 @@ func (s *Signer) Stage(set *chain.Set, statement chain.Statement, grounds Ground
 		grounds = s.unwritten(statement.Height, grounds)
 		next.Opening, next.Lock, next.Block, next.draft = grounds.Opening, grounds.Lock, grounds.Block, grounds.Draft
 		s.memory.add(&next.record)
+		s.memory.shed()
 	}
 	s.staged = append(s.staged, next)
 	return nil

@@ -24,7 +24,7 @@ func (n *node) noteBacked(statement chain.Statement) {
 	if b.disk != n.disk || statement.Height > b.newest.Height {
 		*b = backed{disk: n.disk}
 	}
-	if !statement.Before(b.newest) {
+	if !statement.Before(b.newest) && statement.Round < signer.KeptRounds {
 		b.newest, b.blocks = statement.Position, append(slices.DeleteFunc(b.blocks, func(h chain.Hash) bool { return h == statement.Block }), statement.Block)
 	}
 }
