@@ -1,10 +1,14 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/internal/knownbug"
+	"harbor/internal/p2p/wire"
 )
 
 func TestAValidatorCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
@@ -39,4 +43,57 @@ func TestAValidatorCatchesUpOnALinkWithLittleToSpare(t *testing.T) {
 			require.InDelta(t, entry.Head().Height, m.Head().Height, 2)
 		}
 	})
+}
+
+// shareLink runs the cluster for a span, while the member's peers take turns at a downlink of so many bytes a second.
+// It returns the bytes that were sent to the member.
+func (m *member) shareLink(span time.Duration, rate int, afterEach func()) (bytes int) {
+	const tick, piece = 10 * time.Millisecond, 64
+	c := m.cluster
+	queues, arrived := make([][]letter, len(c.members)), make([]int, len(c.members))
+	c.loses = func(l letter, _ *wire.Message) bool {
+		if l.to == m.index {
+			queues[l.from], bytes = append(queues[l.from], l), bytes+len(l.raw)
+		}
+		return l.to == m.index
+	}
+	waits := func(queue []letter) bool { return len(queue) > 0 }
+	for end, from := c.now+span, 0; c.now < end; afterEach() {
+		c.pass(tick)
+		for room := rate / int(time.Second/tick); room > 0 && slices.ContainsFunc(queues, waits); from = (from + 1) % len(queues) {
+			if queue := queues[from]; waits(queue) {
+				size := min(piece, room, len(queue[0].raw)-arrived[from])
+				if room, arrived[from] = room-size, arrived[from]+size; arrived[from] == len(queue[0].raw) {
+					queues[from], arrived[from] = queue[1:], 0
+					m.read(queue[:1], func() {})
+				}
+			}
+		}
+	}
+	c.loses = nil
+	m.read(slices.Concat(queues...), func() {})
+	return bytes
+}
+
+func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
+	c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
+	c.launch(4)
+	m, entry := c.members[0], c.members[1]
+	var paidAt time.Duration
+	pay := func() {
+		if c.now >= paidAt+time.Second/4 {
+			paidAt = c.now
+			entry.take(c.payments(50)...)
+		}
+	}
+	const measured = 8
+	need := m.shareLink(measured*time.Second, 1<<30, pay) / measured
+	require.Zero(t, m.Status().Missed)
+
+	var mostBehind uint64
+	m.shareLink(30*time.Second, need*3/2, func() {
+		pay()
+		mostBehind = max(mostBehind, entry.Head().Height-min(entry.Head().Height, m.Head().Height))
+	})
+	knownbug.Expect(t, "thin-link-still-bans", func(t require.TestingT) { require.LessOrEqual(t, mostBehind, uint64(3)) })
 }
