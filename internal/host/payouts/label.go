@@ -32,9 +32,10 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// readLabel also reports whether the batch has a journal. It looks for that first, since that is made after the label.
-func readLabel(path string) (_ label, hasJournal bool) {
-	if !exists(filepath.Join(path, journalFile)) {
+// readLabel also reports whether the batch has a record, or what is left of one. It looks for that first, since that is
+// made after the label.
+func readLabel(path string) (_ label, hasRecord bool) {
+	if !exists(filepath.Join(path, journalFile)) && !exists(filepath.Join(path, sentFile)) {
 		return label{}, false
 	}
 	text, err := os.ReadFile(filepath.Join(path, groupFile))

@@ -66,8 +66,8 @@ func (b *Batch) CheckOverlap(ctx context.Context, c *client.Client, ledger *clie
 }
 
 func (k *comparison) with(ctx context.Context, path string) error {
-	other, hasJournal := readLabel(path)
-	if !hasJournal {
+	other, hasRecord := readLabel(path)
+	if !hasRecord {
 		return nil
 	}
 	currencyOf := k.currencyOf

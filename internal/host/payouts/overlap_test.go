@@ -3,8 +3,10 @@ package payouts
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
@@ -29,4 +31,17 @@ func TestNobodyIsToldToLeaveOutARowThatMayBeUnpaid(t *testing.T) {
 	err := checkOverlap(t, h, toBob(earlier.Network, 2, 3), nil, nil)
 	require.ErrorIs(t, err, ErrOverlap)
 	require.ErrorContains(t, err, "run that batch's file again first")
+}
+
+func TestALostJournalHidesNoPayment(t *testing.T) {
+	h, earlier := home.Home(t.TempDir()), toBob(chain.Hash{1}, 1, 2)
+	begin(t, h, earlier, 2, 0, true)
+	path := h.Path("batches", earlier.name())
+	require.NoError(t, os.Remove(filepath.Join(path, journalFile)))
+	// A batch on a ledger that may be a copy only peeks.
+	peeked, err := peekRecord(path)
+	if assert.NoError(t, err) {
+		require.Error(t, peeked.damage)
+	}
+	require.ErrorIs(t, checkOverlap(t, h, toBob(earlier.Network, 2, 3), nil, nil), ErrOverlap)
 }

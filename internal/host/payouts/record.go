@@ -96,7 +96,7 @@ func peekRecord(path string) (reading, error) {
 	// This comes first, since it is written after the journal.
 	sent, unsized := readSentSize(filepath.Join(path, sentFile))
 	texts, size, err := disk.PeekJournal(filepath.Join(path, journalFile))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return reading{}, fmt.Errorf("the record of the batch in %s cannot be read: %w", path, err)
 	}
 	notes, err := parseNotes(path, texts)
