@@ -82,12 +82,16 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 		return nil, errors.New("the file is not text; save it from the spreadsheet as CSV")
 	}
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	rows, err := readRows(text, separatorOf(text), -1)
+	separator := separatorOf(text)
+	all, err := readRows(text, separator, -1)
 	if err != nil {
 		return nil, err
 	}
-	layout, rows, err := findLayout(rows)
+	layout, rows, err := findLayout(all)
 	if err != nil {
+		return nil, err
+	}
+	if err := layout.checkJoined(all, separator, resolve); err != nil {
 		return nil, err
 	}
 	if err := layout.checkRivals(rows, resolve); err != nil {
@@ -118,6 +122,8 @@ type row struct {
 	cells  []string
 	// text is the row as the file has it.
 	text []byte
+	// lines has the number of the line on which each cell starts, if the row takes several.
+	lines []int
 }
 
 func (r row) cell(column int) string {
@@ -142,18 +148,26 @@ func readRows(text []byte, separator rune, limit int) ([]row, error) {
 			return rows, fmt.Errorf("row %d: a quotation mark is out of place or never closed", malformed.StartLine)
 		}
 		for i := range cells {
-			cells[i] = strings.TrimFunc(cells[i], func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+			cells[i] = strings.TrimFunc(cells[i], isBlank)
 		}
 		for len(cells) > 0 && cells[len(cells)-1] == "" {
 			cells = cells[:len(cells)-1]
 		}
 		if len(cells) > 0 {
-			number, _ := reader.FieldPos(0)
-			rows = append(rows, row{number, cells, text[start:reader.InputOffset()]})
+			r := row{cells: cells, text: bytes.Trim(text[start:reader.InputOffset()], "\n")}
+			if r.number, _ = reader.FieldPos(0); bytes.IndexByte(r.text, '\n') >= 0 {
+				r.lines = make([]int, len(cells))
+				for i := range cells {
+					r.lines[i], _ = reader.FieldPos(i)
+				}
+			}
+			rows = append(rows, r)
 		}
 	}
 	return rows, nil
 }
+
+func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
 
 // openingRows is how far down a file its separator and its header are looked for.
 const openingRows = 20

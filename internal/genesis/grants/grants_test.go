@@ -112,3 +112,20 @@ func FuzzFundingThatIsReadCanBeBuilt(f *testing.F) {
 		}
 	})
 }
+
+func TestQuotationMarksThatWouldHideARowAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"account,amount,note\nalice,1,\"\nbob,2,\"":                    "row 3: .* row 2",
+		"account\tamount\tnote\n\nalice\t1\t\"\r\nbob\t2\t\"\r\n":      "row 4: .* row 3",
+		"account,amount,note\nalice,1,\"\nalice,1,\"":                  "row 3: .* row 2",
+		"account,amount,note\nalice,1,\"\nbbo,2,\"":                    "row 3: .* row 2",
+		"account,amount,note\nalice,1,\"rent\nbob,2\nalice,3,pipe 5\"": "row 3: .* row 2",
+		"account,note,amount\nalice,\",1\nbob,\",2":                    "row 3: .* row 2",
+		"note;account;amount\n\";alice;1\n\";bob;2":                    "row 2: .* row 3",
+		"account,amount,\"\nalice,1,\"\nbob,2":                         "row 2: .* row 1",
+	} {
+		_, err := grants.ReadRows(strings.NewReader(text), resolve)
+		require.Error(t, err, "%q", text)
+		require.Regexp(t, want, err.Error(), "%q", text)
+	}
+}

@@ -13,8 +13,14 @@ import (
 )
 
 var (
-	// moneyWords, in a longer title, suggest that the column has the amounts.
-	moneyWords = append([]string{"amounts", "payout", "payouts", "net", "total"}, amountTitles...)
+	// wordStart matches the letters around the start of a word in a title such as NetAmount or USDValue.
+	wordStart = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
+	// moneyTitle matches a title's words, in lower case and with spaces between, if they suggest that the column has the
+	// amounts. Words such as "payment" count only at the end, since "Payment id" and "Due date" are something else.
+	moneyTitle = regexp.MustCompile(`amount|payout|\b(?:net)?(?:net|total|` + strings.Join(amountTitles, "|") + `)\b|` +
+		`\b(?:net|to)?(?:pay|payment|payable|due|owed)$`)
+	// dayFirst is a date that would pass for a quantity.
+	dayFirst = regexp.MustCompile(`^[0-9]{1,2}[-.][0-9]{1,2}[-.][0-9]{2,4}$`)
 	// quantity is a number, with or without a currency's sign or name on either side.
 	quantity = regexp.MustCompile(`^(?:\p{L}*\p{Sc}\p{Zs}?|\p{L}+\p{Zs})?[-−+(]?[0-9][-+0-9.,'’_\p{Zs}eE)]*(?:\p{Sc}|\p{L}+)?$`)
 )
@@ -42,14 +48,21 @@ func (l layout) doubt(what string, chosen, rival int, advice string) error {
 
 // rivalsAmount needs both a title and numbers against the title amount. Against a vaguer one, such as balance, either is enough.
 func (l layout) rivalsAmount(column int, rows []row) bool {
-	words := strings.FieldsFunc(strings.ToLower(l.header.cell(column)), func(r rune) bool { return !unicode.IsLetter(r) })
-	isTitled := slices.ContainsFunc(words, func(word string) bool { return slices.Contains(moneyWords, word) })
+	isTitled := speaksOfMoney(l.header.cell(column))
 	if isPlain := strings.EqualFold(l.header.cell(l.amount), "amount"); isPlain != isTitled {
 		return isTitled
 	}
 	return slices.ContainsFunc(rows, func(r row) bool {
 		cell := width.Fold.String(r.cell(column))
-		return quantity.MatchString(cell) && !date.MatchString(cell)
+		return quantity.MatchString(cell) && !date.MatchString(cell) && !dayFirst.MatchString(cell)
+	})
+}
+
+// speaksOfMoney reads what is in brackets, such as a unit, as a title of its own.
+func speaksOfMoney(title string) bool {
+	return slices.ContainsFunc(strings.Split(title, "("), func(part string) bool {
+		words := strings.FieldsFunc(wordStart.ReplaceAllString(part, "$1$3 $2$4"), func(r rune) bool { return !unicode.IsLetter(r) })
+		return moneyTitle.MatchString(strings.ToLower(strings.Join(words, " ")))
 	})
 }
 

@@ -25,10 +25,24 @@ func TestASheetWithTwoColumnsThatCouldBeMeantIsRefused(t *testing.T) {
 	}
 }
 
+func TestATitleOfMoneyCountsHoweverItIsSpelled(t *testing.T) {
+	for _, title := range []string{
+		"NetAmount", "netAmount", "NETAMOUNT", "netamount", "PayoutAmount", "grossamount", "NetPay", "netpay", "NetSalary",
+		"nettotal", "USDValue", "To pay", "Payment", "Payment (QUILL)", "Due", "TakeHomePay",
+	} {
+		_, err := grants.ReadRows(strings.NewReader("Account,Amount,"+title+"\nbob,100,80"), resolve)
+		require.ErrorContains(t, err, "amount could be", title)
+	}
+}
+
 func TestOtherColumnsThatLeaveNoDoubtAreIgnored(t *testing.T) {
 	for _, text := range []string{
 		"Address,Holds,Amount\nbob,500000,25",
 		"Address,Amount,Value date\nbob,25,2027-01-05",
+		"Address,Amount,PaymentID,Pay period,Network,Hours\nbob,25,17,3,1,20",
+		"Address,Amount,Due\nbob,25,05.01.2027",
+		"Address,Amount,Street\nbob,25,\"Robert Smith\nHigh Street, 12\n\"",
+		"Note,Address,Amount\n\"rent,\nMarch\",bob,25",
 		"Address,Balance,Note\nbob,25,invoice-7",
 		"Name,Address,Amount\nbob," + bob.String() + ",25",
 		"Recipient,Address,Amount\nRobert Smith,bob,25",
