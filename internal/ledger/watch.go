@@ -88,14 +88,33 @@ func (w *Watch) Running() map[uint64]Handler {
 	return running
 }
 
-// Query runs the application's answer to a query, and returns its failure.
-func (w *Watch) Query(name string, answer func() error) error {
+// Query runs the application's answer to a query, and returns its failure. Each read shows as a new call, since
+// reads are metered: a query that still reads may be slow, but is not stuck.
+func (w *Watch) Query(name string, state app.Reader, answer func(app.Reader) error) error {
 	watched := w.take()
 	defer watched.release()
 	watched.begin(partQuery, &name)
-	err := answer()
+	err := answer(notedReads{state, func() { watched.begin(partQuery, &name) }})
 	watched.report(err)
 	return err
+}
+
+// notedReads calls note after each read of a state.
+type notedReads struct {
+	state app.Reader
+	note  func()
+}
+
+func (r notedReads) Get(key []byte) (value []byte, found bool) {
+	value, found = r.state.Get(key)
+	r.note()
+	return value, found
+}
+
+func (r notedReads) Seek(prefix, from []byte) (key, value []byte, found bool) {
+	key, value, found = r.state.Seek(prefix, from)
+	r.note()
+	return key, value, found
 }
 
 // watched is one goroutine's calls of an application's code, one after another. Each shows until the

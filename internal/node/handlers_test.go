@@ -132,6 +132,7 @@ func TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return calls.Load() >= 2 }, patience, poll)
 	require.Equal(t, http.StatusOK, ask("supply"))
+	require.Empty(t, codes, "the node's own read waited for a worker to give up")
 	for range cap(codes) {
 		require.Equal(t, http.StatusServiceUnavailable, <-codes)
 	}
@@ -139,6 +140,31 @@ func TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers(t *testing.T) {
 
 	close(release)
 	require.Eventually(t, func() bool { return ask("bids") == http.StatusOK && f.Service().Status().Problem == "" }, patience, poll)
+}
+
+func TestAQueryThatIsSlowButReadsOnIsNotCalledStuck(t *testing.T) {
+	asked, turns, read := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	f := startFaulty(t, nil, nil, app.NewQuery("bids", func(v *app.View, _ struct{}) (bool, error) {
+		defer close(read)
+		close(asked)
+		for range turns {
+			v.Balance(chain.Address{})
+			read <- struct{}{}
+		}
+		return true, nil
+	}))
+	defer close(turns)
+	request := httptest.NewRequest(http.MethodPost, harborv1.LedgerServiceQueryProcedure, strings.NewReader(`{"name": "bids"}`))
+	request.Header.Set("Content-Type", "application/json")
+	go server.New(f.Service(), server.Options{}).ServeHTTP(httptest.NewRecorder(), request)
+	<-asked
+	watch := handlerWatch{log: slog.New(slog.DiscardHandler)}
+	for range stuckLooks {
+		turns <- struct{}{}
+		<-read
+		watch.look(f.Service().Rules().Watch.Running())
+	}
+	require.NoError(t, watch.stuckQuery())
 }
 
 func TestAQueryThatDoesNotReturnIsNamedAndStopsNoBlock(t *testing.T) {

@@ -23,7 +23,7 @@ const (
 	maxTraceBytes = 8 << 10
 )
 
-// stuckAfter is when a query that has not returned shows where it is. The node names it at about the same time.
+// stuckAfter is when a query that has neither read nor returned shows where it is. The node names it at about the same time.
 const stuckAfter = 5 * time.Second
 
 // A call is what the node sends first.
@@ -71,16 +71,16 @@ func Enable(applications ...*app.Application) {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	n := node{gob.NewDecoder(os.NewFile(3, "calls")), gob.NewEncoder(os.NewFile(4, "steps"))}
+	n := &node{from: gob.NewDecoder(os.NewFile(3, "calls")), to: gob.NewEncoder(os.NewFile(4, "steps"))}
 	for {
 		var c call
 		n.receive(&c)
-		stuck := time.AfterFunc(stuckAfter, func() {
+		n.stuck = time.AfterFunc(stuckAfter, func() {
 			stacks := make([]byte, maxTraceBytes)
 			n.send(step{StuckAt: string(stacks[:runtime.Stack(stacks, true)])})
 		})
 		result := c.run(n)
-		stuck.Stop()
+		n.stuck.Stop()
 		n.send(step{Outcome: &result})
 	}
 }
@@ -122,32 +122,36 @@ func Stack(err error) string {
 type node struct {
 	from *gob.Decoder
 	to   *gob.Encoder
+	// stuck runs while the query does, and starts afresh after each read.
+	stuck *time.Timer
 }
 
-func (n node) send(s step) {
+func (n *node) send(s step) {
 	if n.to.Encode(s) != nil {
 		os.Exit(0)
 	}
 }
 
-func (n node) receive(message any) {
+func (n *node) receive(message any) {
 	if n.from.Decode(message) != nil {
 		os.Exit(0)
 	}
 }
 
-func (n node) read(r read) (found entry) {
+func (n *node) read(r read) (found entry) {
+	n.stuck.Stop()
+	defer n.stuck.Reset(stuckAfter)
 	n.send(step{Read: &r})
 	n.receive(&found)
 	return found
 }
 
-func (n node) Get(key []byte) ([]byte, bool) {
+func (n *node) Get(key []byte) ([]byte, bool) {
 	e := n.read(read{Key: key})
 	return e.Value, e.Found
 }
 
-func (n node) Seek(prefix, from []byte) (key, value []byte, found bool) {
+func (n *node) Seek(prefix, from []byte) (key, value []byte, found bool) {
 	e := n.read(read{true, prefix, from})
 	return e.Key, e.Value, e.Found
 }

@@ -30,9 +30,13 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 	if len(request.RequestJson) > api.MaxQueryBytes {
 		return nil, refuse(connect.CodeInvalidArgument, "request_json has %d bytes, over the limit of %d", len(request.RequestJson), api.MaxQueryBytes)
 	}
+	isConsumersOwn, slots := s.node.Genesis().Ledger != chain.ProviderID && !app.IsCommon(query), s.workers
+	if isConsumersOwn {
+		slots = s.applicationWorkers
+	}
 	response := new(harborv1.QueryResponse)
 	// Before the first block there is no header to prove anything under.
-	return response, s.withState(ctx, max(request.MinHeight, 1), s.workers, func(head *ledger.Head, version *state.Version) error {
+	return response, s.withState(ctx, max(request.MinHeight, 1), slots, func(head *ledger.Head, version *state.Version) error {
 		var reader app.Reader = version
 		if request.Prove {
 			recorder := version.Record()
@@ -43,7 +47,7 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		moment := head.Moment()
 		// Reading the rules and the terms puts them in the proof, where the client finds them.
 		moment.Rules = app.RulesOf(reader)
-		if moment.Ledger != chain.ProviderID && !app.IsCommon(query) {
+		if isConsumersOwn {
 			consumer.TermsOf(reader, moment.Rules)
 		}
 		if err := s.answer(query, request, reader, moment, response); err != nil {
@@ -65,13 +69,13 @@ func (s *service) answer(query app.AnyQuery, request *harborv1.QueryRequest, rea
 	var answer []byte
 	var failure error
 	text := []byte(request.RequestJson)
-	if !s.runaways.run(query.Name(), reader, func(lent app.Reader) {
-		failure = s.node.Rules().Watch.Query(query.Name(), func() (err error) {
-			answer, err = s.queries.Answer(s.node.Rules().Application, query, lent, moment, text)
+	if err := s.runaways.run(query.Name(), reader, func(lent app.Reader) {
+		failure = s.node.Rules().Watch.Query(query.Name(), lent, func(watched app.Reader) (err error) {
+			answer, err = s.queries.Answer(s.node.Rules().Application, query, watched, moment, text)
 			return err
 		})
-	}) {
-		return errRunaway(query.Name())
+	}); err != nil {
+		return err
 	}
 	switch {
 	case errors.Is(failure, queryprocess.ErrCrashed):

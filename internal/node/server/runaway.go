@@ -10,7 +10,8 @@ import (
 	"harbor/app"
 )
 
-// queryLimit is how long a query may hold a worker. One that uses all of app.QueryWork takes about 20 ms.
+// queryLimit is how long a query may hold a worker. One that uses all of app.QueryWork takes about 20 ms,
+// or 0.7 s in a child process.
 const queryLimit = 5 * time.Second
 
 // runaways are the calls of queries that outlasted queryLimit and still run, since nothing can end a
@@ -20,10 +21,10 @@ type runaways struct {
 	byName map[string]int
 }
 
-// run returns true once answer has returned. Otherwise it leaves answer running, and cut off from the state.
-func (r *runaways) run(name string, state app.Reader, answer func(app.Reader)) (returned bool) {
+// run returns nil once answer has returned. Otherwise it leaves answer running, and cut off from the state.
+func (r *runaways) run(name string, state app.Reader, answer func(app.Reader)) error {
 	if r.add(name, 0) > 0 {
-		return false
+		return refuse(connect.CodeUnavailable, "a call of query %q has not returned, and this node refuses the query until it does; tell the application's builder", name)
 	}
 	lent, done := &lentState{state: state}, make(chan any, 1)
 	defer lent.takeBack()
@@ -36,7 +37,7 @@ func (r *runaways) run(name string, state app.Reader, answer func(app.Reader)) (
 		if fault != nil {
 			panic(fault)
 		}
-		return true
+		return nil
 	case <-time.After(queryLimit):
 	}
 	r.add(name, 1)
@@ -44,7 +45,8 @@ func (r *runaways) run(name string, state app.Reader, answer func(app.Reader)) (
 		<-done
 		r.add(name, -1)
 	}()
-	return false
+	// A sound query ends at its next read, so nothing yet shows whose fault this is.
+	return refuse(connect.CodeUnavailable, "query %q took over %v, so either this node is too busy or the query is faulty; ask another node", name, queryLimit)
 }
 
 func (r *runaways) add(name string, calls int) (running int) {
@@ -55,10 +57,6 @@ func (r *runaways) add(name string, calls int) (running int) {
 	}
 	r.byName[name] += calls
 	return r.byName[name]
-}
-
-func errRunaway(name string) error {
-	return refuse(connect.CodeUnavailable, "a call of query %q has not returned, and this node refuses the query until it does; tell the application's builder", name)
 }
 
 // A lentState is state that its owner can take back from a reader that is still running. It hands out copies,

@@ -10,5 +10,5 @@ import (
 
 // net/http recovers a panic only on the call's own goroutine.
 func TestAQuerysPanicReachesItsCallAndNotTheProcess(t *testing.T) {
-	require.PanicsWithValue(t, "fault", func() { new(runaways).run("faulty", nil, func(app.Reader) { panic("fault") }) })
+	require.PanicsWithValue(t, "fault", func() { _ = new(runaways).run("faulty", nil, func(app.Reader) { panic("fault") }) })
 }

@@ -43,6 +43,8 @@ type service struct {
 	// Relays have workers of their own, so that no crowd of readers holds up a packet.
 	workers, relayWorkers workers
 	ahead                 readAhead
+	// applicationWorkers run a consumer's own queries, which may take seconds, so that no other read waits for one.
+	applicationWorkers workers
 	// loader lets one whole state be checked or written at a time.
 	loader workers
 	// entry hands batches to the node.
@@ -64,7 +66,7 @@ func newService(node Node, options Options) *service {
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
-		queries: queryprocess.NewPool(options.Log),
+		applicationWorkers: newWorkers(maxWorkers), queries: queryprocess.NewPool(options.Log),
 	}
 	s.description = sync.OnceValues(s.describe)
 	return s
