@@ -3,10 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"harbor/app"
 	"harbor/chain"
@@ -17,6 +17,7 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/ledger"
+	"harbor/internal/sleep"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
@@ -123,29 +124,34 @@ func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledge
 	return end
 }
 
-// doubtOwnNode says why a validator on this host may have signed a block after held without its node's knowing, or nothing.
-func doubtOwnNode(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config, own *supervisor.LastState, held *chain.Header) string {
-	id := ledger.Domain().Ledger
-	if config == nil {
-		return ""
-	} else if config.HasLostData(h, id) {
-		return "has lost its data"
-	}
+// isClosed reports whether a quorum has signed that no block follows held, by what the ledger's nodes give within
+// patience, and what a validator's own node has kept if config is set. Nothing else shows that a block is the last:
+// any node may be behind, and any validator may have signed a next block that it never saw certified, or has lost.
+func isClosed(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config, own *supervisor.LastState, held *chain.Header, patience time.Duration) bool {
 	set, last, err := signersAfter(ctx, ledger, h, own, held)
 	if err != nil {
-		return "cannot tell whether this validator signed a later block"
+		return false
 	}
-	if seat, seated := set.ByName(config.Name); seated && (own == nil || !config.RanAsSeat(h, id, last, set.Members()[seat].Key)) {
-		return "is not the one that held this validator's seat, as after a failover"
+	for end := time.Now().Add(patience); ; {
+		var kept []chain.Closing
+		if config != nil {
+			kept = config.KeptClosings(h, ledger.Domain().Ledger)
+		}
+		if ledger.ClosedUnverified(ctx, set, last, kept) {
+			return true
+		}
+		if !time.Now().Before(end) || !sleep.For(ctx, closingsRetry) {
+			return false
+		}
 	}
-	return ""
 }
+
+// closingsRetry is how often nodes exchange closings.
+const closingsRetry = time.Second
 
 // signersAfter asks the ledger's nodes only if the validator's own copy is of another block, since they may all be gone.
 func signersAfter(ctx context.Context, from *client.Ledger, h home.Home, own *supervisor.LastState, held *chain.Header) (*chain.Set, chain.Hash, error) {
 	switch {
-	case held == nil:
-		return nil, chain.Hash{}, errors.New("no header is at hand")
 	case own == nil || own.Header.Height != held.Height:
 		return from.SignersAfter(ctx, held)
 	case held.Height == 0:

@@ -88,7 +88,7 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		var reached uint64
 		if retired {
 			reached = leastEnd(ctx, ledger, &record, p.Home, config, last.header)
-			e.Final = e.Height >= reached && ledger.ClosedUnverified(ctx, last.header)
+			e.Final = e.Height >= reached && isClosed(ctx, ledger, p.Home, config, own, last.header, 0)
 		}
 		if err := writeExport(e.File, successor, exportNote{ledger.Domain(), e.Height}); err != nil {
 			return err
@@ -101,7 +101,7 @@ its holdings of other currencies and its transfers in flight. One node with the 
 			case e.Height < reached:
 				fmt.Fprintf(w, "%s reached block %d or more, so validators will refuse this state. Export it again on the host of a validator that has its last block.\n", e.Ledger, reached)
 			case !e.Final:
-				fmt.Fprintf(w, "Too few nodes of %s confirm that height. Validators that hold a later block will refuse this state, so compare heights with them.\n", e.Ledger)
+				fmt.Fprintf(w, "Too few validators of %s have signed that no block followed. Until more have, they can approve a successor only with --force, so compare heights with them.\n", e.Ledger)
 			}
 		})
 	}

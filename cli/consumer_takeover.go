@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/storage/disk"
@@ -69,8 +70,8 @@ func errUnaccounted(launch *provider.LedgerDetail) error {
 }
 
 // stateToCompare returns what a successor must start from, which the provider cannot check, since it never sees
-// who owns what. That is never older than a block that the ledger is known to have,
-// unless the operator both names a file and forces it.
+// who owns what. That is the state at which a quorum has closed the ledger, and never older than a block that it is
+// known to have, unless the operator both names a file and forces it.
 func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, s scrutiny) (*lastState, error) {
 	ledger, err := p.ledger(ctx, byID(retired.ID))
 	if err != nil {
@@ -98,13 +99,19 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 	if own != nil && (held == nil || own.Header.Height > held.Height) {
 		held = &own.Header
 	}
+	if held == nil {
+		if newest, err := ledger.Newest(ctx); err == nil {
+			held = &newest.Header
+		}
+	}
 	if known := leastEnd(ctx, ledger, retired, h, config, held); last.Height < known {
 		return nil, fmt.Errorf("the state to compare with is that of block %d, but %s reached block %d, so a successor would undo saved transactions; "+
 			"start a node that has that block, or give it up with --force and an export that you made yourself as --state", last.Height, retired.Name, known)
 	}
-	if doubt := doubtOwnNode(ctx, ledger, h, config, own, held); doubt != "" && (held == nil || !ledger.ClosedUnverified(ctx, held)) {
-		return nil, fmt.Errorf("the node of %s at %s %s, and too few validators have signed that block %d was the last, so a successor could undo saved transactions; "+
-			"start the nodes that kept their data, or give up any later block with --force and an export that you made yourself as --state", retired.Name, config.Name, doubt, last.Height)
+	// Validators close a ledger within seconds of its retirement, and a successor may be launched sooner.
+	if held == nil || held.Height != last.Height || !isClosed(ctx, ledger, h, config, own, held, client.DefaultPatience) {
+		return nil, fmt.Errorf("too few validators of %s have signed that block %d was its last, so a successor could undo saved transactions; "+
+			"have all of them start their nodes of it, or give up any later block with --force and an export that you made yourself as --state", retired.Name, last.Height)
 	}
 	return last, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/light"
 )
 
@@ -27,11 +28,10 @@ func (l *Ledger) isClosedAt(ctx context.Context, header *Header) bool {
 	return light.CoversAmong(checkpoint.Set, set, presentSeat) || l.client.VerifyLiable(ctx, header.Header.NextProviderHeight, set) == nil
 }
 
-// ClosedUnverified reports whether a quorum of a retired ledger's last validators has signed that no block follows a
-// header, or the genesis if its height is 0. That is only their word, since they may have been paid.
-func (l *Ledger) ClosedUnverified(ctx context.Context, header *chain.Header) bool {
-	set, last, err := l.SignersAfter(ctx, header)
-	return err == nil && isClosedByQuorum(set, l.closers(ctx, last))
+// ClosedUnverified reports whether a quorum of set has signed that no block follows last, both as from SignersAfter.
+// The closings that the caller has kept count with the nodes'. They are only the signers' word, who may have been paid.
+func (l *Ledger) ClosedUnverified(ctx context.Context, set *chain.Set, last chain.Hash, kept []chain.Closing) bool {
+	return isClosedByQuorum(set, l.closers(ctx, last, kept...))
 }
 
 // SignersAfter returns the set that would sign a header's next block, and the hash that would be its parent.
@@ -40,19 +40,21 @@ func (l *Ledger) SignersAfter(ctx context.Context, header *chain.Header) (*chain
 		set, err := l.NextSigners(ctx, &Header{CertifiedHeader: chain.CertifiedHeader{Header: *header}})
 		return set, header.Hash(), err
 	}
-	// No block proves the genesis of a ledger that has made none.
-	genesis, err := ask(ctx, l, 0, askGenesis)
+	genesis, err := Query(ctx, l.client.anyProvider, provider.GenesisQuery, provider.LedgerRequest{ID: l.domain.Ledger})
 	if err != nil {
 		return nil, chain.Hash{}, err
 	}
-	set, err := chain.NewSet(genesis.Validators)
-	return set, genesis.Hash(), err
+	set, err := chain.NewSet(genesis.Value.Validators)
+	return set, genesis.Value.Hash(), err
 }
 
 // closers returns a test of whether a key has closed the ledger at a block, by what any node has gathered.
-func (l *Ledger) closers(ctx context.Context, last chain.Hash) func(chain.PublicKey) bool {
+func (l *Ledger) closers(ctx context.Context, last chain.Hash, kept ...chain.Closing) func(chain.PublicKey) bool {
 	answers, _ := l.Survey(ctx)
 	offered := map[string][]chain.Signature{}
+	for _, closing := range kept {
+		offered[closing.Key.String()] = []chain.Signature{closing.Signature}
+	}
 	for _, status := range answers {
 		// Each node gets one try for each key, which bounds what a liar costs.
 		tried := map[string]bool{}

@@ -3,14 +3,18 @@ package usertest
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/node"
 )
 
 // lastPayment retires quill, and returns the id of a payment that no block holds and none has outlived.
@@ -32,6 +36,15 @@ func (sh shell) awaitFinal(id string) {
 	})
 }
 
+// awaitClosings returns once each validator has a quorum's closings of quill on its disk.
+func (sh shell) awaitClosings(validators ...string) {
+	for _, validator := range validators {
+		sh.await(validator+" has kept a quorum's closings", func() bool {
+			return len(node.KeptClosings(devnet.ValidatorHome(sh.home, validator).Path(supervisor.DefaultData, "1-quill"))) >= 3
+		})
+	}
+}
+
 // seeingOnly returns a user who reaches no node of quill but one validator's.
 func (sh shell) seeingOnly(validator string) shell {
 	user := shell{sh.T, home.Home(sh.TempDir())}
@@ -50,11 +63,7 @@ func TestOneNodeProvesThatARetiredLedgerIsClosedAlsoAloneAfterARestart(t *testin
 	id, user := sh.lastPayment(), sh.seeingOnly("v0")
 	user.awaitFinal(id)
 
-	// Each key and signature takes 96 bytes.
-	sh.await("v0 has kept a quorum's closings", func() bool {
-		kept, err := os.Stat(devnet.ValidatorHome(sh.home, "v0").Path(supervisor.DefaultData, "1-quill", "closings"))
-		return err == nil && kept.Size() > 3*96
-	})
+	sh.awaitClosings("v0")
 	sh.control(supervisor.Control.Hold, "quill")
 	require.NoError(t, devnet.Control(sh.home, "v0").Release(t.Context(), "quill"))
 	user.awaitFinal(id)
@@ -76,7 +85,7 @@ func TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys(t *te
 	require.False(t, sh.report("v0").WrongKey)
 }
 
-func TestAValidatorThatHasFailedOverApprovesNoSuccessorOnAnotherNodesWord(t *testing.T) {
+func TestNoValidatorApprovesASuccessorOfALedgerThatIsNotClosed(t *testing.T) {
 	t.Parallel()
 	var ports devnet.Reservation
 	t.Cleanup(ports.Release)
@@ -102,7 +111,23 @@ func TestAValidatorThatHasFailedOverApprovesNoSuccessorOnAnotherNodesWord(t *tes
 	require.Less(t, launcher.json("consumer export quill --out", stale)["height"], paid)
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
 	const approve = "consumer approve heir --takes-over quill --from v0"
-	standby.refuse("as after a failover", approve)
-	standby.refuse("could undo saved transactions", approve+" --state", stale)
+	launcher.run("keys import v0", sh.home.Path("keys", "v0.key"))
+	attempts := map[string]*exec.Cmd{
+		"failed over":               standby.command(approve),
+		"failed over, with a file":  standby.command(approve+" --state", stale),
+		"on another host":           launcher.command(approve),
+		"another host, with a file": launcher.command(approve+" --state", stale),
+		"behind, for all it knows":  shell{t, devnet.ValidatorHome(sh.home, "v3")}.command("consumer approve heir --takes-over quill --from v3"),
+	}
+	// Each waits for closings before it refuses.
+	var waiting sync.WaitGroup
+	for approver, attempt := range attempts {
+		waiting.Go(func() {
+			output, err := attempt.CombinedOutput()
+			assert.Error(t, err, approver)
+			assert.Contains(t, string(output), "could undo saved transactions", approver)
+		})
+	}
+	waiting.Wait()
 	standby.run(approve+" --force --state", stale)
 }

@@ -42,6 +42,6 @@ func TestNodesThatHaveLostTheirDataConfirmNoExportAndApproveNoSuccessor(t *testi
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
 	// The devnet's own home has seen the payment's block, so it would refuse for that reason.
 	wiped := shell{t, devnet.ValidatorHome(sh.home, "v0")}
-	wiped.refuse("has lost its data", "consumer approve heir --takes-over quill --from v0")
+	wiped.refuse("could undo saved transactions", "consumer approve heir --takes-over quill --from v0")
 	wiped.run("consumer approve heir --takes-over quill --from v0 --force --state", stale)
 }

@@ -40,6 +40,7 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 	owed := sh.balance("bob", "quill")
 	sh.retire("quill")
 	sh.awaitLastStates("v0", "v1", "v2", "v3")
+	sh.awaitClosings("v0", "v1", "v2", "v3")
 	sh.control(supervisor.Control.Hold, "quill")
 
 	const launch, approve = "consumer launch heir --app payments --from alice --wait 0 ", "consumer approve --takes-over quill "
@@ -48,7 +49,7 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 	sh.refuse("would undo saved transactions", approve+"2 --from v0 --state", stale)
 
 	operator := shell{t, devnet.ValidatorHome(sh.home, "v0")}
-	require.Equal(t, false, operator.json("consumer export quill --out", last)["final"], "no node of the ledger is up to confirm it")
+	require.Equal(t, true, operator.json("consumer export quill --out", last)["final"], "the closings outlast the nodes")
 	sh.run(launch+"--deposit 1 --state", last)
 	sh.vote(approve + "3")
 	sh.awaitRunning("heir")

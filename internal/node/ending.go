@@ -26,11 +26,8 @@ func readEnding(dir string) engine.Ending {
 	return kept
 }
 
-// HasClosed reports whether the node of a folder has itself closed its ledger at a block.
-func HasClosed(dir string, last chain.Hash) bool {
-	kept := readEnding(dir)
-	return kept.Own && kept.Last == last
-}
+// KeptClosings returns those that the node of a folder has gathered.
+func KeptClosings(dir string) []chain.Closing { return readEnding(dir).Closings }
 
 // recallEnding returns the duty that closes a retired ledger, gathers the others' closings, and keeps them on the disk.
 func (n *Node) recallEnding() (duty func()) {

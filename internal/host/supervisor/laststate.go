@@ -15,6 +15,7 @@ import (
 	"harbor/client"
 	"harbor/codec"
 	"harbor/internal/host/home"
+	"harbor/internal/node"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/light"
@@ -52,6 +53,15 @@ func ReadLastState(h home.Home, domain chain.Domain) (LastState, error) {
 		}
 		return kept, err
 	})
+}
+
+// KeptClosings returns those that the validator's node of a retired ledger has gathered, whether or not it runs.
+func (c *Config) KeptClosings(h home.Home, id chain.LedgerID) []chain.Closing {
+	genesis, err := h.Genesis(id)
+	if err != nil {
+		return nil
+	}
+	return node.KeptClosings(c.Node(h, genesis).Dir)
 }
 
 var errNotReady = errors.New("the node is not ready")

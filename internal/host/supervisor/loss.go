@@ -2,8 +2,6 @@ package supervisor
 
 import (
 	"errors"
-	"math"
-	"slices"
 
 	"harbor/chain"
 	"harbor/internal/host/home"
@@ -24,22 +22,4 @@ func markEarlierRuns(h home.Home, config *Config) error {
 		}
 	}
 	return err
-}
-
-// HasLostData reports whether the validator's node of a ledger has lost its data, and has not got over that.
-func (c *Config) HasLostData(h home.Home, id chain.LedgerID) bool {
-	genesis, err := h.Genesis(id)
-	return err == nil && node.LostDataSince(c.Node(h, genesis).Dir, markerPath(h, id), math.MaxUint64)
-}
-
-// RanAsSeat reports whether the validator's node of a ledger is the one that would have signed after a block, with a
-// seat's key. A host that has taken over from another never had that key, and knows nothing of what it signed.
-func (c *Config) RanAsSeat(h home.Home, id chain.LedgerID, last chain.Hash, key chain.PublicKey) bool {
-	numbers, _ := signingKeyNumbers(h) // A key that cannot be read shows nothing.
-	holdsKey := slices.ContainsFunc(numbers, func(number int) bool {
-		held, err := home.ReadKey(signingKeyPath(h, number))
-		return err == nil && held.Public() == key
-	})
-	genesis, err := h.Genesis(id)
-	return err == nil && (holdsKey || node.HasClosed(c.Node(h, genesis).Dir, last))
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
+	"harbor/internal/node"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/light"
 )
@@ -34,7 +36,7 @@ func TestAFolderThatWasLostBeforeTheUpgradeCountsAsLost(t *testing.T) {
 		// The home has no signing key, which is missed only after the markers are written.
 		_, _ = Site{Home: h, Log: slog.New(slog.DiscardHandler)}.Validator(provider, config)
 		for _, genesis := range all {
-			if config.HasLostData(h, genesis.Ledger) {
+			if node.LostDataSince(config.Node(h, genesis).Dir, markerPath(h, genesis.Ledger), math.MaxUint64) {
 				lost = append(lost, genesis.Name)
 			}
 		}
