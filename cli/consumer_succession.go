@@ -2,16 +2,17 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/transfer"
 )
 
-// mayTakeOver reports whether a launch from an exported state is to take over its ledger's line. Otherwise
-// it is a copy, with a currency of its own. It refuses a copy that would silently leave something behind.
+// mayTakeOver reports whether a launch from an exported state is to take over its ledger's line, as it does
+// once that is retired. Otherwise it is a copy, with a currency of its own, which no validator compares with anything.
+// It refuses a copy that would silently leave something behind.
 func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool, error) {
 	p := f.p
 	if p.isOnFirstRules(ctx, chain.ProviderName) {
@@ -25,6 +26,8 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	case line.State != provider.StateRetired && hasDealt:
 		return false, fmt.Errorf("%s is %s and has dealt with other ledgers, which only a successor can take over; wait until it is retired and export it again, or pass --copy to leave all that behind",
 			line.Name, line.State)
+	case line.State == provider.StateRetiring:
+		return false, fmt.Errorf("%s is retiring, and may still save transactions; wait until it is retired and export it again, or pass --copy to leave them behind", line.Name)
 	case line.State != provider.StateRetired:
 		return false, nil
 	}
@@ -43,6 +46,9 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	if err != nil {
 		return false, err
 	}
+	if file.network != (chain.Hash{}) && file.network != ledger.Domain().Network {
+		return false, errors.New("the exported ledger is of another network; pass --copy")
+	}
 	isStale := false
 	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, nil); {
 	case err != nil:
@@ -53,17 +59,8 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	default:
 		isStale = true
 	}
-	// A copy could not be that large.
-	info, err := os.Stat(f.predecessor)
-	takesOver := hasDealt || err == nil && isOversized(uint64(info.Size()))
-	switch isStale = isStale || file.Height < retired.ReportedHeight; {
-	case isStale && !takesOver:
-		// No validator will compare a launch that takes over nothing.
-		return false, fmt.Errorf("%s went on after this file was exported; export the ledger again, or pass --copy to leave that behind", line.Name)
-	case isStale:
+	if isStale || file.Height < retired.ReportedHeight {
 		p.Progress("%s went on after this file was exported, so validators will refuse it. Export the ledger again, and launch with a higher --deposit.", line.Name)
-	case !takesOver:
-		return false, nil
 	}
 	if f.succession = claim; retired.ProviderRules >= chain.FairRules {
 		f.handoverHeight = file.Height

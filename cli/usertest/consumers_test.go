@@ -157,7 +157,9 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	require.Subset(t, sh.json("consumer export tessel --out", path), object{"final": true, "first_state": early["first_state"]})
 
 	sh.refuse("consumer export", "consumer launch tessel --app items --from alice --state", sh.file("alice,1"))
-	sh.run("consumer launch tessel --app items --from alice --state", path)
+	sh.run("consumer launch tessel --app items --from alice --wait 0 --state", path)
+	sh.vote("consumer approve 3 --takes-over 2")
+	sh.await("the successor runs", func() bool { return sh.status("tessel")["id"] == 3.0 && sh.status("tessel")["state"] == "running" })
 	require.EqualValues(t, 1_000_000_025, sh.balance("bob", "tessel"))
 	sh.run("item give --ledger tessel --from bob --item 7 --to carol")
 	require.Len(t, sh.json("consumer list").list("consumers"), 3)
@@ -172,21 +174,24 @@ func TestALedgerThatWasRetiredWhileHaltedIsNamedAsTheCause(t *testing.T) {
 	sh.control(supervisor.Control.PauseRelay, "quill")
 	sh.await("it halts", func() bool { return sh.status("quill")["state"] == "halted" })
 	lost := sh.run(pay + " --sign-only --expires-in 1s")
-	sh.vote("consumer retire quill")
-	sh.await("it is retired", func() bool { return sh.status("quill")["state"] == "retired" })
-
-	const show = "tx show --ledger quill --wait 30s"
-	id := sh.parse(lost)["id"].(string)
-	sh.await("its validators have closed it", func() bool { return sh.json(show, id)["status"] == "expired" })
-	sh.refuse("expired without being saved", "tx send", sh.file(lost))
-
-	// Half of them cannot prove that no block follows.
+	// Half of them cannot prove that no block follows. The others must go first, or they would leave their closings.
 	for _, validator := range []string{"v0", "v1"} {
 		require.NoError(t, devnet.Control(sh.home, validator).Hold(t.Context(), "quill"))
 	}
+	sh.retire("quill")
+
+	const show = "tx show --ledger quill --wait 30s"
+	id := sh.parse(lost)["id"].(string)
 	require.Subset(t, sh.json(show, id), object{"status": "unknown", "absent_through": sh.status("quill")["height"]})
 	require.Contains(t, sh.run(show, id), "no block will decide it")
 	require.Equal(t, "succeeded", sh.json(show, saved["id"].(string))["status"])
 	sh.refuse("quill was retired", "tx send", sh.file(lost))
 	sh.refuse("(halted): quill was retired", pay)
+
+	sh.control(supervisor.Control.Release, "quill")
+	sh.await("its validators have closed it", func() bool {
+		shown, _, _ := sh.try("--json "+show, id)
+		return shown != "" && sh.parse(shown)["status"] == "expired"
+	})
+	sh.refuse("expired without being saved", "tx send", sh.file(lost))
 }

@@ -75,7 +75,7 @@ func TestASuccessorOfAnySizeKeepsItsApplicationsVersion(t *testing.T) {
 	sh.run("devnet up --detach")
 
 	sh.run("consumer export first --out", path+"1")
-	sh.run("consumer launch copy --app tally --from alice --state", path+"1")
+	sh.run("consumer launch copy --app tally --from alice --copy --state", path+"1")
 	require.Subset(t, sh.json("consumer show copy")["terms"], object{"version": 1.0}, "no vote has raised it")
 
 	sh.run("consumer export second --out", path+"2")

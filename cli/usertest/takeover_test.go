@@ -172,13 +172,16 @@ func TestTwoCurrenciesOfOneNameAreToldApart(t *testing.T) {
 	sh.run("pay --ledger free --from alice --to bob --amount 1")
 	sh.vote("consumer retire mint")
 	sh.retire("free")
-	sh.refuse("export the ledger again", "consumer launch free --app payments --from alice --state", stale)
 	earn(2)
 	rewards := sh.json("stake rewards v0").list("rewards")
 	require.Equal(t, []any{"1", "mint"}, []any{rewards[0]["asset"], rewards[1]["asset"]})
 	require.Regexp(t, `of asset 1, .* of mint`, sh.run("stake claim --from v0"))
 	require.Error(t, follower.Wait())
 	require.Contains(t, failure.String(), "its name has passed to ledger 3")
+
+	// It never dealt with another ledger, and is taken over all the same.
+	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
+	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over free --from v0")
 }
 
 func TestOneNodeIsEnoughToExportADeadLedger(t *testing.T) {
