@@ -17,3 +17,5 @@ So `final` still rests on their word. A ledger that made no block is closed at i
 
 **Cost.** `final` is false until the nodes have heard of the retirement, while a third of the power is locked on a next block, and with nodes of 0.2.0.
 The validator that was only behind still approves, since it knows of nothing later.
+
+[One rule for every approver](bug-locked-validators-approve-stale.md) has since replaced the check for a wiped host.

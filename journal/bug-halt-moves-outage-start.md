@@ -1,0 +1,21 @@
+# A consumer's halt moved the start of an outage, so the wrong holders were slashed
+
+**Found by.** An independent tester (a model), in the area `core`.
+
+**How it showed.** A consumer halted while a window of downtime was open. In one run a holder left halfway through an outage, the ledger then halted for 110 s, and she paid nothing.
+In the other, v3 restarted just before the halt. A holder left during the halt, while v3 was up, and v3 died before the ledger resumed. She lost 10,000 of 100,000.
+
+**Cause.** The provider took a tenth of the *provider* heights between a report's two ends. A halt adds provider heights, and no block of the window.
+
+**Fix.** None of its own. [The exact onset](bug-early-leaver-skips-downtime-slash.md), which was written meanwhile, counts the consumer's blocks and replaced that estimate. The script was run again on it:
+
+| Run | The holder |
+| --- | --- |
+| She leaves halfway through the outage, and the ledger then halts | Pays, like one who stayed |
+| v3 restarts before the halt, signs five blocks after it, and then dies | Pays nothing |
+| v3 restarts before the halt, and dies before the ledger resumes | Pays |
+
+**Why the last stays.** The promise is now the stake at the outage's first block, unless the validator signs again in the window's first tenth. v3 signed no block after its restart, and she held her stake at the first that it missed.
+That it was up for a while in the halt is in no block. The ledger's record is the very one of a validator that died at the restart, so a rule that spared her would spare all who leave a dead validator during a halt.
+
+**Test.** `TestAHolderWhoLeavesEarlyInAnOutagePaysForIt` holds the onset. None was added for a halt, which the rule no longer sees.
