@@ -12,8 +12,8 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/home"
-	"harbor/internal/node"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node"
 	"harbor/light"
 )
 
