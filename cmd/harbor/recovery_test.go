@@ -96,6 +96,20 @@ func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
 	s.run("harbor validator restart --ledger provider")
 	repoint(t, link, older)
 	s.refused("harbor validator release", "lacks version")
+
+	// So is one that has taken the place of a program that was found fit, or of a deleted release behind the link.
+	newer := filepath.Join(s.dir, "newer")
+	for _, goBack := range []func() error{
+		func() error { return os.WriteFile(newer, []byte(script), 0o700) },
+		func() error { repoint(t, link, older); return os.Remove(newer) },
+	} {
+		s.run("harbor validator hold --ledger quill")
+		require.NoError(t, os.WriteFile(newer, []byte(strings.Replace(script, `"rules":3`, `"rules":99`, 1)), 0o700))
+		repoint(t, link, newer)
+		s.run("harbor validator restart --ledger provider")
+		require.NoError(t, goBack())
+		s.refused("harbor validator release", "lacks version")
+	}
 	require.NoFileExists(t, started)
 }
 

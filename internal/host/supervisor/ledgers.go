@@ -135,8 +135,8 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 // prepareStart refuses a start that would do harm, and writes what the node must find.
 func (s *supervisor) prepareStart(from program, config *Config, genesis *chain.Genesis) (err error) {
 	dir := config.Node(s.Home, genesis).Dir
-	if reached := node.RulesReached(dir); reached > from.Rules {
-		// It may have been installed since the programs were pinned.
+	if reached := node.RulesReached(dir); reached > chain.FirstRules {
+		// Only the path is pinned. Another program may have been installed there since.
 		if from.Build, err = askBuild(context.Background(), s.Home, from.path); err != nil {
 			return err
 		}
