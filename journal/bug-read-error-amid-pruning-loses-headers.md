@@ -13,7 +13,7 @@ or once peers have sent its headers and the horizon has passed them. A file of h
 Passing the error on would not do. A failed read and a wrong checksum both come out as an absent block, and one bad sector would stop the node at every start.
 
 **The other deletions.** Journals and open segments stop the start at a failed read, snapshots that cannot be read are kept, and the index of accounts is made again from blocks.
-Two rewrites can still drop what a passing error hid: the mending of a sealed segment, and of a thin one. Both run only as a peer supplies that very segment's contents.
+The mending of a segment could also drop what a passing error hid, which [was fixed later](bug-mending-drops-what-a-read-error-hid.md).
 
 **Tests.** `TestReadsThatFailAmidPruningLoseNothing` fails each read of a sweep in turn. It, `TestASegmentWithABadSectorStaysOnlyUntilItsHeadersAreFetched` and `TestKeptHeadersOutlastAReadThatFails` failed without the fix.
 

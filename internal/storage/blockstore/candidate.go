@@ -92,7 +92,7 @@ func (s *Store) writeNext(height uint64, flush func(disk.File) error, add func(*
 		return false, err
 	}
 	s.mutex.Lock()
-	seg, err := s.segmentFor(height)
+	seg, err := s.segmentToWrite(height)
 	b := batch{bytes: s.buffer[:0]}
 	if err == nil {
 		if b.offset = seg.index.End; seg.sealed {

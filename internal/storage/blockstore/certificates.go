@@ -53,8 +53,8 @@ func (s *Store) certifiedEntryOf(height uint64) (*segment, *entry, error) {
 	return seg, e, err
 }
 
-// thinOut returns the file of a segment's thin form. It leaves out what is damaged, unless that has been fetched.
-func (s *Store) thinOut(seg *segment, fetched ...*Record) ([]byte, error) {
+// thinOut returns the file of a segment's thin form, and whether that is whole. It leaves out what is damaged, unless that has been fetched.
+func (s *Store) thinOut(seg *segment, fetched ...*Record) (file []byte, whole bool, _ error) {
 	var b batch
 	var base baseSet
 	x := &index{Blocks: make([]entry, s.segmentBlocks)}
@@ -63,7 +63,7 @@ func (s *Store) thinOut(seg *segment, fetched ...*Record) ([]byte, error) {
 		if errors.Is(err, ErrAbsent) {
 			continue
 		} else if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		number := x.setNumber(set.Hash())
 		if stored := &x.Sets[number]; !stored.Frame.exists() {
@@ -77,7 +77,7 @@ func (s *Store) thinOut(seg *segment, fetched ...*Record) ([]byte, error) {
 	}
 	x.End = b.end()
 	b.addIndex(x)
-	return b.bytes, nil
+	return b.bytes, x.isComplete(), nil
 }
 
 func (s *Store) certifiedAt(height uint64, fetched []*Record) (*chain.CertifiedHeader, *chain.Set, error) {

@@ -173,7 +173,7 @@ func (s *Store) removePruned(seg *segment, horizon uint64) error {
 		return err
 	}
 	// The thin form has the headers too, so it will do until there is room for their own file.
-	thinned, err := s.thinOut(seg)
+	thinned, _, err := s.thinOut(seg)
 	if s.putsOff(seg, horizon) {
 		return nil
 	}
@@ -189,12 +189,16 @@ func (s *Store) removePruned(seg *segment, horizon uint64) error {
 	return nil
 }
 
-func (s *Store) keepThin(seg *segment, fetched ...*Record) error {
-	thinned, err := s.thinOut(seg, fetched...)
-	thin := seg.thinForm()
-	if err == nil {
-		err = s.writeWhole(unfinishedSweep, thin.name(), thinned)
+func (s *Store) keepThin(seg *segment) error {
+	thinned, _, err := s.thinOut(seg)
+	if err != nil {
+		return err
 	}
+	return s.saveThin(seg.thinForm(), thinned)
+}
+
+func (s *Store) saveThin(thin *segment, thinned []byte) error {
+	err := s.writeWhole(unfinishedSweep, thin.name(), thinned)
 	if err == nil {
 		s.listThin(thin)
 	}

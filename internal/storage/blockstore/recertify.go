@@ -72,5 +72,23 @@ func (s *Store) KeepCertificates(records []*Record) (kept bool, err error) {
 		return false, err
 	}
 	defer s.thinning.Unlock()
-	return true, s.stopOn(s.keepThin(s.newSegment(records[0].Header.Height), records...))
+	thin := s.thinAfresh(records[0].Header.Height)
+	thinned, whole, err := s.thinOut(thin, records...)
+	// The old file may be the only copy of what a failed read has left out. The next pass asks for that too.
+	if err == nil && (whole || !thin.misread.Load()) {
+		err = s.saveThin(thin.thinForm(), thinned)
+	}
+	return true, s.stopOn(err)
+}
+
+// thinAfresh returns the thin segment of a height, listed or not, with earlier failures to read it forgotten.
+func (s *Store) thinAfresh(height uint64) *segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	place, listed := searchIn(s.thin, height)
+	if !listed {
+		return s.newSegment(height).thinForm()
+	}
+	s.rereadDamaged(s.thin[place])
+	return s.thin[place]
 }

@@ -191,3 +191,64 @@ func TestKeptHeadersOutlastAReadThatFails(t *testing.T) {
 	_, isMissing = store.MissingAncestor()
 	require.False(t, isMissing)
 }
+
+// The peer has pruned all but the segment's last block, so this disk has the only copy of the others.
+func TestMendingASegmentKeepsTheBlocksThatAPassingErrorHid(t *testing.T) {
+	l := small(3*tinySegment + 1).ledger(t)
+	for _, passesFirst := range []bool{true, false} {
+		folder := l.stored(t)
+		name := firstSealed(t, folder)
+		failing := &worn{folder, name, int64(len(readFile(t, folder, name))) / 4}
+		store := open(t, failing)
+		require.NotContains(t, l.held(t, store), uint64(tinySegment-1))
+		if passesFirst {
+			failing.from = math.MaxInt64
+		}
+		require.NoError(t, store.Fill(l[tinySegment]))
+		require.True(t, l.holds(t, store, tinySegment))
+		if !passesFirst {
+			store = open(t, folder)
+		}
+		require.Equal(t, heights(1, l.last()), l.held(t, store))
+	}
+}
+
+func TestWritingOnKeepsWhatAPassingErrorHidInTheNewestSegment(t *testing.T) {
+	l := small(tinySegment).ledger(t)
+	folder := l.stored(t)
+	name := firstSealed(t, folder)
+	store := open(t, &worn{folder, name, int64(len(readFile(t, folder, name))) / 2})
+	require.Less(t, store.Last(), l.last())
+	require.NoError(t, store.Tidy())
+	require.Equal(t, heights(1, l.last()), l.held(t, open(t, folder.Clone())))
+	l.repair(t, store)
+	require.Equal(t, heights(1, l.last()), l.held(t, open(t, folder)))
+}
+
+func TestMendingAThinSegmentKeepsTheCertificatesThatAPassingErrorHid(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	whole := l.stored(t)
+	require.NoError(t, prune(open(t, whole), l.last(), 0))
+	for first, reads := 0, 1; first < reads; first++ {
+		reads = 0
+		folder := &fitful{whole.Clone(), "certificates-", func() bool { return false }}
+		store := open(t, folder)
+		folder.fails = func() bool { reads++; return reads == first+1 }
+		// The node may stop.
+		_, _ = store.KeepCertificates(l[1:2])
+		require.Equal(t, heights(1, l.last()), l.certified(t, open(t, folder.Disk)), "after %d reads", first)
+	}
+}
+
+func TestAThinSegmentWithABadSectorIsMended(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	folder := l.stored(t)
+	require.NoError(t, prune(open(t, folder), l.last(), 0))
+	all := names(t, folder)
+	name := all[slices.IndexFunc(all, func(name string) bool { return strings.HasPrefix(name, "certificates-") })]
+	failing := &worn{folder, name, int64(len(readFile(t, folder, name))) / 2}
+	store := open(t, failing)
+	require.NotEmpty(t, l.recertify(t, store))
+	failing.from = math.MaxInt64
+	require.Equal(t, heights(1, l.last()), l.certified(t, store))
+}

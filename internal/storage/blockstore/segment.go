@@ -34,6 +34,8 @@ type segment struct {
 	staged staged
 	// misread says that the disk has failed a read, so the file may hold more than the index shows. It needs no mutex.
 	misread atomic.Bool
+	// partlyScanned says that the index comes from a scan of the sealed file, after such a failure.
+	partlyScanned bool
 	// putOff says that the present run of sweeps has had to leave it.
 	putOff bool
 }
@@ -186,6 +188,7 @@ func (seg *segment) load(file disk.File) error {
 		return err
 	}
 	blocks := seg.last - seg.first + 1
+	seg.partlyScanned = false
 	if seg.sealed {
 		if seg.index, err = readIndex(badSectorsAsDamage{file}, uint64(size), blocks); !errors.Is(err, errDamaged) {
 			return err
@@ -196,6 +199,7 @@ func (seg *segment) load(file disk.File) error {
 		file = badSectorsAsDamage{file}
 	}
 	seg.index, seg.staged, err = scan(file, uint64(size), seg.first, blocks)
+	seg.partlyScanned = seg.sealed && seg.misread.Load()
 	return err
 }
 

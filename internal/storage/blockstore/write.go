@@ -166,7 +166,7 @@ func (s *Store) plan(record *Record) (plan, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height := record.Header.Height
-	seg, err := s.segmentFor(height)
+	seg, err := s.segmentToWrite(height)
 	if err != nil {
 		return plan{}, err
 	}
