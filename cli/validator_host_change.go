@@ -155,6 +155,9 @@ the operator's key. A lower rate applies at once, and a higher one is reached by
 			return errors.New("with --sign-only nothing moves; edit validator.toml, and leave out --address and --api")
 		}
 		if err := c.sender.send(ctx, chain.ProviderName, "Published the addresses of "+record.Name, update); err != nil || !moving {
+			if moving && !c.isRunning(ctx) {
+				err = fmt.Errorf("%w. %s is not running; if the provider needs its vote, start it first, and then run this again", err, record.Name)
+			}
 			return err
 		}
 		// The nodes move only now, so that peers never dial an address that has yet to be published.
@@ -218,9 +221,14 @@ func (c *validatorChange) move(address, api string) (err error) {
 	return c.host.Check()
 }
 
+func (c *validatorChange) isRunning(ctx context.Context) bool {
+	_, err := c.host.control().Nodes(ctx)
+	return !errors.Is(err, supervisor.ErrNotRunning)
+}
+
 // roll restarts the nodes if they run. If they do not, they will read the files when they start.
 func (c *validatorChange) roll(ctx context.Context, restart func(supervisor.Control, context.Context) error) error {
-	if _, err := c.host.control().Nodes(ctx); errors.Is(err, supervisor.ErrNotRunning) {
+	if !c.isRunning(ctx) {
 		return nil
 	}
 	c.Progress("Restarting the nodes of %s one at a time", c.host.Name)
