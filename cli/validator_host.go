@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
@@ -63,7 +64,7 @@ func (p *program) validatorHostCommands() []*cobra.Command {
 			if err != nil {
 				return err
 			}
-			record, err := h.record(defaultStake)
+			record, err := h.printedRecord()
 			if err != nil {
 				return err
 			}
@@ -105,6 +106,25 @@ func (h *host) record(stake uint64) (*provider.Founder, error) {
 		record.SigningKey = provider.ProveKey(keys[0], profile.Network, h.Name, h.Operator)
 	}
 	return &record, nil
+}
+
+// A printedRecord also names the host's other signing key, so that its operator can tell a rotation from a failover.
+type printedRecord struct {
+	provider.Founder
+	PreviousKey chain.PublicKey `json:"previous_key,omitzero"`
+}
+
+func (h *host) printedRecord() (*printedRecord, error) {
+	record, err := h.record(defaultStake)
+	if err != nil {
+		return nil, err
+	}
+	printed := &printedRecord{Founder: *record}
+	keys, err := supervisor.SigningKeys(h.Home)
+	if len(keys) > 1 {
+		printed.PreviousKey = keys[1].Public()
+	}
+	return printed, err
 }
 
 func readRecord(path string) (*provider.Founder, error) {

@@ -14,6 +14,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 )
 
@@ -44,15 +45,24 @@ The validator still answers for what the old key signed.`,
 				return err
 			}
 		}
+		if prepare {
+			printed, err := c.host.printedRecord()
+			if err != nil {
+				return err
+			}
+			return p.Printf(printed, "The nodes hold the new key %v. Take `harbor validator record` to the operator, for `harbor validator rotate-key --record`.", printed.Key)
+		}
 		record, err := c.subject()
 		if err != nil {
 			return err
 		}
-		if prepare {
-			return p.Printf(record, "The nodes hold the new key %v. Take `harbor validator record` to the operator, for `harbor validator rotate-key --record`.", record.Key)
-		}
 		if err := cmp.Or(c.checkProof(record), c.findOperator(record.Operator)); err != nil {
 			return err
+		}
+		if c.record != nil && !force && !c.sender.signOnly {
+			if err := c.checkRecordedHost(ctx); err != nil {
+				return err
+			}
 		}
 		rotation := provider.RotateKey.With(provider.KeyRotation{Validator: record.Name, SigningKey: record.SigningKey})
 		return c.sender.send(ctx, chain.ProviderName, fmt.Sprintf("Changed the signing key of %s to %v", record.Name, record.Key), rotation)
@@ -77,13 +87,16 @@ func (c *validatorChange) prepareKey(ctx context.Context, force bool) error {
 	}
 	if !force && !hasKey(keys, registered.Key) {
 		if err := c.checkAllGoOnWithout(ctx, c.host.Name); err != nil {
-			return fmt.Errorf("this home lacks the published key %v, and %w. A stopped ledger cannot take up a new key, so restore that one to %s; "+
-				"pass --force only if it is lost for good", registered.Key, err, c.host.Path("signing"))
+			return keyStillNeeded("this home lacks", registered.Key, err, c.host.Path("signing"))
 		}
 	}
 	// If neither key is the published one, no node holds that one either, and there is nothing left to protect.
 	if len(keys) > 1 && keys[0].Public() == registered.Key {
 		if err := c.checkUnused(ctx, registered.KeySince); err != nil {
+			return err
+		}
+		// The supervisor cannot see that for itself while its node of the provider is cut off. An old one remembers no keys.
+		if err := c.host.control().KeepKeys(ctx, keys[1].Public()); err != nil && !errors.Is(err, supervisor.ErrUnknownOrder) {
 			return err
 		}
 	}
@@ -93,11 +106,40 @@ func (c *validatorChange) prepareKey(ctx context.Context, force bool) error {
 	return c.roll(ctx, supervisor.Control.RollForRotation)
 }
 
+// checkRecordedHost is the same guard for an operator who sees only the host's record.
+func (c *validatorChange) checkRecordedHost(ctx context.Context) error {
+	record, err := home.ReadJSON[printedRecord](c.recordPath)
+	if err != nil {
+		return err
+	}
+	registered, err := c.validatorRecord(ctx, record.Name)
+	if err != nil || registered.Key == record.Key || registered.Key == record.PreviousKey {
+		return err
+	}
+	if err := c.checkAllGoOnWithout(ctx, record.Name); err != nil {
+		return keyStillNeeded("the record does not show that its host has", registered.Key, err, "signing/ there, and run `harbor validator rotate-key --prepare`")
+	}
+	return nil
+}
+
+func keyStillNeeded(lack string, key chain.PublicKey, cause error, place string) error {
+	return fmt.Errorf("%s the published key %v, and %w. A stopped ledger cannot take up a new key, so restore that one to %s; "+
+		"pass --force only if it is lost for good", lack, key, cause, place)
+}
+
+// makesBlocks is also true of a retiring ledger, until the waits that follow its last block begin.
+func makesBlocks(record *provider.Ledger, overview *provider.Overview) bool {
+	if record.State == provider.StateRetiring && record.Deadline != nil {
+		return overview.Time.Add(overview.Settings.ClockAllowance+overview.Settings.MaturityPeriod) < record.Deadline.Time
+	}
+	return record.State == provider.StateRunning
+}
+
 func hasKey(keys []chain.PrivateKey, public chain.PublicKey) bool {
 	return slices.ContainsFunc(keys, func(key chain.PrivateKey) bool { return key.Public() == public })
 }
 
-// checkAllGoOnWithout waits until a quorum of the other validators has signed new blocks on every running ledger.
+// checkAllGoOnWithout waits until a quorum of the other validators has signed new blocks on every ledger that has not ended.
 func (p *program) checkAllGoOnWithout(ctx context.Context, validator string) error {
 	records, err := p.ledgerRecords(ctx)
 	if err != nil {
@@ -115,7 +157,7 @@ func (p *program) checkAllGoOnWithout(ctx context.Context, validator string) err
 	defer cancel()
 	var group errgroup.Group
 	for _, record := range records {
-		if record.State != provider.StateRunning {
+		if !makesBlocks(&record, &overview) {
 			continue
 		}
 		group.Go(func() error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 )
 
@@ -46,9 +47,13 @@ func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	// The old host still signs, so blocks come.
 	spare := newShell(t)
 	spare.run("harbor network join " + filepath.Join(north.dir, "network.json"))
-	spare.run("harbor validator init north --address 127.0.0.1:1000 --api 127.0.0.1:1100")
+	operator := ask[provider.Founder](north, "harbor validator record").Operator
+	spare.run(fmt.Sprint("harbor validator init north --address 127.0.0.1:1000 --api 127.0.0.1:1100 --operator ", operator))
 	spare.refused("harbor validator rotate-key --prepare", "provider is not seen to make blocks")
 	require.NoFileExists(t, spare.home.Path("signing", "2.key"))
+	record := filepath.Join(north.dir, "spare.json")
+	require.NoError(t, os.WriteFile(record, []byte(spare.run("harbor validator record")), 0o600))
+	north.refused("harbor validator rotate-key --record "+record, "provider is not seen to make blocks")
 	spare.run("harbor validator rotate-key --prepare --force")
 	require.FileExists(t, spare.home.Path("signing", "2.key"))
 

@@ -117,7 +117,7 @@ func (s *supervisor) obey(ctx context.Context, verb string, request controlReque
 		return s.checkInstalled(ctx, request.Need)
 	}
 	if verb == "keep-keys" {
-		return s.keepKeys(ctx)
+		return s.keepKeys(ctx, request.Keys...)
 	}
 	chosen, err := s.choose(request.Ledgers)
 	if err != nil {

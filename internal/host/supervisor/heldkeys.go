@@ -19,15 +19,19 @@ import (
 // each node started with, for as long as its ledger may need them, and writes back a file that is missing or damaged.
 
 // KeepKeys has the supervisor write back each signing key that is missing from the home and still needed.
-func (c Control) KeepKeys(ctx context.Context) error {
-	return c.order(ctx, "keep-keys", controlRequest{})
+// The caller has seen that no ledger needs the spent ones.
+func (c Control) KeepKeys(ctx context.Context, spent ...chain.PublicKey) error {
+	return c.order(ctx, "keep-keys", controlRequest{Keys: spent})
 }
 
 // keepKeys writes back the needed keys whose files are missing. It fails if a running node would still
 // come back from a restart without one.
-func (s *supervisor) keepKeys(ctx context.Context) error {
+func (s *supervisor) keepKeys(ctx context.Context, spent ...chain.PublicKey) error {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
+	for _, l := range s.all() {
+		l.keys = slices.DeleteFunc(l.keys, func(held signingKey) bool { return slices.Contains(spent, held.key.Public()) })
+	}
 	ledgers := slices.DeleteFunc(s.all(), func(l *ledger) bool { return len(s.unstored(l)) == 0 })
 	if len(ledgers) == 0 {
 		return nil
