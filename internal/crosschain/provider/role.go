@@ -44,6 +44,10 @@ func (*role) Migrate(b *ledger.Block) {
 	}
 	if b.Rules == chain.StrictRules {
 		ledgers.ShrinkWaits(b.Context, settingsOf(b))
+		// Earlier rules noted no launch.
+		for _, r := range ledgers.Consumers(b) {
+			b.NoteLaunches([]chain.Notice{{Ledger: r.ID, Kind: chain.NoticeLaunched}})
+		}
 	}
 }
 

@@ -39,46 +39,59 @@ func TestACrowdThatFloodsEverNewDestinationsFailsNoBystander(t *testing.T) {
 }
 
 func TestACrowdThatFloodsOneDestinationAfterAnotherLeavesRoomForTheRest(t *testing.T) {
+	for name, c := range map[string]flood{
+		"on a consumer":                                            {from: 1},
+		"on the provider":                                          {from: chain.ProviderID},
+		"on a consumer, to a later ledger":                         {from: 1, laterLedger: true},
+		"on the provider, to a later ledger":                       {from: chain.ProviderID, laterLedger: true},
+		"on the provider, to a later ledger from before version 4": {from: chain.ProviderID, rules: chain.FairRules, laterLedger: true, upgrades: true},
+		"under version 3":                                          {from: 1, rules: chain.FairRules},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, c.rules == chain.FairRules && !c.upgrades, c.failsBystander(t))
+		})
+	}
+}
+
+// A flood goes to one destination after another, and spares the one that a bystander sends to.
+type flood struct {
+	from  chain.LedgerID
+	rules uint32
+	// laterLedger gives that destination an id far above the sender's, and upgrades then brings the newest rules.
+	laterLedger, upgrades bool
+}
+
+func (c flood) failsBystander(t *testing.T) bool {
 	const quill, tessel = 1, 2
 	crowd := make([]string, 128)
 	for i := range crowd {
 		crowd[i] = fmt.Sprint("flooder", i)
 	}
-	for name, c := range map[string]struct {
-		from        chain.LedgerID
-		rules       uint32
-		laterLedger bool
-		fails       bool
-	}{
-		"on a consumer":                      {from: quill},
-		"on the provider":                    {from: chain.ProviderID},
-		"on a consumer, to a later ledger":   {from: quill, laterLedger: true},
-		"on the provider, to a later ledger": {from: chain.ProviderID, laterLedger: true},
-		"under version 3":                    {from: quill, rules: chain.FairRules, fails: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill", "tessel"}, Accounts: append([]string{"bob"}, crowd...), Rules: c.rules})
-			n.Step()
-			from, spared := (&world{Network: n}).ledgers()[c.from], chain.LedgerID(tessel)
-			for i := 0; c.laterLedger && spared <= quill+chain.MaxLedgers; i++ {
-				if i > 0 {
-					previous := n.Consumers[len(n.Consumers)-1]
-					previous.Stopped = true
-					(&world{Network: n}).retire(previous)
-				}
-				spared = n.Launch(fmt.Sprint("later", i)).ID()
-			}
-			// Each destination takes half of the room that is left.
-			for i := range 16 {
-				for _, sender := range crowd[8*i:][:8] {
-					pour(from, sender, chain.LedgerID(10+i), max(2048>>i, chain.MaxOperations), "")
-				}
-			}
-			own := pour(from, "bob", spared, 3*chain.MaxOperations, "")
-			n.Step()
-			require.NotZero(t, own[len(own)-1].Height)
-			require.Equal(t, c.fails, failures(own) > 0)
-		})
+	n := ledgertest.New(t, ledgertest.Config{Consumers: []string{"quill", "tessel"}, Accounts: append([]string{"bob"}, crowd...), Rules: c.rules})
+	n.Step()
+	from, spared := (&world{Network: n}).ledgers()[c.from], chain.LedgerID(tessel)
+	for i := 0; c.laterLedger && spared <= quill+chain.MaxLedgers; i++ {
+		if i > 0 {
+			previous := n.Consumers[len(n.Consumers)-1]
+			previous.Stopped = true
+			(&world{Network: n}).retire(previous)
+		}
+		spared = n.Launch(fmt.Sprint("later", i)).ID()
 	}
+	if c.upgrades {
+		n.Provider.MoveTo, from.MoveTo = chain.NewestRules, chain.NewestRules
+		n.Step()
+		require.Equal(t, chain.NewestRules, from.Head().Rules)
+	}
+	// Each destination takes half of the room that is left.
+	for i := range 16 {
+		for _, sender := range crowd[8*i:][:8] {
+			pour(from, sender, chain.LedgerID(10+i), max(2048>>i, chain.MaxOperations), "")
+		}
+	}
+	own := pour(from, "bob", spared, 3*chain.MaxOperations, "")
+	n.Step()
+	require.NotZero(t, own[len(own)-1].Height)
+	return failures(own) > 0
 }
