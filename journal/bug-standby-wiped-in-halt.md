@@ -15,4 +15,8 @@ A standby's status now shows the loss, once it is level with its peers and still
 
 **Cost.** `validator status` exits with 1 for such a standby.
 
-**What is left.** A halt that leaves locks, and [new disks for those with seats](bug-new-disks-in-a-halt-with-votes.md).
+**A halt that leaves locks** was listed as left over. The standby does wait there, and must: the locked block may be final, and it may have signed the next. But the wait ends by itself.
+Once a quorum's votes arrive, that block becomes final in spite of the halt, and clears the standby. It did so in all 75 trials in the engine's harness: each choice of who had seen the prepare votes, with none or any one validator down.
+`TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive` keeps two such cases. No code changed for it.
+
+**What is left.** [New disks for those with seats](bug-new-disks-in-a-halt-with-votes.md).

@@ -89,3 +89,19 @@ func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 		require.True(t, slices.ContainsFunc(recovered, func(done *bool) bool { return *done }), "three of four are under R4, so R5 lets nobody sign")
 	})
 }
+
+func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) {
+	for down := range 2 {
+		c := haltWithout(t, chain.KindCommit)
+		validators, halted := slices.Clone(c.members[down:]), c.members[0].Head().Height
+		for _, m := range c.members[:down] {
+			c.isolate(m)
+		}
+		m, recovered := c.startWiped(ledgertest.SigningKey("standby"), validators...)
+		c.pass(10 * time.Second)
+		require.False(t, *recovered)
+		c.loses = nil
+		c.until(func() bool { return *recovered })
+		require.Equal(t, halted+1, m.Head().Height, "the locked block is final")
+	}
+}
