@@ -4,18 +4,20 @@
 #
 #   scripts/one-machine.sh busy [--accounts 1000000]   one consumer at 2,000 tx/s
 #   scripts/one-machine.sh full                        13 ledgers at 50 tx/s each: 1,950 nodes
+#   scripts/one-machine.sh restarts                    the same at 30 tx/s, while 30 validators and then the provider restart
 #
 # BIN names another folder of programs, to compare two builds.
 set -eu
 
-case "${1:-}" in
+mode=${1:-} warm=9 window=30
+case "$mode" in
 busy) network="--consumers 1 --stake uneven" traffic="--ledger quill --rate 2000" watched="" ;;
 # Reading every node's metrics would itself load a machine that is this full.
 full) network="--consumers 12" traffic="--rate 50" watched=$(seq -f '--validator=v%g' 7 15 149) ;;
-*) echo "usage: $0 busy|full [flags of harbor devnet up]" >&2 && exit 2 ;;
+restarts) network="--consumers 12" traffic="--rate 30" watched=$(seq -f '--validator=v%g' 7 15 119) window=70 ;;
+*) echo "usage: $0 busy|full|restarts [flags of harbor devnet up]" >&2 && exit 2 ;;
 esac
 shift
-warm=9 window=30
 
 PATH="${BIN:-$(cd "$(dirname "$0")/../bin" && pwd)}:$PATH"
 run=$(mktemp -d "${TMPDIR:-/tmp}/harbor-one-machine.XXXXXX")
@@ -34,12 +36,21 @@ harbor devnet up --detach --validators 150 $network "$@" >/dev/null
 echo "up in $(($(date +%s) - began)) s"
 
 start=$(($(date +%s) + 5))
+if [ "$mode" = restarts ]; then
+  some=$(seq -f '--validator=v%g' 120 149)
+  # shellcheck disable=SC2086
+  (harbor-lab fault kill $some --at $((start + 10)) && harbor-lab fault restart $some --at $((start + 20)) &&
+    harbor-lab fault restart --ledger provider --at $((start + 45))) >/dev/null &
+  faults=$!
+fi
 # shellcheck disable=SC2086
 harbor-lab usage $watched --start $((start + warm)) --duration ${window}s --json >"$run/usage" &
 # shellcheck disable=SC2086
 harbor-lab load $traffic --start $start --duration $((warm + window))s \
   --history "$run/history" --summary "$run/summary" --json >"$run/whole"
-wait $!
+[ -z "${faults:-}" ] || wait "$faults"
+# Processes that restart spoil the measure of their usage.
+wait $! || [ "$mode" = restarts ]
 harbor-lab report --from ${warm}s --to $((warm + window))s --json "$run/summary" >"$run/window"
 
 # Each figure is that of the ledger that did worst by it.
