@@ -101,6 +101,27 @@ func TestAStallIsNoCauseToAskEveryone(t *testing.T) {
 	require.True(t, m.Status().Stalled)
 }
 
+func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
+	const span = 15
+	c := newCluster(t, crowd)
+	c.reach(2)
+	m, echoes := c.members[0], 0
+	c.loses = func(l letter, message *wire.Message) bool {
+		if echo := message.Echo; echo != nil && echo.Height == 0 && l.from == m.index {
+			echoes++
+		}
+		return l.from >= crowd*2/3 || l.to >= crowd*2/3
+	}
+	c.pass(5 * time.Second)
+	for range span {
+		echoes = 0
+		c.pass(time.Second)
+		require.LessOrEqual(t, echoes, 8, "at %v", c.now)
+		require.True(t, m.CaughtUp(), "at %v", c.now)
+	}
+	require.True(t, m.Status().Stalled)
+}
+
 func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })

@@ -20,5 +20,8 @@ func (p *Peer) OnEcho(number uint32) {
 	p.FreshAsOf = max(p.FreshAsOf, p.EchoAskedAt-time.Duration(echoNumber(p.EchoAskedAt)-number)*time.Millisecond)
 }
 
+// OwesEcho reports whether the last one that the peer was sent has not come back.
+func (p *Peer) OwesEcho() bool { return p.FreshAsOf < p.EchoAskedAt }
+
 // IgnoresEcho reports whether the peer has been silent since it was last sent one.
-func (p *Peer) IgnoresEcho() bool { return p.FreshAsOf < p.EchoAskedAt && p.HeardAt <= p.EchoAskedAt }
+func (p *Peer) IgnoresEcho() bool { return p.OwesEcho() && p.HeardAt <= p.EchoAskedAt }

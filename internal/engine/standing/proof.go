@@ -21,11 +21,13 @@ type Proof struct {
 
 	// asOf is the uptime up to which the node is known to have missed nothing. Echoes may next go out at askAt.
 	asOf, askAt time.Duration
+	// sweep lengthens the proof in a set so large that a third cannot be asked at once.
+	sweep time.Duration
 }
 
 const (
 	proofLasts = 5 * time.Second
-	// renewAfter leaves time to ask a third of the power, and then everyone, over a round trip of two seconds.
+	// renewAfter leaves time to ask the largest, and then others, over a round trip of two seconds.
 	renewAfter = 2 * time.Second
 )
 
@@ -36,7 +38,7 @@ func (f *Proof) OnHead(age, interval, now time.Duration) {
 }
 
 // Until returns the uptime at which the proof runs out.
-func (f *Proof) Until() time.Duration { return f.asOf + proofLasts }
+func (f *Proof) Until() time.Duration { return f.asOf + f.sweep + proofLasts }
 
 // Watch returns the peers to send an echo to now, at some height. There are none while blocks come on time.
 // handsOver means that this node may have committed a block that changes the set.
@@ -52,26 +54,10 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 	}
 	f.askAt = alarm.Now + askEvery
 	alarm.Set(f.askAt)
-	set, self := f.Peers.Members(), f.Peers.Self()
-	var power uint64
-	if self >= 0 {
-		power = set.Members()[self].Power
+	if f.WholeSet {
+		f.sweep = timeToEchoAThird(f.Peers)
 	}
-	for _, seat := range f.Peers.ByPower() {
-		if set.IsOverThird(power) && alarm.Now < f.asOf+renewAfter+askEvery {
-			break
-		}
-		before := len(ask)
-		for _, p := range f.Peers.At(seat) {
-			if dates(p, height) && p.Rules >= chain.StrictRules && !p.IgnoresEcho() {
-				ask = append(ask, p)
-			}
-		}
-		if len(ask) > before {
-			power += set.Members()[seat].Power
-		}
-	}
-	return ask
+	return nextToEcho(f.Peers, f.asOf, func(p *peerset.Peer) bool { return dates(p, height) })
 }
 
 // vouchedAsOf returns the latest uptime after which over a third of the power has said that it is not far ahead.
