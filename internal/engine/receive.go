@@ -65,9 +65,6 @@ func (e *Engine) Receive(id peer.ID, raw []byte) error {
 		e.charge(p, peerset.CostOfForgery)
 	}
 	e.advance()
-	if e.touch.WantsEcho(p, e.now()) {
-		e.send(p, p.Echo(e.now()))
-	}
 	return err
 }
 

@@ -75,6 +75,9 @@ func (e *Engine) takeAnswer(p *peerset.Peer, position chain.Position) {
 		position = p.Greeting
 	}
 	for _, key := range p.Keys {
+		if _, again := e.recovery.AnswerOf(key); !again && p.Seat >= 0 {
+			e.rollCall.greetedAt = e.now()
+		}
 		e.recovery.OnAnswer(key, consensus.Answer{Position: position, Lost: !p.Intact})
 	}
 	if !p.Intact {

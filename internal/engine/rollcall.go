@@ -17,6 +17,8 @@ type rollCall struct {
 	// calledAt is when this node last asked, and next the seat at which it goes on.
 	calledAt time.Duration
 	next     int
+	// greetedAt is when a validator last gave its first answer over a link of its own.
+	greetedAt time.Duration
 	// carried are the calls of others whose answers this node would still pass on.
 	carried []carriedCall
 }
@@ -46,6 +48,18 @@ func (e *Engine) hasVouched(key chain.PublicKey) bool {
 	return answered && !answer.Lost
 }
 
+// isStillLinking reports whether links are being made, and more answers are missing than one call holds.
+// All who start together would then ask for what is already on its way.
+func (e *Engine) isStillLinking(now time.Duration) bool {
+	missing := 0
+	for _, member := range e.height.set.Members() {
+		if !e.hasVouched(member.Key) {
+			missing++
+		}
+	}
+	return missing > wire.MaxOnward && now < e.rollCall.greetedAt+max(callEvery, e.pace.Patience())
+}
+
 // callRoll asks a few peers for the answers that are missing, while this validator may not sign.
 func (e *Engine) callRoll(alarm *pace.Alarm) {
 	c, members := &e.rollCall, e.height.set.Members()
@@ -54,6 +68,9 @@ func (e *Engine) callRoll(alarm *pace.Alarm) {
 	}
 	c.calledAt = alarm.Now
 	alarm.Set(alarm.Now + callEvery)
+	if e.isStillLinking(alarm.Now) {
+		return
+	}
 	for _, carrier := range e.peers.Spread(callsAtOnce, takesCalls) {
 		call := &wire.Call{Nonce: e.config.Nonce}
 		for left := len(members); left > 0 && len(call.Onward) < wire.MaxOnward; left-- {

@@ -122,6 +122,37 @@ func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
 	require.True(t, m.Status().Stalled)
 }
 
+func TestANodeThatHasLostTouchDoesNotEchoAllWhoSpeak(t *testing.T) {
+	c := newCluster(t, crowd)
+	m := c.members[0]
+	waiting := m.freeze(10 * time.Second)
+	for _, from := range c.allBut(m) {
+		require.NoError(t, m.hear(from, &wire.Message{Status: &wire.Status{Position: firstRound, Rules: chain.NewestRules}}))
+	}
+	require.LessOrEqual(t, len(m.receivers(func(message *wire.Message) bool { return message.Echo != nil })), 8)
+	m.read(waiting, func() {})
+	c.until(m.CaughtUp)
+}
+
+func TestAValidatorCallsNoRollWhileItsOwnLinksBringAnswers(t *testing.T) {
+	c := newCluster(t, crowd)
+	c.isolate(c.members[0])
+	m, calls := c.start(keyOf(0)), 0
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.from == m.index && message.Call != nil {
+			calls++
+		}
+		return false
+	}
+	for _, other := range c.members[1:8] {
+		c.link(m, other)
+		c.pass(700 * time.Millisecond)
+	}
+	require.Zero(t, calls)
+	c.until(func() bool { return m.Status().Signing })
+	require.Positive(t, calls, "it has no link to a quorum")
+}
+
 func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })

@@ -16,6 +16,8 @@ import (
 // the ledger may go on without them. So a validator that is locked on such a block returns no echo, and does not count itself.
 type Proof struct {
 	Peers *peerset.Set
+	// Touch needs echoes too, while it is lost.
+	Touch *Touch
 	// WholeSet is false for a follower, which goes by the word of any one validator.
 	WholeSet bool
 
@@ -43,10 +45,11 @@ func (f *Proof) Until() time.Duration { return f.asOf + f.sweep + proofLasts }
 // Watch returns the peers to send an echo to now, at some height. There are none while blocks come on time.
 // handsOver means that this node may have committed a block that changes the set.
 func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*peerset.Peer) {
-	if !alarm.Reached(f.asOf + renewAfter) {
+	isDue := func() bool { return alarm.Reached(f.asOf+renewAfter) || f.Touch.lost }
+	if !isDue() {
 		return nil
 	}
-	if f.asOf = max(f.asOf, f.vouchedAsOf(height, handsOver, alarm.Now)); !alarm.Reached(f.asOf + renewAfter) {
+	if f.asOf = max(f.asOf, f.vouchedAsOf(height, handsOver, alarm.Now)); !isDue() {
 		return nil
 	}
 	if alarm.Reached(f.Until()); !alarm.Reached(f.askAt) {
@@ -57,7 +60,7 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 	if f.WholeSet {
 		f.sweep = timeToEchoAThird(f.Peers)
 	}
-	return nextToEcho(f.Peers, f.asOf, func(p *peerset.Peer) bool { return dates(p, height) })
+	return nextToEcho(f.Peers, max(f.asOf, f.Touch.lostAt), func(p *peerset.Peer) bool { return dates(p, height) })
 }
 
 // vouchedAsOf returns the latest uptime after which over a third of the power has said that it is not far ahead.

@@ -87,11 +87,6 @@ func (t *Touch) isFresh(p *peerset.Peer) bool {
 	return p.FreshAsOf >= t.lostAt || p.Rules < chain.StrictRules
 }
 
-// WantsEcho reports whether to ask a peer that has just spoken for the echo that it owes.
-func (t *Touch) WantsEcho(p *peerset.Peer, now time.Duration) bool {
-	return !t.isFresh(p) && (p.EchoAskedAt < t.lostAt || now >= p.EchoAskedAt+askEvery)
-}
-
 // Skipped takes the node's own skip, after which every live validator speaks within a round trip.
 func (t *Touch) Skipped(now time.Duration) {
 	if at := now + t.farthest() + t.Pace.Patience()/4; t.inquiries == 0 && at < t.askAt {
