@@ -8,6 +8,7 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -52,6 +53,12 @@ func TestACrowdThatFloodsOneDestinationAfterAnotherLeavesRoomForTheRest(t *testi
 			require.Equal(t, c.rules == chain.FairRules && !c.upgrades, c.failsBystander(t))
 		})
 	}
+}
+
+func TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4(t *testing.T) {
+	t.Parallel()
+	failed := flood{from: 1, rules: chain.FairRules, laterLedger: true, upgrades: true}.failsBystander(t)
+	knownbug.Expect(t, "reserves-miss-old-launches", func(t require.TestingT) { require.False(t, failed) })
 }
 
 // A flood goes to one destination after another, and spares the one that a bystander sends to.

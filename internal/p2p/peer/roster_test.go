@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 )
 
 func TestStrangersAreLimitedAndNeverCrowdOutKnownKeys(t *testing.T) {
@@ -138,4 +139,14 @@ func TestHandshakeHasATimeLimit(t *testing.T) {
 	require.NoError(t, err)
 	awaitHangUp(t, conn)
 	require.NoError(t, conn.Close())
+}
+
+func TestEverySourceOfAHandshakeFloodBecomesASuspect(t *testing.T) {
+	r, until := newRoster(), time.Now().Add(time.Hour)
+	var last suspect
+	for i := range 5000 {
+		last = suspect(netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 32))
+		r.mark(last, until)
+	}
+	knownbug.Expect(t, "handshake-flood-outruns-throttle", func(t require.TestingT) { require.Equal(t, until, r.shunned[last]) })
 }
