@@ -43,6 +43,8 @@ interface Place {
 
 interface Entry extends Place, Source {
   ledger: Ledger;
+  /** The same ledger, as it is given for its name. */
+  named: Ledger;
 }
 
 /** What the provider says of a ledger. */
@@ -126,10 +128,13 @@ export class Client {
     let holder = await briefly((brief) => this.#holderOfName(entry, brief), signal);
     if (holder === undefined) {
       const state = await findState(entry, signal);
-      if (state === "unreachable") return new Ledger(entry, this.#lineage, (later) => this.#checkName(entry, later));
+      if (state === "unreachable") {
+        const checkName = (later?: AbortSignal) => this.#checkName(entry, later);
+        return new Ledger(entry, this.#lineage, { byName: true, checkName, twin: entry.ledger });
+      }
       holder = state === "live" ? entry.id : await this.#awaitHolder(entry, signal);
     }
-    return (await this.#entryOf(holder, options)).ledger;
+    return (await this.#entryOf(holder, options)).named;
   }
 
   /** Returns the id of the newest ledger that has launched under another's name. */
@@ -219,7 +224,8 @@ export class Client {
   }
 
   #remember(source: Source & Place): Entry {
-    const entry = { ...source, ledger: new Ledger(source, this.#lineage) };
+    const ledger = new Ledger(source, this.#lineage);
+    const entry = { ...source, ledger, named: new Ledger(source, this.#lineage, { byName: true, twin: ledger }) };
     this.#entries.set(source.id, entry);
     return entry;
   }

@@ -35,14 +35,21 @@ export interface EventOptions {
   signal?: AbortSignal;
 }
 
+/** How a caller came by a ledger. */
+interface Opening {
+  byName: boolean;
+  confirmName: (signal?: AbortSignal) => Promise<void>;
+}
+
 /** Yields a page for each block. It reads all results and filters them itself, so a node can leave none out. */
 export async function* readEvents(
   asked: Source,
   lineage: Lineage,
   options: EventOptions,
-  confirmName: (signal?: AbortSignal) => Promise<void>,
+  { byName, confirmName }: Opening,
 ): AsyncGenerator<EventPage> {
   const { follow = false, signal } = options;
+  const followedName = follow && byName ? asked.name : undefined;
   const account = options.account === undefined ? undefined : formatAddress(parseAddress(options.account));
   const endure = async <T>(step: () => Promise<T>): Promise<T> => {
     for (;;) {
@@ -68,7 +75,7 @@ export async function* readEvents(
   };
   const first = options.after?.includes("@") ? asked : await endure(findHolder);
   let { source, height, passed } = await endure(() => startOf(first, lineage, options));
-  let takeover = await endure(() => findTakeover(source, lineage, options));
+  let takeover = await endure(() => findTakeover(source, lineage, followedName, signal));
 
   /** Returns nothing if what it read must be judged again, by a takeover that has come to light. */
   const readPage = async (last: number): Promise<Block[] | undefined> => {
@@ -79,7 +86,7 @@ export async function* readEvents(
       if (!(error instanceof UnreachableError)) throw error;
     });
     // This comes between reading and yielding, since a slow caller may have let a takeover pass.
-    takeover = await findTakeover(source, lineage, options);
+    takeover = await findTakeover(source, lineage, followedName, signal);
     return takeover ? undefined : page;
   };
 
@@ -109,7 +116,7 @@ export async function* readEvents(
       [source, height, passed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0];
       // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
       yield { events: [], cursor: cursorAt(source.id, height) };
-      takeover = await endure(() => findTakeover(source, lineage, options));
+      takeover = await endure(() => findTakeover(source, lineage, followedName, signal));
     } else if (follow) await source.nodes.rest();
     else if (await isAtEnd(source, height, signal)) return;
   }
@@ -176,7 +183,8 @@ async function nextBlocks(
 async function findTakeover(
   source: Source,
   lineage: Lineage,
-  { follow, signal }: EventOptions,
+  followedName: string | undefined,
+  signal?: AbortSignal,
 ): Promise<Takeover | undefined> {
   const { id, name } = source;
   if (id === 0 || (await findState(source, signal)) === "live") return undefined;
@@ -184,7 +192,7 @@ async function findTakeover(
   if (!relatives) return undefined;
   const { takeover, namesakes } = relatives;
   const [heir = 0] = namesakes;
-  if (takeover || !follow || heir < id) return takeover;
+  if (takeover || name !== followedName || heir < id) return takeover;
   throw new Error(
     `ledger ${id} is retired, and the name ${name} has passed to ledger ${heir}, which has another currency`,
   );

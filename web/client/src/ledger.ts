@@ -19,21 +19,33 @@ export interface Cancellable {
   signal?: AbortSignal;
 }
 
+/** What a Client knows of a Ledger that it hands out. */
+interface Origin {
+  /** Whether it was asked for by name. A follower is then told if the name passes to an unrelated ledger. */
+  byName?: boolean;
+  checkName?: (signal?: AbortSignal) => Promise<void>;
+  /** Another handle of the same ledger, so that a transaction may follow one that is being sent through that. */
+  twin?: Ledger;
+}
+
 /** One ledger of a network. Get one from Client.ledger. */
 export class Ledger {
   readonly name: string;
   readonly #source: Source;
   /** Set until the name by which the ledger was opened is proven to be still its own. It throws if it is not. */
   #checkName: ((signal?: AbortSignal) => Promise<void>) | undefined;
+  readonly #byName: boolean;
   readonly #lineage: Lineage;
   /** The sends under way, by id. */
-  readonly #sending = new Map<string, Dispatch>();
+  readonly #sending: Map<string, Dispatch>;
 
-  constructor(source: Source, lineage: Lineage, checkName?: (signal?: AbortSignal) => Promise<void>) {
+  constructor(source: Source, lineage: Lineage, { byName = false, checkName, twin }: Origin = {}) {
     this.name = source.name;
     this.#source = source;
     this.#lineage = lineage;
+    this.#byName = byName;
     this.#checkName = checkName;
+    this.#sending = twin ? twin.#sending : new Map();
   }
 
   async #confirmName(signal?: AbortSignal): Promise<void> {
@@ -80,7 +92,10 @@ export class Ledger {
 
   /** Yields proven events in order, a page for each block. After a takeover it goes on with the successor's. */
   events(options: EventOptions = {}): AsyncGenerator<EventPage> {
-    return readEvents(this.#source, this.#lineage, options, (signal) => this.#confirmName(signal));
+    return readEvents(this.#source, this.#lineage, options, {
+      byName: this.#byName,
+      confirmName: (signal) => this.#confirmName(signal),
+    });
   }
 
   /** Returns the verified header at a height, or by default the newest, and no older than any that this client has seen. */

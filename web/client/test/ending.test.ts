@@ -142,3 +142,18 @@ test("a successor decides them with no such signature", async () => {
   await expires(0);
   assert.equal((await send(saved, 0)).status, "succeeded");
 });
+
+test("a follower by id reads a retired ledger whose name has passed to a stranger, and one by name is told", async () => {
+  const client = new Client(JSON.parse(devnet.read("profile.json")));
+  const byName = await client.ledger("quill");
+  await devnet.retire("quill");
+  await devnet.run("harbor consumer launch quill --app payments --from alice --fund alice=10");
+  const follow = (ledger: typeof byName) => ledger.events({ after: "0:0@1", follow: true }).next();
+  await eventually("the name's follower is told", () =>
+    follow(byName).then(
+      () => false,
+      (error: unknown) => /name quill has passed/.test(String(error)),
+    ),
+  );
+  assert.equal((await follow(await client.ledger(1))).value?.cursor, "2:0@1");
+});
