@@ -49,6 +49,13 @@ export async function readActivity(
     return trimmed({ ...last, entries: [...last.entries, ...added], to });
   }
   const lowest = Math.max(Number(status.firstHeight), 1);
+  if (Math.max(to, 1) > newest) throw new Error(`this node has no block ${Math.max(to, 1)} yet`);
+  if (to < lowest)
+    throw new Error(
+      lowest > 1
+        ? `this node lacks the blocks before ${lowest}; ask one that keeps every block`
+        : "no block comes before the first",
+    );
   let from = to + 1;
   let entries: PlacedEntry[] = [];
   for (const blocks of stepBlocks) {
@@ -57,7 +64,8 @@ export async function readActivity(
     entries = [...(await entriesBetween(ledger, account, from, end, call)), ...entries];
     end = { height: from, index: 0 };
   }
-  return trimmed({ entries, from, to, older: from > lowest ? `${from}-0` : undefined });
+  // Where the node's blocks end before the ledger's do, the next page says so.
+  return trimmed({ entries, from, to, older: from > 1 ? `${from}-0` : undefined });
 }
 
 function trimmed(activity: Activity): Activity {

@@ -91,7 +91,7 @@ export function AccountPage({ account }: { account: string }) {
 
 function Rewards({ account }: { account: string }) {
   const { service } = useNetwork().provider;
-  const { value: rewards } = useReading(
+  const reading = useReading(
     account,
     async (call) => {
       const pages = await queryAll(service, "rewards", { account }, call);
@@ -102,17 +102,21 @@ function Rewards({ account }: { account: string }) {
     },
     slowPeriodMs,
   );
-  if (!rewards?.length) return null;
+  if (!reading.value?.length && !reading.problem) return null;
   return (
     <Card title="Rewards" note="earned and not yet claimed">
-      <Table
-        rows={rewards}
-        empty=""
-        columns={[
-          ["Asset", ([asset]) => <Currency asset={asset} />],
-          ["Amount", ([, amount]) => exact(amount), "number"],
-        ]}
-      />
+      <Loaded reading={reading}>
+        {(rewards) => (
+          <Table
+            rows={rewards}
+            empty="None."
+            columns={[
+              ["Asset", ([asset]) => <Currency asset={asset} />],
+              ["Amount", ([, amount]) => exact(amount), "number"],
+            ]}
+          />
+        )}
+      </Loaded>
     </Card>
   );
 }
@@ -183,7 +187,7 @@ function Activity({ ledger, account }: Holding) {
         {({ entries }) => (
           <Table
             rows={entries.toReversed()}
-            empty="These blocks do not mention it."
+            empty="It has no activity in these blocks."
             columns={[
               ...entryColumns<PlacedEntry>(ledger),
               ["Transaction", ({ id }) => id && <TransactionLink ledger={ledger} id={id} />],
