@@ -54,10 +54,12 @@ type elsewhere struct {
 	asked *client.Ledger
 	// isOpen means that the status invites no new signature. Only namesakes are searched then, and silence is no failure.
 	isOpen bool
+	// predecessors are those of the ledger that was asked, as far back as the transaction's time.
+	predecessors []chain.LedgerID
 }
 
-// run fails if another ledger holds the transaction, or if one of the same name may. A silent ledger of another
-// name is only listed, or one dead ledger would keep every expiry from being known.
+// run fails if another ledger holds the transaction, or if a namesake or a predecessor may. Any other silent ledger
+// is only listed, or one dead ledger would keep every expiry from being known.
 func (e elsewhere) run(ctx context.Context) (unchecked []chain.LedgerID, _ error) {
 	if e.isOpen {
 		var cancel context.CancelFunc
@@ -69,6 +71,9 @@ func (e elsewhere) run(ctx context.Context) (unchecked []chain.LedgerID, _ error
 		return nil, err
 	}
 	records, err := e.p.ledgerRecords(ctx)
+	if err == nil && !e.isOpen {
+		e.predecessors, err = e.findPredecessors(ctx, records)
+	}
 	if err != nil && !e.isOpen {
 		return nil, fmt.Errorf("the transaction is not on %v, but the other ledgers cannot be checked without the provider: %w; "+
 			"do not sign it afresh unless it was signed for ledger %d", e.asked, err, e.asked.Domain().Ledger)
@@ -87,21 +92,46 @@ func (e elsewhere) run(ctx context.Context) (unchecked []chain.LedgerID, _ error
 
 	var doubt error
 	for i, r := range records {
-		isNamesake, isAnswered := r.Name == e.asked.Name(), failures[i] == nil
+		shared, isAnswered := e.sharedWith(r.ID, r.Name), failures[i] == nil
 		switch {
 		case isAnswered && found[i].Receipt != nil:
 			return nil, e.savedOn(r)
-		case isNamesake && e.id.Expiry() < launched && r.ID < e.asked.Domain().Ledger:
-			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had that name; ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID)
+		case shared != "" && e.id.Expiry() < launched && r.ID < e.asked.Domain().Ledger:
+			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had %s; ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID, shared)
 		case e.isOpen, isAnswered && found[i].Status == api.StatusExpired:
-		case isNamesake:
-			doubt = cmp.Or(doubt, fmt.Errorf("the transaction is not on %v, but ledger %d has had that name too, and cannot rule it out; "+
-				"ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID))
+		case shared != "":
+			doubt = cmp.Or(doubt, fmt.Errorf("the transaction is not on %v, but ledger %d has had %s too, and cannot rule it out; "+
+				"ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID, shared))
 		default:
 			unchecked = append(unchecked, r.ID)
 		}
 	}
 	return unchecked, doubt
+}
+
+func (e elsewhere) findPredecessors(ctx context.Context, records []provider.Ledger) (found []chain.LedgerID, _ error) {
+	for id := e.asked.Domain().Ledger; slices.ContainsFunc(records, func(r provider.Ledger) bool {
+		return r.ID < id && r.State == provider.StateRetired && e.couldBeOn(r)
+	}); {
+		lineage, err := e.p.lineage(ctx, byID(id))
+		if err != nil || lineage.Predecessor == nil {
+			return found, err
+		}
+		id = lineage.Predecessor.ID
+		found = append(found, id)
+	}
+	return found, nil
+}
+
+// sharedWith says what makes another ledger pass for the one that was asked, if anything does.
+func (e elsewhere) sharedWith(id chain.LedgerID, name string) string {
+	switch {
+	case name == e.asked.Name():
+		return "that name"
+	case slices.Contains(e.predecessors, id):
+		return "its currency"
+	}
+	return ""
 }
 
 // couldBeOn reports whether another ledger is to be searched. A retired one's deadline is when it ended.
@@ -115,9 +145,9 @@ func (e elsewhere) couldBeOn(r provider.Ledger) bool {
 	return r.LaunchTime <= e.id.Expiry()
 }
 
-// lookOn takes only proof from a namesake, since the user made no slip if the transaction is there.
+// lookOn takes only proof from a namesake or a predecessor, since the user made no slip if the transaction is there.
 func (e elsewhere) lookOn(ctx context.Context, other *client.Ledger) (*client.Transaction, error) {
-	if other.Name() == e.asked.Name() {
+	if e.sharedWith(other.Domain().Ledger, other.Name()) != "" {
 		return other.Transaction(ctx, e.id, 0)
 	}
 	ctx, cancel := context.WithTimeout(ctx, glanceWithin)
