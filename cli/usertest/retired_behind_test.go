@@ -1,6 +1,7 @@
 package usertest
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -60,6 +61,14 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	level := shell{t, devnet.ValidatorHome(sh.home, "v0")}
 	require.Equal(t, true, level.json("consumer export quill --out", filepath.Join(t.TempDir(), "last"))["final"])
 
+	sh.await("v3 has noted that it is behind", func() bool {
+		_, err := os.Stat(behind.home.Path(supervisor.DefaultData, "1-quill", "closings"))
+		return err == nil
+	})
 	sh.control(supervisor.Control.Hold, "quill")
 	require.Equal(t, false, behind.json("consumer export quill --out", stale)["final"], "silence confirms nothing")
+
+	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
+	sh.await("v3 is back", func() bool { return sh.report("v3").Height > 0 })
+	require.False(t, sh.report("v3").CaughtUp, "alone after a restart, it still knows that it is behind")
 }

@@ -12,39 +12,52 @@ import (
 	"harbor/internal/storage/disk"
 )
 
-// endingFile, in the node's folder, holds an engine.Ending. The keys that made it may since have been destroyed.
+// endingFile, in the node's folder, holds a keptEnding.
 const endingFile = "closings"
 
+// A keptEnding is what a node has learnt of its ledger's end. The keys and the peers that told it may since have gone.
+type keptEnding struct {
+	Ending engine.Ending
+	// Claimed is a height that over a third of the power has claimed. It is at most one past the node's own, since
+	// the word of a set counts only for its own height.
+	Claimed uint64
+}
+
 // readEnding takes a file that is missing or damaged for an empty one. Peers have the same closings.
-func readEnding(dir string) engine.Ending {
+func readEnding(dir string) keptEnding {
 	summed, _ := os.ReadFile(filepath.Join(dir, endingFile))
 	data, _ := disk.Checked(summed, 0)
-	kept, err := codec.Decode[engine.Ending](data)
+	kept, err := codec.Decode[keptEnding](data)
 	if err != nil {
-		return engine.Ending{}
+		return keptEnding{}
 	}
 	return kept
 }
 
 // KeptClosings returns those that the node of a folder has gathered.
-func KeptClosings(dir string) []chain.Closing { return readEnding(dir).Closings }
+func KeptClosings(dir string) []chain.Closing { return readEnding(dir).Ending.Closings }
 
 // recallEnding returns the duty that closes a retired ledger, gathers the others' closings, and keeps them on the disk.
 func (n *Node) recallEnding() (duty func()) {
-	n.with(func(e *engine.Engine) { e.RecallEnding(readEnding(n.config.Dir)) })
+	kept := readEnding(n.config.Dir)
+	n.claimedBefore.Store(kept.Claimed)
+	n.with(func(e *engine.Engine) { e.RecallEnding(kept.Ending) })
 	var written []byte
 	return func() {
 		if !n.isRetired() && len(n.config.Keys) > 0 {
 			return
 		}
 		n.closeLedger()
-		var ending engine.Ending
 		n.with(func(e *engine.Engine) {
 			e.SeekClosings()
-			ending = e.Ending()
+			kept.Ending = e.Ending()
 		})
+		if own := n.newest.Load().Height; n.isRetired() && n.engine.NetworkHeight() > own {
+			kept.Claimed = max(kept.Claimed, own+1)
+		}
+		isWorthKeeping := len(kept.Ending.Closings) > 0 || kept.Claimed > 0
 		// A write that fails, as on a full disk, is tried again.
-		if data := codec.Encode(&ending); len(ending.Closings) > 0 && !bytes.Equal(data, written) && n.writeEnding(data) == nil {
+		if data := codec.Encode(&kept); isWorthKeeping && !bytes.Equal(data, written) && n.writeEnding(data) == nil {
 			written = data
 		}
 	}

@@ -109,6 +109,8 @@ type Node struct {
 	newest     atomic.Pointer[ledger.Head]
 	retirement atomic.Pointer[Retirement]
 	isUnread   atomic.Bool
+	// claimedBefore is the keptEnding.Claimed with which the node started.
+	claimedBefore atomic.Uint64
 	// verifying admits one batch of signatures at a time, and delivering one packet or piece of evidence,
 	// so that a flood leaves consensus its share.
 	verifying, delivering sync.Mutex

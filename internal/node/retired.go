@@ -48,7 +48,7 @@ func (n *Node) isRetired() bool { return n.retirement.Load() != nil }
 // again to say that a node has caught up, so there it must only lack no block that is known to exist.
 func (n *Node) isReadable() bool {
 	if r := n.retirement.Load(); r != nil {
-		return n.newest.Load().Height >= max(r.Reached, n.engine.Blocks().Last(), n.engine.NetworkHeight())
+		return n.newest.Load().Height >= max(r.Reached, n.engine.Blocks().Last(), n.engine.NetworkHeight(), n.claimedBefore.Load())
 	}
 	return n.engine.CaughtUp()
 }

@@ -41,7 +41,7 @@ func (s service) Status() (status server.Status) {
 	s.closeLedger()
 	s.with(func(e *engine.Engine) { status.Status, status.Closings = e.Status(), e.Ending().Closings })
 	if s.isRetired() {
-		status.CaughtUp = s.isReadable()
+		status.CaughtUp, status.NetworkHeight = s.isReadable(), max(status.NetworkHeight, s.claimedBefore.Load())
 		status.Halted = status.CaughtUp && time.Now().After(s.newest.Load().LeaseEnd.Std())
 		status.Stalled = status.Stalled && !status.Halted
 	}
