@@ -14,7 +14,12 @@ const quorum = ["v0", "v1", "v2"];
 
 /** A devnet in a home of its own. */
 export class Devnet {
-  readonly home = mkdtempSync(join(tmpdir(), "harbor-web-"));
+  readonly home: string;
+
+  /** Given the home of one of its validators, it runs the commands of that host. */
+  constructor(home = mkdtempSync(join(tmpdir(), "harbor-web-"))) {
+    this.home = home;
+  }
 
   /** Runs a command line, split at spaces, and then any further arguments whole. It returns the command's JSON. */
   async run<T>(line: string, ...more: string[]): Promise<T> {

@@ -1,6 +1,7 @@
 // A ledger halts and is retired, with a transaction that no block holds and none has outlived.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema, shiftPort } from "../src/api.js";
@@ -22,9 +23,9 @@ let profile: Profile;
 let saved: Transaction;
 let lost: Transaction;
 
-/** Sends through nodes that show the true closings of only so many keys. */
-async function send(tx: Transaction, closers: number) {
-  const shown = new Set<string>();
+/** Sends through nodes that show the true closings of only so many keys, which are first those given. */
+async function send(tx: Transaction, closers: number, first: string[] = []) {
+  const shown = new Set(first);
   const hiding: typeof fetch = async (url, init) => {
     const response = await fetch(url, init);
     if (!String(url).endsWith("/GetStatus") || !response.ok) return response;
@@ -38,9 +39,10 @@ async function send(tx: Transaction, closers: number) {
   return (await new Client(profile, { fetch: hiding, patienceMs: 4000 }).ledger(2)).send(tx);
 }
 
-const outcomeOf = (tx: Transaction, closers: number) => send(tx, closers).catch((error: unknown) => error);
-const expires = (closers: number) =>
-  eventually("it is proven expired", async () => (await outcomeOf(lost, closers)) instanceof ExpiredError);
+const outcomeOf = (tx: Transaction, closers: number, first?: string[]) =>
+  send(tx, closers, first).catch((error: unknown) => error);
+const expires = (closers: number, first?: string[]) =>
+  eventually("it is proven expired", async () => (await outcomeOf(lost, closers, first)) instanceof ExpiredError);
 
 before(async () => {
   const periods = "--set block_interval=200ms --set trust_period=8s --set maturity_period=1s";
@@ -134,6 +136,23 @@ test("closings prove no end at a block that another is certified to follow, or b
   const { reported_height } = await provider.queryUnverified<{ reported_height: number }>("ledger", { id: 2 });
   assert.equal(await endWhere(false, reported_height), reported_height);
   assert.equal(await endWhere(false, reported_height - 1), undefined);
+});
+
+test("a validator that has changed its key counts as a closer only once both keys have signed", async () => {
+  const keysOf = ({ checkpoint }: Profile) => checkpoint.validators.map(({ key }) => key);
+  const old = keysOf(profile);
+  for (const validator of ["v0", "v1", "v2"]) {
+    await new Devnet(join(devnet.home, "devnet", validator)).run("harbor validator rotate-key");
+  }
+  const fresh = () => keysOf(profile).filter((key) => !old.includes(key));
+  await eventually("the checkpoint has the new keys", async () => {
+    await devnet.run("harbor balance alice --ledger provider");
+    profile = JSON.parse(devnet.read("profile.json"));
+    return fresh().length === 3;
+  });
+  await expires(0, [...old, ...fresh()]);
+  assert.ok(!((await outcomeOf(lost, 0, old)) instanceof ExpiredError), "the old keys may have nothing to lose");
+  assert.ok(!((await outcomeOf(lost, 0, keysOf(profile))) instanceof ExpiredError), "the new ones had no seat");
 });
 
 test("a successor decides them with no such signature", async () => {
