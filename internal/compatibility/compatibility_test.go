@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"harbor/app"
 	"harbor/apps/items"
 	"harbor/apps/lending"
+	"harbor/apps/payments"
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/consensus/signer"
@@ -44,10 +46,18 @@ var kept = map[string]struct {
 	}},
 	"tessel":      {items.Application, true, []string{"packet", "transfer", "fee", "item_minted", "item_given", "item_sold", "item_burned"}},
 	"brightwater": {lending.Application, false, []string{"loan_deposited", "loan_borrowed", "loan_interest", "loan_repaid"}},
+	retired:       {payments.Application, false, []string{"transfer"}},
 }
 
+// retired is a ledger that only the archives under chain.StrictRules have. Their histories also hold keptWhenStrict.
+const retired = "fallow"
+
+var keptWhenStrict = map[string][]string{"provider": {"downtime_report", "onset_report"}, "tessel": {chain.EventHasMemo}, retired: {chain.EventHasMemo}}
+
 // releases has the version of the rules that each archive's ledgers run.
-var releases = map[string]uint32{"0.1.0": chain.FirstRules, "segment-2": chain.FirstRules, "rules-2": chain.AssetRules, "0.2.0": chain.FairRules}
+var releases = map[string]uint32{
+	"0.1.0": chain.FirstRules, "segment-2": chain.FirstRules, "rules-2": chain.AssetRules, "0.2.0": chain.FairRules, "0.3.0": chain.StrictRules,
+}
 
 // rulesOf takes a test that eachRelease runs.
 func rulesOf(t *testing.T) uint32 { return releases[strings.Split(t.Name(), "/")[1]] }
@@ -73,7 +83,11 @@ func eachLedger(t *testing.T, test func(*testing.T, engine.Config)) {
 		require.NoError(t, err)
 		geneses, err := h.Ledgers()
 		require.NoError(t, err)
-		require.Len(t, geneses, len(kept))
+		if rulesOf(t) >= chain.StrictRules {
+			require.Len(t, geneses, len(kept))
+		} else {
+			require.Len(t, geneses, len(kept)-1)
+		}
 		for _, genesis := range geneses {
 			t.Run(genesis.Name, func(t *testing.T) {
 				rules, err := node.RulesFor(genesis, kept[genesis.Name].application)
@@ -145,6 +159,9 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 			history = append(history, contents(t, executed)...)
 		}
 		require.Subset(t, history, kept[config.Genesis.Name].history)
+		if rulesOf(t) >= chain.StrictRules {
+			require.Subset(t, history, keptWhenStrict[config.Genesis.Name])
+		}
 
 		last, err := blocks.Record(blocks.Last())
 		require.NoError(t, err)
@@ -153,7 +170,9 @@ func TestEveryKeptBlockReplaysToTheSameRoots(t *testing.T) {
 		require.Equal(t, resumed.Head().Room, machine.Head().Room, "the size that was counted is the one that is measured")
 		require.Equal(t, rulesOf(t), machine.Head().Rules)
 		before := waitingIn(t, machine)
-		requireMovesToNewestRules(t, machine, &last.Certificate)
+		if rulesOf(t) < chain.NewestRules {
+			requireMovesToNewestRules(t, machine, &last.Certificate)
+		}
 		require.Equal(t, before, waitingIn(t, machine))
 		if rulesOf(t) >= chain.AssetRules {
 			require.Equal(t, keptWaiting[config.Genesis.Name], before)
@@ -216,11 +235,11 @@ func requireMovesToNewestRules(t *testing.T, machine *ledger.Machine, commit *ch
 	require.Less(t, machine.Head().Room.Size, machine.Head().Room.Limit())
 }
 
-// contents names the kinds of a block's deliveries and events.
+// contents names the kinds of a block's deliveries, reports and events.
 func contents(t *testing.T, executed *ledger.Executed) (kinds []string) {
 	for _, delivery := range executed.Body.Deliveries {
 		if delivery.Packet != nil {
-			kinds = append(kinds, "packet")
+			kinds = slices.Concat(kinds, []string{"packet"}, reportsIn(t, delivery.Packet))
 		} else {
 			kinds = append(kinds, "evidence")
 		}
@@ -233,6 +252,47 @@ func contents(t *testing.T, executed *ledger.Executed) (kinds []string) {
 		}
 	}
 	return kinds
+}
+
+func reportsIn(t *testing.T, packet *chain.Packet) (kinds []string) {
+	if packet.Header.Ledger == chain.ProviderID {
+		return nil
+	}
+	packet, _ = packet.SplitTransfers()
+	for _, entry := range packet.Entries {
+		report, err := codec.Decode[chain.Report](entry)
+		require.NoError(t, err)
+		if report.Downtime != nil {
+			kinds = append(kinds, "downtime_report")
+		}
+		if report.Onset != nil {
+			kinds = append(kinds, "onset_report")
+		}
+	}
+	return kinds
+}
+
+func TestAKeptRetiredLedgerIsStillClosedAtItsLastState(t *testing.T) {
+	eachRelease(t, func(t *testing.T, h home.Home) {
+		if rulesOf(t) < chain.StrictRules {
+			return
+		}
+		validator, err := supervisor.LoadConfig(h)
+		require.NoError(t, err)
+		genesis, err := h.Genesis(2)
+		require.NoError(t, err)
+		require.Equal(t, retired, genesis.Name)
+		last, err := supervisor.ReadLastState(h, genesis.Domain)
+		require.NoError(t, err)
+		closings := node.KeptClosings(validator.Node(h, genesis).Dir)
+		require.NotEmpty(t, closings)
+		for _, closing := range closings {
+			require.True(t, closing.Key.Verify(chain.ClosingDigest(genesis.Domain, last.Header.Hash()), closing.Signature))
+		}
+		tree, err := loadSnapshot(t, last.Path)
+		require.NoError(t, err)
+		require.Equal(t, last.Header.State, tree.Root())
+	})
 }
 
 // A node survives damage by cutting a file short, so opening without an error proves too little.
