@@ -12,15 +12,21 @@ import (
 	"harbor/internal/p2p/wire"
 )
 
-// cutAfterCommit has the first two of four members commit a block that delegates to the last, and hear no more from the
-// other two. It returns once that block is final.
-func cutAfterCommit(t *testing.T, amount uint64) (c *cluster, left []*member) {
-	c = newCluster(t, 4)
+// newClusterThatDelegates returns four members whose next block delegates to the last, or only pays if the amount is 0.
+func newClusterThatDelegates(t *testing.T, amount uint64) *cluster {
+	c := newCluster(t, 4)
 	c.members[3].take(c.payment(func(body *chain.TxBody) {
 		if amount > 0 {
 			body.Operations = []chain.Operation{provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(3), Amount: amount})}
 		}
 	}))
+	return c
+}
+
+// cutAfterCommit has the first two of four members commit a block that delegates to the last, and hear no more from the
+// other two. It returns once that block is final.
+func cutAfterCommit(t *testing.T, amount uint64) (c *cluster, left []*member) {
+	c = newClusterThatDelegates(t, amount)
 	committed := false
 	c.loses = func(l letter, m *wire.Message) bool {
 		isCommit := m.Vote != nil && m.Vote.Vote.Kind == chain.KindCommit
@@ -65,6 +71,21 @@ func TestALockThatKeepsTheSetLeavesAStalledLedgerReadable(t *testing.T) {
 		require.True(t, left[0].CaughtUp())
 	}
 	require.EqualValues(t, 3, left[0].Head().Height)
+}
+
+func TestOlderPeersVouchOnlyUnderALockThatKeepsTheSet(t *testing.T) {
+	for amount, isReadable := range map[uint64]bool{100_000: false, 0: true} {
+		c := newClusterThatDelegates(t, amount)
+		m := c.members[0]
+		c.loses = func(_ letter, m *wire.Message) bool { return m.Vote != nil && m.Vote.Vote.Kind == chain.KindCommit }
+		m.passForOlder()
+		c.pass(8 * time.Second)
+		for range 100 {
+			c.pass(100 * time.Millisecond)
+			require.Equal(t, isReadable, m.CaughtUp(), "at %v", c.now)
+		}
+		require.EqualValues(t, 3, m.Head().Height)
+	}
 }
 
 func TestANodeWithoutASeatThatStartsBehindACutServes(t *testing.T) {

@@ -127,6 +127,8 @@ func (e *Engine) dispatch(p *peerset.Peer, m *wire.Message, arrived chain.Time) 
 		e.onStatus(p, m.Status)
 	case m.Echo != nil:
 		e.onEcho(p, m.Echo)
+	case m.Chunk != nil && m.Chunk.Height == 0:
+		e.onOlderEcho(p, m.Chunk.Piece)
 	case m.Call != nil:
 		e.onCall(p, m.Call)
 	case m.Answer != nil:

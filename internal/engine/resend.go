@@ -35,6 +35,9 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 		}
 	}
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
+	if !e.mayHandOver(status) {
+		p.Vouch()
+	}
 	// A question may have left before the peer knew that this node can read a Lost. Older programs send none.
 	if !status.Ask || status.Rules < chain.StrictRules {
 		p.Intact, p.SaidLost = !p.SaidLost, false
@@ -94,6 +97,22 @@ func (e *Engine) onEcho(p *peerset.Peer, echo *wire.Echo) {
 		p.OnEcho(echo.Number)
 		e.noteHeight(p, echo.Height)
 	}
+}
+
+func (e *Engine) onOlderEcho(p *peerset.Peer, number uint32) {
+	if p.OnOlderEcho(number) && e.affords(p, peerset.CostOfAnswer) {
+		e.sendStatus(p, true)
+	}
+}
+
+// mayHandOver is handsOver for a peer, whose status has only its lock's round. If a block is final,
+// every lock from its round on is on that block, so this node's own lock can tell.
+func (e *Engine) mayHandOver(status *wire.Status) bool {
+	if status.Locked == 0 || status.Position.Height <= e.head.Height {
+		return false
+	}
+	lock := e.height.rules.Lock()
+	return lock == nil || lock.Height != status.Position.Height || lock.Round+1 < status.Locked || e.mayChangeSet(lock)
 }
 
 func (e *Engine) isOverdue() bool {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -44,20 +43,32 @@ func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
 	c.until(m.CaughtUp)
 }
 
+// passForOlder has the member's peers pass for programs with version 3 of the rules, after what loses already does.
+func (m *member) passForOlder() {
+	c, loses := m.cluster, m.cluster.loses
+	c.loses = func(l letter, message *wire.Message) bool {
+		isOlder := l.to == m.index && message.Status != nil
+		if isOlder {
+			message.Status.Rules = chain.FairRules
+			l.raw = wire.Encode(message)
+		}
+		isUnknown := l.to == m.index && message.Echo != nil
+		return isUnknown || loses != nil && loses(l, message) || isOlder && c.passAsOlder(l, message, chain.FairRules)
+	}
+}
+
 func TestOlderPeersDoNotVouchOverASlowLink(t *testing.T) {
 	c := newCluster(t, 4)
 	m, start := c.members[0], c.now
 	var waiting []letter
 	var dues []time.Duration
-	c.loses = func(l letter, message *wire.Message) bool {
-		if l.to == m.index && message.Echo == nil {
-			if message.Status != nil {
-				message.Status.Rules = chain.FairRules
-			}
-			waiting, dues = append(waiting, letter{l.from, l.to, wire.Encode(message)}), append(dues, c.now+(c.now-start)/2)
+	c.loses = func(l letter, _ *wire.Message) bool {
+		if l.to == m.index {
+			waiting, dues = append(waiting, l), append(dues, c.now+(c.now-start)/2)
 		}
 		return l.to == m.index
 	}
+	m.passForOlder()
 	var oldest time.Duration
 	for c.now < start+time.Minute {
 		for c.pass(20 * time.Millisecond); len(dues) > 0 && dues[0] <= c.now; waiting, dues = waiting[1:], dues[1:] {
@@ -67,7 +78,26 @@ func TestOlderPeersDoNotVouchOverASlowLink(t *testing.T) {
 			oldest = max(oldest, m.Now().Since(m.Head().Time).Std())
 		}
 	}
-	knownbug.Expect(t, "old-peers-vouch-over-slow-link", func(t require.TestingT) { require.Less(t, oldest, 10*time.Second) })
+	require.Less(t, oldest, 10*time.Second)
+}
+
+func TestAHaltedLedgerStaysReadableAmongOlderPeersOnAFewQuestions(t *testing.T) {
+	const seconds = 30
+	c, _ := newHaltedCluster(t)
+	m, questions := c.members[0], 0
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.from == m.index && message.WantChunk != nil {
+			questions++
+		}
+		return false
+	}
+	m.passForOlder()
+	c.pass(5 * time.Second)
+	for range 10 * seconds {
+		c.pass(100 * time.Millisecond)
+		require.True(t, m.CaughtUp())
+	}
+	require.InDelta(t, seconds, questions, seconds*2/3)
 }
 
 func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {

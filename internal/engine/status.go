@@ -159,9 +159,10 @@ func (e *Engine) isReplaying() bool {
 // handsOver reports whether this validator may have committed a block, past its head, that changes the set.
 func (e *Engine) handsOver() bool {
 	lock := e.pen.Signer.Memory().Lock
-	if lock == nil || lock.Height <= e.head.Height {
-		return false
-	}
+	return lock != nil && lock.Height > e.head.Height && e.mayChangeSet(lock)
+}
+
+func (e *Engine) mayChangeSet(lock *chain.Certificate) bool {
 	block := e.height.blocks[lock.Block]
 	return block == nil || block.Header.NextSigners != block.Header.Signers
 }

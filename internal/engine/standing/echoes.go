@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"harbor/chain"
 	"harbor/internal/engine/peerset"
 )
 
@@ -25,7 +24,7 @@ func nextToEcho(peers *peerset.Set, heardFrom time.Duration, counts func(*peerse
 		before := len(ask)
 		for _, p := range peers.At(seat) {
 			switch {
-			case !counts(p) || p.Rules < chain.StrictRules || p.IgnoresEcho():
+			case !counts(p) || p.IgnoresEcho():
 			case p.OwesEcho() || p.OwesSince != 0 || p.HeardAt < heardFrom:
 				doubtful = append(doubtful, p)
 			default:

@@ -74,11 +74,7 @@ func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) ti
 			if !dates(p, height) {
 				continue
 			}
-			// An older program returns no echo, so Touch alone judges it.
-			if asOf = max(asOf, p.FreshAsOf); p.Rules < chain.StrictRules {
-				asOf = now
-			}
-			if p.Current && !f.WholeSet {
+			if asOf = max(asOf, p.FreshAsOf); hasProof(p) && !f.WholeSet {
 				anyOne = max(anyOne, asOf)
 			}
 		}
@@ -89,7 +85,10 @@ func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) ti
 
 // dates reports whether a peer's echo would count. One that is ahead may be past a change of the set, and cut off there.
 func dates(p *peerset.Peer, height uint64) bool {
-	return vouches(p, height) && (p.Claimed <= height || p.Current)
+	return vouches(p, height) && (p.Claimed <= height || hasProof(p))
 }
+
+// hasProof reports whether a peer is current by a Proof of its own. An older program says so behind any slow link.
+func hasProof(p *peerset.Peer) bool { return p.Current && p.Rules >= chain.StrictRules }
 
 func vouches(p *peerset.Peer, height uint64) bool { return p.Intact && !Trails(height, p.Claimed) }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"harbor/chain"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 )
@@ -82,10 +81,8 @@ func (t *Touch) noticeFreeze(now time.Duration) {
 
 func (t *Touch) lose(now time.Duration) { t.lost, t.lostAt = true, now }
 
-// isFresh reports whether a peer's messages are newer than the last loss of touch. An older program cannot show it.
-func (t *Touch) isFresh(p *peerset.Peer) bool {
-	return p.FreshAsOf >= t.lostAt || p.Rules < chain.StrictRules
-}
+// isFresh reports whether a peer's messages are newer than the last loss of touch.
+func (t *Touch) isFresh(p *peerset.Peer) bool { return p.FreshAsOf >= t.lostAt }
 
 // Skipped takes the node's own skip, after which every live validator speaks within a round trip.
 func (t *Touch) Skipped(now time.Duration) {
