@@ -19,4 +19,4 @@ A peer that is ahead counts only if it says that it is current, since it may be 
 
 **Test.** `TestValidatorsThatHaveCommittedAHandoverVouchForNobody` fails without the fix, at block 3 of 11. `TestALockThatKeepsTheSetLeavesAStalledLedgerReadable` guards the other side. The rule for a peer that is ahead has no test of its own.
 
-**Cost.** A ledger that stalls with its validators locked on a block that moves any stake answers no query after 5 s, until that height ends. A peer with a program before 0.3.0 [still vouches](bug-old-peers-vouch-over-slow-link.md).
+**Cost.** A ledger that stalls with its validators locked on a block that moves any stake answers no query after 5 s, until that height ends. A peer with a program before 0.3.0 [vouched all the same](bug-old-peers-vouch-over-slow-link.md).

@@ -16,4 +16,5 @@ The bound allows for a faulty turn that a transaction meets, but not for the que
 **What was tried.** The same burst kept the bound in three runs around an earlier turn of the adversary, and in ten short runs with other seeds. So did the seed with any one of five of its faults. It needs a rare order of events.
 A larger first window would likely hide it, at the price of the [overload](overfull-machine.md) that the window guards against.
 
-**Test.** `TestASuddenLoadOnOneCoreKeepsWaits` is expected to fail.
+**Test.** `TestASuddenLoadOnOneCoreKeepsWaits` is expected to fail. It first played seed 105, which any change of the engine could have hidden. Now it freezes two leaders as a burst of 15,000 tx/s begins on one core,
+and tries seeds in turn. Seven of its twelve break the bound, by up to 2.7 s in the three that were read. Their worst transactions came 2 s after the freeze and met no faulty turn, which fits the queue above.

@@ -22,4 +22,4 @@ has returned. The node answers for 5 s past that. An echo's number is now its ti
 The tester's thin link shows the bug only in spells, and one run before the fix missed it. Its growing delay gave 93 old answers before, and none after.
 
 **Cost.** Nothing while blocks come on time. On a halted or stalled ledger, or with a clock that is over 2 s wrong, a node exchanges an echo with a third of the power about every 2 s.
-An answer can still be three blocks and 5 s old. Peers with an older program return no echo, so a node that rests on a third of those has the bug. So has one whose clock is slow by just its link's delay.
+An answer can still be three blocks and 5 s old. Peers with an older program [got their own cure](bug-old-peers-vouch-over-slow-link.md). The bug remains in a node whose clock is slow by just its link's delay.

@@ -8,4 +8,4 @@ An independent tester (a model) found it, in the area `engine`. After a freeze o
 
 **Test.** `TestMessagesThatWaitedThroughAFreezeDoNotMakeANodeCurrent` fails on the old code. `TestANodeOfAStalledLedgerIsCurrentAgainAfterAFreeze` shows that the echo brings a node back without a block, and `TestUptimeCountsASleepAndNeverGoesBack` covers the clock. No real machine was suspended.
 
-**Cost.** One added message, sent only to peers with rules version 4. While older programs remain, their queued messages count as before.
+**Cost.** One added message, sent only to peers with rules version 4. Older programs are [dated in another way](bug-old-peers-vouch-over-slow-link.md).

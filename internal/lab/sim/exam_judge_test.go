@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/internal/knownbug"
 	"harbor/internal/lab/schedule"
 )
 
@@ -155,21 +154,4 @@ func TestRandomExamsPass(t *testing.T) {
 			require.Greater(t, report.Verdict.Judged, report.Verdict.Sent/2)
 		})
 	}
-}
-
-// It shows with the seed's faults and without them. Any change to the engine may hide it from one of the two.
-func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the seed takes several seconds")
-	}
-	t.Parallel()
-	x := DrawExam(105)
-	require.NoError(t, x.Settle())
-	broken := ""
-	for _, faults := range []*schedule.Schedule{must(schedule.Parse("phase faults 40s")), x.Schedule} {
-		if broken == "" {
-			broken = x.sit(t, x.withEnding(faults, settleSpan)).waits(new(Verdict))
-		}
-	}
-	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
 }

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/knownbug"
+	"harbor/internal/lab/schedule"
+)
+
+// firstBreach plays one seed after another, until one breaks a promise. Each open bug here shows with about
+// half of all seeds or more, so a change that only reorders events cannot hide it.
+func firstBreach(t *testing.T, x Exam, faults string, breach func(Exam) string) string {
+	if testing.Short() {
+		t.Skip("each seed takes several seconds")
+	}
+	t.Parallel()
+	x.Scale, x.Schedule = 100, must(schedule.Parse(faults))
+	for x.Seed = 1; x.Seed <= 12; x.Seed++ {
+		if broken := breach(x); broken != "" {
+			return fmt.Sprintf("with seed %d, %s", x.Seed, broken)
+		}
+	}
+	return ""
+}
+
+// lostPace wants the second phase to have two thirds of the first one's blocks, and to save half as much.
+func lostPace(t *testing.T) func(Exam) string {
+	return func(x Exam) string {
+		x.Impatient = true
+		report, err := x.Run(t.Context(), nil)
+		require.NoError(t, err)
+		before, after := report.Phases[0], report.Phases[1]
+		// A network that was already failing shows nothing.
+		if before.BlocksASecond < 0.75 || 3*after.BlocksASecond >= 2*before.BlocksASecond && 2*after.Saved >= before.Saved {
+			return ""
+		}
+		return fmt.Sprintf("%.2f blocks and %d transactions a second fell to %.2f and %d", before.BlocksASecond, before.Saved, after.BlocksASecond, after.Saved)
+	}
+}
+
+func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) {
+	x := DefaultExam()
+	x.Cores, x.Ledgers, x.Rate, x.RoundTripsMs = 1, 2, 500, []int{40, 34, 71}
+	const faults = "phase calm 4s\nphase burst 7s\nat 4s for 7s burst quill 15000\nat 4.5s for 6s freeze-leaders quill 2"
+	broken := firstBreach(t, x, faults, func(x Exam) string { return x.sit(t, x.Schedule).waits(new(Verdict)) })
+	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
+}
+
+func TestFullMachinesShedLoadAndKeepTheirPace(t *testing.T) {
+	x := DefaultExam()
+	x.Cores, x.Rate = 1, 500
+	const faults = "phase fits 6s\nphase full 12s\nat 0s for 18s cpu-limit all 0.12\nat 6s for 12s burst quill 10000"
+	broken := firstBreach(t, x, faults, lostPace(t))
+	knownbug.Expect(t, "known-01-full-machines-collapse", func(t require.TestingT) { require.Empty(t, broken) })
+}
+
+func TestFullLinksShedLoadAndKeepTheirPace(t *testing.T) {
+	x := DefaultExam()
+	x.UplinkMbit, x.Rate = 8, 1000
+	broken := firstBreach(t, x, "phase fits 6s\nphase full 12s\nat 6s for 12s burst quill 12000", lostPace(t))
+	knownbug.Expect(t, "known-08-full-links-collapse", func(t require.TestingT) { require.Empty(t, broken) })
+}
+
+// The machines have room for their blocks, but not for every ledger's skips at once.
+func TestBusyMachinesGetOverAHiccup(t *testing.T) {
+	x := DefaultExam()
+	x.Cores, x.Ledgers, x.Rate, x.MessageCost = 1, 3, 100, 3*messageCost
+	const faults = "phase fits 6s\nphase hiccup 15s\nat 0s for 21s cpu-limit all 0.3\nat 6s for 2s freeze all"
+	broken := firstBreach(t, x, faults, lostPace(t))
+	knownbug.Expect(t, "known-02-skip-storms", func(t require.TestingT) { require.Empty(t, broken) })
+}
