@@ -22,7 +22,7 @@ An older peer's word that it is current has this very bug. So it no longer lets 
 
 **Test.** `TestOlderPeersDoNotVouchOverASlowLink` and `TestOlderPeersVouchOnlyUnderALockThatKeepsTheSet` fail without the fix. `TestAHaltedLedgerStaysReadableAmongOlderPeersOnAFewQuestions` guards the other side.
 The real programs then gave no old answer: the worst lacked a payment of 4.9 s before. A devnet of 0.2.0 with one halted and one retired ledger was upgraded a validator at a time.
-The first one's nodes stayed readable among three older peers, and its relay ended the halt. The rules for a follower and for a peer that is ahead have no test of their own.
+The first one's nodes stayed readable among three older peers, and its relay ended the halt. `TestAFollowerNeedsOverAThirdOfThePowerInOlderPeers` fails without the rule for followers. That for a peer that is ahead has no test of its own.
 
 **Cost.** Nothing while blocks come on time, or once the peers have upgraded. Otherwise an echo takes four messages and two round trips, and waits behind the blocks that the peer is serving.
 While a ledger is stopped and the node must rest on older peers, it refuses queries in these cases:

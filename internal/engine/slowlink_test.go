@@ -100,6 +100,20 @@ func TestAHaltedLedgerStaysReadableAmongOlderPeersOnAFewQuestions(t *testing.T) 
 	require.InDelta(t, seconds, questions, seconds*2/3)
 }
 
+func TestAFollowerNeedsOverAThirdOfThePowerInOlderPeers(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m := c.start()
+	m.passForOlder()
+	c.link(m, c.members[0])
+	c.pass(20 * time.Second)
+	require.Equal(t, c.members[0].Head().Height, m.Head().Height)
+	require.False(t, m.CaughtUp())
+
+	c.link(m, c.members[1])
+	c.pass(20 * time.Second)
+	require.True(t, m.CaughtUp())
+}
+
 func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {
 	c, _ := newHaltedCluster(t)
 	m := c.members[0]
