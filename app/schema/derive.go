@@ -133,7 +133,7 @@ func (d derivation) structure(t reflect.Type) Type {
 			continue
 		}
 		field := d.field(member)
-		if nested = append(nested, field); !member.Anonymous || tag != "" && tag[0] != ',' {
+		if nested = append(nested, field); !isEmbedded(member) {
 			lifted = append(lifted, field)
 		} else if field.Type.Kind == Struct && !field.Added {
 			lifted, isPlain = append(lifted, field.Type.Fields...), isPlain && !field.Type.Custom
@@ -145,7 +145,37 @@ func (d derivation) structure(t reflect.Type) Type {
 	if slices.Sort(names); isPlain && len(slices.Compact(names)) == len(lifted) {
 		return Type{Kind: Struct, Fields: lifted}
 	}
-	return d.custom(Type{Kind: Struct, Fields: nested})
+	return d.custom(Type{Kind: Struct, Fields: nested, lifted: d.liftAll(t)})
+}
+
+// liftAll gives a struct's fields as package json reads them, where an outer one hides an embedded one of its name.
+func (d derivation) liftAll(t reflect.Type) []Field {
+	var fields, inner []Field
+	for member := range t.Fields() {
+		field, embedded := d.field(member), member.Type
+		if embedded.Kind() == reflect.Pointer {
+			embedded = embedded.Elem()
+		}
+		if !isEmbedded(member) || embedded.Kind() != reflect.Struct {
+			fields = append(fields, field)
+		} else if !slices.Contains(d.parents, embedded) {
+			for _, lifted := range (derivation{d.isEncoded, append(slices.Clip(d.parents), embedded)}).liftAll(embedded) {
+				lifted.Optional = lifted.Optional || field.Optional
+				inner = append(inner, lifted)
+			}
+		}
+	}
+	for _, field := range inner {
+		if !slices.ContainsFunc(fields, func(outer Field) bool { return outer.Name == field.Name }) {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
+func isEmbedded(member reflect.StructField) bool {
+	tag := member.Tag.Get("json")
+	return member.Anonymous && (tag == "" || tag[0] == ',')
 }
 
 func (d derivation) field(member reflect.StructField) Field {

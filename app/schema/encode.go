@@ -19,9 +19,9 @@ import (
 func (t Type) Encode(text []byte) ([]byte, error) { return new(encoder).run(&t, text) }
 
 // Check is Encode without the result, for JSON that the application's own code will read. So it takes
-// anything for a part that is Custom.
+// anything for a part that such code may read.
 func (t Type) Check(text []byte) error {
-	_, err := (&encoder{onlyChecks: true}).run(&t, text)
+	_, err := newChecker().run(&t, text)
 	return err
 }
 
@@ -36,9 +36,11 @@ type encoder struct {
 	values     int
 	// unwrapped is whether some value was in the form that needs none of its type's code.
 	unwrapped bool
-	// unchecked are the values that only their type's code can judge.
-	unchecked []part
+	// unchecked has the paths of the values that only their type's code can judge.
+	unchecked map[string]bool
 }
+
+func newChecker() *encoder { return &encoder{onlyChecks: true, unchecked: map[string]bool{}} }
 
 // leftOut stands for the value of an optional field that the JSON lacks.
 type leftOut struct{}
@@ -71,9 +73,11 @@ func (e *encoder) write(t *Type, value any, path string) error {
 	}
 	e.unwrapped = e.unwrapped || t.wraps(value)
 	switch holdsOthers := t.Element != nil; {
-	case e.onlyChecks && (t.Custom || t.Kind == Any):
-		e.unchecked = append(e.unchecked, part{path, value})
+	case e.onlyChecks && t.mayReadItself(value):
+		e.unchecked[path] = true
 		return nil
+	case e.onlyChecks && t.lifted != nil:
+		return e.writeStruct(&Type{Kind: Struct, Fields: t.lifted}, value, path)
 	case t.Kind == Struct:
 		return e.writeStruct(t, value, path)
 	case t.Kind == Array && holdsOthers, t.Kind == List && holdsOthers && value != (leftOut{}):

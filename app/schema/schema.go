@@ -41,6 +41,8 @@ type Type struct {
 	Fields  []Field `json:"fields,omitempty"`
 	// Custom marks arguments whose Go type reads a JSON of its own. The rest describes what that type is made of.
 	Custom bool `json:"custom,omitempty"`
+	// lifted are the fields as package json reads them, for a Struct whose Fields keep an embedded one nested.
+	lifted []Field
 }
 
 // A Field is one member of a Struct. They are in the order of the encoding.

@@ -1,0 +1,116 @@
+package schema_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/app/schema"
+	"harbor/codec"
+)
+
+// A quote only writes its own JSON.
+type quote struct {
+	Price uint64    `json:"price"`
+	Floor uint64    `json:"floor"`
+	Picks [3]uint64 `json:"picks,omitzero"`
+}
+
+func (quote) MarshalJSON() ([]byte, error) { return []byte("{}"), nil }
+
+// A ticket reads its own JSON in the usual way. Any side but "buy" sells.
+type ticket struct {
+	Price uint64
+	Picks [3]uint64
+	Tags  []uint64
+	Buys  bool
+}
+
+func (t *ticket) UnmarshalJSON(text []byte) error {
+	var given struct {
+		Price uint64
+		Picks [3]uint64
+		Tags  []uint64
+		Side  string
+	}
+	err := json.Unmarshal(text, &given)
+	*t = ticket{given.Price, given.Picks, given.Tags, given.Side == "buy"}
+	return err
+}
+
+type limits struct{ Price, Count uint64 }
+
+func (l *limits) UnmarshalJSON(text []byte) error {
+	given := map[string]uint64{"count": 1}
+	err := json.Unmarshal(text, &given)
+	*l = limits{given["price"], given["count"]}
+	return err
+}
+
+// A mask is written as the list of its bits.
+type mask uint64
+
+func (m *mask) UnmarshalJSON(text []byte) error {
+	var bits []uint
+	err := json.Unmarshal(text, &bits)
+	for _, bit := range bits {
+		*m |= 1 << bit
+	}
+	return err
+}
+
+type (
+	Terms struct{ Price, Floor uint64 }
+	Extra struct{ Tip uint64 }
+	// An offer's description cannot lift its embedded fields.
+	offer struct {
+		Terms
+		*Extra
+	}
+)
+
+func checkOwn[T any](t *testing.T, sound []string, refused map[string]string) {
+	read := func(text []byte) ([]byte, error) {
+		value := new(T)
+		err := json.Unmarshal(text, value)
+		return codec.Encode(value), err
+	}
+	for _, text := range sound {
+		want, _ := read([]byte(text))
+		got, err := schema.OfArguments[T]().EncodeWith([]byte(text), read)
+		require.NoError(t, err, text)
+		require.Equal(t, want, got, text)
+	}
+	for text, cause := range refused {
+		t.Run(text, func(t *testing.T) {
+			_, err := schema.OfArguments[T]().EncodeWith([]byte(text), read)
+			require.ErrorContains(t, err, cause)
+		})
+	}
+}
+
+func TestWhatATypesOwnCodeWouldDropOrPadIsRefused(t *testing.T) {
+	const unread = `": the application does not read it`
+	checkOwn[quote](t, []string{`{"price":12,"floor":0}`}, map[string]string{
+		`{"price":12}`:                             `"floor": it is missing`,
+		`{"price":12,"floor":null}`:                `"floor": it is missing`,
+		`{"price":12,"floor":9,"picks":[4,5,6,7]}`: "4 elements, not 3",
+	})
+	checkOwn[ticket](t, []string{` { "picks" : [ 4, 0, 0 ], "PRICE": 0, "tags": [ ] } `, `{"tags":[1,1],"side":"sell"}`}, map[string]string{
+		`{"picks":[4,5,6,7]}`:              "picks[3]" + unread,
+		`{"picks":[4,5]}`:                  `"picks": it has 2 elements`,
+		`{"picks":[]}`:                     `"picks": it has 0 elements`,
+		`{"Price":1,"price":12}`:           "Price" + unread,
+		`{"price":1,"Price":12,"cuont":3}`: "price" + unread,
+	})
+	checkOwn[limits](t, []string{`{"price":0,"count":1}`}, map[string]string{
+		`{"price":12,"cuont":3}`: "cuont" + unread,
+		`{"Price":12}`:           "Price" + unread,
+	})
+	checkOwn[offer](t, []string{`{"price":1,"floor":2}`, `{"price":1,"floor":2,"tip":3}`}, map[string]string{
+		`{"price":1,"tip":3}`: `"Floor": it is missing`,
+	})
+	checkOwn[mask](t, []string{`[0,3,3]`, `[]`}, nil)
+	checkOwn[json.RawMessage](t, []string{`{"b": [1], "a": {"A": 1, "a": 2}}`}, nil)
+}
