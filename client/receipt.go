@@ -187,24 +187,15 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	return nil
 }
 
-// VerifyReceiptAnew is VerifyReceipt, and then again from the provider's newest block if a node soon gives that. An
-// old checkpoint may accept signers that a later one will not, and the profile would then lack the block's proof.
+// VerifyReceiptAnew is VerifyReceipt from the provider's newest block, if a node soon gives that. An old checkpoint may
+// accept signers that a later one will not: a forgery would pass, and the profile would lack a true block's proof.
 func (c *Client) VerifyReceiptAnew(ctx context.Context, r *Receipt) error {
-	if err := c.VerifyReceipt(ctx, r); err != nil {
-		return err
-	}
 	// Only the first contact is brief, since proving a set that has moved far takes longer.
 	_, silence := briefly(ctx, func(ctx context.Context) (*chain.Genesis, error) { return ask(ctx, c.anyProvider, 0, askGenesis) })
 	if silence == nil {
-		_, silence = c.anyProvider.Header(ctx, 0)
+		_, _ = c.anyProvider.Header(ctx, 0) // Without it, the checkpoint that there is decides.
 	}
-	if silence == nil {
-		// Without nodes to ask, the first verdict stands.
-		if err := c.VerifyReceipt(ctx, r); !IsOutage(err) {
-			return err
-		}
-	}
-	return nil
+	return c.VerifyReceipt(ctx, r)
 }
 
 // verifyReceiptHeader is verifyFar, which for a set that has been replaced needs nodes only once.

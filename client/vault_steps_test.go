@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/ledger/ledgertest"
 )
 
 // vaultOf returns a client without nodes, whose profile has come through a file.
@@ -51,4 +53,13 @@ func TestAHomeThatHasNotHeardOfNewValidatorsProvesAReceiptForItsVault(t *testing
 	exported.Merge(online.Profile())
 	require.NoError(t, s.vaultOf(exported).VerifyReceiptAnew(t.Context(), receipt))
 	require.Error(t, s.connect(quiet, client.Options{}).VerifyReceiptAnew(t.Context(), forged))
+
+	// No node has such a block. The second forgery would also move the checkpoint past the provider's newest block.
+	for _, height := range []*uint64{&forged.Header.Height, &forged.Header.ProviderHeight} {
+		*height = 1_000_000
+		forged.Height, *forged.Certificate = forged.Header.Height, ledgertest.Certify(forged.Header, forged.Signers).Certificate
+		c := s.connect(quiet, client.Options{})
+		assert.ErrorContains(t, c.VerifyReceiptAnew(t.Context(), forged), "does not verify")
+		assert.Len(t, c.Profile().Checkpoint.Set.Members(), 1, "the checkpoint is the new validator's")
+	}
 }

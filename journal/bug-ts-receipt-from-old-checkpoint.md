@@ -6,7 +6,7 @@
 
 **Cause.** The old checkpoint accepted both at once.
 
-**Fix.** After a first good verdict, `verifyReceipt` reads the provider's newest block, unless it has one from the last 5 s. If that moves the checkpoint, it verifies again. Without nodes the first verdict stands, as in Go.
+**Fix.** After a first good verdict, `verifyReceipt` reads the provider's newest block, unless it has one from the last 5 s. If that moves the checkpoint, it verifies again. Without nodes the first verdict stands, as in Go. [The order was later reversed](bug-refresh-keeps-forged-receipt.md).
 
 **Test.** "a client that has not heard of their replacement refuses a forgery, and proves a receipt for its vault", in `succession.test.ts`.
 

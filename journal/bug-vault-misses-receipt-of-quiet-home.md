@@ -7,7 +7,7 @@
 **Cause.** The home's old checkpoint accepted the receipt at once, so no hash was kept. The export then moved the checkpoint.
 
 **Fix.** `receipt verify` calls `VerifyReceiptAnew`. After a first good verdict it moves the checkpoint to the provider's newest block, if a node answers within 1.2 s, and verifies again. That keeps the hash, and also
-refuses what only the old checkpoint would accept. If nodes do not answer, the first verdict stands. A Go program that uses `VerifyReceipt` reads the provider's newest header first. TypeScript's [does that itself](bug-ts-receipt-from-old-checkpoint.md).
+refuses what only the old checkpoint would accept. If nodes do not answer, the first verdict stands. A Go program that uses `VerifyReceipt` reads the provider's newest header first. TypeScript's [does that itself](bug-ts-receipt-from-old-checkpoint.md). [The order was later reversed](bug-refresh-keeps-forged-receipt.md).
 
 | Other way | Why not |
 | --- | --- |

@@ -10,7 +10,7 @@ import { askUnlessLive, briefly, findState, isLive, NamePassedError, newestOf, t
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { openReceipt, type Receipt } from "./receipt.js";
 import { type AskLedger, locateTransfer, type Transfer, type TransferStatus } from "./transfers.js";
-import { ForgedError, Trust } from "./trust.js";
+import { Trust } from "./trust.js";
 
 const providerName = "provider";
 
@@ -164,26 +164,17 @@ export class Client {
   /**
    * Checks every field of a receipt, given as JSON text or parsed. It needs a node only if the profile does not know the
    * ledger yet, or the validator set has moved far from the checkpoint and the block is not in `proven_blocks`.
-   * If the provider answers, the receipt must hold from its newest block too, as with `harbor receipt verify`.
+   * If the provider answers, the receipt must hold from its newest block, as with `harbor receipt verify`.
    */
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
-    const id = signed.header.ledger_id;
-    const { name, slot } = await this.#entryOf(id, options);
+    const { signal } = options;
+    // An old checkpoint may accept signers that a later one will not, and a forgery of theirs could then move it.
+    await this.#refreshCheckpoint(signal);
+    const { name, slot } = await this.#entryOf(signed.header.ledger_id, options);
     if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
     const nodes = this.#nodesOf(name, slot);
-    const { signal } = options;
-    const verify = () => this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, signal), signal);
-    const before = this.#trust.checkpoint;
-    await verify();
-    // An old checkpoint may accept signers that a later one will not, and the profile would then lack the block's proof.
-    await this.#refreshCheckpoint(signal);
-    if (this.#trust.checkpoint.provider_height === before.provider_height) return receipt;
-    await verify().catch((error: unknown) => {
-      signal?.throwIfAborted();
-      // Without nodes to ask, the first verdict stands.
-      if (error instanceof ForgedError) throw error;
-    });
+    await this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, signal), signal);
     return receipt;
   }
 

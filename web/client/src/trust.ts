@@ -24,9 +24,6 @@ const mostProvenBlocks = 1024;
 /** Runs a read on one of a ledger's nodes, or on each in turn. */
 export type Via = <T>(read: (attempt: Attempt) => Promise<T>) => Promise<T>;
 
-/** A header that its ledger is proven not to have. */
-export class ForgedError extends Error {}
-
 function brief(signal?: AbortSignal, limitMs = briefMs): AbortSignal {
   const timeout = AbortSignal.timeout(limitMs);
   // Node 20 collects a timeout that has no listener of its own, and then it never fires.
@@ -84,9 +81,7 @@ export class Trust {
         return signed.certificate.block;
       });
       if (hash !== signed.certificate.block) {
-        throw new ForgedError(
-          "the header is forged: its validators have been replaced, and the ledger has another block",
-        );
+        throw new Error("the header is forged: its validators have been replaced, and the ledger has another block");
       }
     }
     if (ledgerId !== 0) await this.#renew(signal);

@@ -109,6 +109,15 @@ test("a client that has not heard of their replacement refuses a forgery, and pr
   assert.deepEqual(await vault.verifyReceipt(genuine), genuine);
 });
 
+test("such a client refuses a forgery from the future too, and takes no checkpoint from it", async () => {
+  const ledgers = { quill: { id: 1, slot: 1, height: 0 } };
+  for (const fields of [{ height: 1_000_000 }, { provider_height: 1_000_000 }]) {
+    const client = new Client({ ...founding, ledgers, trust_for: "0s" }, { patienceMs: 2000 });
+    await assert.rejects(client.verifyReceipt(forge(fields)), /there is no block 1000000/);
+    assert.ok(client.profile.checkpoint.validators.every(({ name }) => !founders.includes(name)));
+  }
+});
+
 test("a retired ledger that only they signed verifies from the provider's tip", async () => {
   const client = new Client(await freshProfile());
   assert.equal((await client.verifyReceipt(onRetired)).id, onRetired.id);
