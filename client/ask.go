@@ -141,13 +141,16 @@ const (
 	hopeless
 )
 
-// askAround asks each node at most once. The next is asked at once when one fails, and also when
+// askAround asks nodes until each has failed once. The next is asked at once when one fails, and also when
 // one is slow, since a frozen process looks no different. Each silence doubles how many are added, up to widest.
+// An answer that goes on arriving may be junk, so meanwhile those that were out of reach are asked again, in turn.
 func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest int, flow *inflow, do call[T], failure *NodeError) (none T, _ roundOutcome) {
 	type reply struct {
 		index  int
 		answer T
 		err    error
+		took   time.Duration
+		again  bool
 	}
 	nodes := l.nodes()
 	replies := make(chan reply, len(nodes))
@@ -156,13 +159,16 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest
 	failure.pruned = 0
 	hedge := time.NewTimer(0)
 	defer hedge.Stop()
+	askAt := func(index int, again bool) {
+		began := time.Now()
+		answer, err := do(ctx, nodes[index])
+		replies <- reply{index, answer, err, time.Since(began), again}
+	}
+	var unreached []int
+	secondChances := flow.secondChances()
 	for failed := 0; failed < len(nodes); {
 		for asked < min(wanted, len(nodes)) {
-			index := (first + asked) % len(nodes)
-			go func() {
-				answer, err := do(ctx, nodes[index])
-				replies <- reply{index, answer, err}
-			}()
+			go askAt((first+asked)%len(nodes), false)
 			asked++
 			failure.Asked = max(failure.Asked, asked)
 			hedge.Reset(wait + hedgeAfter)
@@ -178,10 +184,21 @@ func askAround[T any](ctx context.Context, l *Ledger, wait time.Duration, widest
 			}
 			width = min(2*width, widest)
 			wanted += width
+		case <-secondChances:
+			if len(unreached) > 0 {
+				go askAt(unreached[0], true)
+				unreached = unreached[1:]
+			}
 		case r := <-replies:
 			if r.err == nil {
 				l.preferred.Store(int64(r.index))
 				return r.answer, answered
+			}
+			if r.took < brokenOffAfter && !isVerdict(r.err) {
+				unreached = append(unreached, r.index)
+			}
+			if r.again {
+				continue
 			}
 			if failed++; ctx.Err() == nil {
 				wanted++

@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
-	"io"
-	"net/http"
+	"errors"
 	"sync"
 	"time"
 
 	"harbor/api"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -15,6 +15,10 @@ const (
 	leastRate = 16 << 10
 	// mostCounted keeps a node that never finishes from holding a call for ever.
 	mostCounted = api.MaxResponseBytes
+	// brokenOffAfter is a little under the time after which a node breaks off an answer. One that fails sooner did not lack the link.
+	brokenOffAfter = 45 * time.Second
+	// longestTry bounds what junk can cost. It has room for a page that is broken off, and then a smaller one.
+	longestTry = 2 * time.Minute
 )
 
 // An inflow tells a long answer on a thin link from silence, by the bytes that arrive for one call from all
@@ -39,11 +43,20 @@ type inflow struct {
 // sent and none finished, they may have starved each other. Then it asks once more, and leaves the link to one at a time.
 func askFlowing[T any](ctx context.Context, l *Ledger, wait time.Duration, do func(context.Context, *node, *inflow) (T, error)) (T, error) {
 	try := func(flow *inflow) (T, error) {
-		return askLong(ctx, l, wait, flow, func(ctx context.Context, n *node) (T, error) { return do(ctx, n, flow) })
+		return askLong(ctx, l, wait, flow, func(ctx context.Context, n *node) (T, error) {
+			ctx, cancel := context.WithTimeoutCause(ctx, longestTry, errSilent)
+			defer cancel()
+			answer, err := do(ctx, n, flow)
+			if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+				err = errSilent
+			}
+			return answer, err
+		})
 	}
 	flow := new(inflow)
 	answer, err := try(flow)
-	if !IsOutage(err) || !flow.wasShared() {
+	// The pause lets the calls that were given up drop their connections.
+	if !IsOutage(err) || !flow.wasShared() || !sleep.For(ctx, retryAfter) {
 		return answer, err
 	}
 	// The first may be what is slow, so the turn goes round from one such failure to the next.
@@ -55,6 +68,14 @@ func (f *inflow) wasShared() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.hadRival
+}
+
+// secondChances ticks when a node that has failed may be asked again. A call with no inflow is too short to need that.
+func (f *inflow) secondChances() <-chan time.Time {
+	if f == nil {
+		return nil
+	}
+	return time.Tick(max(f.patience/2, hedgeAfter))
 }
 
 // within is context.WithTimeout, with the time that bytes earn. It comes before the first request.
@@ -106,38 +127,4 @@ func (f *inflow) delaysHedge() time.Duration {
 		return 0
 	}
 	return max(f.silentAt.Sub(now), 0)
-}
-
-type inflowKey struct{}
-
-// counting returns a context whose requests add their answers' bytes.
-func (f *inflow) counting(ctx context.Context) context.Context {
-	return context.WithValue(ctx, inflowKey{}, f)
-}
-
-func newHTTPClient() *http.Client {
-	client := api.NewHTTPClient()
-	client.Transport = countingTransport{client.Transport.(*http.Transport)}
-	return client
-}
-
-type countingTransport struct{ *http.Transport }
-
-func (t countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if flow, counts := request.Context().Value(inflowKey{}).(*inflow); counts && err == nil {
-		response.Body = countingBody{response.Body, flow}
-	}
-	return response, err
-}
-
-type countingBody struct {
-	io.ReadCloser
-	flow *inflow
-}
-
-func (b countingBody) Read(into []byte) (int, error) {
-	n, err := b.ReadCloser.Read(into)
-	b.flow.count(n)
-	return n, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -84,4 +85,30 @@ func TestAnAnswerThatNeedsTheWholeLinkGetsIt(t *testing.T) {
 		})
 		require.NoError(t, err)
 	})
+}
+
+func TestJunkDoesNotHideNodesThatAreBack(t *testing.T) {
+	for name, c := range map[string]struct{ failAfter, backAfter, within time.Duration }{
+		"from an outage":                         {0, 10 * time.Second, 20 * time.Second},
+		"from one that outlasts the first round": {0, 150 * time.Second, 270 * time.Second},
+		"after they broke off their answers":     {50 * time.Second, 3 * time.Minute, 6 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l, liar, began := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}, new(node), time.Now()
+				l.roster.Store(&roster{nodes: []*node{{}, liar, {}, {}}})
+				_, err := askFlowing(t.Context(), l, 0, func(ctx context.Context, n *node, flow *inflow) (int, error) {
+					for n == liar && sleep.For(ctx, 100*time.Millisecond) {
+						flow.count(2000)
+					}
+					if n != liar && time.Since(began) < c.backAfter && sleep.For(ctx, c.failAfter) {
+						return 0, net.ErrClosed
+					}
+					return 0, ctx.Err()
+				})
+				require.NoError(t, err)
+				require.Less(t, time.Since(began), c.within, "the clock is simulated")
+			})
+		})
+	}
 }

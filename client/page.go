@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +23,7 @@ func (l *Ledger) fetchPage(ctx context.Context, n *node, flow *inflow, wanted *h
 		request.Count = min(cmp.Or(request.Count, most), most)
 	}
 	response, err := n.service().GetBlocks(flow.counting(ctx), request)
-	if err != nil && ctx.Err() == nil && request.Count != 1 && flow.hasBegun() {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) && request.Count != 1 && flow.hasBegun() {
 		l.seen.pageBlocks.Store(1)
 		request.Count = 1
 		response, err = n.service().GetBlocks(flow.counting(ctx), request)

@@ -159,7 +159,8 @@ export class Nodes {
   }
 
   /**
-   * Asks each node at most once: the next as soon as one fails, and two more, then four at a time, while they are silent.
+   * Asks nodes until each has failed once: the next as soon as one fails, and two more, then four at a time, while they are silent.
+   * An answer that goes on arriving may be junk, so meanwhile those that failed without one are asked again, in turn.
    * If several sent at length and none finished, they may have starved each other. Then it asks once more, `alone`.
    */
   async #askAround<T>(
@@ -178,6 +179,8 @@ export class Nodes {
     const cancel = () => stopper.abort(signal?.reason);
     let [asked, failed, width] = [0, 0, 1];
     let [askedAt, heardAt, slowWaitMs] = [0, 0, callTimeoutMs];
+    let askedAgainAt = 0;
+    const unreached: number[] = [];
     let hedge: ReturnType<typeof setTimeout> | undefined;
     const answer = new Promise<{ place: number; value: T }>((resolve, reject) => {
       const mayAskMore = () => asked < services.length && Date.now() <= deadline && !stopper.signal.aborted;
@@ -196,9 +199,27 @@ export class Nodes {
         heardAt = Date.now();
         if (ageMs < callTimeoutMs) return;
         lengthy.add(place);
+        if (heardAt - askedAgainAt >= callTimeoutMs) askAgain();
         if (alone || heardAt - askedAt < slowWaitMs || asked === services.length) return;
         slowWaitMs *= 2;
         askNext();
+      };
+      const askAt = (place: number, onFailure?: (cause: unknown) => void, onHeader?: () => void) => {
+        const options = { ...pacedOptions(stopper.signal, (ageMs) => arrived(place, ageMs)), onHeader };
+        read({ service: this.#serviceAt(services, place), options }).then(
+          (value) => resolve({ place, value }),
+          (cause: unknown) => {
+            if (!lengthy.has(place)) unreached.push(place);
+            if (cause instanceof CheckpointTooOldError) reject(cause);
+            else onFailure?.(cause);
+          },
+        );
+      };
+      const askAgain = () => {
+        const place = unreached.shift();
+        if (place === undefined) return;
+        askedAgainAt = Date.now();
+        askAt(place);
       };
       const askNext = () => {
         const place = first + asked++;
@@ -207,16 +228,12 @@ export class Nodes {
         hedge = setTimeout(widen, heldMs + hedgeMs);
         // The time that an answer takes to verify is not the node's silence.
         const onHeader = () => place === first + asked - 1 && clearTimeout(hedge);
-        const options = { ...pacedOptions(stopper.signal, (ageMs) => arrived(place, ageMs)), onHeader };
-        read({ service: this.#serviceAt(services, place), options }).then(
-          (value) => resolve({ place, value }),
-          (cause: unknown) => {
-            failed++;
-            if (cause instanceof CheckpointTooOldError) reject(cause);
-            else if (mayAskMore()) askNext();
-            else if (failed === asked) reject(cause);
-          },
-        );
+        const onFailure = (cause: unknown) => {
+          failed++;
+          if (mayAskMore()) askNext();
+          else if (failed === asked) reject(cause);
+        };
+        askAt(place, onFailure, onHeader);
       };
       stopper.signal.addEventListener("abort", () => reject(stopper.signal.reason));
       signal?.addEventListener("abort", cancel);

@@ -129,6 +129,29 @@ test("an answer that needs the whole link gets it", { timeout }, async (t) => {
   assert.equal((await hurry(t, reading)).answerJson.length, 1_500_000);
 });
 
+test("a node that sends junk does not hide one that is back from an outage", { timeout }, async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const [backAt, headers] = [Date.now() + 10_000, { "Content-Type": "application/proto" }];
+  const nodes: typeof fetch = async (url) => {
+    if (String(url).includes("honest")) {
+      if (Date.now() < backAt) throw new TypeError("fetch failed");
+      return new Response(page, { headers });
+    }
+    const junk = new ReadableStream({
+      async pull(stream) {
+        await new Promise((resume) => setTimeout(resume, 100));
+        stream.enqueue(new Uint8Array(2000));
+      },
+    });
+    return new Response(junk, { headers });
+  };
+  const both = new Nodes("quill", ["http://honest.invalid", "http://junk.invalid"], { fetch: nodes });
+  const reading = both.ask(({ service, options }) => service.query({}, options));
+  assert.equal((await hurry(t, reading)).answerJson.length, 500_000);
+  assert.ok(Date.now() < backAt + 20_000, "the clock is simulated");
+});
+
 test("a page that no node would finish is asked for in parts", { timeout }, async (t) => {
   const nodes = behindThinLink(t, (request) => {
     const { count } = fromBinary(GetBlocksRequestSchema, request);
