@@ -14,6 +14,6 @@ The tester had inferred the first. With only that mended the script still failed
 **Fix.** The bytes on a connection count ahead of the body, by up to one frame, so other calls' bytes can add little. A page that is given up after over 0.6 s of arriving ends its connection, unless another call is using that.
 
 **Tests.** `TestAFrameThatIsStillArrivingIsNotSilence` and `TestASlowPageThatIsGivenUpEndsItsConnectionUnlessThatIsShared` run real HTTP/2 under a simulated clock.
-The tester's script takes 203 s at 24 KB/s, and T18 s at 18.
+The tester's script takes 203 s at 24 KB/s, and 309 s at 18.
 
 **Cost.** A new connection after such a page. One that another call shares, such as a sender's stream, still carries the rest of the page.
