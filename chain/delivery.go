@@ -55,6 +55,8 @@ const (
 	NoticeTerms
 	// NoticeStateTerms carries its new StateTerms; see StateNotice.
 	NoticeStateTerms
+	// NoticeReturns is for every consumer; see Update.TellReturns.
+	NoticeReturns
 )
 
 // A Notice is news for one consumer, which it cannot skip because it is in the log.

@@ -26,6 +26,9 @@ type consumer struct {
 	// What the consumer knows: the newest packet applied, the next block's P, and that of each so far.
 	newest, p uint64
 	signedBy  []uint64
+	// readBy has newest after each block, and readEarly is that of the last under rules that pass over a return from jail.
+	readBy    []uint64
+	readEarly uint64
 }
 
 func (m *model) takePacket(packet *chain.Packet) {
@@ -87,6 +90,9 @@ func (m *model) checkDowntime(c *consumer, report *chain.Downtime) {
 	}
 	require.GreaterOrEqual(m.t, served, m.settings.DowntimeWindow, "%+v covers too few blocks of duty", report)
 	require.Less(m.t, 100*attended, 5*m.settings.DowntimeWindow)
+	if back := m.stake.LastReturn(report.Validator, c.readBy[report.Height]); back > c.readEarly && back <= report.ProviderHeight {
+		require.GreaterOrEqual(m.t, report.FirstProviderHeight, back, "%+v spans an unjailing", report)
+	}
 	if c.ledger.Head().Rules < chain.FairRules {
 		require.Len(m.t, window, int(m.settings.DowntimeWindow))
 	}
@@ -172,6 +178,9 @@ func (m *model) consumerBlock(c *consumer, block *ledgertest.Block) {
 		if delivery.Packet != nil {
 			m.applyPacket(c, delivery.Packet, header.Time)
 		}
+	}
+	if c.readBy = append(c.readBy, c.newest); c.ledger.Head().Rules < chain.StrictRules {
+		c.readEarly = c.newest
 	}
 	inbox, _ := c.ledger.Inbox(chain.ProviderID)
 	require.Equal(m.t, m.past[c.newest].log, inbox.Log)

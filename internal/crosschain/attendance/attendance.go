@@ -8,7 +8,7 @@
 //
 // Since chain.FairRules, a window pauses while its validator is outside the set, and ends only on the
 // word of leaders with over a third of the power. Before, leaving the set closed it. Since
-// chain.StrictRules, attending now and then does not put off the end of a window.
+// chain.StrictRules, attending now and then does not put off the end of a window, and an unjailing drops it.
 package attendance
 
 import (
@@ -106,7 +106,7 @@ func advance(c *app.Context, open []watch, record *ledger.Attendance, window uin
 			w, isOpen = resume(c, member.Name, record.Height, window)
 		}
 		present := record.Certificate.Has(seat)
-		if !isOpen {
+		if !isOpen || w.spansJail(c, record.ProviderHeight) {
 			if present {
 				continue
 			}

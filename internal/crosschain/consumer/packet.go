@@ -74,6 +74,9 @@ func (p *progress) takeNews(c *app.Context, update *chain.Update) {
 		attendance.ChangeWindow(c, p.Settings.DowntimeWindow, update.Settings.DowntimeWindow)
 		p.Settings = *update.Settings
 	}
+	for _, name := range update.Returns() {
+		attendance.NoteReturn(c, name, update.Height)
+	}
 	for _, notice := range update.Notices {
 		if notice.Ledger != c.Ledger {
 			continue

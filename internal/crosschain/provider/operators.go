@@ -11,6 +11,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/attendance"
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/penalty"
 	"harbor/internal/crosschain/provider/stake"
@@ -210,7 +211,11 @@ var Unjail = app.NewOperation("unjail", func(c *app.Context, n ValidatorName) er
 	if err := checkNotGone(v); err != nil {
 		return err
 	}
-	return penalty.Unjail(c, v)
+	if err := penalty.Unjail(c, v); err != nil {
+		return err
+	}
+	attendance.NoteReturn(c, v.Name, c.Height)
+	return nil
 }).Vital()
 
 // operated returns a validator if the sender is its operator.

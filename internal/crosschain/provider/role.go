@@ -104,7 +104,7 @@ func end(b *ledger.Block) (next *chain.Set, err error) {
 	if next, err = validators.Elect(c, signers, settings.MaxValidators, told.settings != nil); err != nil {
 		return nil, err
 	}
-	history.Append(c, signers, next, told.settings, told.notices)
+	history.Append(c, signers, next, told.settings, told.notices, noteNewSeats(c, signers, next))
 	history.Record(c, settings.UnbondingPeriod)
 	for _, r := range launched {
 		r.RecordGenesis(c, next, history.LogEnd(c), settings)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,7 @@ func (a *attendance) check(b *block) error {
 		}
 		err := a.confirm(&report.Downtime, openings, b.rules)
 		if err == nil {
-			err = a.confirmOnset(report)
+			err = cmp.Or(a.confirmTerm(&report.Downtime), a.confirmOnset(report))
 		}
 		if err != nil {
 			return fmt.Errorf("%s was reported as down, but %w", report.Validator, err)

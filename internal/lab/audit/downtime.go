@@ -1,6 +1,11 @@
 package audit
 
-import "harbor/chain"
+import (
+	"fmt"
+	"slices"
+
+	"harbor/chain"
+)
 
 // A term is the provider heights from one unjailing up to the next. Under version 4 of the rules its outages
 // keep their penalty after it has ended.
@@ -21,6 +26,38 @@ func (v *validator) termOf(first, last uint64) (until uint64, found bool) {
 		}
 	}
 	return 0, first >= v.unjailedAt
+}
+
+// confirmTerm refuses a window that a consumer kept though the provider had to tell it of an unjailing. Such a window counts
+// for nothing, and hides the start of a new outage.
+func (a *attendance) confirmTerm(report *chain.Downtime) error {
+	t, v := a.timeline, a.timeline.book.validators[report.Validator]
+	for _, ended := range slices.Backward(v.served) {
+		back := ended.until
+		for back <= a.records[report.Height].newest && !t.isSeated(v.Name, back) {
+			back++
+		}
+		heard := slices.IndexFunc(a.records[:report.Height+1], func(r attended) bool { return r.newest >= back })
+		// The last validator keeps its seat in jail, so no update brings it back.
+		if heard < 0 || t.isSeated(v.Name, back-1) {
+			continue
+		}
+		// A record has the rules of the block after its own.
+		if heard > 0 && a.records[heard-1].rules >= chain.StrictRules && report.FirstProviderHeight < ended.until && back <= report.ProviderHeight {
+			return fmt.Errorf("its window began before the unjailing of provider block %d", ended.until)
+		}
+		break
+	}
+	return nil
+}
+
+func (t *timeline) isSeated(validator string, height uint64) bool {
+	m, err := t.at(height)
+	if err != nil {
+		return false
+	}
+	_, seated := m.set.ByName(validator)
+	return seated
 }
 
 // offerDowntime keeps what a window proves of the stake after one provider block.

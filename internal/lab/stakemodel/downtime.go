@@ -28,6 +28,29 @@ func (m *Model) ConvictOfOnset(window *chain.Downtime, onset uint64) {
 	}
 }
 
+// LastReturn returns the newest provider block, up to some height, that had to tell the consumers that a validator was
+// back from jail, or 0.
+func (m *Model) LastReturn(validator string, through uint64) uint64 {
+	for _, height := range slices.Backward(m.standings[validator].returns) {
+		if height <= through {
+			return height
+		}
+	}
+	return 0
+}
+
+// noteReturns comes before the block's set is added to the past.
+func (m *Model) noteReturns(set *chain.Set) {
+	for _, member := range set.Members() {
+		s := m.standings[member.Name]
+		if _, sat := m.past[m.height()-1].set.ByName(member.Name); s.awaitsSeat && !sat && m.rules >= chain.StrictRules {
+			m.saw("return from jail")
+			s.returns = append(s.returns, m.height())
+		}
+		s.awaitsSeat = false
+	}
+}
+
 func (m *Model) convictAt(window *chain.Downtime, height uint64) {
 	s, first, last := m.standings[window.Validator], window.FirstProviderHeight, window.ProviderHeight
 	served := slices.IndexFunc(s.served, func(t term) bool { return t.from <= first && last < t.until })

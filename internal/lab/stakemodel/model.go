@@ -55,6 +55,9 @@ type standing struct {
 	answered map[string]*Penalty
 	// served are the terms that an unjailing has ended under version 4 of the rules.
 	served []term
+	// awaitsSeat holds from an unjailing to the next seat, and returns are the blocks that gave such seats under version 4.
+	awaitsSeat bool
+	returns    []uint64
 }
 
 // New starts from the founders' stake. It tells saw of each notable thing that happens, so that an
@@ -126,6 +129,7 @@ func (m *Model) hasUnbonded(height uint64) bool {
 
 // Elect demands a set of the eligible validators with the most stake, and ends the block.
 func (m *Model) Elect(set *chain.Set) error {
+	m.noteReturns(set)
 	m.past = append(m.past, moment{m.now, maps.Clone(m.bonded), set})
 	ranked := m.eligible()
 	slices.SortFunc(ranked, func(a, b string) int { return cmp.Or(cmp.Compare(m.Stake(b), m.Stake(a)), cmp.Compare(a, b)) })

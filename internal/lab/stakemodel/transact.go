@@ -100,7 +100,7 @@ func (m *Model) unjail(_ chain.Address, v provider.ValidatorName) step {
 		if m.rules >= chain.StrictRules {
 			s.served = append(s.served, term{s.unjailedAt, m.height(), p})
 		}
-		s.jailed, s.unjailedAt = false, m.height()
+		s.jailed, s.unjailedAt, s.awaitsSeat = false, m.height(), true
 		delete(s.answered, provider.OffenceDowntime)
 	}}
 }

@@ -7,6 +7,8 @@ type Duty struct {
 	Seated, Attended bool
 	// Excused means that the block drops any open window, as one within launch_grace does.
 	Excused bool
+	// Unjailed means that the block before let the validator out of jail, which drops any window from before.
+	Unjailed bool
 	// Window is the setting downtime_window.
 	Window uint64
 }
@@ -19,7 +21,7 @@ func Openings(last uint64, dutyAt func(height uint64) Duty) (heights []uint64) {
 	mayBeClosed := true
 	for height := uint64(1); height <= last; height++ {
 		duty := dutyAt(height)
-		if duty.Excused {
+		if duty.Excused || duty.Unjailed {
 			open, mayBeClosed = nil, true
 		}
 		if duty.Excused || !duty.Seated {

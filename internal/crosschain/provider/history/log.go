@@ -26,13 +26,14 @@ func Begin(c *app.Context, first *chain.Set) { checkpoints.Set(c, 0, first.Encod
 func LogEnd(s app.State) chain.LogEnd { return logEnd.Get(s) }
 
 // Append adds this block's one update, which leads from previous to next. It adds none if the
-// block changed nothing that consumers follow.
-func Append(c *app.Context, previous, next *chain.Set, settings *chain.Settings, notices []chain.Notice) {
+// block changed nothing that consumers follow. Returned names the new members that are back from jail.
+func Append(c *app.Context, previous, next *chain.Set, settings *chain.Settings, notices []chain.Notice, returned []string) {
 	if next == previous && settings == nil && len(notices) == 0 {
 		return
 	}
 	update := chain.Update{Previous: LogEnd(c), Height: c.Height, Time: c.Time, Settings: settings, Notices: notices}
 	update.Records, update.Powers = difference(previous, next)
+	update.TellReturns(returned)
 	entry := codec.Encode(&update)
 	end := update.Previous.Append(entry)
 	logEnd.Set(c, end)
