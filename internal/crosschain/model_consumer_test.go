@@ -2,7 +2,6 @@ package crosschain
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,9 +25,9 @@ type consumer struct {
 	// What the consumer knows: the newest packet applied, the next block's P, and that of each so far.
 	newest, p uint64
 	signedBy  []uint64
-	// readBy has newest after each block, and readEarly is that of the last under rules that pass over a return from jail.
-	readBy    []uint64
-	readEarly uint64
+	// readBy has newest after each block. Early is the last block before version 4 of the rules, and readEarly its newest.
+	readBy           []uint64
+	early, readEarly uint64
 }
 
 func (m *model) takePacket(packet *chain.Packet) {
@@ -106,14 +105,10 @@ func (m *model) checkDowntime(c *consumer, report *chain.Downtime) {
 func (m *model) onsetOf(c *consumer, report *chain.Downtime) *chain.Onset {
 	blocks := c.ledger.Blocks
 	first := uint64(1 + slices.IndexFunc(blocks, func(b *ledgertest.Block) bool { return b.Header.Time == report.FirstTime }))
-	moved := chain.Event{Kind: chain.EventRules, Subject: strconv.Itoa(int(chain.StrictRules))}
-	// A block's attendance is counted in the next.
-	if c.ledger.Head().Rules < chain.StrictRules || slices.ContainsFunc(blocks[first+1:], func(b *ledgertest.Block) bool { return slices.Contains(b.Events(), moved) }) {
-		return nil
-	}
 	began := stakemodel.Onset(first, report.Height, func(height uint64) stakemodel.Duty {
 		index, seated := blocks[height-1].Signers.ByName(report.Validator)
-		return stakemodel.Duty{Seated: seated, Attended: seated && blocks[height-1].Certificate.Has(index), Window: m.settings.DowntimeWindow}
+		// A block's attendance is counted in the next.
+		return stakemodel.Duty{Seated: seated, Attended: seated && blocks[height-1].Certificate.Has(index), Early: height < c.early, Window: m.settings.DowntimeWindow}
 	})
 	if began == 0 || c.signedBy[began-1] == report.ProviderHeight {
 		return nil
@@ -180,7 +175,7 @@ func (m *model) consumerBlock(c *consumer, block *ledgertest.Block) {
 		}
 	}
 	if c.readBy = append(c.readBy, c.newest); c.ledger.Head().Rules < chain.StrictRules {
-		c.readEarly = c.newest
+		c.early, c.readEarly = header.Height, c.newest
 	}
 	inbox, _ := c.ledger.Inbox(chain.ProviderID)
 	require.Equal(m.t, m.past[c.newest].log, inbox.Log)

@@ -17,32 +17,34 @@ type onset struct {
 	Height, ProviderHeight uint64
 }
 
-// onsets has that of each validator's newest window that opened under chain.StrictRules.
+// onsets has that of each validator's newest window. Only a block that is counted under chain.StrictRules can be one.
 var onsets = app.NewMap[string, onset]("onset")
 
-// Onset returns the P at which the outage began, for a report that Observe has just made. It finds none if the window
-// opened before chain.StrictRules, or if that P is the report's own.
+// Onset returns the P at which the outage began, for a report that Observe has just made. It finds none
+// before chain.StrictRules, or if that P is the report's own.
 func Onset(s app.State, report *chain.Downtime) (_ *chain.Onset, found bool) {
 	o, _ := onsets.Get(s, report.Validator)
 	found = o.Opened == report.FirstTime && o.Height != 0 && o.ProviderHeight < report.ProviderHeight
 	return &chain.Onset{Window: *report, ProviderHeight: o.ProviderHeight}, found
 }
 
-func (w *watch) onset(c *app.Context) (_ onset, found bool) {
-	if c.Rules < chain.StrictRules {
-		return onset{}, false
+// began returns the block of the window's onset so far, or 0.
+func (w *watch) began(c *app.Context) uint64 {
+	if o, _ := onsets.Get(c, w.Validator); o.Opened == w.FirstTime {
+		return o.Height
 	}
-	o, found := onsets.Get(c, w.Validator)
-	return o, found && o.Opened == w.FirstTime
+	return 0
 }
 
 // followOnset takes in one more block of the window.
 func (w *watch) followOnset(c *app.Context, height, providerHeight uint64, present bool, window uint64) {
-	switch o, found := w.onset(c); {
-	case !found:
-	case !present && o.Height == 0:
+	if c.Rules < chain.StrictRules {
+		return
+	}
+	switch began := w.began(c); {
+	case !present && began == 0:
 		onsets.Set(c, w.Validator, onset{w.FirstTime, height, providerHeight})
-	case present && o.Height != 0 && height-w.FirstHeight < window/onsetDivisor:
+	case present && began != 0 && height-w.FirstHeight < w.length(c, window)/onsetDivisor:
 		w.awaitOnset(c)
 	}
 }
@@ -50,7 +52,7 @@ func (w *watch) followOnset(c *app.Context, height, providerHeight uint64, prese
 // pauseOnset forgives the last block before a validator lost its seat. No later one could show that it was a stray miss,
 // and the holder whose leaving unseated a healthy validator would pay for whatever followed its return.
 func (w *watch) pauseOnset(c *app.Context, height uint64) {
-	if o, found := w.onset(c); found && o.Height+1 == height {
+	if c.Rules >= chain.StrictRules && w.began(c)+1 == height {
 		w.awaitOnset(c)
 	}
 }

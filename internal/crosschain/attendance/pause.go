@@ -22,7 +22,6 @@ var unbroken = app.NewMap[string, chain.Time]("unbroken-window")
 func (w *watch) open(c *app.Context) {
 	if c.Rules >= chain.StrictRules {
 		unbroken.Set(c, w.Validator, w.FirstTime)
-		w.awaitOnset(c)
 	}
 }
 

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"errors"
 	"fmt"
 
 	"harbor/chain"
@@ -11,6 +12,8 @@ import (
 	"harbor/internal/ledger"
 )
 
+var errUnseated = errors.New("was not in the set")
+
 // downtime takes a report that scene has certified, or that the provider has made of itself.
 func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error {
 	o, err := q.outageOf(scene, report)
@@ -20,17 +23,28 @@ func (q *inquiry) downtime(scene *ledgers.Record, report *chain.Downtime) error 
 	return o.charge(report.ProviderHeight)
 }
 
-// onset makes the holders pay who left during an outage. A long one may have begun with stake that is no longer liable.
+// onset makes the holders pay who left during an outage. A long one may have begun with stake that is no longer liable,
+// and been paused at the first height that is.
 func (q *inquiry) onset(scene *ledgers.Record, onset *chain.Onset) error {
 	o, err := q.outageOf(scene, &onset.Window)
 	if err != nil {
 		return err
 	}
-	first := max(onset.ProviderHeight, history.Cutoff(q.c))
-	if onset.ProviderHeight < onset.Window.FirstProviderHeight || first >= onset.Window.ProviderHeight {
+	first, last := max(onset.ProviderHeight, history.Cutoff(q.c)), onset.Window.ProviderHeight
+	if onset.ProviderHeight < onset.Window.FirstProviderHeight || first >= last {
 		return fmt.Errorf("the outage of %s began on no liable stake before its window's end", o.offender.Name)
 	}
-	return o.charge(first)
+	// A ban may have excused the report, and not excuse the larger stake of its onset.
+	wasExcused := o.served == nil && o.offender.DowntimePenalty == 0
+	if err = o.charge(first); errors.Is(err, errUnseated) {
+		if next, found := history.NextSeating(q.c, o.offender.Name, first); found && next < last {
+			err = o.charge(next)
+		}
+	}
+	if err == nil && wasExcused {
+		return o.charge(last)
+	}
+	return err
 }
 
 // outageOf returns a report's window, if that counts.
@@ -75,7 +89,7 @@ func (o *outage) charge(providerHeight uint64) error {
 	}
 	index, seated := set.ByName(o.offender.Name)
 	if !seated {
-		return fmt.Errorf("%s was not in the set after provider block %d", o.offender.Name, providerHeight)
+		return fmt.Errorf("%s %w after provider block %d", o.offender.Name, errUnseated, providerHeight)
 	}
 	proof := &penalty.Proof{
 		Offence: penalty.Downtime, Ledger: o.scene.ID, Height: o.height, ProviderHeight: providerHeight,

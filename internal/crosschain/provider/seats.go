@@ -3,10 +3,11 @@ package provider
 import (
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/validators"
 )
 
-// noteNewSeats returns the validators that this block gives their first seat since an unjailing.
+// noteNewSeats records whom this block gives a seat, and returns those for whom it is the first since an unjailing.
 func noteNewSeats(c *app.Context, previous, next *chain.Set) (returned []string) {
 	if c.Rules < chain.StrictRules || next == previous {
 		return nil
@@ -15,6 +16,7 @@ func noteNewSeats(c *app.Context, previous, next *chain.Set) (returned []string)
 		if _, sat := previous.ByName(member.Name); sat {
 			continue
 		}
+		history.NoteSeating(c, member.Name)
 		if v := validators.Get(c, member.Name); v.UnjailedAt > 0 && v.UnjailedAt >= v.UnseatedAt {
 			returned = append(returned, member.Name)
 		}

@@ -73,15 +73,36 @@ func (in *inbox) offerDowntime(b *block, ledger chain.LedgerID, report *chain.Do
 	}
 }
 
-// offerOnset keeps the earliest stake of an outage that was liable. Where a penalty may have held the horizon, that can be one of several.
+// offerOnset keeps the earliest stake of an outage that was liable and had a seat. Where a penalty may have held the horizon, that can be one of several.
 func (in *inbox) offerOnset(b *block, ledger chain.LedgerID, report *chain.Downtime, onset uint64, binding bool) {
-	for first := max(onset, in.book.horizon); b.rules >= chain.StrictRules && first < report.ProviderHeight; first++ {
-		isLast := !in.mayHaveLapsed(b, first)
-		binding = binding && isLast
-		if in.offerDowntime(b, ledger, report, first, binding); isLast {
-			return
+	t, name := in.timeline, report.Validator
+	var heights []uint64
+	for first := max(onset, in.book.horizon); b.rules >= chain.StrictRules && first <= report.ProviderHeight; first++ {
+		if t.isSeated(name, first) {
+			heights = append(heights, first)
+		} else if len(heights) == 0 || t.isSeated(name, first-1) {
+			heights = append(heights, t.nextSeat(name, first, report.ProviderHeight))
+		}
+		if !in.mayHaveLapsed(b, first) {
+			break
 		}
 	}
+	heights = slices.Compact(heights)
+	for _, height := range heights {
+		if height < report.ProviderHeight {
+			in.offerDowntime(b, ledger, report, height, binding && len(heights) == 1)
+		}
+	}
+}
+
+// nextSeat returns the first provider block between two that gave a validator a seat under version 4 of the rules, or else the second.
+func (t *timeline) nextSeat(validator string, after, before uint64) uint64 {
+	for height := after + 1; height < min(before, uint64(len(t.moments))); height++ {
+		if t.moments[height].rules >= chain.StrictRules && t.isSeated(validator, height) && !t.isSeated(validator, height-1) {
+			return height
+		}
+	}
+	return before
 }
 
 // mayHaveLapsed reports whether only a penalty can have kept the horizon from passing a height.

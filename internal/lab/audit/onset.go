@@ -41,14 +41,11 @@ func (a *attendance) openingOf(report *chain.Downtime) (height uint64, found boo
 }
 
 // onset returns the P at which a window's outage began, if that is before its end. It goes back from the end as far as
-// an attendance in the first tenth, and keeps the earliest miss that no pause follows at once.
+// an attendance in the first tenth or a block of earlier rules, and keeps the earliest miss that no pause follows at once.
 func (a *attendance) onset(report *chain.Downtime, opening uint64) *uint64 {
-	if a.records[opening-1].rules < chain.StrictRules {
-		return nil
-	}
 	began, next := report.ProviderHeight, report.Height+1
 	for _, s := range slices.Backward(a.shifts(report, opening)) {
-		if s.isAttended && s.served*10 <= a.windowAt(s.height) {
+		if s.rules < chain.StrictRules || s.isAttended && s.served*10 <= s.length {
 			break
 		}
 		if !s.isAttended && next == s.height+1 {

@@ -85,6 +85,7 @@ func (p *evidenceCheck) dutiesOf(c *chronicle, name string) func(height uint64) 
 		index, seated := c.signersOf(height).ByName(name)
 		return stakemodel.Duty{
 			Seated: seated, Attended: seated && c.blocks[height+1].body.Attendance.Has(index), Window: settings.DowntimeWindow,
+			Early:   c.blocks[height+1].rules < chain.StrictRules,
 			Excused: c.blocks[height].Header.Time < c.genesis.Time.Add(settings.LaunchGrace) || !seated && c.blocks[height+1].rules < chain.FairRules,
 		}
 	}
@@ -93,7 +94,7 @@ func (p *evidenceCheck) dutiesOf(c *chronicle, name string) func(height uint64) 
 // onsetOf returns the entry that is due after the report of a window that opened at some block, or nil.
 func (p *evidenceCheck) onsetOf(c *chronicle, window *chain.Downtime, opening uint64) *chain.Onset {
 	began := stakemodel.Onset(opening, window.Height, p.dutiesOf(c, window.Validator))
-	if c.blocks[opening+1].rules < chain.StrictRules || began == 0 || c.blocks[began].Header.ProviderHeight == window.ProviderHeight {
+	if began == 0 || c.blocks[began].Header.ProviderHeight == window.ProviderHeight {
 		return nil
 	}
 	return &chain.Onset{Window: *window, ProviderHeight: c.blocks[began].Header.ProviderHeight}
@@ -122,7 +123,7 @@ func (p *evidenceCheck) ownOutage(name string, b *block) (window *chain.Downtime
 	for _, opening := range stakemodel.Openings(window.Height, p.dutiesOf(b.ledger, name)) {
 		window.FirstProviderHeight = opening - 1
 		onset = p.onsetOf(b.ledger, window, opening)
-		if onset != nil && slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Liable(onset.ProviderHeight))}) {
+		if onset != nil && slices.Contains(b.events, chain.Event{Kind: provider.EventProven, Subject: name + provenDowntime(p.stake.Liable(window, onset.ProviderHeight))}) {
 			break
 		}
 	}

@@ -16,14 +16,26 @@ type term struct {
 // ConvictOfDowntime takes a true report of a window.
 func (m *Model) ConvictOfDowntime(window *chain.Downtime) { m.convictAt(window, window.ProviderHeight) }
 
-// Liable returns the provider height that an outage is charged at, if it began at some P.
-func (m *Model) Liable(onset uint64) uint64 { return max(onset, m.cutoff) }
+// Liable returns the provider height that a window's outage is first charged at, if it began at some P. The provider knows of no
+// seat that it gave before version 4 of the rules.
+func (m *Model) Liable(window *chain.Downtime, onset uint64) uint64 {
+	lowest, wasOut := max(onset, m.cutoff), false
+	for height := lowest; height < window.ProviderHeight; height++ {
+		_, seated := m.past[height].set.ByName(window.Validator)
+		if seated && (height == lowest || wasOut && m.past[height].rules >= chain.StrictRules) {
+			return height
+		}
+		wasOut = !seated
+	}
+	return window.ProviderHeight
+}
 
-// ConvictOfOnset takes the P at which a window's outage truly began.
+// ConvictOfOnset takes the P at which a window's outage truly began. A penalty that it opens has the window's end too.
 func (m *Model) ConvictOfOnset(window *chain.Downtime, onset uint64) {
-	if since := m.Liable(onset); m.rules >= chain.StrictRules && since < window.ProviderHeight {
-		if _, seated := m.past[since].set.ByName(window.Validator); seated {
-			m.convictAt(window, since)
+	if since := m.Liable(window, onset); m.rules >= chain.StrictRules && since < window.ProviderHeight {
+		before := len(m.penalties)
+		if m.convictAt(window, since); len(m.penalties) > before {
+			m.ConvictOfDowntime(window)
 		}
 	}
 }

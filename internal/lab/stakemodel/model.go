@@ -45,6 +45,7 @@ type moment struct {
 	time   chain.Time
 	bonded map[Position]uint64
 	set    *chain.Set
+	rules  uint32
 }
 
 type standing struct {
@@ -66,7 +67,7 @@ func New(genesis *chain.Genesis, bonded map[Position]uint64, saw func(what strin
 	// No ledger starts from a genesis whose set is not valid.
 	founders, _ := chain.NewSet(genesis.Validators)
 	m := &Model{
-		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded), founders}},
+		settings: genesis.Settings, saw: saw, past: []moment{{genesis.Time, maps.Clone(bonded), founders, genesis.Rules}},
 		book: newBook(bonded), standings: map[string]*standing{}, purses: map[chain.Asset]*purse{},
 	}
 	for p := range bonded {
@@ -130,7 +131,7 @@ func (m *Model) hasUnbonded(height uint64) bool {
 // Elect demands a set of the eligible validators with the most stake, and ends the block.
 func (m *Model) Elect(set *chain.Set) error {
 	m.noteReturns(set)
-	m.past = append(m.past, moment{m.now, maps.Clone(m.bonded), set})
+	m.past = append(m.past, moment{m.now, maps.Clone(m.bonded), set, m.rules})
 	ranked := m.eligible()
 	slices.SortFunc(ranked, func(a, b string) int { return cmp.Or(cmp.Compare(m.Stake(b), m.Stake(a)), cmp.Compare(a, b)) })
 	ranked = ranked[:min(uint64(len(ranked)), m.settings.MaxValidators)]

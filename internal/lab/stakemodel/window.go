@@ -9,6 +9,8 @@ type Duty struct {
 	Excused bool
 	// Unjailed means that the block before let the validator out of jail, which drops any window from before.
 	Unjailed bool
+	// Early means that it was counted under rules that know no onset.
+	Early bool
 	// Window is the setting downtime_window.
 	Window uint64
 }

@@ -1,0 +1,93 @@
+package provider_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+)
+
+func TestAnOutageWhosePauseOutlastsTheUnbondingPeriodIsChargedFromItsNextSeat(t *testing.T) {
+	for _, scene := range []string{"provider", "quill"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			w := foundWorld(t, consumers("quill"), setting("downtime_window", "30"), setting("downtime_slash", "1%"), setting("max_validators", "5"),
+				setting("unbonding_period", "40s"), setting("maturity_period", "5s"), setting("trust_period", "10s"),
+				delegation("alice", "v1", 2000), stakes(9000, 5000, 9000, 9000, 9000, 1000))
+			pause := func(period chain.Duration) {
+				w.Do("bob", delegate("v5", 7000))
+				w.Run(period)
+				w.Do("bob", undelegate("v5", 7000))
+			}
+			w.Run(10 * chain.Second)
+			*w.absentOn(scene) = []string{"v1"}
+			w.Run(10 * chain.Second)
+			pause(50 * chain.Second)
+			w.Run(5 * chain.Second)
+			w.Do("alice", undelegate("v1", 2000))
+			// She has left before the newest seat.
+			pause(2 * chain.Second)
+			w.Run(25 * chain.Second)
+			require.Equal(t, []uint64{50, 20}, w.lost("v1", "alice"))
+		})
+	}
+}
+
+func TestAnOnsetThatOutweighsABanBringsTheWindowsEndWithIt(t *testing.T) {
+	w := foundWorld(t, stakes(2_000_000, 1000, 2_000_000, 2_000_000), setting("downtime_slash", "1%"))
+	trifle := w.offend()
+	began := w.Do("alice", delegate("v1", 100_000))
+	w.Do("alice", undelegate("v1", 100_000))
+	w.Do("bob", delegate("v1", 2000))
+	w.follow()
+	report := w.outage("v1", 1)
+	w.punish(trifle)
+	quill := w.forge("quill")
+	quill.add(report)
+	quill.add(chain.Report{Onset: &chain.Onset{Window: *report.Downtime, ProviderHeight: began}})
+	w.punish(quill.packet(0))
+	require.Equal(t, []uint64{1000, 20}, w.lost("alice", "bob"))
+}
+
+func TestAVoteThatShortensTheWindowLeavesAnOpenOneItsFirstTenth(t *testing.T) {
+	for _, scene := range []string{"provider", "quill"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			w := foundWorld(t, consumers("quill"), setting("downtime_window", "200"), setting("downtime_slash", "1%"), setting("unbonding_period", "1h"),
+				delegation("alice", "v1", 2000), stakes(9000, 1000, 9000, 9000, 9000))
+			w.Run(10 * chain.Second)
+			*w.absentOn(scene) = []string{"v1"}
+			w.Run(3 * chain.Second)
+			w.Pass(change("downtime_window", "100"))
+			w.Run(8 * chain.Second)
+			*w.absentOn(scene) = nil
+			w.Do("alice", undelegate("v1", 2000))
+			w.Run(2 * chain.Second)
+			*w.absentOn(scene) = []string{"v1"}
+			w.Run(200 * chain.Second)
+			require.Equal(t, []uint64{10, 0}, w.lost("v1", "alice"))
+		})
+	}
+}
+
+func TestAWindowFromEarlierRulesFindsItsOnsetUnderTheNew(t *testing.T) {
+	for _, scene := range []string{"provider", "quill"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			w := foundWorld(t, consumers("quill"), underRules(chain.FairRules), setting("downtime_window", "60"), setting("downtime_slash", "1%"),
+				setting("unbonding_period", "1h"), setting("max_validators", "5"), delegation("alice", "v1", 2000), stakes(9000, 5000, 9000, 9000, 9000, 1000))
+			w.Run(10 * chain.Second)
+			*w.absentOn(scene) = []string{"v1"}
+			w.Do("bob", delegate("v5", 7000))
+			w.Run(5 * chain.Second)
+			w.Provider.MoveTo, w.Consumer("quill").MoveTo = chain.StrictRules, chain.StrictRules
+			w.Run(5 * chain.Second)
+			w.Do("bob", undelegate("v5", 7000))
+			w.Run(20 * chain.Second)
+			w.Do("alice", undelegate("v1", 2000))
+			w.Run(55 * chain.Second)
+			require.Equal(t, []uint64{50, 20}, w.lost("v1", "alice"))
+		})
+	}
+}
