@@ -94,6 +94,9 @@ func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report,
 	if report.Transfers, err = reconcile(subjects, len(ledgers) == len(subjects)); err != nil {
 		return nil, err
 	}
+	if err := checkRelayed(consumers); err != nil {
+		return nil, err
+	}
 	return report, nil
 }
 
@@ -173,7 +176,7 @@ func (a *auditor) checkConsumer(ctx context.Context, s *subject, t *timeline) er
 	if err == nil {
 		s.account = r.account
 		s.counts, err = inspect(r, checkers)
-		s.escapes = r.escapes
+		s.escapes, s.unrelayed = r.escapes, r.unrelayed
 	}
 	if err == nil {
 		err = a.checkBeyond(ctx, s, r.sightings)

@@ -19,9 +19,10 @@ type record struct {
 	history     *history.Batch
 	sightings   map[uint64][]sighting
 	blocks      iter.Seq2[*block, error]
-	// account and escapes are set by its checkers.
-	account *assetmodel.Account
-	escapes []Escape
+	// account, escapes and unrelayed are set by its checkers. The last names the first evidence that has waited too long.
+	account   *assetmodel.Account
+	escapes   []Escape
+	unrelayed error
 }
 
 // A launch is a consumer and the provider block that started it.
@@ -118,9 +119,7 @@ func inspect(r *record, checkers []checker) ([]Count, error) {
 	}
 	counts := make([]Count, len(checkers))
 	for i, c := range checkers {
-		if err := c.finish(); errors.Is(err, errUnrelayed) {
-			return nil, err
-		} else if err != nil {
+		if err := c.finish(); err != nil {
 			return nil, violation(c, err)
 		}
 		counts[i] = c.counted()

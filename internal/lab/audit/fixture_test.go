@@ -112,10 +112,13 @@ func (r *recording) audit() (map[Invariant]uint64, error) {
 	}
 	subjects := []*subject{{account: own.account, survey: new(survey)}}
 	for _, l := range launches {
-		subjects = append(subjects, &subject{account: r.ledgers[l.name].account})
+		subjects = append(subjects, &subject{account: r.ledgers[l.name].account, unrelayed: r.ledgers[l.name].unrelayed})
 	}
 	if err == nil {
 		_, err = reconcile(subjects, true)
+	}
+	if err == nil {
+		err = checkRelayed(subjects)
 	}
 	return checked, err
 }

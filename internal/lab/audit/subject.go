@@ -35,6 +35,7 @@ type subject struct {
 	counts     []Count
 	account    *assetmodel.Account
 	escapes    []Escape
+	unrelayed  error
 }
 
 // fixEnd hears every node, and then takes the state that the audit will end with.

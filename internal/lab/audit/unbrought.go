@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"sort"
 
 	"harbor/chain"
 )
@@ -19,8 +20,6 @@ type unbrought struct {
 	counter
 	timeline *timeline
 	record   *record
-	// overdue names the first that has waited too long.
-	overdue error
 }
 
 func (u *unbrought) check(b *block) error {
@@ -39,11 +38,29 @@ func (u *unbrought) check(b *block) error {
 		}
 		if p.providerHeight < u.timeline.book.horizon {
 			u.record.escapes = append(u.record.escapes, Escape{self.name, b.Height, p.validator})
-		} else if u.overdue == nil && u.timeline.newest().time > b.Time.Add(relayedWithin) {
-			u.overdue = fmt.Errorf("block %d of %s saved evidence against %s, and %w", b.Height, self.name, p.validator, errUnrelayed)
+		} else if u.record.unrelayed == nil && u.isOverdue(b.Time) {
+			u.record.unrelayed = fmt.Errorf("block %d of %s saved evidence against %s, and %w", b.Height, self.name, p.validator, errUnrelayed)
 		}
 	}
 	return nil
 }
 
-func (u *unbrought) finish() error { return u.overdue }
+// isOverdue leaves out the provider's longest gap between blocks, since nothing can be brought to it in an outage.
+func (u *unbrought) isOverdue(saved chain.Time) bool {
+	var longest chain.Duration
+	last, moments := saved, u.timeline.moments
+	for _, m := range moments[sort.Search(len(moments), func(i int) bool { return moments[i].time > saved }):] {
+		longest, last = max(longest, m.time.Since(last)), m.time
+	}
+	return last > saved.Add(relayedWithin+longest)
+}
+
+// checkRelayed comes after every other check, so that asking for a relay hides no violation.
+func checkRelayed(subjects []*subject) error {
+	for _, s := range subjects {
+		if s.unrelayed != nil {
+			return s.unrelayed
+		}
+	}
+	return nil
+}

@@ -37,9 +37,29 @@ func TestEvidenceThatNoRelayBringsIsNoticed(t *testing.T) {
 	r.net.Run(10 * chain.Second)
 	require.NoError(t, audit(r))
 
+	r, _ = start()
+	r.net.Provider.Stopped = true
+	r.net.Run(2 * relayedWithin)
+	r.net.Provider.Stopped = false
+	r.net.Step()
+	require.NoError(t, audit(r), "no relay could bring it while the provider was down")
+
 	r, quill = start()
 	r.net.Pass(provider.Motion{Retire: new(quill.ID())})
 	r.net.Run(2 * chain.Minute)
 	require.NoError(t, audit(r), "relays may be down")
 	require.Equal(t, []Escape{{"quill", 4, "v3"}}, r.ledgers["quill"].escapes)
+}
+
+func TestEvidenceThatNoRelayBringsHidesNoViolation(t *testing.T) {
+	r := found(t, ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(4, 100_000), Consumers: []string{"quill", "tessel"}})
+	quill := r.net.Consumer("quill")
+	r.net.Run(3 * chain.Second)
+	quill.Cut = true
+	quill.Offer(quill.DoubleSign("v3", quill.Head().Height+1))
+	r.net.Run(relayedWithin + 5*chain.Second)
+	r.take(t)
+	r.ledgers["tessel"].sightings[2] = []sighting{{chain.Hash{1}, "a node"}}
+	_, err := r.audit()
+	require.ErrorAs(t, err, new(*Violation))
 }
