@@ -27,5 +27,5 @@ Two cases of `TestAPauseDoesNotMoveTheStartOfAnOutage` held that an early leaver
 **Cost, and limits.** One more entry in the outbox for each report, a read in each block for each open window, and a write when the onset moves.
 
 - A validator that signs one block late in the first tenth lets off those who had left by then. Its record is that of a restart and a later outage.
-- A window that opened before its ledger moved to rules 4, or that a provider on rules 3 reads, is charged only at its end.
+- A window that a provider on rules 3 reads is charged only at its end. So was one that opened before its ledger moved to rules 4, until [a later fix](bug-cutoff-in-pause-spares-leavers.md).
 - For the provider's own windows, the audit and the simulator still share the search for the opening, and [may find several](bug-audit-lax-on-own-downtime.md).

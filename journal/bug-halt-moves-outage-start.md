@@ -18,4 +18,7 @@ In the other, v3 restarted just before the halt. A holder left during the halt, 
 **Why the last stays.** The promise is now the stake at the outage's first block, unless the validator signs again in the window's first tenth. v3 signed no block after its restart, and she held her stake at the first that it missed.
 That it was up for a while in the halt is in no block. The ledger's record is the very one of a validator that died at the restart, so a rule that spared her would spare all who leave a dead validator during a halt.
 
-**Test.** `TestAHolderWhoLeavesEarlyInAnOutagePaysForIt` holds the onset. None was added for a halt, which the rule no longer sees.
+A second model judged it again, and agreed. She pays even if v3 first stops during the halt, after she has left: the block that ends a halt is signed by the stake from before it, hers included, and v3 misses that block.
+A double-sign in it would cost her too, which is why her withdrawal waits for the consumer.
+
+**Test.** `TestAHaltDoesNotMoveTheStartOfAnOutage` holds these four cases. It was written afterwards, and was not seen to fail.

@@ -13,6 +13,7 @@ while a later outage has a penalty of its own, and after further unjailings. New
 Refusing the unjailing until every consumer had reported would have let one slow consumer keep a validator in jail.
 
 **Left as it was.** A window that spans an unjailing counts for neither term. It is the old outage's paused window, finished by the first blocks after the return, and a new window opens at the next miss.
+That guess was wrong, and [an unjailing now drops the window](bug-relapse-after-jail-spares-leavers.md).
 An unjailing under rules 3 left no record, so its penalty stays closed.
 
 **Tests.** `TestAReportThatComesAfterTheUnjailingRaisesThePenaltyAndJailsNobody` and `TestALateReportRaisesThePenaltyOfItsOwnOutageAndNotThatOfALaterOne`. Both fail on the code before the fix. The cross-chain model and the audit

@@ -1,0 +1,24 @@
+# After a long pause, a holder who left late in an outage paid nothing
+
+**Found by.** An independent tester (a model), who tried the newest fixes to penalties. It was never released.
+
+**How it showed.** v3 was down, lost its seat for longer than `unbonding_period`, and regained it. Alice undelegated at 60% of the window. Bob, who stayed, lost 10,000 of 100,000, and she lost nothing. The audit passed.
+
+**Cause.** An onset that is no longer liable gives way to the lowest height that is. That height fell in the pause, where v3 had no stake in the set, and nothing took its place. The audit and the stake model did the same.
+
+**Fix** (rules 4, `history/seatings.go`). The provider notes each block that gives a validator a seat, until the horizon passes it, and charges the first such block after that height.
+The report suggested that the consumer name its last resumption, but a second pause would then spare all who left before it. Reading the update log for the seat has no bound.
+
+The audit looks for the next block at which the set gains the validator. The stake model walks its own past.
+
+**The same kind.** The tester suspected three more by reading. Each showed in the harness, and none was run on real programs.
+
+| What was wrong | Now |
+| --- | --- |
+| A ban for double-signing excused a report, but not the larger stake of its onset. Holders who had joined in between paid nothing | An onset that opens a penalty charges the window's end too |
+| After a vote shortened `downtime_window`, an open window kept its length, but its first tenth shrank. A holder who left a validator that was signing paid | The tenth is of the window's own length |
+| A window from rules 3 had no onset, and a paused one lasts for ever. So a standby's first outage spared its leavers, however long after the upgrade | Its onset is sought among the blocks counted under rules 4. That removed a special case |
+
+**Tests.** The four in `provider/liable_onset_test.go` failed without the fixes. `TestTheAuditDemandsTheFirstLiableSeatOfAnOutage` holds the audit.
+
+**Cost, and limits.** Two small records for each seat that is given, for an unbonding period. A seat from before rules 4 is in no record, so a pause that ended by then still spares leavers.
