@@ -71,9 +71,13 @@ type Pledge struct {
 
 // Admit tells whether the next block could hold a transaction, leaving aside what it must follow.
 func (g *Gate) Admit(tx *chain.Tx) (pledge Pledge, err error) {
-	if err = g.machine.rules.Watch.refusal(tx); err == nil {
-		runFor(tx, func() { pledge, err = g.admit(tx) })
+	if err := g.Head.checkEnvelope(tx, g.Head.Time+1, g.latest); err != nil {
+		return Pledge{}, err
 	}
+	if g.machine.rules.Watch.barsEntry(tx) {
+		return Pledge{}, errQuarantined
+	}
+	runFor(tx, func() { pledge, err = g.admit(tx) })
 	return pledge, err
 }
 
@@ -83,7 +87,7 @@ func (g *Gate) admit(tx *chain.Tx) (Pledge, error) {
 	g.decoder.reset()
 	decoded := g.decoder.decode(g.machine.rules.Application, g.Head, tx, &watched)
 	charge := g.Head.chargeFor(tx)
-	switch err := g.Head.check(g.view, decoded, g.Head.Time+1, g.latest); {
+	switch err := g.Head.check(g.view, decoded); {
 	case err != nil && g.machine.forgives(g.view, tx, err):
 		return waivedPledge, nil
 	case err != nil || charge == 0:
@@ -137,9 +141,9 @@ func (g *Gate) Close() { g.version.Release() }
 
 func (h *Head) chargeFor(tx *chain.Tx) uint64 { return h.Terms.Fee + h.Room.priceOf(len(tx.Raw)) }
 
-// check tells whether a block may hold a transaction.
-func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) error {
-	charge := h.chargeFor(tx.Tx)
+// checkEnvelope comes before decoding, so that no application's code runs for a transaction that it refuses.
+func (h *Head) checkEnvelope(tx *chain.Tx, earliest, latest chain.Time) error {
+	charge := h.chargeFor(tx)
 	switch expiry := tx.Guard.Expiry; {
 	case tx.Ledger != h.Domain.Ledger:
 		return fmt.Errorf("%w: it names ledger %d, and this is ledger %d", ErrWrongLedger, tx.Ledger, h.Domain.Ledger)
@@ -149,6 +153,13 @@ func (h *Head) check(view *app.View, tx decodedTx, earliest, latest chain.Time) 
 		return fmt.Errorf("%w: %v is more than %v from now; check the sender's clock", ErrExpiryTooFar, expiry, chain.MaxTxLifetime)
 	case tx.MaxFee < charge:
 		return fmt.Errorf("%w: the ledger charges %d and the transaction allows %d", ErrFeeTooLow, charge, tx.MaxFee)
+	}
+	return nil
+}
+
+// check tells whether a block may hold a transaction, whose err includes that of checkEnvelope.
+func (h *Head) check(view *app.View, tx decodedTx) error {
+	switch charge := h.chargeFor(tx.Tx); {
 	case tx.err != nil:
 		return tx.err
 	case charge > 0 && view.Balance(tx.Sender) >= charge:

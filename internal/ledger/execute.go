@@ -12,7 +12,12 @@ var ErrDiverged = errors.New("running the block gives another result than its he
 
 // Execute runs a whole block that follows the head. It checks no signature of a transaction or of
 // the attendance, so the block must have a certificate.
-func (m *Machine) Execute(block *chain.Block) (*Executed, error) {
+func (m *Machine) Execute(block *chain.Block) (executed *Executed, err error) {
+	m.rules.Watch.withMoreStack(func() { executed, err = m.execute(block) })
+	return executed, err
+}
+
+func (m *Machine) execute(block *chain.Block) (*Executed, error) {
 	if block.Header.Parent != m.head.Hash {
 		return nil, errors.New("the block does not follow the newest final one")
 	}

@@ -183,7 +183,7 @@ func (x *execution) apply(tx decodedTx) error {
 			failure = app.ErrAfterFailed
 		}
 	}
-	switch err := x.head.check(&x.role.View, tx, x.app.Time, x.app.Time); {
+	switch err := x.head.check(&x.role.View, tx); {
 	case err == nil:
 		if err := x.takeCharge(tx.Tx); err != nil {
 			return err

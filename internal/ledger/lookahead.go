@@ -44,8 +44,11 @@ func (x *execution) lookAhead(txs []*chain.Tx) iter.Seq[decodedTx] {
 
 // prepare decodes a transaction, and collects what it will touch.
 func (x *execution) prepare(tx *chain.Tx) decodedTx {
-	if err := x.rules.Watch.refusal(tx); err != nil && !x.isCertified {
+	if err := x.head.checkEnvelope(tx, x.app.Time, x.app.Time); err != nil {
 		return decodedTx{Tx: tx, err: err}
+	}
+	if !x.isCertified && x.rules.Watch.barsVote(tx) {
+		return decodedTx{Tx: tx, err: errQuarantined}
 	}
 	decoded := x.ahead.decoder.decode(x.rules.Application, x.head, tx, &x.watched)
 	var kind *string

@@ -3,21 +3,54 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"regexp"
+	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync"
 
 	"harbor/chain"
 )
 
 var errQuarantined = fmt.Errorf("%w: it overflowed the stack and killed this node, which will not run it again; tell the application's builder", ErrOperation)
 
-// refusal returns why this node leaves a transaction alone, or nil.
-func (w *Watch) refusal(tx *chain.Tx) error {
-	if w != nil && w.IsQuarantined != nil && w.IsQuarantined(tx.ID) {
-		return errQuarantined
+// quarantineMargin outlasts the clock of any leader that could still take the transaction.
+const quarantineMargin = chain.Minute
+
+// A Quarantine is the transactions that have killed a node by overflowing its stack. It never admits one again, since
+// its head may be far behind their expiry. It always runs those of a certified block.
+type Quarantine struct {
+	IDs   map[chain.TxID]bool
+	Clock func() chain.Time
+}
+
+func (w *Watch) barsEntry(tx *chain.Tx) bool {
+	return w != nil && w.Quarantine != nil && w.Quarantine.IDs[tx.ID]
+}
+
+// barsVote ends by the clock, and not by a block's time. So a ledger that is locked on a block with the transaction does not stall for good.
+func (w *Watch) barsVote(tx *chain.Tx) bool {
+	return w.barsEntry(tx) && w.Quarantine.Clock() <= tx.Guard.Expiry.Add(quarantineMargin)
+}
+
+// stackLimit is held while the process's limit on stacks is lifted.
+var stackLimit sync.Mutex
+
+// withMoreStack runs a certified block under Go's ceiling, which is twice the limit that its voters had. A recursion
+// that just fitted there needs more here, under other callers or from another compiler.
+func (w *Watch) withMoreStack(run func()) {
+	if w == nil || w.Quarantine == nil {
+		run()
+		return
 	}
-	return nil
+	stackLimit.Lock()
+	defer stackLimit.Unlock()
+	defer debug.SetMaxStack(debug.SetMaxStack(math.MaxInt))
+	// The limit is checked only as a stack grows, so the larger one must not outlive the block and serve a vote.
+	var apart sync.WaitGroup
+	apart.Go(run)
+	apart.Wait()
 }
 
 // runFor calls an application's code for a transaction. Nothing can recover from a stack overflow, or write anything down

@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,17 +68,98 @@ func TestTheReportOfAStackOverflowNamesItsTransaction(t *testing.T) {
 	}
 }
 
+func newGuardedPair(t *testing.T, application *app.Application) (*pair, *ledger.Quarantine) {
+	quarantine := &ledger.Quarantine{IDs: map[chain.TxID]bool{}}
+	p := newWatchedPair(t, application, &ledger.Watch{Quarantine: quarantine})
+	quarantine.Clock = func() chain.Time { return p.now }
+	return p, quarantine
+}
+
 func TestAQuarantinedTransactionRunsOnlyInACertifiedBlock(t *testing.T) {
-	var quarantined chain.TxID
-	p := newWatchedPair(t, payments.Application, &ledger.Watch{IsQuarantined: func(id chain.TxID) bool { return id == quarantined }})
+	p, quarantine := newGuardedPair(t, payments.Application)
 	tx, other := p.pay(alice, bob.Address(), 1), p.pay(alice, bob.Address(), 2)
 	certified := p.build(tx, other)
 	certified.Discard()
 
-	quarantined = tx.ID
+	quarantine.IDs[tx.ID] = true
 	_, err := p.admit(tx)
 	require.ErrorIs(t, err, ledger.ErrOperation)
 	require.Equal(t, [][]byte{other.Raw}, p.build(tx, other).Body.Txs)
 	_, err = p.voter.Execute(certified.Block)
 	require.NoError(t, err)
+}
+
+func TestANodeWhoseHeadIsOldVotesForAQuarantinedTransactionButDoesNotAdmitIt(t *testing.T) {
+	p, quarantine := newGuardedPair(t, payments.Application)
+	tx := p.pay(alice, bob.Address(), 1)
+	quarantine.IDs[tx.ID] = true
+	quarantine.Clock = func() chain.Time { return tx.Guard.Expiry.Add(2 * chain.Minute) }
+	_, err := p.admit(tx)
+	require.ErrorIs(t, err, ledger.ErrOperation)
+	require.Len(t, p.build(tx).Body.Txs, 1)
+}
+
+// checksMade counts the calls of tallied.Check.
+var checksMade int
+
+type tallied struct{}
+
+func (tallied) Check() error { checksMade++; return nil }
+
+func TestNoCheckRunsForATransactionWhoseEnvelopeIsRefused(t *testing.T) {
+	operation := app.NewOperation("tally", func(*app.Context, tallied) error { return nil })
+	p := newPairOf(t, &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{operation}})
+	for want, spoil := range map[error]func(*chain.TxBody){
+		ledger.ErrExpired:      func(b *chain.TxBody) { b.Guard.Expiry = p.genesis.Time },
+		ledger.ErrExpiryTooFar: func(b *chain.TxBody) { b.Guard.Expiry = b.Guard.Expiry.Add(chain.MaxTxLifetime) },
+		ledger.ErrWrongLedger:  func(b *chain.TxBody) { b.Ledger++ },
+		ledger.ErrFeeTooLow:    func(b *chain.TxBody) { b.MaxFee = 0 },
+	} {
+		tx := p.pay(alice, bob.Address(), 1, spoil, func(b *chain.TxBody) { b.Operations[0] = operation.With(tallied{}) })
+		checksMade = 0
+		_, err := p.admit(tx)
+		require.ErrorIs(t, err, want)
+		require.Zero(t, checksMade, "at entry: %v", want)
+		built := p.build(tx)
+		built.Discard()
+		require.Empty(t, built.Body.Txs)
+		require.Zero(t, checksMade, "in a block: %v", want)
+	}
+}
+
+// dive takes so many KiB of stack, and a little more.
+//
+//go:noinline
+func dive(depth uint64) byte {
+	var frame [1024]byte
+	if frame[depth%1024] = 1; depth == 0 {
+		return 0
+	}
+	return dive(depth-1) + frame[depth/2%1024]
+}
+
+func TestACertifiedBlockHasMoreStackThanAVote(t *testing.T) {
+	const inChild = "HARBOR_TEST_DIVE"
+	if os.Getenv(inChild) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		// A collection would shrink the stacks.
+		child.Env = append(os.Environ(), inChild+"=1", "GOGC=off")
+		report, _ := child.CombinedOutput()
+		require.Regexp(t, "(?s)replayed.*stack overflow", string(report))
+		return
+	}
+	operation := app.NewOperation("dive", func(_ *app.Context, depth uint64) error { dive(depth); return nil })
+	p, _ := newGuardedPair(t, &app.Application{Name: "payments", Version: 1, Operations: []app.AnyOperation{operation}})
+	tx := p.sign(alice, operation.With(1200))
+	var certified *ledger.Executed
+	var quorum sync.WaitGroup
+	quorum.Go(func() { certified = p.build(tx) })
+	quorum.Wait()
+	certified.Discard()
+
+	debug.SetMaxStack(1 << 20)
+	_, err := p.voter.Execute(certified.Block)
+	require.NoError(t, err)
+	fmt.Println("replayed")
+	p.build(tx)
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"harbor/app"
-	"harbor/chain"
 )
 
 // A Watch shows what an application's code is doing, to a goroutine that holds nothing. No final block's
@@ -15,9 +14,8 @@ type Watch struct {
 	// OnFault hears of each panic of a handler, a Check or a query, and of each failure of EveryBlock, on the
 	// goroutine that ran it. A block may be run several times, or never become final.
 	OnFault func(Handler, error)
-	// IsQuarantined, if set, names transactions that the node must not run unless their block has a certificate.
-	// It neither admits them nor votes for a block that holds one.
-	IsQuarantined func(chain.TxID) bool
+	// Quarantine, if set, guards against the application's recursions. The ledger must then be alone in its process.
+	Quarantine *Quarantine
 
 	// Each goroutine that makes calls has a slot. Any that finds none free goes unwatched.
 	slots [slots]slot

@@ -152,7 +152,7 @@ func Start(config Config) (_ *Node, err error) {
 	n.metrics = newMetrics(n)
 	n.Retire(config.Retired)
 	n.handlers = &handlerWatch{log: n.config.Log, metrics: n.metrics}
-	n.rules.Watch = &ledger.Watch{OnFault: n.handlers.onFault, IsQuarantined: n.openQuarantine()}
+	n.rules.Watch = &ledger.Watch{OnFault: n.handlers.onFault, Quarantine: n.openQuarantine()}
 	// It starts first, since a restart may meet the same handler as it replays a block.
 	go n.everySecond(func() { n.handlers.look(n.rules.Watch.Running()) })
 	if err := n.startEngine(); err != nil {

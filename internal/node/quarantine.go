@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,21 +14,12 @@ import (
 	"harbor/internal/node/queryprocess"
 )
 
-const (
-	// mostQuarantined is far more than the crashes that fit in one transaction's life.
-	mostQuarantined = 256
-	// quarantineMargin outlasts the clock of any leader that could still take the transaction.
-	quarantineMargin = chain.Minute
-)
-
-// isQuarantined ends by the clock, and not by a block's time. So a ledger that is locked on a block with the transaction does not stall for good.
-func isQuarantined(id chain.TxID) bool {
-	return chain.TimeOf(time.Now()) <= id.Expiry().Add(quarantineMargin)
-}
+// mostQuarantined is far more than the crashes that fit in one transaction's life.
+const mostQuarantined = 256
 
 // openQuarantine tells which transactions have killed this node by a recursion without end, and sees to it that the next
-// start will know of another. It returns nil if none has.
-func (n *Node) openQuarantine() func(chain.TxID) bool {
+// start will know of another.
+func (n *Node) openQuarantine() *ledger.Quarantine {
 	// Go reports a whole process's crash to one file, and such a node is alone in its process.
 	if !queryprocess.IsBuilders(n.config.Application) {
 		return nil
@@ -47,14 +37,15 @@ func (n *Node) openQuarantine() func(chain.TxID) bool {
 		n.config.Log.Error("a transaction overflowed the stack and killed this node, which now refuses it; tell the application's builder", "id", id)
 		ids = append(ids, id)
 	}
-	ids = slices.DeleteFunc(ids[max(len(ids)-mostQuarantined, 0):], func(id chain.TxID) bool { return !isQuarantined(id) })
+	ids = ids[max(len(ids)-mostQuarantined, 0):]
 	if err := reportCrashAfter(ids, path); err != nil {
 		n.config.Log.Warn("if a transaction kills this node, the next start will not know which", "cause", err)
 	}
-	if len(ids) == 0 {
-		return nil
+	quarantine := &ledger.Quarantine{IDs: map[chain.TxID]bool{}, Clock: func() chain.Time { return chain.TimeOf(time.Now()) }}
+	for _, id := range ids {
+		quarantine.IDs[id] = true
 	}
-	return func(id chain.TxID) bool { return slices.Contains(ids, id) && isQuarantined(id) }
+	return quarantine
 }
 
 func reportCrashAfter(ids []chain.TxID, path string) error {
