@@ -26,7 +26,7 @@ An older program may still take such a lock. If those hold a third, one of them 
 
 **Tests.** `TestAStallDoesNotGrowWhatANodeMustKeep` kept 129 blocks without the bound, and `TestPreparedBlocksDoNotFillTheJournal` wrote 15 MB. The first was expected to fail with a limit of seven blocks after 30 s. It now runs 128 rounds against the real bound.
 `TestALateCertificateWhoseBlockAllHaveDroppedLocksNobody` stalls for good if the certificate does not wait. `TestALateLockKeepsItsBlockAndBringsItToThoseWhoDroppedIt` plays the other side.
-Random runs hardly reach round 64, so 150 were run with the bound set to one round. The simulator's check that a vote's block survives a crash now covers the kept rounds only.
+Random runs hardly reach round 64, so 150 were run with the bound set to one round. [A later change](bug-stall-keeps-full-blocks.md) bounds the bytes too, and makes these tests stricter.
 
 **Cost.** From round 64 on, a validator that has dropped a certified block locks a round trip later. It was not run on the real programs, nor beside an older one.
 If a third is locked past round 64 without the block under an older program, and all who hold it then upgrade within that stall, the block is lost and the height cannot end.

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus/signer"
+	"harbor/internal/engine"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 )
@@ -42,9 +44,12 @@ func TestAStallDoesNotGrowWhatANodeMustKeep(t *testing.T) {
 		m.stepped = -time.Hour
 	}
 	preparer := c.members[6]
-	for preparer.Status().Round < 2*signer.KeptRounds {
-		c.pass(10 * time.Second)
+	for round := range uint32(2 * signer.KeptRounds) {
+		c.until(func() bool { return preparer.Status().Round > round })
 	}
+	signed, candidates := preparer.BlocksInMemory()
+	require.LessOrEqual(t, signed, signer.KeptRounds+1)
+	require.LessOrEqual(t, candidates, signed+engine.SpareCandidates)
 	require.LessOrEqual(t, len(preparer.recalled().Blocks), signer.KeptRounds+1)
 	for _, m := range c.members[:3] {
 		m.stepped = 0
@@ -88,14 +93,84 @@ func TestALateLockKeepsItsBlockAndBringsItToThoseWhoDroppedIt(t *testing.T) {
 	for round := range uint32(16) {
 		c.until(func() bool { return c.members[0].Status().Round > prepare.Round+round })
 	}
-	holds := func(m *member) bool {
-		return slices.ContainsFunc(m.recalled().Blocks, func(b *chain.Block) bool { return b.Header.Hash() == prepare.Block })
-	}
-	require.True(t, holds(locked[0]))
-	require.False(t, holds(c.members[3]))
+	require.True(t, locked[0].wouldRecall(prepare.Block))
+	require.False(t, c.members[3].wouldRecall(prepare.Block))
 	c.loses = nil
 	c.reach(4)
 	require.Equal(t, prepare.Block, must(c.members[3].Blocks().Header(4)).Header.Hash())
+}
+
+func TestALateLocksBlockIsFlushedByANodeThatDidNotPrepareIt(t *testing.T) {
+	c, prepare := stallPastKeptRounds(t)
+	m := c.members[slices.IndexFunc(c.members, func(m *member) bool { return !m.wouldRecall(prepare.Block) })]
+	c.alsoLose(func(l letter, message *wire.Message) bool { return l.to == m.index && message.Candidate == nil })
+	require.NoError(t, m.hear(c.anyBut(m).index, &wire.Message{Certificate: c.certify(prepare, c.allBut(m)...)}))
+	c.until(func() bool { return m.isCasting(chain.KindCommit) })
+	require.NotContains(t, m.recalled().Statements, prepare)
+	require.True(t, m.wouldRecall(prepare.Block))
+}
+
+func TestAValidatorThatKeepsEightFullBlocksBacksOnlyEmptyOnes(t *testing.T) {
+	const rounds = 8
+	for _, leads := range []bool{true, false} {
+		c := newCluster(t, 4)
+		heavy := c.leaderOf(rounds)
+		if !leads {
+			heavy = c.anyBut(heavy)
+		}
+		c.restartAll(func() { heavy.prepareFullBlocks(rounds) })
+		var proposed *chain.Header
+		var prepared bool
+		c.loses = func(l letter, m *wire.Message) bool {
+			if m.Proposal != nil && m.Proposal.Vote.Round == rounds {
+				proposed = &m.Proposal.Header
+			}
+			isPrepare := m.Vote != nil && m.Vote.Vote.Kind == chain.KindPrepare
+			prepared = prepared || isPrepare && l.from == heavy.index && m.Vote.Vote.Position == chain.Position{Height: 4, Round: rounds}
+			return isPrepare && m.Vote.Vote.Height == 4 && m.Vote.Vote.Round <= rounds
+		}
+		c.until(func() bool { return c.anyBut(c.members[heavy.index]).CaughtUp() })
+		c.anyBut(c.members[heavy.index]).take(c.payment(func(body *chain.TxBody) { body.Guard.Expiry = body.Guard.Expiry.Add(55 * chain.Second) }))
+		c.skipTo(chain.Position{Height: 4, Round: rounds})
+		require.Equal(t, 1, c.txsIn(4)+c.txsIn(5)+c.txsIn(6))
+		require.Equal(t, leads, proposed.TxCount == 0)
+		require.False(t, !leads && prepared)
+	}
+}
+
+// restartAll runs meanwhile while every member is stopped.
+func (c *cluster) restartAll(meanwhile func()) {
+	stopped := c.members
+	for _, m := range stopped {
+		m.Stop()
+		require.NoError(c.t, m.Close())
+	}
+	meanwhile()
+	c.members, c.letters = nil, nil
+	for i, old := range stopped {
+		m := c.startOn(old.disk, keyOf(i))
+		for _, other := range c.members[:i] {
+			c.link(m, other)
+		}
+	}
+}
+
+// prepareFullBlocks signs on a stopped member's disk, in the first rounds of the open height.
+func (m *member) prepareFullBlocks(rounds uint32) {
+	t, body := m.cluster.t, make([]byte, chain.MaxBlockTxBytes)
+	log := must(blockstore.Open(m.disk, blockstore.Options{}))
+	pen := must(signer.Open(m.disk, log, m.Head().Domain, []chain.PrivateKey{keyOf(m.index)}))
+	for round := range rounds {
+		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: body}
+		prepare := chain.Statement{Kind: chain.KindPrepare, Position: chain.Position{Height: log.Last() + 1, Round: round}, Block: block.Header.Hash()}
+		require.NoError(t, pen.Stage(m.cluster.set, prepare, signer.Grounds{Block: block}))
+	}
+	must(pen.TakeFlush()())
+	require.NoError(t, errors.Join(pen.Close(), log.Close()))
+}
+
+func (m *member) wouldRecall(block chain.Hash) bool {
+	return slices.ContainsFunc(m.recalled().Blocks, func(b *chain.Block) bool { return b.Header.Hash() == block })
 }
 
 // recalled returns what a node would recall at a restart.

@@ -148,7 +148,7 @@ func (e *Engine) judgeBlock() bool {
 	}
 	switch state := h.round.block.State(); {
 	case state == roundblock.Valid:
-		if e.putsOffFairTurns(block) {
+		if e.putsOffFairTurns(block) || block.Header.TxCount > 0 && e.keepsEnough() {
 			h.rules.Refuse()
 		}
 		e.addCandidate(block)

@@ -9,10 +9,11 @@ import (
 	"harbor/internal/storage/disk/memdisk"
 )
 
-// backed is the blocks that a node has proposed or prepared at its newest height, and the disk that must hold them.
+// backed is what a node has proposed or prepared at its newest height, and the disk that must hold it.
 type backed struct {
 	disk   *memdisk.Disk
-	newest chain.Position
+	newest chain.Statement
+	// blocks are those of the kept rounds.
 	blocks []chain.Hash
 }
 
@@ -24,8 +25,11 @@ func (n *node) noteBacked(statement chain.Statement) {
 	if b.disk != n.disk || statement.Height > b.newest.Height {
 		*b = backed{disk: n.disk}
 	}
-	if !statement.Before(b.newest) && statement.Round < signer.KeptRounds {
-		b.newest, b.blocks = statement.Position, append(slices.DeleteFunc(b.blocks, func(h chain.Hash) bool { return h == statement.Block }), statement.Block)
+	if statement.Before(b.newest.Position) {
+		return
+	}
+	if b.newest = statement; statement.Round < signer.KeptRounds && !slices.Contains(b.blocks, statement.Block) {
+		b.blocks = append(b.blocks, statement.Block)
 	}
 }
 
@@ -45,11 +49,27 @@ func (n *node) checkGrounds() {
 		w.reach("restart with a candidate in the log")
 	}
 	memory := must(signer.Open(folder, log, n.ledger.genesis.Domain, nil)).Memory()
-	for _, hash := range b.blocks {
-		if memory.Position.Before(b.newest) || !slices.ContainsFunc(memory.Blocks, func(block *chain.Block) bool {
+	if memory.Position.Before(b.newest.Position) || memory.Position == b.newest.Position && !slices.Contains(memory.Statements, b.newest) {
+		w.violate(promiseGrounds, "%v voted for %v at %v, but its disk lacks that vote", n, b.newest.Block, b.newest.Position)
+		return
+	}
+	for _, hash := range b.owed(memory) {
+		if !slices.ContainsFunc(memory.Blocks, func(block *chain.Block) bool {
 			return block.Header.Hash() == hash && chain.HashBody(block.Body) == block.Header.Body
 		}) {
-			w.violate(promiseGrounds, "%v voted for %v at %v, but its disk lacks that vote or block", n, hash, b.newest)
+			w.violate(promiseGrounds, "%v voted for %v by %v, but its disk lacks that block", n, hash, memory.Position)
 		}
 	}
+}
+
+// owed adds to the blocks of the kept rounds that of a later lock, and that of the last statement, which nothing has displaced.
+func (b *backed) owed(memory signer.Memory) []chain.Hash {
+	owed := slices.Clone(b.blocks)
+	if lock := memory.Lock; lock != nil && lock.Round >= signer.KeptRounds {
+		owed = append(owed, lock.Block)
+	}
+	if last := memory.Statements[len(memory.Statements)-1]; last.Kind == chain.KindProposal || last.Kind == chain.KindPrepare {
+		owed = append(owed, last.Block)
+	}
+	return owed
 }

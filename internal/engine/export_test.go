@@ -1,0 +1,8 @@
+package engine
+
+// BlocksInMemory counts the open height's blocks that the signer holds, and the engine's candidates.
+func (e *Engine) BlocksInMemory() (signed, candidates int) {
+	return len(e.pen.Signer.Memory().Blocks), len(e.height.blocks)
+}
+
+const SpareCandidates = spareCandidates
