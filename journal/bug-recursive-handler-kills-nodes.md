@@ -8,12 +8,12 @@ On a devnet all four nodes died together, restarted, and were sent the transacti
 **What holds.** A recursion that spends any work fails with `too_much_work` within 4,000 calls. Work is counted, so that is the same on every node.
 
 **What was mended.** A transaction now kills each node at most once. Go's report of a crash shows the arguments of the outermost calls, so the ledger passes a transaction's id as one (`ledger/quarantine.go`).
-The node has that report written to a file, and reads it at its next start (`node/quarantine.go`). Until a minute after the transaction's expiry it does not admit it, propose it, or vote for a block that holds it.
-A certified block is always run, so no outcome depends on the list and no rule changed. On the same devnet each node died once, and the sender had the reason within seconds.
+The node has that report written to a file, and reads it at its next start (`node/quarantine.go`). It does not [admit it again](bug-expired-tx-kills-again.md), nor vote for a block that holds it until a minute after its expiry.
+A certified block is always run, [with more stack](bug-deep-tx-kills-replay.md), so no outcome depends on the list and no rule changed. On the same devnet each node died once, and the sender had the reason within seconds.
 
 A record of the running transaction in a mapped file was the other choice. It would blame whatever else was running, and a full disk can kill a process that writes to such a file.
 
-**Why the first death stays.** Each way to survive it fails. These were weighed by reading, apart from the one figure.
+**Why the first death stays.** Each way to survive it fails. These were weighed by reading, apart from the one figure and the compiler's hook.
 
 | Way | Why not |
 | --- | --- |
@@ -22,9 +22,10 @@ A record of the running transaction in a mapped file was the other choice. It wo
 | Run handlers in a child, as queries are | A read across processes was measured at about 32 µs, so a block's 600,000 units of work would take 19 s |
 | Save the transaction as failed | The depth at which a stack overflows depends on the compiler and the processor. A deep recursion that does end would fail on some validators and succeed on others |
 | Count calls | That is the same everywhere, but the builder's code would have to be rewritten or interpreted |
+| Have the compiler call a hook in each function, with `-d=maymorestack` | In a small program, a panic from the hook did end such a recursion and was recovered. But it is a debugging flag that each builder would have to pass, and a count of calls depends on inlining, so validators could disagree |
 | Refuse the whole operation after a crash | One sender could then turn off any such operation for all, withdrawals included |
 
-**What remains.** The transaction pays no fee, and each newly signed one kills the nodes once more. `EveryBlock` and `OnArrival` belong to every valid block, so a recursion there stops the ledger, as a loop does.
+**What remains.** The transaction pays no fee, and each newly signed one kills the nodes once more. A pool runs `Check` before it checks the signature, so a recursion there needs no account. `EveryBlock` and `OnArrival` belong to every valid block, so a recursion there stops the ledger, as a loop does.
 A node that the system kills for its memory before the stack reaches 1 GB leaves no report, nor does one run with `GOTRACEBACK=none`.
 
 **Tests.** `TestAHandlerThatRecursesAndSpendsNothingLeavesItsProcessRunning` is still expected to fail. `TestATransactionThatOverflowsTheStackIsRefusedOnceItHasKilledANode` runs real processes, and did not end without the change.
