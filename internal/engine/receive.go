@@ -56,6 +56,7 @@ func (e *Engine) Receive(id peer.ID, raw []byte) error {
 	m, err := wire.Decode(raw)
 	if err == nil {
 		p.Heard(e.now())
+		e.health.received += uint64(len(raw))
 		if !e.takeForCatchUp(p, m) {
 			e.charge(p, peerset.CostOfMessage+costOfBytes(len(raw)))
 			err = e.handle(p, peerset.Early{Message: m, Size: len(raw), Arrived: e.config.Clock.Now()})

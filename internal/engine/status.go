@@ -55,6 +55,8 @@ type health struct {
 	lateness lateness
 	// spareAt, unless 0, is when a node that is still far behind next asks to be sent no new parts.
 	spareAt time.Duration
+	// received is the bytes that have come since spareAt was set.
+	received uint64
 	// thinUntil is the uptime until which it takes its link for thin.
 	thinUntil time.Duration
 }

@@ -166,3 +166,23 @@ func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
 	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(skip, others...)}))
 	require.ElementsMatch(t, stuck[len(stuck)-8:], m.receivers(holdsCertificate))
 }
+
+func TestANodeThatIsBehindOnAnIdleLinkDoesNotAskEveryoneToSpareIt(t *testing.T) {
+	c := newCluster(t, crowd)
+	m := c.members[0]
+	m.silence()
+	c.pass(5 * time.Second)
+	bytes, asks := 0, 0
+	c.loses = func(l letter, message *wire.Message) bool {
+		switch {
+		case l.from == m.index && message.Spare != nil:
+			asks++
+		case l.to == m.index && message.Status != nil:
+			bytes += len(l.raw)
+		}
+		return l.to == m.index && message.Status == nil
+	}
+	c.pass(10 * time.Second)
+	require.Greater(t, m.Status().NetworkHeight, m.Head().Height+5)
+	require.LessOrEqual(t, asks, bytes/512)
+}

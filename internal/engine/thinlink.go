@@ -16,6 +16,9 @@ const (
 	sparedFor = 2 * askEvery
 	// thinFor is how long a node that has stayed far behind takes its link for thin.
 	thinFor = 2 * time.Minute
+	// worthAsking is the bytes that a link must bring for each peer that is asked to spare it. Nodes also fall behind
+	// on full machines, with idle links, and a message from each to all the rest then fills the machines further.
+	worthAsking = 512
 )
 
 // blocksBehind goes by the word of over a third of the power.
@@ -56,9 +59,9 @@ func (e *Engine) spareLink(alarm *pace.Alarm) {
 		s.spareAt = 0
 	case s.spareAt == 0:
 		// On a good link a short gap is closed by then.
-		s.spareAt = alarm.Now + askEvery
-	case alarm.Now >= s.spareAt:
-		s.spareAt, s.thinUntil = alarm.Now+askEvery, alarm.Now+thinFor
+		s.spareAt, s.received = alarm.Now+askEvery, 0
+	case alarm.Now >= s.spareAt && s.received >= worthAsking*uint64(len(e.peers.All())):
+		s.spareAt, s.thinUntil, s.received = alarm.Now+askEvery, alarm.Now+thinFor, 0
 		var peers []*peerset.Peer
 		for _, p := range e.peers.All() {
 			if p.Rules >= chain.StrictRules {
