@@ -75,7 +75,22 @@ func TestEveryCommandInTheUsersGuideWorks(t *testing.T) {
 		"harbor devnet up --detach",
 		`printf "account,amount\nbob,5\ncarol,7\n" > payouts.csv`,
 	}
-	output := follow(t, append(setUp, excerpts(t, "../docs/using.md", "(?m)^    (harbor .*)$")...), "home")
+	// The guide shows one validator's vote, and what follows needs the motion to have passed.
+	afterVote := map[string]string{
+		"harbor consumer retire mint ":   `harbor consumer export mint --out last.state --json | grep -q '"final": *true'`,
+		"harbor consumer approve mint2 ": "harbor balance bob --ledger mint2",
+	}
+	commands := setUp
+	for _, command := range excerpts(t, "../docs/using.md", "(?m)^    (harbor .*)$") {
+		commands = append(commands, command)
+		for vote, outcome := range afterVote {
+			if strings.HasPrefix(command, vote) {
+				commands = append(commands, strings.Replace(command, "v0", "v1", 1), strings.Replace(command, "v0", "v2", 1),
+					"tries=0; until "+outcome+"; do [ $((tries += 1)) -lt 120 ]; sleep 1; done")
+			}
+		}
+	}
+	output := follow(t, commands, "home")
 	require.Contains(t, output, "dave holds 25 on quill")
-	require.Contains(t, output, "Launched mint2")
+	require.Contains(t, output, "bob holds 500 on mint2")
 }

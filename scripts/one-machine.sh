@@ -14,7 +14,7 @@ case "$mode" in
 busy) network="--consumers 1 --stake uneven" traffic="--ledger quill --rate 2000" watched="" ;;
 # Reading every node's metrics would itself load a machine that is this full.
 full) network="--consumers 12" traffic="--rate 50" watched=$(seq -f '--validator=v%g' 7 15 149) ;;
-restarts) network="--consumers 12" traffic="--rate 30" watched=$(seq -f '--validator=v%g' 7 15 119) window=70 ;;
+restarts) network="--consumers 12" traffic="--rate 30" window=70 ;;
 *) echo "usage: $0 busy|full|restarts [flags of harbor devnet up]" >&2 && exit 2 ;;
 esac
 shift
@@ -41,23 +41,22 @@ if [ "$mode" = restarts ]; then
   # shellcheck disable=SC2086
   (harbor-lab fault kill $some --at $((start + 10)) && harbor-lab fault restart $some --at $((start + 20)) &&
     harbor-lab fault restart --ledger provider --at $((start + 45))) >/dev/null &
-  faults=$!
+else
+  # Processes that restart would spoil this measure.
+  # shellcheck disable=SC2086
+  harbor-lab usage $watched --start $((start + warm)) --duration ${window}s --json >"$run/usage" &
 fi
-# shellcheck disable=SC2086
-harbor-lab usage $watched --start $((start + warm)) --duration ${window}s --json >"$run/usage" &
 # shellcheck disable=SC2086
 harbor-lab load $traffic --start $start --duration $((warm + window))s \
   --history "$run/history" --summary "$run/summary" --json >"$run/whole"
-[ -z "${faults:-}" ] || wait "$faults"
-# Processes that restart spoil the measure of their usage.
-wait $! || [ "$mode" = restarts ]
+wait $!
 harbor-lab report --from ${warm}s --to $((warm + window))s --json "$run/summary" >"$run/window"
 
 # Each figure is that of the ledger that did worst by it.
 jq -r '"seed \(.seed), sent \([.ledgers[].sent] | add), saved \([.ledgers[].saved] | add)"' "$run/whole"
 jq -r '.ledgers | "p50 \(map(.p50_ms) | max) ms, p99 \(map(.p99_ms) | max) ms, " +
   "\(map(.blocks_per_second) | min * 100 | round / 100) blocks/s, longest gap \(map(.longest_gap_ms) | max) ms"' "$run/window"
-jq -r 'def cost: "\(.cores * 10000 | round / 10) ms/s and \(.memory_bytes / 1e6 | round) MB";
+[ "$mode" = restarts ] || jq -r 'def cost: "\(.cores * 10000 | round / 10) ms/s and \(.memory_bytes / 1e6 | round) MB";
   .ledgers | "a provider node \(map(select(.name == "provider"))[0] | cost), " +
   "a consumer node \(map(select(.name != "provider" and .name != "(supervisor)")) | max_by(.cores) | cost), " +
   "a supervisor \(map(select(.name == "(supervisor)"))[0] | cost)"' "$run/usage"

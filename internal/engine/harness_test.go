@@ -87,14 +87,18 @@ func found(t testing.TB, validators int) (*chain.Genesis, *state.Tree) {
 }
 
 func foundOn(t testing.TB, validators int, rules uint32) (*chain.Genesis, *state.Tree) {
+	return foundWith(t, slices.Repeat([]uint64{1000}, validators), rules)
+}
+
+func foundWith(t testing.TB, stakes []uint64, rules uint32) (*chain.Genesis, *state.Tree) {
 	tree := state.New()
 	draft := tree.Draft()
 	founding := provider.Founding{Time: ledgertest.Epoch, Settings: ledgertest.Settings(), Rules: rules}
 	require.NoError(t, app.Fund(draft, ledgertest.Address("alice"), ledgertest.Funds))
-	for i := range validators {
+	for i, stake := range stakes {
 		name := ledgertest.Validator(i)
-		require.NoError(t, app.Fund(draft, ledgertest.Address(name), 1000))
-		founding.Validators = append(founding.Validators, provider.NewFounder(name, ledgertest.Address(name), keyOf(i), fmt.Sprint(name, ":7000"), "", 1000))
+		require.NoError(t, app.Fund(draft, ledgertest.Address(name), stake))
+		founding.Validators = append(founding.Validators, provider.NewFounder(name, ledgertest.Address(name), keyOf(i), fmt.Sprint(name, ":7000"), "", stake))
 	}
 	genesis, err := provider.Found(draft, founding)
 	require.NoError(t, err)

@@ -1,13 +1,17 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/state"
 )
 
 // A height that is slow for everyone must not make everyone talk to everyone, or it makes the next slower still.
@@ -120,6 +124,28 @@ func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
 		require.True(t, m.CaughtUp(), "at %v", c.now)
 	}
 	require.True(t, m.Status().Stalled)
+}
+
+func TestAStalledLedgerStaysReadableWhileItsLargestValidatorIsFrozen(t *testing.T) {
+	// It takes 50 of the small ones to make a third.
+	stakes := append([]uint64{90_000}, slices.Repeat([]uint64{1000}, 58)...)
+	c := newClusterOf(t, len(stakes), func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		genesis, tree := foundWith(t, stakes, chain.NewestRules)
+		return ledger.Rules{Role: provider.NewRole(), Application: provider.Application}, genesis, tree
+	})
+	c.members[0].silence()
+	m := c.members[1]
+	c.pass(6 * time.Second)
+	c.until(m.CaughtUp)
+	for range 8 {
+		c.pass(time.Second)
+		require.True(t, m.CaughtUp(), "at %v", c.now)
+	}
+	require.True(t, m.Status().Stalled)
+
+	m.silence()
+	c.pass(4 * time.Second)
+	require.False(t, m.CaughtUp())
 }
 
 func TestANodeThatHasLostTouchDoesNotEchoAllWhoSpeak(t *testing.T) {

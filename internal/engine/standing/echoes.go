@@ -40,14 +40,18 @@ func nextToEcho(peers *peerset.Set, heardFrom time.Duration, counts func(*peerse
 	return ask[:min(len(ask), AskedAtOnce)]
 }
 
-// timeToEchoAThird is how long after the first echo the last goes out, if only the largest need be asked.
-func timeToEchoAThird(peers *peerset.Set) time.Duration {
+// timeToEchoAThird is how long after the first echo the last goes out, if only the largest of some seats are asked.
+func timeToEchoAThird(peers *peerset.Set, answers func(seat int) bool) time.Duration {
 	var power uint64
-	set := peers.Members()
-	for before, seat := range peers.ByPower() {
+	set, before := peers.Members(), 0
+	for _, seat := range peers.ByPower() {
+		if !answers(seat) {
+			continue
+		}
 		if power += set.Members()[seat].Power; set.IsOverThird(power) {
 			return time.Duration(before/AskedAtOnce) * askEvery
 		}
+		before++
 	}
 	return 0
 }

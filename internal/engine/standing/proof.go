@@ -49,7 +49,8 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 	if !isDue() {
 		return nil
 	}
-	if f.asOf = max(f.asOf, f.vouchedAsOf(height, handsOver, alarm.Now)); !isDue() {
+	vouched := f.vouchedAsOf(height, handsOver, alarm.Now)
+	if f.asOf = max(f.asOf, vouched); !isDue() {
 		return nil
 	}
 	if alarm.Reached(f.Until()); !alarm.Reached(f.askAt) {
@@ -58,29 +59,38 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 	f.askAt = alarm.Now + askEvery
 	alarm.Set(f.askAt)
 	if f.WholeSet {
-		f.sweep = timeToEchoAThird(f.Peers)
+		// While large validators are away, a proof rests on more of the small, who take longer to ask.
+		f.sweep = timeToEchoAThird(f.Peers, func(seat int) bool {
+			return vouched < f.asOf || f.seatAsOf(seat, height, handsOver, alarm.Now) >= vouched
+		})
 	}
 	return nextToEcho(f.Peers, max(f.asOf, f.Touch.lostAt), func(p *peerset.Peer) bool { return dates(p, height) })
 }
 
 // vouchedAsOf returns the latest uptime after which over a third of the power has said that it is not far ahead.
 func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) time.Duration {
-	var anyOne time.Duration
-	third := reachedByAThird(f.Peers.Members(), 0, func(seat int) (asOf time.Duration) {
-		if seat == f.Peers.Self() && !handsOver {
-			return now
-		}
-		for _, p := range f.Peers.At(seat) {
-			if !dates(p, height) {
-				continue
-			}
-			if asOf = max(asOf, p.FreshAsOf); hasProof(p) && !f.WholeSet {
-				anyOne = max(anyOne, asOf)
+	asOf := reachedByAThird(f.Peers.Members(), 0, func(seat int) time.Duration { return f.seatAsOf(seat, height, handsOver, now) })
+	if !f.WholeSet {
+		for _, p := range f.Peers.All() {
+			if p.Seat >= 0 && dates(p, height) && hasProof(p) {
+				asOf = max(asOf, p.FreshAsOf)
 			}
 		}
-		return asOf
-	})
-	return max(third, anyOne)
+	}
+	return asOf
+}
+
+// seatAsOf returns the latest uptime after which one validator has said so.
+func (f *Proof) seatAsOf(seat int, height uint64, handsOver bool, now time.Duration) (asOf time.Duration) {
+	if seat == f.Peers.Self() && !handsOver {
+		return now
+	}
+	for _, p := range f.Peers.At(seat) {
+		if dates(p, height) {
+			asOf = max(asOf, p.FreshAsOf)
+		}
+	}
+	return asOf
 }
 
 // dates reports whether a peer's echo would count. One that is ahead may be past a change of the set, and cut off there.
