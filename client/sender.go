@@ -125,6 +125,10 @@ func (s *Sender) start(one Sending, now time.Time) error {
 	switch {
 	case s.ctx.Err() != nil:
 		return ErrClosed
+	case one.Tx.Ledger != s.ledger.domain.Ledger:
+		// Its absence here would pass for proof that it was never saved.
+		return fmt.Errorf("the transaction was signed for ledger %d, not for %v; send it there, opened by that id, which also tells whether it was saved",
+			one.Tx.Ledger, s.ledger)
 	case len(s.flights) >= s.options.MaxPending:
 		return ErrBusy
 	case s.flights[one.Tx.ID] != nil:
@@ -164,7 +168,20 @@ func (s *Sender) finish(f *flight, receipt *Receipt, err error) {
 	s.ground(f)
 	delete(s.flights, f.tx.ID)
 	s.unlink(f)
-	s.ended = append(s.ended, func() { f.done(receipt.withMemoOf(f.tx), err) })
+	s.ended = append(s.ended, func() { f.done(receipt.withMemoOf(f.tx), s.ledger.unlessForeign(f.tx, err)) })
+}
+
+// unlessForeign withholds a final no from a transaction that may be saved on another network. Only its
+// signature tells that, which costs too much to check for each that is sent.
+func (l *Ledger) unlessForeign(tx *chain.Tx, outcome error) error {
+	if !errors.Is(outcome, ErrExpired) && !errors.Is(outcome, ErrAfterFailed) {
+		return outcome
+	}
+	own, err := chain.ParseTx(l.domain.Network, tx.Raw)
+	if err != nil || own.ID != tx.ID || len(chain.VerifyTxs([]*chain.Tx{own})) > 0 {
+		return &Undecided{tx.ID, errors.New("it was altered or signed for another network")}
+	}
+	return outcome
 }
 
 // watch keeps the sender's time until it closes.

@@ -73,22 +73,32 @@ func (l *Ledger) Holds(ctx context.Context, id chain.TxID) bool {
 
 // Glance is Transaction on the word of a few nodes, which is much cheaper for one that has expired. Only a receipt is proven.
 func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error) {
-	return l.lookUp(ctx, id, 0)
+	return askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Transaction, error) {
+		found, err := l.askTransaction(ctx, n, id, 0)
+		if err == nil && found.Receipt == nil {
+			// The answer does not say whose it is, and a retired ledger's ports go to another.
+			_, err = l.askStatus(ctx, n)
+		}
+		return found, err
+	}, rankTransaction)
 }
 
 func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
-	request := &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())}
-	lookUp := func(ctx context.Context, n *node) (*Transaction, error) {
-		response, err := n.service().GetTransaction(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return l.believeTransaction(ctx, n, id, response)
+	lookUp := func(ctx context.Context, n *node) (*Transaction, error) { return l.askTransaction(ctx, n, id, wait) }
+	return askFresh(ctx, l, wait, lookUp, rankTransaction)
+}
+
+func (l *Ledger) askTransaction(ctx context.Context, n *node, id chain.TxID, wait time.Duration) (*Transaction, error) {
+	response, err := n.service().GetTransaction(ctx, &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())})
+	if err != nil {
+		return nil, err
 	}
-	return askFresh(ctx, l, wait, lookUp, func(t *Transaction) (uint64, bool) {
-		rank := map[string]uint64{api.StatusPending: 1, api.StatusExpired: 2, api.StatusFailed: 3, api.StatusSucceeded: 3}
-		return rank[t.Status], t.Receipt != nil
-	})
+	return l.believeTransaction(ctx, n, id, response)
+}
+
+func rankTransaction(t *Transaction) (uint64, bool) {
+	rank := map[string]uint64{api.StatusPending: 1, api.StatusExpired: 2, api.StatusFailed: 3, api.StatusSucceeded: 3}
+	return rank[t.Status], t.Receipt != nil
 }
 
 // proveFate reads the blocks, since no node's word that a transaction is absent counts.
