@@ -110,6 +110,9 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 		}
 		grants = append(grants, Row{grant, r.number})
 	}
+	if err := layout.checkEven(rows); err != nil {
+		return nil, err
+	}
 	if len(grants) == 0 {
 		return nil, errors.New("the file has no row with an account and an amount, such as alice,1000")
 	}
@@ -120,6 +123,8 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 type row struct {
 	number int
 	cells  []string
+	// written counts the empty cells at its end too.
+	written int
 	// text is the row as the file has it.
 	text []byte
 	// lines has the number of the line on which each cell starts, if the row takes several.
@@ -150,11 +155,12 @@ func readRows(text []byte, separator rune, limit int) ([]row, error) {
 		for i := range cells {
 			cells[i] = strings.TrimFunc(cells[i], isBlank)
 		}
+		written := len(cells)
 		for len(cells) > 0 && cells[len(cells)-1] == "" {
 			cells = cells[:len(cells)-1]
 		}
 		if len(cells) > 0 {
-			r := row{cells: cells, text: bytes.Trim(text[start:reader.InputOffset()], "\n")}
+			r := row{cells: cells, written: written, text: bytes.Trim(text[start:reader.InputOffset()], "\n")}
 			if r.number, _ = reader.FieldPos(0); bytes.IndexByte(r.text, '\n') >= 0 {
 				r.lines = make([]int, len(cells))
 				for i := range cells {

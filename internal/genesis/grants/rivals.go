@@ -52,6 +52,10 @@ func (l layout) rivalsAmount(column int, rows []row) bool {
 	if isPlain := strings.EqualFold(l.header.cell(l.amount), "amount"); isPlain != isTitled {
 		return isTitled
 	}
+	return holdsNumbers(column, rows)
+}
+
+func holdsNumbers(column int, rows []row) bool {
 	return slices.ContainsFunc(rows, func(r row) bool {
 		cell := width.Fold.String(r.cell(column))
 		return quantity.MatchString(cell) && !date.MatchString(cell) && !dayFirst.MatchString(cell)

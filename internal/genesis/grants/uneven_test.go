@@ -1,0 +1,38 @@
+package grants_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/genesis/grants"
+)
+
+func TestARowWhoseCellsMayHaveShiftedIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"account,name,invoice,amount,note\nalice,Al,7001,90,\nbob,Acme, Inc.,7002,250,",
+		"account,invoices,amount,note\nalice,,90,\nbob,1042, 1043,250,",
+		"account,gross,amount,note\nalice,95,90,\nbob,1,500,1200,",
+		"account,amount,note\nalice,90,\nbob,12,50,",
+		"account,invoices,amount,note,,\nalice,1041,90,,,\nbob,1042,1043,250,",
+		"account,name,amount,invoice\nalice,Al,90,7001\nbob,250,7002",
+		"account;name;amount;invoice;\nalice;Al;90;7001;\nbob;250;7002;",
+		"account,amount,invoice\nalice,90,7001\nbob,7002",
+	} {
+		_, err := grants.ReadRows(strings.NewReader(text), resolve)
+		require.ErrorContains(t, err, "row 3: there are", "%q", text)
+	}
+}
+
+func TestUnevenRowsAreReadIfOnlyTheAmountsAreNumbers(t *testing.T) {
+	for _, text := range []string{
+		"account,amount,note\nbob,25\nalice,1,rent",
+		"account,amount\nbob,25,\nalice,1,,",
+		"account,invoice,amount,note,,\nbob,7002,25,,,\n,,\nalice,,1,rent,,",
+	} {
+		rows, err := grants.ReadRows(strings.NewReader(text), resolve)
+		require.NoError(t, err, "%q", text)
+		require.EqualValues(t, 25, rows[0].Amount, "%q", text)
+	}
+}
