@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor/api"
@@ -24,6 +25,8 @@ import (
 	"harbor/internal/host/home"
 	"harbor/internal/host/payouts"
 )
+
+const markerPrefix = "unfinished-"
 
 // A batchRun is one run of `pay --batch`.
 type batchRun struct {
@@ -81,9 +84,7 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	}
 	report := r.report(before)
 	if report.Paid == report.Rows || !slices.ContainsFunc(r.batch.Payments, (*payouts.Payment).MayBePaid) {
-		for _, marker := range r.markers {
-			err = errors.Join(err, os.RemoveAll(marker))
-		}
+		err = errors.Join(err, r.removeMarkers())
 	}
 	if report.Paid < report.Rows && !errors.Is(err, payouts.ErrOverlap) {
 		err = fmt.Errorf("%d of %d rows are known to be paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, cmp.Or(err, r.firstFailure()))
@@ -156,7 +157,27 @@ func (r *batchRun) markUnfinished() error {
 	if len(r.batch.Unpaid()) == 0 {
 		return nil
 	}
-	return home.WriteFile(r.markers[0], []byte(r.batch.Name))
+	for _, marker := range r.markers {
+		if err := home.WriteFile(marker, []byte(r.batch.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeMarkers frees the file's paths, and any other by which the batch was run.
+func (r *batchRun) removeMarkers() error {
+	entries, err := os.ReadDir(r.p.Home.Path("batches"))
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), markerPrefix) {
+			continue
+		}
+		marker := r.p.Home.Path("batches", entry.Name())
+		if name, _ := os.ReadFile(marker); string(name) == r.batch.Name || slices.Contains(r.markers, marker) {
+			err = errors.Join(err, os.RemoveAll(marker))
+		}
+	}
+	return err
 }
 
 // findMarkers returns where the file's notes may be. It fails if one names another batch, which may have paid a row.
@@ -165,10 +186,10 @@ func (r *batchRun) findMarkers(ctx context.Context, c *client.Client) (markers [
 	if err != nil {
 		return nil, err
 	}
-	// A pipe has no other path. Earlier releases went by the path as it was spelled.
+	// Both paths count, since the next run may spell it otherwise, or find a link changed. A pipe has only one.
 	resolved, _ := filepath.EvalSymlinks(spelled)
-	for _, path := range []string{cmp.Or(resolved, spelled), spelled} {
-		marker := r.p.Home.Path("batches", fmt.Sprintf("unfinished-%x", sha256.Sum256([]byte(path))))
+	for _, path := range slices.Compact([]string{cmp.Or(resolved, spelled), spelled}) {
+		marker := r.p.Home.Path("batches", fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256([]byte(path))))
 		switch earlier, err := os.ReadFile(marker); {
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return nil, err

@@ -10,16 +10,43 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/app"
+	"harbor/internal/host/home"
 	"harbor/internal/ledger/ledgertest"
 )
+
+func importAlice(t *testing.T, h home.Home) {
+	seed := ledgertest.Key("alice").Seed()
+	_, failure := runOffline(t, h, hex.EncodeToString(seed[:]), "keys import alice -")
+	require.Empty(t, failure)
+}
+
+func TestABatchThatIsFinishedByOnePathFreesItsOthers(t *testing.T) {
+	t.Parallel()
+	h := homeOn(t, &app.Application{Name: "closed", Version: 1})
+	importAlice(t, h)
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(path, []byte(bob.String()+",7\n"), 0o600))
+	pay := func() {
+		_, failure := runOffline(t, h, "", "pay --from alice --ledger provider --batch "+path)
+		require.Empty(t, failure)
+	}
+	pay()
+	journals, err := filepath.Glob(h.Path("batches", "*", "journal"))
+	require.NoError(t, err)
+	// A run through a link leaves this if it is killed.
+	own, other := h.Path("batches", markerPrefix+"link"), h.Path("batches", markerPrefix+"other")
+	require.NoError(t, os.WriteFile(own, []byte(filepath.Base(filepath.Dir(journals[0]))), 0o600))
+	require.NoError(t, os.WriteFile(other, []byte("another batch"), 0o600))
+	pay()
+	require.NoFileExists(t, own)
+	require.FileExists(t, other)
+}
 
 func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) {
 	t.Parallel()
 	// Nodes refuse every payment in this ledger's own currency.
 	h := homeOn(t, &app.Application{Name: "closed", Version: 1})
-	seed := ledgertest.Key("alice").Seed()
-	_, failure := runOffline(t, h, hex.EncodeToString(seed[:]), "keys import alice -")
-	require.Empty(t, failure)
+	importAlice(t, h)
 	path := filepath.Join(t.TempDir(), "rows.csv")
 	run := func(flags string) string {
 		_, failure := runOffline(t, h, "", "pay --from alice --batch "+path+" "+flags)

@@ -1,6 +1,7 @@
 package usertest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,6 +37,15 @@ func TestNoEditOrPathMakesABatchPayARowTwice(t *testing.T) {
 			rewrite(sh, path, "ben,101\nben,5\n")
 			sh.refuse("was partly paid", pay, path)
 			require.EqualValues(sh, 100, sh.balance("ben", "quill"))
+		},
+		"a partly paid file's link is pointed at its correction": func(sh shell) {
+			sh.newAccount("cat")
+			link := filepath.Join(sh.TempDir(), "pay.csv")
+			require.NoError(sh, os.Symlink(sh.file(fmt.Sprintf("cat,100\n%v,5\n", chain.Abroad)), link))
+			sh.refuse("row 2 has failed", pay, link)
+			require.NoError(sh, errors.Join(os.Remove(link), os.Symlink(sh.file("cat,120\ncat,5\n"), link)))
+			sh.refuse("was partly paid", pay, link)
+			require.EqualValues(sh, 100, sh.balance("cat", "quill"))
 		},
 	})
 }

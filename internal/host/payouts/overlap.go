@@ -54,11 +54,24 @@ func (b *Batch) CheckOverlap(ctx context.Context, c *client.Client, ledger *clie
 	if err != nil {
 		return err
 	}
+	own, err := os.Stat(filepath.Join(b.folder, b.Name))
+	if err != nil {
+		return err
+	}
 	for _, entry := range entries {
-		if !entry.IsDir() || entry.Name() == b.Name {
+		if entry.Type().IsRegular() {
 			continue
 		}
-		if err := k.with(ctx, filepath.Join(b.folder, entry.Name())); err != nil {
+		path := filepath.Join(b.folder, entry.Name())
+		// A link stands for the folder that it leads to.
+		other, err := os.Stat(path)
+		if err != nil {
+			return fmt.Errorf("what may be the record of another batch cannot be read (%w), so %w; restore it, or remove the link", err, ErrOverlap)
+		}
+		if !other.IsDir() || os.SameFile(own, other) {
+			continue
+		}
+		if err := k.with(ctx, path); err != nil {
 			return err
 		}
 	}
