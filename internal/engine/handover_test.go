@@ -99,3 +99,26 @@ func TestANodeWithoutASeatThatStartsBehindACutServes(t *testing.T) {
 	c.pass(7 * time.Second)
 	require.False(t, m.CaughtUp())
 }
+
+func TestValidatorsThatReplayTheirLogsStillOwnUpToAHandover(t *testing.T) {
+	c, left := cutAfterCommit(t, 100_000)
+	follower := c.start()
+	c.loses = func(l letter, _ *wire.Message) bool { return l.to/2 == 1 != (l.from/2 == 1) }
+	for _, m := range left {
+		c.link(follower, m)
+	}
+	c.pass(7 * time.Second)
+	require.EqualValues(t, 3, follower.Head().Height)
+	require.False(t, follower.CaughtUp())
+
+	for i, m := range left {
+		c.unlink(follower, m)
+		restarted := c.startOn(m.disk.Clone(), keyOf(i))
+		require.Less(t, restarted.Head().Height, follower.Head().Height, "it has blocks to replay")
+		c.link(follower, restarted)
+	}
+	for range 100 {
+		c.pass(100 * time.Millisecond)
+		require.False(t, follower.CaughtUp(), "it answers from block 3 of %d", c.members[3].Head().Height)
+	}
+}

@@ -15,8 +15,11 @@ func (e *Engine) ownStatus(ask bool) *wire.Status {
 		Position: e.flushedPosition(), Ask: ask, Current: e.CaughtUp(), Rules: chain.NewestRules,
 		First: e.blocks.First(), Final: e.blocks.Last(), Snapshots: e.snapshots.Heights(),
 	}
-	if lock := e.height.rules.Lock(); lock != nil && lock.Height == status.Position.Height {
-		status.Locked = lock.Round + 1
+	// While the log is replayed, only the signer knows the lock at that position.
+	for _, lock := range []*chain.Certificate{e.height.rules.Lock(), e.pen.Signer.Memory().Lock} {
+		if lock != nil && lock.Height == status.Position.Height {
+			status.Locked = max(status.Locked, lock.Round+1)
+		}
 	}
 	return status
 }
