@@ -54,7 +54,7 @@ func (p *program) upgradeCommand() *cobra.Command {
 		if *version <= uint64(record.Terms.Version) || *force {
 			return nil
 		}
-		need := supervisor.Need{Application: record.Terms.Application, Version: uint32(min(*version, math.MaxUint32))}
+		need := supervisor.Need{Application: record.Terms.Application, Version: uint32(min(*version, math.MaxUint32)), Ledger: record.ID}
 		if err := p.checkInstalled(ctx, validator, need); err != nil {
 			return fmt.Errorf("the node of %s would stop: %w", validator, err)
 		}

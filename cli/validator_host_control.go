@@ -140,6 +140,9 @@ func describeSupervisor(w io.Writer, status *supervisor.Status) {
 		if node.RelayPaused {
 			condition += ", relay paused"
 		}
+		if node.Spared {
+			condition += ", on its old program until `harbor validator restart`"
+		}
 		if node.Blocked > 0 {
 			condition += fmt.Sprintf(", %d peers blocked", node.Blocked)
 		}

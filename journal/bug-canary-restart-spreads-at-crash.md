@@ -6,7 +6,7 @@ Found by an independent tester (a model). The report was lost but for its name a
 
 **Cause.** [The earlier fix](bug-failed-restart-spreads-at-crash.md) kept the old settings only for nodes that the restart had named.
 
-**Fix.** Every node keeps what it runs on until a restart comes to it, or it is held and released.
+**Fix.** Every node keeps what it runs on until a restart comes to it. At first [a release ended that too](bug-upgrade-vote-passes-spared-node.md).
 
 **Test.** `TestANodeThatARestartDidNotNameComesBackAsItWas` failed without the fix.
 

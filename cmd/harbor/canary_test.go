@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
 )
@@ -27,4 +29,22 @@ func TestANodeThatARestartDidNotNameComesBackAsItWas(t *testing.T) {
 		status, err := supervisor.Control{Home: devnet.ValidatorHome(s.home, "v0")}.Status(t.Context())
 		return err == nil && status.Nodes[1].Crashes > 0 && status.Nodes[1].Report.Working()
 	})
+}
+
+func TestASparedNodeKeepsItsProgramAndIsJudgedByIt(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	newer := filepath.Join(s.dir, "newer")
+	build := fmt.Sprintf(`{"rules": %d, "applications": {"payments": 2}}`, chain.NewestRules)
+	require.NoError(t, os.WriteFile(newer, []byte("#!/bin/sh\n[ \"$1\" = version ] && echo '"+build+"'\n"), 0o700))
+	s.nameProgram(newer)
+	s.run("harbor validator restart --ledger provider")
+	s.refused("harbor consumer upgrade quill --version 2 --from v0", "the node of v0 would stop")
+	require.True(t, s.status("v0").Nodes[1].Spared)
+	require.False(t, s.status("v0").Nodes[0].Spared)
+
+	s.run("harbor validator hold --ledger quill")
+	s.run("harbor validator release --ledger quill")
+	s.awaitWork("v0")
+	require.Zero(t, s.status("v0").Nodes[1].Crashes)
 }

@@ -37,6 +37,8 @@ type Node struct {
 	Retired     bool `json:"retired"`
 	Held        bool `json:"held"`
 	RelayPaused bool `json:"relay_paused"`
+	// Spared means that the last restart left the node on another program than the one that is installed.
+	Spared bool `json:"spared,omitempty"`
 	// Blocked counts the peers that the node was told to refuse.
 	Blocked int `json:"blocked"`
 	// Crashes counts the times that the process ended unasked, and LastCrash is why it last did.

@@ -25,6 +25,8 @@ type Need struct {
 	Application string `json:"application"`
 	Version     uint32 `json:"version"`
 	Rules       uint32 `json:"rules"`
+	// Ledger is set if a consumer that runs already will need it.
+	Ledger chain.LedgerID `json:"ledger,omitempty"`
 }
 
 // NeedOf returns what a launch needs.
@@ -173,8 +175,21 @@ func CheckInstalled(ctx context.Context, h home.Home, config *Config, own Build,
 	return err
 }
 
+// checkInstalled judges the newest setup, which any node may come to run on, and then the one that a spared node keeps.
 func (s *supervisor) checkInstalled(ctx context.Context, need Need) error {
-	config, installed := *s.config.Load(), s.program.Load()
+	err := s.checkSetup(ctx, s.newestSetup(), need)
+	l := s.ledger(need.Ledger)
+	if err != nil || l == nil || need.Ledger == chain.ProviderID {
+		return err
+	}
+	if spared := l.spared.Load(); spared != nil && s.checkSetup(ctx, spared, need) != nil {
+		return fmt.Errorf("the last restart left it on a program that lacks version %d of %s; run `harbor validator restart`", need.Version, need.Application)
+	}
+	return nil
+}
+
+func (s *supervisor) checkSetup(ctx context.Context, from *setup, need Need) error {
+	config, installed := *from.config, from.installed
 	if path, listed := config.Programs[need.Application]; listed {
 		config.Programs = map[string]string{need.Application: installed.named[need.Application].or(path).path}
 	}

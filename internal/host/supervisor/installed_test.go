@@ -15,12 +15,14 @@ func TestAHostIsJudgedByTheProgramThatItWouldRun(t *testing.T) {
 	require.NoError(t, os.WriteFile(h.Path("auction"), []byte("#!/bin/sh\necho '{\"applications\": {\"auction\": 1}}'\n"), 0o700))
 	config := &Config{Programs: map[string]string{"auction": h.Path("auction"), "gone": h.Path("gone")}}
 	own := Build{Applications: map[string]uint32{"payments": 1, "auction": 2}, Rules: chain.NewestRules}
-	check := func(need Need) error { return CheckInstalled(t.Context(), h, config, own, need) }
+	check := func(application string, version, rules uint32) error {
+		return CheckInstalled(t.Context(), h, config, own, Need{Application: application, Version: version, Rules: rules})
+	}
 
-	require.NoError(t, check(Need{"payments", 1, chain.NewestRules}))
-	require.NoError(t, check(Need{"auction", 1, 1}))
-	require.ErrorContains(t, check(Need{"auction", 2, 1}), "has only version 1 of auction")
-	require.ErrorContains(t, check(Need{"auction", 1, 2}), "lacks version 2 of its rules")
-	require.ErrorContains(t, check(Need{"other", 1, 1}), "is not installed")
-	require.ErrorContains(t, check(Need{"gone", 1, 1}), "does not run")
+	require.NoError(t, check("payments", 1, chain.NewestRules))
+	require.NoError(t, check("auction", 1, 1))
+	require.ErrorContains(t, check("auction", 2, 1), "has only version 1 of auction")
+	require.ErrorContains(t, check("auction", 1, 2), "lacks version 2 of its rules")
+	require.ErrorContains(t, check("other", 1, 1), "is not installed")
+	require.ErrorContains(t, check("gone", 1, 1), "does not run")
 }

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"errors"
+	"reflect"
 	"slices"
 )
 
@@ -12,8 +13,18 @@ type setup struct {
 	installed *installation
 }
 
-func (s *supervisor) setupOf(l *ledger) *setup {
-	return cmp.Or(l.spared.Load(), &setup{s.config.Load(), s.program.Load()})
+func (s *supervisor) newestSetup() *setup { return &setup{s.config.Load(), s.program.Load()} }
+
+func (s *supervisor) setupOf(l *ledger) *setup { return cmp.Or(l.spared.Load(), s.newestSetup()) }
+
+// keepsOldProgram reports whether a restart would give a node another program.
+func (s *supervisor) keepsOldProgram(l *ledger) bool {
+	programOf := func(from *setup) program {
+		// One that is not installed has no path.
+		p, _ := s.programFor(from.installed, from.config, l.genesis)
+		return p
+	}
+	return l.spared.Load() != nil && !reflect.DeepEqual(programOf(s.setupOf(l)), programOf(s.newestSetup()))
 }
 
 // nodeOf says where a ledger's node is found. One that a failed restart has spared is not where the configuration says.
@@ -26,6 +37,7 @@ func (s *supervisor) stopSparing(l *ledger) {
 }
 
 // release starts nodes that were held. The data folder may have been moved meanwhile, and the old path would look like a lost disk.
+// All else stays as it was for a node that is spared.
 func (s *supervisor) release(chosen []*ledger) error {
 	written, err := LoadConfig(s.Home)
 	if err != nil {
@@ -39,8 +51,10 @@ func (s *supervisor) release(chosen []*ledger) error {
 		s.config.Store(&config)
 	}
 	return each(chosen, func(_ int, l *ledger) error {
-		if l.state().held {
-			s.stopSparing(l)
+		if spared := l.spared.Load(); spared != nil && l.state().held {
+			config := *spared.config
+			config.Data = written.Data
+			l.spared.CompareAndSwap(spared, &setup{&config, spared.installed})
 		}
 		return l.release()
 	})

@@ -48,6 +48,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), s.nodeOf(l)
 		node.RelayPaused, node.Retired = l.relayPaused.Load(), l.retired.Load() != nil
+		node.Spared = s.keepsOldProgram(l)
 		if ask {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)

@@ -1,0 +1,15 @@
+# The guard of an upgrade vote passed a node that a restart had spared
+
+Found by an independent tester (a model), who was attacking [the sparing of nodes](bug-canary-restart-spreads-at-crash.md). It was a regression of that fix, and was never released.
+
+**How it showed.** Two ledgers ran a builder's program. Operators tried its version 2 with `validator restart --ledger trial`, and then voted the other ledger up. No vote was refused,
+and that ledger crashed at every start, on every host. Also, a hold and a release moved a spared node to the program on trial.
+
+**Cause.** The guard judged the newest installation, which a spared node does not run. A release dropped all that the node had kept, only so as to follow a moved data folder.
+
+**Fix.** The vote names its ledger, and the guard judges what that node keeps as well as the newest installation. A release changes only the data folder.
+`validator status` shows a node that is on its old program, for a host that does not vote.
+
+**Test.** `TestASparedNodeKeepsItsProgramAndIsJudgedByIt` failed without either half.
+
+**What is left.** A spared node whose ledger is voted up by others stays down until `validator restart`. That is what sparing promises: no crash changes its program.
