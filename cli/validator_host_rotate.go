@@ -59,7 +59,7 @@ The validator still answers for what the old key signed.`,
 		if err := cmp.Or(c.checkProof(record), c.findOperator(record.Operator)); err != nil {
 			return err
 		}
-		if c.record != nil && !force && !c.sender.signOnly {
+		if c.record != nil && !force {
 			if err := c.checkRecordedHost(ctx); err != nil {
 				return err
 			}
@@ -111,6 +111,14 @@ func (c *validatorChange) checkRecordedHost(ctx context.Context) error {
 	record, err := home.ReadJSON[printedRecord](c.recordPath)
 	if err != nil {
 		return err
+	}
+	if c.sender.signOnly && c.isOffline(ctx) {
+		// A host gets its second key only from rotate-key, which has run the guard there.
+		if record.PreviousKey == (chain.PublicKey{}) {
+			return errors.New("the provider does not answer, and the record does not show that its host has another key, which a ledger may need; " +
+				"run `harbor validator rotate-key --prepare` there and bring a new record, or pass --force if the published key is lost for good")
+		}
+		return nil
 	}
 	registered, err := c.validatorRecord(ctx, record.Name)
 	if err != nil || registered.Key == record.Key || registered.Key == record.PreviousKey {

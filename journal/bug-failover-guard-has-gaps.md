@@ -13,4 +13,7 @@ It cannot run it always, since a validator that the provider needs must be able 
 
 **Cost.** A dead consumer brings the refusal for `trust_period` after the vote to retire it, as it did before the vote. A record from 0.2.0 names no other key, so a needed validator must pass `--force` with it.
 
-**What is left.** `--record --sign-only` may run offline, and checks nothing.
+**With `--sign-only`** the guard was at first left out, since that may run offline. It now runs if the provider answers. If not, the record must name a second key, which a host gets only after the guard has run there.
+`TestOnlyAPreparedKeyIsSignedForOffline` and one more step of the test above failed without that. Offline, a record from 0.2.0 needs `--force`.
+
+**What is left.** The guard judges the moment of signing, not of sending. Offline it cannot see that another key has been published since the host prepared its own.

@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
 )
 
 func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
@@ -53,7 +55,9 @@ func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	require.NoFileExists(t, spare.home.Path("signing", "2.key"))
 	record := filepath.Join(north.dir, "spare.json")
 	require.NoError(t, os.WriteFile(record, []byte(spare.run("harbor validator record")), 0o600))
+	signing := north.start("harbor validator rotate-key --sign-only --record " + record)
 	north.refused("harbor validator rotate-key --record "+record, "provider is not seen to make blocks")
+	require.True(t, signing.saysBeforeItEnds(t, "the record does not show"))
 	spare.run("harbor validator rotate-key --prepare --force")
 	require.FileExists(t, spare.home.Path("signing", "2.key"))
 
@@ -165,4 +169,17 @@ func TestARetriedRestartStopsAtTheNodeThatItLeftIdle(t *testing.T) {
 	}
 	output, _ := s.try("harbor validator status --json")
 	require.Regexp(t, fmt.Sprintf(`"pid":%d\b`, later), output)
+}
+
+func TestOnlyAPreparedKeyIsSignedForOffline(t *testing.T) {
+	north := found(t, "north")[0]
+	record := filepath.Join(north.dir, "north.json")
+	sign := "harbor validator rotate-key --sign-only --record " + record
+	require.NoError(t, os.WriteFile(record, []byte(north.run("harbor validator record")), 0o600))
+	north.refused(sign, "rotate-key --prepare")
+	north.run(sign + " --force")
+
+	require.NoError(t, supervisor.AddSigningKey(north.home, chain.NewPrivateKey()))
+	require.NoError(t, os.WriteFile(record, []byte(north.run("harbor validator record")), 0o600))
+	north.run(sign)
 }
