@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ import (
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/node"
+	"harbor/light"
 )
 
 // nodeFlags are those of `node run`. All but the ledger are for a follower.
@@ -97,9 +99,11 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if err != nil {
 		return cmp.Or(err, running.Close())
 	}
-	var own []string
+	var current atomic.Pointer[node.Node]
+	current.Store(running)
+	var own *network.OwnNode
 	if genesis.Ledger == chain.ProviderID {
-		own = []string{url}
+		own = &network.OwnNode{URL: url, Checkpoint: func() (light.Checkpoint, error) { return supervisor.CheckpointOf(current.Load()) }}
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var renewing sync.WaitGroup
@@ -112,12 +116,13 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if config.Validator == "" {
 		flags.api = config.APIListen
 	}
-	return outlastTrust(ctx, site, flags, config, running)
+	return outlastTrust(ctx, site, flags, config, &current)
 }
 
 // outlastTrust waits for a node to end. A node goes by the profile of its start, so it is started again if that has run out and the home has a better one.
-func outlastTrust(ctx context.Context, site supervisor.Site, flags nodeFlags, config node.Config, running *node.Node) error {
+func outlastTrust(ctx context.Context, site supervisor.Site, flags nodeFlags, config node.Config, current *atomic.Pointer[node.Node]) error {
 	for {
+		running := current.Load()
 		select {
 		case <-ctx.Done():
 			return running.Close()
@@ -136,6 +141,7 @@ func outlastTrust(ctx context.Context, site supervisor.Site, flags nodeFlags, co
 			return err
 		}
 		config = next
+		current.Store(running)
 	}
 }
 

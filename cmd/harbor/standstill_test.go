@@ -1,7 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -10,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/genesis/network"
+	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 )
 
@@ -60,4 +64,39 @@ func refusesFileFromTheFuture(t *testing.T, s *shell, path string) {
 	file.Profile.Checkpoint.Time += chain.Time(chain.Day)
 	require.NoError(t, home.WriteJSON(filepath.Join(s.dir, "fast.json"), file))
 	s.refused("harbor network join fast.json", "set right the clock")
+}
+
+func TestAConsentStartsTheOtherNodesOfAHomeWithoutASupervisor(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 2 --set block_interval=200ms --detach")
+	s.run("harbor pay --ledger provider --from alice --to bob --amount 1")
+	quill := s.status("v0").Nodes[1].Dir
+	s.run("harbor devnet down")
+	v0, v1 := devnet.ValidatorHome(s.home, "v0"), devnet.ValidatorHome(s.home, "v1")
+	runNode := func(h home.Home, ledger string) string {
+		return fmt.Sprint("harbor node run --ledger ", ledger, " --home ", h)
+	}
+
+	// With next to no trust, the node names its block.
+	require.NoError(t, v0.EditProfile(func(p *client.Profile) { p.TrustFor = 1 }))
+	refusal := s.start(runNode(v0, "provider"))
+	require.True(t, refusal.saysBeforeItEnds(t, "resume-network"))
+	consent := regexp.MustCompile("harbor validator resume-network [0-9a-f]{64}").FindString(refusal.output())
+	require.NoError(t, v0.EditProfile(func(p *client.Profile) {
+		p.TrustFor, p.Checkpoint.Time = chain.Day, p.Checkpoint.Time-chain.Time(2*chain.Day)
+	}))
+	require.NoError(t, os.RemoveAll(quill))
+	_, err := s.try(runNode(v0, "quill"))
+	require.ErrorContains(t, err, "nothing left to lose")
+
+	s.run(fmt.Sprint(consent, " --home ", v0))
+	require.True(t, s.start(runNode(v0, "provider")).saysBeforeItEnds(t, "could not be renewed"))
+	require.True(t, s.start(runNode(v0, "quill")).saysBeforeItEnds(t, "is running"), "only the consent vouches for a node without blocks")
+
+	require.NoError(t, os.WriteFile(v1.Path("standstill.json"), []byte("{"), 0o600))
+	require.True(t, s.start(runNode(v1, "provider")).saysBeforeItEnds(t, "is running"), "a damaged consent is none")
+	eventually(t, "a new block has renewed the profile", func() bool {
+		profile, err := v0.Profile()
+		return err == nil && !profile.TooOld()
+	})
 }

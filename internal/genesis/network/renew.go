@@ -9,6 +9,7 @@ import (
 	"harbor/client"
 	"harbor/internal/host/home"
 	"harbor/internal/sleep"
+	"harbor/light"
 )
 
 // RenewEvery is how often a host that runs nodes renews its profile, so that one which loses its disk finds a
@@ -21,18 +22,40 @@ func RenewEvery(trustFor chain.Duration) time.Duration {
 	return max(min(longest, trustFor.Std()/5), time.Second)
 }
 
-// KeepRenewed keeps a home's checkpoint, trust and URLs up to date until the context ends. The provider is asked at own
-// before the profile's URLs. Each round starts from the stored profile, so a join takes effect.
-func KeepRenewed(ctx context.Context, h home.Home, own []string, onFailure func(error)) {
-	for pause := time.Duration(0); sleep.For(ctx, pause); {
+// An OwnNode is a node of the provider that runs in the home.
+type OwnNode struct {
+	URL string
+	// Checkpoint returns what it has verified, by which even a profile that has expired can be renewed.
+	Checkpoint func() (light.Checkpoint, error)
+}
+
+// KeepRenewed keeps a home's checkpoint, trust and URLs up to date until the context ends. The provider is asked at own,
+// if there is one, before the profile's URLs. Each round starts from the stored profile, so a join takes effect.
+func KeepRenewed(ctx context.Context, h home.Home, own *OwnNode, onFailure func(error)) {
+	for pause, waiting := time.Duration(0), false; sleep.For(ctx, pause); {
 		profile, err := h.Profile()
+		expired := err == nil && profile.TooOld()
 		if pause = time.Minute; err == nil {
-			profile.Providers = slices.Concat(own, profile.Providers)
+			own.inform(profile)
 			pause, err = RenewEvery(profile.TrustFor), renew(ctx, h, *profile)
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !waiting {
 			onFailure(err)
 		}
+		// After a standstill, commands wait for the first new block to renew the profile.
+		if waiting = err != nil && expired && own != nil; waiting {
+			pause = time.Second
+		}
+	}
+}
+
+func (own *OwnNode) inform(profile *client.Profile) {
+	if own == nil {
+		return
+	}
+	profile.Providers = slices.Concat([]string{own.URL}, profile.Providers)
+	if verified, err := own.Checkpoint(); err == nil && verified.Network == profile.Network {
+		profile.Checkpoint = profile.Checkpoint.Merge(verified)
 	}
 }
 

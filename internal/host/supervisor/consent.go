@@ -36,6 +36,7 @@ type keptConsent struct {
 	Renewed *light.Checkpoint `json:"checkpoint,omitempty"`
 }
 
+// readConsent returns none with an error. That is safe to go by: a node that needs one then refuses to start, and asks for it.
 func readConsent(h home.Home) (keptConsent, error) {
 	kept, err := home.ReadJSON[keptConsent](h.Path(consentFile))
 	switch {
@@ -46,6 +47,10 @@ func readConsent(h home.Home) (keptConsent, error) {
 	// It was given by a clock that was ahead. Left alone, it would come into force when its time came.
 	case kept.Time > chain.TimeOf(time.Now()):
 		return keptConsent{}, WithdrawConsent(h)
+	}
+	// The provider's node makes a damaged checkpoint anew.
+	if kept.Renewed != nil && (kept.Renewed.Set == nil || kept.Renewed.Time != kept.Time) {
+		kept.Renewed = nil
 	}
 	kept.Keep = func(renewed light.Checkpoint) error {
 		return home.WriteJSON(h.Path(consentFile), keptConsent{kept.Consent, &renewed})
@@ -65,9 +70,9 @@ func (c keptConsent) renew(checkpoint *light.Checkpoint) bool {
 // ProfileAtStandstill returns the home's profile, renewed, if a consent is what makes it good, and otherwise nil.
 // The provider may then answer nothing until more validators have that profile.
 func ProfileAtStandstill(h home.Home) (*client.Profile, error) {
-	consent, err := readConsent(h)
-	if err != nil || consent.Renewed == nil {
-		return nil, err
+	consent, _ := readConsent(h) // Nodes log the damage.
+	if consent.Renewed == nil {
+		return nil, nil
 	}
 	profile, err := h.Profile()
 	if err != nil || !profile.TooOld() || !consent.renew(&profile.Checkpoint) || profile.TooOld() {

@@ -150,7 +150,7 @@ func answerOf(running *node.Node, q question) *answer {
 		err = json.NewEncoder(&data).Encode(running.Trace())
 	case q.Topic == checkpointTopic:
 		var checkpoint light.Checkpoint
-		if checkpoint, err = checkpointOf(running); err == nil {
+		if checkpoint, err = CheckpointOf(running); err == nil {
 			err = json.NewEncoder(&data).Encode(checkpoint)
 		}
 	case q.Topic == CPUProfile:

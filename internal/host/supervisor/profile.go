@@ -79,8 +79,8 @@ func (s *supervisor) askCheckpoint(ctx context.Context) {
 	}
 }
 
-// checkpointOf runs in the process of the provider's node.
-func checkpointOf(running *node.Node) (light.Checkpoint, error) {
+// CheckpointOf returns what a node of the provider has verified. It runs in that node's process.
+func CheckpointOf(running *node.Node) (light.Checkpoint, error) {
 	head, version, err := running.Service().Pin()
 	if err != nil {
 		return light.Checkpoint{}, err

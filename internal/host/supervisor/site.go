@@ -64,7 +64,7 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
 	consent, err := readConsent(s.Home)
 	if err != nil {
-		return config, err
+		config.Log.Warn("the consent to resume cannot be used, and counts for nothing", "cause", err)
 	}
 	config.Consent = consent.Consent
 	consent.renew(config.Checkpoint)
