@@ -8,6 +8,7 @@ and that ledger crashed at every start, on every host. Also, a hold and a releas
 **Cause.** The guard judged the newest installation, which a spared node does not run. A release dropped all that the node had kept, only so as to follow a moved data folder.
 
 **Fix.** The vote names its ledger, and the guard judges what that node keeps as well as the newest installation. A release changes only the data folder.
+A node that is held during a restart still takes the new setup: a first try spared it too, and two older tests failed.
 `validator status` shows a node that is on its old program, for a host that does not vote.
 
 **Test.** `TestASparedNodeKeepsItsProgramAndIsJudgedByIt` failed without either half.

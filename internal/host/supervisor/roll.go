@@ -95,6 +95,12 @@ func (s *supervisor) roll(ctx context.Context, ledgers []*ledger, rotating bool)
 	}
 	s.config.Store(config)
 	s.program.Store(installed)
+	// A node that is held has nothing running to keep.
+	for _, l := range s.all() {
+		if l.state().held {
+			s.stopSparing(l)
+		}
+	}
 	defer s.changed.Ring()
 	var rolled []chain.LedgerID
 	for _, l := range s.inOrderOfFreePorts(ledgers, config) {
