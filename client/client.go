@@ -74,7 +74,7 @@ func New(profile Profile, options Options) (*Client, error) {
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	c := &Client{network: profile.Network, options: options, http: newHTTPClient(), profile: profile.clone()}
 	c.seen = map[chain.LedgerID]*seen{}
-	c.lookedAt, c.lookedSet = time.Now(), profile.Checkpoint.Set
+	c.resumeLooks()
 	// Only a size below one is an error.
 	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)
 	c.headers, _ = lru.New[chain.Hash, *Header](cachedHeaders)
@@ -96,7 +96,8 @@ func New(profile Profile, options Options) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the connections that are not in use, and any renewal of the checkpoint or look for moves.
+// Close ends the connections that are not in use, and any renewal of the checkpoint or look for moves. A look that was
+// due when the client was made gets a moment to finish, or a program that runs only briefly would never follow a move.
 func (c *Client) Close() {
 	c.mu.Lock()
 	ends := []func(){c.endRenewal, c.endLook}

@@ -25,6 +25,24 @@ type lookout struct {
 	lookedSet *chain.Set
 	// endLook is nil unless a look is under way.
 	endLook func()
+	// grace is how long endLook waits. Only a look that earlier runs have left undone gets any.
+	grace time.Duration
+}
+
+// resumeLooks goes on from where the profile's last client left off.
+func (c *Client) resumeLooks() {
+	p := &c.profile
+	c.lookedAt, c.lookedSet = time.Now(), p.Checkpoint.Set
+	if len(p.Published) == 0 {
+		return
+	}
+	if now := chain.TimeOf(c.lookedAt); p.LookedAt == 0 || p.LookedAt > now {
+		p.LookedAt = now
+	}
+	since := time.Since(p.LookedAt.Std())
+	if c.lookedAt = c.lookedAt.Add(-since); since >= lookEvery {
+		c.grace = refreshWithin
+	}
 }
 
 // PublishedURLs returns the provider APIs of the validators in the set, proven. With names, it
@@ -60,24 +78,23 @@ func (c *Client) lookForMoves() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	ended := make(chan struct{})
-	c.endLook = func() { cancel(); <-ended }
+	ended, grace := make(chan struct{}), c.grace
+	c.endLook = func() { sleep.For(ctx, grace); cancel(); <-ended }
 	go func() {
 		defer close(ended)
 		defer cancel()
 		published, err := PublishedURLs(ctx, c.anyProvider)
 		c.update(func(p *Profile) bool {
-			c.lookedAt, c.endLook = time.Now(), nil
+			c.lookedAt, c.endLook, c.grace = time.Now(), nil, 0
 			if err != nil {
 				return false
 			}
-			before := *p
-			c.lookedSet = set
-			if p.Follow(published); !slices.Equal(before.Providers, p.Providers) {
+			before := p.Providers
+			c.lookedSet, p.LookedAt = set, chain.TimeOf(c.lookedAt)
+			if p.Follow(published); !slices.Equal(before, p.Providers) {
 				c.moved.Store(&Profile{Providers: p.Providers, URLs: p.URLs})
-				return true
 			}
-			return !slices.Equal(before.Published, p.Published)
+			return true
 		})
 	}()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
@@ -53,4 +54,31 @@ func TestAClientOutlivesEveryURLThatItStartedWith(t *testing.T) {
 	}
 	require.EqualValues(t, 5, w.paid(ledger))
 	require.Equal(t, []string{w.provider.URL}, pinned.Nodes())
+}
+
+func TestShortRunsThatStoreTheirProfileFollowAMoveOfAnAPI(t *testing.T) {
+	w := runningWorld(t)
+	stored := w.profile()
+	stored.Published, stored.URLs = stored.Providers, nil
+	run := func() {
+		c := w.connect(stored, client.Options{Save: func(p client.Profile) { stored = p }})
+		defer c.Close()
+		_, err := c.Provider().Header(t.Context(), 0)
+		require.NoError(t, err)
+	}
+	next := w.Serve("provider")
+	moved := provider.Addresses{Validator: "v0", Address: "v0.example:7000", API: strings.TrimPrefix(next.URL, "http://")}
+	w.Edit(func(n *ledgertest.Network) { n.Provider.Send("v0", provider.Update.With(moved)) })
+	run()
+	first := stored.LookedAt
+	require.NotZero(t, first)
+	run()
+	require.Equal(t, first, stored.LookedAt, "a run without a look does not put the next one off")
+
+	require.Eventually(t, func() bool {
+		stored.LookedAt = chain.TimeOf(first.Std().Add(-time.Minute))
+		run()
+		return slices.Equal(stored.Providers, []string{next.URL})
+	}, 30*time.Second, 20*time.Millisecond)
+	require.GreaterOrEqual(t, stored.LookedAt, first)
 }

@@ -26,6 +26,9 @@ type Profile struct {
 	Published []string `json:"published,omitempty"`
 	// LookDue means that the checkpoint has shown signs of a move since that look.
 	LookDue bool `json:"look_due,omitempty"`
+	// LookedAt is when a Client last looked, or first ran, so that short runs add up to the time between looks.
+	// A home leaves it out, since its commands look for themselves.
+	LookedAt chain.Time `json:"looked_at,omitzero"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.

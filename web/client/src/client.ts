@@ -26,6 +26,8 @@ export interface Profile {
   published?: readonly string[];
   /** Whether the checkpoint has shown signs of a move since that look. */
   look_due?: boolean;
+  /** When a client last looked, or first ran, so that short runs add up to the time between looks. */
+  looked_at?: string;
   /** By ledger name, URLs that replace that rule. */
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */
@@ -119,7 +121,7 @@ export class Client {
     if (/^\d{1,9}$/.test(name)) return (await this.#entryOf(Number(name), options)).ledger;
     if (!/^[a-z][a-z0-9-]{0,31}$/.test(name))
       throw new RangeError(`"${name.slice(0, 40)}" is not a ledger's name or id`);
-    if (name === providerName) return this.#provider;
+    if (name === providerName) return this.ledger(0, options);
     const [known] = [...this.#entries.values()].filter((entry) => entry.name === name).sort((a, b) => b.id - a.id);
     const { signal } = options;
     const entry =
@@ -198,6 +200,7 @@ export class Client {
   }
 
   async #entryOf(id: number, options: Cancellable): Promise<Entry> {
+    await this.#directory.catchUp(options.signal);
     const entry =
       this.#entries.get(id) ??
       (await this.#discover(await this.#provider.queryUnverified<Hint>("ledger", { id }, options), options));

@@ -6,10 +6,10 @@ import { addressLength } from "./chain/address.js";
 import { Reader } from "./chain/codec.js";
 import type { Validator } from "./chain/set.js";
 import { provenEntries } from "./chain/state.js";
-import { parseTime } from "./chain/time.js";
+import { formatTime, parseTime } from "./chain/time.js";
 import type { Profile } from "./client.js";
 import { keyOf, prove } from "./lineage.js";
-import type { Source } from "./newest.js";
+import { briefly, type Source } from "./newest.js";
 import type { Attempt, Whereabouts } from "./nodes.js";
 
 /** How often a client that is in use asks where the validators are. Their set does not show a move of an API alone. */
@@ -50,26 +50,42 @@ export class Directory {
   /** The checkpoint's validators as of the last look that succeeded, if they are known to have been followed. */
   #looked: readonly Validator[] | undefined;
   #lookedAt: number;
-  #isLooking = false;
+  #triedAt: number;
+  #look: Promise<void> | undefined;
+  /** Whether earlier runs have left a look undone, for which this one has not waited yet. */
+  #isBehind: boolean;
   readonly #provider: () => Source;
 
-  constructor({ providers, published = [], look_due, checkpoint }: Profile, provider: () => Source) {
+  constructor({ providers, published = [], look_due, looked_at, checkpoint }: Profile, provider: () => Source) {
     [this.#providers, this.#published, this.#provider] = [providers, published, provider];
-    [this.#looked, this.#lookedAt] = [look_due ? undefined : checkpoint.validators, look_due ? 0 : Date.now()];
+    this.#lookedAt = Math.min(Date.now(), looked_at ? parseTime(looked_at) : Date.now());
+    [this.#looked, this.#triedAt] = look_due ? [undefined, 0] : [checkpoint.validators, this.#lookedAt];
+    this.#isBehind = Date.now() - this.#triedAt >= lookEveryMs;
+  }
+
+  /** Waits briefly for a look that was due from the start, or a program that runs only briefly would never finish one. */
+  async catchUp(signal?: AbortSignal): Promise<void> {
+    if (!this.#isBehind) return;
+    this.#lookIfDue();
+    const abortOf = (brief: AbortSignal) => new Promise((end) => brief.addEventListener("abort", end));
+    await briefly((brief) => Promise.race([this.#look, abortOf(brief)]), signal);
+    signal?.throwIfAborted();
+    this.#isBehind = false;
   }
 
   /** Returns a profile with what has been learned. */
   writeInto({ look_due: _, ...profile }: Profile): Profile {
     if (this.#published.length === 0) return profile;
     const due = this.#showsMove() && { look_due: true };
-    return { ...profile, providers: this.#providers, published: this.#published, ...due };
+    const looked_at = formatTime(this.#lookedAt);
+    return { ...profile, providers: this.#providers, published: this.#published, looked_at, ...due };
   }
 
   /** Returns where the ledger in a slot is. Each use of it starts a look if one is due, and none waits for that. */
   whereaboutsOf(slot: number): Whereabouts {
     let [asOf, urls]: [readonly string[] | undefined, string[]] = [undefined, []];
     return () => {
-      void this.#lookIfDue();
+      this.#lookIfDue();
       if (asOf !== this.#providers) {
         asOf = this.#providers;
         urls = asOf.flatMap((url) => shiftPort(url, slot) ?? []);
@@ -85,19 +101,23 @@ export class Directory {
     return validators !== this.#looked;
   }
 
-  async #lookIfDue(): Promise<void> {
-    if (this.#published.length === 0 || this.#isLooking) return;
-    if (Date.now() - this.#lookedAt < (this.#showsMove() ? lookAgainAfterMs : lookEveryMs)) return;
-    this.#isLooking = true;
+  #lookIfDue(): void {
+    if (this.#published.length === 0 || this.#look) return;
+    if (Date.now() - this.#triedAt < (this.#showsMove() ? lookAgainAfterMs : lookEveryMs)) return;
+    // The look's own calls come by here, so it must be on record before it starts.
+    this.#look = Promise.resolve().then(() => this.#lookNow());
+  }
+
+  async #lookNow(): Promise<void> {
     const provider = this.#provider();
     const { validators } = provider.history.trust.checkpoint;
     try {
       this.#follow(await provider.nodes.askOnce((attempt) => publishedUrls(provider, attempt)));
-      this.#looked = validators;
+      [this.#looked, this.#lookedAt] = [validators, Date.now()];
     } catch {
       // It is tried again.
     }
-    [this.#lookedAt, this.#isLooking] = [Date.now(), false];
+    [this.#triedAt, this.#look] = [Date.now(), undefined];
   }
 
   /** Takes only what has changed since the last look, so whatever the user added or removed stays that way. */

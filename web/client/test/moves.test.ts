@@ -67,3 +67,28 @@ test("a client outlives every URL that it started with", async () => {
   assert.equal(client.profile.look_due, undefined);
   assert.equal((await quill.send(await quill.sign(alice, payment()))).status, "succeeded");
 });
+
+test("short runs that store their profile follow a move that the set does not show", async () => {
+  const gone = "http://gone.invalid:7000";
+  const local: typeof fetch = async (url, init) => {
+    if (String(url).includes(".invalid")) throw new TypeError("fetch failed");
+    return fetch(url, init);
+  };
+  const run = async (stored: Profile) => {
+    const client = new Client(stored, { fetch: local });
+    await client.ledger(1);
+    return client.profile;
+  };
+  const urls = [profile.providers[0] ?? "", gone];
+  const first = await run({ ...profile, providers: urls, published: urls, look_due: false });
+  assert.ok(first.looked_at);
+  assert.equal((await run(first)).looked_at, first.looked_at, "a run without a look does not put the next one off");
+
+  let later = first;
+  await eventually("a run has followed", async () => {
+    later = await run({ ...first, looked_at: new Date(Date.now() - 60_000).toISOString() });
+    return !later.providers.includes(gone);
+  });
+  assert.deepEqual([...later.providers].sort(), [...profile.providers].sort());
+  assert.ok(String(later.looked_at) >= first.looked_at);
+});
