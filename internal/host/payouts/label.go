@@ -18,6 +18,8 @@ const (
 	groupFile = "group"
 	// uncheckedFile marks a batch that such a release opened, and so did not compare with others.
 	uncheckedFile = "unchecked"
+	// sentMark begins the group file of a batch that has sent something, so that each of its three files shows that.
+	sentMark = "sent "
 )
 
 // A label is what a batch's folder says without its journal being read.
@@ -25,6 +27,7 @@ type label struct {
 	// group is empty if it is not known.
 	group       string
 	isUnchecked bool
+	hasSent     bool
 }
 
 func exists(path string) bool {
@@ -35,16 +38,18 @@ func exists(path string) bool {
 // readLabel also reports whether the batch has a record, or what is left of one. It looks for that first, since that is
 // made after the label.
 func readLabel(path string) (_ label, hasRecord bool) {
-	if !exists(filepath.Join(path, journalFile)) && !exists(filepath.Join(path, sentFile)) {
-		return label{}, false
-	}
+	hasRecord = exists(filepath.Join(path, journalFile)) || exists(filepath.Join(path, sentFile))
 	text, err := os.ReadFile(filepath.Join(path, groupFile))
 	group, _, _ := strings.Cut(string(text), "\n")
 	if string(text) != withChecksum(group) {
 		// A damaged label could pass for another group's. Without one, the journal decides.
 		group = ""
 	}
-	return label{group, errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile))}, true
+	group, hasSent := strings.CutPrefix(group, sentMark)
+	if !hasRecord && !hasSent {
+		return label{}, false
+	}
+	return label{group, errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile)), hasSent}, true
 }
 
 func (l label) write(path string) error {
@@ -53,7 +58,11 @@ func (l label) write(path string) error {
 			return err
 		}
 	}
-	return home.WriteFile(filepath.Join(path, groupFile), []byte(withChecksum(l.group)))
+	text := l.group
+	if l.hasSent {
+		text = sentMark + text
+	}
+	return home.WriteFile(filepath.Join(path, groupFile), []byte(withChecksum(text)))
 }
 
 func withChecksum(group string) string {

@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -44,4 +45,20 @@ func TestALostJournalHidesNoPayment(t *testing.T) {
 		require.Error(t, peeked.damage)
 	}
 	require.ErrorIs(t, checkOverlap(t, h, toBob(earlier.Network, 2, 3), nil, nil), ErrOverlap)
+}
+
+func TestABatchThatHasOnlyItsLabelLeftPaysNothingAgain(t *testing.T) {
+	h, earlier := home.Home(t.TempDir()), toBob(chain.Hash{1}, 1, 2)
+	begin(t, h, earlier, 2, 0, true)
+	path := h.Path("batches", earlier.name())
+	require.NoError(t, errors.Join(os.Remove(filepath.Join(path, journalFile)), os.Remove(filepath.Join(path, sentFile))))
+	// The first try leaves an empty journal, and writes the label anew.
+	for range 2 {
+		peeked, err := peekRecord(path)
+		require.NoError(t, err)
+		assert.Error(t, peeked.damage)
+		assert.ErrorIs(t, checkOverlap(t, h, toBob(earlier.Network, 2, 3), nil, nil), ErrOverlap)
+		_, err = Open(t.Context(), h, earlier, nil)
+		require.ErrorContains(t, err, "is damaged")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -113,22 +114,46 @@ func Open(ctx context.Context, h home.Home, order Order, waiting func()) (_ *Bat
 		p.place, p.Status, b.Payments = i, StatusUnsent, append(b.Payments, p)
 	}
 	slices.SortFunc(b.Payments, func(a, b *Payment) int { return cmp.Compare(a.Row, b.Row) })
-	path := filepath.Join(b.folder, b.Name)
-	b.label, _ = readLabel(path)
-	b.label.group = order.group()
-	if err := b.label.write(path); err != nil {
-		return nil, err
-	}
 	if err := b.awaitTurn(ctx, waiting); err != nil {
 		return nil, err
 	}
-	if b.record, err = resume(ctx, path, order.Network, order.Payments); err != nil {
+	if err := b.takeUp(ctx); err != nil {
 		return nil, errors.Join(err, b.turn.Close())
 	}
 	return b, nil
 }
 
+// takeUp needs the turn, or it could write an old label over that of a run which has sent since.
+func (b *Batch) takeUp(ctx context.Context) (err error) {
+	b.label, _ = readLabel(b.path())
+	b.label.group = b.order.group()
+	if err := b.label.write(b.path()); err != nil {
+		return err
+	}
+	if b.record, err = resume(ctx, b.path(), b.order.Network, b.order.Payments); err != nil {
+		return err
+	}
+	if err := b.labelAsSent(); err != nil {
+		return errors.Join(err, b.record.close())
+	}
+	return nil
+}
+
+func (b *Batch) path() string { return filepath.Join(b.folder, b.Name) }
+
+// labelAsSent does so once the journal holds a transaction.
+func (b *Batch) labelAsSent() error {
+	if b.label.hasSent || b.record.journal.Size() == 0 {
+		return nil
+	}
+	b.label.hasSent = true
+	return b.label.write(b.path())
+}
+
 func (b *Batch) awaitTurn(ctx context.Context, waiting func()) error {
+	if err := os.MkdirAll(b.folder, 0o700); err != nil {
+		return err
+	}
 	b.turn = flock.New(filepath.Join(b.folder, fmt.Sprintf("turn-%x", sha256.Sum256([]byte(b.order.group())))))
 	locked, err := b.turn.TryLock()
 	if err == nil && !locked {
@@ -216,7 +241,10 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 		b.signed[tx.ID] = true
 		p.open, p.ledger, p.Outcome = tx, tx.Ledger, Outcome{Status: api.StatusUnknown, ID: tx.ID}
 	}
-	return b.record.noteSending(stillOpen(group))
+	if err := b.record.noteSending(stillOpen(group)); err != nil {
+		return err
+	}
+	return b.labelAsSent()
 }
 
 func isExpiry(err error) bool { return errors.Is(err, client.ErrExpired) }

@@ -132,6 +132,10 @@ func (r *record) checkWhole() error {
 func readSentSize(path string) (int64, error) {
 	switch sent, err := home.ReadJSON[int64](path); {
 	case errors.Is(err, fs.ErrNotExist):
+		// The size is lost, but the label can still say that the journal was not empty.
+		if l, _ := readLabel(filepath.Dir(path)); l.hasSent {
+			return 1, nil
+		}
 		return 0, nil
 	case err != nil:
 		return 0, err
