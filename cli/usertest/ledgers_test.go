@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -180,13 +181,14 @@ func creditDeposits(sh shell) {
 	}
 	var credits []float64
 	cursor := "0:0"
-	// These are the steps in the manual of 0.2.0, which stores only a deposit's cursor.
+	// The manual of 0.2.0 stores only a deposit's cursor, and today's every line's. Each has so many credits before it.
+	creditsBefore := map[string]int{}
 	depositIn := func(text string) (amount float64, cursor string, is bool) {
 		line := sh.parse(text)
 		deposit, _ := line["deposit"].(map[string]any)
 		if deposit["to"] != exchange {
 			require.Equal(sh, "reader:progress", line["kind"], "the account has no other event")
-			return 0, "", false
+			return 0, line["cursor"].(string), false
 		}
 		require.Subset(sh, line, object{"kind": "transfer", "to": exchange, "amount": deposit["amount"]})
 		require.Subset(sh, deposit, object{"returned": false, "asset_id": 1.0})
@@ -200,9 +202,11 @@ func creditDeposits(sh shell) {
 		require.NoError(sh, follower.Start())
 		meanwhile()
 		for lines := bufio.NewScanner(pipe); count > 0 && lines.Scan(); {
-			if amount, next, is := depositIn(lines.Text()); is {
+			amount, next, is := depositIn(lines.Text())
+			if is {
 				credits, cursor, count = append(credits, amount), next, count-1
 			}
+			creditsBefore[next] = len(credits)
 		}
 		require.NoError(sh, follower.Process.Kill())
 		require.Error(sh, follower.Wait())
@@ -212,8 +216,13 @@ func creditDeposits(sh shell) {
 	deposit(4)
 	creditThenCrash(3, func() { deposit(5) })
 	require.Equal(sh, []float64{1, 2, 3, 4, 5}, credits)
-	for line := range strings.Lines(sh.run("events --ledger quill --account exchange --json --after " + cursor)) {
-		_, _, is := depositIn(line)
-		require.False(sh, is, "no deposit is left")
+	for stored, count := range creditsBefore {
+		resumed := slices.Clone(credits[:count])
+		for line := range strings.Lines(sh.run("events --ledger quill --account exchange --json --after " + stored)) {
+			if amount, _, is := depositIn(line); is {
+				resumed = append(resumed, amount)
+			}
+		}
+		require.Equal(sh, credits, resumed, "after %s", stored)
 	}
 }
