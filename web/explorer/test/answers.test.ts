@@ -196,6 +196,21 @@ test("a transfer is followed to its delivery, and its funds are shown apart from
   assert.doesNotMatch(brought, /update/);
 });
 
+test("an account's page does not pass over other ledgers' currencies that it could not read", async () => {
+  await page.route(/\/Query$/, (route) =>
+    route.request().postData()?.includes("harbor-assets") ? route.abort() : route.continue(),
+  );
+  try {
+    await visitor.open(`account/${Key.generate().address}`);
+    await visitor
+      .card("Other ledgers' currencies")
+      .getByText(/Not available on brightwater: the node cannot be reached/)
+      .waitFor();
+  } finally {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }
+});
+
 test("a search that is repeated finds what has been saved since", async () => {
   const signed = await devnet.run<{ id: string }>(
     "harbor pay --ledger quill --from alice --to bob --amount 7 --sign-only",

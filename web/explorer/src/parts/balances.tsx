@@ -4,7 +4,7 @@ import { type Ledger, type Node, useNetwork } from "../data/network.js";
 import { slowPeriodMs, useReadings } from "../data/poll.js";
 import { type Holding, query, queryHoldings } from "../data/queries.js";
 import { exact } from "../format.js";
-import { Badge, Card, Table } from "./layout.js";
+import { Badge, Card, Notice, Table } from "./layout.js";
 import { Currency, LedgerLink } from "./links.js";
 
 /** A retired ledger's funds stay on it until a successor has them, and then count there alone. */
@@ -67,12 +67,19 @@ export function ForeignBalances({ account }: { account: string }) {
     slowPeriodMs,
   );
   const foreign = holders.flatMap((on) => holdingsOf(on).value?.map((held) => ({ on, ...held })) ?? []);
-  if (foreign.length === 0) return null;
+  const unread = holders.filter((on) => holdingsOf(on).problem);
+  if (foreign.length + unread.length === 0) return null;
   return (
     <Card title="Other ledgers' currencies">
+      {unread.map((on) => (
+        <Notice key={on.key}>
+          {holdingsOf(on).value ? "Out of date" : "Not available"} on <LedgerLink ledger={on} />:{" "}
+          {holdingsOf(on).problem}.
+        </Notice>
+      ))}
       <Table
         rows={foreign}
-        empty=""
+        empty="None in what could be read."
         columns={[
           ["Held on", ({ on }) => <Place ledger={on} />],
           ["Issued by", ({ asset }) => <Currency asset={asset} />],
