@@ -76,6 +76,8 @@ func TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys(t *te
 	id := sh.lastPayment()
 	sh.awaitFinal(id)
 	sh.replaceSigners()
+	// This node has run since before the rotations.
+	sh.seeingOnly("v3").awaitFinal(id)
 	for i := range 3 {
 		operator := shell{t, devnet.ValidatorHome(sh.home, devnet.Name(i))}
 		require.NoError(t, os.Remove(operator.home.Path("signing", "1.key")))

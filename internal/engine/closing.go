@@ -57,7 +57,11 @@ func (e *Engine) CloseLedger() {
 
 // addClosings drops those whose keys no longer count, which bounds the list. Readers may hold the old one.
 func (e *Engine) addClosings(news []chain.Closing) {
-	held, counted := e.Ending(), append(e.closingKeys(), e.ownKeys()...)
+	held, counted := e.Ending(), slices.Concat(e.closingKeys(), e.ownKeys())
+	// A reader's checkpoint may be older than the newest, so what counted at the start still does.
+	if e.config.Checkpoint != nil {
+		counted = append(counted, e.changedKeys(e.config.Checkpoint.Set)...)
+	}
 	e.ending = Ending{Last: held.Last, Own: held.Own}
 	for _, c := range slices.Concat(held.Closings, news) {
 		if slices.Contains(counted, c.Key) && !e.ending.has(c.Key) {
@@ -75,13 +79,31 @@ func (e *Engine) addClosings(news []chain.Closing) {
 	}
 }
 
-// closingKeys are those of the next block's signers, and the keys to which the checkpoint shows that they have changed.
+// LearnHeirs takes the provider's validators as a checkpoint has them that is newer than the one of the start.
+func (e *Engine) LearnHeirs(set *chain.Set) { e.heirs = set }
+
+// newestHeirs is nil without a checkpoint.
+func (e *Engine) newestHeirs() *chain.Set {
+	if e.heirs == nil && e.config.Checkpoint != nil {
+		return e.config.Checkpoint.Set
+	}
+	return e.heirs
+}
+
+// closingKeys are those of the next block's signers, and the keys to which they are last known to have changed.
 func (e *Engine) closingKeys() (keys []chain.PublicKey) {
 	for _, member := range e.height.set.Members() {
-		if keys = append(keys, member.Key); e.config.Checkpoint == nil {
-			continue
-		}
-		later := e.config.Checkpoint.Set
+		keys = append(keys, member.Key)
+	}
+	if heirs := e.newestHeirs(); heirs != nil {
+		keys = append(keys, e.changedKeys(heirs)...)
+	}
+	return keys
+}
+
+// changedKeys are those of the next block's signers that are new in a later set.
+func (e *Engine) changedKeys(later *chain.Set) (keys []chain.PublicKey) {
+	for _, member := range e.height.set.Members() {
 		if seat, stays := later.ByName(member.Name); stays && later.Members()[seat].Key != member.Key {
 			keys = append(keys, later.Members()[seat].Key)
 		}
@@ -89,11 +111,14 @@ func (e *Engine) closingKeys() (keys []chain.PublicKey) {
 	return keys
 }
 
-// SeekClosings asks the next peer for those that the node lacks. A follower is not told of a retirement, so it asks
-// during any halt.
+// MayHaveEnded reports whether the node seeks closings. A follower is not told of a retirement, so it does in any halt.
+func (e *Engine) MayHaveEnded() bool {
+	return e.config.Retired() || len(e.config.Keys) == 0 && e.halted()
+}
+
+// SeekClosings asks the next peer for those that the node lacks.
 func (e *Engine) SeekClosings() {
-	mayHaveEnded := e.config.Retired() || len(e.config.Keys) == 0 && e.halted()
-	if !mayHaveEnded || e.stopped() || e.blocks.Last() != e.head.Height {
+	if !e.MayHaveEnded() || e.stopped() || e.blocks.Last() != e.head.Height {
 		return
 	}
 	// What was recalled counts only now that the log has been replayed.

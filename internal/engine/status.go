@@ -139,7 +139,7 @@ func (e *Engine) weighClaims() {
 	view.Seated = e.height.rules.Self >= 0
 	// A retired ledger's node answers without a quorum, so it must notice peers that are ahead under newer keys.
 	if view.Doubts && e.config.Retired() {
-		view.Heirs = e.config.Checkpoint.Set
+		view.Heirs = e.newestHeirs()
 	}
 	if e.claims.NetworkHeight > number+1 {
 		e.sync.NetworkHolds(e.claims.NetworkHeight - 2)

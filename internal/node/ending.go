@@ -48,6 +48,7 @@ func (n *Node) recallEnding() (duty func()) {
 			return
 		}
 		n.closeLedger()
+		n.learnHeirs()
 		n.with(func(e *engine.Engine) {
 			e.SeekClosings()
 			kept.Ending = e.Ending()
@@ -60,6 +61,19 @@ func (n *Node) recallEnding() (duty func()) {
 		if data := codec.Encode(&kept); isWorthKeeping && !bytes.Equal(data, written) && n.writeEnding(data) == nil {
 			written = data
 		}
+	}
+}
+
+// learnHeirs tells a ledger that has ended of later rotations, which no update will bring it.
+func (n *Node) learnHeirs() {
+	var isNeeded bool
+	n.with(func(e *engine.Engine) { isNeeded = e.MayHaveEnded() })
+	if !isNeeded || n.config.Renewed == nil || n.config.Checkpoint == nil {
+		return
+	}
+	// It reads a file, which is not done under the engine's lock.
+	if newest := n.config.Renewed(); newest != nil && newest.Network == n.config.Checkpoint.Network && newest.ProviderHeight > n.config.Checkpoint.ProviderHeight {
+		n.with(func(e *engine.Engine) { e.LearnHeirs(newest.Set) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/home"
 	"harbor/internal/node"
+	"harbor/light"
 )
 
 // A Site is where a node runs: a home, in a program that holds some applications.
@@ -45,9 +46,19 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	} else {
 		config.Liable = newLiability(s.Home, config.Log).isLiable
 		config.Tip = (&tipFinder{home: s.Home, ledger: genesis.Ledger}).newest
+		config.Renewed = s.checkpoint
 		config.Application, err = s.Application(genesis.Terms.Application)
 	}
 	return config, err
+}
+
+// checkpoint returns the home's, which is renewed while its nodes run, or nil if it cannot be read.
+func (s Site) checkpoint() *light.Checkpoint {
+	profile, err := s.Home.Profile()
+	if err != nil {
+		return nil
+	}
+	return &profile.Checkpoint
 }
 
 // Validator returns the configuration of a validator's node.
