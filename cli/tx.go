@@ -113,6 +113,8 @@ type txReport struct {
 	// in no block up to AbsentThrough.
 	RetiredAt     chain.Time `json:"retired_at,omitzero"`
 	AbsentThrough uint64     `json:"absent_through,omitempty"`
+	// UndoneBy is the successor that lacks its block.
+	UndoneBy chain.LedgerID `json:"undone_by,omitempty"`
 	// Unchecked are the other ledgers that could not say whether they hold it.
 	Unchecked []chain.LedgerID `json:"unchecked_ledger_ids,omitempty"`
 }
@@ -127,6 +129,7 @@ func (p *program) txShowCommand() *cobra.Command {
 		Use:   "show ID",
 		Short: "Show whether a transaction succeeded, failed, is pending or has expired",
 		Long: `Show where a transaction stands. Succeeded, failed and expired are proven and final.
+Undone means that a successor took over from an earlier block, and lacks what it did.
 After pending or unknown it may still be saved, so do not sign it afresh yet.
 On a retired ledger, unknown comes at once, with the last block that is proven not to hold it.`,
 		Example: "  harbor tx show $ID --ledger quill",
@@ -155,6 +158,10 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		}
 		if found.Retired != nil {
 			report.RetiredAt, report.AbsentThrough = found.Retired.At, found.Retired.Searched
+		}
+		if found.Undone != nil {
+			report.UndoneBy = found.Undone.Successor.ID
+			fmt.Fprintf(p.Err, "The transaction is saved, but %v.\n", found.Undone)
 		}
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure

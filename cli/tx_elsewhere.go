@@ -95,7 +95,7 @@ func (e elsewhere) run(ctx context.Context) (unchecked []chain.LedgerID, _ error
 		shared, isAnswered := e.sharedWith(r.ID, r.Name), failures[i] == nil
 		switch {
 		case isAnswered && found[i].Receipt != nil:
-			return nil, e.savedOn(r)
+			return nil, e.savedOn(r, found[i].Undone)
 		case shared != "" && e.id.Expiry() < launched && r.ID < e.asked.Domain().Ledger:
 			doubt = fmt.Errorf("the transaction is older than %v, when ledger %d had %s; ask with --ledger %[2]d, and do not sign it afresh yet", e.asked, r.ID, shared)
 		case e.isOpen, isAnswered && found[i].Status == api.StatusExpired:
@@ -155,7 +155,10 @@ func (e elsewhere) lookOn(ctx context.Context, other *client.Ledger) (*client.Tr
 	return other.Glance(ctx, e.id)
 }
 
-func (e elsewhere) savedOn(r provider.Ledger) error {
+func (e elsewhere) savedOn(r provider.Ledger, undone *client.Undone) error {
+	if undone != nil {
+		return fmt.Errorf("the transaction is not on %v, but on a retired ledger, and %w; see it with --ledger %d", e.asked, undone, r.ID)
+	}
 	if r.State == provider.StateRetired {
 		return fmt.Errorf("the transaction is saved on the retired ledger %s (id %d), not on %v; ask with --ledger %[2]d, and do not sign it afresh", r.Name, r.ID, e.asked)
 	}

@@ -38,8 +38,8 @@ func (u *Undecided) Error() string {
 func (u *Undecided) Unwrap() error { return u.Cause }
 
 // Send hands in a transaction and returns its verified receipt, also if the transaction failed. The
-// errors that tell its fate are ErrExpired, ErrAfterFailed, *Refusal and *Undecided; after any other,
-// no node got it.
+// errors that tell its fate are ErrExpired, ErrAfterFailed, *Undone, *Refusal and *Undecided; after any
+// other, no node got it.
 func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	type outcome struct {
 		receipt *Receipt
@@ -53,6 +53,9 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	}
 	select {
 	case o := <-done:
+		if undone := l.undoneSuccess(ctx, o.receipt); undone != nil {
+			return nil, undone
+		}
 		return o.receipt, l.blameRetirement(ctx, o.err)
 	case <-ctx.Done():
 		return nil, &Undecided{tx.ID, context.Cause(ctx)}

@@ -14,7 +14,7 @@ import (
 
 // A Transaction is where one transaction stands.
 type Transaction struct {
-	// Status is proven and final if it is api.StatusSucceeded, StatusFailed or StatusExpired.
+	// Status is proven and final if it is api.StatusSucceeded, StatusFailed, StatusExpired or StatusUndone.
 	// StatusPending and StatusUnknown are the word of a few nodes.
 	Status string
 	// Receipt and Tx are set, and proven, if the transaction is saved.
@@ -25,6 +25,8 @@ type Transaction struct {
 	Arguments []json.RawMessage
 	// Retired is set if the status is unknown because the ledger has ended. Waiting will bring no block.
 	Retired *Retired
+	// Undone is set if the status is StatusUndone. The receipt then tells what the retired ledger did.
+	Undone *Undone
 }
 
 // Transaction finds out where a transaction stands, waiting up to wait for that to become final. An id does not name its
@@ -37,7 +39,14 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 	if err != nil {
 		return nil, err
 	}
-	return found, nil
+	return l.markUndone(ctx, found), nil
+}
+
+func (l *Ledger) markUndone(ctx context.Context, found *Transaction) *Transaction {
+	if found.Undone = l.undoneSuccess(ctx, found.Receipt); found.Undone != nil {
+		found.Status = StatusUndone
+	}
+	return found
 }
 
 func (l *Ledger) findFate(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
@@ -73,7 +82,7 @@ func (l *Ledger) Holds(ctx context.Context, id chain.TxID) bool {
 
 // Glance is Transaction on the word of a few nodes, which is much cheaper for one that has expired. Only a receipt is proven.
 func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error) {
-	return askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Transaction, error) {
+	found, err := askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Transaction, error) {
 		found, err := l.askTransaction(ctx, n, id, 0)
 		if err == nil && found.Receipt == nil {
 			// The answer does not say whose it is, and a retired ledger's ports go to another.
@@ -81,6 +90,10 @@ func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error
 		}
 		return found, err
 	}, rankTransaction)
+	if err != nil {
+		return nil, err
+	}
+	return l.markUndone(ctx, found), nil
 }
 
 func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {

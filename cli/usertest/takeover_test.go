@@ -140,7 +140,8 @@ func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *te
 	sh.control(supervisor.Control.PauseRelay, "quill")
 	sh.run("consumer export quill --out", agreed)
 	undone := sh.json(send)["id"].(string)
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	signed := sh.file(sh.run("pay --ledger quill --from alice --to bob --amount 1 --sign-only"))
+	receipt := sh.run("--json tx send", signed)
 	cursor := sh.deposits("--ledger quill --account bob")[0]["cursor"].(string)
 	sh.retire("quill")
 
@@ -151,6 +152,10 @@ func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *te
 	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
 	sh.refuse("never left", "transfer show --ledger quill", undone)
 	sh.refuse("was undone", "events --ledger heir --account bob --after", cursor)
+	payment := sh.parse(receipt)["id"].(string)
+	require.Subset(t, sh.json("tx show --ledger quill", payment), object{"status": "undone", "undone_by": 2.0})
+	sh.refuse("was undone", "tx send", signed)
+	sh.refuse("was undone", "receipt verify", sh.file(receipt))
 }
 
 func TestTwoCurrenciesOfOneNameAreToldApart(t *testing.T) {

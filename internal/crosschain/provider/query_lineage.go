@@ -29,6 +29,11 @@ type Handover struct {
 	NoBlocks bool `json:"no_blocks,omitempty"`
 }
 
+// Lacks reports whether the successor's first state is known not to include the predecessor's block at a height.
+func (h *Handover) Lacks(height uint64) bool {
+	return height > h.Height && (h.Height > 0 || h.NoBlocks)
+}
+
 // A Lineage says whom a ledger succeeded, who succeeded it, and which ledgers only share its name.
 type Lineage struct {
 	Relative

@@ -28,6 +28,7 @@ type row struct {
 // A comparison looks for the rows that a run would sign for among the payments of other batches.
 type comparison struct {
 	*Batch
+	ledger     *client.Ledger
 	rows       map[row]*Payment
 	origin     *origin
 	currencyOf func(chain.LedgerID) (chain.Asset, error)
@@ -36,7 +37,7 @@ type comparison struct {
 // CheckOverlap refuses to go on if another batch of this home may have paid a row that is still due. An edit
 // of a file makes a new batch, which cannot tell a row that was left in from one that is meant again.
 func (b *Batch) CheckOverlap(ctx context.Context, c *client.Client, ledger *client.Ledger) error {
-	k := comparison{Batch: b, rows: map[row]*Payment{}, origin: newOrigin(ctx, c, ledger, b.order.Currency)}
+	k := comparison{Batch: b, ledger: ledger, rows: map[row]*Payment{}, origin: newOrigin(ctx, c, ledger, b.order.Currency)}
 	k.currencyOf = remembering(func(id chain.LedgerID) (chain.Asset, error) {
 		if id == b.order.Currency {
 			return id, nil
@@ -117,7 +118,8 @@ func (k *comparison) with(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		if p != nil && payment.height == 0 {
+		// A takeover may have undone what a predecessor paid.
+		if p != nil && (payment.height == 0 || currency == k.order.Currency && tx.Ledger != k.ledger.Domain().Ledger) {
 			caution = "run that batch's file again first, since not all that it sent is known to be paid; after that, "
 		}
 		if p != nil && (first == nil || p.Row < first.Row) {

@@ -192,7 +192,7 @@ func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Led
 			return fmt.Errorf("row %d was signed by a clock that was ahead, and can neither be saved nor replaced before %v: %w", p.Row, from, err)
 		}
 	}
-	return err
+	return cmp.Or(b.checkKept(ctx, ledger), err)
 }
 
 const (

@@ -54,7 +54,7 @@ func TestARowThatAnotherBatchMayHavePaidIsRefused(t *testing.T) {
 			next, err := Open(t.Context(), h, order, nil)
 			require.NoError(t, err)
 			defer func() { require.NoError(t, next.Close()) }()
-			return next.CheckOverlap(t.Context(), nil, nil)
+			return next.CheckOverlap(t.Context(), nil, new(client.Ledger))
 		}
 		require.ErrorContains(t, check(toBob(earlier.Network, 9, 1)), "row 2 has the account and the amount of transaction "+b.Payments[0].ID.String())
 		require.ErrorIs(t, check(toBob(earlier.Network, 4)), ErrOverlap, "it is still open")

@@ -9,6 +9,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 )
 
 // settleEarlier decides the payments that were sent to a ledger which has been taken over since. Only those
@@ -26,20 +27,47 @@ func (b *Batch) settleEarlier(ctx context.Context, c *client.Client, id chain.Le
 		return errors.New("it has no successor")
 	}
 	// A takeover under version 2 of the rules names no height, so it decides nothing.
-	handover := lineage.Successor.Height
-	sent := slices.DeleteFunc(slices.Clone(b.Payments), func(p *Payment) bool { return !p.MayBePaid() || p.ledger != id })
-	err = b.send(ctx, earlier, stillOpen(sent), func(err error) bool {
-		retired, ended := errors.AsType[*client.Retired](err)
-		return errors.Is(err, client.ErrExpired) || ended && retired.Unread == nil && handover > 0 && retired.Searched >= handover
-	})
-	if err != nil {
-		return err
+	handover := lineage.Successor
+	if !handover.NoBlocks {
+		err = b.send(ctx, earlier, stillOpen(b.sentTo(id)), func(err error) bool {
+			retired, ended := errors.AsType[*client.Retired](err)
+			return errors.Is(err, client.ErrExpired) || ended && retired.Unread == nil && handover.Lacks(retired.Searched+1)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	undone := slices.DeleteFunc(sent, func(p *Payment) bool { return !p.IsPaid() || handover == 0 || p.Height <= handover })
+	return b.noteUndone(id, handover)
+}
+
+// sentTo returns the payments that a ledger may have made.
+func (b *Batch) sentTo(id chain.LedgerID) []*Payment {
+	return slices.DeleteFunc(slices.Clone(b.Payments), func(p *Payment) bool { return !p.MayBePaid() || p.ledger != id })
+}
+
+// noteUndone makes due again what a ledger's successor lacks.
+func (b *Batch) noteUndone(id chain.LedgerID, handover *provider.Handover) error {
+	undone := slices.DeleteFunc(b.sentTo(id), func(p *Payment) bool { return !handover.NoBlocks && !handover.Lacks(p.Height) })
 	for _, p := range undone {
-		p.Outcome = Outcome{Status: api.StatusExpired, ID: p.ID}
+		p.open, p.Outcome = nil, Outcome{Status: api.StatusExpired, ID: p.ID}
 	}
 	return b.record.note(undone)
+}
+
+// checkKept fails if the ledger on which the batch is run has been taken over from before one of its payments.
+func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
+	id, last := ledger.Domain().Ledger, uint64(0)
+	for _, p := range b.sentTo(id) {
+		last = max(last, p.Height)
+	}
+	if last == 0 {
+		return nil
+	}
+	undone := ledger.Undone(ctx, last)
+	if undone == nil {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%w, with --ledger %d", undone, undone.Successor.ID), b.noteUndone(id, &undone.Successor))
 }
 
 // settleTakeovers runs settleEarlier for each other ledger on which a payment may have been made.

@@ -7,10 +7,12 @@ import { digestOf } from "./chain/hash.js";
 import { type Header, hashHeader, verifyCertificate } from "./chain/header.js";
 import { verifySignature } from "./chain/key.js";
 import { ValidatorSet } from "./chain/set.js";
+import { UndoneError } from "./errors.js";
 import type { Lineage } from "./lineage.js";
 import { required, signedHeaderOf } from "./messages.js";
-import { briefly, findState, newestOf, type Source } from "./newest.js";
+import { briefly, findState, isLive, newestOf, type Source } from "./newest.js";
 import type { Attempt } from "./nodes.js";
+import type { Receipt } from "./receipt.js";
 
 /** Returns the set that a header names as its next signers, which a node says signs that height. */
 async function nextSigners({ service, options }: Attempt, header: Header, height: number): Promise<ValidatorSet> {
@@ -86,4 +88,19 @@ export async function findEnd(source: Source, lineage: Lineage, signal?: AbortSi
   if (header.height < reached) return undefined;
   const isLast = (await isClosedAt(source, header, signal)) && !(await isFollowed(source, header, signal));
   return isLast ? header.height : undefined;
+}
+
+/** Throws if the provider soon proves that a takeover has undone a success. A consumer is usable without the provider. */
+export async function checkKept(
+  source: Source,
+  lineage: Lineage,
+  receipt: Receipt,
+  signal?: AbortSignal,
+): Promise<void> {
+  if (source.id === 0 || receipt.status !== "succeeded" || isLive(source)) return;
+  // A caller who aborts now still gets the receipt.
+  const { takeover } = (await briefly((brief) => lineage.endOf(source, brief), signal).catch(() => undefined)) ?? {};
+  if (takeover?.lastHeight !== undefined && receipt.height > takeover.lastHeight) {
+    throw new UndoneError(receipt.id, takeover.successor);
+  }
 }

@@ -41,6 +41,21 @@ export class AfterFailedError extends Error {
   }
 }
 
+/** A proven and final no: the transaction succeeded, but its ledger was taken over from an earlier block. */
+export class UndoneError extends Error {
+  override readonly name = "UndoneError";
+
+  constructor(
+    readonly id: string,
+    /** The id of the ledger that took over. */
+    readonly successor: number,
+  ) {
+    super(
+      `transaction ${id} was undone, since ledger ${successor} took over from an earlier block; it is safe to sign a new one there`,
+    );
+  }
+}
+
 /** Nodes would not take the transaction: two said so, if two work. That is not proven. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";

@@ -3,7 +3,7 @@ import { Application, fetchDescription } from "./application.js";
 import type { Domain, SignedHeader } from "./chain/header.js";
 import type { Key } from "./chain/key.js";
 import { type Draft, sign, type Transaction } from "./chain/transaction.js";
-import { findEnd } from "./ending.js";
+import { checkKept, findEnd } from "./ending.js";
 import { QueryError } from "./errors.js";
 import { type EventOptions, type EventPage, readEvents } from "./events.js";
 import { parseExact, stringifyExact } from "./json.js";
@@ -72,7 +72,7 @@ export class Ledger {
 
   /**
    * Sends a transaction and returns its verified receipt, whose status may be `failed`. Sending it again is harmless,
-   * even after its expiry. It throws ExpiredError, AfterFailedError, RefusedError or UndecidedError.
+   * even after its expiry. It throws ExpiredError, AfterFailedError, UndoneError, RefusedError or UndecidedError.
    */
   async send(tx: Transaction, { signal }: Cancellable = {}): Promise<Receipt> {
     // Otherwise its absence here would pass for proof that it was never saved.
@@ -84,7 +84,9 @@ export class Ledger {
     );
     this.#sending.set(tx.id, dispatch);
     try {
-      return await dispatch.run(this.#sending.get(tx.after ?? ""), signal);
+      const receipt = await dispatch.run(this.#sending.get(tx.after ?? ""), signal);
+      await checkKept(this.#source, this.#lineage, receipt, signal);
+      return receipt;
     } finally {
       this.#sending.delete(tx.id);
     }

@@ -162,6 +162,12 @@ test("a successor decides them with no such signature", async () => {
   assert.equal((await send(saved, 0)).status, "succeeded");
 });
 
+test("a payment in a block past the handover is undone", async (t) => {
+  const { height } = await send(saved, 0);
+  t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover: { successor: 3, lastHeight: height - 1 } }));
+  await assert.rejects(send(saved, 0), { name: "UndoneError", successor: 3 });
+});
+
 test("a follower by id reads a retired ledger whose name has passed to a stranger, and one by name is told", async () => {
   const client = new Client(JSON.parse(devnet.read("profile.json")));
   const byName = await client.ledger("quill");

@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { Key } from "@harbor/client";
+import { QueryResponseSchema } from "@harbor/client/api";
 import { Devnet } from "../../client/test/devnet.js";
 import { Visitor } from "./chromium.js";
 
@@ -75,6 +77,19 @@ test("after the takeover funds count once, each ledger names the other, and an o
   assert.match(visitor.page.url(), /#\/ledger\/2\/tx\//);
   await visitor.open("ledger/tessel/block/2");
   await visitor.heading("Which tessel?").waitFor();
+});
+
+test("a payment in a block past the handover is called undone", async () => {
+  const queries = "**/Query";
+  await visitor.page.route(queries, (route) => {
+    if (!route.request().postDataBuffer()?.includes("lineage")) return route.fallback();
+    const answer = create(QueryResponseSchema, { answerJson: '{"successor":{"handover_height":1}}' });
+    const body = Buffer.from(toBinary(QueryResponseSchema, answer));
+    return route.fulfill({ body, contentType: "application/proto", headers: { "Access-Control-Allow-Origin": "*" } });
+  });
+  await visitor.open(`ledger/2/tx/${payment}`);
+  await visitor.page.locator(".heading").getByText("undone").waitFor();
+  await visitor.page.unroute(queries);
 });
 
 test("without the retired ledger's node, an old link says that it cannot tell", async () => {

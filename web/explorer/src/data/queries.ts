@@ -138,6 +138,7 @@ interface Answers {
   balance: number;
   "harbor-assets": { holdings: Holding[] };
   line: { currency: number };
+  lineage: { successor?: { handover_height?: number; no_blocks?: boolean } };
   losses: Paged & { losses: Loss[] };
   item: Item;
   passage: unknown;

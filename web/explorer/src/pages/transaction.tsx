@@ -1,6 +1,7 @@
 import { type GetTransactionResponse, transferOf } from "@harbor/client/api";
-import type { Ledger } from "../data/network.js";
+import { type Ledger, useNetwork } from "../data/network.js";
 import { livePeriodMs, useReading } from "../data/poll.js";
+import { query } from "../data/queries.js";
 import { useTransferStatuses } from "../data/transfers.js";
 import { exact, worded } from "../format.js";
 import { Arguments, Events } from "../parts/events.js";
@@ -13,7 +14,19 @@ const meanings: Record<string, string> = {
   unknown: "This node has not seen it, or lacks blocks that could hold it. That is not final.",
   expired: "It is in no block of this ledger, and none can hold it any more.",
   failed: "It is saved, and changed nothing but the fee.",
+  undone: "It is saved here, but this ledger's successor took over from an earlier block, and lacks what it did.",
 };
+
+/** Returns the last block that a ledger's successor has, if it has one that names it. */
+function useHandover(ledger: Ledger): number | undefined {
+  const { provider, heirOf } = useNetwork();
+  const isTakenOver = heirOf(ledger).id !== ledger.id;
+  return useReading(`${ledger.id} ${isTakenOver}`, async (call) => {
+    if (!isTakenOver) return undefined;
+    const { successor } = await query(provider.service, "lineage", { id: ledger.id }, call);
+    return successor?.no_blocks ? 0 : successor?.handover_height;
+  }).value;
+}
 
 /** One transaction. The page follows it until its status is final. */
 export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) {
@@ -23,14 +36,17 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
       last && !["pending", "unknown"].includes(last.status) ? last : ledger.service.getTransaction({ id }, call),
     livePeriodMs,
   );
+  const handover = useHandover(ledger) ?? Number.POSITIVE_INFINITY;
+  const isUndone = reading.value?.status === "succeeded" && Number(reading.value.block?.header?.height) > handover;
+  const status = isUndone ? "undone" : reading.value?.status;
   const transfers = reading.value?.result?.result?.events.flatMap((event) => transferOf(event) ?? []) ?? [];
   const statusOf = useTransferStatuses(ledger, transfers);
   // To its sender, a transaction whose funds came back has not succeeded. So the heading tells of the funds.
   const outcomes = transfers.map((transfer) => statusOf(transfer).value?.status ?? "unknown");
   const headline =
     transfers.length > 0
-      ? outcomes.map((status) => (status === "unknown" ? "sent" : status))
-      : [reading.value?.status ?? []].flat();
+      ? outcomes.map((outcome) => (outcome === "unknown" ? "sent" : outcome))
+      : [status ?? []].flat();
   return (
     <>
       <Heading above={<LedgerLink ledger={ledger} />} title="Transaction">
@@ -39,13 +55,13 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
         ))}
       </Heading>
       <Loaded reading={reading}>
-        {({ status, transaction: tx, result, block }) => (
+        {({ transaction: tx, result, block }) => (
           <>
             <Card title="Summary">
               <Facts
                 of={{
                   Id: <code>{id}</code>,
-                  Meaning: meanings[status],
+                  Meaning: status && meanings[status],
                   Failure: result?.result?.failure && (
                     <span class="bad">
                       <UserText text={worded(result.result.failure)} />

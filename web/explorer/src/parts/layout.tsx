@@ -119,6 +119,7 @@ const tones: Record<string, string> = {
   banned: "bad",
   failed: "bad",
   expired: "bad",
+  undone: "bad",
 };
 
 /** A state, in a word and a colour. */

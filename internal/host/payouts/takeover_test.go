@@ -1,0 +1,71 @@
+package payouts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/api"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/home"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+)
+
+// undoneBatch has paid its first row and sent its second on quill, which heir then took over from its first state.
+func undoneBatch(t *testing.T) (b *Batch, h home.Home, c *client.Client, quill, heir *client.Ledger) {
+	n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}})
+	h, order := home.Home(t.TempDir()), toBob(n.Checkpoint().Network, 1, 2)
+	b, err := Open(t.Context(), h, order, nil)
+	require.NoError(t, err)
+	n.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		quill.Cut = true
+		launch := n.NewSuccessor("heir", quill)
+		require.NoError(t, b.prepare(b.Payments, signerOf(order, n.Now.Add(chain.MaxTxLifetime))))
+		paid := b.Payments[0]
+		quill.Pool(paid.open)
+		quill.Pool(b.Payments[1].open)
+		n.Step()
+		paid.open, paid.Status, paid.Height = nil, api.StatusSucceeded, quill.Head().Height
+		require.NoError(t, b.record.note(b.Payments[:1]))
+		quill.Stopped = true
+		n.Pass(provider.Motion{Retire: new(quill.ID())})
+		n.RunUntil(chain.Day, func() bool {
+			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+		})
+		n.LaunchAs(launch)
+		n.Step()
+		require.True(t, ledgertest.Ask(n.Provider, provider.LineageQuery, provider.LedgerRequest{ID: 1}).Successor.NoBlocks)
+	})
+	c, err = client.New(client.Profile{
+		Network: order.Network, Checkpoint: n.Checkpoint(), Providers: []string{n.Serve("provider").URL},
+		URLs: map[string][]string{"quill": {n.Serve("quill").URL}, "heir": {n.Serve("heir").URL}},
+	}, client.Options{})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return b, h, c, c.Open("quill", 1, 1), c.Open("heir", 2, 2)
+}
+
+func TestOnASuccessorOfTheFirstStateEveryRowIsDue(t *testing.T) {
+	b, _, c, _, heir := undoneBatch(t)
+	require.NoError(t, b.Settle(t.Context(), c, heir))
+	require.Equal(t, b.Payments, b.due())
+	require.NoError(t, b.Close())
+}
+
+func TestOnTheRetiredLedgerItselfAnUndoneRowIsNotPaid(t *testing.T) {
+	b, _, c, quill, _ := undoneBatch(t)
+	require.ErrorContains(t, b.Settle(t.Context(), c, quill), "--ledger 2")
+	require.Equal(t, b.Payments, b.due())
+	require.NoError(t, b.Close())
+}
+
+func TestNobodyIsToldToLeaveOutARowThatATakeoverMayHaveUndone(t *testing.T) {
+	b, h, c, _, heir := undoneBatch(t)
+	require.NoError(t, b.Close())
+	require.ErrorContains(t, checkOverlap(t, h, toBob(b.order.Network, 1, 3), c, heir), "run that batch's file again first")
+}
