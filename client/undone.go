@@ -30,11 +30,10 @@ func (l *Ledger) Undone(ctx context.Context, height uint64) *Undone {
 	if l.domain.Ledger == chain.ProviderID || l.isLive() {
 		return nil
 	}
-	lineage, err := briefly(ctx, l.Lineage)
-	if err != nil || lineage.Successor == nil || !lineage.Successor.Lacks(height) {
-		return nil
+	if lineage, err := briefly(ctx, l.Lineage); err == nil && lineage.Successor != nil && lineage.Successor.Lacks(height) {
+		return &Undone{l.String(), height, *lineage.Successor}
 	}
-	return &Undone{l.String(), height, *lineage.Successor}
+	return nil
 }
 
 // undoneSuccess is Undone for a receipt, which may be nil. A failure stands wherever its block does.
