@@ -116,10 +116,22 @@ func TestChainSentDuringAnOutageArrivesHeadFirst(t *testing.T) {
 	}
 	b.sendChain(count, nil)
 	eventually(t, func() bool { return w.bad.Calls.Load() > 0 && w.good.Calls.Load() > 0 })
-	before := len(w.good.HandedIn())
+	before, streamsBefore := len(w.good.HandedIn()), w.good.Calls.Load()
 	w.good.Behave(servertest.Conduct{})
 	eventually(t, func() bool { return pooled(w.good) == count })
-	require.True(t, slices.Equal(b.ids, w.good.HandedIn()[before:]), "the chain came out of order, or twice")
+	// A busy machine can silence the node for so long that the chain goes again, on a new stream.
+	handedIn := w.good.HandedIn()[before:]
+	newStreams := int(w.good.Calls.Load() - streamsBefore)
+	var firstComings []chain.TxID
+	copies := map[chain.TxID]int{}
+	for _, id := range handedIn {
+		if copies[id] == 0 {
+			firstComings = append(firstComings, id)
+		}
+		require.LessOrEqual(t, copies[id], newStreams, "the chain came twice on one stream")
+		copies[id]++
+	}
+	require.True(t, slices.Equal(b.ids, firstComings), "the chain came out of order")
 	w.Run()
 	b.requireAllSaved()
 }

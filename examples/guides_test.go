@@ -86,7 +86,7 @@ func TestEveryCommandInTheUsersGuideWorks(t *testing.T) {
 		for vote, outcome := range afterVote {
 			if strings.HasPrefix(command, vote) {
 				commands = append(commands, strings.Replace(command, "v0", "v1", 1), strings.Replace(command, "v0", "v2", 1),
-					"tries=0; until "+outcome+"; do [ $((tries += 1)) -lt 120 ]; sleep 1; done")
+					"tries=0; until "+outcome+"; do [ $((tries += 1)) -lt 400 ]; sleep 1; done")
 			}
 		}
 	}

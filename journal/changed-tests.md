@@ -93,3 +93,8 @@ code is not kept, and as described it is still looser than the promise in three 
 - It recounts only the windows that were reported, as the audit does. A missing report shows only for the one planned absence.
 
 [The check with power cuts](independent-check.md#power-cuts-and-exact-downtime) closes all three.
+
+## A chain that goes again on a busy machine
+
+`TestChainSentDuringAnOutageArrivesHeadFirst` failed once under the race detector, and in 17 of 30 runs when ten shared two cores. Each time the node had been silent for so long that the client opened a new stream,
+and sent the chain again from its head, as it should. So the test asserted on speed. It now demands that first arrivals are in order, and allows one copy for each new stream. With no new stream that is the old demand. It passed 30 of 30 such runs.

@@ -38,4 +38,19 @@ Later fixes touched a payment's path again: the fee's code, the event `tx:memo`,
 The first run of 0.2.0 waited 285 s of processor time for the host, against under 5 s in all others. Without it, p99 is the same, and the whole machine took 2% to 10% more processor time: 529 to 573 s against 520.
 A supervisor holds 3 MB more, and a consumer's node 2 MB. [A builder's queries](bug-recursive-query-kills-ledger.md) became about a hundred times slower.
 
-Not timed: three regions, 1,950 nodes, heavy transfers, whose packets are now trimmed, and queries, which now run on a goroutine of their own.
+## After the bounds on a stalled height
+
+The gate now checks an envelope before it decodes, a validator counts the bytes that it keeps and receives, and clients verify a receipt after moving their checkpoint. The same run, with `40ac730`:
+
+| Run | Build | p50, ms | p99, ms | Longest gap, ms | A consumer's node, ms/s | A supervisor, ms/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.2.0 | 623 | 1,119 | 1,022 | 48.2 | 1.7 |
+| 1 | Fixed | 607 | 1,103 | 1,021 | 43.5 | 2.1 |
+| 2 | 0.2.0 | 603 | 1,095 | 1,027 | 40.8 | 1.4 |
+| 2 | Fixed | 611 | 1,111 | 1,131 | 43.7 | 2.3 |
+| 3 | 0.2.0 | 611 | 1,111 | 1,038 | 44.1 | 1.4 |
+| 3 | Fixed | 603 | 1,111 | 1,066 | 42.4 | 2.1 |
+
+The whole machine took 530 to 541 s of processor time, against 483 to 610. [With 1,950 nodes](bug-restarts-collapse-1950-nodes.md), recovery from restarts is slower than it was.
+
+Not timed: three regions, heavy transfers, whose packets are now trimmed, and queries, which now run on a goroutine of their own.
