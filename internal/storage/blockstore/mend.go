@@ -1,25 +1,29 @@
 package blockstore
 
 import (
+	"io"
+	"slices"
+
 	"harbor/internal/storage/disk"
 )
 
 // sectorBytes is how much a disk fails to read at a time.
 const sectorBytes = 4096
 
-// segmentToWrite is segmentFor before a write, which would cut off all that a failed read has hidden from a scan.
+// segmentToWrite is segmentFor before a write. A sealed file of which a read has failed takes none: a write would cut off
+// all that the failure has hidden from a scan, and one to part of a bad sector fails too.
 func (s *Store) segmentToWrite(height uint64) (*segment, error) {
 	seg, err := s.segmentFor(height)
-	if err != nil || !seg.partlyScanned {
+	if err != nil || !seg.sealed || !seg.misread.Load() {
 		return seg, err
 	}
 	defer s.findHole()
 	// The failure may have passed. But only a start may find blocks above the last.
-	if seg.last <= s.last {
+	if seg.partlyScanned && seg.last <= s.last {
 		s.rereadDamaged(seg)
 	}
 	x, err := s.indexOf(seg)
-	if err == nil && seg.partlyScanned && !x.isComplete() {
+	if err == nil && seg.misread.Load() && !x.isComplete() {
 		err = s.openCopy(seg)
 	}
 	seg.partlyScanned = false
@@ -29,32 +33,79 @@ func (s *Store) segmentToWrite(height uint64) (*segment, error) {
 // openCopy has a sealed segment mended in a copy, which takes the file's place once it is whole. Until then
 // each start deletes the copy, and reads the sealed file again.
 func (s *Store) openCopy(seg *segment) error {
-	x := seg.index
 	err := s.withFile(seg, func(sealed disk.File) error {
 		seg.sealed = false
-		return s.withFile(seg, func(open disk.File) error { return copyReadable(open, sealed, int64(x.End)) })
+		return s.withFile(seg, func(open disk.File) error {
+			whole, err := copyReadable(open, sealed, int64(seg.index.End))
+			if err == nil && !whole {
+				seg.forgetDamaged(open)
+			}
+			return err
+		})
 	})
-	if err == nil {
-		// The copy may lack more than the scan did.
-		err = s.withFile(seg, seg.load)
-	}
-	if err != nil {
-		seg.sealed, seg.index = true, x
-	}
+	seg.sealed = err != nil
 	return err
 }
 
-// copyReadable leaves zeros for the sectors that cannot be read.
-func copyReadable(to, from disk.File, size int64) error {
-	buffer := make([]byte, sectorBytes)
+// copyReadable leaves zeros for the sectors that cannot be read, and reports whether there were none.
+func copyReadable(to, from disk.File, size int64) (whole bool, _ error) {
+	whole, buffer := true, make([]byte, sectorBytes)
 	for offset := int64(0); offset < size; offset += sectorBytes {
 		sector := buffer[:min(sectorBytes, size-offset)]
 		if _, err := from.ReadAt(sector, offset); err != nil {
+			whole = false
 			clear(sector)
 		}
 		if _, err := to.WriteAt(sector, offset); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return whole, nil
+}
+
+// forgetDamaged takes from the index all that a copy lacks. A scan would end at the first sector that took a frame's heads.
+func (seg *segment) forgetDamaged(file io.ReaderAt) {
+	for i := range seg.index.Sets {
+		if set := &seg.index.Sets[i]; set.Frame.exists() {
+			if _, err := readSet(file, set.Frame); err != nil {
+				seg.forgetSet(set)
+			}
+		}
+	}
+	for i := range seg.index.Blocks {
+		if e := &seg.index.Blocks[i]; e.Frame.exists() {
+			if at, err := placementOf(file, e.Frame); err != nil || !at.isIntact(file, e.Frame) {
+				seg.forgetBlock(e, at)
+			}
+		}
+	}
+}
+
+// isIntact checks every part that a block needs, and unpacks none.
+func (at placement) isIntact(file io.ReaderAt, block frame) bool {
+	parts := []extent{block.part(partHeader), at.Frame.part(partFingerprints), at.Frame.part(partResults)}
+	for _, piece := range at.Pieces {
+		parts = append(parts, piece.part(0))
+	}
+	_, err := at.body(file)
+	return err == nil && !slices.ContainsFunc(parts, func(part extent) bool {
+		_, err := readPart(file, nil, part)
+		return err != nil
+	})
+}
+
+func (seg *segment) forgetSet(set *storedSet) {
+	set.Frame, seg.suspects = frame{}, append(seg.suspects, suspect{kindSet, set.Frame})
+}
+
+// forgetBlock takes the block's placement, or the zero value if that is not known.
+func (seg *segment) forgetBlock(e *entry, at placement) {
+	seg.suspects = append(seg.suspects, suspect{kindBlock, e.Frame})
+	if at.Frame.exists() && at.Frame != e.Frame {
+		seg.suspects = append(seg.suspects, suspect{kindCandidate, at.Frame})
+	}
+	for _, piece := range at.Pieces {
+		seg.suspects = append(seg.suspects, suspect{kindPiece, piece})
+	}
+	*e = entry{}
 }

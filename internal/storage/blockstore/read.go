@@ -143,15 +143,9 @@ func (r *reading) lose(lost frame, cause error) error {
 	if seg, e, err := s.entryOf(r.height); err == nil && lost.exists() {
 		switch set := &seg.index.Sets[e.Set]; lost {
 		case e.Frame:
-			*e, seg.suspects = entry{}, append(seg.suspects, suspect{kindBlock, lost})
-			if r.at.Frame.exists() && r.at.Frame != lost {
-				seg.suspects = append(seg.suspects, suspect{kindCandidate, r.at.Frame})
-			}
-			for _, piece := range r.at.Pieces {
-				seg.suspects = append(seg.suspects, suspect{kindPiece, piece})
-			}
+			seg.forgetBlock(e, r.at)
 		case set.Frame:
-			set.Frame, seg.suspects = frame{}, append(seg.suspects, suspect{kindSet, lost})
+			seg.forgetSet(set)
 		}
 		s.findHole()
 	}

@@ -63,6 +63,12 @@ func (s *Store) withReserve(use func(file disk.File, size int64) error) error {
 	if err == nil {
 		err = use(file, size)
 	}
+	// Nothing in the reserve is needed, and only an empty file is sure to be rid of a bad sector.
+	if disk.IsUnreadable(err) {
+		if err = file.Truncate(0); err == nil {
+			err = use(file, 0)
+		}
+	}
 	return errors.Join(err, file.Close())
 }
 

@@ -9,43 +9,97 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/disk/memdisk"
 )
 
-// A worn disk cannot read one file from an offset on, until that part is written again.
-type worn struct {
-	*memdisk.Disk
-	name string
-	from int64
+// worn has a disk fail to read one file from an offset on.
+func worn(folder *memdisk.Disk, name string, from int64) *memdisk.Disk {
+	folder.Wear(name, from, math.MaxInt64)
+	return folder
 }
 
-type wornFile struct {
-	disk.File
-	on *worn
-}
+const sectorBytes = 4096
 
-func (w *worn) Open(name string) (disk.File, error) {
-	file, err := w.Disk.Open(name)
-	// A segment has its open name while it is mended.
-	if strings.HasPrefix(name, strings.TrimSuffix(w.name, "sealed")) {
-		file = wornFile{file, w}
+// wide has several blocks to a sector, and several sectors to a segment.
+func wide(t *testing.T) (l ledger, reopen func(disk.FS) *blockstore.Store, folder *memdisk.Disk) {
+	const segment = 32
+	s := small(segment + 2)
+	s.txs = 6
+	l, folder = s.ledger(t), memdisk.New()
+	reopen = func(folder disk.FS) *blockstore.Store {
+		store, err := blockstore.Open(folder, blockstore.Options{SegmentBlocks: segment})
+		require.NoError(t, err)
+		return store
 	}
-	return file, err
+	l.appendTo(t, reopen(folder), 1, l.last())
+	return l, reopen, folder
 }
 
-func (f wornFile) ReadAt(into []byte, offset int64) (int, error) {
-	if offset+int64(len(into)) > f.on.from {
-		return 0, syscall.EIO
+func TestAnyOneOrTwoBadSectorsOfASealedSegmentAreMended(t *testing.T) {
+	l, reopen, whole := wide(t)
+	name := firstSealed(t, whole)
+	size := int64(len(readFile(t, whole, name)))
+	require.Greater(t, size, int64(4*sectorBytes))
+	for first := int64(0); first < size; first += sectorBytes {
+		for second := first; second < size; second += sectorBytes {
+			for _, restarts := range []bool{false, true} {
+				folder := whole.Clone()
+				store := reopen(folder)
+				require.True(t, l.holds(t, store, 1))
+				folder.Wear(name, first, first+sectorBytes)
+				folder.Wear(name, second, second+sectorBytes)
+				if restarts {
+					store = reopen(folder)
+				}
+				l.held(t, store)
+				l.repair(t, store)
+				require.Equal(t, heights(1, l.last()), l.held(t, store), "sectors at %d and %d", first, second)
+				require.Equal(t, heights(1, l.last()), l.held(t, reopen(folder)), "sectors at %d and %d", first, second)
+			}
+		}
 	}
-	return f.File.ReadAt(into, offset)
 }
 
-func (f wornFile) WriteAt(data []byte, offset int64) (int, error) {
-	if offset <= f.on.from {
-		f.on.from = max(f.on.from, offset+int64(len(data)))
+// Peers have only the block that was asked for, and the copy meets a sector that no read has come to.
+func TestACopyThatLacksABlockNeverReplacesItsSegment(t *testing.T) {
+	l, reopen, folder := wide(t)
+	name := firstSealed(t, folder)
+	store := reopen(folder)
+	folder.Wear(name, sectorBytes, sectorBytes+1)
+	held := l.held(t, store)
+	folder.Wear(name, 3*sectorBytes, 4*sectorBytes)
+	for height := uint64(1); height <= l.last(); height++ {
+		if !slices.Contains(held, height) {
+			require.NoError(t, store.Fill(l[height]))
+		}
 	}
-	return f.File.WriteAt(data, offset)
+	require.Contains(t, l.held(t, store), uint64(32), "what lies past the sectors is still served")
+	folder.Heal()
+	require.Equal(t, heights(1, l.last()), l.held(t, reopen(folder)))
+}
+
+func TestABadSectorInAnOpenSegmentStopsNoRunningStore(t *testing.T) {
+	l, reopen, _ := wide(t)
+	folder := memdisk.New()
+	store := reopen(folder)
+	l.appendTo(t, store, 1, 30)
+	folder.Wear(names(t, folder)[0], sectorBytes, 2*sectorBytes)
+	require.Less(t, len(l.held(t, store)), 30)
+	l.repair(t, store)
+	require.Equal(t, heights(1, l.last()), l.held(t, reopen(folder)))
+}
+
+func TestABadSectorInTheReserveStopsNeitherSealingNorPruning(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	folder := memdisk.New()
+	l.appendTo(t, open(t, folder), 1, tinySegment)
+	folder = worn(withFile(t, folder, reserveName, make([]byte, 10)), reserveName, 0)
+	l.appendTo(t, open(t, folder), tinySegment+1, l.last())
+
+	require.NoError(t, prune(open(t, crowded{worn(folder, reserveName, 1)}), l.last(), 0))
+	require.Equal(t, heights(1, l.last()), l.certified(t, open(t, folder)))
 }
 
 func TestABadSectorAtASealedSegmentsEndIsMendedAndStopsNoPruning(t *testing.T) {
@@ -54,26 +108,25 @@ func TestABadSectorAtASealedSegmentsEndIsMendedAndStopsNoPruning(t *testing.T) {
 	name := firstSealed(t, folder)
 	size := int64(len(readFile(t, folder, name)))
 	for _, from := range []int64{size - 1, size / 2} {
-		store := open(t, &worn{folder.Clone(), name, from})
+		store := open(t, worn(folder.Clone(), name, from))
 		require.Contains(t, l.held(t, store), uint64(1), "what lies before the sector is still served")
 		l.repair(t, store)
 		require.Equal(t, heights(1, l.last()), l.held(t, store))
 
-		require.NoError(t, prune(open(t, &worn{folder.Clone(), name, from}), l.last(), 0))
+		require.NoError(t, prune(open(t, worn(folder.Clone(), name, from)), l.last(), 0))
 	}
 }
 
 func TestASegmentThatCannotBeReadAtAllIsTriedAgain(t *testing.T) {
 	l := small(3*tinySegment + 1).ledger(t)
 	folder := l.stored(t)
-	failing := &worn{folder, firstSealed(t, folder), 0}
-	store := open(t, failing)
+	store := open(t, folder)
 	// The second fault meets an index that is in memory.
 	for range 2 {
-		failing.from = 0
+		worn(folder, firstSealed(t, folder), 0)
 		_, err := store.Record(1)
 		require.Error(t, err)
-		failing.from = math.MaxInt64
+		folder.Heal()
 		require.Equal(t, heights(1, l.last()), l.held(t, store))
 	}
 }
@@ -86,13 +139,12 @@ func firstSealed(t *testing.T, folder disk.FS) string {
 func TestPruningKeepsTheCertificatesThatAPassingErrorHid(t *testing.T) {
 	l := signed(t, 3*tinySegment+1)
 	folder := l.stored(t)
-	failing := &worn{folder, firstSealed(t, folder), math.MaxInt64}
-	store := open(t, failing)
+	store := open(t, folder)
 	require.True(t, l.holds(t, store, 1))
-	failing.from = 1
+	worn(folder, firstSealed(t, folder), 1)
 	_, err := store.Header(2)
 	require.Error(t, err)
-	failing.from = math.MaxInt64
+	folder.Heal()
 	require.NoError(t, prune(store, l.last(), 0))
 	require.Equal(t, heights(1, l.last()), l.certified(t, store))
 }
@@ -160,7 +212,7 @@ func TestASegmentWithABadSectorStaysOnlyUntilItsHeadersAreFetched(t *testing.T) 
 	name := firstSealed(t, folder)
 	headers, err := open(t, folder).Ancestors(tinySegment, tinySegment)
 	require.NoError(t, err)
-	store := open(t, &worn{folder, name, int64(len(readFile(t, folder, name))) / 2})
+	store := open(t, worn(folder, name, int64(len(readFile(t, folder, name)))/2))
 	require.NoError(t, prune(store, l.last(), math.MaxUint64))
 	require.Equal(t, []string{name}, slices.DeleteFunc(names(t, folder), func(name string) bool { return !strings.HasSuffix(name, ".sealed") }))
 
@@ -198,15 +250,16 @@ func TestMendingASegmentKeepsTheBlocksThatAPassingErrorHid(t *testing.T) {
 	for _, passesFirst := range []bool{true, false} {
 		folder := l.stored(t)
 		name := firstSealed(t, folder)
-		failing := &worn{folder, name, int64(len(readFile(t, folder, name))) / 4}
+		failing := worn(folder, name, int64(len(readFile(t, folder, name)))/4)
 		store := open(t, failing)
 		require.NotContains(t, l.held(t, store), uint64(tinySegment-1))
 		if passesFirst {
-			failing.from = math.MaxInt64
+			folder.Heal()
 		}
 		require.NoError(t, store.Fill(l[tinySegment]))
 		require.True(t, l.holds(t, store, tinySegment))
 		if !passesFirst {
+			folder.Heal()
 			store = open(t, folder)
 		}
 		require.Equal(t, heights(1, l.last()), l.held(t, store))
@@ -217,7 +270,7 @@ func TestWritingOnKeepsWhatAPassingErrorHidInTheNewestSegment(t *testing.T) {
 	l := small(tinySegment).ledger(t)
 	folder := l.stored(t)
 	name := firstSealed(t, folder)
-	store := open(t, &worn{folder, name, int64(len(readFile(t, folder, name))) / 2})
+	store := open(t, worn(folder, name, int64(len(readFile(t, folder, name)))/2))
 	require.Less(t, store.Last(), l.last())
 	require.NoError(t, store.Tidy())
 	require.Equal(t, heights(1, l.last()), l.held(t, open(t, folder.Clone())))
@@ -246,9 +299,9 @@ func TestAThinSegmentWithABadSectorIsMended(t *testing.T) {
 	require.NoError(t, prune(open(t, folder), l.last(), 0))
 	all := names(t, folder)
 	name := all[slices.IndexFunc(all, func(name string) bool { return strings.HasPrefix(name, "certificates-") })]
-	failing := &worn{folder, name, int64(len(readFile(t, folder, name))) / 2}
+	failing := worn(folder, name, int64(len(readFile(t, folder, name)))/2)
 	store := open(t, failing)
 	require.NotEmpty(t, l.recertify(t, store))
-	failing.from = math.MaxInt64
+	folder.Heal()
 	require.Equal(t, heights(1, l.last()), l.certified(t, store))
 }

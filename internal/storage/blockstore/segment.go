@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"harbor/internal/storage/disk"
 )
@@ -203,14 +202,15 @@ func (seg *segment) load(file disk.File) error {
 	return err
 }
 
-// checkReadable fails if neither end of a file can be read. That is not one sector's fault, and may pass, so nothing is to be taken for lost.
+// checkReadable fails if a file cannot be read at its ends, nor at seven places between. That is no sector's fault, and
+// may pass, so nothing is to be taken for lost.
 func checkReadable(file disk.File) error {
 	size, err := file.Size()
 	if err != nil {
 		return err
 	}
-	for _, offset := range []int64{0, max(size-1, 0)} {
-		if _, err = file.ReadAt(make([]byte, 1), offset); !errors.Is(err, syscall.EIO) {
+	for eighths := range int64(9) {
+		if _, err = file.ReadAt(make([]byte, 1), max(size-1, 0)*eighths/8); !disk.IsUnreadable(err) {
 			return nil
 		}
 	}
@@ -218,12 +218,12 @@ func checkReadable(file disk.File) error {
 }
 
 // badSectorsAsDamage lets a sealed segment be scanned and mended, where one bad sector would hide all its blocks.
-// An open one holds votes too, so a read that fails there stops the start.
+// An open one holds votes too, so a read that fails there fails Open: see unsealed.go.
 type badSectorsAsDamage struct{ disk.File }
 
 func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {
 	read, err := f.File.ReadAt(into, offset)
-	if errors.Is(err, syscall.EIO) {
+	if disk.IsUnreadable(err) {
 		err = errDamaged
 	}
 	return read, err

@@ -217,8 +217,9 @@ func (s *Store) writeBatch(seg *segment, b *batch, flush func(disk.File) error) 
 	s.mutex.Unlock()
 	return s.withFile(seg, func(file disk.File) error {
 		// The damage may have taken both heads of a frame, and a scan must get past it to the new ones.
+		// A bad sector takes no such write, and no scan gets past it anyway.
 		for _, old := range suspects {
-			if _, err := file.WriteAt(old.frame.heads(old.kind), int64(old.frame.Offset)); err != nil {
+			if _, err := file.WriteAt(old.frame.heads(old.kind), int64(old.frame.Offset)); err != nil && !disk.IsUnreadable(err) {
 				return err
 			}
 		}

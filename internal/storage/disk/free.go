@@ -21,5 +21,8 @@ func FreeBytes(folder string) int64 {
 	return int64(stat.Bavail * uint64(stat.Bsize))
 }
 
+// IsUnreadable reports whether an error may be that of a bad sector. A write to part of one fails so too.
+func IsUnreadable(err error) bool { return errors.Is(err, unix.EIO) }
+
 // IsFull reports whether an error is for lack of room.
 func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

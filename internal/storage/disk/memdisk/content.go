@@ -11,6 +11,7 @@ type content struct {
 	unflushed []change
 	// stored is what the disk held at the last flush, if a failed one has left it unlike the cache.
 	stored *content
+	bad    []badSector
 }
 
 // A change is a write of data at offset or, if data is nil, a truncation to offset.

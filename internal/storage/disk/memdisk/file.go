@@ -42,6 +42,9 @@ func (f *file) ReadAt(into []byte, offset int64) (read int, err error) {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
+		if f.content.isWorn(offset, offset+int64(len(into))) {
+			return syscall.EIO
+		}
 		if read = len(f.content.data.readAt(into, offset)); read < len(into) {
 			return io.EOF
 		}
@@ -52,6 +55,9 @@ func (f *file) ReadAt(into []byte, offset int64) (read int, err error) {
 
 func (f *file) WriteAt(data []byte, offset int64) (written int, err error) {
 	err = f.change(func() error {
+		if err := f.content.overwrite(offset, offset+int64(len(data))); err != nil {
+			return err
+		}
 		fitting, err := f.disk.fit(f.content, data, offset)
 		if written = len(fitting); written > 0 {
 			f.content.change(offset, fitting)
@@ -71,6 +77,9 @@ func (f *file) Size() (size int64, err error) {
 
 func (f *file) Truncate(size int64) error {
 	return f.change(func() error {
+		if err := f.content.overwrite(size, never); err != nil {
+			return err
+		}
 		f.content.change(size, nil)
 		return nil
 	})

@@ -1,5 +1,5 @@
-// Package memdisk is a disk.FS in memory that can lose power, fail a flush, fill up and rot. Given the
-// same calls and the same random numbers it does the same, so a seed replays any failure.
+// Package memdisk is a disk.FS in memory that can lose power, fail a flush, fill up, rot and wear out. Given
+// the same calls and the same random numbers it does the same, so a seed replays any failure.
 package memdisk
 
 import (
