@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"strconv"
@@ -221,5 +222,11 @@ func (s *Store) unlist(list *[]*segment, seg *segment) {
 
 func (s *Store) remove(list *[]*segment, seg *segment) error {
 	s.unlist(list, seg)
+	if !seg.sealed {
+		// It may be a copy: see openCopy.
+		if err := s.fs.Remove(segmentName(seg.first, seg.last, true)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	return s.fs.Remove(seg.name())
 }

@@ -305,3 +305,17 @@ func TestAThinSegmentWithABadSectorIsMended(t *testing.T) {
 	folder.Heal()
 	require.Equal(t, heights(1, l.last()), l.certified(t, store))
 }
+
+func TestPruningASegmentThatIsBeingMendedDeletesBothItsFiles(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	folder := l.stored(t)
+	name := firstSealed(t, folder)
+	headers, err := open(t, folder).Ancestors(tinySegment, tinySegment)
+	require.NoError(t, err)
+	store := open(t, worn(folder, name, 1))
+	require.NotContains(t, l.held(t, store), uint64(1))
+	require.NoError(t, store.Fill(l[tinySegment]))
+	require.NoError(t, store.KeepAncestors(headers))
+	require.NoError(t, prune(store, l.last(), math.MaxUint64))
+	require.NotContains(t, names(t, folder), name)
+}
