@@ -27,6 +27,7 @@ A record of the running transaction in a mapped file was the other choice. It wo
 
 **What remains.** The transaction pays no fee, and each newly signed one kills the nodes once more. A pool runs `Check` before it checks the signature, so a recursion there needs no account. `EveryBlock` and `OnArrival` belong to every valid block, so a recursion there stops the ledger, as a loop does.
 A node that the system kills for its memory before the stack reaches 1 GB leaves no report, nor does one run with `GOTRACEBACK=none`.
+The file is not flushed, so a power cut or a bad sector can empty it. By reading, that costs one more death for each listed transaction that can still reach the node, which then lists it again. No vote's safety and no result rests on the list, and Go does not flush its report either, so it was left so.
 
 **Tests.** `TestAHandlerThatRecursesAndSpendsNothingLeavesItsProcessRunning` is still expected to fail. `TestATransactionThatOverflowsTheStackIsRefusedOnceItHasKilledANode` runs real processes, and did not end without the change.
 `TestTheReportOfAStackOverflowNamesItsTransaction` will fail if a later Go changes its report. `TestAQuarantinedTransactionRunsOnlyInACertifiedBlock` and `TestAHandlerThatRecursesAndSpendsWorkRunsOutOfIt` pass.
