@@ -73,6 +73,10 @@ func TestAStallNamesNoHealthyValidatorAtAnyMoment(t *testing.T) {
 
 // docs/explorer.md promises 15 s, and a few questions at random find the last of many only after a minute.
 func TestAStallAmongManyNamesAllWhoAreFrozenInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a large set on one goroutine")
+	}
+	t.Parallel()
 	const validators, alive = 150, 90
 	c := newCluster(t, validators)
 	var frozen []string

@@ -244,6 +244,10 @@ func TestALateAnswerToAnEarlierSearchStillFindsACarrier(t *testing.T) {
 }
 
 func TestAStalledLedgerStaysReadableThoughMostAreFrozen(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a large set on one goroutine")
+	}
+	t.Parallel()
 	const validators, alive = 150, 60
 	c := newCluster(t, validators)
 	c.loses = func(l letter, _ *wire.Message) bool { return l.from >= alive || l.to >= alive }
