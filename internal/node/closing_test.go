@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/engine"
 )
 
 func TestANodeThatHasClosedItsLedgerSignsNothingAfterARestart(t *testing.T) {
@@ -24,4 +28,15 @@ func TestANodeThatHasClosedItsLedgerSignsNothingAfterARestart(t *testing.T) {
 	untold.Retire(nil)
 	require.True(t, untold.isRetired())
 	require.False(t, untold.Service().Status().Signing)
+}
+
+// A node that replays its log is in the same state: its head is not yet the block that was closed.
+func TestANodeKeepsTheClosingsOfABlockThatItHasNotReached(t *testing.T) {
+	n := startAlone(t, func(c *Config) { c.Retired = &Retirement{Reached: 9} })
+	key, last := n.config.Keys[0], chain.Hash{9}
+	closing := chain.Closing{Key: key.Public(), Signature: key.Sign(chain.ClosingDigest(n.config.Genesis.Domain, last))}
+	kept := keptEnding{Ending: engine.Ending{Last: last, Own: true, Closings: []chain.Closing{closing}}, Claimed: 1}
+	require.NoError(t, n.writeEnding(codec.Encode(&kept)))
+	n.recallEnding()()
+	require.Equal(t, kept, readEnding(n.config.Dir))
 }

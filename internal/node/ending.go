@@ -51,9 +51,12 @@ func (n *Node) recallEnding() (duty func()) {
 		n.learnHeirs()
 		n.with(func(e *engine.Engine) {
 			e.SeekClosings()
-			kept.Ending = e.Ending()
+			// The engine gives none until it has replayed its log up to the block that was closed.
+			if held := e.Ending(); len(held.Closings) > 0 {
+				kept.Ending = held
+			}
 		})
-		if own := n.newest.Load().Height; n.isRetired() && n.engine.NetworkHeight() > own {
+		if own := n.newest.Load().Height; n.isRetired() && own >= n.engine.Blocks().Last() && n.engine.NetworkHeight() > own {
 			kept.Claimed = max(kept.Claimed, own+1)
 		}
 		isWorthKeeping := len(kept.Ending.Closings) > 0 || kept.Claimed > 0
