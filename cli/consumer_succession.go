@@ -18,11 +18,17 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	if p.isOnFirstRules(ctx, chain.ProviderName) {
 		return false, nil
 	}
+	file, err := readExport(f.predecessor)
+	if err != nil {
+		return false, err
+	}
 	line, err := askProvider(ctx, p, transfer.LineQuery, transfer.LineRequest{Ledger: claim.Currency})
 	hasDealt := line.Link != transfer.Link{} || claim.Sent > 0
 	switch {
 	case err != nil:
 		return false, fmt.Errorf("the exported ledger: %w; if it is of another network, pass --copy", err)
+	case line.State != provider.StateRetired && file.LedgerID != line.Heir && p.isOfThisNetwork(file):
+		return f.resumeTakeOver(ctx, claim, file, line.Heir)
 	case line.State != provider.StateRetired && hasDealt:
 		return false, fmt.Errorf("%s is %s and has dealt with other ledgers, which only a successor can take over; wait until it is retired and export it again, or pass --copy to leave all that behind",
 			line.Name, line.State)
@@ -32,10 +38,6 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 		return false, nil
 	}
 	if err := line.Admits(claim); err != nil {
-		return false, err
-	}
-	file, err := readExport(f.predecessor)
-	if err != nil {
 		return false, err
 	}
 	retired, err := p.ledgerDetail(ctx, byID(line.Heir))
@@ -69,6 +71,25 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	return true, nil
 }
 
+// resumeTakeOver is for the export of a ledger that has a successor already. Only that successor's own launch may
+// be run again, since its nodes may still lack their first state.
+func (f *funding) resumeTakeOver(ctx context.Context, claim chain.Succession, file export, heir chain.LedgerID) (bool, error) {
+	successor, err := f.p.ledgerRecord(ctx, byID(heir))
+	if err != nil {
+		return false, err
+	}
+	if successor.FirstState != file.FirstState || successor.Name != f.command.Flags().Arg(0) {
+		return false, fmt.Errorf("the exported ledger has been taken over by %s; pass --copy for a ledger with a currency of its own", successor.Name)
+	}
+	f.succession = claim
+	return true, nil
+}
+
+func (p *program) isOfThisNetwork(file export) bool {
+	c, err := p.Connect()
+	return err == nil && file.network == c.Profile().Network
+}
+
 // inheritedVersion returns the version of an application that wrote the exported state, or 0 if that is not
 // known. An older one would not see all of its data, and a newer one needs the validators' vote.
 func (f *funding) inheritedVersion(ctx context.Context, application string) (uint32, error) {
@@ -79,9 +100,8 @@ func (f *funding) inheritedVersion(ctx context.Context, application string) (uin
 	if err != nil {
 		return 0, nil //nolint:nilerr // Building the first state says what is wrong with the file.
 	}
-	c, err := f.p.Connect()
-	if err != nil || file.network != c.Profile().Network {
-		return 0, err
+	if !f.p.isOfThisNetwork(file) {
+		return 0, nil
 	}
 	exported, err := f.p.ledgerRecord(ctx, byID(file.LedgerID))
 	if err != nil || exported.Terms.Application != application {

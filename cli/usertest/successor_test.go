@@ -64,11 +64,14 @@ func TestASuccessorOfAnySizeKeepsItsApplicationsVersion(t *testing.T) {
 		fmt.Fprintf(payees, "%v,1\n", accountNumber(i))
 	}
 	sh.run("consumer launch crowd --app payments --from alice --fund-file", sh.file(payees.String()))
+	sh.run("consumer launch throng --app payments --from alice --fund bob=9 --fund-file", sh.file(payees.String()))
+	sh.run("consumer export crowd --out", path+"early")
 	sh.run("consumer launch first --app tally --version 1 --from alice --fund alice=5")
 	sh.run("consumer launch second --app tally --from alice --fund alice=5")
 	sh.run("transfer send --ledger provider --to-ledger second --from alice --to carol --amount 5 --wait")
 	sh.vote("consumer retire first")
 	sh.vote("consumer retire second")
+	sh.vote("consumer retire throng")
 	sh.retire("crowd")
 	require.NoError(t, os.WriteFile(sh.home.Path("small-first-states"), nil, 0o600))
 	sh.run("devnet down")
@@ -88,6 +91,18 @@ func TestASuccessorOfAnySizeKeepsItsApplicationsVersion(t *testing.T) {
 	sh.vote("consumer approve heir --takes-over crowd")
 	sh.awaitRunning("heir")
 	require.EqualValues(t, 1, sh.balance(accountNumber(3999).String(), "heir"))
+	sh.refuse("has been taken over by heir", "consumer launch crowd --app payments --from alice --state", path+"early")
+
+	// Approvals that are signed offline hand over nothing.
+	const launch = "consumer launch scion --app payments --from alice --wait 0 --state"
+	sh.run("consumer export throng --out", path+"3")
+	sh.run(launch, path+"3")
+	for i := range 3 {
+		sh.run("tx send", sh.file(sh.run("--json consumer approve scion --takes-over throng --sign-only --from", devnet.Name(i))))
+	}
+	sh.run(launch, path+"3")
+	sh.awaitRunning("scion")
+	require.EqualValues(t, 9, sh.balance("bob", "scion"))
 }
 
 func accountNumber(number int) chain.Address {
