@@ -29,7 +29,7 @@ The validator still answers for what the old key signed.`,
 		Example: "  harbor validator rotate-key",
 	}
 	command.Flags().BoolVar(&prepare, "prepare", false, "stop before publishing, for an operator whose key is elsewhere")
-	command.Flags().BoolVar(&force, "force", false, "replace a published key that is lost, even if a ledger has stopped and may need it")
+	command.Flags().BoolVar(&force, "force", false, "go on even if a ledger that has stopped may need a key that is lost, or one that has ended needs the oldest to be closed")
 	p.changing(command, func(ctx context.Context, c *validatorChange) error {
 		if c.host != nil {
 			if !prepare {
@@ -92,7 +92,7 @@ func (c *validatorChange) prepareKey(ctx context.Context, force bool) error {
 	}
 	// If neither key is the published one, no node holds that one either, and there is nothing left to protect.
 	if len(keys) > 1 && keys[0].Public() == registered.Key {
-		if err := c.checkUnused(ctx, registered.KeySince); err != nil {
+		if err := c.checkUnused(ctx, registered.KeySince, force); err != nil {
 			return err
 		}
 		// The supervisor cannot see that for itself while its node of the provider is cut off. An old one remembers no keys.
@@ -227,7 +227,7 @@ func (h *host) gatherKeys(ctx context.Context, published chain.PublicKey) ([]cha
 
 // checkUnused refuses while a ledger may still need the key before the published one. A node holds
 // two keys, so a new one would push that one out.
-func (c *validatorChange) checkUnused(ctx context.Context, keySince uint64) error {
+func (c *validatorChange) checkUnused(ctx context.Context, keySince uint64, force bool) error {
 	status, err := c.host.control().Status(ctx)
 	if err != nil {
 		return err
@@ -244,6 +244,10 @@ func (c *validatorChange) checkUnused(ctx context.Context, keySince uint64) erro
 		}
 	}
 	for _, node := range status.Nodes {
+		if node.OwesClosing && node.Report.ProviderHeight < keySince && !force {
+			return fmt.Errorf("%s ended before the last rotation, and needs the old key to be closed at its retirement; try again after that, "+
+				"or pass --force if the published key is not safe until then", node.Ledger)
+		}
 		if !node.Retired && (node.Report == nil || !node.Report.Ended && node.Report.ProviderHeight < keySince) {
 			return fmt.Errorf("%s has not been seen to take up the last rotation (its node is %s); try again once it has", node.Ledger, node.Condition())
 		}

@@ -133,3 +133,28 @@ func TestNoValidatorApprovesASuccessorOfALedgerThatIsNotClosed(t *testing.T) {
 	waiting.Wait()
 	standby.run(approve+" --force --state", stale)
 }
+
+func TestAnEndedLedgerKeepsItsValidatorsAndTheirKeysUntilTheyHaveClosedIt(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1 --set block_interval=200ms --set trust_period=6s --set maturity_period=10m --set unbonding_period=1h")
+	sh.vote("consumer retire quill")
+	sh.await("quill has ended", func() bool { return sh.report("v2").Ended && sh.report("v3").Ended })
+
+	rotator := shell{t, devnet.ValidatorHome(sh.home, "v2")}
+	rotator.run("validator rotate-key")
+	sh.await("the node is back", func() bool { return sh.report("v2").Ended })
+	rotator.refuse("needs the old key", "validator rotate-key")
+	require.NoError(t, os.Remove(rotator.home.Path("signing", "1.key")))
+	require.NoError(t, devnet.Control(sh.home, "v2").KeepKeys(t.Context()))
+	require.FileExists(t, rotator.home.Path("signing", "1.key"))
+
+	sh.run("validator leave v3")
+	var nodes []supervisor.Node
+	sh.await("the provider can do without v3", func() bool {
+		status, err := devnet.Control(sh.home, "v3").Status(t.Context())
+		require.NoError(t, err)
+		nodes = status.Nodes
+		return nodes[0].SafeToStop && nodes[1].Report != nil
+	})
+	require.False(t, nodes[1].SafeToStop)
+}

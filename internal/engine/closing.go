@@ -50,9 +50,20 @@ func (e *Engine) CloseLedger() {
 		return
 	}
 	if !held.Own || slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return !held.has(key) }) {
-		e.addClosings(e.pen.Signer.SignClosing(e.head.Hash))
+		own := e.pen.Signer.SignClosing(e.head.Hash)
+		e.addClosings(own)
 		e.ending.Own = true
+		// A validator that has left stops as soon as it has closed, so it cannot wait to be asked.
+		for _, p := range e.closingPeers() {
+			e.send(p, &wire.Message{Closings: &wire.Closings{Last: e.head.Hash, Closings: own}})
+		}
+		e.advance()
 	}
+}
+
+// closingPeers leaves out those of a release that knows no closings.
+func (e *Engine) closingPeers() []*peerset.Peer {
+	return slices.DeleteFunc(slices.Clone(e.peers.All()), func(p *peerset.Peer) bool { return p.Rules < chain.StrictRules })
 }
 
 // addClosings drops those whose keys no longer count, which bounds the list. Readers may hold the old one.
@@ -124,8 +135,7 @@ func (e *Engine) SeekClosings() {
 	// What was recalled counts only now that the log has been replayed.
 	e.addClosings(nil)
 	lacking := slices.DeleteFunc(e.closingKeys(), e.ending.has)
-	peers := slices.DeleteFunc(slices.Clone(e.peers.All()), func(p *peerset.Peer) bool { return p.Rules < chain.StrictRules })
-	if len(lacking) > 0 && len(peers) > 0 {
+	if peers := e.closingPeers(); len(lacking) > 0 && len(peers) > 0 {
 		// The turn of peerset.Next is shared with the question that a stopped ledger asks each second, so it would skip peers.
 		e.closingTurn++
 		e.send(peers[e.closingTurn%len(peers)], &wire.Message{WantClosings: &wire.WantClosings{Last: e.head.Hash, Keys: lacking}})

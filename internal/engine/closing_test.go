@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,15 @@ func TestANewKeySignsNoClosingThatOnlyPeersHaveShown(t *testing.T) {
 	c.until(func() bool { return heir.Head().Hash == c.members[0].Head().Hash })
 	require.NoError(t, heir.hear(0, &wire.Message{Closings: &wire.Closings{Last: heir.Head().Hash, Closings: closingsOf(c.members[0])}}))
 	require.Equal(t, closingsOf(c.members[0]), closingsOf(heir))
+}
+
+func TestAValidatorSendsItsClosingUnasked(t *testing.T) {
+	c := newCluster(t, 4)
+	c.until(func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
+	})
+	c.retired = true
+	own := closingsOf(c.members[0])
+	require.Len(t, own, 1)
+	c.until(func() bool { return slices.Equal(own, c.members[3].Ending().Closings) })
 }

@@ -161,7 +161,11 @@ func Start(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	keepEnding := n.recallEnding()
-	n.ending.Go(func() { n.everySecond(keepEnding) })
+	n.ending.Go(func() {
+		n.everySecond(keepEnding)
+		// The key that has just closed the ledger may be gone at the next start.
+		keepEnding()
+	})
 	if config.Validator != "" {
 		go n.everySecond((&keyAlarm{node: n}).look)
 	}

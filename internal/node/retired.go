@@ -24,9 +24,15 @@ type Retirement struct {
 func (n *Node) Retire(r *Retirement) {
 	if r != nil {
 		n.retirement.Store(r)
-	} else if _, err := os.Stat(filepath.Join(n.config.Dir, closedFile)); err == nil {
+	} else if HasTriedToClose(n.config.Dir) {
 		n.retirement.CompareAndSwap(nil, new(Retirement))
 	}
+}
+
+// HasTriedToClose reports whether the node of a folder has closed its ledger, or has found that it may not.
+func HasTriedToClose(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, closedFile))
+	return err == nil
 }
 
 // mayClose reports whether the ledger is retired, this validator's node lacks no block that is known to exist, and it

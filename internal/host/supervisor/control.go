@@ -53,6 +53,8 @@ type Node struct {
 	Advice string `json:"advice,omitempty"`
 	// KeyOverdue means that the ledger has taken up the published key, and the node still lacks the one that it needs.
 	KeyOverdue bool `json:"key_overdue,omitempty"`
+	// OwesClosing means that the ledger makes no more blocks, and needs this node to sign which was its last.
+	OwesClosing bool `json:"owes_closing,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
 }

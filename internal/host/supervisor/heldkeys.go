@@ -63,8 +63,9 @@ func (s *supervisor) unstored(l *ledger) []signingKey {
 func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 	published, unread := s.published(ctx)
 	_ = each(ledgers, func(_ int, l *ledger) error {
+		isRetired := l.retired.Load() != nil
 		switch report := l.state().process.ask(ctx); {
-		case l.retired.Load() != nil, report != nil && report.Ended:
+		case (isRetired || report != nil && report.Ended) && !report.owesClosing(isRetired, s.nodeOf(l).Dir):
 			l.keys = nil
 		case report != nil && (report.WrongKey || unread == nil && !hasKey(l.keys, published.Key)):
 			// One of them may be published at any time, by a rotation or by the validator's registration.

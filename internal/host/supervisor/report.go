@@ -88,6 +88,19 @@ func (r *Report) past(leftBy uint64) bool {
 	return r != nil && r.CaughtUp && (r.Ended || !r.InSet && r.ProviderHeight >= leftBy)
 }
 
+// owesClosing reports whether a ledger that makes no more blocks still needs this node, and the key of its seat, to
+// close it. That comes only with the retirement. From then on a node that is down or has a problem is not waited for,
+// since it may stay so for ever, and neither is one whose program may know no closings.
+func (r *Report) owesClosing(isRetired bool, dir string) bool {
+	if r == nil || !r.InSet || r.Rules < chain.StrictRules {
+		return false
+	}
+	if !isRetired {
+		return r.Ended
+	}
+	return r.Problem == "" && !node.HasTriedToClose(dir)
+}
+
 // handedOver reports whether a ledger can do without such a validator. The old set signs the block that
 // hands over, so only a block that the new set has signed shows that anyone in it holds the ledger.
 func (p *process) handedOver(ctx context.Context, r *Report, leftBy uint64) bool {
@@ -143,6 +156,10 @@ func (n *Node) Condition() string {
 		return "starting or paused"
 	case r.Problem != "":
 		return r.Problem
+	case n.OwesClosing && !n.Retired:
+		return "ended, and needed to close the ledger once it is retired"
+	case n.OwesClosing:
+		return "retired, and yet to close the ledger"
 	case n.Retired || r.Ended:
 		return "retired"
 	case !r.CaughtUp && r.Peers == 0:
