@@ -11,10 +11,22 @@
 | Transactions | 3,100 | 1,200 | 7,300 | 10,750 | 13,800 | 7,700 |
 
 The third block is exactly the window that holds until validators have seen more work, and that is less than the load. So over a second of load queues, and drains only as the window grows.
-The bound allows for a faulty turn that a transaction meets, but not for the queue that an earlier one has left. That reading fits the figures, and no change to the window was run to prove it.
+The bound allows for a faulty turn that a transaction meets, but not for the queue that an earlier one has left. That reading fits the figures, and is not proven.
 
 **What was tried.** The same burst kept the bound in three runs around an earlier turn of the adversary, and in ten short runs with other seeds. So did the seed with any one of five of its faults. It needs a rare order of events.
-A larger first window would likely hide it, at the price of the [overload](overfull-machine.md) that the window guards against.
+A larger first window hides it, at the price of the [overload](overfull-machine.md) that the window guards against.
 
-**Test.** `TestASuddenLoadOnOneCoreKeepsWaits` is expected to fail. It first played seed 105, which any change of the engine could have hidden. Now it freezes two leaders as a burst of 15,000 tx/s begins on one core,
-and tries seeds in turn. Seven of its twelve break the bound, by up to 2.7 s in the three that were read. Their worst transactions came 2 s after the freeze and met no faulty turn, which fits the queue above.
+**A second case.** Two leaders freeze as a burst of 15,000 tx/s begins on one core, with no adversary. Seven of twelve seeds break the bound, by up to 2.7 s in the three that were read.
+Their worst transactions came 2 s after the freeze and met no faulty turn. This was first taken for the same bug, and its test replaced that of seed 105.
+An independent tester (a model) then showed that the causes probably differ. The second has not been traced.
+
+| Change | Seed 105 | The twelve seeds |
+| --- | --- | --- |
+| None | Breaks the bound: 3,086 ms | Seven break it |
+| `usualOffer` times 1.5 | Holds | The same seven |
+| No limit at the door | Holds | The same seven |
+| A burst of 8,000 tx/s, or no freeze | | None |
+
+Seed 105 needs a rare order of events, so its holding under a change proves no cure.
+
+**Tests.** Both are expected to fail: `TestASuddenLoadOnOneCoreKeepsWaits` plays seed 105, and `TestFrozenLeadersInASuddenLoadKeepWaits` the second case.

@@ -10,7 +10,7 @@ import (
 	"harbor/internal/lab/schedule"
 )
 
-// firstBreach plays one seed after another, until one breaks a promise. Each open bug here shows with about
+// firstBreach plays one seed after another, until one breaks a promise. Each bug that uses it shows with about
 // half of all seeds or more, so a change that only reorders events cannot hide it.
 func firstBreach(t *testing.T, x Exam, faults string, breach func(Exam) string) string {
 	if testing.Short() {
@@ -41,7 +41,24 @@ func lostPace(t *testing.T) func(Exam) string {
 	}
 }
 
+// It shows with the seed's faults and without them. A change to the engine may hide it, which proves no cure.
 func TestASuddenLoadOnOneCoreKeepsWaits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the seed takes several seconds")
+	}
+	t.Parallel()
+	x := DrawExam(105)
+	require.NoError(t, x.Settle())
+	broken := ""
+	for _, faults := range []*schedule.Schedule{must(schedule.Parse("phase faults 40s")), x.Schedule} {
+		if broken == "" {
+			broken = x.sit(t, x.withEnding(faults, settleSpan)).waits(new(Verdict))
+		}
+	}
+	knownbug.Expect(t, "known-04-sudden-load-waits", func(t require.TestingT) { require.Empty(t, broken) })
+}
+
+func TestFrozenLeadersInASuddenLoadKeepWaits(t *testing.T) {
 	x := DefaultExam()
 	x.Cores, x.Ledgers, x.Rate, x.RoundTripsMs = 1, 2, 500, []int{40, 34, 71}
 	const faults = "phase calm 4s\nphase burst 7s\nat 4s for 7s burst quill 15000\nat 4.5s for 6s freeze-leaders quill 2"
