@@ -3,16 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"harbor/api"
 	"harbor/app"
@@ -22,11 +20,8 @@ import (
 	"harbor/client/transfers"
 	"harbor/internal/genesis/grants"
 	"harbor/internal/host/console"
-	"harbor/internal/host/home"
 	"harbor/internal/host/payouts"
 )
-
-const markerPrefix = "unfinished-"
 
 // A batchRun is one run of `pay --batch`.
 type batchRun struct {
@@ -38,6 +33,8 @@ type batchRun struct {
 	order       payouts.Order
 	batch       *payouts.Batch
 	markers     []string
+	// holds keep other runs from the markers.
+	holds []*flock.Flock
 }
 
 type batchReport struct {
@@ -62,7 +59,8 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	if r.batch, err = payouts.Open(ctx, s.p.Home, r.order, waiting); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.batch.Close()) }()
+	// The markers are let go first, for a run that waits for the batch.
+	defer func() { err = errors.Join(err, r.releaseMarkers(), r.batch.Close()) }()
 	c, err := s.p.Connect()
 	if err != nil {
 		return err
@@ -149,61 +147,6 @@ func (r *batchRun) readPayments() ([]payouts.Payment, error) {
 		payments[i] = payouts.Payment{Row: row.Number, To: row.Account, Amount: row.Amount}
 	}
 	return payments, nil
-}
-
-// markUnfinished notes which batch the file stands for, if that has unpaid rows. A file that is changed
-// halfway would be a new batch, which would pay a row again whose amount was corrected.
-func (r *batchRun) markUnfinished() error {
-	if len(r.batch.Unpaid()) == 0 {
-		return nil
-	}
-	for _, marker := range r.markers {
-		if err := home.WriteFile(marker, []byte(r.batch.Name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// removeMarkers frees the file's paths, and any other by which the batch was run.
-func (r *batchRun) removeMarkers() error {
-	entries, err := os.ReadDir(r.p.Home.Path("batches"))
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), markerPrefix) {
-			continue
-		}
-		marker := r.p.Home.Path("batches", entry.Name())
-		if name, _ := os.ReadFile(marker); string(name) == r.batch.Name || slices.Contains(r.markers, marker) {
-			err = errors.Join(err, os.RemoveAll(marker))
-		}
-	}
-	return err
-}
-
-// findMarkers returns where the file's notes may be. It fails if one names another batch, which may have paid a row.
-func (r *batchRun) findMarkers(ctx context.Context, c *client.Client) (markers []string, _ error) {
-	spelled, err := filepath.Abs(r.path)
-	if err != nil {
-		return nil, err
-	}
-	// Both paths count, since the next run may spell it otherwise, or find a link changed. A pipe has only one.
-	resolved, _ := filepath.EvalSymlinks(spelled)
-	for _, path := range slices.Compact([]string{cmp.Or(resolved, spelled), spelled}) {
-		marker := r.p.Home.Path("batches", fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256([]byte(path))))
-		switch earlier, err := os.ReadFile(marker); {
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			return nil, err
-		case err == nil && string(earlier) != r.batch.Name:
-			if err := r.batch.CheckPaidNothing(ctx, c, string(earlier)); errors.Is(err, payouts.ErrPartlyPaid) {
-				return nil, fmt.Errorf("%s was partly paid with other rows or flags, or on another ledger, so this run could pay some twice; "+
-					"run it as it was, with that ledger's id, to learn which are unpaid; if it now holds only payments that are still due, delete %s", r.path, marker)
-			} else if err != nil {
-				return nil, fmt.Errorf("%s was run with other rows or flags, so this run could pay some twice: %w", r.path, err)
-			}
-		}
-		markers = append(markers, marker)
-	}
-	return markers, nil
 }
 
 func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {

@@ -2,8 +2,12 @@ package cli
 
 import (
 	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,4 +67,26 @@ func TestAFileWhoseRowsWereAllRefusedMayChangeOnceTheyHaveExpired(t *testing.T) 
 		require.NotContains(t, last, "partly paid")
 	}
 	require.Empty(t, last)
+}
+
+func TestOfRunsOfOneFileThatStartTogetherOnlyOneSends(t *testing.T) {
+	t.Parallel()
+	// Nodes refuse every payment, so the first run leaves its row open.
+	h := homeOn(t, &app.Application{Name: "closed", Version: 1})
+	importAlice(t, h)
+	for round := range 4 {
+		path := filepath.Join(t.TempDir(), "rows.csv")
+		require.NoError(t, os.WriteFile(path, []byte(bob.String()+",7\n"), 0o600))
+		var runs sync.WaitGroup
+		failures := make([]string, 8)
+		for i := range failures {
+			runs.Go(func() {
+				_, failures[i] = runOffline(t, h, "", fmt.Sprintf("pay --from alice --ledger quill --expires-in 1m --memo %d-%d --batch %s", round, i, path))
+			})
+		}
+		runs.Wait()
+		sent := slices.DeleteFunc(failures, func(failure string) bool { return strings.Contains(failure, "could pay some twice") })
+		require.Len(t, sent, 1)
+		require.Contains(t, sent[0], "was refused")
+	}
 }
