@@ -13,4 +13,4 @@ and for 5 s the neighbour gave a balance from block 212 while the ledger was at 
 
 **Cost.** None.
 
-**What is left.** By reading, a validator with a program before 0.3.0 still greets so while it replays.
+**What was left.** A validator with a program before 0.3.0 [still greets so](bug-older-replay-hides-handover.md) while it replays.

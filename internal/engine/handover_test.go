@@ -122,3 +122,31 @@ func TestValidatorsThatReplayTheirLogsStillOwnUpToAHandover(t *testing.T) {
 		require.False(t, follower.CaughtUp(), "it answers from block 3 of %d", c.members[3].Head().Height)
 	}
 }
+
+func TestOlderPeersThatReplayTheirLogsVouchForNobody(t *testing.T) {
+	c, left := cutAfterCommit(t, 100_000)
+	follower := c.start()
+	// An older program tells of no lock while it replays, and here that lasts.
+	c.loses = func(l letter, m *wire.Message) bool {
+		if l.to == follower.index && l.from > follower.index && m.Status != nil {
+			m.Status.Locked = 0
+		}
+		return l.to/2 == 1 != (l.from/2 == 1)
+	}
+	follower.passForOlder()
+	for _, m := range left {
+		c.link(follower, m)
+	}
+	c.pass(7 * time.Second)
+	require.EqualValues(t, 3, follower.Head().Height)
+	require.False(t, follower.CaughtUp())
+
+	for i, m := range left {
+		c.unlink(follower, m)
+		c.link(follower, c.startOn(m.disk.Clone(), keyOf(i)))
+	}
+	for range 100 {
+		c.pass(100 * time.Millisecond)
+		require.False(t, follower.CaughtUp(), "it answers from block 3 of %d", c.members[3].Head().Height)
+	}
+}

@@ -33,7 +33,7 @@ func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	isGreeting := p.Claimed == 0
 	if isGreeting {
 		// Only an echo shows that its lock is on no block that changes the set.
-		if p.Greeting = status.Position; status.Locked > 0 {
+		if p.Greeting = status.Position; status.Locked > 0 || mayHideLock(status) {
 			p.FreshAsOf = 0
 		}
 	}
@@ -111,11 +111,20 @@ func (e *Engine) onOlderEcho(p *peerset.Peer, number uint32) {
 // mayHandOver is handsOver for a peer, whose status has only its lock's round. If a block is final,
 // every lock from its round on is on that block, so this node's own lock can tell.
 func (e *Engine) mayHandOver(status *wire.Status) bool {
-	if status.Locked == 0 || status.Position.Height <= e.head.Height {
+	if status.Position.Height <= e.head.Height {
 		return false
+	}
+	if status.Locked == 0 {
+		return mayHideLock(status)
 	}
 	lock := e.height.rules.Lock()
 	return lock == nil || lock.Height != status.Position.Height || lock.Round+1 < status.Locked || e.mayChangeSet(lock)
+}
+
+// mayHideLock reports whether an older program may not have got back to the height of its position since
+// a restart. Until then it tells of no lock there.
+func mayHideLock(status *wire.Status) bool {
+	return status.Rules < chain.StrictRules && (!status.Current || status.Final+1 < status.Position.Height)
 }
 
 func (e *Engine) isOverdue() bool {
