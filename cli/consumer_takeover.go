@@ -79,37 +79,27 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 	}
 	h, config := p.hostOf(s.validator)
 	own, err := ownLastState(ctx, h, config, retired.ID)
-	var last *lastState
 	switch {
 	case s.ownExport != "" && s.force:
 		return loadExport(s.ownExport)
 	case err != nil:
 		return nil, fmt.Errorf("%w; start it, or give those blocks up with --force and an export that you made yourself as --state", err)
-	case s.ownExport != "":
-		last, err = loadExport(s.ownExport)
-	default:
-		if last, err = p.findLastState(ctx, ledger, retired, own); err != nil {
-			err = fmt.Errorf("the first state cannot be compared with the last of %s (%w); start a node of it, or pass an export that you made yourself as --state", retired.Name, err)
-		}
 	}
+	// Nothing ties a file to the block that it names, so only the nodes' state counts here.
+	last, err := p.findLastState(ctx, ledger, retired, own)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the first state cannot be compared with the last of %s (%w); start a node of it, or pass --force and an export that you made yourself as --state", retired.Name, err)
 	}
 	held := last.header
-	if own != nil && (held == nil || own.Header.Height > held.Height) {
+	if own != nil && own.Header.Height > held.Height {
 		held = &own.Header
-	}
-	if held == nil {
-		if newest, err := ledger.Newest(ctx); err == nil {
-			held = &newest.Header
-		}
 	}
 	if known := leastEnd(ctx, ledger, retired, h, config, held); last.Height < known {
 		return nil, fmt.Errorf("the state to compare with is that of block %d, but %s reached block %d, so a successor would undo saved transactions; "+
 			"start a node that has that block, or give it up with --force and an export that you made yourself as --state", last.Height, retired.Name, known)
 	}
 	// Validators close a ledger within seconds of its retirement, and a successor may be launched sooner.
-	if held == nil || held.Height != last.Height || !isClosed(ctx, ledger, h, config, own, held, client.DefaultPatience) {
+	if held.Height != last.Height || !isClosed(ctx, ledger, h, config, own, held, client.DefaultPatience) {
 		return nil, fmt.Errorf("too few validators of %s have signed that block %d was its last, so a successor could undo saved transactions; "+
 			"have all of them start their nodes of it, or give up any later block with --force and an export that you made yourself as --state", retired.Name, last.Height)
 	}

@@ -10,8 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/genesis/firststate"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/storage/disk"
+	"harbor/internal/storage/snapshot"
 )
 
 func (sh shell) awaitRunning(ledger string) {
@@ -26,6 +29,17 @@ func (sh shell) awaitLastStates(validators ...string) {
 			return err == nil
 		})
 	}
+}
+
+// relabel returns a file with the state of one export, which claims to be from the block of another.
+func (sh shell) relabel(export, as string) string {
+	tree, err := disk.Read(export, firststate.Load)
+	require.NoError(sh, err)
+	label, err := disk.Read(as, snapshot.Open)
+	require.NoError(sh, err)
+	var file strings.Builder
+	require.NoError(sh, snapshot.Write(&file, tree.Pin(), label.Note()))
+	return sh.file(file.String())
 }
 
 func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
@@ -50,8 +64,12 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 
 	operator := shell{t, devnet.ValidatorHome(sh.home, "v0")}
 	require.Equal(t, true, operator.json("consumer export quill --out", last)["final"], "the closings outlast the nodes")
-	sh.run(launch+"--deposit 1 --state", last)
-	sh.vote(approve + "3")
+	forged := sh.relabel(stale, last)
+	sh.run(launch+"--deposit 1 --state", forged)
+	sh.refuse("would undo saved transactions", approve+"3 --from v0 --state", forged)
+
+	sh.run(launch+"--deposit 3 --state", last)
+	sh.vote(approve + "4")
 	sh.awaitRunning("heir")
 	require.Equal(t, owed, sh.balance("bob", "heir"))
 }
