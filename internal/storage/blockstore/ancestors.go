@@ -89,7 +89,7 @@ func (s *Store) highestAbsent(top uint64) uint64 {
 			top = r.first - 1
 		} else if found && s.segments[place].index == nil {
 			top = s.segments[place].first - 1
-		} else if _, _, err := s.entryIn(s.segments, top); err == nil {
+		} else if seg, e, err := s.entryIn(s.segments, top); err == nil && !seg.isSuspect(e.Frame) {
 			top--
 		} else {
 			break

@@ -50,6 +50,12 @@ func (s *Store) certifiedEntryOf(height uint64) (*segment, *entry, error) {
 	if errors.Is(err, ErrAbsent) && height < s.floor {
 		return s.entryIn(s.thin, height)
 	}
+	// A pruned segment with a bad sector stays beside the thin form that peers have helped to make.
+	if err == nil && height < s.floor && (seg.misread.Load() || !seg.certifies(e)) {
+		if thin, fetched, err := s.entryIn(s.thin, height); err == nil && thin.certifies(fetched) {
+			return thin, fetched, nil
+		}
+	}
 	return seg, e, err
 }
 

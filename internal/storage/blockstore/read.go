@@ -139,7 +139,7 @@ func (r *reading) lose(lost frame, cause error) error {
 	s := r.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.segment.suspectThin(lost)
+	s.suspectPruned(r.segment, lost)
 	if seg, e, err := s.entryOf(r.height); err == nil && lost.exists() {
 		switch set := &seg.index.Sets[e.Set]; lost {
 		case e.Frame:

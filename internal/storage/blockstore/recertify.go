@@ -42,7 +42,7 @@ func (s *Store) uncertified(from uint64) (heights []uint64, top, horizon uint64)
 			continue
 		}
 		for height := top; height >= s.newSegment(top).first; height-- {
-			if seg, e, err := s.certifiedEntryOf(height); err != nil || !seg.index.holds(*e) || seg.isSuspect(e.Frame, seg.index.Sets[e.Set].Frame) {
+			if seg, e, err := s.certifiedEntryOf(height); err != nil || !seg.certifies(e) {
 				heights = append(heights, height)
 			}
 		}
@@ -58,10 +58,16 @@ func (seg *segment) isSuspect(frames ...frame) bool {
 	return slices.ContainsFunc(seg.suspects, func(s suspect) bool { return slices.Contains(frames, s.frame) })
 }
 
-// suspectThin notes that a frame of a thin segment could not be read. Its index may be dropped, so that is left alone.
-func (seg *segment) suspectThin(lost frame) {
-	if seg.thin && !seg.isSuspect(lost) {
-		seg.suspects, seg.whole = append(seg.suspects, suspect{frame: lost}), false
+// certifies reports whether no read has found fault with an entry's certified header or set.
+func (seg *segment) certifies(e *entry) bool {
+	return seg.index.holds(*e) && !seg.isSuspect(e.Frame, seg.index.Sets[e.Set].Frame)
+}
+
+// suspectPruned notes that a frame of a thin or a pruned segment could not be read. The index is left alone, since
+// it may be dropped, and since the frame's header may be sound and the only copy.
+func (s *Store) suspectPruned(seg *segment, lost frame) {
+	if (seg.thin || seg.last < s.floor) && !seg.isSuspect(lost) {
+		seg.suspects, seg.whole, s.gap = append(seg.suspects, suspect{frame: lost}), false, nil
 	}
 }
 

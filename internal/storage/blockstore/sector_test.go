@@ -319,3 +319,32 @@ func TestPruningASegmentThatIsBeingMendedDeletesBothItsFiles(t *testing.T) {
 	require.NoError(t, prune(store, l.last(), math.MaxUint64))
 	require.NotContains(t, names(t, folder), name)
 }
+
+func TestWhatABadSectorHidesFromPruningIsNamedAndFetched(t *testing.T) {
+	l := signed(t, 3*tinySegment+1)
+	whole := l.stored(t)
+	name, peer := firstSealed(t, whole), open(t, whole)
+	for from := int64(0); from < int64(len(readFile(t, whole, name))); from += 400 {
+		folder := whole.Clone()
+		folder.Wear(name, from, from+400)
+		// The second round follows a restart.
+		for range 2 {
+			store := open(t, folder)
+			require.NoError(t, prune(store, l.last(), 0))
+			for link, ok := store.MissingAncestor(); ok; link, ok = store.MissingAncestor() {
+				headers, err := peer.Ancestors(link.Height, 1)
+				require.NoError(t, err)
+				require.NoError(t, store.KeepAncestors(headers))
+			}
+			// The first pass may come upon a set that no read has needed.
+			l.recertify(t, store)
+			l.recertify(t, store)
+			require.Equal(t, heights(1, l.last()), l.certified(t, store), "from byte %d", from)
+			require.Empty(t, l.recertify(t, store))
+		}
+		store := open(t, folder)
+		require.NoError(t, prune(store, l.last(), math.MaxUint64))
+		require.NotContains(t, names(t, folder), name, "from byte %d", from)
+		l.traced(t, store)
+	}
+}
