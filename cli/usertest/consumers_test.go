@@ -146,8 +146,9 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 2 --set trust_period=10s --set maturity_period=2s")
 	sh.run("item mint --ledger tessel --from alice --item 7 --to bob")
+	path, stale := filepath.Join(t.TempDir(), "tessel.state"), filepath.Join(t.TempDir(), "stale")
+	sh.run("consumer export tessel --out", stale)
 	paid := sh.json("pay --ledger tessel --from alice --to bob --amount 25 --expires-in 15s")
-	path := filepath.Join(t.TempDir(), "tessel.state")
 	early := sh.json("consumer export tessel --out", path)
 	require.Equal(t, false, early["final"])
 
@@ -157,9 +158,16 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	require.Subset(t, sh.json("consumer export tessel --out", path), object{"final": true, "first_state": early["first_state"]})
 
 	sh.refuse("consumer export", "consumer launch tessel --app items --from alice --state", sh.file("alice,1"))
-	sh.run("consumer launch tessel --app items --from alice --wait 0 --state", path)
-	sh.vote("consumer approve 3 --takes-over 2")
-	sh.await("the successor runs", func() bool { return sh.status("tessel")["id"] == 3.0 && sh.status("tessel")["state"] == "running" })
+	launch := func(deposit, file string) (progress string) {
+		_, progress, err := sh.try("consumer launch tessel --app items --from alice --wait 0 --deposit", deposit, "--state", file)
+		require.NoError(t, err, progress)
+		return progress
+	}
+	const warning = "went on after this file was exported"
+	require.Contains(t, launch("0", stale), warning)
+	require.NotContains(t, launch("1", path), warning)
+	sh.vote("consumer approve 4 --takes-over 2")
+	sh.await("the successor runs", func() bool { return sh.status("tessel")["id"] == 4.0 && sh.status("tessel")["state"] == "running" })
 	require.EqualValues(t, 1_000_000_025, sh.balance("bob", "tessel"))
 	sh.run("item give --ledger tessel --from bob --item 7 --to carol")
 	require.Len(t, sh.json("consumer list").list("consumers"), 3)
@@ -189,9 +197,6 @@ func TestALedgerThatWasRetiredWhileHaltedIsNamedAsTheCause(t *testing.T) {
 	sh.refuse("(halted): quill was retired", pay)
 
 	sh.control(supervisor.Control.Release, "quill")
-	sh.await("its validators have closed it", func() bool {
-		shown, _, _ := sh.try("--json "+show, id)
-		return shown != "" && sh.parse(shown)["status"] == "expired"
-	})
+	sh.await("its validators have closed it", func() bool { return sh.json(show, id)["status"] == "expired" })
 	sh.refuse("expired without being saved", "tx send", sh.file(lost))
 }
