@@ -12,6 +12,7 @@ import (
 )
 
 func TestStatusNamesWhoIsDownWhetherOrNotBlocksGoOn(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	c.reach(3)
 	// Two of four stop the ledger. A frozen validator keeps its links, which is the harder case.
@@ -35,6 +36,7 @@ func TestStatusNamesWhoIsDownWhetherOrNotBlocksGoOn(t *testing.T) {
 
 // In a large set votes go through collectors, so a node hears nothing from most healthy validators.
 func TestOneMissedBlockDoesNotMakeAValidatorAbsent(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 40)
 	c.reach(12)
 	watcher := c.members[0]
@@ -51,6 +53,7 @@ func TestOneMissedBlockDoesNotMakeAValidatorAbsent(t *testing.T) {
 }
 
 func TestAStallNamesNoHealthyValidatorAtAnyMoment(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 40)
 	c.reach(12)
 	var dead []string
@@ -91,6 +94,7 @@ func TestAStallAmongManyNamesAllWhoAreFrozenInTime(t *testing.T) {
 }
 
 func TestAStallNamesInTimeHoweverManyFreezeAndWhenever(t *testing.T) {
+	t.Parallel()
 	const validators, watchers = 48, 8
 	c := newCluster(t, validators)
 	// More freeze during the stall, then so many that the rest are out of touch, and then some return.

@@ -40,6 +40,7 @@ func (m *member) receivers(isWanted func(*wire.Message) bool) (to []int) {
 func holdsCertificate(m *wire.Message) bool { return m.Certificate != nil }
 
 func TestALockGoesWithASkipToTheNextLeaderAndAFew(t *testing.T) {
+	t.Parallel()
 	c, m := stuckInCrowd(t)
 	lock := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
 	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Certificate: c.certify(lock, c.allBut(m)...)}))
@@ -49,6 +50,7 @@ func TestALockGoesWithASkipToTheNextLeaderAndAFew(t *testing.T) {
 }
 
 func TestASkipGoesToEveryoneOnceAndIsRepeatedToAFew(t *testing.T) {
+	t.Parallel()
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })
 	isSkip := func(message *wire.Message) bool {
@@ -62,6 +64,7 @@ func TestASkipGoesToEveryoneOnceAndIsRepeatedToAFew(t *testing.T) {
 }
 
 func TestASkipThatItsCertificateHasOvertakenIsNotAnswered(t *testing.T) {
+	t.Parallel()
 	c, m := stuckInCrowd(t)
 	skip, others := chain.Statement{Kind: chain.KindSkip, Position: firstRound}, c.allBut(m)
 	require.NoError(t, m.hear(others[0], &wire.Message{Certificate: c.certify(skip, others...)}))
@@ -73,6 +76,7 @@ func TestASkipThatItsCertificateHasOvertakenIsNotAnswered(t *testing.T) {
 }
 
 func TestOnlyTheNewestQuestionsStayOpen(t *testing.T) {
+	t.Parallel()
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })
 	others := c.allBut(m)
@@ -87,6 +91,7 @@ func TestOnlyTheNewestQuestionsStayOpen(t *testing.T) {
 }
 
 func TestAStallIsNoCauseToAskEveryone(t *testing.T) {
+	t.Parallel()
 	m := afterSlowSkips(t, crowd, 2)
 	c := m.cluster
 	// It has the proposal, and waits long for the votes. The others say nothing but what they are asked.
@@ -106,6 +111,7 @@ func TestAStallIsNoCauseToAskEveryone(t *testing.T) {
 }
 
 func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
+	t.Parallel()
 	const span = 15
 	c := newCluster(t, crowd)
 	c.reach(2)
@@ -127,6 +133,7 @@ func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
 }
 
 func TestAStalledLedgerStaysReadableWhileItsLargestValidatorIsFrozen(t *testing.T) {
+	t.Parallel()
 	// It takes 50 of the small ones to make a third.
 	stakes := append([]uint64{90_000}, slices.Repeat([]uint64{1000}, 58)...)
 	c := newClusterOf(t, len(stakes), func() (ledger.Rules, *chain.Genesis, *state.Tree) {
@@ -149,6 +156,7 @@ func TestAStalledLedgerStaysReadableWhileItsLargestValidatorIsFrozen(t *testing.
 }
 
 func TestANodeThatHasLostTouchDoesNotEchoAllWhoSpeak(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, crowd)
 	m := c.members[0]
 	waiting := m.freeze(10 * time.Second)
@@ -161,6 +169,7 @@ func TestANodeThatHasLostTouchDoesNotEchoAllWhoSpeak(t *testing.T) {
 }
 
 func TestAValidatorCallsNoRollWhileItsOwnLinksBringAnswers(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, crowd)
 	c.isolate(c.members[0])
 	m, calls := c.start(keyOf(0)), 0
@@ -180,6 +189,7 @@ func TestAValidatorCallsNoRollWhileItsOwnLinksBringAnswers(t *testing.T) {
 }
 
 func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
+	t.Parallel()
 	c, m := stuckInCrowd(t)
 	c.until(func() bool { return m.isCasting(chain.KindSkip) })
 	skip, others := chain.Statement{Kind: chain.KindSkip, Position: firstRound}, c.allBut(m)
@@ -194,6 +204,7 @@ func TestRepeatedSkipsLeaveOnlyTheNewestQuestionsOpen(t *testing.T) {
 }
 
 func TestANodeThatIsBehindOnAnIdleLinkDoesNotAskEveryoneToSpareIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, crowd)
 	m := c.members[0]
 	m.silence()
