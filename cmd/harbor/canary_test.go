@@ -48,3 +48,28 @@ func TestASparedNodeKeepsItsProgramAndIsJudgedByIt(t *testing.T) {
 	s.awaitWork("v0")
 	require.Zero(t, s.status("v0").Nodes[1].Crashes)
 }
+
+func TestAReleaseDoesNotMoveASparedNodeToAMistakenDataFolder(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	h := devnet.ValidatorHome(s.home, "v0")
+	folderOf := func(node int) string {
+		status, err := supervisor.Control{Home: h}.Status(t.Context())
+		require.NoError(t, err)
+		return status.Nodes[node].Dir
+	}
+	before := folderOf(1)
+	config, err := supervisor.LoadConfig(h)
+	require.NoError(t, err)
+	mistaken := *config
+	mistaken.Data = filepath.Join(s.dir, "not-mounted")
+	require.NoError(t, mistaken.Save(h))
+	s.refused("harbor validator restart", "lost its data")
+	require.Contains(t, folderOf(0), mistaken.Data)
+
+	s.run("harbor validator hold --ledger quill")
+	s.refused("harbor validator release --ledger quill", "hold them all")
+	require.NoError(t, config.Save(h))
+	s.run("harbor validator release --ledger quill")
+	require.Equal(t, before, folderOf(1))
+}

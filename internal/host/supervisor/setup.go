@@ -43,21 +43,23 @@ func (s *supervisor) release(chosen []*ledger) error {
 	if err != nil {
 		return err
 	}
-	if config := *s.config.Load(); written.dataFolder(s.Home) != config.dataFolder(s.Home) {
+	moves := func(l *ledger) bool { return written.dataFolder(s.Home) != s.setupOf(l).config.dataFolder(s.Home) }
+	if slices.ContainsFunc(chosen, moves) {
 		if slices.ContainsFunc(s.all(), func(l *ledger) bool { return !l.state().held }) {
 			return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
 		}
-		config.Data = written.Data
-		s.config.Store(&config)
-	}
-	return each(chosen, func(_ int, l *ledger) error {
-		if spared := l.spared.Load(); spared != nil && l.state().held {
-			config := *spared.config
+		moved := func(config Config) *Config {
 			config.Data = written.Data
-			l.spared.CompareAndSwap(spared, &setup{&config, spared.installed})
+			return &config
 		}
-		return l.release()
-	})
+		s.config.Store(moved(*s.config.Load()))
+		for _, l := range s.all() {
+			if spared := l.spared.Load(); spared != nil {
+				l.spared.CompareAndSwap(spared, &setup{moved(*spared.config), spared.installed})
+			}
+		}
+	}
+	return each(chosen, func(_ int, l *ledger) error { return l.release() })
 }
 
 // inOrderOfFreePorts keeps the order of a restart, except that a node waits for any whose port it is to take.
