@@ -15,7 +15,7 @@
 ## Both files gone
 
 A folder that had lost `journal` and `sent` looked like that of a batch that had never sent anything, and its rows were paid again. Its `group` file now begins with `sent` before any node sees a transaction, and
-a missing `sent` then reads as a journal of at least one byte. So any one of the three files shows that the batch has sent. The label is written under the group's turn, or a waiting run could put back the old one.
+[gives the journal's size](bug-batch-cut-copy-pays-twice.md) too. So any one of the three files shows that the batch has sent. The label is written under the group's turn, or a waiting run could put back the old one.
 A batch of an earlier release gets the mark when it next runs.
 
 **Test.** `TestABatchThatHasOnlyItsLabelLeftPaysNothingAgain`. **Cost.** One more flush for each batch.

@@ -18,8 +18,8 @@ const (
 	groupFile = "group"
 	// uncheckedFile marks a batch that such a release opened, and so did not compare with others.
 	uncheckedFile = "unchecked"
-	// sentMark begins the group file of a batch that has sent something, so that each of its three files shows that.
-	sentMark = "sent "
+	// sentMark begins the group file of a batch that has sent something, so that either other file shows a loss in its journal.
+	sentMark = "sent %d "
 )
 
 // A label is what a batch's folder says without its journal being read.
@@ -27,7 +27,8 @@ type label struct {
 	// group is empty if it is not known.
 	group       string
 	isUnchecked bool
-	hasSent     bool
+	// sent is the size that sentFile holds too, or 0.
+	sent int64
 }
 
 func exists(path string) bool {
@@ -45,11 +46,14 @@ func readLabel(path string) (_ label, hasRecord bool) {
 		// A damaged label could pass for another group's. Without one, the journal decides.
 		group = ""
 	}
-	group, hasSent := strings.CutPrefix(group, sentMark)
-	if !hasRecord && !hasSent {
+	var sent int64
+	if _, err := fmt.Sscanf(group, sentMark, &sent); err == nil {
+		group = strings.TrimPrefix(group, fmt.Sprintf(sentMark, sent))
+	}
+	if !hasRecord && sent == 0 {
 		return label{}, false
 	}
-	return label{group, errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile)), hasSent}, true
+	return label{group, errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(path, uncheckedFile)), sent}, true
 }
 
 func (l label) write(path string) error {
@@ -59,8 +63,8 @@ func (l label) write(path string) error {
 		}
 	}
 	text := l.group
-	if l.hasSent {
-		text = sentMark + text
+	if l.sent > 0 {
+		text = fmt.Sprintf(sentMark, l.sent) + text
 	}
 	return home.WriteFile(filepath.Join(path, groupFile), []byte(withChecksum(text)))
 }

@@ -1,9 +1,11 @@
 package payouts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -118,11 +120,16 @@ func (k *comparison) with(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
+		switch {
+		case p == nil:
+			continue
+		case payment.isUndone:
+			caution = cmp.Or(caution, "a takeover has undone some of that batch, so see from the balances which rows this ledger started with; after that, ")
 		// A takeover may have undone what a predecessor paid.
-		if p != nil && (payment.height == 0 || currency == k.order.Currency && tx.Ledger != k.ledger.Domain().Ledger) {
+		case payment.height == 0 || currency == k.order.Currency && tx.Ledger != k.ledger.Domain().Ledger:
 			caution = "run that batch's file again first, since not all that it sent is known to be paid; after that, "
 		}
-		if p != nil && (first == nil || p.Row < first.Row) {
+		if first == nil || p.Row < first.Row {
 			first, paidBy, paidIn = p, tx, currency
 		}
 	}
@@ -149,11 +156,13 @@ func (b *Batch) advice() string {
 type sentTx struct {
 	*chain.Tx
 	height uint64
+	// isUndone means that only a copy of its ledger can have it.
+	isUndone bool
 }
 
 // readSent returns the transactions by which another batch may have paid, if it has this one's network, sender and memo.
 // It does not wait for a batch on a ledger of which this may be a copy, since no copy has what is paid from now on.
-func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (_ map[int]sentTx, err error) {
+func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (undone []sentTx, err error) {
 	var other reading
 	if isSource {
 		other, err = peekRecord(path)
@@ -168,7 +177,7 @@ func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (_ map
 		switch n.Status {
 		case api.StatusSucceeded:
 			if payment, noted := sent[n.Payment]; noted {
-				sent[n.Payment] = sentTx{payment.Tx, n.Height}
+				sent[n.Payment] = sentTx{Tx: payment.Tx, height: n.Height}
 			}
 		case api.StatusUnknown:
 			tx, err := chain.ParseTx(b.order.Network, n.Signed)
@@ -178,6 +187,9 @@ func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (_ map
 			}
 			sent[n.Payment], damage = sentTx{Tx: tx}, errors.Join(damage, err)
 		default:
+			if payment, noted := sent[n.Payment]; noted && n.IsUndone {
+				undone = append(undone, sentTx{payment.Tx, payment.height, true})
+			}
 			delete(sent, n.Payment)
 		}
 	}
@@ -185,7 +197,7 @@ func (b *Batch) readSent(ctx context.Context, path string, isSource bool) (_ map
 		return nil, fmt.Errorf("the record of another batch, in %s, is damaged (%w), so %w; "+
 			"check with `harbor events --account` that no row here was paid, and then move that folder away", path, damage, ErrOverlap)
 	}
-	return sent, nil
+	return slices.AppendSeq(undone, maps.Values(sent)), nil
 }
 
 // rowPaidBy returns the due row that a batch's transaction pays, or nil, and the currency of the transaction's ledger.
@@ -207,7 +219,7 @@ func (k *comparison) rowPaidBy(tx sentTx, currencyOf func(chain.LedgerID) (chain
 	if named != nil {
 		asset = *named
 	}
-	counts := currency == k.order.Currency && asset == k.order.Asset
+	counts := currency == k.order.Currency && asset == k.order.Asset && !tx.isUndone
 	if asset == currency && k.order.mayCopy(currency) {
 		counts, err = k.origin.mayInclude(tx)
 	}

@@ -133,7 +133,11 @@ func (b *Batch) takeUp(ctx context.Context) (err error) {
 	if b.record, err = resume(ctx, b.path(), b.order.Network, b.order.Payments); err != nil {
 		return err
 	}
-	if err := b.labelAsSent(); err != nil {
+	// Settle sends what is open, and the run that noted it may have been killed before its mark.
+	if b.label.sent > 0 && len(stillOpen(b.Payments)) == 0 {
+		return nil
+	}
+	if err := b.markSent(); err != nil {
 		return errors.Join(err, b.record.close())
 	}
 	return nil
@@ -141,12 +145,16 @@ func (b *Batch) takeUp(ctx context.Context) (err error) {
 
 func (b *Batch) path() string { return filepath.Join(b.folder, b.Name) }
 
-// labelAsSent does so once the journal holds a transaction.
-func (b *Batch) labelAsSent() error {
-	if b.label.hasSent || b.record.journal.Size() == 0 {
+// markSent stores the journal's size twice, before any node sees the transactions in it.
+func (b *Batch) markSent() error {
+	size := b.record.journal.Size()
+	if size == b.label.sent {
 		return nil
 	}
-	b.label.hasSent = true
+	if err := home.WriteJSON(b.record.sentPath, size); err != nil {
+		return err
+	}
+	b.label.sent = size
 	return b.label.write(b.path())
 }
 
@@ -241,10 +249,10 @@ func (b *Batch) prepare(group []*Payment, sign func(*Payment) (*chain.Tx, error)
 		b.signed[tx.ID] = true
 		p.open, p.ledger, p.Outcome = tx, tx.Ledger, Outcome{Status: api.StatusUnknown, ID: tx.ID}
 	}
-	if err := b.record.noteSending(stillOpen(group)); err != nil {
+	if err := b.record.note(stillOpen(group)); err != nil {
 		return err
 	}
-	return b.labelAsSent()
+	return b.markSent()
 }
 
 func isExpiry(err error) bool { return errors.Is(err, client.ErrExpired) }

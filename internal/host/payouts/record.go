@@ -24,6 +24,8 @@ type note struct {
 	Payment int         `json:"payment"`
 	Signed  chain.Bytes `json:"transaction,omitempty"`
 	Outcome
+	// IsUndone marks an expiry that is a takeover's doing. A copy of the ledger may still have the payment.
+	IsUndone bool `json:"undone,omitempty"`
 }
 
 // A record is the durable memory of a batch. Only one process has it open.
@@ -129,18 +131,16 @@ func (r *record) checkWhole() error {
 	return cmp.Or(err, checkSize(r.journal.Size(), sent))
 }
 
+// readSentSize takes the larger of the two copies, since either may be lost or old.
 func readSentSize(path string) (int64, error) {
+	l, _ := readLabel(filepath.Dir(path))
 	switch sent, err := home.ReadJSON[int64](path); {
 	case errors.Is(err, fs.ErrNotExist):
-		// The size is lost, but the label can still say that the journal was not empty.
-		if l, _ := readLabel(filepath.Dir(path)); l.hasSent {
-			return 1, nil
-		}
-		return 0, nil
+		return l.sent, nil
 	case err != nil:
 		return 0, err
 	default:
-		return *sent, nil
+		return max(*sent, l.sent), nil
 	}
 }
 
@@ -165,10 +165,12 @@ func (n *note) apply(network chain.Hash, payments []Payment) (err error) {
 }
 
 // note flushes how some payments stand.
-func (r *record) note(payments []*Payment) error {
+func (r *record) note(payments []*Payment) error { return r.noteAs(payments, false) }
+
+func (r *record) noteAs(payments []*Payment, isUndone bool) error {
 	notes := make([][]byte, len(payments))
 	for i, p := range payments {
-		n := note{Payment: p.place, Outcome: p.Outcome}
+		n := note{Payment: p.place, Outcome: p.Outcome, IsUndone: isUndone}
 		if p.open != nil {
 			n.Signed = p.open.Raw
 		}
@@ -178,14 +180,6 @@ func (r *record) note(payments []*Payment) error {
 		}
 	}
 	return r.journal.Append(notes...)
-}
-
-// noteSending is note for payments whose transactions no node has seen yet.
-func (r *record) noteSending(payments []*Payment) error {
-	if err := r.note(payments); err != nil {
-		return err
-	}
-	return home.WriteJSON(r.sentPath, r.journal.Size())
 }
 
 func (r *record) close() error { return errors.Join(r.journal.Close(), r.dir.Close()) }

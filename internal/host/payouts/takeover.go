@@ -51,7 +51,7 @@ func (b *Batch) noteUndone(id chain.LedgerID, handover *provider.Handover) error
 	for _, p := range undone {
 		p.open, p.Outcome = nil, Outcome{Status: api.StatusExpired, ID: p.ID}
 	}
-	return b.record.note(undone)
+	return b.record.noteAs(undone, true)
 }
 
 // checkKept fails if the ledger on which the batch is run has been taken over from before one of its payments.

@@ -39,11 +39,13 @@ func undoneBatch(t *testing.T) (b *Batch, h home.Home, c *client.Client, quill, 
 		})
 		n.LaunchAs(launch)
 		n.Step()
+		n.LaunchAs(n.NewLedger("twin"))
+		n.Step()
 		require.True(t, ledgertest.Ask(n.Provider, provider.LineageQuery, provider.LedgerRequest{ID: 1}).Successor.NoBlocks)
 	})
 	c, err = client.New(client.Profile{
 		Network: order.Network, Checkpoint: n.Checkpoint(), Providers: []string{n.Serve("provider").URL},
-		URLs: map[string][]string{"quill": {n.Serve("quill").URL}, "heir": {n.Serve("heir").URL}},
+		URLs: map[string][]string{"quill": {n.Serve("quill").URL}, "heir": {n.Serve("heir").URL}, "twin": {n.Serve("twin").URL}},
 	}, client.Options{})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -68,4 +70,18 @@ func TestNobodyIsToldToLeaveOutARowThatATakeoverMayHaveUndone(t *testing.T) {
 	b, h, c, _, heir := undoneBatch(t)
 	require.NoError(t, b.Close())
 	require.ErrorContains(t, checkOverlap(t, h, toBob(b.order.Network, 1, 3), c, heir), "run that batch's file again first")
+}
+
+func TestACopyMayHaveWhatATakeoverHasUndone(t *testing.T) {
+	b, h, c, _, heir := undoneBatch(t)
+	require.NoError(t, b.Settle(t.Context(), c, heir))
+	require.NoError(t, b.Close())
+	twin, err := c.LedgerByID(t.Context(), 3)
+	require.NoError(t, err)
+	for amount := range uint64(2) {
+		order := toBob(b.order.Network, amount+1, 3)
+		require.NoError(t, checkOverlap(t, h, order, c, heir))
+		order.Currency, order.Asset = 3, 3
+		require.ErrorContains(t, checkOverlap(t, h, order, c, twin), "of which this one may be a copy")
+	}
 }
