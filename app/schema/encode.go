@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -124,7 +125,7 @@ func (e *encoder) writeStruct(t *Type, value any, path string) error {
 	if !isObject && value != (leftOut{}) {
 		return at(path, mismatch(value, "an object"))
 	}
-	values := map[int]any{}
+	values, names := map[int]any{}, map[int]string{}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		i := slices.IndexFunc(t.Fields, func(f Field) bool { return f.Name == name })
 		if i < 0 {
@@ -134,7 +135,10 @@ func (e *encoder) writeStruct(t *Type, value any, path string) error {
 		if _, repeated := values[i]; i < 0 || repeated {
 			return at(path+"."+name, errors.New("there is no such field"))
 		}
-		values[i] = given[name]
+		// A probe finds its way by the text, so its paths need the names as they were given.
+		if values[i] = given[name]; e.onlyChecks {
+			names[i] = name
+		}
 	}
 	end := len(e.out)
 	for i, field := range t.Fields {
@@ -144,7 +148,7 @@ func (e *encoder) writeStruct(t *Type, value any, path string) error {
 		} else if member == nil {
 			member = leftOut{}
 		}
-		if err := e.write(&field.Type, member, path+"."+field.Name); err != nil {
+		if err := e.write(&field.Type, member, path+"."+cmp.Or(names[i], field.Name)); err != nil {
 			return err
 		}
 		if !field.Added || len(bytes.TrimLeft(e.out[start:], "\x00")) > 0 {

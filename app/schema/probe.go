@@ -123,15 +123,29 @@ func (p *probe) readsField(field, object span) bool {
 	})
 }
 
+// mostFiller bounds the bytes of the items that isShort adds to a list.
+const mostFiller = 1 << 20
+
 // isShort reports whether a list leaves places of an array empty: the code heeds one more item, but none far beyond.
 func (p *probe) isShort(list span) bool {
 	end, comma := list.end-1, strings.Repeat(",", min(len(list.inner), 1))
 	if p.effectOf(end, end, comma+"true") == sameBody {
 		return false
 	}
-	// Each place takes a byte of the body at least.
-	filler := comma + strings.Repeat("null,", len(p.body))
-	without, err := p.readWith(end, end, filler+"null")
-	with, failure := p.readWith(end, end, filler+"true")
-	return err == nil && failure == nil && bytes.Equal(with, without)
+	isFilledBy := func(item string) bool {
+		// Each place takes a byte of the body at least.
+		filler := comma + strings.Repeat(item+",", min(len(p.body), mostFiller/len(item)))
+		with, err := p.readWith(end, end, filler+"true")
+		if err != nil {
+			return false
+		}
+		without, err := p.readWith(end, end, filler+"null")
+		return err == nil && bytes.Equal(with, without)
+	}
+	if len(list.inner) == 0 {
+		return isFilledBy("null")
+	}
+	// The items' own code may refuse null, but it has taken the last item.
+	last := list.inner[len(list.inner)-1]
+	return isFilledBy("null") || isFilledBy(string(p.text[last.start:last.end]))
 }

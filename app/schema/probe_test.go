@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,33 @@ type (
 	}
 )
 
+// A leg refuses null, as the manual asks.
+type leg struct{ Price uint64 }
+
+func (l *leg) UnmarshalJSON(text []byte) error {
+	type plain leg
+	if err := json.Unmarshal(text, (*plain)(l)); err != nil || l.Price > 0 {
+		return err
+	}
+	return errors.New("a leg needs a price")
+}
+
+type route struct {
+	Legs   [3]leg
+	Spares []leg
+}
+
+func (r *route) UnmarshalJSON(text []byte) error {
+	type plain route
+	return json.Unmarshal(text, (*plain)(r))
+}
+
+// A basket has no tags and no code of its own.
+type basket struct {
+	First  limits
+	Others []struct{ Ticket *ticket }
+}
+
 func checkOwn[T any](t *testing.T, sound []string, refused map[string]string) {
 	read := func(text []byte) ([]byte, error) {
 		value := new(T)
@@ -110,6 +138,14 @@ func TestWhatATypesOwnCodeWouldDropOrPadIsRefused(t *testing.T) {
 	})
 	checkOwn[offer](t, []string{`{"price":1,"floor":2}`, `{"price":1,"floor":2,"tip":3}`}, map[string]string{
 		`{"price":1,"tip":3}`: `"Floor": it is missing`,
+	})
+	checkOwn[basket](t, []string{`{"first":{"price":1},"OTHERS":[{"ticket":{"picks":[4,5,6]}}]}`}, map[string]string{
+		`{"first":{"price":1,"cuont":3},"others":[]}`:                 "first.cuont" + unread,
+		`{"First":{"price":1},"others":[{"ticket":{"picks":[4,5]}}]}`: `"others[0].ticket.picks": it has 2 elements`,
+	})
+	checkOwn[route](t, []string{`{"legs":[{"price":4},{"price":5},{"price":5}],"spares":[{"price":6}]}`, `{"spares":[]}`}, map[string]string{
+		`{"legs":[{"price":4},{"price":5}]}`: `"legs": it has 2 elements`,
+		`{"legs":[{"price":4}]}`:             `"legs": it has 1 elements`,
 	})
 	checkOwn[mask](t, []string{`[0,3,3]`, `[]`}, nil)
 	checkOwn[json.RawMessage](t, []string{`{"b": [1], "a": {"A": 1, "a": 2}}`}, nil)
