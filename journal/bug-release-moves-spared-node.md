@@ -6,8 +6,9 @@ Found by an independent tester (a model), who was testing the operator's tools a
 
 **Cause.** `release` compared the file with the supervisor's newest configuration, which the failed restart had already changed, and not with the one that the node ran on.
 
-**Fix.** It compares with each chosen node's own. A node's folder changes only while all are held, and then every node's does.
+**Fix.** A node's folder changes only while all are held, and then every node's does. Otherwise it keeps its own, and the release is refused only if the file names a folder that is new to both.
+A first fix refused this release instead. That was safe, but the manual says that a spared node comes back.
 
 **Test.** `TestAReleaseDoesNotMoveASparedNodeToAMistakenDataFolder` fails without the fix.
 
-**Cost.** After such a restart, the operator must set `data` back or hold all nodes before a release.
+**Cost.** One node's data cannot be moved alone during a hold, as before.

@@ -67,9 +67,10 @@ func TestAReleaseDoesNotMoveASparedNodeToAMistakenDataFolder(t *testing.T) {
 	s.refused("harbor validator restart", "lost its data")
 	require.Contains(t, folderOf(0), mistaken.Data)
 
-	s.run("harbor validator hold --ledger quill")
-	s.refused("harbor validator release --ledger quill", "hold them all")
-	require.NoError(t, config.Save(h))
-	s.run("harbor validator release --ledger quill")
-	require.Equal(t, before, folderOf(1))
+	for _, written := range []*supervisor.Config{&mistaken, config} {
+		require.NoError(t, written.Save(h))
+		s.run("harbor validator hold --ledger quill")
+		s.run("harbor validator release --ledger quill")
+		require.Equal(t, before, folderOf(1))
+	}
 }

@@ -36,18 +36,16 @@ func (s *supervisor) stopSparing(l *ledger) {
 	s.reconnect()
 }
 
-// release starts nodes that were held. The data folder may have been moved meanwhile, and the old path would look like a lost disk.
-// All else stays as it was for a node that is spared.
+// release starts nodes that were held. If all were, the data folder may have been moved meanwhile, and the old path would
+// look like a lost disk. All else stays as it was for a node that is spared.
 func (s *supervisor) release(chosen []*ledger) error {
 	written, err := LoadConfig(s.Home)
 	if err != nil {
 		return err
 	}
-	moves := func(l *ledger) bool { return written.dataFolder(s.Home) != s.setupOf(l).config.dataFolder(s.Home) }
-	if slices.ContainsFunc(chosen, moves) {
-		if slices.ContainsFunc(s.all(), func(l *ledger) bool { return !l.state().held }) {
-			return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
-		}
+	differs := func(config *Config) bool { return written.dataFolder(s.Home) != config.dataFolder(s.Home) }
+	switch {
+	case !slices.ContainsFunc(s.all(), func(l *ledger) bool { return !l.state().held }):
 		moved := func(config Config) *Config {
 			config.Data = written.Data
 			return &config
@@ -58,6 +56,8 @@ func (s *supervisor) release(chosen []*ledger) error {
 				l.spared.CompareAndSwap(spared, &setup{moved(*spared.config), spared.installed})
 			}
 		}
+	case differs(s.config.Load()) && slices.ContainsFunc(chosen, func(l *ledger) bool { return differs(s.setupOf(l).config) }):
+		return errors.New("the data folder has changed for all nodes; hold them all before you move it, or set it back")
 	}
 	return each(chosen, func(_ int, l *ledger) error { return l.release() })
 }
