@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -41,6 +42,20 @@ func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
 		}
 	})
 	c.until(m.CaughtUp)
+}
+
+func TestASlowClockDoesNotHideASlowLink(t *testing.T) {
+	const lag = 20 * time.Second
+	c := newCluster(t, 4)
+	m, start := c.members[0], c.now
+	m.stepped = -lag
+	var oldest time.Duration
+	m.readLate(90*time.Second, func(letter) time.Duration { return min((c.now-start)/2, lag) }, func() {
+		if m.CaughtUp() {
+			oldest = max(oldest, c.members[1].Now().Since(m.Head().Time).Std())
+		}
+	})
+	knownbug.Expect(t, "slow-clock-hides-slow-link", func(t require.TestingT) { require.Less(t, oldest, 10*time.Second) })
 }
 
 // passForOlder has the member's peers pass for programs with version 3 of the rules, after what loses already does.
