@@ -23,4 +23,7 @@ The minute is a new threshold, twice a relay's longest pause. No block shows whe
 **Two flaws in the fix,** which an independent tester (a model) found by reading. Asking for a relay ended the audit at once, and could hide a violation, so it now comes after every other check.
 And an outage of the provider used up the minute, so the provider's longest gap between blocks no longer counts. `TestEvidenceThatNoRelayBringsHidesNoViolation` and a new case of the test above failed before.
 
-**What is left.** The audit cannot tell faulty relays from an outage that outlasted a retirement, so it only names both. It still overlooks a report of downtime that was never relayed, and graver evidence against one who is banned.
+**What is left.** The audit cannot tell faulty relays from an outage that outlasted a retirement, so it only names both.
+
+**Still open.** It overlooks a report of downtime that was never relayed, and graver evidence against one who is banned.
+`TestAReportOfDowntimeThatNoRelayBringsIsNoticed` and `TestGraverEvidenceThatNoRelayBringsIsNoticed` are expected to fail.

@@ -14,7 +14,7 @@ The set comes from the home's copy, so it needs no node. `--state FILE --force` 
 
 **Cost.** `approve` loads the copy once more. On a validator's host that has no copy, `--state` now needs `--force`, since a file names no set.
 
-**What is left.** A standby that was given `signing/` and an old data folder is a restored backup, and cannot know it. An approver on another host, or without a seat in that set, still goes by the nodes that answer and by the tip.
+**What was left.** A standby that was given `signing/` and an old data folder is a restored backup, and cannot know it. An approver on another host, or without a seat in that set, still goes by the nodes that answer and by the tip.
 So does one whose node is locked on a next block that it never saw certified.
 
 [One rule for every approver](bug-locked-validators-approve-stale.md) has since replaced this check, and its test has another name.

@@ -9,7 +9,7 @@
 - A body yields nothing of a frame until all 16 KiB have come. Below 27 KB/s that is over 0.6 s, so a node that was sending seemed silent, and got rivals even in the round that should have none.
 - A call that is given up leaves its connection open, and all that the node has written still arrives. The four nodes had 1.5 to 2.2 MB each in their sockets. So the last round never had the link to itself.
 
-The tester had inferred the first. With only that mended the script still failed, and `ss` showed the second.
+The tester had inferred the first. With only that mended the reader was still stuck, and `ss` showed the second.
 
 **Fix.** The bytes on a connection count ahead of the body, by up to one frame, so other calls' bytes can add little. A page that is given up after over 0.6 s of arriving ends its connection, unless another call is using that.
 

@@ -7,7 +7,7 @@ In the other, v3 restarted just before the halt. A holder left during the halt, 
 
 **Cause.** The provider took a tenth of the *provider* heights between a report's two ends. A halt adds provider heights, and no block of the window.
 
-**Fix.** None of its own. [The exact onset](bug-early-leaver-skips-downtime-slash.md), which was written meanwhile, counts the consumer's blocks and replaced that estimate. The script was run again on it:
+**Fix.** None of its own. [The exact onset](bug-early-leaver-skips-downtime-slash.md), which was written meanwhile, counts the consumer's blocks and replaced that estimate. The tester's runs were repeated on it:
 
 | Run | The holder |
 | --- | --- |

@@ -15,5 +15,5 @@ Asking was chosen over telling, since it needs no memory of who has what, and a 
 
 **Cost.** Two new peer messages, and the status's `closing` became the list `closings`; neither was released. At 150 validators a retired ledger's status grows by about 20 KB, and the question takes 32 bytes a second for each closing that never comes.
 
-**What is left.** A node's checkpoint is that of its start. So the [new key's closing](bug-rotated-keys-never-close.md) of a private validator reaches readers only through a node that has started since that rotation, and that still links with it.
-`final` does not need that closing, but `expired` does once the old keys are no longer liable.
+**What was left.** A node's checkpoint was that of its start. So the [new key's closing](bug-rotated-keys-never-close.md) of a private validator reached readers only through a node that had started since that rotation.
+That [was fixed later](bug-private-apis-rotation-unknown.md).

@@ -14,4 +14,4 @@ Two more that were found by reading: the state of a ledger that halted before it
 
 **Test.** The end of `TestOneNodeProvesThatARetiredLedgerIsClosedAlsoAloneAfterARestart`.
 
-**What is left.** A node that is behind forgets at a restart what its peers claimed, and answers from its own height until it hears them again. That was read, and not run.
+**What was left.** A node that was behind forgot at a restart what its peers had claimed. That [was fixed later](bug-retired-node-forgets-it-is-behind.md).

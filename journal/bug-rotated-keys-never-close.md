@@ -10,6 +10,6 @@
 
 Only a disk that has itself closed signs again. A closing that peers show under the validator's old key is not enough: a thief may have made it, and a host that has failed over would lend it stake.
 
-**Tests.** `TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys`, which waited in vain before the fix, and `TestANewKeySignsNoClosingThatOnlyPeersHaveShown`. TypeScript has the same rule, but no test with a rotation.
+**Tests.** `TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys`, which waited in vain before the fix, and `TestANewKeySignsNoClosingThatOnlyPeersHaveShown`. TypeScript has the same rule, and got its test later.
 
 **Cost.** One small file. A validator that gave up its seat's key before its node ever closed, as one may have under 0.2.0, still counts as gone.

@@ -19,4 +19,4 @@ An independent tester (a model) found it, in the area `stress`. With every clock
 
 **Not chosen.** Dropping voted blocks from before the lock's round, as was suggested. In such a stall there is no lock. And any block that a node prepared may have a certificate that it has not seen; if all dropped it, those who are locked on it could never go on.
 
-**Still open.** A stall in which some validators prepare each round's block still [grows by one empty block a round](bug-stall-grows-empty-blocks.md). A faulty leader can still fill its own.
+**What was left.** A stall in which some validators prepare each round's block still grew by one empty block a round, and a faulty leader could fill its own. Both the [blocks](bug-stall-grows-empty-blocks.md) and their [bytes](bug-stall-keeps-full-blocks.md) are now bounded.

@@ -1,6 +1,6 @@
 # The bound from a relay's start to the penalty
 
-The brief asks for a penalty "within a bounded number of provider blocks once a relay is up". The manual gave only the part from the ban on.
+The goal is a penalty "within a bounded number of provider blocks once a relay is up". The manual gave only the part from the ban on.
 
 | Step | Blocks | Held by |
 | --- | --- | --- |
