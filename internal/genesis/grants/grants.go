@@ -4,6 +4,7 @@ package grants
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -110,7 +111,7 @@ func ReadRows(file io.Reader, resolve Resolver) ([]Row, error) {
 		}
 		grants = append(grants, Row{grant, r.number})
 	}
-	if err := layout.checkEven(rows); err != nil {
+	if err := cmp.Or(layout.checkEven(rows), layout.checkNotes(rows)); err != nil {
 		return nil, err
 	}
 	if len(grants) == 0 {

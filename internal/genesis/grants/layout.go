@@ -68,8 +68,7 @@ func (l layout) grant(r row, resolve Resolver) (firststate.Grant, error) {
 			"and put a header such as account,amount,note above any other columns", len(r.cells), l.width)
 	}
 	if whole := l.splitAmount(r); whole != "" {
-		return firststate.Grant{}, fmt.Errorf("%q is ambiguous, as it may be one amount or several columns; "+
-			"write the amount in digits alone, or put it in quotation marks if it is %s", whole, r.cell(l.amount))
+		return firststate.Grant{}, l.splitDoubt(r, whole)
 	}
 	grant, err := parseGrant(r.cell(l.account), r.cell(l.amount), resolve)
 	if err != nil && r.number == 1 && !slices.ContainsFunc(r.cells, looksLikeNumber) {
@@ -89,6 +88,11 @@ func (l layout) splitAmount(r row) string {
 		return ""
 	}
 	return match[1]
+}
+
+func (l layout) splitDoubt(r row, whole string) error {
+	return fmt.Errorf("%q is ambiguous, as it may be one amount or several columns; "+
+		"write the amount in digits alone, or put it in quotation marks if it is %s", whole, r.cell(l.amount))
 }
 
 func withoutSpaces(text string) string { return strings.Join(strings.Fields(text), "") }

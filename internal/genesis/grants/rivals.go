@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/currency"
 	"golang.org/x/text/width"
 
 	"harbor/chain"
@@ -66,8 +67,22 @@ func holdsNumbers(column int, rows []row) bool {
 func speaksOfMoney(title string) bool {
 	return slices.ContainsFunc(strings.Split(title, "("), func(part string) bool {
 		words := strings.FieldsFunc(wordStart.ReplaceAllString(part, "$1$3 $2$4"), func(r rune) bool { return !unicode.IsLetter(r) })
-		return moneyTitle.MatchString(strings.ToLower(strings.Join(words, " ")))
+		matches := func(words []string) bool { return moneyTitle.MatchString(strings.ToLower(strings.Join(words, " "))) }
+		return matches(words) || matches(withoutUnit(words, part))
 	})
+}
+
+// withoutUnit drops a currency from the end of a title's words. A ledger's own is known only by its capitals.
+func withoutUnit(words []string, title string) []string {
+	if len(words) == 0 {
+		return nil
+	}
+	last := words[len(words)-1]
+	standsOut := len(last) >= 3 && last == strings.ToUpper(last) && title != strings.ToUpper(title)
+	if _, err := currency.ParseISO(last); err != nil && !standsOut {
+		return words
+	}
+	return slices.DeleteFunc(slices.Clone(words[:len(words)-1]), func(word string) bool { return strings.EqualFold(word, "in") })
 }
 
 // rivalsAccount reports whether a column names another account than its row's. A key's name costs a look-up, so

@@ -29,6 +29,7 @@ func TestATitleOfMoneyCountsHoweverItIsSpelled(t *testing.T) {
 	for _, title := range []string{
 		"NetAmount", "netAmount", "NETAMOUNT", "netamount", "PayoutAmount", "grossamount", "NetPay", "netpay", "NetSalary",
 		"nettotal", "USDValue", "To pay", "Payment", "Payment (QUILL)", "Due", "TakeHomePay",
+		"Pay USD", "PayUSD", "pay_eur", "PAY USD", "Payment in QUILL", "Due [CHF]",
 	} {
 		_, err := grants.ReadRows(strings.NewReader("Account,Amount,"+title+"\nbob,100,80"), resolve)
 		require.ErrorContains(t, err, "amount could be", title)
@@ -40,6 +41,7 @@ func TestOtherColumnsThatLeaveNoDoubtAreIgnored(t *testing.T) {
 		"Address,Holds,Amount\nbob,500000,25",
 		"Address,Amount,Value date\nbob,25,2027-01-05",
 		"Address,Amount,PaymentID,Pay period,Network,Hours\nbob,25,17,3,1,20",
+		"Address,Amount,Payment ID,PAYMENT REF,Pay day\nbob,25,17,3,1",
 		"Address,Amount,Due\nbob,25,05.01.2027",
 		"Address,Amount,Street\nbob,25,\"Robert Smith\nHigh Street, 12\n\"",
 		"Note,Address,Amount\n\"rent,\nMarch\",bob,25",

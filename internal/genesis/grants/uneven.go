@@ -2,8 +2,33 @@ package grants
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 )
+
+var (
+	// noteTitle matches the title of a column for words, which rows often leave out.
+	noteTitle = regexp.MustCompile(`(?i)note|memo|comment|remark|description|message|purpose|reason`)
+	// amountTail is what a decimal comma or a misplaced one cuts off an amount.
+	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?$`)
+)
+
+// checkNotes refuses a bare number as the note after an amount. A row that has a comma in its amount and leaves
+// out its note, such as alice,12,50, has the right number of cells.
+func (l layout) checkNotes(rows []row) error {
+	if !noteTitle.MatchString(l.header.cell(l.amount + 1)) {
+		return nil
+	}
+	for _, r := range rows {
+		note := r.cell(l.amount + 1)
+		// With another separator, or with quotation marks, the file does not hold that text.
+		if whole := r.cell(l.amount) + "," + note; amountTail.MatchString(note) && strings.Contains(withoutSpaces(string(r.text)), whole) {
+			return fmt.Errorf("row %d: %w", r.number, l.splitDoubt(r, whole))
+		}
+	}
+	return nil
+}
 
 // checkEven refuses a row with more or fewer cells than the header, since a stray or missing separator moves the cells
 // after it. If only the amounts are numbers, no other can take an amount's place, and rows may end where they like.

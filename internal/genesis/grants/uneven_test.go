@@ -36,3 +36,25 @@ func TestUnevenRowsAreReadIfOnlyTheAmountsAreNumbers(t *testing.T) {
 		require.EqualValues(t, 25, rows[0].Amount, "%q", text)
 	}
 }
+
+func TestANoteThatMayBeTheRestOfItsAmountIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"account,amount,note\nalice,12,50",
+		"account,amount,note\nalice,1,0000\nbob,25,rent",
+		"Account,Amount,Payment memo\nalice, 1, 0000.00",
+	} {
+		_, err := grants.ReadRows(strings.NewReader(text), resolve)
+		require.ErrorContains(t, err, "row 2: ", "%q", text)
+		require.ErrorContains(t, err, "is ambiguous", "%q", text)
+	}
+	for _, text := range []string{
+		"account,amount,note\nalice,\"12\",50",
+		"account;amount;note\nalice;12;50",
+		"account,amount,note\nalice,12,50 days",
+		"account,amount,invoice\nalice,12,50",
+	} {
+		rows, err := grants.ReadRows(strings.NewReader(text), resolve)
+		require.NoError(t, err, "%q", text)
+		require.EqualValues(t, 12, rows[0].Amount, "%q", text)
+	}
+}
