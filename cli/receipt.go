@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -39,18 +40,24 @@ func (p *program) verifyReceipt(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.VerifyReceiptAnew(ctx, receipt); err != nil {
+	err = c.VerifyReceiptAnew(ctx, receipt)
+	isUnchecked := errors.Is(err, client.ErrUnchecked)
+	if err != nil && !isUnchecked {
 		return fmt.Errorf("%w; do not rely on it, and see `harbor tx show`", err)
 	}
 	return p.Print(struct {
-		Valid  bool          `json:"valid"`
-		ID     chain.TxID    `json:"id"`
-		Status string        `json:"status"`
-		Memo   string        `json:"memo,omitempty"`
-		Events []chain.Event `json:"events"`
+		Valid     bool          `json:"valid"`
+		ID        chain.TxID    `json:"id"`
+		Status    string        `json:"status"`
+		Memo      string        `json:"memo,omitempty"`
+		Events    []chain.Event `json:"events"`
+		Unchecked bool          `json:"takeover_unchecked,omitempty"`
 		reading
-	}{true, receipt.ID, receipt.Status, receipt.Memo, receipt.Events, reading{receipt.Ledger, receipt.Header.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
+	}{true, receipt.ID, receipt.Status, receipt.Memo, receipt.Events, isUnchecked, reading{receipt.Ledger, receipt.Header.Ledger, receipt.Height, receipt.Time}}, func(w io.Writer) {
 		fmt.Fprintf(w, "The receipt is valid: transaction %v %s in block %d of %s.\n", receipt.ID, receipt.Status, receipt.Height, receipt.Ledger)
+		if isUnchecked {
+			fmt.Fprintln(w, "  whether a takeover has undone it could not be checked, since the provider does not answer")
+		}
 		if receipt.Memo != "" {
 			fmt.Fprintf(w, "  memo %q\n", receipt.Memo)
 		}

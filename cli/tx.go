@@ -130,6 +130,7 @@ func (p *program) txShowCommand() *cobra.Command {
 		Short: "Show whether a transaction succeeded, failed, is pending or has expired",
 		Long: `Show where a transaction stands. Succeeded, failed and expired are proven and final.
 Undone means that a successor took over from an earlier block, and lacks what it did.
+Unchecked means that it succeeded, but the ledger has stopped and the provider cannot be asked about that.
 After pending or unknown it may still be saved, so do not sign it afresh yet.
 On a retired ledger, unknown comes at once, with the last block that is proven not to hold it.`,
 		Example: "  harbor tx show $ID --ledger quill",
@@ -162,6 +163,9 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 		if found.Undone != nil {
 			report.UndoneBy = found.Undone.Successor.ID
 			fmt.Fprintf(p.Err, "The transaction is saved, but %v.\n", found.Undone)
+		}
+		if found.Status == client.StatusUnchecked {
+			fmt.Fprintf(p.Err, "The transaction is saved, but %v. Ask again once the provider answers, and do not sign it afresh.\n", client.ErrUnchecked)
 		}
 		if found.Receipt != nil {
 			report.Height, report.Failure = found.Receipt.Height, found.Receipt.Failure

@@ -31,6 +31,9 @@ func (u *Undecided) Error() string {
 	if retired, ok := errors.AsType[*Retired](u.Cause); ok {
 		return fmt.Sprintf("transaction %v has no outcome: %v", u.ID, retired)
 	}
+	if errors.Is(u.Cause, ErrUnchecked) {
+		return fmt.Sprintf("transaction %v has no outcome yet: %v; look it up before you send a new one", u.ID, u.Cause)
+	}
 	return fmt.Sprintf("transaction %v has no outcome yet: %v; it may be saved until %v, so look it up before you send a new one",
 		u.ID, u.Cause, u.ID.Expiry())
 }
@@ -53,8 +56,10 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	}
 	select {
 	case o := <-done:
-		if undone := l.undoneSuccess(ctx, o.receipt); undone != nil {
-			return nil, undone
+		if err := l.checkSuccess(ctx, o.receipt); errors.Is(err, ErrUnchecked) {
+			return nil, &Undecided{tx.ID, err}
+		} else if err != nil {
+			return nil, err
 		}
 		return o.receipt, l.blameRetirement(ctx, o.err)
 	case <-ctx.Done():

@@ -20,8 +20,8 @@ import (
 // A renamed is a world in which bob was paid 1 and then 100 on quill. A successor of the same name, which lacks the 100, paid him 3.
 type renamed struct {
 	*world
-	heir  *servertest.Port
-	first *chain.Tx
+	heir          *servertest.Port
+	first, undone *chain.Tx
 }
 
 func newRenamed(t *testing.T) *renamed {
@@ -33,7 +33,7 @@ func newRenamed(t *testing.T) *renamed {
 		w.first = quill.Send("alice", pay(bob, 1)...).Tx
 		n.Step()
 		launch := n.NewSuccessor("quill", quill)
-		quill.Send("alice", pay(bob, 100)...)
+		w.undone = quill.Send("alice", pay(bob, 100)...).Tx
 		n.Pass(provider.Motion{Retire: new(quill.ID())})
 		n.RunUntil(chain.Day, func() bool {
 			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired

@@ -15,7 +15,7 @@ import (
 // A Transaction is where one transaction stands.
 type Transaction struct {
 	// Status is proven and final if it is api.StatusSucceeded, StatusFailed, StatusExpired or StatusUndone.
-	// StatusPending and StatusUnknown are the word of a few nodes.
+	// StatusPending and StatusUnknown are the word of a few nodes. StatusUnchecked becomes succeeded or undone.
 	Status string
 	// Receipt and Tx are set, and proven, if the transaction is saved.
 	Receipt *Receipt
@@ -43,8 +43,11 @@ func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Durat
 }
 
 func (l *Ledger) markUndone(ctx context.Context, found *Transaction) *Transaction {
-	if found.Undone = l.undoneSuccess(ctx, found.Receipt); found.Undone != nil {
-		found.Status = StatusUndone
+	err := l.checkSuccess(ctx, found.Receipt)
+	if undone, ok := errors.AsType[*Undone](err); ok {
+		found.Status, found.Undone = StatusUndone, undone
+	} else if err != nil {
+		found.Status = StatusUnchecked
 	}
 	return found
 }
@@ -76,13 +79,21 @@ func (l *Ledger) findFate(ctx context.Context, id chain.TxID, wait time.Duration
 
 // Holds reports whether some node proves that a transaction is saved. False proves nothing.
 func (l *Ledger) Holds(ctx context.Context, id chain.TxID) bool {
-	found, err := l.Glance(ctx, id)
+	found, err := l.glance(ctx, id)
 	return err == nil && found.Receipt != nil
 }
 
 // Glance is Transaction on the word of a few nodes, which is much cheaper for one that has expired. Only a receipt is proven.
 func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error) {
-	found, err := askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Transaction, error) {
+	found, err := l.glance(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return l.markUndone(ctx, found), nil
+}
+
+func (l *Ledger) glance(ctx context.Context, id chain.TxID) (*Transaction, error) {
+	return askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Transaction, error) {
 		found, err := l.askTransaction(ctx, n, id, 0)
 		if err == nil && found.Receipt == nil {
 			// The answer does not say whose it is, and a retired ledger's ports go to another.
@@ -90,10 +101,6 @@ func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error
 		}
 		return found, err
 	}, rankTransaction)
-	if err != nil {
-		return nil, err
-	}
-	return l.markUndone(ctx, found), nil
 }
 
 func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {

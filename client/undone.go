@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"harbor/chain"
@@ -10,6 +11,12 @@ import (
 
 // StatusUndone is the status of a transaction that succeeded in a block which its ledger's successor lacks.
 const StatusUndone = "undone"
+
+// StatusUnchecked is the status of a transaction that succeeded, while ErrUnchecked holds. It is not final.
+const StatusUnchecked = "unchecked"
+
+// ErrUnchecked means that a success is proven to be in its block, but not that the block still counts.
+var ErrUnchecked = errors.New("its ledger shows no recent block, and only the provider can say whether a takeover has undone it")
 
 // Undone is a proven and final no: a block is saved on its ledger, but a successor has taken over from
 // an earlier one. What it did is not on the successor, where it is safe to sign afresh.
@@ -24,22 +31,40 @@ func (u *Undone) Error() string {
 		u.Height, u.Ledger, u.Successor.ID, u.Successor.Height)
 }
 
-// Undone returns nil unless the provider soon proves that a takeover has undone the block at a height.
-// A consumer is usable without the provider, so silence is no error.
-func (l *Ledger) Undone(ctx context.Context, height uint64) *Undone {
-	if l.domain.Ledger == chain.ProviderID || l.isLive() {
+// CheckKept returns nil if the block at a height still counts, *Undone if a takeover has undone it, and otherwise
+// ErrUnchecked. A ledger that runs has no successor, so it is usable without the provider.
+func (l *Ledger) CheckKept(ctx context.Context, height uint64) error {
+	if !l.mayBeTakenOver(ctx) {
 		return nil
 	}
-	if lineage, err := briefly(ctx, l.Lineage); err == nil && lineage.Successor != nil && lineage.Successor.Lacks(height) {
+	lineage, err := askUnlessItRuns(ctx, l, Lineage{}, l.Lineage)
+	switch {
+	case err != nil:
+		return fmt.Errorf("block %d of %v is saved, but %w: %w", height, l, ErrUnchecked, err)
+	case lineage.Successor != nil && lineage.Successor.Lacks(height):
 		return &Undone{l.String(), height, *lineage.Successor}
 	}
 	return nil
 }
 
-// undoneSuccess is Undone for a receipt, which may be nil. A failure stands wherever its block does.
-func (l *Ledger) undoneSuccess(ctx context.Context, r *Receipt) *Undone {
+func (l *Ledger) mayBeTakenOver(ctx context.Context) bool {
+	if l.domain.Ledger == chain.ProviderID {
+		return false
+	}
+	runs, _ := l.runs(ctx)
+	return !runs
+}
+
+// checkSuccess is CheckKept for a receipt, which may be nil. A failure stands wherever its block does.
+func (l *Ledger) checkSuccess(ctx context.Context, r *Receipt) error {
 	if r == nil || !r.Succeeded() {
 		return nil
 	}
-	return l.Undone(ctx, r.Height)
+	return l.CheckKept(ctx, r.Height)
+}
+
+// Undone is CheckKept's proven no, or nil.
+func (l *Ledger) Undone(ctx context.Context, height uint64) *Undone {
+	undone, _ := errors.AsType[*Undone](l.CheckKept(ctx, height))
+	return undone
 }

@@ -51,7 +51,7 @@ func TestAHomeThatHasNotHeardOfNewValidatorsProvesAReceiptForItsVault(t *testing
 	require.NoError(t, online.VerifyReceiptAnew(t.Context(), receipt))
 	exported := s.freshProfile()
 	exported.Merge(online.Profile())
-	require.NoError(t, s.vaultOf(exported).VerifyReceiptAnew(t.Context(), receipt))
+	require.ErrorIs(t, s.vaultOf(exported).VerifyReceiptAnew(t.Context(), receipt), client.ErrUnchecked, "only a true receipt gets that")
 	require.Error(t, s.connect(quiet, client.Options{}).VerifyReceiptAnew(t.Context(), forged))
 
 	// No node has such a block. The second forgery would also move the checkpoint past the provider's newest block.

@@ -7,10 +7,10 @@ import { digestOf } from "./chain/hash.js";
 import { type Header, hashHeader, verifyCertificate } from "./chain/header.js";
 import { verifySignature } from "./chain/key.js";
 import { ValidatorSet } from "./chain/set.js";
-import { UndoneError } from "./errors.js";
+import { UndecidedError, UndoneError } from "./errors.js";
 import type { Lineage } from "./lineage.js";
 import { required, signedHeaderOf } from "./messages.js";
-import { briefly, findState, isLive, newestOf, type Source } from "./newest.js";
+import { askUnlessLive, briefly, findState, newestOf, type Source } from "./newest.js";
 import type { Attempt } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
 
@@ -90,16 +90,21 @@ export async function findEnd(source: Source, lineage: Lineage, signal?: AbortSi
   return isLast ? header.height : undefined;
 }
 
-/** Throws if the provider soon proves that a takeover has undone a success. A consumer is usable without the provider. */
+/** Throws if a takeover has undone a success, or if that cannot be told. A ledger that runs is usable without the provider. */
 export async function checkKept(
   source: Source,
   lineage: Lineage,
   receipt: Receipt,
   signal?: AbortSignal,
 ): Promise<void> {
-  if (source.id === 0 || receipt.status !== "succeeded" || isLive(source)) return;
-  // A caller who aborts now still gets the receipt.
-  const { takeover } = (await briefly((brief) => lineage.endOf(source, brief), signal).catch(() => undefined)) ?? {};
+  if (source.id === 0 || receipt.status !== "succeeded") return;
+  const findTakeover = async () => {
+    if ((await findState(source, signal)) === "live") return undefined;
+    return (await askUnlessLive(source, (either) => lineage.endOf(source, either), signal))?.takeover;
+  };
+  const takeover = await findTakeover().catch((cause: unknown) => {
+    throw new UndecidedError(receipt.id, cause);
+  });
   if (takeover?.lastHeight !== undefined && receipt.height > takeover.lastHeight) {
     throw new UndoneError(receipt.id, takeover.successor);
   }

@@ -168,6 +168,11 @@ test("a payment in a block past the handover is undone", async (t) => {
   await assert.rejects(send(saved, 0), { name: "UndoneError", successor: 3 });
 });
 
+test("a payment on a stopped ledger is undecided while the provider cannot say whether it was undone", async (t) => {
+  t.mock.method(Lineage.prototype, "endOf", () => Promise.reject(new Error("silence")));
+  await assert.rejects(send(saved, 0), { name: "UndecidedError" });
+});
+
 test("a follower by id reads a retired ledger whose name has passed to a stranger, and one by name is told", async () => {
   const client = new Client(JSON.parse(devnet.read("profile.json")));
   const byName = await client.ledger("quill");
