@@ -62,9 +62,3 @@ func (l *Ledger) checkSuccess(ctx context.Context, r *Receipt) error {
 	}
 	return l.CheckKept(ctx, r.Height)
 }
-
-// Undone is CheckKept's proven no, or nil.
-func (l *Ledger) Undone(ctx context.Context, height uint64) *Undone {
-	undone, _ := errors.AsType[*Undone](l.CheckKept(ctx, height))
-	return undone
-}

@@ -13,5 +13,16 @@ bring no wrong number, so `alice,100` under `account,amount,note` still passes.
 
 **Cost.** A table with invoice numbers, whose rows leave out their last empty cells, is refused until the separators are added. That does not change its rows, so an unfinished batch goes on.
 
-**What remains.** Two slips that cancel leave the count right: `alice,12,50` or `alice,1,0000` under `account,amount,note` reads as an amount and a note.
-So does a row that lacks its amount, if no other row shows that the next column holds numbers.
+## Two slips that cancel
+
+`alice,12,50` and `alice,1,0000` under `account,amount,note` have a comma too many and no note, so the count is right. They paid 12 and 1. Now a bare number after the amount is refused
+under a title for words, such as `note` or `memo`. Quotation marks around either cell settle it. `TestANoteThatMayBeTheRestOfItsAmountIsRefused` failed before.
+
+`Pay USD` was no [rival of `amount`](bug-batch-pays-gross-beside-netamount.md), since `pay` counts only as a title's last word. A currency after it is now passed over: an ISO code, or a word that stands out in capitals.
+
+**Cost.** Invoice numbers under `note` or `Payment REF` are refused until the column is renamed.
+
+## What has no fix
+
+Under `account,amount,invoice`, the row `alice,12,50` is also the correct way to pay 12 for invoice 50. And `alice,7002`, which lacks its amount, is the correct way to pay 7,002,
+if no other row shows that the next column holds numbers. No reader can refuse the one and accept the other.

@@ -7,7 +7,7 @@ and a new batch with such a row was told to leave it out.
 
 **Cause.** `events` and `transfer show` compared a block's height with the handover's. Whatever gave a receipt did not.
 
-**Fix.** `Ledger.Undone` asks the provider about a ledger of which no recent block has been seen. For a success past the handover:
+**Fix.** `Ledger.CheckKept` asks the provider about a ledger of which no recent block has been seen. For a success past the handover:
 
 | Caller | Answer |
 | --- | --- |
@@ -22,7 +22,18 @@ The tests of TypeScript and of the explorer, both named "a payment in a block pa
 
 **A wrong guess.** `tx show` on a successor of another name was expected to fail at once. Until the expiry it says `unknown`, and the resend that this advises gives the error.
 
-**Cost.** An old receipt costs one query of the provider, and up to 1.2 s (2 s in TypeScript) if that is silent.
+## While the provider is silent
 
-**What remains.** While the provider is silent, a receipt is given as it is, since it is true of its ledger and a consumer must work without the provider. So is one from `VerifyReceipt`,
-which works offline, and from a `Sender`'s callback. Their callers can ask `Ledger.Undone`.
+The first fix gave the provider 1.2 s, and took silence for "not undone". Eight frozen nodes of the provider were enough to bring `succeeded` back.
+
+The check now follows the rule of `events`. A ledger with a recent block has no successor, so it needs no provider. For any other, the client waits for the provider with its whole patience,
+or for the ledger's next block. If neither comes, the answer is the status `unchecked`, `ErrUnchecked`, or an undecided send. A batch fails, and leaves its record as it is.
+
+**Tests.** `TestFrozenProviderNodesDoNotMakeAnUndonePaymentASuccess` and `TestWithoutTheProviderASuccessOnAStoppedLedgerIsUnchecked` failed before.
+`TestWithoutTheProviderASuccessOnARunningLedgerStands` holds the other side.
+
+**Cost.** An old receipt costs one request for the ledger's newest header. While the provider is down, a success on a halted ledger is `unchecked` too, after 10 s or more. So is any
+success for a client whose clock is over 5 s ahead.
+
+**Limits.** A receipt is true of its ledger, and nothing in it tells of a later takeover. So `receipt verify` still passes offline, and says what it could not check. `VerifyReceipt` and a `Sender`'s
+callback ask nobody; their callers can call `Ledger.CheckKept`. The explorer proves nothing, and shows the node's `succeeded` until the provider has answered.

@@ -54,7 +54,7 @@ func (b *Batch) noteUndone(id chain.LedgerID, handover *provider.Handover) error
 	return b.record.noteAs(undone, true)
 }
 
-// checkKept fails if the ledger on which the batch is run has been taken over from before one of its payments.
+// checkKept fails if the ledger on which the batch is run has been taken over from before one of its payments, or may have been.
 func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	id, last := ledger.Domain().Ledger, uint64(0)
 	for _, p := range b.sentTo(id) {
@@ -63,9 +63,10 @@ func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	if last == 0 {
 		return nil
 	}
-	undone := ledger.Undone(ctx, last)
-	if undone == nil {
-		return nil
+	err := ledger.CheckKept(ctx, last)
+	undone, isUndone := errors.AsType[*client.Undone](err)
+	if !isUndone {
+		return err
 	}
 	return errors.Join(fmt.Errorf("%w, with --ledger %d", undone, undone.Successor.ID), b.noteUndone(id, &undone.Successor))
 }
