@@ -40,3 +40,19 @@ func TestANodeKeepsTheClosingsOfABlockThatItHasNotReached(t *testing.T) {
 	n.recallEnding()()
 	require.Equal(t, kept, readEnding(n.config.Dir))
 }
+
+func TestANodeThatStopsAsSoonAsItHasClosedKeepsItsClosing(t *testing.T) {
+	var config Config
+	startAlone(t, func(c *Config) { config = *c })
+	config.Dir = t.TempDir()
+	n, err := Start(config)
+	require.NoError(t, err)
+	n.Retire(new(Retirement))
+	require.Eventually(t, func() bool {
+		n.closeLedger()
+		return len(n.Service().Status().Closings) > 0
+	}, time.Minute, time.Millisecond)
+	own := n.Service().Status().Closings
+	require.NoError(t, n.Close())
+	require.Equal(t, own, KeptClosings(config.Dir))
+}
