@@ -244,9 +244,9 @@ func (c *validatorChange) checkUnused(ctx context.Context, keySince uint64, forc
 		}
 	}
 	for _, node := range status.Nodes {
-		if node.OwesClosing && node.Report.ProviderHeight < keySince && !force {
-			return fmt.Errorf("%s ended before the last rotation, and needs the old key to be closed at its retirement; try again after that, "+
-				"or pass --force if the published key is not safe until then", node.Ledger)
+		if node.OwesClosing && (node.Report == nil || node.Report.ProviderHeight < keySince) && !force {
+			return fmt.Errorf("%s has ended, is not seen to have taken up the last rotation, and needs the old key to be closed at its retirement; "+
+				"try again after that, or pass --force if the published key is not safe until then", node.Ledger)
 		}
 		if !node.Retired && (node.Report == nil || !node.Report.Ended && node.Report.ProviderHeight < keySince) {
 			return fmt.Errorf("%s has not been seen to take up the last rotation (its node is %s); try again once it has", node.Ledger, node.Condition())

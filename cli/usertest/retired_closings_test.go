@@ -147,6 +147,8 @@ func TestAnEndedLedgerKeepsItsValidatorsAndTheirKeysUntilTheyHaveClosedIt(t *tes
 	require.NoError(t, os.Remove(rotator.home.Path("signing", "1.key")))
 	require.NoError(t, devnet.Control(sh.home, "v2").KeepKeys(t.Context()))
 	require.FileExists(t, rotator.home.Path("signing", "1.key"))
+	rotator.run("validator rotate-key --force")
+	require.FileExists(t, rotator.home.Path("signing", "3.key"))
 
 	sh.run("validator leave v3")
 	var nodes []supervisor.Node

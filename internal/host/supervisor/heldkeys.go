@@ -63,9 +63,9 @@ func (s *supervisor) unstored(l *ledger) []signingKey {
 func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 	published, unread := s.published(ctx)
 	_ = each(ledgers, func(_ int, l *ledger) error {
-		isRetired := l.retired.Load() != nil
-		switch report := l.state().process.ask(ctx); {
-		case (isRetired || report != nil && report.Ended) && !report.owesClosing(isRetired, s.nodeOf(l).Dir):
+		state, isRetired := l.state(), l.retired.Load() != nil
+		switch report := state.process.ask(ctx); {
+		case (isRetired || report != nil && report.Ended) && !report.owesClosing(state, isRetired, s.nodeOf(l).Dir):
 			l.keys = nil
 		case report != nil && (report.WrongKey || unread == nil && !hasKey(l.keys, published.Key)):
 			// One of them may be published at any time, by a rotation or by the validator's registration.

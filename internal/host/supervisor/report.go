@@ -89,10 +89,13 @@ func (r *Report) past(leftBy uint64) bool {
 }
 
 // owesClosing reports whether a ledger that makes no more blocks still needs this node, and the key of its seat, to
-// close it. That comes only with the retirement. From then on a node that is down or has a problem is not waited for,
-// since it may stay so for ever, and neither is one whose program may know no closings.
-func (r *Report) owesClosing(isRetired bool, dir string) bool {
-	if r == nil || !r.InSet || r.Rules < chain.StrictRules {
+// close it. That comes only with the retirement. From then on a node that is held, keeps crashing or has a problem is not
+// waited for, since it may stay so for ever, and neither is one whose program may know no closings.
+func (r *Report) owesClosing(state runnerState, isRetired bool, dir string) bool {
+	if r == nil {
+		return isRetired && !state.held && !state.looping && !node.HasTriedToClose(dir)
+	}
+	if !r.InSet || r.Rules < chain.StrictRules {
 		return false
 	}
 	if !isRetired {

@@ -52,7 +52,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		if ask {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
-			node.OwesClosing = node.Report.owesClosing(node.Retired, node.Dir)
+			node.OwesClosing = node.Report.owesClosing(state, node.Retired, node.Dir)
 			node.SafeToStop = leftBy > 0 && !node.OwesClosing && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		state.describe(&node)
