@@ -10,8 +10,19 @@
 
 Closing at the end was rejected. The end is read from the host's clock and a closing is for ever, so one fast clock would silence a node on a ledger that still runs.
 
-**Tests.** `TestAnEndedLedgerKeepsItsValidatorsAndTheirKeysUntilTheyHaveClosedIt` and `TestAValidatorSendsItsClosingUnasked`. Both failed before the fix. No test covers the write at a stop.
+**Tests.** `TestAnEndedLedgerKeepsItsValidatorsAndTheirKeysUntilTheyHaveClosedIt` and `TestAValidatorSendsItsClosingUnasked`. Both failed before the fix. The first also runs `rotate-key --force`.
+`TestANodeThatStopsAsSoonAsItHasClosedKeepsItsClosing` fails without the write at a stop.
 
 **Cost.** A leaver, or a second rotation, waits up to a `maturity_period` longer, which is 5 days by default. `rotate-key --force` does not wait. Each node sends each peer one more message per retirement.
 
-**Limits.** After the retirement, a node that does not answer or has a problem is not waited for. Neither is a ledger below rules version 4, whose program may know no closings. A failover between the end and the retirement is still allowed, and counts as a loss of data: refusing it would keep the validator off every other ledger for days.
+**A gap in that fix.** After the retirement, a node that missed one request for its status counted as safe to stop, and its old key was let go. A restart at that moment was enough.
+It is now waited for, unless it is held or keeps crashing. `TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose` failed before.
+
+## Limits
+
+| Case | Why it stays |
+| --- | --- |
+| A node that is held, keeps crashing or has a problem is not waited for | It may stay so for ever, and `validator status` shows it |
+| Nor is a ledger below rules version 4 | Its program may know no closings |
+| A failover between the end and the retirement is allowed | Only the old host's data can close. If that is lost, a refusal brings no closing, and keeps the validator off every other ledger for days |
+| A seated node that lacks blocks is never safe to stop, so `leave --wait` runs out | A peer that has them may be back at any time, and a node cannot tell that from one that is gone. `validator hold` gives that closing up |
