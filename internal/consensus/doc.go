@@ -27,7 +27,8 @@
 //	R1  It may sign at (h, r ≥ 1) if a quorum of h's set answered with a position before (h, r−1).
 //	R2  It may sign anywhere in h if a quorum of the set of h−1 answered with a height below h−1,
 //	    and a quorum of h's set with none above h.
-//	R3  Otherwise it signs only a skip, without waiting. Skips are never evidence.
+//	R3  Otherwise it signs only a skip, without waiting. Skips are never evidence. While a node with its data
+//	    has neither answers from a quorum nor links to one, it skips only round 0 and the rounds that it leads.
 //	R4  If it knows that it has lost its disk, it gives itself no answer, and a quorum in R1 and R2 is
 //	    over two thirds of the others' power. That lasts until it flushes a height that they cleared.
 //	R5  In R1 and R2, at least a third of the power must have answered without knowing of a loss.

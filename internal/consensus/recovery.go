@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 
 	"harbor/chain"
@@ -97,7 +98,7 @@ func (r *Recovery) OnBlock(attendance *chain.Certificate, parent *chain.Set, com
 	if !r.lostData || attendance == nil {
 		return
 	}
-	if t := r.weigh(r.answers, parent, chain.Position{Height: attendance.Height}, attendance.Has); !parent.IsQuorum(t.intact+t.leftOut) || !meetsEveryQuorum(parent, t.intact) {
+	if t := r.weigh(r.answers, parent, chain.Position{Height: attendance.Height}, attendance.Has); !parent.IsQuorum(t.intact+t.leftOut) || !MeetsEveryQuorum(parent, t.intact) {
 		return
 	}
 	for seat, member := range set.Members() {
@@ -134,6 +135,11 @@ func (r *Recovery) MaySign(at chain.Position, set, previous *chain.Set) bool {
 	return at == r.cleared
 }
 
+// Unanswered reports whether a node with its data lacks a quorum's answers. Under R4 they may never come, and R7 needs its skips.
+func (r *Recovery) Unanswered(set *chain.Set) bool {
+	return !r.lostData && !r.QuorumBefore(set, chain.Position{Height: math.MaxUint64})
+}
+
 // QuorumBefore reports whether a quorum of set answered with a position before limit.
 func (r *Recovery) QuorumBefore(set *chain.Set, limit chain.Position) bool {
 	return r.weigh(r.answers, set, limit, func(int) bool { return true }).clears(set)
@@ -141,10 +147,11 @@ func (r *Recovery) QuorumBefore(set *chain.Set, limit chain.Position) bool {
 
 func (t turnout) clears(set *chain.Set) bool {
 	isQuorum := 3*(t.intact+t.lost) > 2*(set.Power()-t.leftOut) // R4
-	return isQuorum && meetsEveryQuorum(set, t.intact)          // R5
+	return isQuorum && MeetsEveryQuorum(set, t.intact)          // R5
 }
 
-func meetsEveryQuorum(set *chain.Set, power uint64) bool { return !set.IsQuorum(set.Power() - power) }
+// MeetsEveryQuorum reports whether the rest of a set is no quorum.
+func MeetsEveryQuorum(set *chain.Set, power uint64) bool { return !set.IsQuorum(set.Power() - power) }
 
 // A turnout is the power that answered with a position before some limit, and the node's own if R4 leaves it out.
 type turnout struct{ intact, lost, leftOut uint64 }

@@ -163,6 +163,8 @@ type Situation struct {
 	Clock chain.Time
 	// MaySign is the verdict of R1 and R2 on the current position.
 	MaySign bool
+	// AwaitsRoll means that R1 can clear no round until peers have carried more answers here.
+	AwaitsRoll bool
 	// CanBuild is false when no new block could be valid, as on a halted ledger without a packet.
 	CanBuild bool
 	// OthersSkip means that some have sent skip for this round, and that they and those out of
@@ -219,6 +221,10 @@ func (r *Rules) Next(s Situation) Action {
 		return Action{Wake: Forever}
 	}
 	if !s.MaySign { // R3
+		// The answers that are missing would come from ever later rounds, and the two after those must time out.
+		if s.AwaitsRoll && r.round > 0 && r.Leader() != r.Self && !r.Signed(chain.KindSkip) {
+			return Action{Wake: Forever}
+		}
 		return r.skip(s)
 	}
 	signed, proposal := &r.current.signed, r.current.proposal

@@ -260,3 +260,31 @@ func TestAStalledLedgerStaysReadableThoughMostAreFrozen(t *testing.T) {
 		}
 	}
 }
+
+// Its own skips would end one round after another while the answers are on their way, and timeouts grow with the round.
+func TestANeededValidatorThatRestartsBehindACutSkipsFewRounds(t *testing.T) {
+	const validators, quorum = 24, 17
+	c := newCluster(t, validators)
+	for _, down := range c.members[quorum:] {
+		c.isolate(down)
+	}
+	c.members = c.members[:quorum]
+	c.reach(18)
+	c.pass(600 * time.Millisecond)
+	old, hub := c.members[2], c.members[3]
+	c.isolate(old)
+	old.Stop()
+	require.NoError(t, old.Close())
+	later := slices.Clone(c.members[old.index+1:])
+	c.members = c.members[:old.index]
+	restarted := c.startOn(old.disk, keyOf(old.index))
+	c.members = append(c.members, later...)
+	c.link(restarted, hub)
+
+	var latest uint32
+	c.until(func() bool {
+		latest = max(latest, hub.Status().Round)
+		return hub.Head().Height > 18
+	})
+	require.LessOrEqual(t, latest, uint32(4))
+}

@@ -48,6 +48,18 @@ func (e *Engine) hasVouched(key chain.PublicKey) bool {
 	return answered && !answer.Lost
 }
 
+// awaitsRoll reports whether answers are missing that this node's own links cannot bring.
+func (e *Engine) awaitsRoll() bool {
+	h := e.height
+	var linked uint64
+	for seat, member := range h.set.Members() {
+		if seat == h.rules.Self || len(e.peers.At(seat)) > 0 {
+			linked += member.Power
+		}
+	}
+	return !h.set.IsQuorum(linked) && e.recovery.Unanswered(h.set)
+}
+
 // isStillLinking reports whether links are being made, and more answers are missing than one call holds.
 // All who start together would then ask for what is already on its way.
 func (e *Engine) isStillLinking(now time.Duration) bool {

@@ -25,8 +25,9 @@ func (e *Engine) vote(alarm *pace.Alarm) bool {
 	// This node may have begun to run late since it entered the height.
 	h.rules.Patience = max(h.rules.Patience, e.pace.Patience())
 	presence, quietSince := e.leaderPresence()
+	maySign := e.maySign()
 	action := h.rules.Next(consensus.Situation{
-		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: e.maySign(), CanBuild: e.canBuild(),
+		Now: alarm.Now, Clock: e.config.Clock.Now(), MaySign: maySign, AwaitsRoll: !maySign && e.awaitsRoll(), CanBuild: e.canBuild(),
 		OthersSkip: e.othersSkip(), HalfSkips: h.tally.Power(h.skip()) > h.set.Power()/2,
 		Leader: presence, QuietSince: quietSince, RoundTrip: e.rider.TripTo(h.rules.Leader()), HeardAt: h.round.block.Stream().HeardAt,
 		WorkedAt: h.round.block.WorkedAt(alarm.Now), Building: e.builds(), Built: h.round.block.Built(),
