@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -15,12 +16,16 @@ import (
 // newClusterThatDelegates returns four members whose next block delegates to the last, or only pays if the amount is 0.
 func newClusterThatDelegates(t *testing.T, amount uint64) *cluster {
 	c := newCluster(t, 4)
-	c.members[3].take(c.payment(func(body *chain.TxBody) {
+	c.members[3].takeDelegation(amount)
+	return c
+}
+
+func (m *member) takeDelegation(amount uint64) {
+	m.take(m.cluster.payment(func(body *chain.TxBody) {
 		if amount > 0 {
-			body.Operations = []chain.Operation{provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(3), Amount: amount})}
+			body.Operations = []chain.Operation{provider.Delegate.With(provider.StakeChange{Validator: ledgertest.Validator(m.index), Amount: amount})}
 		}
 	}))
-	return c
 }
 
 // cutAfterCommit has the first two of four members commit a block that delegates to the last, and hear no more from the
@@ -149,4 +154,52 @@ func TestOlderPeersThatReplayTheirLogsVouchForNobody(t *testing.T) {
 		c.pass(100 * time.Millisecond)
 		require.False(t, follower.CaughtUp(), "it answers from block 3 of %d", c.members[3].Head().Height)
 	}
+}
+
+func TestAWipedValidatorMayHaveCommittedAHandover(t *testing.T) {
+	c := newCluster(t, 4)
+	leader := c.comingLeader()
+	heir := c.anyBut(leader)
+	heir.takeDelegation(100_000)
+	dark := c.anyBut(leader, heir)
+	third := c.anyBut(leader, heir, dark)
+	// Only the leader locks and commits before it is wiped.
+	var lock *chain.Certificate
+	c.loses = func(_ letter, m *wire.Message) bool {
+		lock = cmp.Or(lock, m.Certificate)
+		return m.Certificate != nil
+	}
+	c.until(func() bool { return lock != nil })
+	c.isolate(leader)
+	wiped, _ := c.startWiped(keyOf(leader.index), dark, third, heir)
+	c.loses = nil
+	c.until(wiped.CaughtUp)
+
+	// Its lock and its commit reach two others late, and beyond a cut.
+	isLeft := func(index int) bool { return index == wiped.index || index == dark.index }
+	c.loses = func(l letter, _ *wire.Message) bool { return isLeft(l.from) != isLeft(l.to) }
+	commit := lock.Statement
+	commit.Kind = chain.KindCommit
+	for _, certificate := range []*chain.Certificate{lock, c.certify(commit, leader.index, heir.index, third.index)} {
+		require.NoError(t, heir.hear(third.index, &wire.Message{Certificate: certificate}))
+		require.NoError(t, third.hear(heir.index, &wire.Message{Certificate: certificate}))
+	}
+	c.pass(7 * time.Second)
+	require.Greater(t, heir.Head().Height, uint64(7))
+	for range 100 {
+		c.pass(100 * time.Millisecond)
+		require.False(t, wiped.CaughtUp(), "it answers from block %d of %d", wiped.Head().Height, heir.Head().Height)
+	}
+}
+
+func TestAThirdWithItsDataKeepsWipedNodesReadable(t *testing.T) {
+	c := newCluster(t, 3)
+	c.loses = func(_ letter, m *wire.Message) bool { return m.Vote != nil }
+	c.isolate(c.members[0])
+	c.isolate(c.members[1])
+	first, _ := c.startWiped(keyOf(0), c.members[2])
+	second, recovered := c.startWiped(keyOf(1), c.members[2], first)
+	c.pass(15 * time.Second)
+	require.False(t, *recovered)
+	require.True(t, first.CaughtUp() && second.CaughtUp())
 }

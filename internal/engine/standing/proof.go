@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/consensus"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 )
@@ -18,6 +19,8 @@ type Proof struct {
 	Peers *peerset.Set
 	// Touch needs echoes too, while it is lost.
 	Touch *Touch
+	// Recovery says whether the node has lost its data, and so may have forgotten a lock.
+	Recovery *consensus.Recovery
 	// WholeSet is false for a follower, which goes by the word of any one validator.
 	WholeSet bool
 
@@ -69,7 +72,13 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 
 // vouchedAsOf returns the latest uptime after which over a third of the power has said that it is not far ahead.
 func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) time.Duration {
-	asOf := reachedByAThird(f.Peers.Members(), 0, func(seat int) time.Duration { return f.seatAsOf(seat, height, handsOver, now) })
+	set := f.Peers.Members()
+	suffices := set.IsOverThird
+	if f.Recovery.HasLostData() && f.Peers.Self() >= 0 {
+		// R5 lets it sign on exactly a third, which meets every quorum too.
+		suffices = func(power uint64) bool { return consensus.MeetsEveryQuorum(set, power) }
+	}
+	asOf := reachedBy(set, suffices, 0, func(seat int) time.Duration { return f.seatAsOf(seat, height, handsOver, now) })
 	if !f.WholeSet {
 		for _, p := range f.Peers.All() {
 			if p.Seat >= 0 && dates(p, height) && hasProof(p) {
@@ -82,7 +91,7 @@ func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) ti
 
 // seatAsOf returns the latest uptime after which one validator has said so.
 func (f *Proof) seatAsOf(seat int, height uint64, handsOver bool, now time.Duration) (asOf time.Duration) {
-	if seat == f.Peers.Self() && !handsOver {
+	if seat == f.Peers.Self() && !handsOver && !f.Recovery.HasLostData() {
 		return now
 	}
 	for _, p := range f.Peers.At(seat) {

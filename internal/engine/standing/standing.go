@@ -82,7 +82,7 @@ func (c *Claims) Weigh(v View) (joins bool) {
 }
 
 func (c *Claims) heightOfAThird(set *chain.Set, at func(seat int) []*peerset.Peer) uint64 {
-	return reachedByAThird(set, c.height, func(seat int) (height uint64) {
+	return reachedBy(set, set.IsOverThird, c.height, func(seat int) (height uint64) {
 		for _, p := range at(seat) {
 			height = max(height, p.Claimed)
 		}
@@ -90,8 +90,8 @@ func (c *Claims) heightOfAThird(set *chain.Set, at func(seat int) []*peerset.Pee
 	})
 }
 
-// reachedByAThird returns the highest value that over a third of the power has reached, or else floor.
-func reachedByAThird[T cmp.Ordered](set *chain.Set, floor T, of func(seat int) T) T {
+// reachedBy returns the highest value that enough of the power has reached, or else floor.
+func reachedBy[T cmp.Ordered](set *chain.Set, suffices func(power uint64) bool, floor T, of func(seat int) T) T {
 	type claim struct {
 		value T
 		power uint64
@@ -105,7 +105,7 @@ func reachedByAThird[T cmp.Ordered](set *chain.Set, floor T, of func(seat int) T
 	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(b.value, a.value) })
 	var power uint64
 	for _, each := range claims {
-		if power += each.power; set.IsOverThird(power) {
+		if power += each.power; suffices(power) {
 			return each.value
 		}
 	}
