@@ -2,7 +2,6 @@ package api
 
 import (
 	"harbor/api/harborv1"
-	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
 )
@@ -103,8 +102,8 @@ func ParseProvenResult(m *harborv1.ProvenResult) (*chain.ProvenResult, error) {
 	return r, nil
 }
 
-// Transaction makes the message for a transaction, whose operations the application decodes.
-func Transaction(tx *chain.Tx, application *app.Application) *harborv1.Transaction {
+// Transaction makes the message for a transaction, given what shows an operation's arguments in JSON.
+func Transaction(tx *chain.Tx, arguments func(chain.Operation) []byte) *harborv1.Transaction {
 	m := &harborv1.Transaction{
 		Id: tx.ID.String(), Sender: tx.Sender.String(), ExpiryMs: uint64(tx.Guard.Expiry),
 		MaxFee: tx.MaxFee, Memo: tx.Memo, Raw: tx.Raw,
@@ -113,13 +112,7 @@ func Transaction(tx *chain.Tx, application *app.Application) *harborv1.Transacti
 		m.After = tx.After.String()
 	}
 	for _, operation := range tx.Operations {
-		shown := &harborv1.Operation{Kind: operation.Kind}
-		if known := application.Operation(operation.Kind); known != nil {
-			if arguments, err := known.ToJSON(operation.Body); err == nil {
-				shown.ArgumentsJson = string(arguments)
-			}
-		}
-		m.Operations = append(m.Operations, shown)
+		m.Operations = append(m.Operations, &harborv1.Operation{Kind: operation.Kind, ArgumentsJson: string(arguments(operation))})
 	}
 	return m
 }

@@ -1,4 +1,4 @@
-// Package queryprocess runs a builder's queries in a child of the node. Anyone may call a query with any request, and
+// Package queryprocess runs a builder's queries and marshalers in a child of the node. Anyone may have them run on any input, and
 // Go cannot recover from some faults, such as a recursion without end. Here those end only the child.
 //
 // The child is the node's own program. It holds no state, and asks the node for each entry that the query reads.
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"harbor/app"
 )
@@ -28,10 +29,12 @@ const maxIdle = 2
 type Pool struct {
 	log  *slog.Logger
 	idle chan *process
+	// logged holds faults, at most two for each operation.
+	logged sync.Map
 }
 
 // NewPool starts no process yet.
-func NewPool(log *slog.Logger) *Pool { return &Pool{log, make(chan *process, maxIdle)} }
+func NewPool(log *slog.Logger) *Pool { return &Pool{log: log, idle: make(chan *process, maxIdle)} }
 
 // IsBuilders reports whether Enable has named an application.
 func IsBuilders(application *app.Application) bool { return slices.Contains(apart, application) }
@@ -48,7 +51,7 @@ func (p *Pool) Answer(application *app.Application, query app.AnyQuery, state ap
 	// The state may panic, which leaves the child in the middle of a call.
 	var result *outcome
 	defer func() { p.release(child, result != nil) }()
-	result, err = child.run(call{application.Name, query.Name(), moment, request}, state, func(stack string) {
+	result, err = child.run(call{answerQuery, application.Name, query.Name(), moment, request}, state, func(stack string) {
 		p.log.Error("a query has not returned; tell the application's builder", "query", query.Name(), "stack", stack)
 	})
 	if err != nil {

@@ -30,7 +30,7 @@ func follow(v *app.View, player uint64) uint64 {
 	return 1 + follow(v, next)
 }
 
-var game = &app.Application{Name: "game", Version: 1, Queries: []app.AnyQuery{
+var game = &app.Application{Name: "game", Version: 1, Operations: []app.AnyOperation{promote}, Queries: []app.AnyQuery{
 	app.NewQuery("level", func(_ *app.View, points uint64) (uint64, error) { return level(points), nil }),
 	app.NewQuery("follow", func(v *app.View, player uint64) (uint64, error) { return follow(v, player), nil }),
 	app.NewQuery("panic", func(*app.View, uint64) (uint64, error) { panic("no such player") }),
@@ -49,7 +49,7 @@ var game = &app.Application{Name: "game", Version: 1, Queries: []app.AnyQuery{
 var moment = app.Moment{Domain: chain.Domain{Network: chain.Hash{7}, Ledger: 1}, Height: 5, Time: 9, Rules: chain.NewestRules}
 
 func TestMain(m *testing.M) {
-	Enable(game)
+	Enable(game, league)
 	os.Exit(m.Run())
 }
 

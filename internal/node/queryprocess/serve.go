@@ -28,9 +28,11 @@ const stuckAfter = 5 * time.Second
 
 // A call is what the node sends first.
 type call struct {
-	Application, Query string
-	Moment             app.Moment
-	Request            []byte
+	Task task
+	// Name is that of a query or an operation, and Request is its input.
+	Application, Name string
+	Moment            app.Moment
+	Request           []byte
 }
 
 // A step is what the process sends. It has one of its fields.
@@ -59,7 +61,7 @@ type outcome struct {
 // apart has the applications that this program can serve as a child.
 var apart []*app.Application
 
-// Enable makes the applications' own queries run apart, and belongs at the start of main. In a process that a Pool has
+// Enable makes the applications' own queries and marshalers run apart, and belongs at the start of main. In a process that a Pool has
 // started it does not return: it answers queries, and exits with its node.
 func Enable(applications ...*app.Application) {
 	if apart = applications; !slices.Equal(os.Args[1:], []string{argument}) {
@@ -88,7 +90,7 @@ func Enable(applications ...*app.Application) {
 func (c *call) run(state app.Reader) outcome {
 	// The node is the same program, so both names are known.
 	application := apart[slices.IndexFunc(apart, func(a *app.Application) bool { return a.Name == c.Application })]
-	answer, err := application.Query(c.Query).AnswerJSON(app.NewView(state, app.Namespace, c.Moment), c.Request)
+	answer, err := c.perform(application, state)
 	if err != nil {
 		return outcome{Code: app.FailureCode(err), Detail: err.Error(), Stack: app.PanicStack(err)}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -102,10 +103,12 @@ func (s *service) GetBlock(ctx context.Context, request *harborv1.GetBlockReques
 		return nil, err
 	}
 	response := new(harborv1.GetBlockResponse)
-	return response, s.workers.read(ctx, func() error { return s.describeBlock(height, int(request.FromIndex), count, response) })
+	return response, s.show(ctx, argumentsLimit, func(deadline time.Time) error {
+		return s.describeBlock(height, int(request.FromIndex), count, deadline, response)
+	})
 }
 
-func (s *service) describeBlock(height uint64, from, count int, response *harborv1.GetBlockResponse) error {
+func (s *service) describeBlock(height uint64, from, count int, deadline time.Time, response *harborv1.GetBlockResponse) error {
 	record, body, err := s.block(height)
 	if err != nil {
 		return err
@@ -126,7 +129,7 @@ func (s *service) describeBlock(height uint64, from, count int, response *harbor
 		response.DeliveriesJson = append(response.DeliveriesJson, string(text))
 	}
 	for index := from; index < min(from+count, len(body.Txs)); index++ {
-		tx, err := s.decodeTx(body.Txs[index])
+		tx, err := s.decodeTx(body.Txs[index], deadline)
 		if err != nil {
 			return err
 		}

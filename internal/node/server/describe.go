@@ -3,21 +3,33 @@ package server
 import (
 	"context"
 	"encoding/hex"
-	"encoding/json"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/internal/node/queryprocess"
 )
 
-func (s *service) GetApplication(context.Context, *harborv1.GetApplicationRequest) (*harborv1.GetApplicationResponse, error) {
-	return s.description()
+func (s *service) GetApplication(ctx context.Context, _ *harborv1.GetApplicationRequest) (*harborv1.GetApplicationResponse, error) {
+	if s.description.Load() == nil {
+		if err := s.show(ctx, queryLimit, s.describe); err != nil {
+			return nil, err
+		}
+	}
+	return s.description.Load(), nil
 }
 
-// describe runs once, and signs nothing that a caller has chosen.
-func (s *service) describe() (*harborv1.GetApplicationResponse, error) {
-	text, err := json.Marshal(s.node.Rules().Application.Describe())
-	if err != nil {
-		return nil, err
+// describe runs until it has succeeded, and signs nothing that a caller has chosen.
+func (s *service) describe(deadline time.Time) error {
+	text, err := s.marshalers.Description(s.node.Rules().Application, deadline)
+	switch {
+	case errors.Is(err, queryprocess.ErrCrashed):
+		return refuse(connect.CodeFailedPrecondition, "a marshaler crashes when the application is described, as a recursion without end does; tell its builder")
+	case err != nil:
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	response := &harborv1.GetApplicationResponse{DescriptionJson: string(text)}
 	digest := chain.DescriptionDigest(s.node.Genesis().Domain, response.DescriptionJson)
@@ -25,5 +37,6 @@ func (s *service) describe() (*harborv1.GetApplicationResponse, error) {
 		signature := key.Sign(digest)
 		response.Endorsements = append(response.Endorsements, &harborv1.Endorsement{Key: key.Public().String(), Signature: hex.EncodeToString(signature[:])})
 	}
-	return response, nil
+	s.description.Store(response)
+	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,6 +45,8 @@ type service struct {
 	ahead                 readAhead
 	// applicationWorkers run a consumer's own queries, which may take seconds, so that no other read waits for one.
 	applicationWorkers workers
+	// marshalerWorkers are the same for reads that call a builder's marshalers.
+	marshalerWorkers workers
 	// loader lets one whole state be checked or written at a time.
 	loader workers
 	// entry hands batches to the node.
@@ -52,24 +54,23 @@ type service struct {
 	// portioning sizes one message of receipts at a time.
 	portioning workers
 	// headerReads bounds the files that are open for reads too short to queue for.
-	headerReads chan struct{}
-	description func() (*harborv1.GetApplicationResponse, error)
-	runaways    runaways
-	queries     *queryprocess.Pool
+	headerReads         chan struct{}
+	description         atomic.Pointer[harborv1.GetApplicationResponse]
+	runaways            runaways
+	queries, marshalers *queryprocess.Pool
 }
 
 func newService(node Node, options Options) *service {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	// Only a size below one is an error.
 	attendance, _ := lru.New[uint64, *attendanceRecord](2 * api.MaxAttendanceBlocks)
-	s := &service{
+	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
 		applicationWorkers: newWorkers(maxWorkers), queries: queryprocess.NewPool(options.Log),
+		marshalerWorkers: newWorkers(maxWorkers), marshalers: queryprocess.NewPool(options.Log),
 	}
-	s.description = sync.OnceValues(s.describe)
-	return s
 }
 
 func refuse(code connect.Code, format string, arguments ...any) error {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -9,7 +10,12 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/node/queryprocess"
 )
+
+// argumentsLimit is how long a read waits for a builder's marshalers. It then answers without the remaining
+// arguments, before any client has given up.
+const argumentsLimit = time.Second
 
 func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTransactionRequest) (*harborv1.GetTransactionResponse, error) {
 	id, err := api.ParseTxID(request.Id)
@@ -29,14 +35,14 @@ func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTrans
 		s.collect(ctx, w, wait)
 	}
 	response := new(harborv1.GetTransactionResponse)
-	return response, s.workers.read(ctx, func() error {
+	return response, s.show(ctx, argumentsLimit, func(deadline time.Time) error {
 		// The pool is read first. A transaction reaches the store before it leaves the pool, so one on
 		// its way between them is never called unknown.
 		pending := s.node.Pending(id)
 		found, final := locate(s.node, id)
 		switch {
 		case found.height > 0:
-			return s.describeSaved(found, response)
+			return s.describeSaved(found, deadline, response)
 		case final:
 			response.Status = found.status
 		case pending:
@@ -50,7 +56,7 @@ func (s *service) GetTransaction(ctx context.Context, request *harborv1.GetTrans
 	})
 }
 
-func (s *service) describeSaved(saved outcome, response *harborv1.GetTransactionResponse) error {
+func (s *service) describeSaved(saved outcome, deadline time.Time, response *harborv1.GetTransactionResponse) error {
 	block, err := s.proofs.block(saved.height)
 	if err != nil {
 		return s.storeError(saved.height, err)
@@ -63,14 +69,26 @@ func (s *service) describeSaved(saved outcome, response *harborv1.GetTransaction
 		return err
 	}
 	response.Status, response.Block = api.SavedStatus(response.Result.Result.Failure), block.header
-	response.Transaction, err = s.decodeTx(body.Txs[saved.index])
+	response.Transaction, err = s.decodeTx(body.Txs[saved.index], deadline)
 	return err
 }
 
-func (s *service) decodeTx(raw []byte) (*harborv1.Transaction, error) {
+func (s *service) decodeTx(raw []byte, deadline time.Time) (*harborv1.Transaction, error) {
 	tx, err := chain.ParseTx(s.node.Genesis().Network, raw)
 	if err != nil {
 		return nil, err
 	}
-	return api.Transaction(tx, s.node.Rules().Application), nil
+	return api.Transaction(tx, func(operation chain.Operation) []byte {
+		return s.marshalers.Arguments(s.node.Rules().Application, operation, deadline)
+	}), nil
+}
+
+// show runs a read that calls the application's marshalers. Their time runs from now, so that reads which
+// wait behind one that loops do not each add as much again.
+func (s *service) show(ctx context.Context, limit time.Duration, read func(deadline time.Time) error) error {
+	deadline, slots := time.Now().Add(limit), s.workers
+	if queryprocess.IsBuilders(s.node.Rules().Application) {
+		slots = s.marshalerWorkers
+	}
+	return slots.read(ctx, func() error { return read(deadline) })
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strconv"
 
 	"harbor/app"
 	"harbor/cli"
@@ -29,10 +30,21 @@ var (
 		total.Set(c, 0)
 		return nil
 	}).Since(2)
+	paint  = app.NewOperation("paint", func(*app.Context, colour) error { return nil })
 	hang   = app.NewOperation("hang", func(*app.Context, struct{}) error { select {} })
 	show   = app.NewQuery("total", func(v *app.View, _ struct{}) (uint64, error) { return total.Get(v), nil })
 	digits = app.NewQuery("digits", func(_ *app.View, n uint64) (uint64, error) { return countDigits(n), nil })
 )
+
+// A colour cannot be shown if it is 0, which recurses, or 1, which never returns.
+type colour uint64
+
+func (c colour) MarshalJSON() ([]byte, error) {
+	if c == 1 {
+		select {}
+	}
+	return strconv.AppendUint(nil, countDigits(uint64(c)), 10), nil
+}
 
 // countDigits never ends for 0.
 func countDigits(n uint64) uint64 {
@@ -47,5 +59,5 @@ func main() {
 	if _, err := os.Stat(filepath.Join(os.Getenv(home.Variable), "small-first-states")); err == nil {
 		firststate.MaxBytes = 64 << 10
 	}
-	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang}, Queries: []app.AnyQuery{show, digits}})
+	cli.Main(&app.Application{Name: "tally", Version: 2, Operations: []app.AnyOperation{add, reset, hang, paint}, Queries: []app.AnyQuery{show, digits}})
 }

@@ -1,0 +1,80 @@
+package queryprocess
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"harbor/app"
+	"harbor/chain"
+)
+
+// Arguments returns an operation's arguments in JSON, or nothing if the application cannot show them by a deadline.
+// Any sender chooses the values that its marshalers are given.
+func (p *Pool) Arguments(application *app.Application, operation chain.Operation, deadline time.Time) []byte {
+	if application.Operation(operation.Kind) == nil {
+		return nil
+	}
+	text, _ := p.show(application, call{Task: showArguments, Name: operation.Kind, Request: operation.Body}, deadline)
+	return text
+}
+
+// Description returns an application's Describe in JSON, which tries some of its marshalers.
+func (p *Pool) Description(application *app.Application, deadline time.Time) ([]byte, error) {
+	return p.show(application, call{Task: describe}, deadline)
+}
+
+// show makes a call that reads no state. A child is ended at the deadline, so a loop does not outlive it.
+func (p *Pool) show(application *app.Application, c call, deadline time.Time) ([]byte, error) {
+	if c.Application = application.Name; !IsBuilders(application) {
+		return c.perform(application, nil)
+	}
+	late := fmt.Errorf("%w: either this node is too busy or a marshaler of the application never returns", ErrUnavailable)
+	if time.Until(deadline) <= 0 {
+		return nil, late
+	}
+	child, err := p.take()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	ending := time.AfterFunc(time.Until(deadline), func() { _ = child.command.Process.Kill() })
+	result, err := child.run(c, nil, func(string) {})
+	if inTime := ending.Stop(); err == nil {
+		p.release(child, inTime)
+		return result.Answer, result.failure()
+	} else if err = child.explain(err); !inTime {
+		err = late
+	}
+	// Anyone can repeat the read, so each fault is logged once.
+	stack := Stack(err)
+	if _, logged := p.logged.LoadOrStore(fault{c.Name, stack != ""}, true); !logged {
+		p.log.Error("the application's JSON could not be made; tell its builder", "operation", c.Name, "cause", err, "stack", stack)
+	}
+	return nil, err
+}
+
+// A fault is one way in which showing an operation has failed.
+type fault struct {
+	operation string
+	isCrash   bool
+}
+
+// A task is what a call asks of an application.
+type task uint8
+
+const (
+	answerQuery task = iota
+	showArguments
+	describe
+)
+
+func (c *call) perform(application *app.Application, state app.Reader) ([]byte, error) {
+	switch c.Task {
+	case showArguments:
+		return application.Operation(c.Name).ToJSON(c.Request)
+	case describe:
+		return json.Marshal(application.Describe())
+	default:
+		return application.Query(c.Name).AnswerJSON(app.NewView(state, app.Namespace, c.Moment), c.Request)
+	}
+}
