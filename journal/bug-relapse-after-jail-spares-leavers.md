@@ -24,3 +24,4 @@ A consumer knew nothing of jail. The update that gives a validator its first sea
 
 **Cost, and limits.** At most four notices in an update, one record on each ledger for a validator that has been in jail, and one more read in each block for each open window.
 A consumer keeps the old window unless both it and the provider are on rules 4 when the seat returns.
+The provider kept its own [after an unjailing under earlier rules](bug-unjailed-before-upgrade-spares-leavers.md).

@@ -65,3 +65,27 @@ func TestOnlyTheFirstReturnAfterJailDropsAWindow(t *testing.T) {
 	}
 	require.Len(t, w.validator("v1").Penalties, 2)
 }
+
+func TestAReturnDropsTheWindowOfAValidatorThatWasUnjailedUnderEarlierRules(t *testing.T) {
+	for _, scene := range []string{"provider", "quill"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			w := foundWorld(t, consumers("quill"), underRules(chain.FairRules), setting("downtime_window", "60"), setting("downtime_slash", "1%"),
+				setting("downtime_outcome", "jail"), setting("unbonding_period", "1h"), setting("max_validators", "5"), stakes(9000, 5000, 9000, 9000, 9000, 1000))
+			w.Run(10 * chain.Second)
+			*w.absentOn(scene) = []string{"v1"}
+			w.Run(75 * chain.Second)
+			w.Do("bob", delegate("v5", 5000))
+			w.Do("v1", unjail("v1"))
+			w.Provider.MoveTo, w.Consumer("quill").MoveTo = chain.StrictRules, chain.StrictRules
+			w.Run(5 * chain.Second)
+			w.Do("alice", delegate("v1", 2000))
+			w.Do("carol", delegate("v1", 2000))
+			w.Run(20 * chain.Second)
+			w.Do("alice", undelegate("v1", 2000))
+			w.Run(55 * chain.Second)
+			require.Len(t, w.validator("v1").Penalties, 2)
+			require.Equal(t, []uint64{20, 20}, w.lost("alice", "carol"))
+		})
+	}
+}

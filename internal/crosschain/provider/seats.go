@@ -3,6 +3,7 @@ package provider
 import (
 	"harbor/app"
 	"harbor/chain"
+	"harbor/internal/crosschain/attendance"
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/validators"
 )
@@ -18,6 +19,8 @@ func noteNewSeats(c *app.Context, previous, next *chain.Set) (returned []string)
 		}
 		history.NoteSeating(c, member.Name)
 		if v := validators.Get(c, member.Name); v.UnjailedAt > 0 && v.UnjailedAt >= v.UnseatedAt {
+			// An unjailing under earlier rules left no note.
+			attendance.NoteReturn(c, v.Name, v.UnjailedAt)
 			returned = append(returned, member.Name)
 		}
 	}

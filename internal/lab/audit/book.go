@@ -25,7 +25,9 @@ type validator struct {
 	unjailedAt           uint64
 	// served are the terms that an unjailing has ended under version 4 of the rules.
 	served []term
-	bonded map[chain.Address]uint64
+	// unjailedEarly is its last unjailing under earlier rules, or 0.
+	unjailedEarly uint64
+	bonded        map[chain.Address]uint64
 	// exits are each holder's waiting withdrawals, oldest first.
 	exits map[chain.Address][]exit
 	// journal has every change of bonded since the horizon, oldest first.

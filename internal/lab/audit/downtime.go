@@ -14,6 +14,8 @@ type term struct{ from, until uint64 }
 func (v *validator) unjail(height uint64, rules uint32) {
 	if rules >= chain.StrictRules {
 		v.served = append(v.served, term{v.unjailedAt, height})
+	} else {
+		v.unjailedEarly = height
 	}
 	v.jailed, v.unjailedAt = false, height
 }
@@ -49,6 +51,17 @@ func (a *attendance) confirmTerm(report *chain.Downtime) error {
 		break
 	}
 	return nil
+}
+
+// lateReturn returns the block that seated a validator under version 4 of the rules, for the first time since an
+// unjailing under earlier ones.
+func (t *timeline) lateReturn(v *validator) (height uint64, found bool) {
+	for height = v.unjailedEarly; height > 0 && height < uint64(len(t.moments)); height++ {
+		if t.isSeated(v.Name, height) {
+			return height, t.moments[height].rules >= chain.StrictRules
+		}
+	}
+	return 0, false
 }
 
 func (t *timeline) isSeated(validator string, height uint64) bool {

@@ -67,12 +67,13 @@ func (n *innocence) ownOpenings(b *block, report *chain.Downtime) []uint64 {
 		// Only a window's end was charged, and the first rules kept no launch_grace across a vote.
 		return a.openings(report)
 	}
-	served := n.inbox.book.validators[report.Validator].served
+	v := n.inbox.book.validators[report.Validator]
+	back, isBack := t.lateReturn(v)
 	return stakemodel.Openings(report.Height, func(height uint64) (duty stakemodel.Duty) {
 		grace := t.longest(1, height, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
 		duty.Seated, duty.Attended = a.deed(report.Validator, height)
 		duty.Excused = t.moments[height].time < t.moments[0].time.Add(grace) || !duty.Seated && a.records[height-1].rules < chain.FairRules
-		duty.Unjailed = slices.ContainsFunc(served, func(s term) bool { return s.until+1 == height })
+		duty.Unjailed = isBack && back+1 == height || slices.ContainsFunc(v.served, func(s term) bool { return s.until+1 == height })
 		duty.Window = t.moments[height].settings.DowntimeWindow
 		return duty
 	})

@@ -51,3 +51,29 @@ func TestTheAuditRefusesAWindowThatAConsumerKeptAcrossAnUnjailing(t *testing.T) 
 	require.NoError(t, confirm(25, chain.StrictRules))
 	require.NoError(t, confirm(9, chain.FairRules))
 }
+
+func TestTheAuditFollowsAReturnFromAnUnjailingUnderEarlierRules(t *testing.T) {
+	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: []uint64{9000, 5000, 9000, 9000, 9000, 1000}, Consumers: []string{"quill"}, Rules: chain.FairRules}
+	config.Settings.DowntimeWindow, config.Settings.DowntimeSlash, config.Settings.DowntimeOutcome = 30, 10*chain.Percent, chain.OutcomeJail
+	config.Settings.MaxValidators = 5
+	r := found(t, config)
+	n := r.net
+	n.Consumer("quill").Absent = []string{"v1"}
+	n.Run(15 * chain.Second)
+	n.Provider.Absent = []string{"v1"}
+	n.Run(30 * chain.Second)
+	n.Consumer("quill").Absent = nil
+	n.Do("bob", delegate("v5", 5000))
+	n.Do("v1", provider.Unjail.With(provider.ValidatorName{Validator: "v1"}))
+	n.Provider.MoveTo, n.Consumer("quill").MoveTo = chain.StrictRules, chain.StrictRules
+	n.Run(5 * chain.Second)
+	n.Do("alice", delegate("v1", 2000))
+	n.Do("carol", delegate("v1", 2000))
+	n.Run(10 * chain.Second)
+	n.Do("alice", undelegate("v1", 2000))
+	n.Run(30 * chain.Second)
+	r.take(t)
+	require.Len(t, r.claims, 2)
+	_, err := r.audit()
+	require.NoError(t, err)
+}
