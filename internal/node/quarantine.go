@@ -41,6 +41,10 @@ func (n *Node) openQuarantine() *ledger.Quarantine {
 	if err := reportCrashAfter(ids, path); err != nil {
 		n.config.Log.Warn("if a transaction kills this node, the next start will not know which", "cause", err)
 	}
+	return quarantineOf(ids)
+}
+
+func quarantineOf(ids []chain.TxID) *ledger.Quarantine {
 	quarantine := &ledger.Quarantine{IDs: map[chain.TxID]bool{}, Clock: func() chain.Time { return chain.TimeOf(time.Now()) }}
 	for _, id := range ids {
 		quarantine.IDs[id] = true

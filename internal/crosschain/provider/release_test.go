@@ -334,6 +334,22 @@ func TestStateDoesNotGrowWithTime(t *testing.T) {
 	require.Zero(t, w.validator("v2").Holders-1, "alice's holdings are gone")
 }
 
+func TestStateDoesNotGrowAsASeatChangesHands(t *testing.T) {
+	w := newWorld(t, stakes(9000, 9000, 9000, 1000, 900), setting("max_validators", "4"),
+		setting("unbonding_period", "10s"), setting("maturity_period", "5s"), setting("trust_period", "5s"))
+	// Twice the blocks of a page or a checkpoint.
+	churn := func() int {
+		for range 64 {
+			w.Do("alice", delegate("v4", 200))
+			require.Contains(t, w.seated(), "v4")
+			w.Do("alice", undelegate("v4", 200))
+		}
+		entries, _ := w.Provider.StateSize(app.Namespace)
+		return entries
+	}
+	require.Equal(t, churn(), churn())
+}
+
 func TestStakeIsShownWithTheFieldsThatScriptsRelyOn(t *testing.T) {
 	w := newWorld(t, setting("retire_after", "never"))
 	empty, err := json.Marshal(w.stake("alice"))

@@ -21,6 +21,7 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/lab/assetmodel"
 	"harbor/internal/lab/history"
 	"harbor/internal/lab/netview"
 )
@@ -91,13 +92,19 @@ func Run(ctx context.Context, net *netview.Network, options Options) (_ *Report,
 		return nil, err
 	}
 	report := reportOn(subjects)
-	if report.Transfers, err = reconcile(subjects, len(ledgers) == len(subjects)); err != nil {
-		return nil, err
-	}
-	if err := checkRelayed(consumers); err != nil {
+	if report.Transfers, err = conclude(subjects, len(ledgers) == len(subjects)); err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// conclude makes the checks that need every subject inspected.
+func conclude(subjects []*subject, isWhole bool) (*assetmodel.Balance, error) {
+	transfers, err := reconcile(subjects, isWhole)
+	if err == nil {
+		err = checkRelayed(subjects)
+	}
+	return transfers, err
 }
 
 // each runs on a few ledgers at once, since every one holds two whole states meanwhile.
@@ -155,8 +162,7 @@ func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, err
 	}
 	checkers, t, err := providerCheckers(r, launches, claims)
 	if err == nil {
-		s.account = r.account
-		s.counts, err = inspect(r, checkers)
+		err = s.inspect(r, checkers)
 	}
 	if err == nil {
 		err = a.checkBeyond(ctx, s, r.sightings)
@@ -174,13 +180,18 @@ func (a *auditor) checkConsumer(ctx context.Context, s *subject, t *timeline) er
 	}
 	checkers, err := consumerCheckers(r, t)
 	if err == nil {
-		s.account = r.account
-		s.counts, err = inspect(r, checkers)
-		s.escapes, s.unrelayed = r.escapes, r.unrelayed
+		err = s.inspect(r, checkers)
 	}
 	if err == nil {
 		err = a.checkBeyond(ctx, s, r.sightings)
 	}
+	return err
+}
+
+// inspect keeps what the checkers find, so that the record and its states can go.
+func (s *subject) inspect(r *record, checkers []checker) (err error) {
+	s.counts, err = inspect(r, checkers)
+	s.account, s.escapes, s.unrelayed = r.account, r.escapes, r.unrelayed
 	return err
 }
 

@@ -26,6 +26,8 @@ type recording struct {
 	claims  []provider.Penalty
 	// certified stands for validators who signed the doctored blocks, by leaving certificates unchecked.
 	certified bool
+	// subjects are those of the last audit, the provider first.
+	subjects []*subject
 }
 
 type recorded struct {
@@ -83,12 +85,15 @@ func (r *recording) take(t require.TestingT) {
 
 func (r *recording) audit() (map[Invariant]uint64, error) {
 	checked := map[Invariant]uint64{}
+	r.subjects = nil
 	run := func(l *recorded, checkers []checker) error {
-		counts, err := inspect(&l.record, slices.DeleteFunc(checkers, func(c checker) bool {
+		s := &subject{survey: new(survey)}
+		r.subjects = append(r.subjects, s)
+		err := s.inspect(&l.record, slices.DeleteFunc(checkers, func(c checker) bool {
 			_, isQuorums := c.(*quorums)
 			return isQuorums && r.certified
 		}))
-		for _, count := range counts {
+		for _, count := range s.counts {
 			checked[count.Invariant] += count.Checked
 		}
 		return err
@@ -110,15 +115,8 @@ func (r *recording) audit() (map[Invariant]uint64, error) {
 			err = run(r.ledgers[l.name], checkers)
 		}
 	}
-	subjects := []*subject{{account: own.account, survey: new(survey)}}
-	for _, l := range launches {
-		subjects = append(subjects, &subject{account: r.ledgers[l.name].account, unrelayed: r.ledgers[l.name].unrelayed})
-	}
 	if err == nil {
-		_, err = reconcile(subjects, true)
-	}
-	if err == nil {
-		err = checkRelayed(subjects)
+		_, err = conclude(r.subjects, true)
 	}
 	return checked, err
 }

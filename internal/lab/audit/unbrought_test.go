@@ -48,7 +48,7 @@ func TestEvidenceThatNoRelayBringsIsNoticed(t *testing.T) {
 	r.net.Pass(provider.Motion{Retire: new(quill.ID())})
 	r.net.Run(2 * chain.Minute)
 	require.NoError(t, audit(r), "relays may be down")
-	require.Equal(t, []Escape{{"quill", 4, "v3"}}, r.ledgers["quill"].escapes)
+	require.Equal(t, []Escape{{"quill", 4, "v3"}}, r.subjects[1].escapes)
 }
 
 func TestEvidenceThatNoRelayBringsHidesNoViolation(t *testing.T) {
