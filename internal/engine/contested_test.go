@@ -138,6 +138,16 @@ func TestAValidatorThatKeepsEightFullBlocksBacksOnlyEmptyOnes(t *testing.T) {
 	}
 }
 
+// A signer forgets a height's blocks only once it signs at the next.
+func TestFullBlocksOfAnEndedHeightDoNotCountAtTheNext(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.anyBut(c.leaderOf(0))
+	for _, height := range []uint64{3, 4} {
+		m.stageFullBlocks(m.Signer(), chain.Position{Height: height, Round: 1}, 8)
+		require.Equal(t, height > m.Head().Height, m.KeepsEnough())
+	}
+}
+
 // restartAll runs meanwhile while every member is stopped.
 func (c *cluster) restartAll(meanwhile func()) {
 	stopped := c.members
@@ -157,16 +167,21 @@ func (c *cluster) restartAll(meanwhile func()) {
 
 // prepareFullBlocks signs on a stopped member's disk, in the first rounds of the open height.
 func (m *member) prepareFullBlocks(rounds uint32) {
-	t, body := m.cluster.t, make([]byte, chain.MaxBlockTxBytes)
+	t := m.cluster.t
 	log := must(blockstore.Open(m.disk, blockstore.Options{}))
 	pen := must(signer.Open(m.disk, log, m.Head().Domain, []chain.PrivateKey{keyOf(m.index)}))
-	for round := range rounds {
-		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: body}
-		prepare := chain.Statement{Kind: chain.KindPrepare, Position: chain.Position{Height: log.Last() + 1, Round: round}, Block: block.Header.Hash()}
-		require.NoError(t, pen.Stage(m.cluster.set, prepare, signer.Grounds{Block: block}))
-	}
+	m.stageFullBlocks(pen, chain.Position{Height: log.Last() + 1}, rounds)
 	must(pen.TakeFlush()())
 	require.NoError(t, errors.Join(pen.Close(), log.Close()))
+}
+
+func (m *member) stageFullBlocks(pen *signer.Signer, from chain.Position, rounds uint32) {
+	body := make([]byte, chain.MaxBlockTxBytes)
+	for round := range rounds {
+		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: body}
+		prepare := chain.Statement{Kind: chain.KindPrepare, Position: chain.Position{Height: from.Height, Round: from.Round + round}, Block: block.Header.Hash()}
+		require.NoError(m.cluster.t, pen.Stage(m.cluster.set, prepare, signer.Grounds{Block: block, Lock: pen.Memory().Lock}))
+	}
 }
 
 func (m *member) wouldRecall(block chain.Hash) bool {
