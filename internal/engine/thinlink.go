@@ -60,14 +60,14 @@ func (e *Engine) spareLink(alarm *pace.Alarm) {
 	case s.spareAt == 0:
 		// On a good link a short gap is closed by then.
 		s.spareAt, s.received = alarm.Now+askEvery, 0
-	case alarm.Now >= s.spareAt && s.received >= worthAsking*uint64(len(e.peers.All())):
+	case alarm.Now >= s.spareAt && s.received >= worthAsking*uint64(len(e.validatorPeers())):
 		s.spareAt, s.thinUntil, s.received = alarm.Now+askEvery, alarm.Now+thinFor, 0
-		var peers []*peerset.Peer
-		for _, p := range e.peers.All() {
-			if p.Rules >= chain.StrictRules {
-				peers = append(peers, p)
-			}
-		}
+		peers := slices.DeleteFunc(e.validatorPeers(), func(p *peerset.Peer) bool { return p.Rules < chain.StrictRules })
 		e.post.Send(peerset.To(peers...).Urgent(&wire.Message{Spare: &wire.Spare{}}))
 	}
+}
+
+// validatorPeers goes by keys and not by seats, since the set of a node that is behind may lack some who lead now.
+func (e *Engine) validatorPeers() []*peerset.Peer {
+	return slices.DeleteFunc(slices.Clone(e.peers.All()), func(p *peerset.Peer) bool { return len(p.Keys) == 0 })
 }

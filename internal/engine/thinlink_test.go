@@ -97,3 +97,34 @@ func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
 	})
 	knownbug.Expect(t, "thin-link-still-bans", func(t require.TestingT) { require.LessOrEqual(t, mostBehind, uint64(3)) })
 }
+
+func TestFollowersDoNotKeepAValidatorFromAskingToBeSpared(t *testing.T) {
+	asksBeside := func(followers int) (asks int) {
+		c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
+		c.launch(4)
+		m, entry := c.members[0], c.members[1]
+		pay := func() {
+			for range 40 {
+				entry.take(c.payments(20)...)
+				c.pass(time.Second / 4)
+			}
+		}
+		m.silence()
+		pay()
+		for follower := range followers {
+			m.Linked(idOf(len(c.members)+follower), nil)
+		}
+		c.loses = func(l letter, message *wire.Message) bool {
+			if message.Spare != nil {
+				asks++
+			}
+			// Its link brings new blocks, and none of those that it lacks.
+			return l.from == m.index && message.Status == nil
+		}
+		pay()
+		return asks
+	}
+	alone := asksBeside(0)
+	require.Positive(t, alone)
+	require.GreaterOrEqual(t, asksBeside(64), alone)
+}
