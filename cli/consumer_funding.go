@@ -109,7 +109,9 @@ func (f *funding) inherit(ctx context.Context) (func(app.Store) error, error) {
 	return firststate.Inherit(exported), nil
 }
 
-func (f *funding) isEmpty() bool { return len(f.grants)+len(f.files) == 0 && f.predecessor == "" }
+func (f *funding) hasGrants() bool { return len(f.grants)+len(f.files) > 0 }
+
+func (f *funding) isEmpty() bool { return !f.hasGrants() && f.predecessor == "" }
 
 func (f *funding) readGrants() (all []firststate.Grant, _ error) {
 	for _, text := range f.grants {

@@ -36,6 +36,8 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 		return false, fmt.Errorf("%s is retiring, and may still save transactions; wait until it is retired and export it again, or pass --copy to leave them behind", line.Name)
 	case line.State != provider.StateRetired:
 		return false, nil
+	case f.hasGrants():
+		return false, fmt.Errorf("%s is retired, and a successor starts with the funds that it had and no others; leave out --fund and --fund-file, or pass --copy for a ledger with a currency of its own", line.Name)
 	}
 	if err := line.Admits(claim); err != nil {
 		return false, err

@@ -100,6 +100,7 @@ func TestASuccessorOfAnySizeKeepsItsApplicationsVersion(t *testing.T) {
 	require.Subset(t, sh.json("consumer show copy")["terms"], object{"version": 1.0}, "no vote has raised it")
 
 	sh.run("consumer export second --out", path+"2")
+	sh.refuse("a successor starts with the funds", "consumer launch richer --app tally --from alice --fund bob=5 --wait 0 --state", path+"2")
 	sh.run("consumer launch older --app tally --version 1 --from alice --wait 0 --state", path+"2")
 	sh.refuse("would go back to version 1", "consumer approve older --takes-over second --from v0")
 
