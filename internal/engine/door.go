@@ -111,6 +111,9 @@ func (d *Door) untilRoom() time.Duration {
 	return soonest
 }
 
+// IsClosedByQuorum reports whether the node holds a quorum's closings of its retired ledger.
+func (d *Door) IsClosedByQuorum() bool { return d.closedAt.Load() != nil }
+
 func (d *Door) closed(head *ledger.Head) *Refusal {
 	last := d.closedAt.Load()
 	switch now := max(d.clock.Now(), head.Time+1); {

@@ -37,6 +37,9 @@ func readEnding(dir string) keptEnding {
 // KeptClosings returns those that the node of a folder has gathered.
 func KeptClosings(dir string) []chain.Closing { return readEnding(dir).Ending.Closings }
 
+// IsClosedByQuorum reports whether the node has gathered a quorum's closings, which it keeps when it stops.
+func (n *Node) IsClosedByQuorum() bool { return n.engine.IsClosedByQuorum() }
+
 // recallEnding returns the duty that closes a retired ledger, gathers the others' closings, and keeps them on the disk.
 func (n *Node) recallEnding() (duty func()) {
 	kept := readEnding(n.config.Dir)

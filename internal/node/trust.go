@@ -56,12 +56,8 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 	if checkpoint == nil {
 		return 0, nil
 	}
-	if c.Genesis.Ledger == chain.ProviderID {
-		held, err := blocks.Ancestors(checkpoint.ProviderHeight, 1)
-		if err == nil && held[0].NextSigners != checkpoint.Set.Hash() {
-			return 0, fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so the profile is damaged or one is from a false history; "+
-				"first move profile.json aside and run `harbor network join` with a file that you trust, and only if this remains, empty the data folder of every ledger", checkpoint.ProviderHeight, c.Dir)
-		}
+	if err := c.checkHistory(blocks, checkpoint.ProviderHeight, checkpoint.Set.Hash()); err != nil {
+		return 0, err
 	}
 	vouchedAt = checkpoint.Time
 	if last, err := blocks.Header(blocks.Last()); err == nil {
@@ -80,6 +76,23 @@ func (c *Config) checkTrust(blocks *blockstore.Store, now chain.Time) (vouchedAt
 		return 0, c.staleTrust(blocks, c.TrustFor)
 	}
 	return vouchedAt, nil
+}
+
+// CheckHistory fails if the node holds the provider's block of a checkpoint, and that names another set. What the
+// node has verified must then not replace the checkpoint.
+func (n *Node) CheckHistory(providerHeight uint64, set chain.Hash) error {
+	return n.config.checkHistory(n.engine.Blocks(), providerHeight, set)
+}
+
+func (c *Config) checkHistory(blocks *blockstore.Store, providerHeight uint64, set chain.Hash) error {
+	if c.Genesis.Ledger != chain.ProviderID {
+		return nil
+	}
+	if held, err := blocks.Ancestors(providerHeight, 1); err == nil && held[0].NextSigners != set {
+		return fmt.Errorf("block %d in %s names other validators than the profile's checkpoint, so the profile is damaged or one is from a false history; "+
+			"first move profile.json aside and run `harbor network join` with a file that you trust, and only if this remains, empty the data folder of every ledger", providerHeight, c.Dir)
+	}
+	return nil
 }
 
 func (c *Config) staleTrust(blocks *blockstore.Store, trustFor chain.Duration) error {

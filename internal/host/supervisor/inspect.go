@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"runtime/pprof"
 	"slices"
+	"strconv"
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/trace"
 	"harbor/internal/node"
 	"harbor/light"
@@ -20,6 +22,8 @@ const (
 	CPUProfile      = "cpu"
 	traceTopic      = "trace"
 	checkpointTopic = "checkpoint"
+	historyTopic    = "history"
+	closedTopic     = "closed"
 
 	longestProfile = 10 * time.Minute
 	// answerWithin is how long a node has to answer, beyond the time that a profile takes.
@@ -33,6 +37,9 @@ type question struct {
 	ID    uint64        `json:"id,omitempty"`
 	Topic string        `json:"topic"`
 	For   time.Duration `json:"for,omitempty"`
+	// Height and Set are a checkpoint's, for historyTopic. The answer is the node's objection, if it has one.
+	Height uint64     `json:"height,omitempty"`
+	Set    chain.Hash `json:"set,omitzero"`
 
 	answered chan answer
 }
@@ -153,6 +160,12 @@ func answerOf(running *node.Node, q question) *answer {
 		if checkpoint, err = CheckpointOf(running); err == nil {
 			err = json.NewEncoder(&data).Encode(checkpoint)
 		}
+	case q.Topic == historyTopic:
+		if dispute := running.CheckHistory(q.Height, q.Set); dispute != nil {
+			data.WriteString(dispute.Error())
+		}
+	case q.Topic == closedTopic:
+		data.WriteString(strconv.FormatBool(running.IsClosedByQuorum()))
 	case q.Topic == CPUProfile:
 		if err = pprof.StartCPUProfile(&data); err == nil {
 			time.Sleep(min(q.For, longestProfile))
