@@ -217,11 +217,14 @@ func (l *launcher) start(ctx context.Context, c *client.Client, listed *provider
 	if err := l.fetchState(ctx, c, listed); err != nil {
 		return err
 	}
+	// Once the genesis is saved, a supervisor that starts again runs no node of the ledger that had the slot.
+	if l.vacate(ctx, genesis.Value); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if err := l.Home.SaveGenesis(genesis.Value); err != nil {
 		return err
 	}
 	l.Log.Info("starting the node of a new ledger", "ledger", l.name, "application", listed.Terms.Application)
-	l.vacate(ctx, genesis.Value)
 	l.add(false, genesis.Value)
 	return nil
 }

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/host/home"
+	"harbor/internal/sleep"
 )
 
 // A retired ledger's node may still fetch blocks from its peers, so its copy is compared with it this often.
@@ -76,12 +78,26 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 	l.keepFails = err != nil
 }
 
-// vacate keeps the last state of the ledger whose ports a new one is about to take. That can be in the very
+// vacate keeps the closings and the last state of the ledger whose ports a new one is about to take. That can be in the very
 // block of its retirement.
 func (s *supervisor) vacate(ctx context.Context, next *chain.Genesis) {
 	for _, l := range s.all() {
 		if l.genesis.Slot == next.Slot && l.genesis.ProviderHeight < next.ProviderHeight {
+			l.awaitClosings(ctx)
 			s.keepLastState(ctx, l)
+		}
+	}
+}
+
+// awaitClosings waits as long as an approver would, since a quorum may never close the ledger. It does not wait for a
+// node that is down, or whose program knows no closings.
+func (l *ledger) awaitClosings(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
+	defer cancel()
+	for {
+		closed, err := l.state().process.inspect(ctx, question{Topic: closedTopic})
+		if err != nil || string(closed) == "true" || !sleep.For(ctx, askTimeout/4) {
+			return
 		}
 	}
 }
