@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -106,9 +107,26 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 	learned := c.Profile()
 	// An alteration shows only against the checkpoint that was last read.
 	defer s.guardProfile()
-	return s.Home.EditProfile(func(stored *client.Profile) {
+	var dispute error
+	err = s.Home.EditProfile(func(stored *client.Profile) {
+		if dispute = s.checkHistory(ctx, stored.Checkpoint); dispute != nil {
+			return
+		}
 		stored.Merge(learned)
 		fitTrust(stored)
 		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
 	})
+	return cmp.Or(err, dispute)
+}
+
+// checkHistory keeps a node on a false history from undoing the join that is to bring it back. The node of an
+// older release cannot say.
+func (s *supervisor) checkHistory(ctx context.Context, stored light.Checkpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
+	objection, _ := s.all()[0].state().process.inspect(ctx, question{Topic: historyTopic, Height: stored.ProviderHeight, Set: stored.Set.Hash()})
+	if len(objection) > 0 {
+		return errors.New(string(objection))
+	}
+	return ctx.Err()
 }
