@@ -80,8 +80,17 @@ func TestEveryCommandInTheUsersGuideWorks(t *testing.T) {
 		"harbor consumer retire mint ":   `harbor consumer export mint --out last.state --json | grep -q '"final": *true'`,
 		"harbor consumer approve mint2 ": "harbor balance bob --ledger mint2",
 	}
+	// The guide's table says that the same commands make a copy of a ledger that still runs.
+	copyWhileRunning := []string{
+		"harbor consumer export mint --out early.state",
+		"harbor consumer launch twin --app payments --from alice --state early.state",
+		"harbor balance bob --ledger twin",
+	}
 	commands := setUp
 	for _, command := range excerpts(t, "../docs/using.md", "(?m)^    (harbor .*)$") {
+		if strings.HasPrefix(command, "harbor consumer retire mint ") {
+			commands = append(commands, copyWhileRunning...)
+		}
 		commands = append(commands, command)
 		for vote, outcome := range afterVote {
 			if strings.HasPrefix(command, vote) {
@@ -90,7 +99,10 @@ func TestEveryCommandInTheUsersGuideWorks(t *testing.T) {
 			}
 		}
 	}
-	output := follow(t, commands, "home")
+	output := follow(t, append(commands, "harbor consumer show mint2 --json"), "home")
+	require.Contains(t, output, "Launched twin")
+	require.Contains(t, output, "bob holds 500 on twin")
+	require.Regexp(t, `"predecessor": *\{[^}]*"name": *"mint"`, output)
 	require.Contains(t, output, "dave holds 25 on quill")
 	require.Contains(t, output, "bob holds 500 on mint2")
 }
