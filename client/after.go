@@ -23,7 +23,9 @@ var errAfterExpired error = afterExpired{}
 type afterExpired struct{}
 
 func (afterExpired) Error() string {
-	return "the transaction can never be saved, because the one that it comes after expired; it is safe to send a new one"
+	// An id names no ledger, so the predecessor may be saved on another.
+	return "the transaction can never be saved, because the one that it comes after is in no block of this ledger and its time has passed; " +
+		"it is safe to send a new one, but look the earlier one up before you sign that afresh, since another ledger may have it"
 }
 
 func (afterExpired) Unwrap() []error { return []error{ErrAfterFailed, ErrExpired} }

@@ -23,4 +23,5 @@ func TestAPredecessorThatExpiresJustAfterTheRefusalIsStillReported(t *testing.T)
 	w.Run()
 	b.done.Wait()
 	require.ErrorIs(t, b.errs[b.ids[0]], client.ErrAfterFailed)
+	require.NotContains(t, b.errs[b.ids[0]].Error(), "expired", "an id names no ledger, so it may be saved on another")
 }

@@ -35,8 +35,12 @@ export class AfterFailedError extends Error {
     /** Whether the predecessor expired. Then no block can record this one, not even as failed. */
     readonly expired = false,
   ) {
+    // An id names no ledger, so a predecessor that this one lacks may be saved on another.
+    const [fate, caution] = expired
+      ? ["is in no block of this ledger and its time has passed", ", but another ledger may have the predecessor"]
+      : ["failed", ""];
     super(
-      `transaction ${id} can never take effect, because its predecessor ${expired ? "expired" : "failed"}; it is safe to sign a new one`,
+      `transaction ${id} can never take effect, because its predecessor ${fate}; it is safe to sign a new one${caution}`,
     );
   }
 }

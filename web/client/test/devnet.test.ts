@@ -412,6 +412,7 @@ test("a chain behind a failure ends with proof, and a false word of one is not b
     for (const error of await Promise.all([first, second].map((tx) => quill.send(tx).catch((error) => error)))) {
       assert.ok(error instanceof AfterFailedError);
       assert.equal(error instanceof ExpiredError, id === expired.id);
+      assert.doesNotMatch(error.message, /expired/, "an id names no ledger, so it may be saved on another");
     }
   }
   const tx = await quill.sign(alice, { operations, after: succeeded.id });
