@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
@@ -57,12 +59,30 @@ func TestAClientOutlivesEveryURLThatItStartedWith(t *testing.T) {
 }
 
 func TestShortRunsThatStoreTheirProfileFollowAMoveOfAnAPI(t *testing.T) {
+	t.Run("whole", func(t *testing.T) {
+		followInShortRuns(t, func(stored *client.Profile, p client.Profile) { *stored = p })
+	})
+	t.Run("merged", func(t *testing.T) { followInShortRuns(t, (*client.Profile).Merge) })
+}
+
+func followInShortRuns(t *testing.T, store func(*client.Profile, client.Profile)) {
 	w := runningWorld(t)
+	// No look ends within a run, unless Close waits for it.
+	var closing atomic.Pointer[chan struct{}]
+	w.provider.Lie(func(answer proto.Message) {
+		if _, isLook := answer.(*harborv1.QueryResponse); isLook {
+			<-*closing.Load()
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
 	stored := w.profile()
 	stored.Published, stored.URLs = stored.Providers, nil
 	run := func() {
-		c := w.connect(stored, client.Options{Save: func(p client.Profile) { stored = p }})
+		c := w.connect(stored, client.Options{Save: func(p client.Profile) { store(&stored, p) }})
 		defer c.Close()
+		ended := make(chan struct{})
+		closing.Store(&ended)
+		defer close(ended)
 		_, err := c.Provider().Header(t.Context(), 0)
 		require.NoError(t, err)
 	}
@@ -81,4 +101,20 @@ func TestShortRunsThatStoreTheirProfileFollowAMoveOfAnAPI(t *testing.T) {
 		return slices.Equal(stored.Providers, []string{next.URL})
 	}, 30*time.Second, 20*time.Millisecond)
 	require.GreaterOrEqual(t, stored.LookedAt, first)
+}
+
+func TestMergingTakesOnlyALaterLook(t *testing.T) {
+	const own, old, moved = "http://own:1", "http://old:1", "http://moved:1"
+	now, checkpoint := chain.TimeOf(time.Now()), newWorld(t, 0).Checkpoint()
+	looked := func(at chain.Time, url string) client.Profile {
+		return client.Profile{Checkpoint: checkpoint, Providers: []string{own, url}, Published: []string{url}, LookedAt: at}
+	}
+	stored := looked(now.Add(chain.Day), old)
+	stored.Merge(looked(now, moved))
+	require.Equal(t, now, stored.LookedAt, "the clock has been set back")
+	stored.Merge(looked(now-1, old))
+	require.Equal(t, []string{own, moved}, stored.Providers)
+	pinned := client.Profile{Checkpoint: checkpoint, Providers: []string{own}}
+	pinned.Merge(stored)
+	require.Equal(t, []string{own}, pinned.Providers)
 }

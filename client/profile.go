@@ -27,7 +27,7 @@ type Profile struct {
 	// LookDue means that the checkpoint has shown signs of a move since that look.
 	LookDue bool `json:"look_due,omitempty"`
 	// LookedAt is when a Client last looked, or first ran, so that short runs add up to the time between looks.
-	// A home leaves it out, since its commands look for themselves.
+	// A home's commands neither heed nor write it, since they look for themselves.
 	LookedAt chain.Time `json:"looked_at,omitzero"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
@@ -85,8 +85,19 @@ func (p *Profile) isOlderThan(age chain.Duration) bool {
 }
 
 // Merge adds what another client has learned of the same network, so that programs that share a
-// stored profile never move it back.
+// stored profile never move it back. If the other has looked for moves later, it follows those.
 func (p *Profile) Merge(other Profile) {
+	p.MergeProven(other)
+	// A look in the future is from before the clock was set back.
+	isLater := other.LookedAt > p.LookedAt || other.LookedAt != 0 && p.LookedAt > chain.TimeOf(time.Now())
+	if isLater && other.Network == p.Network && len(p.Published) > 0 && len(other.Published) > 0 {
+		p.Follow(other.Published)
+		p.LookedAt = other.LookedAt
+	}
+}
+
+// MergeProven is Merge without the URLs, for a stored profile whose keeper looks for moves itself.
+func (p *Profile) MergeProven(other Profile) {
 	if other.Network != p.Network {
 		return
 	}

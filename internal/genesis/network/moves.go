@@ -65,11 +65,11 @@ func look(ctx context.Context, h home.Home, c *client.Client) error {
 		if len(profile.Published) > 0 {
 			profile.Follow(published)
 		}
-		profile.Merge(basis)
+		profile.MergeProven(basis)
 		profile.LookDue = false
 		newest := c.Profile()
 		profile.LookDue = home.IsLookDue(profile, newest.Checkpoint)
-		profile.Merge(newest)
+		profile.MergeProven(newest)
 		fitTrust(profile)
 	})
 }

@@ -61,9 +61,9 @@ func (h Home) SetProfile(profile client.Profile) error {
 	}
 	return h.EditProfile(func(stored *client.Profile) {
 		// Of proven blocks, those of the new profile are the last to make room.
-		stored.Merge(profile)
+		stored.MergeProven(profile)
 		profile.ProvenBlocks = nil
-		profile.Merge(*stored)
+		profile.MergeProven(*stored)
 		*stored = profile
 	})
 }
@@ -106,6 +106,8 @@ func (h Home) Connect(options client.Options) (*Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A library may have stored this. Commands never advance it, so each would look.
+	profile.LookedAt = 0
 	c := &Connection{home: h, saved: time.Now()}
 	options.Save = func(learned client.Profile) {
 		if time.Since(c.saved) > saveInterval {
@@ -124,7 +126,7 @@ func (c *Connection) save(learned client.Profile) error {
 	return c.home.EditProfile(func(stored *client.Profile) {
 		// Merging would otherwise use up the signs, for every command of this home.
 		stored.LookDue = IsLookDue(stored, learned.Checkpoint)
-		stored.Merge(learned)
+		stored.MergeProven(learned)
 	})
 }
 
