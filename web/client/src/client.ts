@@ -1,4 +1,5 @@
 import { parsePeriod } from "./chain/time.js";
+import { checkKept } from "./ending.js";
 import { UnreachableError } from "./errors.js";
 import { History, type Seen } from "./history.js";
 import { parseDistinct } from "./json.js";
@@ -167,26 +168,33 @@ export class Client {
    * Checks every field of a receipt, given as JSON text or parsed. It needs a node only if the profile does not know the
    * ledger yet, or the validator set has moved far from the checkpoint and the block is not in `proven_blocks`.
    * If the provider answers, the receipt must hold from its newest block, as with `harbor receipt verify`.
+   * It then throws UndoneError for a success that a takeover has undone.
    */
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
     const { signal } = options;
     // An old checkpoint may accept signers that a later one will not, and a forgery of theirs could then move it.
-    await this.#refreshCheckpoint(signal);
-    const { name, slot } = await this.#entryOf(signed.header.ledger_id, options);
+    const isHeard = await this.#refreshCheckpoint(signal);
+    const entry = await this.#entryOf(signed.header.ledger_id, options);
+    const { name, slot } = entry;
     if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
     const nodes = this.#nodesOf(name, slot);
     await this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, signal), signal);
+    if (isHeard) await checkKept(entry, this.#lineage, receipt, signal);
+    // An abort ends that check as silence does, and must not pass for a verdict.
+    signal?.throwIfAborted();
     return receipt;
   }
 
-  /** Only the first contact is brief, since proving a set that has moved far takes longer. */
-  async #refreshCheckpoint(signal?: AbortSignal): Promise<void> {
+  /** Reports whether the provider answers. Only the first contact is brief, since proving a set that has moved far takes longer. */
+  async #refreshCheckpoint(signal?: AbortSignal): Promise<boolean> {
     const { provider } = this.#lineage;
-    if (isLive(provider)) return;
+    if (isLive(provider)) return true;
     const contact = (brief: AbortSignal) =>
       provider.nodes.askOnce(({ service, options }) => service.getHeader({}, options), brief);
-    if (await briefly(contact, signal)) await newestOf(provider, signal).catch(() => signal?.throwIfAborted());
+    if (!(await briefly(contact, signal))) return false;
+    await newestOf(provider, signal).catch(() => signal?.throwIfAborted());
+    return true;
   }
 
   /**

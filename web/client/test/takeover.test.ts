@@ -140,6 +140,13 @@ test("a receipt verifies offline after its ledger's name has passed on, from eit
   }
 });
 
+test("the receipt of a payment past the handover is refused", async (t) => {
+  assert.deepEqual(await new Client(profile).verifyReceipt(firstPayment), firstPayment);
+  const takeover = { successor: 3, lastHeight: firstPayment.height - 1 };
+  t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover }));
+  await assert.rejects(new Client(profile).verifyReceipt(firstPayment), { name: "UndoneError", successor: 3 });
+});
+
 test("nodes cannot name a false successor", async () => {
   const retired = await misled(profile.providers, { successor: { id: 1 } }).ledger(2);
   assert.deepEqual(await read(retired), followed);
