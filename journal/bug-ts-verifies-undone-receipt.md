@@ -6,7 +6,9 @@
 
 **Cause.** [The check](bug-undone-payment-says-succeeded.md) was added only to `send`.
 
-**Fix.** `verifyReceipt` makes it too, if the provider has answered, and throws `UndoneError`.
+**Fix.** `verifyReceipt` makes it too, if the provider has answered, and throws `UndoneError`. If the provider answers and yet proves nothing, it throws `UndecidedError`.
+
+**A wrong guess.** A recent block of the provider was taken to mean that it is in reach. A vault has one too, from a profile that was just exported, and the test of offline receipts failed.
 
 **Test.** "the receipt of a payment past the handover is refused" in `takeover.test.ts`, which stubs the handover's height.
 

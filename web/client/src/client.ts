@@ -1,6 +1,6 @@
 import { parsePeriod } from "./chain/time.js";
 import { checkKept } from "./ending.js";
-import { UnreachableError } from "./errors.js";
+import { UndecidedError, UnreachableError } from "./errors.js";
 import { History, type Seen } from "./history.js";
 import { parseDistinct } from "./json.js";
 import { type Cancellable, Ledger } from "./ledger.js";
@@ -168,7 +168,7 @@ export class Client {
    * Checks every field of a receipt, given as JSON text or parsed. It needs a node only if the profile does not know the
    * ledger yet, or the validator set has moved far from the checkpoint and the block is not in `proven_blocks`.
    * If the provider answers, the receipt must hold from its newest block, as with `harbor receipt verify`.
-   * It then throws UndoneError for a success that a takeover has undone.
+   * It then throws UndoneError for a success that a takeover has undone, and UndecidedError if it cannot tell.
    */
   async verifyReceipt(value: unknown, options: Cancellable = {}): Promise<Receipt> {
     const { receipt, signed } = openReceipt(typeof value === "string" ? parseDistinct(value) : value);
@@ -180,21 +180,30 @@ export class Client {
     if (name !== receipt.ledger) throw new Error(`the receipt names another ledger than its own, ${name}`);
     const nodes = this.#nodesOf(name, slot);
     await this.#trust.verifyReceiptHeader(signed, (read) => nodes.askOnce(read, signal), signal);
-    if (isHeard) await checkKept(entry, this.#lineage, receipt, signal);
-    // An abort ends that check as silence does, and must not pass for a verdict.
-    signal?.throwIfAborted();
+    if (!isHeard) return receipt;
+    await checkKept(entry, this.#lineage, receipt, signal).catch(async (cause: unknown) => {
+      // A client that is offline may have had the provider's recent block from its profile.
+      if (!(cause instanceof UndecidedError) || (await this.#providerAnswers(signal))) throw cause;
+    });
     return receipt;
   }
 
-  /** Reports whether the provider answers. Only the first contact is brief, since proving a set that has moved far takes longer. */
+  /**
+   * Reports whether the provider has shown a recent block, or answers. Only the first contact is brief, since proving
+   * a set that has moved far takes longer.
+   */
   async #refreshCheckpoint(signal?: AbortSignal): Promise<boolean> {
     const { provider } = this.#lineage;
     if (isLive(provider)) return true;
-    const contact = (brief: AbortSignal) =>
-      provider.nodes.askOnce(({ service, options }) => service.getHeader({}, options), brief);
-    if (!(await briefly(contact, signal))) return false;
+    if (!(await this.#providerAnswers(signal))) return false;
     await newestOf(provider, signal).catch(() => signal?.throwIfAborted());
     return true;
+  }
+
+  async #providerAnswers(signal?: AbortSignal): Promise<boolean> {
+    const contact = (brief: AbortSignal) =>
+      this.#lineage.provider.nodes.askOnce(({ service, options }) => service.getHeader({}, options), brief);
+    return (await briefly(contact, signal)) !== undefined;
   }
 
   /**

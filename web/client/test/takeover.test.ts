@@ -145,6 +145,8 @@ test("the receipt of a payment past the handover is refused", async (t) => {
   const takeover = { successor: 3, lastHeight: firstPayment.height - 1 };
   t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover }));
   await assert.rejects(new Client(profile).verifyReceipt(firstPayment), { name: "UndoneError", successor: 3 });
+  t.mock.method(Lineage.prototype, "endOf", () => Promise.reject(new Error("a false proof")));
+  await assert.rejects(new Client(profile).verifyReceipt(firstPayment), { name: "UndecidedError" });
 });
 
 test("nodes cannot name a false successor", async () => {
