@@ -28,5 +28,7 @@ On the real programs, four blocks after such a restart took 11 and 29 s before t
 
 **Test.** `TestANeededValidatorThatRestartsBehindACutSkipsFewRounds` fails without the fix.
 
-**Cost and what is left.** A dead leader beyond the cut still costs one timeout, since the node cannot tell it from a live one. A node under R4 can still race the rounds.
+**Cost and what is left.** A dead leader beyond the cut still costs one timeout, since the node cannot tell it from a live one.
 The tester once saw 18 s with no restart, on shared cores. That did not repeat, on the real programs or in the harness, where a cut alone cost no time.
+
+**Still open.** A node under R4 can still race the rounds. Wiped at height 19 in the same harness, it took the ledger to round 5 and 15 s. `TestANeededValidatorThatIsWipedBehindACutSkipsFewRounds` is expected to fail.

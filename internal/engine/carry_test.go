@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/standing"
+	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -261,8 +262,8 @@ func TestAStalledLedgerStaysReadableThoughMostAreFrozen(t *testing.T) {
 	}
 }
 
-// Its own skips would end one round after another while the answers are on their way, and timeouts grow with the round.
-func TestANeededValidatorThatRestartsBehindACutSkipsFewRounds(t *testing.T) {
+// roundsAfterReturn has a validator that every quorum needs come back with one link, and returns the latest round of that height.
+func roundsAfterReturn(t *testing.T, start func(c *cluster, old *member) *member) (latest uint32) {
 	const validators, quorum = 24, 17
 	c := newCluster(t, validators)
 	for _, down := range c.members[quorum:] {
@@ -277,14 +278,27 @@ func TestANeededValidatorThatRestartsBehindACutSkipsFewRounds(t *testing.T) {
 	require.NoError(t, old.Close())
 	later := slices.Clone(c.members[old.index+1:])
 	c.members = c.members[:old.index]
-	restarted := c.startOn(old.disk, keyOf(old.index))
+	restarted := start(c, old)
 	c.members = append(c.members, later...)
 	c.link(restarted, hub)
 
-	var latest uint32
 	c.until(func() bool {
 		latest = max(latest, hub.Status().Round)
 		return hub.Head().Height > 18
 	})
+	return latest
+}
+
+// Its own skips would end one round after another while the answers are on their way, and timeouts grow with the round.
+func TestANeededValidatorThatRestartsBehindACutSkipsFewRounds(t *testing.T) {
+	latest := roundsAfterReturn(t, func(c *cluster, old *member) *member { return c.startOn(old.disk, keyOf(old.index)) })
 	require.LessOrEqual(t, latest, uint32(4))
+}
+
+func TestANeededValidatorThatIsWipedBehindACutSkipsFewRounds(t *testing.T) {
+	latest := roundsAfterReturn(t, func(c *cluster, old *member) *member {
+		m, _ := c.startWiped(keyOf(old.index))
+		return m
+	})
+	knownbug.Expect(t, "restart-on-one-link-races-rounds", func(t require.TestingT) { require.LessOrEqual(t, latest, uint32(4)) })
 }
