@@ -99,6 +99,9 @@ func (o *outage) charge(providerHeight uint64) error {
 		return o.served.Raise(o.c, o.offender, proof)
 	}
 	if err := penalty.Weigh(&o.c.View, o.offender, proof, o.settings); err != nil {
+		if errors.Is(err, penalty.ErrExcused) {
+			penalty.Excuse(o.c, o.offender, proof)
+		}
 		return err
 	}
 	penalty.Impose(o.c, o.offender, proof, o.settings)

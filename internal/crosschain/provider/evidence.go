@@ -14,7 +14,7 @@ import (
 )
 
 // An inquiry checks one delivery against the provider's own history. Its checks of evidence and of
-// downtime write nothing unless they succeed.
+// downtime write nothing unless they succeed, but for a report that a ban excuses.
 type inquiry struct {
 	c        *app.Context
 	settings *chain.Settings

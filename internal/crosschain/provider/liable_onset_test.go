@@ -91,3 +91,24 @@ func TestAWindowFromEarlierRulesFindsItsOnsetUnderTheNew(t *testing.T) {
 		})
 	}
 }
+
+func TestAfterABanTheOrderOfReportsDoesNotChangeWhoPays(t *testing.T) {
+	for _, order := range [][2]int{{0, 1}, {1, 0}} {
+		w := foundWorld(t, consumers("quill", "tessel"), stakes(2_000_000, 1000, 2_000_000, 2_000_000), setting("downtime_slash", "1%"))
+		trifle := w.offend()
+		w.Do("bob", delegate("v1", 2000))
+		w.follow()
+		excused := w.outage("v1", 1)
+		w.Do("bob", undelegate("v1", 2000))
+		w.Do("alice", delegate("v1", 100_000))
+		w.follow()
+		reports := []chain.Report{excused, w.outage("v1", 1)}
+		w.punish(trifle)
+		for _, i := range order {
+			scene := w.forge([]string{"quill", "tessel"}[i])
+			scene.add(reports[i])
+			w.punish(scene.packet(0))
+		}
+		require.Equal(t, []uint64{1000, 20}, w.lost("alice", "bob"), "in the order %v", order)
+	}
+}

@@ -54,7 +54,7 @@ func (*role) Migrate(b *ledger.Block) {
 func (r *role) Begin(b *ledger.Block) {
 	own, settings := ownRecord(b), settingsOf(b)
 	for _, report := range attendance.Observe(b.Context, b.Attendance, settings.DowntimeWindow, own.GraceEnd(b, settings)) {
-		// A report that is turned away, such as one about a banned last validator, changes nothing.
+		// A report that is turned away, such as one about a banned last validator, needs no answer.
 		_ = r.newInquiry(b).downtime(own, &report)
 		if onset, found := attendance.Onset(b, &report); found {
 			_ = r.newInquiry(b).onset(own, onset)

@@ -54,6 +54,8 @@ type standing struct {
 	commission     commission
 	// answered holds the one penalty of each offence.
 	answered map[string]*Penalty
+	// excused are the heights of downtime that a ban has excused, under version 4 of the rules.
+	excused []uint64
 	// served are the terms that an unjailing has ended under version 4 of the rules.
 	served []term
 	// awaitsSeat holds from an unjailing to the next seat, and returns are the blocks that gave such seats under version 4.

@@ -74,6 +74,10 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 		return changed
 	case offence == provider.OffenceDowntime && s.banned:
 		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
+			s.excused = slices.DeleteFunc(s.excused, func(height uint64) bool { return height < m.cutoff })
+			if m.rules >= chain.StrictRules && len(s.excused) < 2*chain.MaxLedgers && !slices.Contains(s.excused, providerHeight) {
+				s.excused = append(s.excused, providerHeight)
+			}
 			return false
 		}
 	}
@@ -94,6 +98,12 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 	} else if !s.banned {
 		s.banned = true
 		m.pronounce(provider.EventBan, validator)
+	}
+	if offence == provider.OffenceDowntime {
+		for _, height := range s.excused {
+			m.Convict(validator, offence, height)
+		}
+		s.excused = nil
 	}
 	return true
 }

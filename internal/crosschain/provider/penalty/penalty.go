@@ -138,7 +138,7 @@ func Weigh(c *app.View, v *validators.Record, proof *Proof, settings *chain.Sett
 	number := *answered(v, proof.Offence)
 	if number == 0 {
 		if proof.Offence == Downtime && v.Banned && !outweighsBan(c, v, settings.DowntimeSlash.Of(proof.Stake)) {
-			return fmt.Errorf("%w: %s is banned", ledger.ErrRedundant, v.Name)
+			return ErrExcused
 		}
 		return nil
 	}
@@ -210,6 +210,7 @@ func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.
 	})
 	if c.Rules >= chain.FairRules {
 		r.prove(c, proof)
+		r.takeExcused(c, v)
 	}
 }
 
