@@ -103,7 +103,11 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	current.Store(running)
 	var own *network.OwnNode
 	if genesis.Ledger == chain.ProviderID {
-		own = &network.OwnNode{URL: url, Checkpoint: func() (light.Checkpoint, error) { return supervisor.CheckpointOf(current.Load()) }}
+		own = &network.OwnNode{
+			URL:          url,
+			Checkpoint:   func() (light.Checkpoint, error) { return supervisor.CheckpointOf(current.Load()) },
+			CheckHistory: func(height uint64, set chain.Hash) error { return current.Load().CheckHistory(height, set) },
+		}
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var renewing sync.WaitGroup

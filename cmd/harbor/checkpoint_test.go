@@ -1,13 +1,17 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 )
@@ -51,6 +55,47 @@ func TestACheckpointThatWasAlteredBeforeTheStartCanBePutRight(t *testing.T) {
 	require.NoError(t, os.WriteFile(h.ProfilePath(), []byte(sound), 0o600))
 	s.run("harbor validator restart")
 	require.NoFileExists(t, h.ProfilePath()+".damaged")
+}
+
+func TestANodeOnAnotherHistoryDoesNotUndoAJoin(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --consumers 0 --set block_interval=200ms --set unbonding_period=60s --set trust_period=10s --set maturity_period=1s --detach")
+	s.run("harbor stake delegate --from alice --validator v0 --amount 1")
+	s.run("harbor network export network.json")
+	strangers, err := chain.NewSet([]chain.Validator{{Name: "stranger", Key: chain.NewPrivateKey().Public(), Power: 1}})
+	require.NoError(t, err)
+
+	follower, validator := newShell(t), newShell(t)
+	for _, host := range []*shell{follower, validator} {
+		host.run("harbor network join " + filepath.Join(s.dir, "network.json"))
+		// A devnet's profile is trusted for ever, and so is seldom renewed.
+		require.NoError(t, host.home.EditProfile(func(p *client.Profile) { p.TrustFor = 40 * chain.Second }))
+	}
+	var ports devnet.Reservation
+	t.Cleanup(ports.Release)
+	free, err := ports.Choose(validator.home, 1)
+	require.NoError(t, err)
+	validator.run(fmt.Sprintf("harbor validator init north --address %v --api %v", free[0].Peer, free[0].API))
+	running := map[*shell]*background{follower: follower.start("harbor node run --ledger provider"), validator: validator.start("harbor validator run")}
+	s.run("harbor stake delegate --from alice --validator v0 --amount 1")
+
+	newest, err := s.home.Profile()
+	require.NoError(t, err)
+	for host := range running {
+		eventually(t, "the node has renewed the profile", func() bool {
+			profile, err := host.home.Profile()
+			return err == nil && profile.Checkpoint.Time >= newest.Checkpoint.Time && profile.Checkpoint.ProviderHeight > 1
+		})
+		require.NoError(t, host.home.EditProfile(func(p *client.Profile) { p.Checkpoint.ProviderHeight, p.Checkpoint.Set = 1, strangers }))
+	}
+	for host, program := range running {
+		eventually(t, "the node objects", func() bool {
+			profile, err := host.home.Profile()
+			require.NoError(t, err)
+			require.Equal(t, strangers.Hash(), profile.Checkpoint.Set.Hash())
+			return strings.Contains(program.output(), "other validators than the profile's checkpoint")
+		})
+	}
 }
 
 func addDigitToPower(text string) string {

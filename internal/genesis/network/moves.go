@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookWithin)
 	defer cancel()
-	return look(ctx, h, c)
+	return look(ctx, h, c, nil)
 }
 
 // AwaitMove is FollowMoves for as long as a command runs. It reports true once the home has other URLs or
@@ -42,14 +43,15 @@ func AwaitMove(ctx context.Context, h home.Home, c *client.Client, lookEvery tim
 		}
 		// A quiet consumer's headers seldom date the checkpoint, so the time is by the clock too.
 		isDue := home.IsLookDue(stored, own.Checkpoint) || time.Since(looked) > lookEvery
-		if len(stored.Published) > 0 && isDue && look(ctx, h, c) == nil {
+		if len(stored.Published) > 0 && isDue && look(ctx, h, c, nil) == nil {
 			looked = time.Now()
 		}
 	}
 	return false
 }
 
-func look(ctx context.Context, h home.Home, c *client.Client) error {
+// look stores what a client learns. Own is the node whose word the client has taken, if any.
+func look(ctx context.Context, h home.Home, c *client.Client, own *OwnNode) error {
 	// A move that the client learns of from here on is left for the next look.
 	basis := c.Profile()
 	published, err := PublishedURLs(ctx, c.Provider())
@@ -60,7 +62,11 @@ func look(ctx context.Context, h home.Home, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return h.EditProfile(func(profile *client.Profile) {
+	var dispute error
+	err = h.EditProfile(func(profile *client.Profile) {
+		if dispute = own.agrees(profile.Checkpoint); dispute != nil {
+			return
+		}
 		// A profile that has never looked has only its user's URLs.
 		if len(profile.Published) > 0 {
 			profile.Follow(published)
@@ -72,4 +78,5 @@ func look(ctx context.Context, h home.Home, c *client.Client) error {
 		profile.MergeProven(newest)
 		fitTrust(profile)
 	})
+	return cmp.Or(err, dispute)
 }

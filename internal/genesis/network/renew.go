@@ -27,6 +27,8 @@ type OwnNode struct {
 	URL string
 	// Checkpoint returns what it has verified, by which even a profile that has expired can be renewed.
 	Checkpoint func() (light.Checkpoint, error)
+	// CheckHistory fails if its block of a height names another set.
+	CheckHistory func(providerHeight uint64, set chain.Hash) error
 }
 
 // KeepRenewed keeps a home's checkpoint, trust and URLs up to date until the context ends. The provider is asked at own,
@@ -37,7 +39,7 @@ func KeepRenewed(ctx context.Context, h home.Home, own *OwnNode, onFailure func(
 		expired := err == nil && profile.TooOld()
 		if pause = time.Minute; err == nil {
 			own.inform(profile)
-			pause, err = RenewEvery(profile.TrustFor), renew(ctx, h, *profile)
+			pause, err = RenewEvery(profile.TrustFor), renew(ctx, h, *profile, own)
 		}
 		if err != nil && ctx.Err() == nil && !waiting {
 			onFailure(err)
@@ -59,7 +61,15 @@ func (own *OwnNode) inform(profile *client.Profile) {
 	}
 }
 
-func renew(ctx context.Context, h home.Home, profile client.Profile) error {
+// agrees keeps a node on a false history from undoing the join that is to bring it back.
+func (own *OwnNode) agrees(stored light.Checkpoint) error {
+	if own == nil {
+		return nil
+	}
+	return own.CheckHistory(stored.ProviderHeight, stored.Set.Hash())
+}
+
+func renew(ctx context.Context, h home.Home, profile client.Profile, own *OwnNode) error {
 	c, err := client.New(profile, client.Options{})
 	if err != nil {
 		return err
@@ -67,5 +77,5 @@ func renew(ctx context.Context, h home.Home, profile client.Profile) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
-	return look(ctx, h, c)
+	return look(ctx, h, c, own)
 }
