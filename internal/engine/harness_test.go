@@ -143,6 +143,14 @@ func (c *cluster) launch(validators int) {
 func (c *cluster) start(keys ...chain.PrivateKey) *member { return c.startOn(memdisk.New(), keys...) }
 
 func (c *cluster) startOn(disk *memdisk.Disk, keys ...chain.PrivateKey) *member {
+	m, err := c.openOn(disk, keys...)
+	require.NoError(c.t, err)
+	m.Start()
+	c.members = append(c.members, m)
+	return m
+}
+
+func (c *cluster) openOn(disk *memdisk.Disk, keys ...chain.PrivateKey) (*member, error) {
 	rules, genesis, tree := c.origin()
 	c.genesis = genesis
 	m := &member{cluster: c, index: len(c.members), disk: disk, paused: map[peer.ID]time.Duration{}}
@@ -157,10 +165,7 @@ func (c *cluster) startOn(disk *memdisk.Disk, keys ...chain.PrivateKey) *member 
 		Disk: m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},
 	})
-	require.NoError(c.t, err)
-	m.Start()
-	c.members = append(c.members, m)
-	return m
+	return m, err
 }
 
 func (m *member) Now() chain.Time {

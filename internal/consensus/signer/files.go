@@ -58,7 +58,7 @@ func encodeRecords(batch []staged) [][]byte {
 func (s *Signer) recall(journaled [][]byte) error {
 	records, err := decodeRecords(journaled)
 	if err != nil {
-		return fmt.Errorf("file %q %w", FileName, err)
+		return fmt.Errorf("file %q %w", fileName, err)
 	}
 	if len(records) > 0 {
 		s.written = records[len(records)-1].Statement.Height
@@ -67,19 +67,15 @@ func (s *Signer) recall(journaled [][]byte) error {
 	if err != nil {
 		return err
 	}
-	records = inOrder(append(records, noted...))
+	records = append(records, noted...)
+	slices.SortStableFunc(records, func(a, b record) int {
+		return cmp.Or(cmp.Compare(a.Statement.Height, b.Statement.Height), cmp.Compare(a.Statement.Round, b.Statement.Round))
+	})
 	for i := range records {
 		s.memory.add(&records[i])
 	}
 	s.memory.shed()
 	return nil
-}
-
-func inOrder(records []record) []record {
-	slices.SortStableFunc(records, func(a, b record) int {
-		return cmp.Or(cmp.Compare(a.Statement.Height, b.Statement.Height), cmp.Compare(a.Statement.Round, b.Statement.Round))
-	})
-	return records
 }
 
 func (s *Signer) readLog() (noted []record, _ error) {

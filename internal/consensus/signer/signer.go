@@ -19,10 +19,8 @@ import (
 // ErrUnsafe means that a signature would break rule C6.
 var ErrUnsafe = errors.New("refused to sign")
 
-// FileName is that of the journal.
-const FileName = "votes"
-
 const (
+	fileName      = "votes"
 	formatVersion = 1
 	// emptyAbove is the size past which the file is emptied when a new height begins. By then the
 	// last height's final block is flushed, so nothing in the file is needed.
@@ -89,7 +87,7 @@ type staged struct {
 
 // Open reads what was signed before. Around a rotation there are two keys.
 func Open(fs disk.FS, log *blockstore.Store, domain chain.Domain, keys []chain.PrivateKey) (*Signer, error) {
-	journal, records, err := disk.OpenJournal(fs, FileName)
+	journal, records, err := disk.OpenJournal(fs, fileName)
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ func TestABadSectorAtASealedSegmentsEndIsMendedAndStopsNoPruning(t *testing.T) {
 func TestASegmentThatCannotBeReadAtAllIsTriedAgain(t *testing.T) {
 	l := small(3*tinySegment + 1).ledger(t)
 	folder := l.stored(t)
-	store := open(t, folder)
+	store := open(t, worn(folder, firstSealed(t, folder), 0))
 	// The second fault meets an index that is in memory.
 	for range 2 {
 		worn(folder, firstSealed(t, folder), 0)

@@ -218,7 +218,7 @@ func checkReadable(file disk.File) error {
 }
 
 // badSectorsAsDamage lets a sealed segment be scanned and mended, where one bad sector would hide all its blocks.
-// An open one holds votes too, so a read that fails there fails Open: see unsealed.go.
+// An open one holds votes too, so a read that fails there stops the start.
 type badSectorsAsDamage struct{ disk.File }
 
 func (f badSectorsAsDamage) ReadAt(into []byte, offset int64) (int, error) {
