@@ -31,6 +31,7 @@ Found by repeating the run of 1,950 nodes on one machine with 32 cores, at 30 tr
 | Release 0.2.0, earlier | 0.16 / 50 on a noisy host; 0.64 / 13; 0.69 / 11 |
 
 All six runs of the last comparison saved all 30,810 payments, and were back at 0.9 to 1.0 blocks a second 20 s after the last restart.
+Three runs of `3749ada` saved as many and passed the audit, with 0.43 / 24, 0.46 / 21, and 0.31 / 26 on a host that kept it waiting for 36 s of processor time.
 
 **Wrong guesses.** The echoes and the polls were the suspects, and the polls mattered little. Shedding by the node's own lateness did not help. Delaying every first roll call broke exam seed 3521, so only one with many answers missing waits.
 The pacing itself [had a bug](bug-whale-down-halt-never-ends.md).
@@ -39,4 +40,4 @@ The pacing itself [had a bug](bug-whale-down-halt-never-ends.md).
 `TestAValidatorCallsNoRollWhileItsOwnLinksBringAnswers` and `TestANodeThatIsBehindOnAnIdleLinkDoesNotAskEveryoneToSpareIt`.
 
 **Cost.** Such a machine is still slower to recover than with 0.2.0: echoes take up to 28,000 messages a second of 170,000, and questions about the status up to 53,000. Among 150 equal validators a proof lasts 11 s, where it was 5.
-A set of 150 with under about 300 transactions a second gets less relief on a thin link. No run of the final code met a noisy host.
+A set of 150 with under about 300 transactions a second gets less relief on a thin link.
