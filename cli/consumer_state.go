@@ -41,6 +41,8 @@ type export struct {
 	reading
 	// network is known only of a file that has been read.
 	network chain.Hash
+	// isFirstState means that a Height of 0 is known, and not just missing from the file.
+	isFirstState bool
 }
 
 func (p *program) exportCommand() *cobra.Command {

@@ -53,6 +53,9 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	if file.network != (chain.Hash{}) && file.network != ledger.Domain().Network {
 		return false, errors.New("the exported ledger is of another network; pass --copy")
 	}
+	if err := file.tieTo(ledger.Domain(), &retired.Ledger); err != nil {
+		return false, fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
+	}
 	isStale := false
 	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, nil); {
 	case err != nil:
@@ -71,6 +74,20 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	}
 	p.Progress("It takes over the currency of %s, what that held of others, and its transfers in flight.", line.Name)
 	return true, nil
+}
+
+// tieTo makes the file's height one of the retired ledger, by which readers will judge that ledger's blocks. Another
+// ledger's export has no such height, unless it is the retired one's first state and no block of that is known.
+func (e *export) tieTo(domain chain.Domain, retired *provider.Ledger) error {
+	switch {
+	case e.network == domain.Network && e.LedgerID == domain.Ledger:
+	case e.FirstState == retired.FirstState && retired.ReportedHeight == 0:
+		e.Height, e.isFirstState = 0, true
+	default:
+		return fmt.Errorf("%s is not an export of %s (id %d), which would be taken over, so payers could not tell what a successor lacks; export that ledger",
+			e.File, retired.Name, retired.ID)
+	}
+	return nil
 }
 
 // resumeTakeOver is for the export of a ledger that has a successor already. Only that successor's own launch may

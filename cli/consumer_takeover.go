@@ -51,7 +51,7 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 		return nil, err
 	}
 	// A launch under version 2 of the rules gives no height, and neither does a file of that time.
-	bothGiven := launch.ProviderRules >= chain.FairRules && (own.Height != 0 || own.File == "")
+	bothGiven := launch.ProviderRules >= chain.FairRules && (own.Height != 0 || own.isFirstState || own.File == "")
 	switch {
 	case own.FirstState != launch.FirstState:
 		return nil, fmt.Errorf("the first state of %s is not the state of %s at block %d, so it is stale or altered and would undo saved transactions; do not approve it, and ask its launcher to export the ledger again",
@@ -81,7 +81,7 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 	own, err := ownLastState(ctx, h, config, retired.ID)
 	switch {
 	case s.ownExport != "" && s.force:
-		return loadExport(s.ownExport)
+		return loadExport(s.ownExport, ledger.Domain(), retired)
 	case err != nil:
 		return nil, fmt.Errorf("%w; start it, or give those blocks up with --force and an export that you made yourself as --state", err)
 	}
@@ -106,8 +106,11 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 	return last, nil
 }
 
-func loadExport(path string) (*lastState, error) {
+func loadExport(path string, domain chain.Domain, retired *provider.Ledger) (*lastState, error) {
 	file, err := readExport(path)
+	if err == nil {
+		err = file.tieTo(domain, retired)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--state: %w", err)
 	}
