@@ -187,15 +187,12 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 	return nil
 }
 
-// VerifyReceiptAnew is VerifyReceipt from the provider's newest block, if a node soon gives that. An old checkpoint may
+// VerifyReceiptAnew is VerifyReceipt from the provider's newest block, if a node gives that. An old checkpoint may
 // accept signers that a later one will not: a forgery would pass, and the profile would lack a true block's proof.
 // It returns *Undone for the true receipt of a success that a takeover has undone, and ErrUnchecked if that cannot be told, as offline.
 func (c *Client) VerifyReceiptAnew(ctx context.Context, r *Receipt) error {
-	// Only the first contact is brief, since proving a set that has moved far takes longer.
-	_, silence := briefly(ctx, func(ctx context.Context) (*chain.Genesis, error) { return ask(ctx, c.anyProvider, 0, askGenesis) })
-	if silence == nil {
-		_, _ = c.anyProvider.Header(ctx, 0) // Without it, the checkpoint that there is decides.
-	}
+	// Nodes that are out of reach fail at once. Without a header, the checkpoint that there is decides.
+	_, silence := c.anyProvider.Header(ctx, 0)
 	if err := c.VerifyReceipt(ctx, r); err != nil || !r.Succeeded() {
 		return err
 	}
@@ -203,10 +200,10 @@ func (c *Client) VerifyReceiptAnew(ctx context.Context, r *Receipt) error {
 	if err != nil {
 		return err
 	}
-	if silence == nil {
+	if !IsOutage(silence) {
 		return ledger.CheckKept(ctx, r.Height)
 	}
-	// An offline home is not kept waiting.
+	// The provider is not waited for twice.
 	if ledger.mayBeTakenOver(ctx) {
 		return ErrUnchecked
 	}

@@ -12,9 +12,11 @@ import (
 
 func TestFrozenProviderNodesDoNotMakeAnUndonePaymentASuccess(t *testing.T) {
 	w := newRenamed(t)
-	found, err := w.user(append(w.frozen("provider", 8), w.provider)...).Open("quill", 1, 1).Transaction(t.Context(), w.undone.ID, 0)
+	nodes := append(w.frozen("provider", 8), w.provider)
+	found, err := w.user(nodes...).Open("quill", 1, 1).Transaction(t.Context(), w.undone.ID, 0)
 	require.NoError(t, err)
 	require.Equal(t, client.StatusUndone, found.Status)
+	require.ErrorAs(t, w.user(nodes...).VerifyReceiptAnew(t.Context(), found.Receipt), new(*client.Undone))
 }
 
 func TestWithoutTheProviderASuccessOnAStoppedLedgerIsUnchecked(t *testing.T) {
