@@ -50,7 +50,10 @@ func (p *program) leave(ctx context.Context, o *operating, wait time.Duration) e
 	if wait > 0 && err != nil {
 		return fmt.Errorf("--wait works only on the validator's host; leave it out (%w)", err)
 	}
-	err = o.send(ctx, chain.ProviderName, v.Name+" has left", provider.Leave.With(provider.ValidatorName{Validator: v.Name}))
+	// The wait can take days, so one that has run out may be taken up again.
+	if wait == 0 || v.Status != provider.StatusLeft {
+		err = o.send(ctx, chain.ProviderName, v.Name+" has left", provider.Leave.With(provider.ValidatorName{Validator: v.Name}))
+	}
 	if err != nil || o.signOnly {
 		return err
 	}

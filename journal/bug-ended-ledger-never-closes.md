@@ -16,13 +16,13 @@ Closing at the end was rejected. The end is read from the host's clock and a clo
 **Cost.** A leaver, or a second rotation, waits up to a `maturity_period` longer, which is 5 days by default. `rotate-key --force` does not wait. Each node sends each peer one more message per retirement.
 
 **A gap in that fix.** After the retirement, a node that missed one request for its status counted as safe to stop, and its old key was let go. A restart at that moment was enough.
-It is now waited for, unless it is held or keeps crashing. `TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose` failed before.
+It is now waited for, unless it keeps crashing. [So is one that is held](bug-leaver-safe-before-closing.md). `TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose` failed before.
 
 ## Limits
 
 | Case | Why it stays |
 | --- | --- |
-| A node that is held, keeps crashing or has a problem is not waited for | It may stay so for ever, and `validator status` shows it |
+| A node that keeps crashing or has a problem is not waited for | It may stay so for ever, and `validator status` shows it |
 | Nor is a ledger below rules version 4 | Its program may know no closings |
 | A failover between the end and the retirement is allowed | Only the old host's data can close. If that is lost, a refusal brings no closing, and keeps the validator off every other ledger for days |
-| A seated node that lacks blocks is never safe to stop, so `leave --wait` runs out | A peer that has them may be back at any time, and a node cannot tell that from one that is gone. `validator hold` gives that closing up |
+| A seated node that lacks blocks is never safe to stop, so `leave --wait` runs out | A peer that has them may be back at any time, and a node cannot tell that from one that is gone. Its operator must decide to stop it |

@@ -159,4 +159,5 @@ func TestAnEndedLedgerKeepsItsValidatorsAndTheirKeysUntilTheyHaveClosedIt(t *tes
 		return nodes[0].SafeToStop && nodes[1].Report != nil
 	})
 	require.False(t, nodes[1].SafeToStop)
+	sh.refuse("safe to stop", "validator leave v3 --wait 100ms")
 }

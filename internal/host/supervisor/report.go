@@ -89,11 +89,11 @@ func (r *Report) past(leftBy uint64) bool {
 }
 
 // owesClosing reports whether a ledger that makes no more blocks still needs this node, and the key of its seat, to
-// close it. That comes only with the retirement. From then on a node that is held, keeps crashing or has a problem is not
-// waited for, since it may stay so for ever, and neither is one whose program may know no closings.
+// close it. That comes only with the retirement. From then on a node that keeps crashing or has a problem is not waited for,
+// since it may stay so for ever, and neither is one whose program may know no closings. A held one can be released.
 func (r *Report) owesClosing(state runnerState, isRetired bool, dir string) bool {
 	if r == nil {
-		return isRetired && !state.held && !state.looping && !node.HasTriedToClose(dir)
+		return isRetired && (state.held || !state.looping) && !node.HasTriedToClose(dir)
 	}
 	if !r.InSet || r.Rules < chain.StrictRules {
 		return false
@@ -149,6 +149,8 @@ func (p *process) ask(ctx context.Context) *Report {
 // Condition says in a few words how a node from Status is doing.
 func (n *Node) Condition() string {
 	switch r := n.Report; {
+	case n.Held && n.OwesClosing:
+		return "held, and yet to close the ledger"
 	case n.Held:
 		return "held"
 	case n.PID == 0 && n.Retired:

@@ -16,10 +16,11 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 		runnerState
 		hasClosed, isSafe bool
 	}{
-		"it is restarting": {},
-		"it has closed":    {hasClosed: true, isSafe: true},
-		"it is held":       {runnerState: runnerState{held: true}, isSafe: true},
-		"it never starts":  {runnerState: runnerState{looping: true}, isSafe: true},
+		"it is restarting":           {},
+		"it has closed":              {hasClosed: true, isSafe: true},
+		"it is held":                 {runnerState: runnerState{held: true}},
+		"it has closed, and is held": {runnerState: runnerState{held: true}, hasClosed: true, isSafe: true},
+		"it never starts":            {runnerState: runnerState{looping: true}, isSafe: true},
 	} {
 		l := new(ledger)
 		l.genesis, l.runnerState = &chain.Genesis{Name: "quill", Domain: chain.Domain{Ledger: 1}}, c.runnerState
