@@ -110,27 +110,28 @@ func TestChainSentDuringAnOutageArrivesHeadFirst(t *testing.T) {
 	w := stalledWorld(t)
 	w.bad.Behave(notCurrent)
 	w.good.Behave(notCurrent)
+	tap := w.good.Tap()
 	b, count := w.newBatch(w.bad.URL, w.good.URL), 36_000
 	if testing.Short() {
 		count = 3000
 	}
 	b.sendChain(count, nil)
 	eventually(t, func() bool { return w.bad.Calls.Load() > 0 && w.good.Calls.Load() > 0 })
-	before, streamsBefore := len(w.good.HandedIn()), w.good.Calls.Load()
 	w.good.Behave(servertest.Conduct{})
 	eventually(t, func() bool { return pooled(w.good) == count })
 	// A busy machine can silence the node for so long that the chain goes again, on a new stream.
-	handedIn := w.good.HandedIn()[before:]
-	newStreams := int(w.good.Calls.Load() - streamsBefore)
-	var firstComings []chain.TxID
-	copies := map[chain.TxID]int{}
-	for _, id := range handedIn {
-		if copies[id] == 0 {
-			firstComings = append(firstComings, id)
-		}
-		require.LessOrEqual(t, copies[id], newStreams, "the chain came twice on one stream")
-		copies[id]++
+	handedIn, streamed := w.good.HandedIn(), 0
+	for _, ids := range tap.Streams() {
+		require.True(t, len(ids) <= count && slices.Equal(b.ids[:len(ids)], ids), "a stream carried more than the chain from its head, in order")
+		streamed += len(ids)
 	}
+	require.LessOrEqual(t, len(handedIn), streamed, "copies came outside the streams")
+	came := map[chain.TxID]bool{}
+	firstComings := slices.DeleteFunc(handedIn, func(id chain.TxID) bool {
+		isCopy := came[id]
+		came[id] = true
+		return isCopy
+	})
 	require.True(t, slices.Equal(b.ids, firstComings), "the chain came out of order")
 	w.Run()
 	b.requireAllSaved()

@@ -98,3 +98,6 @@ code is not kept, and as described it is still looser than the promise in three 
 
 `TestChainSentDuringAnOutageArrivesHeadFirst` failed once under the race detector, and in 17 of 30 runs when ten shared two cores. Each time the node had been silent for so long that the client opened a new stream,
 and sent the chain again from its head, as it should. So the test asserted on speed. It now demands that first arrivals are in order, and allows one copy for each new stream. With no new stream that is the old demand. It passed 30 of 30 such runs.
+
+An independent reader (a model) found that too loose: any request counted as a stream, and a resend's order was unchecked. The test now reads each stream's own requests, which must be the chain
+from its head, in order and without a copy. It passed 60 of 60 such runs, with `-short` as in `make race`. Of the 30 that counted streams, 4 had a resend. A needless new stream still passes, since only a clock could tell.

@@ -29,6 +29,7 @@ type Port struct {
 
 	http *httptest.Server
 	lie  atomic.Pointer[func(proto.Message)]
+	tap  atomic.Pointer[Tap]
 	// frozen is locked while no byte may pass.
 	frozen sync.RWMutex
 	thaw   func()
@@ -64,6 +65,9 @@ func (n *Node) serve(options server.Options) *Port {
 	handler := server.New(n, options)
 	p.http = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		p.Calls.Add(1)
+		if tap := p.tap.Load(); tap != nil {
+			tap.attach(r)
+		}
 		if lie := p.lie.Load(); lie != nil {
 			forged := newForger(w, r, *lie)
 			defer forged.finish()
