@@ -13,7 +13,7 @@ import (
 // Deliver takes a packet or evidence from a relay, and sends it on toward a leader. Unless the engine
 // stops first, it calls done with the outcome, now or when a job ends.
 func (e *Engine) Deliver(delivery *chain.Delivery, done func(error)) {
-	if !e.CaughtUp() {
+	if !e.takesDeliveries() {
 		done(ErrCatchingUp)
 		return
 	}
@@ -26,6 +26,10 @@ func (e *Engine) Deliver(delivery *chain.Delivery, done func(error)) {
 	})
 	e.advance()
 }
+
+// takesDeliveries needs no proof that a halted node is current. A packet proves itself, and where peers cannot
+// vouch, only the block that it brings would make them current again.
+func (e *Engine) takesDeliveries() bool { return e.CaughtUp() || e.claims.CaughtUp() && e.halted() }
 
 func (e *Engine) deliver(delivery *chain.Delivery, done func(error)) {
 	if err := e.deliveries.Wants(delivery); err != nil {

@@ -119,7 +119,25 @@ func TestAPacketEndsAHaltInTheFirstRound(t *testing.T) {
 	c.pass(m.Head().LeaseEnd.Since(m.Now()).Std() + 20*time.Second)
 	status := m.Status()
 	require.True(t, status.Halted)
+	m.requireResumes(n)
+}
 
+func TestAPacketEndsAHaltThoughNoNodeCanProveThatItIsCurrent(t *testing.T) {
+	c, n := newConsumerCluster(t)
+	m := c.members[0]
+	c.loses = func(_ letter, message *wire.Message) bool { return message.Echo != nil }
+	c.pass(m.Head().LeaseEnd.Since(m.Now()).Std() + 20*time.Second)
+	for _, each := range c.members {
+		require.False(t, each.CaughtUp())
+		require.True(t, each.Turn())
+	}
+	m.requireResumes(n)
+	c.until(m.CaughtUp)
+}
+
+// requireResumes gives a halted member a packet, which the round that is open must save.
+func (m *member) requireResumes(n *ledgertest.Network) {
+	c, t, status := m.cluster, m.cluster.t, m.Status()
 	n.Now = m.Now()
 	require.NoError(t, n.Provider.MakeBlock())
 	packet := &chain.Packet{CertifiedHeader: n.Provider.Last().CertifiedHeader, After: n.Consumer("quill").Genesis.Updates}

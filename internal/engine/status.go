@@ -188,7 +188,7 @@ func (e *Engine) watch(alarm *pace.Alarm) {
 		e.config.OnCaughtUp()
 	}
 	leadsSoon := h.round.leader != nil && alarm.Reached(h.rules.Due-pace.RelayLead-pace.Lead(e.window.Work(0))/2)
-	if turn := s.caughtUp && !e.claims.Behind && (e.halted() || leadsSoon); turn != s.turn {
+	if turn := e.takesDeliveries() && !e.claims.Behind && (e.halted() || leadsSoon); turn != s.turn {
 		s.turn = turn
 		e.config.OnTurn()
 	}

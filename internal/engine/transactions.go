@@ -154,7 +154,7 @@ func (e *Engine) sweepOffers() {
 
 func (e *Engine) forward(alarm *pace.Alarm) {
 	switch h := e.height; {
-	case !e.forwarder.HasWork() || !e.CaughtUp():
+	case !e.forwarder.HasWork() || !e.takesDeliveries():
 	case h.rules.Self < 0:
 		e.post.Send(e.forwarder.AdvanceOutside(h.rules.Number, alarm)...)
 	default:

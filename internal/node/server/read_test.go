@@ -252,6 +252,16 @@ func TestLogLeadsToWhereTheConsumersInboxStands(t *testing.T) {
 	require.Equal(t, uint64(1200), inbox.Trusted[1].Power)
 }
 
+func TestAHaltedNodeThatIsNotCurrentTellsARelayWhereItStands(t *testing.T) {
+	s := serve(t, "quill")
+	s.node.Behave(servertest.Conduct{CatchingUp: true, Wanted: true})
+	turn, err := s.WaitTurn(t.Context(), &harborv1.WaitTurnRequest{})
+	require.NoError(t, err)
+	require.True(t, turn.Halted)
+	_, err = s.GetInbox(t.Context(), &harborv1.GetInboxRequest{})
+	require.NoError(t, err)
+}
+
 func TestWaitTurnEndsForAnUnservedHeightOrNewEvidence(t *testing.T) {
 	s := serve(t, "quill")
 	await := func(request *harborv1.WaitTurnRequest, cause func()) *harborv1.WaitTurnResponse {

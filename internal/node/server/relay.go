@@ -71,7 +71,7 @@ func (s *service) GetTransfers(ctx context.Context, request *harborv1.GetTransfe
 
 func (s *service) GetInbox(ctx context.Context, request *harborv1.GetInboxRequest) (*harborv1.GetInboxResponse, error) {
 	var response *harborv1.GetInboxResponse
-	err := s.withState(ctx, 0, s.relayWorkers, func(head *ledger.Head, version *state.Version) error {
+	read := func(head *ledger.Head, version *state.Version) error {
 		inbox, reads := s.node.Rules().Role.Inbox(s.roleView(head, version), chain.LedgerID(request.FromLedgerId))
 		if !reads {
 			return refuse(connect.CodeNotFound, "this ledger takes no packets from ledger %d", request.FromLedgerId)
@@ -88,7 +88,14 @@ func (s *service) GetInbox(ctx context.Context, request *harborv1.GetInboxReques
 			response.Trusted = api.Validators(inbox.Trusted.Members())
 		}
 		return nil
-	})
+	}
+	// A halted node wants a packet even if it cannot prove that it is current.
+	var err error
+	if wanted, _ := s.node.Turn(); wanted {
+		err = s.withLastState(ctx, read)
+	} else {
+		err = s.withState(ctx, 0, s.relayWorkers, read)
+	}
 	return response, err
 }
 
@@ -126,7 +133,8 @@ func (s *service) WaitTurn(ctx context.Context, request *harborv1.WaitTurnReques
 		response := &harborv1.WaitTurnResponse{Wanted: wanted, Height: head.Height + 1}
 		response.Evidence, response.EvidenceDigest = encodeEvidence(s.node.Evidence())
 		if wanted && response.Height > request.ServedHeight || response.EvidenceDigest != request.EvidenceDigest || ctx.Err() != nil {
-			response.Halted = s.node.Status().Halted
+			status := s.node.Status()
+			response.Halted = status.Halted || wanted && !status.CaughtUp
 			return response, nil
 		}
 		// A new block matters only to a node that goes on wanting packets.
