@@ -12,7 +12,7 @@ Found by an independent tester (a model), who was testing the core. [The pacing 
 | --- | --- |
 | Count only those with a link | Not built. A frozen validator keeps its link, and a faulty one could keep it and return no echo |
 | Ask more than eight when the proof would lapse | Not built. On full machines the large are late too, which brings the storm back |
-| Let a halted node take a packet though it is not current | Not built. It ends the halt, but leaves the ledger unreadable, and the provider's stalls too |
+| Let a halted node take a packet though it is not current | It ends the halt, but leaves the ledger unreadable. [Built later](bug-two-wiped-quorum-takes-no-packet.md), after two more such stops |
 
 **Test.** `TestAStalledLedgerStaysReadableWhileItsLargestValidatorIsFrozen` fails without the fix.
 

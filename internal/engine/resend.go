@@ -31,14 +31,15 @@ func (e *Engine) sendStatus(p *peerset.Peer, ask bool) {
 // onStatus records a peer's answer, and sends it whatever it turns out to lack.
 func (e *Engine) onStatus(p *peerset.Peer, status *wire.Status) {
 	isGreeting := p.Claimed == 0
+	p.WasCurrent = p.WasCurrent || status.Current
 	if isGreeting {
 		// Only an echo shows that its lock is on no block that changes the set.
-		if p.Greeting = status.Position; status.Locked > 0 || mayHideLock(status) {
+		if p.Greeting = status.Position; status.Locked > 0 || mayHideLock(p, status) {
 			p.FreshAsOf = 0
 		}
 	}
 	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
-	if !e.mayHandOver(status) {
+	if !e.mayHandOver(p, status) {
 		p.Vouch()
 	}
 	// A question may have left before the peer knew that this node can read a Lost. Older programs send none.
@@ -110,12 +111,12 @@ func (e *Engine) onOlderEcho(p *peerset.Peer, number uint32) {
 
 // mayHandOver is handsOver for a peer, whose status has only its lock's round. If a block is final,
 // every lock from its round on is on that block, so this node's own lock can tell.
-func (e *Engine) mayHandOver(status *wire.Status) bool {
+func (e *Engine) mayHandOver(p *peerset.Peer, status *wire.Status) bool {
 	if status.Position.Height <= e.head.Height {
 		return false
 	}
 	if status.Locked == 0 {
-		return mayHideLock(status)
+		return mayHideLock(p, status)
 	}
 	lock := e.height.rules.Lock()
 	return lock == nil || lock.Height != status.Position.Height || lock.Round+1 < status.Locked || e.mayChangeSet(lock)
@@ -123,8 +124,8 @@ func (e *Engine) mayHandOver(status *wire.Status) bool {
 
 // mayHideLock reports whether an older program may not have got back to the height of its position since
 // a restart. Until then it tells of no lock there.
-func mayHideLock(status *wire.Status) bool {
-	return status.Rules < chain.StrictRules && (!status.Current || status.Final+1 < status.Position.Height)
+func mayHideLock(p *peerset.Peer, status *wire.Status) bool {
+	return status.Rules < chain.StrictRules && (!p.WasCurrent || status.Final+1 < status.Position.Height)
 }
 
 func (e *Engine) isOverdue() bool {

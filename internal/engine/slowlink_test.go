@@ -115,6 +115,20 @@ func TestAHaltedLedgerStaysReadableAmongOlderPeersOnAFewQuestions(t *testing.T) 
 	require.InDelta(t, seconds, questions, seconds*2/3)
 }
 
+func TestOlderPeersThatOnlyLoseTouchStillVouch(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m := c.members[0]
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.to == m.index && message.Status != nil {
+			message.Status.Current = false
+		}
+		return false
+	}
+	m.passForOlder()
+	c.pass(5 * time.Second)
+	c.requireReadable(m)
+}
+
 func TestAFollowerNeedsOverAThirdOfThePowerInOlderPeers(t *testing.T) {
 	c, _ := newHaltedCluster(t)
 	m := c.start()

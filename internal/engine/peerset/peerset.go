@@ -43,6 +43,8 @@ type Peer struct {
 	// Rules and Current are from its last status.
 	Rules   uint32
 	Current bool
+	// WasCurrent means that it has said so on this link, and so has replayed its log.
+	WasCurrent bool
 	// Intact means that its last reply came without word of lost data, so that it can vouch for a height.
 	// SaidLost is that word, for the reply that comes next.
 	Intact, SaidLost bool
