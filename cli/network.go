@@ -203,7 +203,7 @@ func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
 	}
 	profile := c.Profile()
 	fitTrust(&profile)
-	profile.Providers, profile.LookedAt = urls, 0
+	profile.Providers, profile.LookedAt, profile.LookedHeight = urls, 0, 0
 	return &profile, nil
 }
 

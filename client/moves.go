@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -47,17 +48,24 @@ func (c *Client) resumeLooks() {
 
 // PublishedURLs returns the provider APIs of the validators in the set, proven. With names, it
 // returns only those validators'.
-func PublishedURLs(ctx context.Context, from *Ledger, names ...string) (urls []string, _ error) {
+func PublishedURLs(ctx context.Context, from *Ledger, names ...string) ([]string, error) {
+	published, err := queryPublished(ctx, from, names...)
+	return published.Value, err
+}
+
+// queryPublished is PublishedURLs with the height of its first page.
+func queryPublished(ctx context.Context, from *Ledger, names ...string) (urls Answer[[]string], _ error) {
 	err := QueryPages(ctx, from, provider.ValidatorsQuery, provider.ValidatorsRequest{}, func(page Answer[provider.ValidatorList]) *provider.ValidatorsRequest {
+		urls.Height = cmp.Or(urls.Height, page.Height)
 		for _, v := range page.Value.Validators {
 			if _, err := api.ParseURL("http://" + v.API); err == nil && v.InSet && (len(names) == 0 || slices.Contains(names, v.Name)) {
-				urls = append(urls, "http://"+v.API)
+				urls.Value = append(urls.Value, "http://"+v.API)
 			}
 		}
 		return page.Value.Next
 	})
 	if err != nil {
-		return nil, err
+		return Answer[[]string]{}, err
 	}
 	return urls, nil
 }
@@ -83,15 +91,15 @@ func (c *Client) lookForMoves() {
 	go func() {
 		defer close(ended)
 		defer cancel()
-		published, err := PublishedURLs(ctx, c.anyProvider)
+		published, err := queryPublished(ctx, c.anyProvider)
 		c.update(func(p *Profile) bool {
 			c.lookedAt, c.endLook, c.grace = time.Now(), nil, 0
 			if err != nil {
 				return false
 			}
 			before := p.Providers
-			c.lookedSet, p.LookedAt = set, chain.TimeOf(c.lookedAt)
-			if p.Follow(published); !slices.Equal(before, p.Providers) {
+			c.lookedSet, p.LookedAt, p.LookedHeight = set, chain.TimeOf(c.lookedAt), published.Height
+			if p.Follow(published.Value); !slices.Equal(before, p.Providers) {
 				c.moved.Store(&Profile{Providers: p.Providers, URLs: p.URLs})
 			}
 			return true

@@ -103,16 +103,31 @@ func followInShortRuns(t *testing.T, store func(*client.Profile, client.Profile)
 	require.GreaterOrEqual(t, stored.LookedAt, first)
 }
 
+func TestMergingTakesNoFirstRunForALook(t *testing.T) {
+	w := runningWorld(t)
+	shipped, moved := w.profile(), []string{"http://moved.invalid:1"}
+	shipped.Published = shipped.Providers
+	stored, lookedAt := shipped, chain.TimeOf(time.Now().Add(-time.Second))
+	stored.Providers, stored.Published, stored.LookedAt = moved, moved, lookedAt
+	stored.Merge(w.connect(shipped, client.Options{}).Profile())
+	require.Equal(t, moved, stored.Providers)
+	require.Equal(t, lookedAt, stored.LookedAt, "nor does it put the next look off")
+}
+
 func TestMergingTakesOnlyALaterLook(t *testing.T) {
 	const own, old, moved = "http://own:1", "http://old:1", "http://moved:1"
 	now, checkpoint := chain.TimeOf(time.Now()), newWorld(t, 0).Checkpoint()
-	looked := func(at chain.Time, url string) client.Profile {
-		return client.Profile{Checkpoint: checkpoint, Providers: []string{own, url}, Published: []string{url}, LookedAt: at}
+	looked := func(height uint64, at chain.Time, url string) client.Profile {
+		return client.Profile{Checkpoint: checkpoint, Providers: []string{own, url}, Published: []string{url}, LookedAt: at, LookedHeight: height}
 	}
-	stored := looked(now.Add(chain.Day), old)
-	stored.Merge(looked(now, moved))
+	stored := looked(5, now.Add(chain.Day), old)
+	stored.Merge(looked(7, now, moved))
 	require.Equal(t, now, stored.LookedAt, "the clock has been set back")
-	stored.Merge(looked(now-1, old))
+	stored.Merge(looked(6, now-1, old))
+	stored.Merge(looked(6, now+1, old))
+	require.Equal(t, now, stored.LookedAt, "a node that is behind gave that answer")
+	stored.Merge(looked(7, now+1, moved))
+	require.Equal(t, now+1, stored.LookedAt, "the provider has made no block since")
 	require.Equal(t, []string{own, moved}, stored.Providers)
 	pinned := client.Profile{Checkpoint: checkpoint, Providers: []string{own}}
 	pinned.Merge(stored)

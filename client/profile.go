@@ -29,6 +29,8 @@ type Profile struct {
 	// LookedAt is when a Client last looked, or first ran, so that short runs add up to the time between looks.
 	// A home's commands neither heed nor write it, since they look for themselves.
 	LookedAt chain.Time `json:"looked_at,omitzero"`
+	// LookedHeight is the provider's height that proved a Client's last look, or zero if none has looked.
+	LookedHeight uint64 `json:"looked_height,omitempty"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.
@@ -88,10 +90,18 @@ func (p *Profile) isOlderThan(age chain.Duration) bool {
 // stored profile never move it back. If the other has looked for moves later, it follows those.
 func (p *Profile) Merge(other Profile) {
 	p.MergeProven(other)
-	// A look in the future is from before the clock was set back.
-	isLater := other.LookedAt > p.LookedAt || other.LookedAt != 0 && p.LookedAt > chain.TimeOf(time.Now())
-	if isLater && other.Network == p.Network && len(p.Published) > 0 && len(other.Published) > 0 {
+	if other.Network != p.Network || len(p.Published) == 0 || len(other.Published) == 0 {
+		return
+	}
+	// Heights order the looks, since LookedAt may be that of a first run, with URLs of any age.
+	isLater := other.LookedHeight > p.LookedHeight
+	if isLater {
 		p.Follow(other.Published)
+		p.LookedHeight = other.LookedHeight
+	}
+	isRepeat := other.LookedHeight != 0 && other.LookedHeight == p.LookedHeight && other.LookedAt > p.LookedAt
+	// A look in the future is from before the clock was set back.
+	if isLater || isRepeat || p.LookedAt == 0 || p.LookedAt > chain.TimeOf(time.Now()) {
 		p.LookedAt = other.LookedAt
 	}
 }

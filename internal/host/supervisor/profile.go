@@ -112,7 +112,7 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 		if dispute = s.checkHistory(ctx, stored.Checkpoint); dispute != nil {
 			return
 		}
-		stored.Merge(learned)
+		stored.MergeProven(learned)
 		fitTrust(stored)
 		stored.Providers = slices.Compact(slices.Sorted(slices.Values(append(published, learned.Providers...))))
 	})
