@@ -22,6 +22,13 @@ under a title for words, such as `note` or `memo`. Quotation marks around either
 
 **Cost.** Invoice numbers under `note` or `Payment REF` are refused until the column is renamed.
 
+## A currency after the decimals
+
+An independent tester (a model), in the same area, found that `bob,12,50 €` under `account,amount,note` still paid 12, as did `bob,12,50` under `details` or `name`. The check knew only bare numbers, and not those titles.
+It now also refuses a number with a currency's sign, an ISO code, a word in capitals or a common name such as `kr` after it. The new cases are in the same test, which failed before.
+
+**Cost.** A note such as `50 €` or `3 PCS` needs quotation marks. `50 days` passes, and so does a number under `reference`, which is its usual content.
+
 ## What has no fix
 
 Under `account,amount,invoice`, the row `alice,12,50` is also the correct way to pay 12 for invoice 50. And `alice,7002`, which lacks its amount, is the correct way to pay 7,002,

@@ -5,16 +5,30 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/currency"
 )
 
 var (
 	// noteTitle matches the title of a column for words, which rows often leave out.
-	noteTitle = regexp.MustCompile(`(?i)note|memo|comment|remark|description|message|purpose|reason`)
-	// amountTail is what a decimal comma or a misplaced one cuts off an amount.
-	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?$`)
+	noteTitle = regexp.MustCompile(`(?i)note|memo|comment|remark|description|message|purpose|reason|detail|\bname\b`)
+	// amountTail is what a decimal comma or a misplaced one cuts off an amount. It captures a word after that.
+	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?\p{Zs}*(?:\p{L}*\p{Sc}\p{L}*|(\p{L}+)\.?)?$`)
+	// currencyName matches a ledger's own currency by its capitals, and common ones that are written after an amount.
+	currencyName = regexp.MustCompile(`^(?:\p{Lu}{3,}|(?i:euros?|dollars?|pounds?|francs?|fr|kr|zł|kč|ft|lei|tl|руб|грн))$`)
 )
 
-// checkNotes refuses a bare number as the note after an amount. A row that has a comma in its amount and leaves
+// mayEndAmount reports whether a cell is a number, alone or with a currency after it.
+func mayEndAmount(cell string) bool {
+	parts := amountTail.FindStringSubmatch(cell)
+	if parts == nil {
+		return false
+	}
+	_, err := currency.ParseISO(parts[1])
+	return err == nil || parts[1] == "" || currencyName.MatchString(parts[1])
+}
+
+// checkNotes refuses a number or a sum as the note after an amount. A row that has a comma in its amount and leaves
 // out its note, such as alice,12,50, has the right number of cells.
 func (l layout) checkNotes(rows []row) error {
 	if !noteTitle.MatchString(l.header.cell(l.amount + 1)) {
@@ -23,7 +37,7 @@ func (l layout) checkNotes(rows []row) error {
 	for _, r := range rows {
 		note := r.cell(l.amount + 1)
 		// With another separator, or with quotation marks, the file does not hold that text.
-		if whole := r.cell(l.amount) + "," + note; amountTail.MatchString(note) && strings.Contains(withoutSpaces(string(r.text)), whole) {
+		if whole := r.cell(l.amount) + "," + note; mayEndAmount(note) && strings.Contains(withoutSpaces(string(r.text)), withoutSpaces(whole)) {
 			return fmt.Errorf("row %d: %w", r.number, l.splitDoubt(r, whole))
 		}
 	}

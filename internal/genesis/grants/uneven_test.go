@@ -40,6 +40,16 @@ func TestUnevenRowsAreReadIfOnlyTheAmountsAreNumbers(t *testing.T) {
 func TestANoteThatMayBeTheRestOfItsAmountIsRefused(t *testing.T) {
 	for _, text := range []string{
 		"account,amount,note\nalice,12,50",
+		"account,amount,note\nalice,12,50 €",
+		"account,amount,note\nalice,12,50€",
+		"account,amount,note\nalice,12,50\u00a0R$",
+		"account,amount,note\nalice,12,50 eur",
+		"account,amount,note\nalice,12,50 Euros",
+		"account,amount,note\nalice,12,50 zł",
+		"account,amount,note\nalice,12,50 kr.",
+		"account,amount,note\nalice,12,50 QUILL",
+		"account,amount,details\nalice,12,50\nbob,25,rent",
+		"account,amount,name\nalice,12,50\nbob,25,Bob",
 		"account,amount,note\nalice,1,0000\nbob,25,rent",
 		"Account,Amount,Payment memo\nalice, 1, 0000.00",
 	} {
@@ -51,6 +61,9 @@ func TestANoteThatMayBeTheRestOfItsAmountIsRefused(t *testing.T) {
 		"account,amount,note\nalice,\"12\",50",
 		"account;amount;note\nalice;12;50",
 		"account,amount,note\nalice,12,50 days",
+		"account,amount,note\nalice,\"12\",50 €",
+		"account,amount,note\nalice,12,50 € for rent",
+		"account,amount,note\nalice,12,1st",
 		"account,amount,invoice\nalice,12,50",
 	} {
 		rows, err := grants.ReadRows(strings.NewReader(text), resolve)
