@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -59,7 +60,7 @@ func (p *probe) run() error {
 func (p *probe) check(s span, path string, isOwn bool) error {
 	isOwn = isOwn || p.unchecked[path]
 	isList := p.text[s.start] == '['
-	if isOwn && isList && p.isShort(s) {
+	if isOwn && isList && (p.namesLongerArray(s) || p.isShort(s)) {
 		return at(path, fmt.Errorf("it has %d elements, and the application takes more", len(s.inner)))
 	}
 	for i, inner := range s.inner {
@@ -123,10 +124,23 @@ func (p *probe) readsField(field, object span) bool {
 	})
 }
 
+// namesLongerArray reports whether package json reads a list into an array with more places. It names the Go type
+// when it refuses a value of another sort, before any rule about the items can refuse a filler.
+func (p *probe) namesLongerArray(list span) bool {
+	_, err := p.readWith(list.start, list.end, "true")
+	wrong, ok := errors.AsType[*json.UnmarshalTypeError](err)
+	if !ok || wrong.Type == nil || wrong.Type.Kind() != reflect.Array || wrong.Type.Len() <= len(list.inner) {
+		return false
+	}
+	// Code that tries several forms may have named one that the list is not in.
+	return json.Unmarshal(p.text[list.start:list.end], reflect.New(wrong.Type).Interface()) == nil
+}
+
 // mostFiller bounds the bytes of the items that isShort adds to a list.
 const mostFiller = 1 << 20
 
 // isShort reports whether a list leaves places of an array empty: the code heeds one more item, but none far beyond.
+// It serves where the code hides the errors of package json.
 func (p *probe) isShort(list span) bool {
 	end, comma := list.end-1, strings.Repeat(",", min(len(list.inner), 1))
 	if p.effectOf(end, end, comma+"true") == sameBody {

@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/app/schema"
-	"harbor/codec"
+	"harbor/internal/knownbug"
 )
 
 // A quote only writes its own JSON.
@@ -92,18 +93,51 @@ func (r *route) UnmarshalJSON(text []byte) error {
 	return json.Unmarshal(text, (*plain)(r))
 }
 
+// A split has a rule that refuses any filler.
+type split struct{ Legs [3]leg }
+
+func (s *split) UnmarshalJSON(text []byte) error {
+	type plain split
+	if err := json.Unmarshal(text, (*plain)(s)); err != nil || s.Legs[0].Price+s.Legs[1].Price+s.Legs[2].Price <= 100 {
+		return err
+	}
+	return errors.New("the prices pass 100")
+}
+
+// A terseSplit hides the errors of package json.
+type terseSplit split
+
+func (s *terseSplit) UnmarshalJSON(text []byte) error {
+	if (*split)(s).UnmarshalJSON(text) != nil {
+		return errors.New("it is no split")
+	}
+	return nil
+}
+
+// A trail is a list of points, or one point alone.
+type trail [][2]uint64
+
+func (t *trail) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, (*[][2]uint64)(t)) == nil {
+		return nil
+	}
+	*t = make(trail, 1)
+	return json.Unmarshal(text, &(*t)[0])
+}
+
 // A basket has no tags and no code of its own.
 type basket struct {
 	First  limits
 	Others []struct{ Ticket *ticket }
 }
 
+func readAs[T any](text []byte) ([]byte, error) {
+	operation, err := app.NewOperation("own", func(*app.Context, T) error { return nil }).FromJSON(text)
+	return operation.Body, err
+}
+
 func checkOwn[T any](t *testing.T, sound []string, refused map[string]string) {
-	read := func(text []byte) ([]byte, error) {
-		value := new(T)
-		err := json.Unmarshal(text, value)
-		return codec.Encode(value), err
-	}
+	read := readAs[T]
 	for _, text := range sound {
 		want, _ := read([]byte(text))
 		got, err := schema.OfArguments[T]().EncodeWith([]byte(text), read)
@@ -147,6 +181,17 @@ func TestWhatATypesOwnCodeWouldDropOrPadIsRefused(t *testing.T) {
 		`{"legs":[{"price":4},{"price":5}]}`: `"legs": it has 2 elements`,
 		`{"legs":[{"price":4}]}`:             `"legs": it has 1 elements`,
 	})
+	checkOwn[split](t, []string{`{"legs":[{"price":40},{"price":35},{"price":25}]}`}, map[string]string{
+		`{"legs":[{"price":40},{"price":35}]}`: `"legs": it has 2 elements`,
+		`{"legs":[]}`:                          `"legs": it has 0 elements`,
+	})
+	checkOwn[terseSplit](t, nil, map[string]string{`{"legs":[{"price":4},{"price":5}]}`: `"legs": it has 2 elements`})
+	checkOwn[trail](t, []string{`[[1,2]]`, `[1,2]`}, nil)
 	checkOwn[mask](t, []string{`[0,3,3]`, `[]`}, nil)
 	checkOwn[json.RawMessage](t, []string{`{"b": [1], "a": {"A": 1, "a": 2}}`}, nil)
+}
+
+func TestAShortListIsRefusedThoughTheCodeHidesItsErrors(t *testing.T) {
+	_, err := schema.OfArguments[terseSplit]().EncodeWith([]byte(`{"legs":[{"price":40},{"price":35}]}`), readAs[terseSplit])
+	knownbug.Expect(t, "builder-pads-array-under-a-rule", func(t require.TestingT) { require.Error(t, err) })
 }
