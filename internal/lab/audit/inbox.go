@@ -104,6 +104,6 @@ func (in *inbox) offer(b *block, p *proof, anchor *chain.CertifiedHeader, bindin
 	if p == nil || p.providerHeight < in.book.horizon || anchor != nil && anchor.Header.ProviderHeight < in.book.horizon {
 		return
 	}
-	p.offered, p.binding = b.Height, binding
+	p.offered, p.rules, p.binding = b.Height, b.rules, binding
 	in.proofs[p.charge] = append(in.proofs[p.charge], p)
 }

@@ -12,6 +12,8 @@ type proof struct {
 	height, providerHeight, stake uint64
 	// offered is the provider block that it first came in.
 	offered uint64
+	// rules are those of that block.
+	rules uint32
 	// binding means that the provider had to weigh it in that block. It may put off the tail of a
 	// long outbox, and the audit cannot always tell where a window of its own began.
 	binding bool

@@ -12,6 +12,9 @@ import (
 	"harbor/internal/crosschain/provider"
 )
 
+// mostExcused is how many proofs the provider keeps that a validator's ban has excused.
+const mostExcused = 2 * chain.MaxLedgers
+
 // A docket is a penalty under version 3 of the rules. Every proven height must be recorded and swept, and
 // each holder pays on the most that it held at any of them.
 type docket struct {
@@ -227,8 +230,11 @@ func (p *penalties) checkAllRecorded(b *block, o *penalty) error {
 		}
 		return o.proven[f.providerHeight]
 	}
+	// What a ban has excused joins a penalty as that begins, if the provider surely had room to keep it.
+	takesExcused := o.offence == provider.OffenceDowntime && o.banned == b.Height && len(p.inbox.proofs[o.charge]) <= mostExcused
 	for _, f := range p.inbox.proofs[o.charge] {
-		if f.binding && f.offered == b.Height && !isRecorded(f) && !p.inbox.mayHaveLapsed(b, f.providerHeight) {
+		isDue := f.offered == b.Height || takesExcused && f.rules >= chain.StrictRules && f.providerHeight >= horizon
+		if f.binding && isDue && !isRecorded(f) && !p.inbox.mayHaveLapsed(b, f.providerHeight) {
 			return fmt.Errorf("block %d proved %s of %s after provider block %d, and its penalty ignores that", f.offered, o.offence, o.validator, f.providerHeight)
 		}
 	}
