@@ -11,6 +11,6 @@ A rest for the slot on the provider was rejected: it changes the rules, and need
 
 **Test.** `TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires` failed before the fix. Its first version won the race, so one node is now frozen for a moment.
 
-**Cost.** A node in a reused slot starts about a second later, or 10 s if no quorum has closed the old ledger.
+**Cost.** A node in a reused slot started about a second later, or 10 s if no quorum had closed the old ledger. After a fresh retirement it [now always waits 10 s](bug-slot-reuse-strands-late-validator.md).
 
 **Limits.** A validator that is down, or over 10 s behind the others, finds their old nodes gone. It needs `--force` to approve a successor.

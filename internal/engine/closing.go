@@ -53,7 +53,7 @@ func (e *Engine) CloseLedger() {
 		own := e.pen.Signer.SignClosing(e.head.Hash)
 		e.addClosings(own)
 		e.ending.Own = true
-		// A validator that has left stops as soon as it has closed, so it cannot wait to be asked.
+		// A validator that has left stops soon after it has closed, so it cannot wait to be asked.
 		for _, p := range e.closingPeers() {
 			e.send(p, &wire.Message{Closings: &wire.Closings{Last: e.head.Hash, Closings: own}})
 		}
@@ -171,5 +171,10 @@ func (e *Engine) onClosings(p *peerset.Peer, sent *wire.Closings) error {
 		news, lacking = append(news, c), slices.Delete(lacking, i, i+1)
 	}
 	e.addClosings(news)
+	// The sender may have been away when this node closed, and one that has left stops once it has the sender's.
+	own := slices.DeleteFunc(slices.Clone(held.Closings), func(c chain.Closing) bool { return !slices.Contains(e.ownKeys(), c.Key) })
+	if len(news) > 0 && len(own) > 0 {
+		e.send(p, &wire.Message{Closings: &wire.Closings{Last: sent.Last, Closings: own}})
+	}
 	return nil
 }

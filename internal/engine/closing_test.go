@@ -80,3 +80,23 @@ func TestAValidatorSendsItsClosingUnasked(t *testing.T) {
 	require.Len(t, own, 1)
 	c.until(func() bool { return slices.Equal(own, c.members[3].Ending().Closings) })
 }
+
+func TestAValidatorAnswersANewClosingWithItsOwn(t *testing.T) {
+	c := newCluster(t, 4)
+	c.until(func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
+	})
+	c.retired = true
+	var lost int
+	c.loses = func(_ letter, m *wire.Message) bool {
+		isLost := m.Closings != nil && lost < 3
+		if isLost {
+			lost++
+		}
+		return isLost
+	}
+	early := closingsOf(c.members[0])[0]
+	c.until(func() bool { return lost == 3 })
+	require.NotContains(t, closingsOf(c.members[3]), early)
+	c.until(func() bool { return slices.Contains(c.members[3].Ending().Closings, early) })
+}

@@ -55,6 +55,8 @@ type Node struct {
 	KeyOverdue bool `json:"key_overdue,omitempty"`
 	// OwesClosing means that the ledger makes no more blocks, and needs this node to sign which was its last.
 	OwesClosing bool `json:"owes_closing,omitempty"`
+	// ClosingUnheard means that the validator has left, and may take the only copy of its closing with it.
+	ClosingUnheard bool `json:"closing_unheard,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
 }

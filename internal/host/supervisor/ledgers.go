@@ -25,7 +25,9 @@ import (
 type ledger struct {
 	runner
 	// retired is the provider's record of the ledger, once that says so.
-	retired     atomic.Pointer[staking.Ledger]
+	retired atomic.Pointer[staking.Ledger]
+	// retiredAt is when this supervisor learned of the retirement, unless it knew at its start.
+	retiredAt   atomic.Pointer[time.Time]
 	relayPaused atomic.Bool
 	// spared is what the node runs on, if the last restart did not come to this one.
 	spared atomic.Pointer[setup]

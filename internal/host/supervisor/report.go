@@ -91,9 +91,10 @@ func (r *Report) past(leftBy uint64) bool {
 // owesClosing reports whether a ledger that makes no more blocks still needs this node, and the key of its seat, to
 // close it. That comes only with the retirement. From then on a node that keeps crashing or has a problem is not waited for,
 // since it may stay so for ever, and neither is one whose program may know no closings. A held one can be released.
-func (r *Report) owesClosing(state runnerState, isRetired bool, dir string) bool {
+// isDone means that the node has done what the caller needs of it.
+func (r *Report) owesClosing(state runnerState, isRetired, isDone bool) bool {
 	if r == nil {
-		return isRetired && (state.held || !state.looping) && !node.HasTriedToClose(dir)
+		return isRetired && !state.failing() && !isDone
 	}
 	if !r.InSet || r.Rules < chain.StrictRules {
 		return false
@@ -101,7 +102,7 @@ func (r *Report) owesClosing(state runnerState, isRetired bool, dir string) bool
 	if !isRetired {
 		return r.Ended
 	}
-	return r.Problem == "" && !node.HasTriedToClose(dir)
+	return r.Problem == "" && !isDone
 }
 
 // handedOver reports whether a ledger can do without such a validator. The old set signs the block that
@@ -151,6 +152,8 @@ func (n *Node) Condition() string {
 	switch r := n.Report; {
 	case n.Held && n.OwesClosing:
 		return "held, and yet to close the ledger"
+	case n.Held && n.ClosingUnheard:
+		return "held, and yet to hand on its closing"
 	case n.Held:
 		return "held"
 	case n.PID == 0 && n.Retired:
@@ -165,6 +168,8 @@ func (n *Node) Condition() string {
 		return "ended, and needed to close the ledger once it is retired"
 	case n.OwesClosing:
 		return "retired, and yet to close the ledger"
+	case n.ClosingUnheard:
+		return "retired, and waiting for a validator that stays to close the ledger too"
 	case n.Retired || r.Ended:
 		return "retired"
 	case !r.CaughtUp && r.Peers == 0:

@@ -9,6 +9,7 @@ import (
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/host/home"
+	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
 
@@ -21,6 +22,9 @@ const restPerWork = 10
 // retire marks a ledger that the provider has retired, and tells its node. The record goes on the disk, since
 // after a restart the node and the relay are at work before the provider has been read.
 func (s *supervisor) retire(l *ledger, record *staking.Ledger) {
+	if l.retired.Load() == nil {
+		l.retiredAt.Store(new(time.Now()))
+	}
 	if old := l.retired.Swap(record); old == nil || old.ReportedHeight != record.ReportedHeight {
 		if err := home.WriteJSON(retiredPath(s.Home, record.ID, recordExtension), record); err != nil {
 			l.log.Warn("its retirement could not be noted in the home", "cause", err)
@@ -78,6 +82,24 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 	l.keepFails = err != nil
 }
 
+func (s *supervisor) hasClosed(l *ledger) bool { return node.HasTriedToClose(s.nodeOf(l).Dir) }
+
+// isClosingHeard reports whether a leaver's node has a closing from a validator that stays, which it has answered with
+// its own. A quorum's will do too, since none of the ledger's last validators may stay.
+func (s *supervisor) isClosingHeard(ctx context.Context, l *ledger, leftBy uint64) bool {
+	if staying := s.verified.Load(); staying != nil && staying.ProviderHeight >= leftBy {
+		for _, closing := range node.KeptClosings(s.nodeOf(l).Dir) {
+			if _, stays := staying.Set.ByKey(closing.Key); stays {
+				return true
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	closed, _ := l.state().process.inspect(ctx, question{Topic: closedTopic})
+	return string(closed) == "true"
+}
+
 // vacate keeps the closings and the last state of the ledger whose ports a new one is about to take. That can be in the very
 // block of its retirement.
 func (s *supervisor) vacate(ctx context.Context, next *chain.Genesis) {
@@ -89,11 +111,18 @@ func (s *supervisor) vacate(ctx context.Context, next *chain.Genesis) {
 	}
 }
 
-// awaitClosings waits as long as an approver would, since a quorum may never close the ledger. It does not wait for a
-// node that is down, or whose program knows no closings.
+// awaitClosings waits as long as an approver would, since a quorum may never close the ledger. After a fresh retirement it
+// waits all of that, since a late validator can get the closings only from nodes that still run. After an old one it does
+// not wait for a node that is down, or whose program knows no closings.
 func (l *ledger) awaitClosings(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
+	if l.retired.Load() == nil {
+		// The launch was read first.
+		<-ctx.Done()
+	} else if at := l.retiredAt.Load(); at != nil {
+		sleep.For(ctx, time.Until(at.Add(client.DefaultPatience)))
+	}
 	for {
 		closed, err := l.state().process.inspect(ctx, question{Topic: closedTopic})
 		if err != nil || string(closed) == "true" || !sleep.For(ctx, askTimeout/4) {

@@ -44,6 +44,9 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	}
 	s.mu.Unlock()
 
+	if ask && leftBy > 0 && slices.ContainsFunc(ledgers, s.hasClosed) {
+		s.askCheckpoint(ctx) // It tells who stays.
+	}
 	status.Nodes = make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), s.nodeOf(l)
@@ -52,8 +55,9 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		if ask {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
-			node.OwesClosing = node.Report.owesClosing(state, node.Retired, node.Dir)
-			node.SafeToStop = leftBy > 0 && !node.OwesClosing && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
+			node.OwesClosing = node.Report.owesClosing(state, node.Retired, s.hasClosed(l))
+			node.ClosingUnheard = leftBy > 0 && !node.OwesClosing && node.Report.owesClosing(state, node.Retired, false) && !s.isClosingHeard(ctx, l, leftBy)
+			node.SafeToStop = leftBy > 0 && !node.OwesClosing && !node.ClosingUnheard && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		state.describe(&node)
 		status.Nodes[i] = node

@@ -8,18 +8,28 @@ import (
 
 	"harbor/chain"
 	"harbor/client/staking"
+	"harbor/codec"
+	"harbor/internal/engine"
 	"harbor/internal/host/home"
+	"harbor/internal/storage/disk"
+	"harbor/light"
 )
 
 func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
+	leaver, stayer := chain.NewPrivateKey().Public(), chain.NewPrivateKey().Public()
+	staying, err := chain.NewSet([]chain.Validator{{Name: "north", Key: stayer, Power: 1}})
+	require.NoError(t, err)
+	own, both := []chain.Closing{{Key: leaver}}, []chain.Closing{{Key: leaver}, {Key: stayer}}
 	for name, c := range map[string]struct {
 		runnerState
-		hasClosed, isSafe bool
+		closings []chain.Closing
+		isSafe   bool
 	}{
 		"it is restarting":           {},
-		"it has closed":              {hasClosed: true, isSafe: true},
+		"it has closed":              {closings: both, isSafe: true},
+		"no stayer has heard it":     {closings: own},
 		"it is held":                 {runnerState: runnerState{held: true}},
-		"it has closed, and is held": {runnerState: runnerState{held: true}, hasClosed: true, isSafe: true},
+		"it has closed, and is held": {runnerState: runnerState{held: true}, closings: both, isSafe: true},
 		"it never starts":            {runnerState: runnerState{looping: true}, isSafe: true},
 	} {
 		l := new(ledger)
@@ -28,9 +38,18 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 		s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, ledgers: []*ledger{l}, leftBy: 1}
 		s.config.Store(&Config{Data: DefaultData})
 		s.program.Store(new(installation))
-		if c.hasClosed {
+		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
+		if c.closings != nil {
+			// An Ending, and no claimed height.
+			kept := append(codec.Encode(&engine.Ending{Closings: c.closings}), codec.Encode(new(uint64))...)
+			require.NoError(t, home.WriteFile(filepath.Join(s.nodeOf(l).Dir, "closings"), append(kept, disk.Checksum(kept, 0)...)))
 			require.NoError(t, home.WriteFile(filepath.Join(s.nodeOf(l).Dir, "closed"), nil))
 		}
 		require.Equal(t, c.isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, name)
 	}
+}
+
+func TestANodeThatRunsAgainAfterCrashesStillOwesItsClosing(t *testing.T) {
+	var missed *Report
+	require.True(t, missed.owesClosing(runnerState{looping: true, process: new(process)}, true, false))
 }
