@@ -9,12 +9,13 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
 
-func TestOneHonestNodeShowsThatASetHasJustBeenPaid(t *testing.T) {
-	t.Parallel()
+// amongLiars pays the founders, and returns a check of their liability at five lying nodes, with or without an honest one.
+func amongLiars(t *testing.T) (verify func(withHonest bool) error) {
 	w := serveWorld(t, servertest.NewUnder(t, 2*time.Minute, ledgertest.Settings()))
 	founders := w.Checkpoint().Set
 	w.Edit(func(n *ledgertest.Network) {
@@ -39,12 +40,26 @@ func TestOneHonestNodeShowsThatASetHasJustBeenPaid(t *testing.T) {
 		})(liar)
 		profile.Providers = append(profile.Providers, liar.URL)
 	}
-	verify := func() error {
+	return func(withHonest bool) error {
+		profile := profile
+		if withHonest {
+			profile.Providers = append(profile.Providers, w.provider.URL)
+		}
 		c := w.connect(profile, client.Options{})
 		c.Provider().Prefer(0)
 		return c.VerifyLiable(t.Context(), 0, founders)
 	}
-	require.NoError(t, verify(), "a provider that has just stopped looks the same")
-	profile.Providers = append(profile.Providers, w.provider.URL)
-	require.ErrorContains(t, verify(), "no longer liable")
+}
+
+func TestOneHonestNodeShowsThatASetHasJustBeenPaid(t *testing.T) {
+	t.Parallel()
+	verify := amongLiars(t)
+	require.NoError(t, verify(false), "a provider that has just stopped looks the same")
+	require.ErrorContains(t, verify(true), "no longer liable")
+}
+
+func TestLiarsAloneCannotShowAPaidSetAsLiable(t *testing.T) {
+	t.Parallel()
+	err := amongLiars(t)(false)
+	knownbug.Expect(t, "paid-set-shown-liable", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/internal/knownbug"
 	"harbor/internal/sleep"
 )
 
@@ -65,26 +66,35 @@ func TestOnlyBytesAtAFairRateEarnTime(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatNeedsTheWholeLinkGetsIt(t *testing.T) {
+// readOverThinLink asks four nodes for an answer over a link that carries 50 KB a second. A node breaks it off after 50 s.
+func readOverThinLink(t *testing.T, bytes int) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
 		l.roster.Store(&roster{nodes: []*node{{}, {}, {}, {}}})
-		// The link carries 50 KB a second, so the answer alone takes 40 s. A node breaks it off after 50 s.
 		var senders atomic.Int64
-		_, err := askFlowing(t.Context(), l, 0, func(ctx context.Context, _ *node, flow *inflow) (size int, _ error) {
+		_, err = askFlowing(t.Context(), l, 0, func(ctx context.Context, _ *node, flow *inflow) (size int, _ error) {
 			senders.Add(1)
 			defer senders.Add(-1)
 			ctx, cancel := context.WithTimeout(ctx, 50*time.Second)
 			defer cancel()
-			for size < 2_000_000 && sleep.For(ctx, 100*time.Millisecond) {
+			for size < bytes && sleep.For(ctx, 100*time.Millisecond) {
 				share := 5000 / int(senders.Load())
 				flow.count(share)
 				size += share
 			}
 			return size, ctx.Err()
 		})
-		require.NoError(t, err)
 	})
+	return err
+}
+
+func TestAnAnswerThatNeedsTheWholeLinkGetsIt(t *testing.T) {
+	require.NoError(t, readOverThinLink(t, 2_000_000))
+}
+
+func TestABlockThatTakesTheLinkAMinuteIsRead(t *testing.T) {
+	err := readOverThinLink(t, 3_000_000)
+	knownbug.Expect(t, "thinner-link-still-stuck", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestJunkDoesNotHideNodesThatAreBack(t *testing.T) {

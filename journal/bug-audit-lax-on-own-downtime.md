@@ -13,3 +13,5 @@ Known from reading, and shown by a model with doctored blocks.
 **Test.** `TestTheProvidersOwnOutageIsChargedAtExactlyItsOnset`. Both of its doctorings passed the audit before. No wrong charge was planted in the simulator.
 
 **Cost.** One pass over the audit's records for each such penalty.
+
+**Still open.** `TestAWindowThatFollowsAnotherHasOneOpening` is expected to fail. It shows the several openings of the replay, and doctors no block. The replay would need each block's witnesses. That was not tried.

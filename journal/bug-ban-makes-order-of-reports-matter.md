@@ -14,3 +14,5 @@ The [older rule](bug-cutoff-in-pause-spares-leavers.md) that an onset brings its
 **Cost.** Up to 64 small records for each banned validator, which stay if no penalty follows.
 
 **Limits.** Further heights are forgotten, as is one that the horizon passes before the larger report comes. A report that comes before the ban is never excused, as promised.
+
+**Still open.** `TestNoReportThatABanHasExcusedIsForgotten` is expected to fail: the holder of the 64th excused report pays, and that of the 65th does not. No fix was tried.

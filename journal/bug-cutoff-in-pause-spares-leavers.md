@@ -22,3 +22,5 @@ The audit looks for the next block at which the set gains the validator. The sta
 **Tests.** The four in `provider/liable_onset_test.go` failed without the fixes. `TestTheAuditDemandsTheFirstLiableSeatOfAnOutage` holds the audit.
 
 **Cost, and limits.** Two small records for each seat that is given, for an unbonding period. A seat from before rules 4 is in no record, so a pause that ended by then still spares leavers.
+
+**Still open.** `TestAnOutageWhoseLongPauseEndedUnderEarlierRulesIsChargedFromItsNextSeat` is expected to fail. Its holder leaves after the seat and before the upgrade. One who left 15 s after the upgrade paid. No fix was tried.

@@ -13,3 +13,5 @@
 
 **Cost.** A move of the API restarts the relay once for each ledger.
 **Left.** Commands that read `validator.toml` themselves, such as `consumer approve`, still look for a spared node at its new port, and go by the home's copy instead.
+
+**Still open.** `TestAnApproverAsksItsNodeWhereThatRuns` is expected to fail. It changes the port without a restart, which leaves the node as a spared one is. The command would have to ask the supervisor where the node runs. That was not tried.

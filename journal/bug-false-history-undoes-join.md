@@ -13,3 +13,5 @@
 **Cost.** One header is read at each renewal. A checkpoint whose height and set were both damaged is no longer overwritten by luck; the warning gives the cure.
 
 **Limits.** The node runs on until it is restarted. One that lacks the checkpoint's header cannot compare, as at a start. Any other command that was started before the join still stores what it had learnt, and a supervisor may write back a profile that was moved aside. So stop everything in the home first.
+
+**Still open.** `TestACommandThatBeganBeforeAJoinDoesNotUndoIt` is expected to fail. A command would have to notice that the stored profile is no longer the one that it began from. That was not tried.

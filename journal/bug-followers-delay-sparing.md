@@ -11,3 +11,5 @@
 **Test.** `TestFollowersDoNotKeepAValidatorFromAskingToBeSpared` failed before the fix.
 
 **Cost, and limits.** None. Validators on standby still count, and so does a stranger who shows a key.
+
+**Still open.** `TestStrangersWithKeysDoNotKeepAValidatorFromAskingToBeSpared` is expected to fail: beside 64 strangers with keys, the validator asks 6 times in place of 27. No fix was tried.

@@ -13,3 +13,5 @@ Found by an independent tester (a model), in the area of the operator's tools.
 **Cost.** One run of `version` for each start of a node.
 
 **What is left.** A file that is replaced in the milliseconds between the question and the start, and a supervisor of 0.2.0 that is started by hand or by systemd.
+
+**Still open.** `TestTheProgramThatWasCheckedIsTheOneThatStarts` is expected to fail. Its program replaces itself as it answers. Checking and starting one open file would close the gap, except for a script that runs another program. That was not tried.

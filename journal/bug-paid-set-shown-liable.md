@@ -26,3 +26,5 @@ a signature costs its maker only if evidence arrives before the payment, so a se
 **Test.** `TestOneHonestNodeShowsThatASetHasJustBeenPaid`, and its twin in `web/client/test/light.test.ts`. Both failed without the fix.
 
 **Cost.** One call to each node of the provider, only when a header of a replaced set is checked and the provider's is over 5 s old. A frozen node then adds up to 3 s.
+
+**Still open.** `TestLiarsAloneCannotShowAPaidSetAsLiable` is expected to fail. The later payment above would close it, and the test would then wait for that payment.

@@ -14,3 +14,6 @@ A rest for the slot on the provider was rejected: it changes the rules, and need
 **Cost.** A node in a reused slot started about a second later, or 10 s if no quorum had closed the old ledger. After a fresh retirement it [now always waits 10 s](bug-slot-reuse-strands-late-validator.md).
 
 **Limits.** A validator that is down, or over 10 s behind the others, finds their old nodes gone. It needs `--force` to approve a successor.
+
+**Still open.** `TestAValidatorThatComesBackAfterTheOldNodesAreGoneLearnsThatTheLedgerIsClosed` is expected to fail. It holds the old node in place of filling every slot; a version that filled them showed the same, in 40 s.
+The others keep the closings on their disks, but nothing serves them once the old nodes are gone. No fix was tried.

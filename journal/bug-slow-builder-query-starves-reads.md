@@ -18,3 +18,5 @@ reads are metered. A worker still gives up after 5 s in all, or a slow query cou
 **Cost.** A consumer's node may run four reads at once, where it ran two.
 
 **What remains.** An application's queries wait for each other: the viewers' slowest call took 5.7 s. Sending the child a run of entries for each `Seek` would shorten that, and was not built.
+
+**Still open.** `TestSlowQueriesDoNotHoldUpAnotherOfTheApplication` is expected to fail: two slow calls of one query keep a quick query from both workers.

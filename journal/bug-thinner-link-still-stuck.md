@@ -20,3 +20,5 @@ The Go test first passed without the fix: the last rival finished after the othe
 On the devnet TypeScript takes 139 s and Go 215 s, where the link alone needs 53 s. At 0.2 Mbit/s, one block of 8,192 payments takes 85 s and 110 s.
 
 **Cost.** Rivals still take most of a thin link. A read that fails after long answers fails later, by one more round, which a node that sends junk can stretch as far as any one call. A link that cannot carry one block in 50 s still gets nothing.
+
+**Still open.** `TestABlockThatTakesTheLinkAMinuteIsRead` is expected to fail. It has the Go client alone, and models the node's limit of 50 s. A fix needs a block's results in parts, and so a model that serves them. That was not tried.

@@ -12,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/knownbug"
 )
 
 func TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires(t *testing.T) {
@@ -57,4 +58,34 @@ func TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires(t *testing.T) {
 		operator := shell{t, devnet.ValidatorHome(sh.home, validator)}
 		require.Equal(t, true, operator.json("consumer export quill --out", filepath.Join(t.TempDir(), "state"))["final"], validator)
 	}
+}
+
+// A launch that takes the slot ends the old node, as a hold does here. Filling every slot would take 60 more nodes.
+func TestAValidatorThatComesBackAfterTheOldNodesAreGoneLearnsThatTheLedgerIsClosed(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--validators 2 --consumers 1"+briefPeriods)
+	stays, returns := devnet.Control(sh.home, "v0"), devnet.Control(sh.home, "v1")
+	// This makes v0 a quorum.
+	staked := sh.json("stake delegate --from alice --validator v0 --amount 9000000")["height"].(float64)
+	sh.await("quill has the update", func() bool {
+		status, err := stays.Status(t.Context())
+		require.NoError(t, err)
+		report := status.Nodes[1].Report
+		return report != nil && report.ProviderHeight >= uint64(staked)
+	})
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	require.NoError(t, returns.Hold(t.Context(), "quill"))
+	sh.run("consumer retire quill --from v0")
+	sh.await("quill is retired", func() bool { return sh.json("consumer show quill")["state"] == "retired" })
+	isFinalAt := func(validator string) bool {
+		operator := shell{t, devnet.ValidatorHome(sh.home, validator)}
+		out, _, err := operator.try("--json consumer export 1 --out", filepath.Join(t.TempDir(), "state"))
+		return err == nil && sh.parse(out)["final"] == true
+	}
+	sh.await("v0 has closed quill", func() bool { return isFinalAt("v0") })
+
+	require.NoError(t, stays.Hold(t.Context(), "quill"))
+	require.NoError(t, returns.Release(t.Context(), "quill"))
+	isFinal := isFinalAt("v1")
+	knownbug.Expect(t, "slot-taken-before-closing", func(t require.TestingT) { require.True(t, isFinal) })
 }

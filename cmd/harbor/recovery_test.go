@@ -14,6 +14,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
+	"harbor/internal/knownbug"
 )
 
 func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
@@ -120,6 +121,31 @@ func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
 		s.refused("harbor validator release", "lacks version")
 	}
 	require.NoFileExists(t, started)
+}
+
+func TestTheProgramThatWasCheckedIsTheOneThatStarts(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	eventually(t, "quill is on the newest rules", func() bool {
+		report := s.status("v0").Nodes[1].Report
+		return report != nil && report.Rules > 3
+	})
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+	s.run("harbor validator hold --ledger quill")
+	installed, next, started := filepath.Join(s.dir, "installed"), filepath.Join(s.dir, "next"), filepath.Join(s.dir, "started")
+	// The program installs the next one, if there is one, as it gives its rules.
+	write := func(path string, rules int) {
+		script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || { echo %[1]d >> %[2]q; exit 1; }\n[ ! -e %[3]q ] || mv %[3]q %[4]q\n"+
+			"echo '{\"rules\":%[1]d,\"applications\":{\"payments\":9}}'\n", rules, started, next, installed)
+		require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
+	}
+	write(installed, 99)
+	s.nameProgram(installed)
+	s.run("harbor validator restart --ledger provider")
+	write(next, 3)
+	s.start("harbor validator release")
+	eventually(t, "a program has started", func() bool { return readText(started) != "" })
+	knownbug.Expect(t, "overwritten-rollback-destroys-state", func(t require.TestingT) { require.NotContains(t, readText(started), "3") })
 }
 
 func TestALedgerThatIsNewerThanTheBackupCountsAsLostToo(t *testing.T) {

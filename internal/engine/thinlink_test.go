@@ -1,13 +1,16 @@
 package engine_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/chain"
 	"harbor/internal/knownbug"
+	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
 
@@ -98,33 +101,44 @@ func TestAValidatorStaysLevelOnALinkThatItsPeersShare(t *testing.T) {
 	knownbug.Expect(t, "thin-link-still-bans", func(t require.TestingT) { require.LessOrEqual(t, mostBehind, uint64(3)) })
 }
 
-func TestFollowersDoNotKeepAValidatorFromAskingToBeSpared(t *testing.T) {
-	asksBeside := func(followers int) (asks int) {
-		c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
-		c.launch(4)
-		m, entry := c.members[0], c.members[1]
-		pay := func() {
-			for range 40 {
-				entry.take(c.payments(20)...)
-				c.pass(time.Second / 4)
-			}
+// asksBeside counts how often a validator that is far behind asks to be spared, while followers show it these keys.
+func asksBeside(t *testing.T, followers [][]chain.PublicKey) (asks int) {
+	c := &cluster{t: t, origin: providerOf(t, 4), snapshotStep: 1000}
+	c.launch(4)
+	m, entry := c.members[0], c.members[1]
+	pay := func() {
+		for range 40 {
+			entry.take(c.payments(20)...)
+			c.pass(time.Second / 4)
 		}
-		m.silence()
-		pay()
-		for follower := range followers {
-			m.Linked(idOf(len(c.members)+follower), nil)
-		}
-		c.loses = func(l letter, message *wire.Message) bool {
-			if message.Spare != nil {
-				asks++
-			}
-			// Its link brings new blocks, and none of those that it lacks.
-			return l.from == m.index && message.Status == nil
-		}
-		pay()
-		return asks
 	}
-	alone := asksBeside(0)
+	m.silence()
+	pay()
+	for follower, keys := range followers {
+		m.Linked(idOf(len(c.members)+follower), keys)
+	}
+	c.loses = func(l letter, message *wire.Message) bool {
+		if message.Spare != nil {
+			asks++
+		}
+		// Its link brings new blocks, and none of those that it lacks.
+		return l.from == m.index && message.Status == nil
+	}
+	pay()
+	return asks
+}
+
+func TestFollowersDoNotKeepAValidatorFromAskingToBeSpared(t *testing.T) {
+	alone := asksBeside(t, nil)
 	require.Positive(t, alone)
-	require.GreaterOrEqual(t, asksBeside(64), alone)
+	require.GreaterOrEqual(t, asksBeside(t, make([][]chain.PublicKey, 64)), alone)
+}
+
+func TestStrangersWithKeysDoNotKeepAValidatorFromAskingToBeSpared(t *testing.T) {
+	strangers := make([][]chain.PublicKey, 64)
+	for i := range strangers {
+		strangers[i] = []chain.PublicKey{ledgertest.Key(fmt.Sprint("stranger", i)).Public()}
+	}
+	alone, beside := asksBeside(t, nil), asksBeside(t, strangers)
+	knownbug.Expect(t, "followers-delay-sparing", func(t require.TestingT) { require.GreaterOrEqual(t, beside, alone) })
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/knownbug"
 	"harbor/internal/node/server"
 )
 
@@ -140,6 +142,34 @@ func TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers(t *testing.T) {
 
 	close(release)
 	require.Eventually(t, func() bool { return ask("bids") == http.StatusOK && f.Service().Status().Problem == "" }, patience, poll)
+}
+
+func TestSlowQueriesDoNotHoldUpAnotherOfTheApplication(t *testing.T) {
+	began, release := make(chan struct{}, 2), make(chan struct{})
+	f := startFaulty(t, nil, nil,
+		app.NewQuery("bids", func(*app.View, struct{}) (bool, error) { began <- struct{}{}; <-release; return true, nil }),
+		app.NewQuery("lots", func(*app.View, struct{}) (bool, error) { return true, nil }))
+	api := server.New(f.Service(), server.Options{})
+	ask := func(ctx context.Context, name string) int {
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, harborv1.LedgerServiceQueryProcedure, strings.NewReader(`{"name": "`+name+`"}`))
+		request.Header.Set("Content-Type", "application/json")
+		response := httptest.NewRecorder()
+		api.ServeHTTP(response, request)
+		return response.Code
+	}
+	require.Equal(t, http.StatusOK, ask(t.Context(), "lots"))
+	// This ends before any worker gives a slow query up.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var slow sync.WaitGroup
+	for range cap(began) {
+		slow.Go(func() { ask(t.Context(), "bids") })
+		<-began
+	}
+	isAnswered := ask(ctx, "lots") == http.StatusOK && ctx.Err() == nil
+	close(release)
+	slow.Wait()
+	knownbug.Expect(t, "slow-builder-query-starves-reads", func(t require.TestingT) { require.True(t, isAnswered) })
 }
 
 func TestAQueryThatIsSlowButReadsOnIsNotCalledStuck(t *testing.T) {

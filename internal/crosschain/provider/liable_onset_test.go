@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 )
 
 func TestAnOutageWhosePauseOutlastsTheUnbondingPeriodIsChargedFromItsNextSeat(t *testing.T) {
@@ -111,4 +112,63 @@ func TestAfterABanTheOrderOfReportsDoesNotChangeWhoPays(t *testing.T) {
 		}
 		require.Equal(t, []uint64{1000, 20}, w.lost("alice", "bob"), "in the order %v", order)
 	}
+}
+
+func TestAnOutageWhoseLongPauseEndedUnderEarlierRulesIsChargedFromItsNextSeat(t *testing.T) {
+	lostIfUpgraded := func(beforeTheSeat bool) []uint64 {
+		w := foundWorld(t, underRules(chain.FairRules), setting("downtime_window", "60"), setting("downtime_slash", "1%"), setting("max_validators", "5"),
+			setting("unbonding_period", "80s"), setting("maturity_period", "5s"), setting("trust_period", "10s"),
+			delegation("alice", "v1", 2000), stakes(9000, 5000, 9000, 9000, 9000, 1000))
+		w.Run(10 * chain.Second)
+		w.Provider.Absent = []string{"v1"}
+		w.Run(10 * chain.Second)
+		w.Do("bob", delegate("v5", 7000))
+		if beforeTheSeat {
+			w.Provider.MoveTo = chain.StrictRules
+		}
+		w.Run(100 * chain.Second)
+		w.Do("bob", undelegate("v5", 7000))
+		w.Run(15 * chain.Second)
+		w.Do("alice", undelegate("v1", 2000))
+		w.Run(3 * chain.Second)
+		w.Provider.MoveTo = chain.StrictRules
+		w.Run(50 * chain.Second)
+		return w.lost("v1", "alice")
+	}
+	require.Equal(t, []uint64{50, 20}, lostIfUpgraded(true))
+	lost := lostIfUpgraded(false)
+	require.EqualValues(t, 50, lost[0])
+	knownbug.Expect(t, "cutoff-in-pause-spares-leavers", func(t require.TestingT) { require.EqualValues(t, 20, lost[1]) })
+}
+
+func TestNoReportThatABanHasExcusedIsForgotten(t *testing.T) {
+	lostAfter := func(earlier int) []uint64 {
+		w := foundWorld(t, consumers("quill"), stakes(2_000_000, 1000, 2_000_000, 2_000_000), setting("downtime_slash", "1%"), setting("unbonding_period", "1h"))
+		trifle := w.offend()
+		var reports []chain.Report
+		note := func() {
+			w.follow()
+			reports = append(reports, w.outage("v1", 1))
+		}
+		for range earlier {
+			w.Do("v1", delegate("v1", 1))
+			note()
+		}
+		w.Do("bob", delegate("v1", 2000))
+		note()
+		w.Do("bob", undelegate("v1", 2000))
+		w.Do("alice", delegate("v1", 100_000))
+		note()
+		w.punish(trifle)
+		quill := w.forge("quill")
+		for _, report := range reports {
+			quill.add(report)
+		}
+		w.punish(quill.packet(0))
+		return w.lost("alice", "bob")
+	}
+	require.Equal(t, []uint64{1000, 20}, lostAfter(63))
+	lost := lostAfter(64)
+	require.EqualValues(t, 1000, lost[0])
+	knownbug.Expect(t, "ban-makes-order-of-reports-matter", func(t require.TestingT) { require.EqualValues(t, 20, lost[1]) })
 }

@@ -1,12 +1,14 @@
 package home
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/light"
 )
@@ -25,4 +27,26 @@ func TestJoiningKeepsTheFilesProvenBlocks(t *testing.T) {
 	stored, err := h.Profile()
 	require.NoError(t, err)
 	require.Equal(t, append(own[1:], chain.Hash{2}), stored.ProvenBlocks)
+}
+
+func TestACommandThatBeganBeforeAJoinDoesNotUndoIt(t *testing.T) {
+	checkpoint, err := light.CheckpointOf(ledgertest.New(t, ledgertest.Config{}).Provider.Genesis)
+	require.NoError(t, err)
+	h, joined := Home(t.TempDir()), client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint}
+	forked := joined
+	forked.Checkpoint.ProviderHeight += 100
+	forked.Checkpoint.Set, err = chain.NewSet([]chain.Validator{{Name: "stranger", Key: ledgertest.Key("stranger").Public(), Power: 1}})
+	require.NoError(t, err)
+	require.NoError(t, h.SetProfile(forked))
+	command, err := h.Connect(client.Options{})
+	require.NoError(t, err)
+
+	require.NoError(t, os.Remove(h.ProfilePath()))
+	require.NoError(t, h.SetProfile(joined))
+	require.NoError(t, command.Close())
+	stored, err := h.Profile()
+	require.NoError(t, err)
+	knownbug.Expect(t, "false-history-undoes-join", func(t require.TestingT) {
+		require.Equal(t, checkpoint.Set.Hash(), stored.Checkpoint.Set.Hash())
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/knownbug"
+	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -48,4 +49,12 @@ func TestGraverEvidenceThatNoRelayBringsIsNoticed(t *testing.T) {
 		quill.Cut = true
 		quill.Offer(graver)
 	})
+}
+
+// offerOwn accepts a charge from any of the openings, and demands none if there are several.
+func TestAWindowThatFollowsAnotherHasOneOpening(t *testing.T) {
+	absent := func(uint64) stakemodel.Duty { return stakemodel.Duty{Seated: true, Window: 40} }
+	require.Equal(t, []uint64{1}, stakemodel.Openings(40, absent))
+	openings := stakemodel.Openings(82, absent)
+	knownbug.Expect(t, "audit-lax-on-own-downtime", func(t require.TestingT) { require.Len(t, openings, 1) })
 }
