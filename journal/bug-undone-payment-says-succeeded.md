@@ -36,4 +36,11 @@ or for the ledger's next block. If neither comes, the answer is the status `unch
 success for a client whose clock is over 5 s ahead.
 
 **Limits.** A receipt is true of its ledger, and nothing in it tells of a later takeover. So `receipt verify` still passes offline, and says what it could not check. `VerifyReceipt` and a `Sender`'s
-callback ask nobody; their callers can call `Ledger.CheckKept`. The explorer proves nothing, and shows the node's `succeeded` until the provider has answered.
+callback ask nobody; their callers can call `Ledger.CheckKept`. The explorer proves nothing.
+
+## The explorer
+
+Its page of a transaction still took a missing answer for "not undone". It now says `unchecked` until the provider has given the handover, or has shown that there is no successor.
+A ledger whose node says that it is running needs no provider. The test is "a success on a retired ledger is unchecked until the provider has said what its successor kept", which failed before.
+
+A transfer's heading tells of its funds, and did not change. Nor did the lists of a block's transactions and an account's activity.

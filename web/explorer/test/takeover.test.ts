@@ -92,6 +92,31 @@ test("a payment in a block past the handover is called undone", async () => {
   await visitor.page.unroute(queries);
 });
 
+test("a success on a retired ledger is unchecked until the provider has said what its successor kept", async () => {
+  const queries = "**/Query";
+  const heading = visitor.page.locator(".heading");
+  await visitor.open("ledger/2");
+  await visitor.card("Standing").getByText("Taken over by").waitFor();
+  await visitor.page.route(queries, (route) =>
+    route.request().postDataBuffer()?.includes("lineage") ? route.abort() : route.fallback(),
+  );
+  await visitor.open(`ledger/2/tx/${payment}`);
+  await heading.getByText(/unchecked|succeeded/).waitFor();
+  assert.equal(await heading.getByText("succeeded").count(), 0);
+  await visitor.page.unroute(queries);
+  await heading.getByText("succeeded").waitFor();
+
+  // The retired ledger's own page cannot even know of a successor while the provider is silent.
+  const retiredNode = new URL(visitor.origin);
+  retiredNode.port = String(Number(retiredNode.port) + 2);
+  const everyCall = `${new URL(visitor.origin).origin}/**`;
+  await visitor.page.route(everyCall, (route) => route.abort());
+  await visitor.page.goto(`${retiredNode.origin}/#/ledger/2/tx/${payment}`);
+  await heading.getByText("unchecked").waitFor();
+  await visitor.page.unroute(everyCall);
+  await heading.getByText("succeeded").waitFor();
+});
+
 test("without the retired ledger's node, an old link says that it cannot tell", async () => {
   const retiredNode = new URL(visitor.origin);
   retiredNode.port = String(Number(retiredNode.port) + 2);

@@ -14,18 +14,22 @@ const meanings: Record<string, string> = {
   unknown: "This node has not seen it, or lacks blocks that could hold it. That is not final.",
   expired: "It is in no block of this ledger, and none can hold it any more.",
   failed: "It is saved, and changed nothing but the fee.",
+  unchecked: "It is saved here, but the provider has yet to say whether a successor of this ledger lacks it.",
   undone: "It is saved here, but this ledger's successor took over from an earlier block, and lacks what it did.",
 };
 
-/** Returns the last block that a ledger's successor has, if it has one that names it. */
+/** Returns the last block that no successor has undone, or nothing while only the provider could tell. */
 function useHandover(ledger: Ledger): number | undefined {
-  const { provider, heirOf } = useNetwork();
+  const { provider, heirOf, overview } = useNetwork();
   const isTakenOver = heirOf(ledger).id !== ledger.id;
-  return useReading(`${ledger.id} ${isTakenOver}`, async (call) => {
+  const handover = useReading(`${ledger.id} ${isTakenOver}`, async (call) => {
     if (!isTakenOver) return undefined;
     const { successor } = await query(provider.service, "lineage", { id: ledger.id }, call);
-    return successor?.no_blocks ? 0 : successor?.handover_height;
+    return successor?.no_blocks ? 0 : (successor?.handover_height ?? Number.POSITIVE_INFINITY);
   }).value;
+  if (isTakenOver) return handover;
+  const hasNoSuccessor = overview.value || ledger.id === provider.id || ledger.state === "running";
+  return hasNoSuccessor ? Number.POSITIVE_INFINITY : undefined;
 }
 
 /** One transaction. The page follows it until its status is final. */
@@ -36,9 +40,12 @@ export function TransactionPage({ ledger, id }: { ledger: Ledger; id: string }) 
       last && !["pending", "unknown"].includes(last.status) ? last : ledger.service.getTransaction({ id }, call),
     livePeriodMs,
   );
-  const handover = useHandover(ledger) ?? Number.POSITIVE_INFINITY;
-  const isUndone = reading.value?.status === "succeeded" && Number(reading.value.block?.header?.height) > handover;
-  const status = isUndone ? "undone" : reading.value?.status;
+  const handover = useHandover(ledger);
+  let status = reading.value?.status;
+  if (status === "succeeded") {
+    if (handover === undefined) status = "unchecked";
+    else if (Number(reading.value?.block?.header?.height) > handover) status = "undone";
+  }
   const transfers = reading.value?.result?.result?.events.flatMap((event) => transferOf(event) ?? []) ?? [];
   const statusOf = useTransferStatuses(ledger, transfers);
   // To its sender, a transaction whose funds came back has not succeeded. So the heading tells of the funds.

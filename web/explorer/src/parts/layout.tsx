@@ -112,6 +112,7 @@ const tones: Record<string, string> = {
   jailed: "warn",
   "catching up": "warn",
   pending: "warn",
+  unchecked: "warn",
   collecting: "warn",
   down: "bad",
   halted: "bad",
