@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -9,10 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/consensus/signer"
-	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
 )
 
 // lockOnDisk writes a lock to a stopped member's disk. A program from before 0.3.0 may write it without its block.
@@ -25,6 +27,16 @@ func (m *member) lockOnDisk(grounds signer.Grounds) {
 	require.NoError(t, pen.Stage(m.cluster.set, commit, grounds))
 	must(pen.TakeFlush()())
 	require.NoError(t, errors.Join(pen.Close(), log.Close()))
+}
+
+// ageVotes makes a stopped member's journal one of a program from before 0.3.0, which never repeats a statement.
+func (m *member) ageVotes() {
+	t := m.cluster.t
+	journal, records, err := disk.OpenJournal(m.disk, "votes")
+	require.NoError(t, err)
+	front := 1 + len(codec.Encode(&chain.Statement{}))
+	records = slices.CompactFunc(records, func(a, b []byte) bool { return bytes.Equal(a[:front], b[:front]) })
+	require.NoError(t, errors.Join(journal.Reset(), journal.Append(records...), journal.Close()))
 }
 
 func TestALateLockOfAnOlderProgramDoesNotLoseItsBlock(t *testing.T) {
@@ -45,6 +57,9 @@ func TestALateLockOfAnOlderProgramDoesNotLoseItsBlock(t *testing.T) {
 			for _, m := range slices.DeleteFunc(slices.Clone(c.members), holds)[:2] {
 				m.lockOnDisk(grounds)
 			}
+			for _, m := range c.members {
+				m.ageVotes()
+			}
 		})
 		for round := range uint32(16) {
 			c.until(func() bool { return c.members[0].Status().Round > prepare.Round+round })
@@ -56,6 +71,5 @@ func TestALateLockOfAnOlderProgramDoesNotLoseItsBlock(t *testing.T) {
 		return c.members[0].Head().Height
 	}
 	require.Greater(t, heightAfterUpgrade(true), uint64(3))
-	height := heightAfterUpgrade(false)
-	knownbug.Expect(t, "older-lock-loses-its-block", func(t require.TestingT) { require.Greater(t, height, uint64(3)) })
+	require.Greater(t, heightAfterUpgrade(false), uint64(3))
 }

@@ -57,12 +57,19 @@ func stillNeeded(records []record) (raws [][]byte) {
 	}
 	memory.shed()
 	for i, r := range records {
-		if r.Statement.Position != memory.Position {
-			if r.Opening = nil; r.Statement.Height != memory.Position.Height || !slices.Contains(memory.Blocks, r.Block) && i != lock {
-				continue
-			}
+		if r.Statement.Position == memory.Position {
+			raws = append(raws, codec.Encode(&r))
+			continue
 		}
-		raws = append(raws, codec.Encode(&r))
+		if !slices.Contains(memory.Blocks, r.Block) {
+			r.Block = nil
+		}
+		if r.Opening = nil; r.Statement.Height != memory.Position.Height || r.Block == nil && i != lock {
+			continue
+		}
+		if raws = append(raws, codec.Encode(&r)); memory.spare[r.Block] {
+			raws = append(raws, codec.Encode(r.mark()))
+		}
 	}
 	return raws
 }

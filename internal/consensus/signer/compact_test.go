@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/codec"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -95,5 +96,35 @@ func TestPreparedBlocksDoNotFillTheJournal(t *testing.T) {
 	require.Len(t, blocks, KeptRounds+2)
 	for place, round := range map[int]uint32{KeptRounds - 1: KeptRounds - 1, KeptRounds: lockedAt, KeptRounds + 1: rounds - 1} {
 		require.Equal(t, round, blocks[place].Header.TxCount)
+	}
+}
+
+func TestTheBlocksOfAnOlderProgramStayThroughRestartsAndNoOthersJoinThem(t *testing.T) {
+	const older, restartEvery, rounds = KeptRounds + 10, 300, 1500
+	prepared := func(round uint32) record {
+		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: make([]byte, 10<<10)}
+		prepare := statement(chain.KindPrepare, 1, round, 0)
+		prepare.Block = block.Header.Hash()
+		return record{Version: formatVersion, Statement: prepare, Block: block}
+	}
+	fs := memdisk.New()
+	signer, set := open(t, fs)
+	for round := range uint32(older) {
+		require.NoError(t, signer.journal.Append(codec.Encode(new(prepared(round)))))
+	}
+	for round := uint32(older); round < rounds; round++ {
+		if (round-older)%restartEvery == 0 {
+			signer, _ = open(t, fs)
+		}
+		next := prepared(round)
+		_, err := sign(signer, set, next.Statement, Grounds{Block: next.Block})
+		require.NoError(t, err)
+	}
+	require.Less(t, signer.journal.Size(), int64(3*emptyAbove))
+	reopened, _ := open(t, fs)
+	for _, memory := range []Memory{signer.Memory(), reopened.Memory()} {
+		require.Equal(t, older+1, len(memory.Blocks))
+		require.EqualValues(t, older-1, memory.Blocks[older-1].Header.TxCount)
+		require.Equal(t, []chain.Statement{prepared(rounds - 1).Statement}, memory.Statements)
 	}
 }

@@ -38,7 +38,7 @@ func (s *Signer) writeToLog(batch []staged) (stored bool, err error) {
 	}
 	// Past KeptRounds the journal must hold the lock, which says what compacting it may drop.
 	bearer := batch[place]
-	if batch[len(batch)-1].Statement.Round >= KeptRounds || bearer.draft == nil || !bearer.draft.IsOf(&bearer.Block.Header) || bearer.Statement.Height != batch[len(batch)-1].Statement.Height {
+	if batch[len(batch)-1].Statement.Round >= KeptRounds || bearer.marked || bearer.draft == nil || !bearer.draft.IsOf(&bearer.Block.Header) || bearer.Statement.Height != batch[len(batch)-1].Statement.Height {
 		return false, nil
 	}
 	noted := slices.Clone(batch)
@@ -47,9 +47,11 @@ func (s *Signer) writeToLog(batch []staged) (stored bool, err error) {
 }
 
 func encodeRecords(batch []staged) [][]byte {
-	records := make([][]byte, len(batch))
+	records := make([][]byte, 0, len(batch))
 	for i := range batch {
-		records[i] = codec.Encode(&batch[i].record)
+		if records = append(records, codec.Encode(&batch[i].record)); batch[i].marked {
+			records = append(records, codec.Encode(batch[i].mark()))
+		}
 	}
 	return records
 }

@@ -49,14 +49,21 @@ type record struct {
 	Block         *chain.Block
 }
 
+// mark returns the record that follows r if r's block is spare. It only repeats the statement, so that a program from
+// before 0.3.0 reads it and never writes it. That program's peers lock without the block, so its blocks must all stay.
+func (r *record) mark() *record { return &record{Version: formatVersion, Statement: r.Statement} }
+
 // Memory is what the signer holds of the newest height at which it signed.
 type Memory struct {
 	Position      chain.Position
 	Opening, Lock *chain.Certificate
 	// Statements are those signed at Position.
 	Statements []chain.Statement
-	// Blocks are the first KeptRounds that were proposed or prepared at the height, the lock's and the newest.
+	// Blocks are the first KeptRounds that were proposed or prepared at the height, the lock's and the newest, and
+	// all that a program from before 0.3.0 has left.
 	Blocks []*chain.Block
+	// spare are those of Blocks that stay only while they are the lock's or the newest.
+	spare map[*chain.Block]bool
 }
 
 // A Signer signs for one ledger, in two steps. Stage promises a signature. The flush that TakeFlush
@@ -80,9 +87,11 @@ type staged struct {
 	record
 	// repeated means that an earlier record holds the statement.
 	repeated bool
-	draft    *blockstore.Draft
-	seat     int
-	key      chain.PrivateKey
+	// marked means that the record's mark follows it.
+	marked bool
+	draft  *blockstore.Draft
+	seat   int
+	key    chain.PrivateKey
 }
 
 // Open reads what was signed before. Around a rotation there are two keys.
@@ -105,6 +114,13 @@ func (m *Memory) add(r *record) {
 	if r.Statement.Position != m.Position {
 		m.Position, m.Statements = r.Statement.Position, nil
 	}
+	if slices.Contains(m.Statements, r.Statement) && *r == *r.mark() && len(m.Blocks) > 0 {
+		if m.spare == nil {
+			m.spare = map[*chain.Block]bool{}
+		}
+		m.spare[m.Blocks[len(m.Blocks)-1]] = true
+		return
+	}
 	m.Statements = append(m.Statements, r.Statement)
 	if r.Opening != nil {
 		m.Opening = r.Opening
@@ -120,16 +136,17 @@ func (m *Memory) add(r *record) {
 
 // shed drops the blocks that nobody can count on this signer for.
 func (m *Memory) shed() {
-	if len(m.Blocks) <= KeptRounds {
+	if len(m.spare) == 0 {
 		return
 	}
-	kept := slices.Clone(m.Blocks[:KeptRounds])
-	for _, block := range m.Blocks[KeptRounds:] {
-		if block == m.Blocks[len(m.Blocks)-1] || isLocked(block, m.Lock) {
-			kept = append(kept, block)
+	newest := m.Blocks[len(m.Blocks)-1]
+	m.Blocks = slices.DeleteFunc(slices.Clone(m.Blocks), func(block *chain.Block) bool {
+		drops := m.spare[block] && block != newest && !isLocked(block, m.Lock)
+		if drops {
+			delete(m.spare, block)
 		}
-	}
-	m.Blocks = kept
+		return drops
+	})
 }
 
 func isLocked(block *chain.Block, lock *chain.Certificate) bool {
@@ -173,6 +190,9 @@ func (s *Signer) Stage(set *chain.Set, statement chain.Statement, grounds Ground
 		grounds = s.unwritten(statement.Height, grounds)
 		next.Opening, next.Lock, next.Block, next.draft = grounds.Opening, grounds.Lock, grounds.Block, grounds.Draft
 		s.memory.add(&next.record)
+		if next.marked = next.Block != nil && len(s.memory.Blocks) > KeptRounds; next.marked {
+			s.memory.add(next.mark())
+		}
 		s.memory.shed()
 	}
 	s.staged = append(s.staged, next)
