@@ -10,7 +10,7 @@ On the real programs, the neighbour gave a balance from block 237 for 5 s, while
 **Fix.** Such a program does not call itself current until it has replayed. So its status without a lock counts only if it does, and if its log reaches its position. This holds for the greeting, and for the status that stands for an echo.
 
 **Test.** `TestOlderPeersThatReplayTheirLogsVouchForNobody` failed without the fix, at block 3 of 11. The real programs then gave no old answer, and an upgrade during a halt stayed readable.
-The rule for a log that ends before the position, as after a power cut, has no test of its own.
+The rule for a log that ends before the position, as after a power cut, has `TestOlderPeersWhoseLogsEndBeforeTheirPositionsDoNotVouch`.
 
 **Cost.** Only while a ledger is stopped and the node must rest on older peers. One of those that has restarted does not count until it has heard from a quorum.
 The older validator itself still gives old answers behind such a cut.

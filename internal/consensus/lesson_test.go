@@ -113,6 +113,8 @@ func (l *lesson) play(words []string) {
 		l.situation.Built = l.header(last).Hash()
 	case line == "may sign":
 		l.situation.MaySign = true
+	case line == "answers are missing":
+		l.situation.MaySign, l.situation.AwaitsRoll = false, true
 	case line == "packet arrives":
 		l.situation.CanBuild = true
 	case line == "no packet":

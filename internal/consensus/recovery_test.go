@@ -39,6 +39,15 @@ func TestAnEmptyDiskAndOneLaggardAreNoQuorum(t *testing.T) {
 	require.True(t, r.MaySign(at(9, 5), set, set))
 }
 
+func TestOnlyANodeWithItsDataHoldsItsSkipsForAQuorumsAnswers(t *testing.T) {
+	set := testSet(t, equalPowers(4)...)
+	require.False(t, answered(at(9, 0), at(9, 0), at(9, 0)).Unanswered(set))
+	r := answered(at(9, 0), at(9, 0))
+	require.True(t, r.Unanswered(set))
+	r.LoseData()
+	require.False(t, r.Unanswered(set))
+}
+
 func TestOnlyThePeersLowestAnswerCounts(t *testing.T) {
 	set := testSet(t, equalPowers(4)...)
 	r := answered(at(9, 0), at(9, 0), at(9, 0))

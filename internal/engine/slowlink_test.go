@@ -129,6 +129,20 @@ func TestOlderPeersThatOnlyLoseTouchStillVouch(t *testing.T) {
 	c.requireReadable(m)
 }
 
+func TestOlderPeersWhoseLogsEndBeforeTheirPositionsDoNotVouch(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m := c.members[0]
+	c.loses = func(l letter, message *wire.Message) bool {
+		if l.to == m.index && message.Status != nil {
+			message.Status.Final--
+		}
+		return false
+	}
+	m.passForOlder()
+	c.pass(30 * time.Second)
+	require.False(t, m.CaughtUp())
+}
+
 func TestAFollowerNeedsOverAThirdOfThePowerInOlderPeers(t *testing.T) {
 	c, _ := newHaltedCluster(t)
 	m := c.start()
