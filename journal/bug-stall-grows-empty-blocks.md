@@ -29,4 +29,4 @@ An older program may still take such a lock. If those hold a third, one of them 
 Random runs hardly reach round 64, so 150 were run with the bound set to one round. [A later change](bug-stall-keeps-full-blocks.md) bounds the bytes too, and makes these tests stricter.
 
 **Cost.** From round 64 on, a validator that has dropped a certified block locks a round trip later. It was not run on the real programs, nor beside an older one.
-If a third is locked past round 64 without the block under an older program, and all who hold it then upgrade within that stall, [the block is lost](bug-older-lock-loses-its-block.md) and the height cannot end.
+An upgrade within such a stall could lose the block of an older program's lock, until [a later fix](bug-older-lock-loses-its-block.md).
