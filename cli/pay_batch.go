@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +73,7 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	wasPaid := slices.DeleteFunc(slices.Clone(r.batch.Payments), func(p *payouts.Payment) bool { return !p.IsPaid() })
 	// A takeover may have undone some.
 	err = errors.Join(r.batch.Settle(ctx, c, r.ledger), r.markUnfinished())
-	before := len(slices.DeleteFunc(wasPaid, func(p *payouts.Payment) bool { return !p.IsPaid() }))
+	before := len(slices.DeleteFunc(wasPaid, func(p *payouts.Payment) bool { return !r.batch.IsKept(p) }))
 	if err == nil {
 		err = r.payRest(ctx, c)
 	} else if before == len(r.batch.Payments) {
@@ -85,7 +84,7 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 		err = errors.Join(err, r.removeMarkers())
 	}
 	if report.Paid < report.Rows && !errors.Is(err, payouts.ErrOverlap) {
-		err = fmt.Errorf("%d of %d rows are known to be paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, cmp.Or(err, r.firstFailure()))
+		err = fmt.Errorf("%d of %d rows are known to be paid: %w; run the same file again to pay the rest", report.Paid, report.Rows, r.orFirstFailure(err))
 	}
 	return errors.Join(err, s.p.Print(report, func(w io.Writer) { r.describe(w, report) }))
 }
@@ -216,7 +215,10 @@ func (r *batchRun) checkFunds(ctx context.Context, unpaid []*payouts.Payment, fe
 	return nil
 }
 
-func (r *batchRun) firstFailure() error {
+func (r *batchRun) orFirstFailure(err error) error {
+	if err != nil {
+		return err
+	}
 	first := r.batch.Unpaid()[0]
 	return fmt.Errorf("row %d has %s", first.Row, describeOutcome(first.Outcome))
 }
@@ -229,8 +231,8 @@ func describeOutcome(o payouts.Outcome) string {
 }
 
 func (r *batchRun) report(paidBefore int) batchReport {
-	report := batchReport{Ledger: r.ledger.Name(), LedgerID: r.ledger.Domain().Ledger, Rows: len(r.batch.Payments), PaidBefore: paidBefore, Payments: r.batch.Payments}
-	for _, payment := range r.batch.Payments {
+	report := batchReport{Ledger: r.ledger.Name(), LedgerID: r.ledger.Domain().Ledger, Rows: len(r.batch.Payments), PaidBefore: paidBefore, Payments: r.batch.Outcomes()}
+	for _, payment := range report.Payments {
 		if payment.IsPaid() {
 			report.Paid, report.Amount = report.Paid+1, report.Amount+payment.Amount
 		}

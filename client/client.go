@@ -46,6 +46,7 @@ type Options struct {
 type Client struct {
 	network chain.Hash
 	options Options
+	now     func() time.Time
 	http    *http.Client
 	sets    *lru.Cache[chain.Hash, *chain.Set]
 	headers *lru.Cache[chain.Hash, *Header]
@@ -72,7 +73,7 @@ func New(profile Profile, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
-	c := &Client{network: profile.Network, options: options, http: newHTTPClient(), profile: profile.clone()}
+	c := &Client{network: profile.Network, options: options, now: time.Now, http: newHTTPClient(), profile: profile.clone()}
 	c.seen = map[chain.LedgerID]*seen{}
 	c.resumeLooks()
 	// Only a size below one is an error.

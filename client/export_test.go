@@ -1,5 +1,10 @@
 package client
 
+import "time"
+
+// SetClock replaces the clock by which a ledger is judged to run. Call it before any other method.
+func (c *Client) SetClock(now func() time.Time) { c.now = now }
+
 // Prefer makes the next call start at a node, in place of a random one.
 func (l *Ledger) Prefer(index int) { l.preferred.Store(int64(index)) }
 

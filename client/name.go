@@ -67,38 +67,60 @@ func (l *Ledger) runs(ctx context.Context) (bool, error) {
 	return l.isLive(), err
 }
 
-// resumes waits for a recent block for as long as one may still be due. A running ledger's newest block
-// is not always recent, since its interval may be the longer.
-func (l *Ledger) resumes(ctx context.Context) bool {
+// dueWithin is how long a running ledger may show no new block, since its interval may be longer than staleAfter.
+const dueWithin = time.Duration(chain.MaxBlockInterval)*time.Millisecond + staleAfter
+
+// A signOfLife is what watching a ledger has shown.
+type signOfLife int
+
+const (
+	noSign signOfLife = iota
+	// laterBlock is all that a wrong clock lets a running ledger show. A node could also feign it with a stopped one's last blocks.
+	laterBlock
+	recentBlock
+)
+
+// watch waits for the ledger's next block for as long as one may still be due.
+func (l *Ledger) watch(ctx context.Context) signOfLife {
+	ctx, cancel := context.WithTimeout(ctx, dueWithin)
+	defer cancel()
+	var first *Header
 	for sleep.For(ctx, retryAfter) {
-		newest := l.seen.newest.Load()
-		if newest == nil || time.Since(newest.Header.Time.Std()) > chain.MaxBlockInterval.Std()+staleAfter {
-			return false
+		if newest := l.seen.newest.Load(); newest == nil || l.client.ageOf(newest) > dueWithin {
+			break
 		}
-		if runs, _ := l.runs(ctx); runs {
-			return true
+		runs, silence := l.runs(ctx)
+		switch newest := l.seen.newest.Load(); {
+		case runs:
+			return recentBlock
+		case silence != nil:
+		case first == nil:
+			first = newest
+		case newest.Header.Height > first.Header.Height:
+			return laterBlock
 		}
 	}
-	return false
+	return noSign
 }
 
 // askUnlessItRuns asks the provider about a ledger that shows no recent block. The ledger's next block
-// answers as well, and then the result is ifRunning.
+// answers as well, and then the result is ifRunning. One that is not recent counts only if the provider is silent.
 func askUnlessItRuns[T any](ctx context.Context, l *Ledger, ifRunning T, askProvider func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	resumed := make(chan bool, 1)
+	watched := make(chan signOfLife, 1)
 	go func() {
-		runs := l.resumes(ctx)
-		if resumed <- runs; runs {
+		sign := l.watch(ctx)
+		if watched <- sign; sign == recentBlock {
 			cancel()
 		}
 	}()
 	answer, err := askProvider(ctx)
-	if !IsOutage(err) {
+	isSilent := IsOutage(err) && ctx.Err() == nil
+	if !isSilent {
 		cancel()
 	}
-	if <-resumed && err != nil {
+	if sign := <-watched; sign == recentBlock && err != nil || sign == laterBlock && isSilent {
 		return ifRunning, nil
 	}
 	return answer, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor/api"
 	"harbor/chain"
@@ -65,11 +66,13 @@ func (l *Ledger) retirement(ctx context.Context) *retirement {
 	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time, reached: answer.Value.ReportedHeight}
 }
 
-// isLive reports whether a recent block has been seen.
+// isLive reports whether a recent block has been seen. One from the future only shows that this machine's clock is slow.
 func (l *Ledger) isLive() bool {
 	newest := l.seen.newest.Load()
-	return newest != nil && isRecent(newest.Header.Time)
+	return newest != nil && l.client.ageOf(newest).Abs() < staleAfter
 }
+
+func (c *Client) ageOf(h *Header) time.Duration { return c.now().Sub(h.Header.Time.Std()) }
 
 // rulesOut reports whether no block that counts can hold a transaction that was not found. Either it became valid
 // only after every lease had ended, or the search reached the block at which the ledger was closed or taken over. It must have

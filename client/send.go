@@ -59,7 +59,7 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 		if err := l.checkSuccess(ctx, o.receipt); errors.Is(err, ErrUnchecked) {
 			return nil, &Undecided{tx.ID, err}
 		} else if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("transaction %v is saved, but %w", tx.ID, err)
 		}
 		return o.receipt, l.blameRetirement(ctx, o.err)
 	case <-ctx.Done():

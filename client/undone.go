@@ -16,7 +16,7 @@ const StatusUndone = "undone"
 const StatusUnchecked = "unchecked"
 
 // ErrUnchecked means that a success is proven to be in its block, but not that the block still counts.
-var ErrUnchecked = errors.New("its ledger shows no recent block, and only the provider can say whether a takeover has undone it")
+var ErrUnchecked = errors.New("its ledger shows no recent block by this machine's clock, and only the provider can say whether a takeover has undone it")
 
 // Undone is a proven and final no: a block is saved on its ledger, but a successor has taken over from
 // an earlier one. What it did is not on the successor, where it is safe to sign afresh.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"harbor/api"
 	"harbor/client"
+	"harbor/internal/knownbug"
 )
 
 func TestFrozenProviderNodesDoNotMakeAnUndonePaymentASuccess(t *testing.T) {
@@ -41,4 +43,46 @@ func TestWithoutTheProviderASuccessOnARunningLedgerStands(t *testing.T) {
 	found, err := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).Transaction(t.Context(), receipt.ID, 0)
 	require.NoError(t, err)
 	require.Equal(t, api.StatusSucceeded, found.Status)
+}
+
+func TestAWrongClockNeedsNoProviderOnARunningLedger(t *testing.T) {
+	for _, lead := range []time.Duration{6 * time.Second, -30 * time.Second} {
+		t.Run(lead.String(), func(t *testing.T) {
+			w := runningWorld(t)
+			w.provider.Kill()
+			c := w.connect(w.profile(), client.Options{})
+			c.SetClock(func() time.Time { return time.Now().Add(lead) })
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			quill := c.Open("quill", 1, 1)
+			_, err := quill.Send(ctx, w.payment(quill, 5, 0))
+			require.NoError(t, err)
+		})
+	}
+}
+
+// undoneAt looks up the undone payment with a clock that stands so far after its ledger's last block.
+func (w *renamed) undoneAt(lead, patience time.Duration) string {
+	c := w.connect(w.user(w.provider).Profile(), client.Options{Patience: patience})
+	last, err := w.user(w.provider).Open("quill", 1, 1).At(w.good.URL).Header(w.t.Context(), 0)
+	require.NoError(w.t, err)
+	c.SetClock(func() time.Time { return last.Header.Time.Std().Add(lead) })
+	ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+	defer cancel()
+	found, err := c.Open("quill", 1, 1).At(w.good.URL).Transaction(ctx, w.undone.ID, 0)
+	require.NoError(w.t, err)
+	require.NoError(w.t, ctx.Err(), "it ends by itself")
+	return found.Status
+}
+
+func TestASlowClockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
+	w := newRenamed(t)
+	require.Equal(t, client.StatusUndone, w.undoneAt(-5*time.Minute, 0))
+	w.provider.Kill()
+	require.Equal(t, client.StatusUnchecked, w.undoneAt(-5*time.Minute, 2*time.Second))
+}
+
+func TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
+	status := newRenamed(t).undoneAt(0, 0)
+	knownbug.Expect(t, "slow-clock-undone-says-succeeded", func(t require.TestingT) { require.Equal(t, client.StatusUndone, status) })
 }

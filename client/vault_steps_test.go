@@ -52,7 +52,7 @@ func TestAHomeThatHasNotHeardOfNewValidatorsProvesAReceiptForItsVault(t *testing
 	exported := s.freshProfile()
 	exported.Merge(online.Profile())
 	require.ErrorIs(t, s.vaultOf(exported).VerifyReceiptAnew(t.Context(), receipt), client.ErrUnchecked, "only a true receipt gets that")
-	require.Error(t, s.connect(quiet, client.Options{}).VerifyReceiptAnew(t.Context(), forged))
+	require.ErrorContains(t, s.connect(quiet, client.Options{}).VerifyReceiptAnew(t.Context(), forged), "does not verify")
 
 	// No node has such a block. The second forgery would also move the checkpoint past the provider's newest block.
 	for _, height := range []*uint64{&forged.Header.Height, &forged.Header.ProviderHeight} {

@@ -102,6 +102,8 @@ type Batch struct {
 	record *record
 	// signed has the transactions of this run.
 	signed map[chain.TxID]bool
+	// unchecked has the ledgers of which Settle could not learn what a takeover has undone.
+	unchecked []chain.LedgerID
 }
 
 // Open takes up an order where its last run in this home stopped. If another process is paying a batch of
@@ -190,17 +192,21 @@ func stillOpen(payments []*Payment) []*Payment {
 
 // Settle proves what became of the transactions that an earlier run left open, by sending them again.
 func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Ledger) error {
+	b.unchecked = nil
 	if err := b.settleTakeovers(ctx, c, ledger.Domain().Ledger); err != nil {
 		return err
 	}
 	open := stillOpen(b.Payments)
 	err := b.send(ctx, ledger, open, isExpiry)
+	if err := b.checkKept(ctx, ledger); err != nil {
+		return err
+	}
 	for _, p := range stillOpen(open) {
 		if from := client.ValidFrom(p.ID); time.Until(from.Std()) > 0 {
 			return fmt.Errorf("row %d was signed by a clock that was ahead, and can neither be saved nor replaced before %v: %w", p.Row, from, err)
 		}
 	}
-	return cmp.Or(b.checkKept(ctx, ledger), err)
+	return err
 }
 
 const (

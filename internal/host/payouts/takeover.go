@@ -66,6 +66,9 @@ func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	err := ledger.CheckKept(ctx, last)
 	undone, isUndone := errors.AsType[*client.Undone](err)
 	if !isUndone {
+		if err != nil {
+			b.unchecked = []chain.LedgerID{id}
+		}
 		return err
 	}
 	return errors.Join(fmt.Errorf("%w, with --ledger %d", undone, undone.Successor.ID), b.noteUndone(id, &undone.Successor))
@@ -79,14 +82,30 @@ func (b *Batch) settleTakeovers(ctx context.Context, c *client.Client, current c
 			others = append(others, p.ledger)
 		}
 	}
-	for _, id := range others {
+	for i, id := range others {
 		// A successor has the higher id.
 		if id > current {
 			return fmt.Errorf("this batch has gone on to ledger %d, which has taken over; run it with --ledger %[1]d", id)
 		}
 		if err := b.settleEarlier(ctx, c, id); err != nil {
+			b.unchecked = append(others[i:], current)
 			return fmt.Errorf("some payments were sent to ledger %d, which had this currency before, and their fate there cannot be proven: %w", id, err)
 		}
 	}
 	return nil
+}
+
+// IsKept reports whether a payment has been made, and Settle has left no doubt that a takeover may have undone it.
+func (b *Batch) IsKept(p *Payment) bool { return p.IsPaid() && !slices.Contains(b.unchecked, p.ledger) }
+
+// Outcomes returns the payments as they are to be shown. The record keeps an unchecked one as paid, so it is not paid again.
+func (b *Batch) Outcomes() []*Payment {
+	shown := slices.Clone(b.Payments)
+	for i, p := range shown {
+		if p.IsPaid() && !b.IsKept(p) {
+			shown[i] = new(*p)
+			shown[i].Status = client.StatusUnchecked
+		}
+	}
+	return shown
 }

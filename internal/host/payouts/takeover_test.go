@@ -66,6 +66,21 @@ func TestOnTheRetiredLedgerItselfAnUndoneRowIsNotPaid(t *testing.T) {
 	require.NoError(t, b.Close())
 }
 
+func TestWithoutTheProviderAPaidRowOfAStoppedLedgerIsShownAsUnchecked(t *testing.T) {
+	b, _, c, _, _ := undoneBatch(t)
+	profile := c.Profile()
+	profile.Providers = nil
+	alone, err := client.New(profile, client.Options{Patience: 2 * time.Second})
+	require.NoError(t, err)
+	defer alone.Close()
+	for _, ledger := range []*client.Ledger{alone.Open("quill", 1, 1), alone.Open("heir", 2, 2)} {
+		require.Error(t, b.Settle(t.Context(), alone, ledger))
+		require.Equal(t, client.StatusUnchecked, b.Outcomes()[0].Status)
+		require.Empty(t, b.due(), "nothing is paid again")
+	}
+	require.NoError(t, b.Close())
+}
+
 func TestNobodyIsToldToLeaveOutARowThatATakeoverMayHaveUndone(t *testing.T) {
 	b, h, c, _, heir := undoneBatch(t)
 	require.NoError(t, b.Close())

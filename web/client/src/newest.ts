@@ -9,8 +9,8 @@ import type { Attempt, Nodes } from "./nodes.js";
 /** A ledger with a block this recent has not been retired, exported and launched again since. */
 export const liveMs = 5000;
 
-/** The longest that a network's block interval may be. */
-const longestIntervalMs = 10_000;
+/** How long a running ledger may show no new block, since a network's block interval may be 10 s. */
+const dueMs = 10_000 + liveMs;
 
 /** How long a look-up gets that has another way to go on. Its failure proves nothing. */
 const briefMs = 2000;
@@ -53,9 +53,9 @@ export async function briefly<T>(
   }
 }
 
-/** Reports whether a recent block has been verified. */
+/** Reports whether a recent block has been verified. One from the future only shows that this machine's clock is slow. */
 export function isLive({ history: { seen } }: Source): boolean {
-  return seen.time !== undefined && Date.now() - parseTime(seen.time) < liveMs;
+  return seen.time !== undefined && Math.abs(Date.now() - parseTime(seen.time)) < liveMs;
 }
 
 /** Returns a header no older than any seen. If it is not recent, or is below `expected`, more nodes are asked. */
@@ -94,18 +94,31 @@ export async function findState(source: Source, signal?: AbortSignal): Promise<"
   return isLive(source) ? "live" : isHeard ? "stopped" : "unreachable";
 }
 
-/** Waits for a recent block for as long as one may still be due, since a ledger's interval may be longer than `liveMs`. */
-async function resumes(source: Source, signal: AbortSignal): Promise<boolean> {
-  for (;;) {
-    const { time } = source.history.seen;
-    if (time === undefined || Date.now() - parseTime(time) > longestIntervalMs + liveMs) return false;
-    await source.nodes.rest();
+/**
+ * Waits for the ledger's next block for as long as one may still be due. A "later" block is all that a wrong clock
+ * lets a running ledger show, but a node could also feign it with a stopped one's last blocks.
+ */
+async function watch(source: Source, signal: AbortSignal): Promise<"recent" | "later" | undefined> {
+  const { history, nodes } = source;
+  let first: number | undefined;
+  for (const began = performance.now(); performance.now() - began < dueMs; ) {
+    const { time } = history.seen;
+    if (time === undefined || Date.now() - parseTime(time) > dueMs) break;
+    await nodes.rest();
     signal.throwIfAborted();
-    if ((await findState(source, signal)) === "live") return true;
+    const state = await findState(source, signal);
+    if (state === "live") return "recent";
+    if (state === "unreachable") continue;
+    first ??= history.highest;
+    if (history.highest > first) return "later";
   }
+  return undefined;
 }
 
-/** Asks the provider about a ledger that shows no recent block. It gives nothing if the ledger's next block comes first. */
+/**
+ * Asks the provider about a ledger that shows no recent block. It gives nothing if the ledger's next block comes first.
+ * One that is not recent counts only if the provider is silent.
+ */
 export async function askUnlessLive<T>(
   source: Source,
   askProvider: (signal: AbortSignal) => Promise<T>,
@@ -113,12 +126,12 @@ export async function askUnlessLive<T>(
 ): Promise<T | undefined> {
   const stopper = new AbortController();
   const either = signal ? AbortSignal.any([stopper.signal, signal]) : stopper.signal;
-  const resumed = resumes(source, either).catch(() => false);
-  void resumed.then((isRunning) => isRunning && stopper.abort());
+  const watched = watch(source, either).catch(() => undefined);
+  void watched.then((sign) => sign === "recent" && stopper.abort());
   try {
     return await askProvider(either);
   } catch (error) {
-    if ((stopper.signal.aborted || error instanceof UnreachableError) && (await resumed)) return undefined;
+    if ((stopper.signal.aborted || error instanceof UnreachableError) && (await watched)) return undefined;
     signal?.throwIfAborted();
     throw error;
   } finally {
