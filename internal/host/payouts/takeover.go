@@ -88,7 +88,7 @@ func (b *Batch) settleTakeovers(ctx context.Context, c *client.Client, current c
 			return fmt.Errorf("this batch has gone on to ledger %d, which has taken over; run it with --ledger %[1]d", id)
 		}
 		if err := b.settleEarlier(ctx, c, id); err != nil {
-			b.unchecked = append(others[i:], current)
+			b.unchecked = append([]chain.LedgerID{current}, others[i:]...)
 			return fmt.Errorf("some payments were sent to ledger %d, which had this currency before, and their fate there cannot be proven: %w", id, err)
 		}
 	}
