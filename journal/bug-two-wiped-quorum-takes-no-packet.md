@@ -11,4 +11,4 @@ Found by an independent tester (a model), who was testing the core. A fix of thi
 
 **Test.** `TestAPacketEndsAHaltThoughNoNodeCanProveThatItIsCurrent` and `TestAHaltedNodeThatIsNotCurrentTellsARelayWhereItStands` fail without the fix. The tester's script passes.
 
-**Cost.** A node that has been cut off for longer than its lease gives relays an old `GetInbox`, and takes a packet that goes nowhere. `harbor relay` then moves on, as from any node whose height stands still.
+**Cost.** Such a node may give a relay an old `GetInbox`. At first one that was cut off did so too, which [held relays up](bug-relay-sticks-to-cut-off-node.md).

@@ -28,8 +28,10 @@ func (e *Engine) Deliver(delivery *chain.Delivery, done func(error)) {
 }
 
 // takesDeliveries needs no proof that a halted node is current. A packet proves itself, and where peers cannot
-// vouch, only the block that it brings would make them current again.
-func (e *Engine) takesDeliveries() bool { return e.CaughtUp() || e.claims.CaughtUp() && e.halted() }
+// vouch, only the block that it brings would make them current again. One that is cut off would only waste it.
+func (e *Engine) takesDeliveries() bool {
+	return e.CaughtUp() || e.claims.CaughtUp() && e.halted() && e.touch.HearsAThird(e.now())
+}
 
 func (e *Engine) deliver(delivery *chain.Delivery, done func(error)) {
 	if err := e.deliveries.Wants(delivery); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -133,6 +134,15 @@ func TestAPacketEndsAHaltThoughNoNodeCanProveThatItIsCurrent(t *testing.T) {
 	}
 	m.requireResumes(n)
 	c.until(m.CaughtUp)
+}
+
+func TestAHaltedNodeThatHearsNobodyWantsNoPacket(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m := c.members[0]
+	m.silence()
+	c.pass(15 * time.Second)
+	require.False(t, m.Turn())
+	require.ErrorIs(t, m.deliver(&chain.Delivery{}), engine.ErrCatchingUp)
 }
 
 // requireResumes gives a halted member a packet, which the round that is open must save.

@@ -215,6 +215,18 @@ func (t *Touch) IsSilent(seat int, now time.Duration) bool {
 	return t.WholeSet && seat != t.Peers.Self() && !slices.ContainsFunc(t.Peers.At(seat), isHeard)
 }
 
+// HearsAThird reports whether a validator and those who are not silent hold over a third of the power, whatever they say.
+func (t *Touch) HearsAThird(now time.Duration) bool {
+	set := t.Peers.Members()
+	var power uint64
+	for seat, member := range set.Members() {
+		if !t.IsSilent(seat, now) {
+			power += member.Power
+		}
+	}
+	return t.WholeSet && set.IsOverThird(power)
+}
+
 // Until returns the uptime up to which the node is current if nothing more happens, or 0 if it is not.
 func (t *Touch) Until() time.Duration {
 	if t.lost {
