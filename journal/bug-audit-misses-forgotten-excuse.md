@@ -13,4 +13,5 @@
 **Cost.** None.
 
 **Limits.** With over 64 proofs it demands none of the earlier ones, since the provider may have had no room.
-By reading, it does not check that a ban was large enough to excuse a report, so it would pass a provider that excused them all.
+It does not check that a ban was large enough to excuse a report, so it passes a provider that excuses them all.
+`TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan` takes such a penalty out of a record, and is expected to fail.

@@ -21,3 +21,5 @@ It now gives up on a node only while that is down. This was found by reading.
 
 **Limits.** Leavers that make a quorum by themselves do not wait for those that stay. The answer is not acknowledged, so a link that breaks just then loses it.
 In both cases the leavers' `data/` has the closings, and starting them again hands those on.
+`TestLeaversThatAreAQuorumWaitForAValidatorThatStays` and `TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain` are expected to fail. Neither case was run on real processes.
+A validator that stays asks its peers in turn, so a lost answer matters only if the leaver stops before it, or a peer that has its closing, is asked.

@@ -15,3 +15,4 @@ To end the wait once it holds every closing was rejected: that does not show tha
 **Cost.** A ledger that takes a slot at its retirement starts 10 s later. One that takes it later does not wait.
 
 **Limits.** A validator that is down, or over 10 s late, [is still left out](bug-slot-taken-before-closing.md). A supervisor that restarts within the 10 s waits only for a quorum.
+The home keeps the retirement, but not when the supervisor learned of it. `TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts` is expected to fail. That case was not run on real processes.

@@ -3,10 +3,12 @@ package engine_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -99,4 +101,37 @@ func TestAValidatorAnswersANewClosingWithItsOwn(t *testing.T) {
 	c.until(func() bool { return lost == 3 })
 	require.NotContains(t, closingsOf(c.members[3]), early)
 	c.until(func() bool { return slices.Contains(c.members[3].Ending().Closings, early) })
+}
+
+func TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain(t *testing.T) {
+	c := newCluster(t, 4)
+	c.until(func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
+	})
+	c.retired = true
+	leaver, stayer := c.members[0], c.members[3]
+	c.isolate(leaver)
+	left := closingsOf(leaver)[0]
+	c.link(leaver, stayer)
+	c.pass(2 * time.Second)
+	stays := closingsOf(stayer)[0]
+	// From here on the leaver's supervisor calls it safe to stop.
+	c.until(func() bool { return slices.Contains(leaver.Ending().Closings, stays) })
+	require.True(t, c.isOnItsWay(func(from int, m *wire.Message) bool { return from == leaver.index && m.Closings != nil }))
+	c.unlink(leaver, stayer)
+	c.link(leaver, stayer)
+	for range 5 {
+		leaver.CloseLedger()
+		leaver.SeekClosings()
+		c.pass(time.Second)
+	}
+	unasked := stayer.Ending().Closings
+
+	// Asking mends it, but the leaver may have stopped before its turn comes.
+	for range c.members {
+		stayer.SeekClosings()
+		c.pass(time.Second)
+	}
+	require.Contains(t, stayer.Ending().Closings, left)
+	knownbug.Expect(t, "leaver-safe-with-unheard-closing", func(t require.TestingT) { require.Contains(t, unasked, left) })
 }

@@ -10,8 +10,11 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
+	"harbor/internal/host/child"
 	"harbor/internal/host/home"
+	"harbor/internal/knownbug"
 	"harbor/internal/sleep"
+	"harbor/light"
 )
 
 func TestAReusedSlotIsLeftToLateValidatorsAfterTheRetirement(t *testing.T) {
@@ -27,4 +30,71 @@ func TestAReusedSlotIsLeftToLateValidatorsAfterTheRetirement(t *testing.T) {
 			require.Equal(t, wait, time.Since(began), "retired %v before", ago)
 		})
 	}
+}
+
+// closedByQuorum stands in for a node that holds a quorum's closings.
+func closedByQuorum(t *testing.T) *process {
+	p := &process{Process: new(child.Process), unsent: sleep.NewBell()}
+	go func() {
+		for {
+			select {
+			case <-p.unsent:
+			case <-t.Context().Done():
+				return
+			}
+			p.mu.Lock()
+			for _, q := range p.want.Questions {
+				p.deliver(&answer{ID: q.ID, Data: []byte("true")})
+			}
+			p.mu.Unlock()
+		}
+	}()
+	return p
+}
+
+func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
+	var members []chain.Validator
+	var closings []chain.Closing
+	for _, name := range []string{"east", "north", "south", "west"} {
+		key := chain.NewPrivateKey().Public()
+		members, closings = append(members, chain.Validator{Name: name, Key: key, Power: 1}), append(closings, chain.Closing{Key: key})
+	}
+	staying, err := chain.NewSet(members[:1])
+	require.NoError(t, err)
+	var isHeard bool
+	synctest.Test(t, func(t *testing.T) {
+		l := new(ledger)
+		l.genesis = &chain.Genesis{Domain: chain.Domain{Ledger: 1}}
+		s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}}
+		s.config.Store(&Config{Data: DefaultData})
+		s.program.Store(new(installation))
+		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
+		keepClosings(t, s.nodeOf(l).Dir, closings[1:])
+		require.False(t, s.isClosingHeard(t.Context(), l, 1), "the validator that stays has not closed")
+		l.process = closedByQuorum(t)
+		isHeard = s.isClosingHeard(t.Context(), l, 1)
+	})
+	knownbug.Expect(t, "leaver-safe-with-unheard-closing", func(t require.TestingT) { require.False(t, isHeard) })
+}
+
+func TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts(t *testing.T) {
+	var waited time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, retirements: sleep.NewBell()}
+		before, after := new(ledger), new(ledger)
+		before.genesis = &chain.Genesis{Domain: chain.Domain{Ledger: 1}}
+		record, retired := &staking.Ledger{ID: 1, Deadline: new(staking.Deadline)}, time.Now()
+		s.retire(before, record)
+		time.Sleep(time.Second)
+
+		// The next supervisor recalls the retirement, and then reads it from the provider again.
+		after.genesis = before.genesis
+		after.retired.Store(recallRetirement(s.Home, after.genesis))
+		require.NotNil(t, after.retired.Load())
+		s.retire(after, record)
+		after.process = closedByQuorum(t)
+		after.awaitClosings(t.Context())
+		waited = time.Since(retired)
+	})
+	knownbug.Expect(t, "slot-reuse-strands-late-validator", func(t require.TestingT) { require.GreaterOrEqual(t, waited, client.DefaultPatience) })
 }

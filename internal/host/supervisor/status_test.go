@@ -15,6 +15,14 @@ import (
 	"harbor/light"
 )
 
+// keepClosings writes what a node leaves in its folder once it has closed its ledger.
+func keepClosings(t *testing.T, dir string, closings []chain.Closing) {
+	// An Ending, and no claimed height.
+	kept := append(codec.Encode(&engine.Ending{Closings: closings}), codec.Encode(new(uint64))...)
+	require.NoError(t, home.WriteFile(filepath.Join(dir, "closings"), append(kept, disk.Checksum(kept, 0)...)))
+	require.NoError(t, home.WriteFile(filepath.Join(dir, "closed"), nil))
+}
+
 func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 	leaver, stayer := chain.NewPrivateKey().Public(), chain.NewPrivateKey().Public()
 	staying, err := chain.NewSet([]chain.Validator{{Name: "north", Key: stayer, Power: 1}})
@@ -40,10 +48,7 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 		s.program.Store(new(installation))
 		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
 		if c.closings != nil {
-			// An Ending, and no claimed height.
-			kept := append(codec.Encode(&engine.Ending{Closings: c.closings}), codec.Encode(new(uint64))...)
-			require.NoError(t, home.WriteFile(filepath.Join(s.nodeOf(l).Dir, "closings"), append(kept, disk.Checksum(kept, 0)...)))
-			require.NoError(t, home.WriteFile(filepath.Join(s.nodeOf(l).Dir, "closed"), nil))
+			keepClosings(t, s.nodeOf(l).Dir, c.closings)
 		}
 		require.Equal(t, c.isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, name)
 	}

@@ -8,10 +8,12 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
-func TestTheAuditNoticesAnExcusedReportThatALaterPenaltyForgets(t *testing.T) {
+// outgrownBan bans v1, and brings a report of downtime that the ban excuses. A larger one is then on its way.
+func outgrownBan(t *testing.T) *recording {
 	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(7, 10_000), Consumers: []string{"quill", "tessel"}}
 	config.Settings.DowntimeWindow, config.Settings.DowntimeSlash, config.Settings.DoubleSignSlash = 10, 10*chain.Percent, 11*chain.Percent
 	r := found(t, config)
@@ -29,7 +31,12 @@ func TestTheAuditNoticesAnExcusedReportThatALaterPenaltyForgets(t *testing.T) {
 	quill.Cut = false
 	n.Run(5 * chain.Second)
 	tessel.Cut = false
-	n.Run(15 * chain.Second)
+	return r
+}
+
+func TestTheAuditNoticesAnExcusedReportThatALaterPenaltyForgets(t *testing.T) {
+	r := outgrownBan(t)
+	r.net.Run(15 * chain.Second)
 	r.take(t)
 	_, err := r.audit()
 	require.NoError(t, err)
@@ -44,4 +51,23 @@ func TestTheAuditNoticesAnExcusedReportThatALaterPenaltyForgets(t *testing.T) {
 	own.Events, r.certified = slices.Delete(own.Events, excused, excused+1), true
 	_, err = r.audit()
 	require.ErrorContains(t, err, "its penalty ignores that")
+}
+
+func TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan(t *testing.T) {
+	r := outgrownBan(t)
+	// The record ends before the slash, so that no balance gives the doctoring away.
+	r.net.RunUntil(15*chain.Second, func() bool {
+		return len(ledgertest.Ask(r.net.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties) == 2
+	})
+	r.take(t)
+	_, err := r.audit()
+	require.NoError(t, err)
+
+	r.take(t)
+	b, _ := r.ledgers[chain.ProviderName].find(t, provider.OffenceDowntime)
+	b.drop(provider.OffenceDowntime, provider.EventProven)
+	r.claims = slices.DeleteFunc(r.claims, func(p provider.Penalty) bool { return p.Offence == provider.OffenceDowntime })
+	r.certified = true
+	_, err = r.audit()
+	knownbug.Expect(t, "audit-misses-forgotten-excuse", func(t require.TestingT) { require.Error(t, err) })
 }
