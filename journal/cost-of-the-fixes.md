@@ -51,6 +51,9 @@ The gate now checks an envelope before it decodes, a validator counts the bytes 
 | 3 | 0.2.0 | 611 | 1,111 | 1,038 | 44.1 | 1.4 |
 | 3 | Fixed | 603 | 1,111 | 1,066 | 42.4 | 2.1 |
 
-The whole machine took 530 to 541 s of processor time, against 483 to 610. [With 1,950 nodes](bug-restarts-collapse-1950-nodes.md), recovery from restarts is slower than it was.
+The whole machine took 530 to 541 s of processor time, against 483 to 610.
+Three more pairs, with `b226d64` on a noisier host, gave a p99 of 1,103, 1,167 and 1,127 ms, against 1,119, 1,111 and 1,111. A consumer's node took 43 to 49 ms/s, against 42 to 48.
+The two slower runs waited 74 and 28 s of processor time for the host, and those of 0.2.0 at most 23.
+[With 1,950 nodes](bug-restarts-collapse-1950-nodes.md), recovery from restarts is slower than it was.
 
 Not timed: three regions, heavy transfers, whose packets are now trimmed, and queries, which now run on a goroutine of their own.
