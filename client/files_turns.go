@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/api"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -66,6 +67,9 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 	queue, silent := slices.Concat(nodes[first:], nodes[:first]), map[*node]bool{}
 	// lacking are those that moved nothing. They may get the file while another holds up the end.
 	var lacking []*node
+	// A node sends only a few files at once. If one was busy, those are asked again for as long as any call would.
+	var busy bool
+	var lastTry time.Time
 	failure, worked, lanes, rate := &NodeError{Ledger: l.name}, 0, 1, int64(firstRate)
 	for worked < enough && ctx.Err() == nil && (len(queue) > 0 || running.Load() > 0) {
 		if len(queue) > 0 && running.Load() < int64(lanes) {
@@ -96,9 +100,17 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 			case errors.Is(t.err, errSlow) && t.moved >= api.FilePartBytes && rate > lastRate:
 				rate, queue = rate/2, append(queue, t.node)
 			case t.moved == 0 && !errors.Is(t.err, errSlow) && !errors.Is(t.err, errSilent):
-				lacking = append(lacking, t.node)
+				lacking, busy = append(lacking, t.node), busy || isPassing(t.err)
 			}
 			failure.note(t.node, t.err)
+			if enough == 1 && busy && len(queue) == 0 && running.Load() == 0 {
+				if lastTry.IsZero() {
+					lastTry = time.Now().Add(l.client.options.Patience)
+				}
+				if time.Now().Before(lastTry) && sleep.For(ctx, retryAfter) {
+					queue, lacking, busy = lacking, nil, false
+				}
+			}
 		}
 	}
 	switch {

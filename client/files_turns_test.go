@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harbor/api"
@@ -88,4 +90,31 @@ func TestATransferWaitsOutASlowLookupOfEveryName(t *testing.T) {
 	for _, count := range []int{1, 2, 4, 150} {
 		fetchFrom(t, 1, 20*time.Second, 5100*time.Millisecond, slices.Repeat([]sending{promptly}, count)...)
 	}
+}
+
+// fetchFromBusy fetches a file from nodes of which only the last is up, and has no turn to give for some time.
+func fetchFromBusy(t *testing.T, busyFor time.Duration) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		l, listed := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}, new(roster)
+		l.roster.Store(listed)
+		for range 4 {
+			listed.nodes = append(listed.nodes, &node{service: func() harborv1.LedgerServiceClient { return new(lateNode) }})
+		}
+		began := time.Now()
+		err = l.eachNode(t.Context(), 1, func(_ context.Context, n *node, _ func(int)) error {
+			switch {
+			case n != listed.nodes[3]:
+				return connect.NewError(connect.CodeUnavailable, errors.New("connection refused"))
+			case time.Since(began) < busyFor:
+				return connect.NewWireError(connect.CodeResourceExhausted, errors.New("busy"))
+			}
+			return nil
+		})
+	})
+	return err
+}
+
+func TestADownloadWaitsItsTurnAtABusyNodeForAsLongAsAnyCall(t *testing.T) {
+	require.NoError(t, fetchFromBusy(t, DefaultPatience-time.Second))
+	require.ErrorContains(t, fetchFromBusy(t, DefaultPatience+time.Second), "busy")
 }
