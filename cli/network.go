@@ -204,6 +204,7 @@ func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
 	profile := c.Profile()
 	fitTrust(&profile)
 	profile.Providers, profile.LookedAt, profile.LookedHeight = urls, 0, 0
+	profile.Origin, profile.Restored = "", false
 	return &profile, nil
 }
 

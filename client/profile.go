@@ -31,6 +31,10 @@ type Profile struct {
 	LookedAt chain.Time `json:"looked_at,omitzero"`
 	// LookedHeight is the provider's height that proved a Client's last look, or zero if none has looked.
 	LookedHeight uint64 `json:"looked_height,omitempty"`
+	// Origin is random, and new whenever a join begins a home's profile afresh. Only a home's commands heed it.
+	Origin string `json:"origin,omitempty"`
+	// Restored means that a supervisor has written the profile back since the last join.
+	Restored bool `json:"restored,omitempty"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.

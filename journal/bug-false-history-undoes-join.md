@@ -12,6 +12,17 @@
 
 **Cost.** One header is read at each renewal. A checkpoint whose height and set were both damaged is no longer overwritten by luck; the warning gives the cure.
 
-**Limits.** The node runs on until it is restarted. One that lacks the checkpoint's header cannot compare, as at a start. Any other command that was started before the join still stores what it had learnt, and a supervisor may write back a profile that was moved aside. So stop everything in the home first.
+**Limits.** The node runs on until it is restarted. One that lacks the checkpoint's header cannot compare, as at a start.
 
-**Still open.** `TestACommandThatBeganBeforeAJoinDoesNotUndoIt` is expected to fail. A command would have to notice that the stored profile is no longer the one that it began from. That was not tried.
+## Other commands, and the write-back
+
+A command that began before the join still stored what it had learnt. A supervisor also wrote back the profile that had been moved aside, and the join then kept that higher checkpoint.
+
+**Fix.** A join that begins a profile afresh gives it a random `origin`. A client stores nothing in a profile of another origin than the one that it began from, and `events --follow` and `relay` connect anew.
+A profile that was written back is marked `restored`, and the next join replaces it, as it would have without the supervisor.
+
+Comparing checkpoints was rejected: the true one may lie above the one that the command began from, and below the one that it has reached.
+
+**Tests.** `TestACommandThatBeganBeforeAJoinDoesNotUndoIt` and `TestAProfileThatWasWrittenBackDoesNotUndoAJoin` fail without the fix.
+
+**Cost.** Two fields in `profile.json`. Release 0.2.0 drops them as it saves, so its commands can still undo a join. The first join after a write-back forgets the home's `proven_blocks`.

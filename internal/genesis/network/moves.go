@@ -26,8 +26,8 @@ func FollowMoves(ctx context.Context, h home.Home, c *client.Client) error {
 	return look(ctx, h, c, nil)
 }
 
-// AwaitMove is FollowMoves for as long as a command runs. It reports true once the home has other URLs or
-// another trust than the client, whoever found them, and false when the context ends. Without a sign
+// AwaitMove is FollowMoves for as long as a command runs. It reports true once the home has other URLs, another
+// trust or another origin than the client, whoever found them, and false when the context ends. Without a sign
 // of a move it looks once in lookEvery.
 func AwaitMove(ctx context.Context, h home.Home, c *client.Client, lookEvery time.Duration) bool {
 	// The client follows moves too, but its caller may have copied the URLs.
@@ -38,7 +38,7 @@ func AwaitMove(ctx context.Context, h home.Home, c *client.Client, lookEvery tim
 			continue
 		}
 		own := c.Profile()
-		if !slices.Equal(stored.Providers, started) || stored.TrustFor != own.TrustFor {
+		if !slices.Equal(stored.Providers, started) || stored.TrustFor != own.TrustFor || stored.Origin != own.Origin {
 			return true
 		}
 		// A quiet consumer's headers seldom date the checkpoint, so the time is by the clock too.
@@ -63,7 +63,7 @@ func look(ctx context.Context, h home.Home, c *client.Client, own *OwnNode) erro
 		return err
 	}
 	var dispute error
-	err = h.EditProfile(func(profile *client.Profile) {
+	err = h.EditProfileFrom(basis.Origin, func(profile *client.Profile) {
 		if dispute = own.agrees(profile.Checkpoint); dispute != nil {
 			return
 		}

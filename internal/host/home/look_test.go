@@ -20,7 +20,9 @@ func TestSavingACheckpointDoesNotUseUpTheSignsOfAMove(t *testing.T) {
 
 	profile.Checkpoint.ProviderHeight++
 	profile.Checkpoint.Time = checkpoint.Time.Add(chain.DurationOf(LookEvery))
-	require.NoError(t, (&Connection{home: h}).save(profile))
+	c, err := h.Connect(client.Options{})
+	require.NoError(t, err)
+	require.NoError(t, c.save(profile))
 	stored, err := h.Profile()
 	require.NoError(t, err)
 	require.Equal(t, profile.Checkpoint.Time, stored.Checkpoint.Time)

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,17 +55,40 @@ func MendProfile(profile *client.Profile) error {
 	return profile.Check()
 }
 
-// SetProfile stores a profile. It keeps whatever is newer in the one that was there.
+// SetProfile stores a profile. It keeps whatever is newer in the one that was there, unless that had been
+// removed and written back: its operator may have meant to leave a false history.
 func (h Home) SetProfile(profile client.Profile) error {
+	profile.Origin, profile.Restored = rand.Text(), false
 	if !h.HasNetwork() {
 		return h.writeProfile(&profile)
 	}
 	return h.EditProfile(func(stored *client.Profile) {
-		// Of proven blocks, those of the new profile are the last to make room.
-		stored.MergeProven(profile)
-		profile.ProvenBlocks = nil
-		profile.MergeProven(*stored)
+		if !stored.Restored {
+			// Of proven blocks, those of the new profile are the last to make room.
+			stored.MergeProven(profile)
+			profile.Origin, profile.ProvenBlocks = stored.Origin, nil
+			profile.MergeProven(*stored)
+		}
 		*stored = profile
+	})
+}
+
+// RestoreProfile writes back a profile that the home has lost, unless it has joined since.
+func (h Home) RestoreProfile(profile client.Profile) error {
+	if h.HasNetwork() {
+		return nil
+	}
+	profile.Restored = true
+	return h.writeProfile(&profile)
+}
+
+// EditProfileFrom is EditProfile for what a client has learned. It makes no edit if the profile that the client began
+// from has been replaced, since that is how a home leaves a false history.
+func (h Home) EditProfileFrom(origin string, edit func(*client.Profile)) error {
+	return h.EditProfile(func(stored *client.Profile) {
+		if stored.Origin == origin {
+			edit(stored)
+		}
 	})
 }
 
@@ -95,7 +119,8 @@ func (h Home) writeProfile(profile *client.Profile) error {
 // A Connection is a client that keeps the home's profile up to date.
 type Connection struct {
 	*client.Client
-	home Home
+	home   Home
+	origin string
 	// saved is used only by the client's calls of Save, which never overlap.
 	saved time.Time
 }
@@ -108,7 +133,7 @@ func (h Home) Connect(options client.Options) (*Connection, error) {
 	}
 	// A library may have stored this. Commands never advance it, so each would look.
 	profile.LookedAt = 0
-	c := &Connection{home: h, saved: time.Now()}
+	c := &Connection{home: h, origin: profile.Origin, saved: time.Now()}
 	options.Save = func(learned client.Profile) {
 		if time.Since(c.saved) > saveInterval {
 			c.saved = time.Now()
@@ -123,7 +148,7 @@ func (h Home) Connect(options client.Options) (*Connection, error) {
 }
 
 func (c *Connection) save(learned client.Profile) error {
-	return c.home.EditProfile(func(stored *client.Profile) {
+	return c.home.EditProfileFrom(c.origin, func(stored *client.Profile) {
 		// Merging would otherwise use up the signs, for every command of this home.
 		stored.LookDue = IsLookDue(stored, learned.Checkpoint)
 		stored.MergeProven(learned)

@@ -8,7 +8,6 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/light"
 )
@@ -30,6 +29,15 @@ func TestJoiningKeepsTheFilesProvenBlocks(t *testing.T) {
 }
 
 func TestACommandThatBeganBeforeAJoinDoesNotUndoIt(t *testing.T) {
+	leaveFalseHistory(t, func(Home, client.Profile) {})
+}
+
+func TestAProfileThatWasWrittenBackDoesNotUndoAJoin(t *testing.T) {
+	leaveFalseHistory(t, func(h Home, forked client.Profile) { require.NoError(t, h.RestoreProfile(forked)) })
+}
+
+// leaveFalseHistory removes a false profile and joins, while a command runs.
+func leaveFalseHistory(t *testing.T, beforeJoin func(h Home, forked client.Profile)) {
 	checkpoint, err := light.CheckpointOf(ledgertest.New(t, ledgertest.Config{}).Provider.Genesis)
 	require.NoError(t, err)
 	h, joined := Home(t.TempDir()), client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint}
@@ -42,11 +50,29 @@ func TestACommandThatBeganBeforeAJoinDoesNotUndoIt(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, os.Remove(h.ProfilePath()))
+	beforeJoin(h, command.Profile())
 	require.NoError(t, h.SetProfile(joined))
 	require.NoError(t, command.Close())
 	stored, err := h.Profile()
 	require.NoError(t, err)
-	knownbug.Expect(t, "false-history-undoes-join", func(t require.TestingT) {
-		require.Equal(t, checkpoint.Set.Hash(), stored.Checkpoint.Set.Hash())
-	})
+	require.Equal(t, checkpoint.Set.Hash(), stored.Checkpoint.Set.Hash())
+}
+
+func TestACommandStillSavesAfterAJoinThatRenewsOrAWriteBack(t *testing.T) {
+	checkpoint, err := light.CheckpointOf(ledgertest.New(t, ledgertest.Config{}).Provider.Genesis)
+	require.NoError(t, err)
+	h, file := Home(t.TempDir()), client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint}
+	require.NoError(t, h.SetProfile(file))
+	began, err := h.Profile()
+	require.NoError(t, err)
+	requireEdits := func() {
+		edited := false
+		require.NoError(t, h.EditProfileFrom(began.Origin, func(*client.Profile) { edited = true }))
+		require.True(t, edited)
+	}
+	require.NoError(t, h.SetProfile(file))
+	requireEdits()
+	require.NoError(t, os.Remove(h.ProfilePath()))
+	require.NoError(t, h.RestoreProfile(*began))
+	requireEdits()
 }

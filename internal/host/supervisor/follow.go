@@ -99,7 +99,7 @@ func (s *supervisor) connect() (*client.Client, error) {
 		checkpoint = checkpoint.Merge(*verified)
 	}
 	own := s.nodeOf(s.all()[0]).API
-	return client.New(client.Profile{Network: profile.Network, Checkpoint: checkpoint, Providers: []string{own}}, client.Options{})
+	return client.New(client.Profile{Network: profile.Network, Checkpoint: checkpoint, Providers: []string{own}, Origin: profile.Origin}, client.Options{})
 }
 
 // look reads the provider, and returns the live ledgers that have no node here.

@@ -23,7 +23,7 @@ func (s *supervisor) keepProfile() (*client.Profile, error) {
 	defer s.profiling.Unlock()
 	profile, damage := s.Home.Profile()
 	// Until the provider's node has run, the checkpoint that was read first may be the altered one.
-	if damage == nil && s.profile != nil && s.verified.Load() != nil && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
+	if damage == nil && s.profile != nil && s.verified.Load() != nil && profile.Origin == s.profile.Origin && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
 		damage = fmt.Errorf("its checkpoint has other validators for provider block %d than it had", profile.Checkpoint.ProviderHeight)
 	}
 	if damage == nil {
@@ -36,7 +36,7 @@ func (s *supervisor) keepProfile() (*client.Profile, error) {
 	}
 	err := setAside(s.Home.ProfilePath())
 	if err == nil {
-		err = s.Home.SetProfile(*s.profile)
+		err = s.Home.RestoreProfile(*s.profile)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be read, nor written back: %w", s.Home.ProfilePath(), err)
@@ -108,7 +108,7 @@ func (s *supervisor) refreshProfile(ctx context.Context, c *client.Client) error
 	// An alteration shows only against the checkpoint that was last read.
 	defer s.guardProfile()
 	var dispute error
-	err = s.Home.EditProfile(func(stored *client.Profile) {
+	err = s.Home.EditProfileFrom(learned.Origin, func(stored *client.Profile) {
 		if dispute = s.checkHistory(ctx, stored.Checkpoint); dispute != nil {
 			return
 		}
