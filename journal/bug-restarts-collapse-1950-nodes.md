@@ -33,6 +33,7 @@ Found by repeating the run of 1,950 nodes on one machine with 32 cores, at 30 tr
 All six runs of the last comparison saved all 30,810 payments, and were back at 0.9 to 1.0 blocks a second 20 s after the last restart.
 Three runs of `3749ada` saved as many and passed the audit, with 0.43 / 24, 0.46 / 21, and 0.31 / 26 on a host that kept it waiting for 36 s of processor time.
 One run of `b226d64`, on a host that kept it waiting for about 230 s, was the worst: 0.13 / 32, with 80 payments unsaved. It passed the audit. Release 0.2.0 did not run beside it.
+So `c970472`, which has the same engine, ran three times in turn with 0.2.0: 0.43 / 23, 0.24 / 37 and 0.30 / 22, against 0.39 / 17 (on a noisy host), 0.67 / 14 and 0.57 / 17. All six saved every payment and passed the audit.
 
 **Wrong guesses.** The echoes and the polls were the suspects, and the polls mattered little. Shedding by the node's own lateness did not help. Delaying every first roll call broke exam seed 3521, so only one with many answers missing waits.
 The pacing itself [had a bug](bug-whale-down-halt-never-ends.md).
