@@ -36,10 +36,11 @@ race:
 
 # What the vector code needs beyond `make test`: the proof of its arithmetic, fuzzing against the library, planted
 # bugs, and the library's path in full. The code for eight lanes is tested only where there is AVX-512.
+# Fuzzing ends at a count, since Go 1.26 now and then reports the end of a time limit as a failure.
 vector:
 	go test -tags limbproof ./internal/lanes/field
-	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 15s ./internal/lanes/edwards
-	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 15s ./internal/lanes/avx2/edwards
+	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 1000000x ./internal/lanes/edwards
+	$(VECTOR) go test -run '^$$' -fuzz Library -fuzztime 1000000x ./internal/lanes/avx2/edwards
 	$(VECTOR) go test -count=1 -run Planted ./internal/lanes/edwards -planted
 	go test -count=1 ./chain ./light ./internal/lanes/... ./internal/consensus/... ./internal/engine/verify
 
