@@ -38,6 +38,12 @@ func (s *shell) status(validator string) supervisor.Status {
 	return ask[supervisor.Status](s, "harbor validator status "+validator)
 }
 
+// report waits for what one of a validator's nodes says of itself. A status lacks that whenever the node takes over a second.
+func (s *shell) report(validator string, node int) (report *supervisor.Report) {
+	eventually(s.t, "the node reports", func() bool { report = s.status(validator).Nodes[node].Report; return report != nil })
+	return report
+}
+
 // processes returns the keeper's id, and then those of the supervisors and their nodes.
 func (s *shell) processes() []int {
 	keeper, err := home.Holder(s.home.Path("devnet", "lock"))

@@ -28,9 +28,9 @@ func TestASecondRotationBehindACutRaisesNoAlarmOverTheFirstKey(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --consumers 0 --set block_interval=200ms --detach")
 	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1").Height
-	eventually(t, "v1 takes up the new key", func() bool { return s.status("v1").Nodes[0].Report.ProviderHeight > rotated })
+	eventually(t, "v1 takes up the new key", func() bool { return s.report("v1", 0).ProviderHeight > rotated })
 	s.run("harbor validator block v1 --peer v0 --peer v2 --peer v3")
-	eventually(t, "v1 is cut off", func() bool { report := s.status("v1").Nodes[0].Report; return report.Stalled || !report.CaughtUp })
+	eventually(t, "v1 is cut off", func() bool { report := s.report("v1", 0); return report.Stalled || !report.CaughtUp })
 
 	h, before := devnet.ValidatorHome(s.home, "v1"), s.status("v1").Nodes[0].PID
 	s.start("harbor validator rotate-key v1")

@@ -33,10 +33,10 @@ func TestASupervisorRestartsWhatCrashesAndRemembersItsOrders(t *testing.T) {
 	})
 	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
 	node := quill()
-	require.Equal(t, 1, node.Report.Peers)
+	require.Equal(t, 1, s.report("v0", 1).Peers)
 	require.True(t, node.RelayPaused)
 	s.run("harbor validator block v0")
-	eventually(t, "the block is lifted", func() bool { return quill().Report.Peers == 3 })
+	eventually(t, "the block is lifted", func() bool { return s.report("v0", 1).Peers == 3 })
 
 	s.run("harbor validator hold v0 --ledger quill")
 	require.False(t, alive(node.PID))
@@ -192,7 +192,7 @@ func TestAValidatorThatLostItsSigningKeyGetsAnother(t *testing.T) {
 	})
 	rotated := ask[struct{ Height uint64 }](s, "harbor validator rotate-key v1").Height
 	// Until Quill takes up the new key, v1 is the one fault that it can bear.
-	eventually(t, "quill takes up the new key", func() bool { return s.status("v1").Nodes[1].Report.ProviderHeight >= rotated })
+	eventually(t, "quill takes up the new key", func() bool { return s.report("v1", 1).ProviderHeight >= rotated })
 	s.run("harbor validator hold v0")
 	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
 }
