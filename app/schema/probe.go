@@ -47,8 +47,8 @@ func scan(decoder *json.Decoder, text []byte) (s span) {
 type probe struct {
 	text, body []byte
 	read       func(text []byte) (body []byte, _ error)
-	// unchecked has the paths of the values that such code reads.
-	unchecked map[string]bool
+	// unchecked has the values that such code reads, by their paths.
+	unchecked map[string]*Type
 }
 
 func (p *probe) run() error {
@@ -58,10 +58,10 @@ func (p *probe) run() error {
 }
 
 func (p *probe) check(s span, path string, isOwn bool) error {
-	isOwn = isOwn || p.unchecked[path]
-	isList := p.text[s.start] == '['
+	own, isList := p.unchecked[path], p.isList(s)
+	isOwn = isOwn || own != nil
 	if isOwn && isList && (p.namesLongerArray(s) || p.isShort(s)) {
-		return at(path, fmt.Errorf("it has %d elements, and the application takes more", len(s.inner)))
+		return errShort(s, path)
 	}
 	for i, inner := range s.inner {
 		innerPath, isRead := path+"."+inner.name, func() bool { return p.readsField(inner, s) }
@@ -75,7 +75,16 @@ func (p *probe) check(s span, path string, isOwn bool) error {
 			return err
 		}
 	}
+	if own != nil && own.reader != nil {
+		return p.checkPadding(s, p.readInto(own.reader, s), path)
+	}
 	return nil
+}
+
+func (p *probe) isList(s span) bool { return p.text[s.start] == '[' }
+
+func errShort(list span, path string) error {
+	return at(path, fmt.Errorf("it has %d elements, and the application takes more", len(list.inner)))
 }
 
 type effect int

@@ -114,6 +114,53 @@ func (s *terseSplit) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
+// A bareSplit is written as its legs alone.
+type bareSplit split
+
+func (s *bareSplit) UnmarshalJSON(text []byte) error {
+	return (*terseSplit)(s).UnmarshalJSON([]byte(`{"legs":` + string(text) + `}`))
+}
+
+type renamedSplit split
+
+func (s *renamedSplit) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(text, &struct{ Parts *bareSplit }{(*bareSplit)(s)})
+}
+
+// A flatSplit is read as a terseSplit, and keeps no array.
+type flatSplit struct{ First, Second, Third uint64 }
+
+func (s *flatSplit) UnmarshalJSON(text []byte) error {
+	var given terseSplit
+	err := given.UnmarshalJSON(text)
+	*s = flatSplit{given.Legs[0].Price, given.Legs[1].Price, given.Legs[2].Price}
+	return err
+}
+
+// A hand keeps a list of any length in an array.
+type hand struct {
+	Cards [5]uint64
+	Count uint8
+}
+
+func (h *hand) UnmarshalJSON(text []byte) error {
+	var cards []uint64
+	err := json.Unmarshal(text, &cards)
+	h.Count = uint8(copy(h.Cards[:], cards))
+	return err
+}
+
+type wideMask [4]uint64
+
+func (m *wideMask) UnmarshalJSON(text []byte) error {
+	var bits []uint16
+	err := json.Unmarshal(text, &bits)
+	for _, bit := range bits {
+		m[bit/64] |= 1 << (bit % 64)
+	}
+	return err
+}
+
 // A trail is a list of points, or one point alone.
 type trail [][2]uint64
 
@@ -192,6 +239,16 @@ func TestWhatATypesOwnCodeWouldDropOrPadIsRefused(t *testing.T) {
 }
 
 func TestAShortListIsRefusedThoughTheCodeHidesItsErrors(t *testing.T) {
-	_, err := schema.OfArguments[terseSplit]().EncodeWith([]byte(`{"legs":[{"price":40},{"price":35}]}`), readAs[terseSplit])
+	const short, whole = `[{"price":40},{"price":35}]`, `[{"price":40},{"price":35},{"price":25}]`
+	checkOwn[terseSplit](t, []string{`{"legs":` + whole + `}`}, map[string]string{`{"legs":` + short + `}`: `"legs": it has 2 elements`})
+	checkOwn[struct{ All []*terseSplit }](t, nil, map[string]string{`{"all":[{"LEGS":` + short + `}]}`: `"all[0].LEGS": it has 2 elements`})
+	checkOwn[bareSplit](t, []string{whole}, map[string]string{short: "it has 2 elements"})
+	checkOwn[renamedSplit](t, []string{`{"parts":` + whole + `}`}, map[string]string{`{"parts":` + short + `}`: `"parts": it has 2 elements`})
+	checkOwn[hand](t, []string{`[]`, `[7]`, `[7,8]`}, nil)
+	checkOwn[wideMask](t, []string{`[]`, `[0]`, `[1,70]`}, nil)
+}
+
+func TestAShortListIsRefusedThoughTheCodeKeepsNoArray(t *testing.T) {
+	_, err := schema.OfArguments[flatSplit]().EncodeWith([]byte(`{"legs":[{"price":40},{"price":35}]}`), readAs[flatSplit])
 	knownbug.Expect(t, "builder-pads-array-under-a-rule", func(t require.TestingT) { require.Error(t, err) })
 }
