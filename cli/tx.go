@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/host/console"
+	"harbor/internal/node/queryprocess"
 )
 
 func (p *program) txCommand() *cobra.Command {
@@ -172,10 +175,12 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 			report.Sender, report.Memo = found.Tx.Sender, found.Tx.Memo
 			// Without the application's code the arguments are null, rather than a node's word.
 			application, _ := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
+			// The sender chose what a builder's marshalers are given, and they may recurse or loop on it.
+			marshalers, deadline := queryprocess.NewPool(slog.New(slog.DiscardHandler)), time.Now().Add(client.DefaultPatience)
 			for _, operation := range found.Tx.Operations {
 				text := operationText{Kind: operation.Kind}
-				if application != nil && application.Operation(operation.Kind) != nil {
-					text.Arguments, _ = application.Operation(operation.Kind).ToJSON(operation.Body)
+				if application != nil {
+					text.Arguments = marshalers.Arguments(application, operation, deadline)
 				}
 				report.Operations = append(report.Operations, text)
 			}

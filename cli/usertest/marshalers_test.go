@@ -1,6 +1,8 @@
 package usertest
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -26,5 +28,11 @@ func TestASavedTransactionIsReadThoughItsMarshalerRecursesOrNeverReturns(t *test
 			require.NoError(t, err)
 			return tx.Transaction.Operations[0].ArgumentsJson == c.shown && block.Transactions[0].Operations[0].ArgumentsJson == c.shown
 		})
+		if c.colour != "1" {
+			sh.await("the builder's own command shows them too", func() bool {
+				shown := sh.json("tx show --ledger votes " + id).list("operations")[0]["arguments"]
+				return fmt.Sprint(shown) == cmp.Or(c.shown, "<nil>")
+			})
+		}
 	}
 }
