@@ -144,10 +144,11 @@ func TestQueriesThatDoNotReturnLeaveOtherReadsTheirWorkers(t *testing.T) {
 	require.Eventually(t, func() bool { return ask("bids") == http.StatusOK && f.Service().Status().Problem == "" }, patience, poll)
 }
 
-func TestSlowQueriesDoNotHoldUpAnotherOfTheApplication(t *testing.T) {
-	began, release := make(chan struct{}, 2), make(chan struct{})
-	f := startFaulty(t, nil, nil,
-		app.NewQuery("bids", func(*app.View, struct{}) (bool, error) { began <- struct{}{}; <-release; return true, nil }),
+// isAnsweredBeside reports whether a quick query is answered while calls of slow ones run, and more of them wait.
+func isAnsweredBeside(t *testing.T, wait time.Duration, running ...string) bool {
+	began, release := make(chan struct{}, 2*len(running)), make(chan struct{})
+	hold := func(*app.View, struct{}) (bool, error) { began <- struct{}{}; <-release; return true, nil }
+	f := startFaulty(t, nil, nil, app.NewQuery("bids", hold), app.NewQuery("asks", hold),
 		app.NewQuery("lots", func(*app.View, struct{}) (bool, error) { return true, nil }))
 	api := server.New(f.Service(), server.Options{})
 	ask := func(ctx context.Context, name string) int {
@@ -158,17 +159,30 @@ func TestSlowQueriesDoNotHoldUpAnotherOfTheApplication(t *testing.T) {
 		return response.Code
 	}
 	require.Equal(t, http.StatusOK, ask(t.Context(), "lots"))
-	// This ends before any worker gives a slow query up.
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
 	var slow sync.WaitGroup
-	for range cap(began) {
-		slow.Go(func() { ask(t.Context(), "bids") })
+	var hasEnded atomic.Bool
+	defer slow.Wait()
+	defer close(release)
+	call := func(name string) { slow.Go(func() { ask(t.Context(), name); hasEnded.Store(true) }) }
+	// The wait counts from before any slow call, so a short one ends before a worker gives such a call up.
+	ctx, cancel := context.WithTimeout(t.Context(), wait)
+	defer cancel()
+	for _, name := range running {
+		call(name)
 		<-began
 	}
-	isAnswered := ask(ctx, "lots") == http.StatusOK && ctx.Err() == nil
-	close(release)
-	slow.Wait()
+	for _, name := range running {
+		call(name)
+	}
+	return ask(ctx, "lots") == http.StatusOK && ctx.Err() == nil && !hasEnded.Load()
+}
+
+func TestASlowQueryDoesNotHoldUpAnotherOfTheApplication(t *testing.T) {
+	require.True(t, isAnsweredBeside(t, patience, "bids", "bids"))
+}
+
+func TestTwoSlowQueriesDoNotHoldUpAThird(t *testing.T) {
+	isAnswered := isAnsweredBeside(t, time.Second, "bids", "bids", "asks")
 	knownbug.Expect(t, "slow-builder-query-starves-reads", func(t require.TestingT) { require.True(t, isAnswered) })
 }
 

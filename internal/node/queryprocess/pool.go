@@ -23,7 +23,7 @@ var (
 )
 
 // maxIdle is as many as a node has workers for queries.
-const maxIdle = 2
+const maxIdle = 3
 
 // A Pool starts processes as calls need them.
 type Pool struct {

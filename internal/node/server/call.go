@@ -126,9 +126,16 @@ func (c *call) dropDeadlines() {
 }
 
 // workers run calls' jobs, in turns that are fair among callers.
-type workers struct{ *budget.Queue }
+type workers struct {
+	*budget.Queue
+	// share, unless nil, is passed first, and bounds how many of the workers these jobs may hold or wait for.
+	share *budget.Queue
+}
 
-func newWorkers(count int) workers { return workers{budget.NewQueue(count)} }
+func newWorkers(count int) workers { return workers{Queue: budget.NewQueue(count)} }
+
+// atMost returns the same workers, for jobs that may have only so many of them.
+func (w workers) atMost(count int) workers { return workers{w.Queue, budget.NewQueue(count)} }
 
 // doTimed is do for work that has no price, and is paid for by the clock.
 func (w workers) doTimed(ctx context.Context, work func() error) error {
@@ -148,5 +155,9 @@ func (w workers) read(ctx context.Context, work func() error) error {
 
 // do runs work in the call's turn, unless the caller has gone by then.
 func (w workers) do(ctx context.Context, work func() error) error {
-	return w.Do(ctx, callOf(ctx).caller, work)
+	caller := callOf(ctx).caller
+	if w.share == nil {
+		return w.Do(ctx, caller, work)
+	}
+	return w.share.Do(ctx, caller, func() error { return w.Do(ctx, caller, work) })
 }

@@ -32,7 +32,7 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 	}
 	isConsumersOwn, slots := s.node.Genesis().Ledger != chain.ProviderID && !app.IsCommon(query), s.workers
 	if isConsumersOwn {
-		slots = s.applicationWorkers
+		slots = s.applicationWorkers[query.Name()]
 	}
 	response := new(harborv1.QueryResponse)
 	// Before the first block there is no header to prove anything under.

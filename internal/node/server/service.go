@@ -44,7 +44,8 @@ type service struct {
 	workers, relayWorkers workers
 	ahead                 readAhead
 	// applicationWorkers run a consumer's own queries, which may take seconds, so that no other read waits for one.
-	applicationWorkers workers
+	// They are by the query's name, and no query gets all of them.
+	applicationWorkers map[string]workers
 	// marshalerWorkers are the same for reads that call a builder's marshalers.
 	marshalerWorkers workers
 	// loader lets one whole state be checked or written at a time.
@@ -64,11 +65,15 @@ func newService(node Node, options Options) *service {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	// Only a size below one is an error.
 	attendance, _ := lru.New[uint64, *attendanceRecord](2 * api.MaxAttendanceBlocks)
+	all, byQuery := newWorkers(maxWorkers+1), map[string]workers{}
+	for _, query := range node.Rules().Application.AllQueries() {
+		byQuery[query.Name()] = all.atMost(maxWorkers)
+	}
 	return &service{
 		node: node, options: options, watchers: newHub(node), proofs: newProver(node), attendance: attendance,
 		workers: newWorkers(maxWorkers), relayWorkers: newWorkers(maxWorkers), loader: newWorkers(1),
 		entry: newWorkers(maxBatches), portioning: newWorkers(1), headerReads: make(chan struct{}, maxHeaderReads),
-		applicationWorkers: newWorkers(maxWorkers), queries: queryprocess.NewPool(options.Log),
+		applicationWorkers: byQuery, queries: queryprocess.NewPool(options.Log),
 		marshalerWorkers: newWorkers(maxWorkers), marshalers: queryprocess.NewPool(options.Log),
 	}
 }
