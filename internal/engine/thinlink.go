@@ -16,7 +16,7 @@ const (
 	sparedFor = 2 * askEvery
 	// thinFor is how long a node that has stayed far behind takes its link for thin.
 	thinFor = 2 * time.Minute
-	// worthAsking is the bytes that a link must bring for each peer that is asked to spare it. Nodes also fall behind
+	// worthAsking is the bytes that a link must bring for each member that is asked to spare it. Nodes also fall behind
 	// on full machines, with idle links, and a message from each to all the rest then fills the machines further.
 	worthAsking = 512
 )
@@ -60,12 +60,15 @@ func (e *Engine) spareLink(alarm *pace.Alarm) {
 	case s.spareAt == 0:
 		// On a good link a short gap is closed by then.
 		s.spareAt, s.received = alarm.Now+askEvery, 0
-	case alarm.Now >= s.spareAt && s.received >= worthAsking*uint64(len(e.validatorPeers())):
+	case alarm.Now >= s.spareAt && s.received >= worthAsking*uint64(e.seatedPeers()):
 		s.spareAt, s.thinUntil, s.received = alarm.Now+askEvery, alarm.Now+thinFor, 0
 		peers := slices.DeleteFunc(e.validatorPeers(), func(p *peerset.Peer) bool { return p.Rules < chain.StrictRules })
 		e.post.Send(peerset.To(peers...).Urgent(&wire.Message{Spare: &wire.Spare{}}))
 	}
 }
+
+// seatedPeers leaves out those who only show a key, which anyone can draw.
+func (e *Engine) seatedPeers() int { return len(e.peers.Everyone()) }
 
 // validatorPeers goes by keys and not by seats, since the set of a node that is behind may lack some who lead now.
 func (e *Engine) validatorPeers() []*peerset.Peer {

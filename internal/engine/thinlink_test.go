@@ -140,5 +140,5 @@ func TestStrangersWithKeysDoNotKeepAValidatorFromAskingToBeSpared(t *testing.T) 
 		strangers[i] = []chain.PublicKey{ledgertest.Key(fmt.Sprint("stranger", i)).Public()}
 	}
 	alone, beside := asksBeside(t, nil), asksBeside(t, strangers)
-	knownbug.Expect(t, "followers-delay-sparing", func(t require.TestingT) { require.GreaterOrEqual(t, beside, alone) })
+	require.GreaterOrEqual(t, beside, alone)
 }
