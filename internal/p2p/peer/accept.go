@@ -85,7 +85,7 @@ func (m *Mesh) arrive(conn *net.TCPConn, room int) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if l := m.roster.links[id]; costly && (l == nil || l.stranger.Load()) {
-			m.roster.mark(suspect(a.source), time.Now().Add(suspectFor))
+			m.roster.suspects.mark(a.source, time.Now().Add(suspectFor))
 		}
 		m.dismiss(a)
 		close(a.done)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"net/netip"
 	"time"
 
 	"harbor/internal/budget"
@@ -108,14 +107,11 @@ func (l *link) rest(span time.Duration) {
 	}
 }
 
-// A suspect is a source whose last handshake brought no link with a known peer.
-type suspect netip.Prefix
-
 // awaitHandshake lets an arrival go on to the costly part. Nobody has proved a key by then, so only its
 // source's record can tell a flood from a validator.
 func (m *Mesh) awaitHandshake(a *arrival, gone <-chan struct{}) bool {
 	m.mu.Lock()
-	suspected := time.Now().Before(m.roster.shunned[suspect(a.source)])
+	suspected := time.Now().Before(m.roster.suspects[a.source])
 	m.mu.Unlock()
 	return !suspected || m.handshakesTime.Await(budget.NewCaller(a.conn.RemoteAddr().String(), func() {}), costOfHandshake, gone)
 }

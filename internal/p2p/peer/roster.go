@@ -16,7 +16,7 @@ const (
 	maxStrangers   = 64
 	// maxStrangersPerSource does not apply to loopback, where a whole network may share one address.
 	maxStrangersPerSource = 8
-	maxShunned            = 4096
+	maxMarks              = 4096
 )
 
 // A roster holds the links and decides who gets one. Mesh.mu guards it.
@@ -29,12 +29,18 @@ type roster struct {
 	strangers []*link                     // oldest first
 
 	known, wanted, blocked map[chain.PublicKey]bool
-	// shunned holds until when an ID, a key or a source is refused, or a source is a suspect.
-	shunned map[any]time.Time
+	// shunned holds until when an ID, a key or a source is refused.
+	shunned marks
+	// suspects are the sources whose last handshake brought no link with a known peer. They are apart from the
+	// shunned, since a flood can fill their record.
+	suspects marks
 }
 
+// marks hold until when something is held against a name.
+type marks map[any]time.Time
+
 func newRoster() *roster {
-	return &roster{links: map[ID]*link{}, byKey: map[chain.PublicKey][]*link{}, shunned: map[any]time.Time{}}
+	return &roster{links: map[ID]*link{}, byKey: map[chain.PublicKey][]*link{}, shunned: marks{}, suspects: marks{}}
 }
 
 // admit says why l may not join, whatever other link its process has, or else whose place it would take, if anyone's.
@@ -147,18 +153,20 @@ func (r *roster) trimStrangers(limit int) {
 
 func (r *roster) shun(l *link, until time.Time) {
 	for _, name := range r.namesOf(l) {
-		r.mark(name, until)
+		r.shunned.mark(name, until)
 	}
 }
 
-func (r *roster) mark(name any, until time.Time) {
-	if len(r.shunned) < maxShunned || !r.shunned[name].IsZero() {
-		r.shunned[name] = until
+func (m marks) mark(name any, until time.Time) {
+	if len(m) < maxMarks || !m[name].IsZero() {
+		m[name] = until
 	}
 }
 
 func (r *roster) forgive(now time.Time) {
-	maps.DeleteFunc(r.shunned, func(_ any, until time.Time) bool { return now.After(until) })
+	for _, m := range []marks{r.shunned, r.suspects} {
+		maps.DeleteFunc(m, func(_ any, until time.Time) bool { return now.After(until) })
+	}
 }
 
 // namesOf lists what a peer is shunned by. A stranger can draw a new ID and keys for nothing, so its

@@ -141,12 +141,25 @@ func TestHandshakeHasATimeLimit(t *testing.T) {
 	require.NoError(t, conn.Close())
 }
 
-func TestEverySourceOfAHandshakeFloodBecomesASuspect(t *testing.T) {
-	r, until := newRoster(), time.Now().Add(time.Hour)
-	var last suspect
+func afterFlood(until time.Time) (r *roster, last netip.Prefix) {
+	r = newRoster()
 	for i := range 5000 {
-		last = suspect(netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 32))
-		r.mark(last, until)
+		last = netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 32)
+		r.suspects.mark(last, until)
 	}
-	knownbug.Expect(t, "handshake-flood-outruns-throttle", func(t require.TestingT) { require.Equal(t, until, r.shunned[last]) })
+	return r, last
+}
+
+func TestAPeerIsShunnedDuringAHandshakeFlood(t *testing.T) {
+	until := time.Now().Add(time.Hour)
+	r, _ := afterFlood(until)
+	rude := &link{id: ID{1}}
+	r.shun(rude, until)
+	require.ErrorIs(t, r.add(rude), errDropped)
+}
+
+func TestEverySourceOfAHandshakeFloodBecomesASuspect(t *testing.T) {
+	until := time.Now().Add(time.Hour)
+	r, last := afterFlood(until)
+	knownbug.Expect(t, "handshake-flood-outruns-throttle", func(t require.TestingT) { require.Equal(t, until, r.suspects[last]) })
 }
