@@ -10,6 +10,7 @@
 
 **Test.** `TestFollowersDoNotKeepAValidatorFromAskingToBeSpared` failed before the fix.
 
-**Cost, and limits.** None. Validators on standby still count, and so does a stranger who shows a key.
+**Strangers with keys.** Anyone can draw a key, and beside 64 such strangers the validator again asked 6 times in place of 27. Now only peers with a seat count, and all with a key are still asked.
+`TestStrangersWithKeysDoNotKeepAValidatorFromAskingToBeSpared` failed before.
 
-**Still open.** `TestStrangersWithKeysDoNotKeepAValidatorFromAskingToBeSpared` is expected to fail: beside 64 strangers with keys, the validator asks 6 times in place of 27. No fix was tried.
+**Cost.** The threshold no longer pays for the messages to peers without a seat. Those are at most 64 strangers, the previous set and the seeds.

@@ -14,7 +14,8 @@ That limit is new, since a query's 5 s is longer than clients wait. The descript
 Putting the transaction in quarantine would have cost one death of each node for each such transaction, and would not have helped against a loop.
 
 **The rest of its kind.** Outside a block and the child, a node still runs `Check`, `FirstRules` and `Spending` when it admits a transaction. Those are watched and quarantined, and are part of [the open bug](bug-recursive-handler-kills-nodes.md).
-A command or client that has the builder's code runs the marshalers itself, so such a transaction still ends that one `tx show`.
+A builder's own `tx show` ran the marshalers itself, and died of such a transaction with a stack of 1 GB. It now uses a child too, and leaves out the arguments after a crash or 10 s. The test on real processes showed that first.
+A Go program that calls `ToJSON` still runs them itself.
 
 **Tests.** `TestAMarshalerThatRecursesOrLoopsCostsOnlyItsArguments` and `TestAnApplicationIsDescribedApart`, and `TestASavedTransactionIsReadThoughItsMarshalerRecursesOrNeverReturns` on real processes.
 The tester's script showed 13 deaths before. Afterwards it counted one for each node, which was the child's stack in the node's log; the nodes' process ids had not changed.

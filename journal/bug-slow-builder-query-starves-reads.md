@@ -17,6 +17,10 @@ reads are metered. A worker still gives up after 5 s in all, or a slow query cou
 
 **Cost.** A consumer's node may run four reads at once, where it ran two.
 
-**What remains.** An application's queries wait for each other: the viewers' slowest call took 5.7 s. Sending the child a run of entries for each `Seek` would shorten that, and was not built.
+**The application's other queries.** They still waited in one line with the viewers: on a devnet, a query that reads nothing took 4.1 to 4.5 s. The application now has three workers, and each query may hold or wait for two of them.
+That query now takes 0.2 s at most. `TestASlowQueryDoesNotHoldUpAnotherOfTheApplication` failed before. It costs up to one more core and one more child process.
 
-**Still open.** `TestSlowQueriesDoNotHoldUpAnotherOfTheApplication` is expected to fail: two slow calls of one query keep a quick query from both workers.
+**What remains.** Calls of one query wait for each other: the viewers' slowest took 5.7 s. Sending the child a run of entries for each `Seek` would shorten that, and was not built.
+
+**Still open.** Two slow queries can hold all three workers. A third query then waits behind at most two calls of each other query, however many callers those have.
+A worker for each query would end that, but would let strangers take as many cores from consensus as the application has slow queries. `TestTwoSlowQueriesDoNotHoldUpAThird` is expected to fail.
