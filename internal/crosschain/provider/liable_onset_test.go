@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,17 +142,17 @@ func TestAnOutageWhoseLongPauseEndedUnderEarlierRulesIsChargedFromItsNextSeat(t 
 	knownbug.Expect(t, "cutoff-in-pause-spares-leavers", func(t require.TestingT) { require.EqualValues(t, 20, lost[1]) })
 }
 
+// The largest number takes the provider two blocks.
 func TestNoReportThatABanHasExcusedIsForgotten(t *testing.T) {
-	lostAfter := func(earlier int) []uint64 {
+	for _, earlier := range []int{63, 64, 1010} {
 		w := foundWorld(t, consumers("quill"), stakes(2_000_000, 1000, 2_000_000, 2_000_000), setting("downtime_slash", "1%"), setting("unbonding_period", "1h"))
 		trifle := w.offend()
 		var reports []chain.Report
 		note := func() {
-			w.follow()
+			w.Step()
 			reports = append(reports, w.outage("v1", 1))
 		}
 		for range earlier {
-			w.Do("v1", delegate("v1", 1))
 			note()
 		}
 		w.Do("bob", delegate("v1", 2000))
@@ -161,14 +162,13 @@ func TestNoReportThatABanHasExcusedIsForgotten(t *testing.T) {
 		note()
 		w.punish(trifle)
 		quill := w.forge("quill")
-		for _, report := range reports {
-			quill.add(report)
+		for batch := range slices.Chunk(reports, 100) {
+			read := len(quill.entries)
+			for _, report := range batch {
+				quill.add(report)
+			}
+			w.punish(quill.packet(read))
 		}
-		w.punish(quill.packet(0))
-		return w.lost("alice", "bob")
+		require.Equal(t, []uint64{1000, 20}, w.lost("alice", "bob"), "after %d others", earlier)
 	}
-	require.Equal(t, []uint64{1000, 20}, lostAfter(63))
-	lost := lostAfter(64)
-	require.EqualValues(t, 1000, lost[0])
-	knownbug.Expect(t, "ban-makes-order-of-reports-matter", func(t require.TestingT) { require.EqualValues(t, 20, lost[1]) })
 }

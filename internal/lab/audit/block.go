@@ -27,6 +27,16 @@ type block struct {
 // ownEvents are those that no transaction caused.
 func (b *block) ownEvents() []chain.Event { return b.results[len(b.txs)].Events }
 
+// count returns how many of them have a kind.
+func (b *block) count(kind string) (n int) {
+	for _, event := range b.ownEvents() {
+		if event.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
 // packets returns the block's packets in order.
 func (b *block) packets() (packets []*chain.Packet) {
 	for _, delivery := range b.deliveries {

@@ -12,8 +12,8 @@ import (
 	"harbor/internal/crosschain/provider"
 )
 
-// mostExcused is how many proofs the provider keeps that a validator's ban has excused.
-const mostExcused = 2 * chain.MaxLedgers
+// mostJoined is how many of the proofs that bans have excused the provider takes in one block.
+const mostJoined = 1000
 
 // A docket is a penalty under version 3 of the rules. Every proven height must be recorded and swept, and
 // each holder pays on the most that it held at any of them.
@@ -230,8 +230,8 @@ func (p *penalties) checkAllRecorded(b *block, o *penalty) error {
 		}
 		return o.proven[f.providerHeight]
 	}
-	// What a ban has excused joins a penalty as that begins, if the provider surely had room to keep it.
-	takesExcused := o.offence == provider.OffenceDowntime && o.banned == b.Height && len(p.inbox.proofs[o.charge]) <= mostExcused
+	// What a ban has excused joins a penalty as that begins, if the block surely had room for it.
+	takesExcused := o.offence == provider.OffenceDowntime && o.banned == b.Height && b.count(provider.EventProven) < mostJoined
 	for _, f := range p.inbox.proofs[o.charge] {
 		isDue := f.offered == b.Height || takesExcused && f.rules >= chain.StrictRules && f.providerHeight >= horizon
 		if f.binding && isDue && !isRecorded(f) && !p.inbox.mayHaveLapsed(b, f.providerHeight) {

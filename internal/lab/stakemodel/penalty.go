@@ -75,7 +75,7 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 	case offence == provider.OffenceDowntime && s.banned:
 		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
 			s.excused = slices.DeleteFunc(s.excused, func(height uint64) bool { return height < m.cutoff })
-			if m.rules >= chain.StrictRules && len(s.excused) < 2*chain.MaxLedgers && !slices.Contains(s.excused, providerHeight) {
+			if m.rules >= chain.StrictRules && !slices.Contains(s.excused, providerHeight) {
 				s.excused = append(s.excused, providerHeight)
 			}
 			return false

@@ -176,6 +176,9 @@ func outweighsBan(c *app.View, v *validators.Record, slash uint64) bool {
 
 // Impose acts on a genuine proof that Weigh has accepted.
 func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.Settings) {
+	if proof.Offence == Downtime {
+		excuse{v.Name, proof.ProviderHeight}.forget(c)
+	}
 	number := answered(v, proof.Offence)
 	if *number != 0 {
 		if r := Get(c, *number); c.Rules < chain.FairRules {
@@ -210,7 +213,7 @@ func Impose(c *app.Context, v *validators.Record, proof *Proof, settings *chain.
 	})
 	if c.Rules >= chain.FairRules {
 		r.prove(c, proof)
-		r.takeExcused(c, v)
+		r.claimExcused(c)
 	}
 }
 
@@ -220,7 +223,7 @@ func Unjail(c *app.Context, v *validators.Record) error {
 	if !v.Jailed {
 		return app.ErrNotAllowed.Because("%s is not in jail", v.Name)
 	}
-	if !Get(c, v.DowntimePenalty).Settled {
+	if !Get(c, v.DowntimePenalty).Settled || joining.Has(c, v.DowntimePenalty) {
 		return ErrUnsettled.Because("the slash of %s is not collected yet; try again in a few blocks", v.Name)
 	}
 	if recent := Against(c, v.Name, maxRecent); len(recent) == maxRecent && recent[maxRecent-1].SlashHeight > history.Horizon(c) {

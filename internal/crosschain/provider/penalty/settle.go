@@ -20,6 +20,7 @@ var unsettled = app.NewMap[uint64, struct{}]("unsettled")
 // Settle fixes the slashes that fall due in this block, and collects some more of those that were
 // fixed first.
 func Settle(c *app.Context) error {
+	joinExcused(c)
 	settle := sweepDue
 	if c.Rules < chain.FairRules {
 		settle = collectDue
@@ -29,6 +30,7 @@ func Settle(c *app.Context) error {
 	}
 	closeTabs(c)
 	dropExpired(c)
+	dropExcused(c)
 	return nil
 }
 
@@ -114,7 +116,7 @@ func (r *Record) collect(c *app.Context, budget *int) (err error) {
 	return nil
 }
 
-// HorizonLimit returns the lowest provider height that an unsettled penalty is charged on, which
+// HorizonLimit returns the lowest provider height that a penalty has yet to charge, which
 // the horizon must not pass. With none, it is the largest height.
 func HorizonLimit(s app.State) uint64 {
 	limit := uint64(math.MaxUint64)
@@ -128,6 +130,9 @@ func HorizonLimit(s app.State) uint64 {
 		}
 		rest, _ := sequels.Get(s, number)
 		limit = rest.Tab.Lowest(limit)
+	}
+	for _, from := range joining.All(s) {
+		limit = min(limit, from)
 	}
 	return limit
 }
