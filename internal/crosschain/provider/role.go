@@ -100,6 +100,10 @@ func end(b *ledger.Block) (next *chain.Set, err error) {
 		told.notices = append(told.notices, chain.Notice{Ledger: r.ID, Kind: chain.NoticeLaunched})
 	}
 	b.NoteLaunches(told.notices)
+	if len(told.notices) == 0 {
+		// An update has room for only so many.
+		told.notices = reminder(c)
+	}
 
 	if next, err = validators.Elect(c, signers, settings.MaxValidators, told.settings != nil); err != nil {
 		return nil, err

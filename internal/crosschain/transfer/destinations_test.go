@@ -8,7 +8,6 @@ import (
 
 	"harbor/app"
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -55,10 +54,10 @@ func TestACrowdThatFloodsOneDestinationAfterAnotherLeavesRoomForTheRest(t *testi
 	}
 }
 
+// The consumer moves well after the provider.
 func TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4(t *testing.T) {
 	t.Parallel()
-	failed := flood{from: 1, rules: chain.FairRules, laterLedger: true, upgrades: true}.failsBystander(t)
-	knownbug.Expect(t, "reserves-miss-old-launches", func(t require.TestingT) { require.False(t, failed) })
+	require.False(t, flood{from: 1, rules: chain.FairRules, laterLedger: true, upgrades: true}.failsBystander(t))
 }
 
 // A flood goes to one destination after another, and spares the one that a bystander sends to.
@@ -87,8 +86,14 @@ func (c flood) failsBystander(t *testing.T) bool {
 		spared = n.Launch(fmt.Sprint("later", i)).ID()
 	}
 	if c.upgrades {
-		n.Provider.MoveTo, from.MoveTo = chain.NewestRules, chain.NewestRules
+		n.Provider.MoveTo = chain.NewestRules
 		n.Step()
+		if from != n.Provider {
+			// The provider repeats the launch every 64 blocks.
+			n.Run(66 * chain.Second)
+			from.MoveTo = chain.NewestRules
+			n.Run(66 * chain.Second)
+		}
 		require.Equal(t, chain.NewestRules, from.Head().Rules)
 	}
 	// Each destination takes half of the room that is left.
