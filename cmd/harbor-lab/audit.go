@@ -50,7 +50,7 @@ func describeAudit(w io.Writer, report *audit.Report) {
 		console.Row(w, count.Invariant, console.Amount(count.Checked)+" "+count.Unit)
 	}
 	for _, escape := range report.Escapes {
-		fmt.Fprintf(w, "\n%s goes unpunished: block %d of %s saved evidence, and no relay brought it in time.\n", escape.Validator, escape.Height, escape.Ledger)
+		fmt.Fprintf(w, "\nAn offence of %s goes unpunished: block %d of %s saved evidence, and no relay brought it in time.\n", escape.Validator, escape.Height, escape.Ledger)
 	}
 	fmt.Fprintf(w, "\nNo violation in %s blocks.\n", console.Amount(report.Blocks))
 }

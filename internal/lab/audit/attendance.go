@@ -87,7 +87,7 @@ func (a *attendance) confirm(report *chain.Downtime, openings []uint64, rules ui
 			}
 		}
 	}
-	isHeard := func(opening uint64) bool { return a.isWitnessed(report, opening) || a.isMostlyMissed(report, opening) }
+	isHeard := func(opening uint64) bool { return a.isHeard(report, opening) }
 	switch {
 	case served < window:
 		return fmt.Errorf("it was not in the set for all of the %d blocks up to %d", window, report.Height)
@@ -97,6 +97,11 @@ func (a *attendance) confirm(report *chain.Downtime, openings []uint64, rules ui
 		return errors.New("the leaders that left it out since it last attended hold no more than a third of the power")
 	}
 	return nil
+}
+
+// isHeard reports whether the leaders' word lets a window from some opening end with a report's block.
+func (a *attendance) isHeard(report *chain.Downtime, opening uint64) bool {
+	return a.isWitnessed(report, opening) || a.isMostlyMissed(report, opening)
 }
 
 // windowAt returns the setting under which a block's attendance was counted.

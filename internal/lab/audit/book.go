@@ -27,7 +27,9 @@ type validator struct {
 	served []term
 	// unjailedEarly is its last unjailing under earlier rules, or 0.
 	unjailedEarly uint64
-	bonded        map[chain.Address]uint64
+	// doubleSigned has the provider heights of all the evidence against it that the provider was shown in time.
+	doubleSigned map[uint64]bool
+	bonded       map[chain.Address]uint64
 	// exits are each holder's waiting withdrawals, oldest first.
 	exits map[chain.Address][]exit
 	// journal has every change of bonded since the horizon, oldest first.
@@ -58,7 +60,7 @@ func newBook(first *statement) *book {
 }
 
 func (b *book) register(record chain.Validator) *validator {
-	v := &validator{Validator: record, bonded: map[chain.Address]uint64{}, exits: map[chain.Address][]exit{}}
+	v := &validator{Validator: record, doubleSigned: map[uint64]bool{}, bonded: map[chain.Address]uint64{}, exits: map[chain.Address][]exit{}}
 	b.validators[v.Name] = v
 	return v
 }

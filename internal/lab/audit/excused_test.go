@@ -8,7 +8,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -69,5 +68,5 @@ func TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan(t *testing.T) {
 	r.claims = slices.DeleteFunc(r.claims, func(p provider.Penalty) bool { return p.Offence == provider.OffenceDowntime })
 	r.certified = true
 	_, err = r.audit()
-	knownbug.Expect(t, "audit-misses-forgotten-excuse", func(t require.TestingT) { require.Error(t, err) })
+	require.ErrorContains(t, err, "proved downtime of v1, and it goes unpunished")
 }

@@ -5,6 +5,7 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider"
 )
 
 // shortOutbox is how many reports of one consumer the provider must weigh in the block that brings them.
@@ -106,4 +107,7 @@ func (in *inbox) offer(b *block, p *proof, anchor *chain.CertifiedHeader, bindin
 	}
 	p.offered, p.rules, p.binding = b.Height, b.rules, binding
 	in.proofs[p.charge] = append(in.proofs[p.charge], p)
+	if p.offence == provider.OffenceDoubleSign {
+		in.book.validators[p.validator].doubleSigned[p.providerHeight] = true
+	}
 }

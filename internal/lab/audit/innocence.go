@@ -69,7 +69,7 @@ func (n *innocence) ownOpenings(b *block, report *chain.Downtime) []uint64 {
 	}
 	v := n.inbox.book.validators[report.Validator]
 	back, isBack := t.lateReturn(v)
-	return stakemodel.Openings(report.Height, func(height uint64) (duty stakemodel.Duty) {
+	return a.narrow(report, func(height uint64) (duty stakemodel.Duty) {
 		grace := t.longest(1, height, func(s *chain.Settings) chain.Duration { return s.LaunchGrace })
 		duty.Seated, duty.Attended = a.deed(report.Validator, height)
 		duty.Excused = t.moments[height].time < t.moments[0].time.Add(grace) || !duty.Seated && a.records[height-1].rules < chain.FairRules

@@ -244,16 +244,36 @@ func (p *penalties) checkDeadlines(b *block) error {
 				return err
 			}
 			continue
-		} else if o != nil || c.offence == provider.OffenceDowntime && p.inbox.book.validators[c.validator].banned {
+		} else if o != nil {
 			continue
 		}
 		for _, f := range proofs {
-			if f.binding || b.MaturedThrough > f.providerHeight {
+			if (f.binding || b.MaturedThrough > f.providerHeight) && !p.mayBeExcused(b, f) {
 				return fmt.Errorf("block %d proved %s of %s, and it goes unpunished", f.offered, c.offence, c.validator)
 			}
 		}
 	}
 	return nil
+}
+
+// mayBeExcused reports whether a ban may have excused a proof that has opened no penalty. Each is judged in the block that brings it.
+func (p *penalties) mayBeExcused(b *block, f *proof) bool {
+	if f.offence != provider.OffenceDowntime || !p.inbox.book.validators[f.validator].banned {
+		return false
+	}
+	ban := p.answered[charge{validator: f.validator, offence: provider.OffenceDoubleSign}]
+	if ban == nil || !f.binding || f.offered != b.Height || b.rules < chain.AssetRules {
+		return true
+	}
+	// The ban's slash was no more than what is fixed by now, or than the fraction of a proof that awaits that.
+	most := floorOf(ban.fraction, ban.stake)
+	if ban.docket != nil {
+		most = max(most, ban.announced)
+	}
+	for _, other := range p.inbox.proofs[ban.charge] {
+		most = max(most, floorOf(ban.fraction, other.stake))
+	}
+	return floorOf(p.inbox.timeline.newest().settings.DowntimeSlash, f.stake) <= most
 }
 
 // checkNoGraver demands that no proof which had to raise a fixed slash is left, and keeps only those
