@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/knownbug"
 )
@@ -171,4 +172,39 @@ func TestNoReportThatABanHasExcusedIsForgotten(t *testing.T) {
 		}
 		require.Equal(t, []uint64{1000, 20}, w.lost("alice", "bob"), "after %d others", earlier)
 	}
+}
+
+// This is why no rule can find the onset of every outage that began before version 4.
+func TestEarlierRulesKeepTheSameRecordsOfOutagesWithDifferentOnsets(t *testing.T) {
+	play := func(rules uint32, attends int) (records map[string]string, lost uint64) {
+		w := foundWorld(t, underRules(rules), consumers(), setting("downtime_window", "100"), setting("downtime_slash", "1%"), setting("unbonding_period", "1h"),
+			delegation("alice", "v1", 2000), stakes(9000, 1000, 9000, 9000, 9000))
+		w.Run(10 * chain.Second)
+		w.Provider.Absent = []string{"v1"}
+		w.Run(3 * chain.Second)
+		w.Do("alice", undelegate("v1", 2000))
+		for block := range 40 {
+			if w.Provider.Absent = []string{"v1"}; block == attends {
+				w.Provider.Absent = nil
+			}
+			w.Step()
+		}
+		state, records := w.Provider.Machine().Pin(), map[string]string{}
+		prefix := []byte(app.Namespace)
+		for key, value, found := state.Seek(prefix, prefix); found; key, value, found = state.Seek(prefix, append(slices.Clone(key), 0)) {
+			records[string(key)] = string(value)
+		}
+		state.Release()
+		w.Provider.MoveTo = chain.StrictRules
+		w.Run(70 * chain.Second)
+		return records, w.lost("alice")[0]
+	}
+	const inFirstTenth, later = 2, 22
+	_, innocent := play(chain.StrictRules, inFirstTenth)
+	_, liable := play(chain.StrictRules, later)
+	require.Equal(t, []uint64{0, 20}, []uint64{innocent, liable})
+	one, _ := play(chain.FairRules, inFirstTenth)
+	other, _ := play(chain.FairRules, later)
+	require.NotEmpty(t, one)
+	require.Equal(t, one, other)
 }
