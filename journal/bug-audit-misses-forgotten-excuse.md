@@ -12,6 +12,8 @@
 
 **Cost.** None.
 
-**Limits.** With over 64 proofs it demands none of the earlier ones, since the provider may have had no room.
-It does not check that a ban was large enough to excuse a report, so it passes a provider that excuses them all.
-`TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan` takes such a penalty out of a record, and is expected to fail.
+**A second fix.** The audit also passed a provider that excused every report. It now demands a penalty in the block of any report whose slash exceeds the ban's.
+`TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan` takes such a penalty out of a record, and got no error before.
+
+**Limits.** For the ban's slash it takes the most that this can have been in that block. It does not weigh a report in the tail of a long outbox, which the provider may put off.
+It demands no excused proof in a block that records 1,000 heights, since the provider may have had no room.

@@ -25,5 +25,8 @@ And an outage of the provider used up the minute, so the provider's longest gap 
 
 **What is left.** The audit cannot tell faulty relays from an outage that outlasted a retirement, so it only names both.
 
-**Still open.** It overlooks a report of downtime that was never relayed, and graver evidence against one who is banned.
-`TestAReportOfDowntimeThatNoRelayBringsIsNoticed` and `TestGraverEvidenceThatNoRelayBringsIsNoticed` are expected to fail.
+**Two more kinds.** It overlooked a report of downtime that was never relayed, and further evidence against one who is banned. Both now ask for a relay too, while the provider still reads that ledger's outbox.
+Whatever a block adds to the outbox beyond its evidence is about downtime. Evidence against a banned validator counts unless the provider was shown a proof at the same P.
+`TestAReportOfDowntimeThatNoRelayBringsIsNoticed` and `TestGraverEvidenceThatNoRelayBringsIsNoticed` failed before. `TestEvidenceThatTheProviderHasFromElsewhereNeedsNoRelay` guards the exception.
+
+A header does not say whom a report of downtime is about. So the audit asks for a relay even if the report would change nothing, and does not name one under `escapes` once a retired ledger's signers are no longer liable.

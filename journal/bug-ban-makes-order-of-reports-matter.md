@@ -11,8 +11,11 @@ The [older rule](bug-cutoff-in-pause-spares-leavers.md) that an onset brings its
 
 **Test.** `TestAfterABanTheOrderOfReportsDoesNotChangeWhoPays` failed before the fix. The model of stake has the same rule.
 
-**Cost.** Up to 64 small records for each banned validator, which stay if no penalty follows.
+**A second fix.** The first kept one list of 64 for each validator, and forgot the rest. Each proof now has its own entry, which goes when the horizon passes it.
+The bound is on work instead: penalties take 1,000 in a block, lowest first. Until one has taken all, it holds the horizon and its validator stays in jail.
+`TestNoReportThatABanHasExcusedIsForgotten` failed before, and now plays up to 1,011 excused reports. It runs the real ledgers in one process. No test makes the horizon wait for a second batch.
 
-**Limits.** Further heights are forgotten, as is one that the horizon passes before the larger report comes. A report that comes before the ban is never excused, as promised.
+**Cost.** Two small records for each excused provider height, for an unbonding period.
 
-**Still open.** `TestNoReportThatABanHasExcusedIsForgotten` is expected to fail: the holder of the 64th excused report pays, and that of the 65th does not. No fix was tried.
+**Limits.** A report that the horizon passes before the larger one comes is no longer liable. One that comes before the ban is never excused, as promised.
+The model takes all proofs at once, which differs only beyond 1,000.

@@ -23,4 +23,13 @@ The audit looks for the next block at which the set gains the validator. The sta
 
 **Cost, and limits.** Two small records for each seat that is given, for an unbonding period. A seat from before rules 4 is in no record, so a pause that ended by then still spares leavers.
 
-**Still open.** `TestAnOutageWhoseLongPauseEndedUnderEarlierRulesIsChargedFromItsNextSeat` is expected to fail. Its holder leaves after the seat and before the upgrade. One who left 15 s after the upgrade paid. No fix was tried.
+**Still open.** `TestAnOutageWhoseLongPauseEndedUnderEarlierRulesIsChargedFromItsNextSeat` is expected to fail. Its holder leaves after the seat and before the upgrade. One who left 15 s after the upgrade paid.
+The seat is the lesser cause: no block that was counted under earlier rules is ever an onset.
+
+**No rule mends it whole.** Earlier rules kept how many of a window's blocks were attended, and not which. Take two outages in which Alice leaves after three misses, and the validator then signs one block, in the window's first tenth or later.
+Under rules 4 she owes 0 in the first and 20 in the second. Under rules 3 both leave the same records of stake and attendance, to the byte, as `TestEarlierRulesKeepTheSameRecordsOfOutagesWithDifferentOnsets` shows.
+Only old blocks tell them apart, and a node may have pruned those. So a rule must spare the one or wrong the other. It spares, which is what the rules promised when she left.
+
+**An attempt, undone.** A window with no attendance at all took its first block as the onset, and the seat was sought block by block. The open test then passed.
+But a holder whose leaving unseated a healthy validator, which missed its last block, lost 20 of 2,000 for an outage after its return, on the provider and on a consumer. Under rules 4 she loses nothing.
+Earlier rules did not keep where a window had paused. For its own windows the provider could find that in the update log, but the search has no bound, and would mend only those that were never attended.

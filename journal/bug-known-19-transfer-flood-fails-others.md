@@ -26,4 +26,4 @@ Some transfers must fail. The ledger sees the same blocks whichever of those acc
 that launched past the first reach. Both failed without the fix.
 
 **Cost, and limits.** An exit can hold a quarter more, so a transfer behind the worst flood waits about three blocks longer. Each id that is ever given out makes the reserves smaller. A ledger that moves to rules 4 knows of no earlier launch,
-so until the next one it treats ids over 32 past its own as beyond its reach. Those transfers still go while the room is under half full.
+so until [it is told](bug-reserves-miss-old-launches.md) it treats ids over 32 past its own as beyond its reach. Those transfers still go while the room is under half full.

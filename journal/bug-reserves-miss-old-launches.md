@@ -8,5 +8,10 @@ Found by an independent tester (a model), in the area of the operator's tools, b
 
 **Fix, for the provider.** The block that moves notes the consumers that it secures. A case of `TestACrowdThatFloodsOneDestinationAfterAnotherLeavesRoomForTheRest` failed without that.
 
-**Still open, for a consumer,** whose state has no list of ledgers. The provider could repeat the notice as it moves, but a consumer that moves later would drop it. Repeating it until all have moved needs a new report from consumers.
-`TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4` is expected to fail.
+**Fix, for a consumer** (`provider/reminder.go`). Its state has no list of ledgers. One notice as the provider moves would not do, since a consumer that moves later drops it, and no header tells when it has.
+So while the secured consumers' ids span over 32, the provider repeats the highest one's notice of launch every 64 blocks, unless that block has other notices. That also serves a ledger whose own launch waited while higher ids launched.
+`TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4` failed without it. Its consumer now moves 66 blocks after the provider, and the flood comes 66 after that.
+
+**The new timer** replaces none. The other way was a new report from consumers, which every upgrade would put in every outbox. This one does nothing on a network whose ids lie closer.
+
+**Cost, and limits.** On such a network, one small update every 64 blocks. Until the first of them after its move, a consumer has no reserve for that ledger, as under rules 3.

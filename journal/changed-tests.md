@@ -101,3 +101,11 @@ and sent the chain again from its head, as it should. So the test asserted on sp
 
 An independent reader (a model) found that too loose: any request counted as a stream, and a resend's order was unchecked. The test now reads each stream's own requests, which must be the chain
 from its head, in order and without a copy. It passed 60 of 60 such runs, with `-short` as in `make race`. Of the 30 that counted streams, 4 had a resend. A needless new stream still passes, since only a clock could tell.
+
+## Three tests of bugs in the stake's rules and the audit
+
+Each was expected to fail, and changed as its bug was fixed.
+
+- `TestAWindowThatFollowsAnotherHasOneOpening` asked the model for one opening without giving it witnesses, which nothing could answer. It now asks the audit, and compares with the real rule.
+- `TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4` flooded in the block after the move. It now waits for [the provider's reminder](bug-reserves-miss-old-launches.md), and its consumer moves later than the provider.
+- `TestNoReportThatABanHasExcusedIsForgotten` gained a case of 1,011 reports, which come in several packets. Its earlier reports no longer differ in stake.
