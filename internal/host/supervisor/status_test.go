@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -31,11 +32,14 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 	for name, c := range map[string]struct {
 		runnerState
 		closings []chain.Closing
-		isSafe   bool
+		// isOpen means that the node has not tried to close.
+		isOpen, isSafe bool
 	}{
 		"it is restarting":           {},
 		"it has closed":              {closings: both, isSafe: true},
 		"no stayer has heard it":     {closings: own},
+		"only a stayer has closed":   {closings: both[1:], isOpen: true},
+		"it may not close":           {closings: []chain.Closing{}},
 		"it is held":                 {runnerState: runnerState{held: true}},
 		"it has closed, and is held": {runnerState: runnerState{held: true}, closings: both, isSafe: true},
 		"it never starts":            {runnerState: runnerState{looping: true}, isSafe: true},
@@ -49,6 +53,9 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
 		if c.closings != nil {
 			keepClosings(t, s.nodeOf(l).Dir, c.closings)
+		}
+		if c.isOpen {
+			require.NoError(t, os.Remove(filepath.Join(s.nodeOf(l).Dir, "closed")))
 		}
 		require.Equal(t, c.isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, name)
 	}
