@@ -92,7 +92,7 @@ its holdings of other currencies and its transfers in flight. One node with the 
 			reached = leastEnd(ctx, ledger, &record, p.Home, config, last.header)
 			e.Final = e.Height >= reached && isClosed(ctx, ledger, p.Home, config, own, last.header, 0)
 		}
-		if err := writeExport(e.File, successor, exportNote{ledger.Domain(), e.Height}); err != nil {
+		if err := writeExport(e.File, successor, exportNote{Domain: ledger.Domain(), Height: e.Height}); err != nil {
 			return err
 		}
 		return p.Print(e, func(w io.Writer) {
@@ -114,6 +114,8 @@ its holdings of other currencies and its transfers in flight. One node with the 
 type exportNote struct {
 	chain.Domain
 	Height uint64 `codec:"added"`
+	// NoBlock tells a Height of 0 from none.
+	NoBlock bool `codec:"added"`
 }
 
 func openExport(file io.ReaderAt, size int64) (chain.Hash, exportNote, error) {
@@ -130,12 +132,14 @@ func openExport(file io.ReaderAt, size int64) (chain.Hash, exportNote, error) {
 func readExport(path string) (export, error) {
 	return disk.Read(path, func(file io.ReaderAt, size int64) (export, error) {
 		root, note, err := openExport(file, size)
-		return export{File: path, FirstState: root, reading: reading{LedgerID: note.Ledger, Height: note.Height}, network: note.Network}, err
+		read := reading{LedgerID: note.Ledger, Height: note.Height}
+		return export{File: path, FirstState: root, reading: read, network: note.Network, isFirstState: note.NoBlock}, err
 	})
 }
 
 // writeExport replaces no export of another ledger, which may be all that is left of that one.
 func writeExport(path string, first *state.Version, note exportNote) error {
+	note.NoBlock = note.Height == 0
 	var file bytes.Buffer
 	if err := snapshot.Write(&file, first, codec.Encode(&note)); err != nil {
 		return err

@@ -79,8 +79,12 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 // tieTo makes the file's height one of the retired ledger, by which readers will judge that ledger's blocks. Another
 // ledger's export has no such height, unless it is the retired one's first state and no block of that is known.
 func (e *export) tieTo(domain chain.Domain, retired *provider.Ledger) error {
-	switch {
-	case e.network == domain.Network && e.LedgerID == domain.Ledger:
+	switch isOwn := e.network == domain.Network && e.LedgerID == domain.Ledger; {
+	case isOwn && e.isFirstState && retired.ReportedHeight > 0:
+		// The provider would record no handover, and readers would count every block as kept.
+		return fmt.Errorf("%s is the state of %s before its first block, but that reached block %d, so payers could not tell what a successor lacks; export it again",
+			e.File, retired.Name, retired.ReportedHeight)
+	case isOwn:
 	case e.FirstState == retired.FirstState && retired.ReportedHeight == 0:
 		e.Height, e.isFirstState = 0, true
 	default:

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/genesis/firststate"
 )
 
 func TestASuccessorWithoutABlockCanBeTakenOverFromTheFileThatItBeganWith(t *testing.T) {
@@ -23,4 +25,23 @@ func TestASuccessorWithoutABlockCanBeTakenOverFromTheFileThatItBeganWith(t *test
 
 	file, retired.ReportedHeight = began, 1
 	require.ErrorContains(t, file.tieTo(domain, retired), "not an export of")
+}
+
+func TestAnExportFromBeforeTheFirstBlockBindsASuccessorToThatHeight(t *testing.T) {
+	domain, retired := chain.Domain{Network: chain.Hash{1}, Ledger: 2}, &provider.Ledger{ID: 2}
+	tree, err := firststate.Build(nil)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, writeExport(path, tree.Pin(), exportNote{Domain: domain}))
+	file, err := readExport(path)
+	require.NoError(t, err)
+	require.NoError(t, file.tieTo(domain, retired))
+	require.True(t, file.isFirstState, "else the launch may claim any height")
+
+	retired.ReportedHeight = 1
+	require.ErrorContains(t, file.tieTo(domain, retired), "before its first block")
+
+	earlier := export{network: domain.Network, reading: reading{LedgerID: domain.Ledger}}
+	require.NoError(t, earlier.tieTo(domain, retired), "an earlier release's file gives no height")
+	require.False(t, earlier.isFirstState)
 }
