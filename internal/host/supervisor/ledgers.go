@@ -26,7 +26,7 @@ type ledger struct {
 	runner
 	// retired is the provider's record of the ledger, once that says so.
 	retired atomic.Pointer[staking.Ledger]
-	// retiredAt is when this supervisor learned of the retirement, unless it knew at its start.
+	// retiredAt is when this supervisor first read the retirement from the provider. One that it recalls may be as fresh.
 	retiredAt   atomic.Pointer[time.Time]
 	relayPaused atomic.Bool
 	// spared is what the node runs on, if the last restart did not come to this one.

@@ -22,9 +22,7 @@ const restPerWork = 10
 // retire marks a ledger that the provider has retired, and tells its node. The record goes on the disk, since
 // after a restart the node and the relay are at work before the provider has been read.
 func (s *supervisor) retire(l *ledger, record *staking.Ledger) {
-	if l.retired.Load() == nil {
-		l.retiredAt.Store(new(time.Now()))
-	}
+	l.retiredAt.CompareAndSwap(nil, new(time.Now()))
 	if old := l.retired.Swap(record); old == nil || old.ReportedHeight != record.ReportedHeight {
 		if err := home.WriteJSON(retiredPath(s.Home, record.ID, recordExtension), record); err != nil {
 			l.log.Warn("its retirement could not be noted in the home", "cause", err)
@@ -117,10 +115,10 @@ func (s *supervisor) vacate(ctx context.Context, next *chain.Genesis) {
 func (l *ledger) awaitClosings(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
-	if l.retired.Load() == nil {
+	if at := l.retiredAt.Load(); at == nil {
 		// The launch was read first.
 		<-ctx.Done()
-	} else if at := l.retiredAt.Load(); at != nil {
+	} else {
 		sleep.For(ctx, time.Until(at.Add(client.DefaultPatience)))
 	}
 	for {

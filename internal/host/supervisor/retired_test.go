@@ -96,5 +96,5 @@ func TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts(t *testing
 		after.awaitClosings(t.Context())
 		waited = time.Since(retired)
 	})
-	knownbug.Expect(t, "slot-reuse-strands-late-validator", func(t require.TestingT) { require.GreaterOrEqual(t, waited, client.DefaultPatience) })
+	require.GreaterOrEqual(t, waited, client.DefaultPatience)
 }
