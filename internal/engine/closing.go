@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -31,11 +32,15 @@ func (e *Engine) Ending() Ending {
 	return e.ending
 }
 
-// RecallEnding takes what Ending returned before a restart.
-func (e *Engine) RecallEnding(kept Ending) {
+// Holders names the validators of the last set whose nodes have sent back every closing of a seat that this node then
+// held, its own included. The caller must not change the list.
+func (e *Engine) Holders() []string { return e.holders }
+
+// RecallEnding takes what Ending and Holders returned before a restart.
+func (e *Engine) RecallEnding(kept Ending, holders []string) {
 	digest := chain.ClosingDigest(e.head.Domain, kept.Last)
 	kept.Closings = slices.DeleteFunc(kept.Closings, func(c chain.Closing) bool { return !c.Key.Verify(digest, c.Signature) })
-	e.ending = kept
+	e.ending, e.holders = kept, holders
 }
 
 // CloseLedger signs that a retired ledger ends at the head, if the node is sure to know all that it has signed. The
@@ -52,7 +57,9 @@ func (e *Engine) CloseLedger() {
 	if !held.Own || slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return !held.has(key) }) {
 		own := e.pen.Signer.SignClosing(e.head.Hash)
 		e.addClosings(own)
-		e.ending.Own = true
+		if !held.Own {
+			e.ending.Own, e.holders = true, nil
+		}
 		// A validator that has left stops soon after it has closed, so it cannot wait to be asked.
 		for _, p := range e.closingPeers() {
 			e.send(p, &wire.Message{Closings: &wire.Closings{Last: e.head.Hash, Closings: own}})
@@ -72,6 +79,9 @@ func (e *Engine) addClosings(news []chain.Closing) {
 	// A reader's checkpoint may be older than the newest, so what counted at the start still does.
 	if e.config.Checkpoint != nil {
 		counted = append(counted, e.changedKeys(e.config.Checkpoint.Set)...)
+	}
+	if held.Last != e.ending.Last {
+		e.holders = nil
 	}
 	e.ending = Ending{Last: held.Last, Own: held.Own}
 	for _, c := range slices.Concat(held.Closings, news) {
@@ -127,18 +137,46 @@ func (e *Engine) MayHaveEnded() bool {
 	return e.config.Retired() || len(e.config.Keys) == 0 && e.halted()
 }
 
-// SeekClosings asks the next peer for those that the node lacks.
+// seatClosings are those that count towards a quorum.
+func (e *Engine) seatClosings() []chain.Closing {
+	return slices.DeleteFunc(slices.Clone(e.Ending().Closings), func(c chain.Closing) bool {
+		_, isSeated := e.height.set.ByKey(c.Key)
+		return !isSeated
+	})
+}
+
+// missingHolder returns the validator whose node a peer is, if that could be among the Holders and is not yet.
+func (e *Engine) missingHolder(p *peerset.Peer) (name string, isMissing bool) {
+	for _, set := range []*chain.Set{e.height.set, cmp.Or(e.newestHeirs(), e.height.set)} {
+		if seat := p.SeatIn(set); seat >= 0 {
+			name = set.Members()[seat].Name
+			_, isSeated := e.height.set.ByName(name)
+			return name, isSeated && len(e.config.Keys) > 0 && !slices.Contains(e.holders, name)
+		}
+	}
+	return "", false
+}
+
+// SeekClosings asks the next peer for those that the node lacks. Until a validator is among the Holders, it is also given the
+// node's closings and asked for them again, since this node may leave with the only copy.
 func (e *Engine) SeekClosings() {
 	if !e.MayHaveEnded() || e.stopped() || e.blocks.Last() != e.head.Height {
 		return
 	}
 	// What was recalled counts only now that the log has been replayed.
 	e.addClosings(nil)
-	lacking := slices.DeleteFunc(e.closingKeys(), e.ending.has)
-	if peers := e.closingPeers(); len(lacking) > 0 && len(peers) > 0 {
+	if peers := e.closingPeers(); len(peers) > 0 {
 		// The turn of peerset.Next is shared with the question that a stopped ledger asks each second, so it would skip peers.
 		e.closingTurn++
-		e.send(peers[e.closingTurn%len(peers)], &wire.Message{WantClosings: &wire.WantClosings{Last: e.head.Hash, Keys: lacking}})
+		p, wanted, held := peers[e.closingTurn%len(peers)], e.closingKeys(), e.seatClosings()
+		if _, isMissing := e.missingHolder(p); isMissing && len(held) > 0 {
+			e.send(p, &wire.Message{Closings: &wire.Closings{Last: e.head.Hash, Closings: held}})
+		} else {
+			wanted = slices.DeleteFunc(wanted, e.ending.has)
+		}
+		if len(wanted) > 0 {
+			e.send(p, &wire.Message{WantClosings: &wire.WantClosings{Last: e.head.Hash, Keys: wanted}})
+		}
 	}
 	e.advance()
 }
@@ -171,7 +209,12 @@ func (e *Engine) onClosings(p *peerset.Peer, sent *wire.Closings) error {
 		news, lacking = append(news, c), slices.Delete(lacking, i, i+1)
 	}
 	e.addClosings(news)
-	// The sender may have been away when this node closed, and one that has left stops once it has the sender's.
+	shown := Ending{Closings: sent.Closings}
+	isUnsent := func(c chain.Closing) bool { return !shown.has(c.Key) }
+	if holder, isMissing := e.missingHolder(p); isMissing && len(sent.Closings) > 0 && !slices.ContainsFunc(e.seatClosings(), isUnsent) {
+		e.holders = append(slices.Clip(e.holders), holder)
+	}
+	// The sender may have been away when this node closed.
 	own := slices.DeleteFunc(slices.Clone(held.Closings), func(c chain.Closing) bool { return !slices.Contains(e.ownKeys(), c.Key) })
 	if len(news) > 0 && len(own) > 0 {
 		e.send(p, &wire.Message{Closings: &wire.Closings{Last: sent.Last, Closings: own}})

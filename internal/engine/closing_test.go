@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -115,9 +114,9 @@ func TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain(t *testing.T) {
 	c.link(leaver, stayer)
 	c.pass(2 * time.Second)
 	stays := closingsOf(stayer)[0]
-	// From here on the leaver's supervisor calls it safe to stop.
 	c.until(func() bool { return slices.Contains(leaver.Ending().Closings, stays) })
 	require.True(t, c.isOnItsWay(func(from int, m *wire.Message) bool { return from == leaver.index && m.Closings != nil }))
+	require.Empty(t, leaver.Holders())
 	c.unlink(leaver, stayer)
 	c.link(leaver, stayer)
 	for range 5 {
@@ -125,13 +124,29 @@ func TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain(t *testing.T) {
 		leaver.SeekClosings()
 		c.pass(time.Second)
 	}
-	unasked := stayer.Ending().Closings
-
-	// Asking mends it, but the leaver may have stopped before its turn comes.
-	for range c.members {
-		stayer.SeekClosings()
-		c.pass(time.Second)
-	}
 	require.Contains(t, stayer.Ending().Closings, left)
-	knownbug.Expect(t, "leaver-safe-with-unheard-closing", func(t require.TestingT) { require.Contains(t, unasked, left) })
+	require.Equal(t, []string{c.genesis.Validators[3].Name}, leaver.Holders())
+}
+
+func TestAClosingThatComesThroughAnotherValidatorDoesNotShowWhatItsSignerHolds(t *testing.T) {
+	c := newCluster(t, 4)
+	c.until(func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
+	})
+	c.retired = true
+	leaver, other, stayer := c.members[0], c.members[1], c.members[3]
+	c.isolate(leaver)
+	stays := closingsOf(stayer)[0]
+	c.until(func() bool { return slices.Contains(other.Ending().Closings, stays) })
+	c.link(leaver, other)
+	c.pass(2 * time.Second)
+	require.NoError(t, leaver.hear(1, &wire.Message{Closings: &wire.Closings{Last: leaver.Head().Hash, Closings: other.Ending().Closings}}))
+	require.NotEmpty(t, leaver.Holders())
+	left := closingsOf(leaver)[1]
+	require.Empty(t, leaver.Holders(), "nobody has its own yet")
+	leaver.SeekClosings()
+	c.pass(time.Second)
+	require.Contains(t, leaver.Ending().Closings, stays)
+	require.NotContains(t, stayer.Ending().Closings, left)
+	require.Equal(t, []string{c.genesis.Validators[1].Name}, leaver.Holders())
 }

@@ -21,6 +21,7 @@ type keptEnding struct {
 	// Claimed is a height that over a third of the power has claimed. It is at most one past the node's own, since
 	// the word of a set counts only for its own height.
 	Claimed uint64
+	Holders []string `max:"256" codec:"added"`
 }
 
 // readEnding takes a file that is missing or damaged for an empty one. Peers have the same closings.
@@ -37,6 +38,9 @@ func readEnding(dir string) keptEnding {
 // KeptClosings returns those that the node of a folder has gathered.
 func KeptClosings(dir string) []chain.Closing { return readEnding(dir).Ending.Closings }
 
+// ClosingHolders returns the validators that have shown the node of a folder that they hold its closings.
+func ClosingHolders(dir string) []string { return readEnding(dir).Holders }
+
 // IsClosedByQuorum reports whether the node has gathered a quorum's closings, which it keeps when it stops.
 func (n *Node) IsClosedByQuorum() bool { return n.engine.IsClosedByQuorum() }
 
@@ -44,7 +48,7 @@ func (n *Node) IsClosedByQuorum() bool { return n.engine.IsClosedByQuorum() }
 func (n *Node) recallEnding() (duty func()) {
 	kept := readEnding(n.config.Dir)
 	n.claimedBefore.Store(kept.Claimed)
-	n.with(func(e *engine.Engine) { e.RecallEnding(kept.Ending) })
+	n.with(func(e *engine.Engine) { e.RecallEnding(kept.Ending, kept.Holders) })
 	var written []byte
 	return func() {
 		if !n.isRetired() && len(n.config.Keys) > 0 {
@@ -56,7 +60,7 @@ func (n *Node) recallEnding() (duty func()) {
 			e.SeekClosings()
 			// The engine gives none until it has replayed its log up to the block that was closed.
 			if held := e.Ending(); len(held.Closings) > 0 {
-				kept.Ending = held
+				kept.Ending, kept.Holders = held, e.Holders()
 			}
 		})
 		if own := n.newest.Load().Height; n.isRetired() && own >= n.engine.Blocks().Last() && n.engine.NetworkHeight() > own {

@@ -169,7 +169,7 @@ func (n *Node) Condition() string {
 	case n.OwesClosing:
 		return "retired, and yet to close the ledger"
 	case n.ClosingUnheard:
-		return "retired, and waiting for a validator that stays to close the ledger too"
+		return "retired, and waiting to hand its closing to a validator that stays"
 	case n.Retired || r.Ended:
 		return "retired"
 	case !r.CaughtUp && r.Peers == 0:

@@ -3,8 +3,10 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
@@ -82,20 +84,28 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 
 func (s *supervisor) hasClosed(l *ledger) bool { return node.HasTriedToClose(s.nodeOf(l).Dir) }
 
-// isClosingHeard reports whether a leaver's node has a closing from a validator that stays, which it has answered with
-// its own. A quorum's will do too, since none of the ledger's last validators may stay.
+// isClosingHeard reports whether a validator that stays has shown that it holds a leaver's closings. If none of the
+// ledger's last validators stays, a quorum's closings must do.
 func (s *supervisor) isClosingHeard(ctx context.Context, l *ledger, leftBy uint64) bool {
-	if staying := s.verified.Load(); staying != nil && staying.ProviderHeight >= leftBy {
-		for _, closing := range node.KeptClosings(s.nodeOf(l).Dir) {
-			if _, stays := staying.Set.ByKey(closing.Key); stays {
-				return true
-			}
-		}
+	staying := s.verified.Load()
+	if staying == nil || staying.ProviderHeight < leftBy {
+		return false
+	}
+	stays := func(name string) bool {
+		_, isMember := staying.Set.ByName(name)
+		return isMember
+	}
+	if slices.ContainsFunc(node.ClosingHolders(s.nodeOf(l).Dir), stays) {
+		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	closed, _ := l.state().process.inspect(ctx, question{Topic: closedTopic})
-	return string(closed) == "true"
+	p := l.state().process
+	if closed, _ := p.inspect(ctx, question{Topic: closedTopic}); string(closed) != "true" {
+		return false
+	}
+	last, err := p.api.GetValidators(ctx, &harborv1.GetValidatorsRequest{})
+	return err == nil && !slices.ContainsFunc(last.Validators, func(v *harborv1.Validator) bool { return stays(v.Name) })
 }
 
 // vacate keeps the closings and the last state of the ledger whose ports a new one is about to take. That can be in the very

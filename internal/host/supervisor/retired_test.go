@@ -1,18 +1,20 @@
 package supervisor
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
 	"harbor/internal/host/child"
 	"harbor/internal/host/home"
-	"harbor/internal/knownbug"
 	"harbor/internal/sleep"
 	"harbor/light"
 )
@@ -52,6 +54,16 @@ func closedByQuorum(t *testing.T) *process {
 	return p
 }
 
+// lastSet stands in for the API of a retired ledger's node.
+type lastSet struct {
+	harborv1.LedgerServiceClient
+	members []chain.Validator
+}
+
+func (l lastSet) GetValidators(context.Context, *harborv1.GetValidatorsRequest) (*harborv1.GetValidatorsResponse, error) {
+	return &harborv1.GetValidatorsResponse{Validators: api.Validators(l.members)}, nil
+}
+
 func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 	var members []chain.Validator
 	var closings []chain.Closing
@@ -61,7 +73,6 @@ func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 	}
 	staying, err := chain.NewSet(members[:1])
 	require.NoError(t, err)
-	var isHeard bool
 	synctest.Test(t, func(t *testing.T) {
 		l := new(ledger)
 		l.genesis = &chain.Genesis{Domain: chain.Domain{Ledger: 1}}
@@ -72,9 +83,11 @@ func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 		keepClosings(t, s.nodeOf(l).Dir, closings[1:])
 		require.False(t, s.isClosingHeard(t.Context(), l, 1), "the validator that stays has not closed")
 		l.process = closedByQuorum(t)
-		isHeard = s.isClosingHeard(t.Context(), l, 1)
+		l.process.api = lastSet{members: members}
+		require.False(t, s.isClosingHeard(t.Context(), l, 1))
+		l.process.api = lastSet{members: members[1:]}
+		require.True(t, s.isClosingHeard(t.Context(), l, 1), "none of the ledger's validators stays")
 	})
-	knownbug.Expect(t, "leaver-safe-with-unheard-closing", func(t require.TestingT) { require.False(t, isHeard) })
 }
 
 func TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts(t *testing.T) {

@@ -17,9 +17,12 @@ import (
 )
 
 // keepClosings writes what a node leaves in its folder once it has closed its ledger.
-func keepClosings(t *testing.T, dir string, closings []chain.Closing) {
-	// An Ending, and no claimed height.
-	kept := append(codec.Encode(&engine.Ending{Closings: closings}), codec.Encode(new(uint64))...)
+func keepClosings(t *testing.T, dir string, closings []chain.Closing, holders ...string) {
+	kept := codec.Encode(&struct {
+		Ending  engine.Ending
+		Claimed uint64
+		Holders []string `max:"256" codec:"added"`
+	}{Ending: engine.Ending{Closings: closings}, Holders: holders})
 	require.NoError(t, home.WriteFile(filepath.Join(dir, "closings"), append(kept, disk.Checksum(kept, 0)...)))
 	require.NoError(t, home.WriteFile(filepath.Join(dir, "closed"), nil))
 }
@@ -29,19 +32,22 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 	staying, err := chain.NewSet([]chain.Validator{{Name: "north", Key: stayer, Power: 1}})
 	require.NoError(t, err)
 	own, both := []chain.Closing{{Key: leaver}}, []chain.Closing{{Key: leaver}, {Key: stayer}}
+	heard := []string{"north"}
 	for name, c := range map[string]struct {
 		runnerState
 		closings []chain.Closing
+		holders  []string
 		// isOpen means that the node has not tried to close.
 		isOpen, isSafe bool
 	}{
 		"it is restarting":           {},
-		"it has closed":              {closings: both, isSafe: true},
+		"it has closed":              {closings: both, holders: heard, isSafe: true},
 		"no stayer has heard it":     {closings: own},
-		"only a stayer has closed":   {closings: both[1:], isOpen: true},
+		"only a stayer has closed":   {closings: both[1:], holders: heard, isOpen: true},
+		"only a leaver has heard it": {closings: both, holders: []string{"west"}},
 		"it may not close":           {closings: []chain.Closing{}},
 		"it is held":                 {runnerState: runnerState{held: true}},
-		"it has closed, and is held": {runnerState: runnerState{held: true}, closings: both, isSafe: true},
+		"it has closed, and is held": {runnerState: runnerState{held: true}, closings: both, holders: heard, isSafe: true},
 		"it never starts":            {runnerState: runnerState{looping: true}, isSafe: true},
 	} {
 		l := new(ledger)
@@ -52,7 +58,7 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 		s.program.Store(new(installation))
 		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
 		if c.closings != nil {
-			keepClosings(t, s.nodeOf(l).Dir, c.closings)
+			keepClosings(t, s.nodeOf(l).Dir, c.closings, c.holders...)
 		}
 		if c.isOpen {
 			require.NoError(t, os.Remove(filepath.Join(s.nodeOf(l).Dir, "closed")))
