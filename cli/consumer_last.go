@@ -33,6 +33,19 @@ func (p *program) hostOf(validator string) (home.Home, *supervisor.Config) {
 	return "", nil
 }
 
+// ownNode asks the supervisor where a node runs, since no restart may have brought it to where the configuration says.
+func ownNode(ctx context.Context, h home.Home, config *supervisor.Config, genesis *chain.Genesis) supervisor.Node {
+	ctx, cancel := context.WithTimeout(ctx, statusWithin)
+	defer cancel()
+	nodes, _ := supervisor.Control{Home: h}.Nodes(ctx)
+	for _, node := range nodes {
+		if node.LedgerID == genesis.Ledger && node.PID != 0 {
+			return node
+		}
+	}
+	return config.Node(h, genesis)
+}
+
 // ownLastState returns what a validator's own node holds of a retired ledger. It is nil if the validator is
 // on another host, as a nil config says, or if it never ran that ledger here.
 func ownLastState(ctx context.Context, h home.Home, config *supervisor.Config, id chain.LedgerID) (*supervisor.LastState, error) {
@@ -43,12 +56,13 @@ func ownLastState(ctx context.Context, h home.Home, config *supervisor.Config, i
 	if err != nil {
 		return nil, nil //nolint:nilerr // No node runs without its genesis.
 	}
-	unasked := supervisor.KeepLastState(ctx, h, config, genesis)
+	node := ownNode(ctx, h, config, genesis)
+	unasked := supervisor.KeepLastState(ctx, h, node.API, genesis)
 	kept, err := supervisor.ReadLastState(h, genesis.Domain)
 	if err == nil {
 		return &kept, nil
 	}
-	if entries, _ := os.ReadDir(config.Node(h, genesis).Dir); len(entries) == 0 {
+	if entries, _ := os.ReadDir(node.Dir); len(entries) == 0 {
 		return nil, nil
 	}
 	return nil, fmt.Errorf("the node of %s at %s may hold blocks that no other has, and gave no state (%w)", genesis.Name, config.Name, cmp.Or(unasked, err))
@@ -178,9 +192,10 @@ func ownNodesClaim(ctx context.Context, ledger *client.Ledger, h home.Home, conf
 	if err != nil {
 		return 0
 	}
+	url := ownNode(ctx, h, config, genesis).API
 	ctx, cancel := context.WithTimeout(ctx, statusWithin)
 	defer cancel()
-	status, err := ledger.At(config.Node(h, genesis).API).Status(ctx)
+	status, err := ledger.At(url).Status(ctx)
 	if err != nil {
 		return 0
 	}

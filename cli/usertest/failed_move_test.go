@@ -13,7 +13,6 @@ import (
 
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/knownbug"
 )
 
 func TestAMoveThatFailsStillRelaysForTheNodesThatItSpared(t *testing.T) {
@@ -86,5 +85,5 @@ func TestAnApproverAsksItsNodeWhereThatRuns(t *testing.T) {
 	require.NoError(t, config.Save(h))
 
 	sh.run("consumer approve 2 --takes-over 1 --from v0")
-	knownbug.Expect(t, "failed-move-cuts-relay-of-spared", func(t require.TestingT) { require.Zero(t, strayed.Load()) })
+	require.Zero(t, strayed.Load())
 }

@@ -66,9 +66,9 @@ func (c *Config) KeptClosings(h home.Home, id chain.LedgerID) []chain.Closing {
 
 var errNotReady = errors.New("the node is not ready")
 
-// KeepLastState brings the home's copy up to the last block that the validator's own node holds.
-func KeepLastState(ctx context.Context, h home.Home, config *Config, genesis *chain.Genesis) error {
-	connections, url := api.NewHTTPClient(), config.Node(h, genesis).API
+// KeepLastState brings the home's copy up to the last block that the validator's own node holds, which is at url.
+func KeepLastState(ctx context.Context, h home.Home, url string, genesis *chain.Genesis) error {
+	connections := api.NewHTTPClient()
 	defer connections.CloseIdleConnections()
 	own := api.Dial(connections, url)
 	brief, cancel := context.WithTimeout(ctx, client.DefaultPatience)

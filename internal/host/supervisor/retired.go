@@ -72,7 +72,7 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 	if l.state().process == nil {
 		return
 	}
-	err := KeepLastState(ctx, s.Home, s.setupOf(l).config, l.genesis)
+	err := KeepLastState(ctx, s.Home, s.nodeOf(l).API, l.genesis)
 	if errors.Is(err, errNotReady) || ctx.Err() != nil {
 		return
 	}
