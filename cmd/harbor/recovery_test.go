@@ -14,7 +14,6 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/knownbug"
 )
 
 func TestAKeyIsWrittenBackBeforeItsValidatorRegisters(t *testing.T) {
@@ -133,9 +132,10 @@ func TestTheProgramThatWasCheckedIsTheOneThatStarts(t *testing.T) {
 	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
 	s.run("harbor validator hold --ledger quill")
 	installed, next, started := filepath.Join(s.dir, "installed"), filepath.Join(s.dir, "next"), filepath.Join(s.dir, "started")
-	// The program installs the next one, if there is one, as it gives its rules.
+	// The program installs the next one, if there is one, as it gives its rules. Like a node of any release, it does
+	// nothing before its first order.
 	write := func(path string, rules int) {
-		script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || { echo %[1]d >> %[2]q; exit 1; }\n[ ! -e %[3]q ] || mv %[3]q %[4]q\n"+
+		script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || { read -r order && echo %[1]d >> %[2]q; exit 1; }\n[ ! -e %[3]q ] || mv %[3]q %[4]q\n"+
 			"echo '{\"rules\":%[1]d,\"applications\":{\"payments\":9}}'\n", rules, started, next, installed)
 		require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
 	}
@@ -143,9 +143,13 @@ func TestTheProgramThatWasCheckedIsTheOneThatStarts(t *testing.T) {
 	s.nameProgram(installed)
 	s.run("harbor validator restart --ledger provider")
 	write(next, 3)
+	s.refused("harbor validator release", "lacks version")
+	fit := filepath.Join(s.dir, "fit")
+	write(fit, 99)
+	require.NoError(t, os.Rename(fit, installed))
 	s.start("harbor validator release")
 	eventually(t, "a program has started", func() bool { return readText(started) != "" })
-	knownbug.Expect(t, "overwritten-rollback-destroys-state", func(t require.TestingT) { require.NotContains(t, readText(started), "3") })
+	require.NotContains(t, readText(started), "3")
 }
 
 func TestALedgerThatIsNewerThanTheBackupCountsAsLostToo(t *testing.T) {

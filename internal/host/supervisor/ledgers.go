@@ -131,21 +131,28 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	if record := l.retired.Load(); record != nil {
 		first.Retired, first.Reached = true, record.ReportedHeight
 	}
-	return p, p.start(command, first)
+	// The file may have been replaced between its check and its start.
+	return p, p.start(command, first, func() error { return s.askRules(program, config, genesis) })
+}
+
+// askRules refuses a program that lacks the rules which a ledger is on. Only its path is pinned, so it is asked afresh.
+func (s *supervisor) askRules(from program, config *Config, genesis *chain.Genesis) (err error) {
+	reached := node.RulesReached(config.Node(s.Home, genesis).Dir)
+	if reached <= chain.FirstRules {
+		return nil
+	}
+	if from.Build, err = askBuild(context.Background(), s.Home, from.path); err != nil {
+		return err
+	}
+	return from.checkRules(genesis.Name, reached)
 }
 
 // prepareStart refuses a start that would do harm, and writes what the node must find.
-func (s *supervisor) prepareStart(from program, config *Config, genesis *chain.Genesis) (err error) {
-	dir := config.Node(s.Home, genesis).Dir
-	if reached := node.RulesReached(dir); reached > chain.FirstRules {
-		// Only the path is pinned. Another program may have been installed there since.
-		if from.Build, err = askBuild(context.Background(), s.Home, from.path); err != nil {
-			return err
-		}
-		if err := from.checkRules(genesis.Name, reached); err != nil {
-			return err
-		}
+func (s *supervisor) prepareStart(from program, config *Config, genesis *chain.Genesis) error {
+	if err := s.askRules(from, config, genesis); err != nil {
+		return err
 	}
+	dir := config.Node(s.Home, genesis).Dir
 	// A backup from before a ledger's launch has no marker for it, though its node may have signed since.
 	if !disk.WasOpened(dir) && genesis.Ledger != chain.ProviderID {
 		providers := config.Node(s.Home, s.ledger(chain.ProviderID).genesis).Dir

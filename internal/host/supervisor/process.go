@@ -79,13 +79,19 @@ type process struct {
 	noticed chan struct{}
 }
 
-func (p *process) start(command child.Command, first order) (err error) {
+// start gives the first order only if check passes once the process exists. A node touches nothing before that order.
+func (p *process) start(command child.Command, first order, check func() error) (err error) {
 	p.unsent, p.noticed = sleep.NewBell(), make(chan struct{})
 	p.started, p.want.Blocked, p.want.Retired, p.want.Reached = time.Now(), first.Blocked, first.Retired, first.Reached
-	if p.Process, err = child.Start(command, p.receive); err == nil {
-		go p.send(first)
+	if p.Process, err = child.Start(command, p.receive); err != nil {
+		return err
 	}
-	return err
+	if err := check(); err != nil {
+		p.Kill()
+		return err
+	}
+	go p.send(first)
+	return nil
 }
 
 func (p *process) send(next order) {
