@@ -3,6 +3,7 @@ package usertest
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -10,23 +11,53 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/knownbug"
 )
 
+// fillSlots takes all but one of the free slots, with ledgers whose first state nobody has, so that no node starts for them.
+func (sh shell) fillSlots(validators []string) {
+	c, err := sh.home.Connect(client.Options{})
+	require.NoError(sh, err)
+	defer func() { require.NoError(sh, c.Close()) }()
+	send := func(from string, operations []chain.Operation) {
+		key, err := sh.home.Key(from)
+		require.NoError(sh, err)
+		tx, err := c.Provider().Sign(sh.Context(), key, client.Draft{Operations: operations})
+		require.NoError(sh, err)
+		receipt, err := c.Provider().Send(sh.Context(), tx)
+		require.NoError(sh, err)
+		require.True(sh, receipt.Succeeded(), receipt.Failure)
+	}
+	var free []chain.LedgerID
+	for id := chain.LedgerID(2); id <= chain.MaxLedgers-2; id++ {
+		free = append(free, id)
+	}
+	for ids := range slices.Chunk(free, chain.MaxOperations) {
+		var launches []chain.Operation
+		for _, id := range ids {
+			launch := provider.NewLedger{Name: fmt.Sprintf("idle%d", id), Terms: chain.Terms{Application: "absent", Version: 1}, FirstState: chain.Hash{1}, FirstStateBytes: 1}
+			launches = append(launches, provider.Launch.With(launch))
+		}
+		send("alice", launches)
+		for _, validator := range validators {
+			var approvals []chain.Operation
+			for _, id := range ids {
+				approvals = append(approvals, provider.Approve.With(provider.Approval{Validator: validator, Ledger: id}))
+			}
+			send(validator, approvals)
+		}
+	}
+}
+
 func TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires(t *testing.T) {
 	t.Parallel()
-	sh := startDevnet(t, fmt.Sprint("--validators 2 --set trust_period=8s --set maturity_period=4s --consumers ", chain.MaxLedgers-2))
+	sh := startDevnet(t, "--validators 2 --consumers 1 --set trust_period=8s --set maturity_period=4s")
 	validators := []string{"v0", "v1"}
-	// The other ledgers only fill the slots.
-	var idle []string
-	for id := 2; id <= chain.MaxLedgers-2; id++ {
-		idle = append(idle, fmt.Sprint(id))
-	}
-	for _, validator := range validators {
-		require.NoError(t, devnet.Control(sh.home, validator).Hold(t.Context(), idle...))
-	}
+	sh.fillSlots(validators)
 	for _, name := range []string{"first", "second"} {
 		// No validator approves such a limit unasked.
 		sh.run("consumer launch --app payments --from alice --fund alice=5 --state-limit 5000 --wait 0", name)
@@ -37,20 +68,34 @@ func TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires(t *testing.T) {
 		}
 	}
 	var late supervisor.Node
-	sh.await("quill has ended", func() bool {
-		status, err := devnet.Control(sh.home, "v1").Status(t.Context())
-		require.NoError(t, err)
-		late = status.Nodes[1]
-		return late.LedgerID != 1 || late.Report != nil && late.Report.Ended
-	})
-	// One node is a moment late for the retirement.
-	require.NoError(t, syscall.Kill(late.PID, syscall.SIGSTOP))
+	for _, validator := range validators {
+		sh.await("quill has ended", func() bool {
+			status, err := devnet.Control(sh.home, validator).Status(t.Context())
+			require.NoError(t, err)
+			late = status.Nodes[1]
+			return late.LedgerID != 1 || late.Report != nil && late.Report.Ended
+		})
+	}
+	// One node is a moment late for the retirement, unless this test is later still. The export shows if it has been stopped.
+	signal := func(signal syscall.Signal) {
+		if late.LedgerID == 1 && late.PID != 0 {
+			_ = syscall.Kill(late.PID, signal)
+		}
+	}
+	signal(syscall.SIGSTOP)
 	sh.await("second is launched", func() bool {
 		return object(sh.json("query ledgers --ledger provider")["answer"].(map[string]any)).named("ledgers", "second")["state"] == "running"
 	})
 	time.Sleep(time.Second)
-	_ = syscall.Kill(late.PID, syscall.SIGCONT) // If it has been stopped, the export shows that.
-	sh.await("second has the slot", func() bool {
+	signal(syscall.SIGCONT)
+	for _, validator := range validators {
+		sh.await("second has the slot", func() bool {
+			nodes, err := devnet.Control(sh.home, validator).Nodes(t.Context())
+			require.NoError(t, err)
+			return nodes[1].LedgerID != 1 && nodes[len(nodes)-1].Ledger == "second" && nodes[len(nodes)-1].PID != 0
+		})
+	}
+	sh.await("second runs", func() bool {
 		_, _, err := sh.try("balance alice --ledger second")
 		return err == nil
 	})
@@ -60,7 +105,7 @@ func TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires(t *testing.T) {
 	}
 }
 
-// A launch that takes the slot ends the old node, as a hold does here. Filling every slot would take 60 more nodes.
+// A launch that takes the slot ends the old node, as a hold does here.
 func TestAValidatorThatComesBackAfterTheOldNodesAreGoneLearnsThatTheLedgerIsClosed(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--validators 2 --consumers 1"+briefPeriods)
