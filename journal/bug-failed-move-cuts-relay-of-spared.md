@@ -12,6 +12,7 @@
 **Test.** `TestAMoveThatFailsStillRelaysForTheNodesThatItSpared`, which waited in vain for tessel's update before the fix.
 
 **Cost.** A move of the API restarts the relay once for each ledger.
-**Left.** Commands that read `validator.toml` themselves, such as `consumer approve`, still look for a spared node at its new port, and go by the home's copy instead.
 
-**Still open.** `TestAnApproverAsksItsNodeWhereThatRuns` is expected to fail. It changes the port without a restart, which leaves the node as a spared one is. The command would have to ask the supervisor where the node runs. That was not tried.
+**The commands too.** `consumer approve` and `consumer export` read `validator.toml` themselves, so they looked for a spared node at its new port, and went by the home's copy instead.
+They now ask the supervisor where the node runs, and go by the file only if it does not answer or the node is down.
+`TestAnApproverAsksItsNodeWhereThatRuns` was expected to fail, and passes. It changes the port without a restart, which leaves the node as a spared one is.

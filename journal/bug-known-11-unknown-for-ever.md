@@ -37,4 +37,12 @@ A validator that was restored from a backup cannot know what it signed, and coun
 **What is left.** If a third of the last set is gone or locked, a certificate may exist that no reader sees, so `unknown` is the true answer. If the set has since been replaced and paid, or the nodes have stopped, its closings
 count no more or cannot be had. The provider would have to store them in time, which was not built. `TestAFinalStatusOutlastsTheValidatorsWhoClosedTheLedger` is expected to fail. Anyone can launch a successor, which decides both cases.
 
+No change to a reader can mend either case:
+
+- With a third gone or locked, take two histories. In one the absent validators and a faulty few certified a next block with the payment, and in the other they did not. The nodes that remain hold the same in both, so `expired` would be false in one.
+- A client that counted the closings of paid validators was tried. The expected failure passed, and `TestValidatorsWhoHaveBeenPaidCannotCloseALedger` failed: the two tests show a reader the same signatures.
+  A closing has no provable date, so a true one looks like one that was made for free, at an earlier block, after the payment of the stake.
+
+Only a record on the provider could date them. It takes a new operation, a duty for the relay and a proof in both clients, and it remains untried.
+
 **Cost.** One field in the status, and one empty file. Settling an open transaction on a retired ledger asks every node, for up to 3 s if one is frozen. No block or rule changes.

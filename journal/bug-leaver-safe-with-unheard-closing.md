@@ -19,7 +19,20 @@ It now gives up on a node only while that is down. This was found by reading.
 
 **Cost.** One more small message for each pair of validators at a retirement. A leaver waits for as long as no validator that stays closes the ledger, unless a quorum has.
 
-**Limits.** Leavers that make a quorum by themselves do not wait for those that stay. The answer is not acknowledged, so a link that breaks just then loses it.
-In both cases the leavers' `data/` has the closings, and starting them again hands those on.
-`TestLeaversThatAreAQuorumWaitForAValidatorThatStays` and `TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain` are expected to fail. Neither case was run on real processes.
-A validator that stays asks its peers in turn, so a lost answer matters only if the leaver stops before it, or a peer that has its closing, is asked.
+## The second fix
+
+That fix took a stayer's closing for proof that the stayer had the leaver's. Reading, by a tester (a model) and by us, found three cases in which it is none:
+the leavers are a quorum by themselves, a broken link loses the answer, or the stayer's closing came through another leaver.
+
+**Fix.** The leaver now needs an acknowledgement, made of the two messages that there were. Once a second a node sends the seats' closings to the next peer, and asks for them back.
+A validator that returns them all is a *holder*, and is not asked again. Holders are kept by name in `closings`, and are forgotten when the node first signs its own.
+A leaver is safe once a holder stays. A quorum's closings do only if none of the ledger's last validators stays.
+
+**Tests.** `TestLeaversThatAreAQuorumWaitForAValidatorThatStays` and `TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain` were expected to fail, and pass.
+`TestAClosingThatComesThroughAnotherValidatorDoesNotShowWhatItsSignerHolds` is new. On real processes three of four left while the fourth's node was held. None was called safe until its release, all were within 4 s of it, and the export was `final`.
+
+The first fix had also weakened `TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose`, as a tester (a model) found: it passed with the check of the node's own closing taken out. The case "only a stayer has closed" fails then.
+
+**Cost.** Each pair of validators exchanges all closings once more, at one peer a second. A leaver waits while every stayer's node of that ledger is down or behind, even if a quorum has closed it.
+
+**Limits.** A holder writes the closings to its disk within a second of knowing of the retirement. One that crashes sooner, or lies, does not have them. The leaver's `data/` still does.

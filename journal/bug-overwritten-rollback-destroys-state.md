@@ -10,8 +10,12 @@ Found by an independent tester (a model), in the area of the operator's tools.
 
 **Test.** `TestAHeldNodeIsNotGivenAProgramThatLacksItsRules` now overwrites the program, and deletes it behind a link. It failed without the fix. On real programs the snapshots stand after a release, a crash and a deleted release.
 
-**Cost.** One run of `version` for each start of a node.
+**Between the question and the start.** A file could still be replaced in those milliseconds. A supervised node of any release touches nothing before its first order, so the supervisor now asks again once the process exists, and kills it if the answer is too low.
+To start the very file that was checked, through `/proc/self/fd`, was rejected: it misses a script that runs another program, and changes a script's `$0` and the process's name.
 
-**What is left.** A file that is replaced in the milliseconds between the question and the start, and a supervisor of 0.2.0 that is started by hand or by systemd.
+`TestTheProgramThatWasCheckedIsTheOneThatStarts` was expected to fail. Its stand-in program now waits for the first order as a node does, and it still failed before the fix.
+A program that replaced itself with the real 0.2.0 as it answered was refused, and the snapshots stood.
 
-**Still open.** `TestTheProgramThatWasCheckedIsTheOneThatStarts` is expected to fail. Its program replaces itself as it answers. Checking and starting one open file would close the gap, except for a script that runs another program. That was not tried.
+**Cost.** Two runs of `version` for each start of a node, of about 30 ms each.
+
+**What is left.** A file that is replaced twice between the two questions, and a supervisor of 0.2.0 that is started by hand or by systemd.

@@ -14,5 +14,8 @@ To end the wait once it holds every closing was rejected: that does not show tha
 
 **Cost.** A ledger that takes a slot at its retirement starts 10 s later. One that takes it later does not wait.
 
-**Limits.** A validator that is down, or over 10 s late, [is still left out](bug-slot-taken-before-closing.md). A supervisor that restarts within the 10 s waits only for a quorum.
-The home keeps the retirement, but not when the supervisor learned of it. `TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts` is expected to fail. That case was not run on real processes.
+**After a restart.** A supervisor that restarted within the 10 s waited only for a quorum, since the home keeps the retirement but not when it was learned.
+Each supervisor now counts from its own first reading of it, which also makes up for the time that its node was down. So a launch within 10 s of a restart waits up to 10 s.
+`TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts` was expected to fail, and passes. That case was not run on real processes.
+
+**Limits.** A validator that is down, or over 10 s late, [is still left out](bug-slot-taken-before-closing.md).
