@@ -16,7 +16,8 @@ import (
 // staleAfter is the age at which a block makes the client wonder whether its node is cut off.
 const staleAfter = 5 * time.Second
 
-func isRecent(t chain.Time) bool { return time.Since(t.Std()) < staleAfter }
+// isRecent refuses a block from the future too, which only shows that this machine's clock is slow.
+func (c *Client) isRecent(t chain.Time) bool { return c.now().Sub(t.Std()).Abs() < staleAfter }
 
 // Header returns the header at a height, or with 0 the newest.
 func (l *Ledger) Header(ctx context.Context, height uint64) (*Header, error) {
@@ -28,7 +29,7 @@ func (l *Ledger) Header(ctx context.Context, height uint64) (*Header, error) {
 		}
 		return header, err
 	}, func(header *Header) (uint64, bool) {
-		return header.Header.Height, height != 0 || isRecent(header.Header.Time)
+		return header.Header.Height, height != 0 || l.client.isRecent(header.Header.Time)
 	})
 }
 

@@ -164,7 +164,7 @@ func (r *eventReader) askForSuccessor(ctx context.Context) error {
 	if r.successor != nil || r.filter.OneLedger || l.domain.Ledger == chain.ProviderID {
 		return nil
 	}
-	if runs, _ := l.runs(ctx); runs {
+	if l.lookForSuccessor(ctx); !l.mayBeTakenOver(ctx) {
 		return nil
 	}
 	lineage, err := askUnlessItRuns(ctx, l, Lineage{}, l.Lineage)

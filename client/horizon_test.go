@@ -15,7 +15,8 @@ import (
 )
 
 // amongLiars pays the founders, and returns a check of their liability at five lying nodes, with or without an honest one.
-func amongLiars(t *testing.T) (verify func(withHonest bool) error) {
+// The client's clock is slow by lag.
+func amongLiars(t *testing.T, lag time.Duration) (verify func(withHonest bool) error) {
 	w := serveWorld(t, servertest.NewUnder(t, 2*time.Minute, ledgertest.Settings()))
 	founders := w.Checkpoint().Set
 	w.Edit(func(n *ledgertest.Network) {
@@ -46,6 +47,7 @@ func amongLiars(t *testing.T) (verify func(withHonest bool) error) {
 			profile.Providers = append(profile.Providers, w.provider.URL)
 		}
 		c := w.connect(profile, client.Options{})
+		c.SetClock(func() time.Time { return time.Now().Add(-lag) })
 		c.Provider().Prefer(0)
 		return c.VerifyLiable(t.Context(), 0, founders)
 	}
@@ -53,13 +55,18 @@ func amongLiars(t *testing.T) (verify func(withHonest bool) error) {
 
 func TestOneHonestNodeShowsThatASetHasJustBeenPaid(t *testing.T) {
 	t.Parallel()
-	verify := amongLiars(t)
+	verify := amongLiars(t, 0)
 	require.NoError(t, verify(false), "a provider that has just stopped looks the same")
 	require.ErrorContains(t, verify(true), "no longer liable")
 }
 
+func TestOneHonestNodeShowsASlowClockThatASetHasJustBeenPaid(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, amongLiars(t, 5*time.Minute)(true), "no longer liable")
+}
+
 func TestLiarsAloneCannotShowAPaidSetAsLiable(t *testing.T) {
 	t.Parallel()
-	err := amongLiars(t)(false)
+	err := amongLiars(t, 0)(false)
 	knownbug.Expect(t, "paid-set-shown-liable", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -37,6 +38,10 @@ type seen struct {
 	currency atomic.Pointer[chain.Asset]
 	// pageBlocks, unless zero, is the most blocks to ask for at once.
 	pageBlocks atomic.Uint32
+	// takenOver means that a successor has been proven. The provider is next asked at askAt, which asking guards.
+	takenOver atomic.Bool
+	asking    sync.Mutex
+	askAt     time.Time
 }
 
 type node struct {

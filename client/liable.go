@@ -34,7 +34,7 @@ func (c *Client) VerifyLiable(ctx context.Context, providerHeight uint64, set *c
 func (c *Client) horizon(ctx context.Context) (uint64, error) {
 	profile := c.Profile()
 	newest, err := c.anyProvider.Header(ctx, 0)
-	if err == nil && !isRecent(newest.Header.Time) {
+	if err == nil && !c.isRecent(newest.Header.Time) {
 		// Either the provider has stopped, or these nodes hide a release. Any other node would show that.
 		newest, err = c.anyProvider.Newest(ctx)
 	}

@@ -86,7 +86,7 @@ func (l *Ledger) watch(ctx context.Context) signOfLife {
 	defer cancel()
 	var first *Header
 	for sleep.For(ctx, retryAfter) {
-		if newest := l.seen.newest.Load(); newest == nil || l.client.ageOf(newest) > dueWithin {
+		if newest := l.seen.newest.Load(); newest == nil || l.client.ageOf(newest) > dueWithin || l.seen.takenOver.Load() {
 			break
 		}
 		runs, silence := l.runs(ctx)

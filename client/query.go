@@ -94,7 +94,7 @@ func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, reques
 			return o, fmt.Errorf("it answered from height %d, and %d has been seen", header.Height, message.MinHeight)
 		}
 		return runOverProof(header, response, query, l.client.options.Applications, run)
-	}, func(o outcome[Value]) (uint64, bool) { return o.Height, isRecent(o.Time) })
+	}, func(o outcome[Value]) (uint64, bool) { return o.Height, l.client.isRecent(o.Time) })
 	if err != nil {
 		return Answer[Value]{}, err
 	}

@@ -66,10 +66,10 @@ func (l *Ledger) retirement(ctx context.Context) *retirement {
 	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time, reached: answer.Value.ReportedHeight}
 }
 
-// isLive reports whether a recent block has been seen. One from the future only shows that this machine's clock is slow.
+// isLive reports whether a recent block has been seen, and no successor.
 func (l *Ledger) isLive() bool {
 	newest := l.seen.newest.Load()
-	return newest != nil && l.client.ageOf(newest).Abs() < staleAfter
+	return newest != nil && l.client.isRecent(newest.Header.Time) && !l.seen.takenOver.Load()
 }
 
 func (c *Client) ageOf(h *Header) time.Duration { return c.now().Sub(h.Header.Time.Std()) }

@@ -48,7 +48,7 @@ func (s *Status) MaxFee(operations []chain.Operation) uint64 {
 // trouble may be the node's own.
 func (l *Ledger) Status(ctx context.Context) (*Status, error) {
 	return askFresh(ctx, l, 0, l.askStatus, func(s *Status) (uint64, bool) {
-		return s.Height, s.Node.GetCaughtUp() && isRecent(s.Time)
+		return s.Height, s.Node.GetCaughtUp() && l.client.isRecent(s.Time)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
@@ -34,7 +35,7 @@ func (u *Undone) Error() string {
 // CheckKept returns nil if the block at a height still counts, *Undone if a takeover has undone it, and otherwise
 // ErrUnchecked. A ledger that runs has no successor, so it is usable without the provider.
 func (l *Ledger) CheckKept(ctx context.Context, height uint64) error {
-	if !l.mayBeTakenOver(ctx) {
+	if l.lookForSuccessor(ctx); !l.mayBeTakenOver(ctx) {
 		return nil
 	}
 	lineage, err := askUnlessItRuns(ctx, l, Lineage{}, l.Lineage)
@@ -45,6 +46,23 @@ func (l *Ledger) CheckKept(ctx context.Context, height uint64) error {
 		return &Undone{l.String(), height, *lineage.Successor}
 	}
 	return nil
+}
+
+// lookForSuccessor gives the provider a moment to prove a successor, since to a slow clock a stopped ledger's last block
+// can seem recent. Its answer or its silence then stands for as long as a block does. Options.Node forbids the question.
+func (l *Ledger) lookForSuccessor(ctx context.Context) {
+	s := l.seen
+	s.asking.Lock()
+	defer s.asking.Unlock()
+	if l.domain.Ledger == chain.ProviderID || l.client.options.Node != "" || s.takenOver.Load() || time.Now().Before(s.askAt) {
+		return
+	}
+	if lineage, err := briefly(ctx, l.Lineage); err == nil && lineage.Successor != nil {
+		s.takenOver.Store(true)
+	}
+	if ctx.Err() == nil {
+		s.askAt = time.Now().Add(staleAfter)
+	}
 }
 
 func (l *Ledger) mayBeTakenOver(ctx context.Context) bool {

@@ -61,12 +61,18 @@ func TestAWrongClockNeedsNoProviderOnARunningLedger(t *testing.T) {
 	}
 }
 
-// undoneAt looks up the undone payment with a clock that stands so far after its ledger's last block.
-func (w *renamed) undoneAt(lead, patience time.Duration) string {
+// userAt returns a client whose clock stands so far after the old ledger's last block.
+func (w *renamed) userAt(lead, patience time.Duration) *client.Client {
 	c := w.connect(w.user(w.provider).Profile(), client.Options{Patience: patience})
 	last, err := w.user(w.provider).Open("quill", 1, 1).At(w.good.URL).Header(w.t.Context(), 0)
 	require.NoError(w.t, err)
 	c.SetClock(func() time.Time { return last.Header.Time.Std().Add(lead) })
+	return c
+}
+
+// undoneAt looks up the undone payment with such a client.
+func (w *renamed) undoneAt(lead, patience time.Duration) string {
+	c := w.userAt(lead, patience)
 	ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
 	defer cancel()
 	found, err := c.Open("quill", 1, 1).At(w.good.URL).Transaction(ctx, w.undone.ID, 0)
@@ -83,6 +89,23 @@ func TestASlowClockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
 }
 
 func TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
-	status := newRenamed(t).undoneAt(0, 0)
-	knownbug.Expect(t, "slow-clock-undone-says-succeeded", func(t require.TestingT) { require.Equal(t, client.StatusUndone, status) })
+	require.Equal(t, client.StatusUndone, newRenamed(t).undoneAt(0, 0))
+}
+
+func TestAClockThatShowsTheTimeOfTheLastBlockGivesNoUndoneEvent(t *testing.T) {
+	w := newRenamed(t)
+	deposits, _, err := readEvents(t, w.userAt(0, 0).Open("quill", 1, 1), client.EventFilter{Account: bob})
+	require.NoError(t, err)
+	var sum uint64
+	for _, deposit := range deposits {
+		sum += deposit.Amount
+	}
+	require.EqualValues(t, 1+3, sum)
+}
+
+func TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked(t *testing.T) {
+	w := newRenamed(t)
+	w.provider.Kill()
+	status := w.undoneAt(0, 2*time.Second)
+	knownbug.Expect(t, "slow-clock-undone-says-succeeded", func(t require.TestingT) { require.Equal(t, client.StatusUnchecked, status) })
 }

@@ -99,6 +99,7 @@ export async function checkKept(
 ): Promise<void> {
   if (source.id === 0 || receipt.status !== "succeeded") return;
   const findTakeover = async () => {
+    await lineage.lookForSuccessor(source, signal);
     if ((await findState(source, signal)) === "live") return undefined;
     return (await askUnlessLive(source, (either) => lineage.endOf(source, either), signal))?.takeover;
   };

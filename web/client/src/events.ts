@@ -187,7 +187,9 @@ async function findTakeover(
   signal?: AbortSignal,
 ): Promise<Takeover | undefined> {
   const { id, name } = source;
-  if (id === 0 || (await findState(source, signal)) === "live") return undefined;
+  if (id === 0) return undefined;
+  await lineage.lookForSuccessor(source, signal);
+  if ((await findState(source, signal)) === "live") return undefined;
   const relatives = await askUnlessLive(source, (either) => lineage.relativesOf(source, either), signal);
   if (!relatives) return undefined;
   const { takeover, namesakes } = relatives;

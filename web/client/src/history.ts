@@ -24,6 +24,8 @@ export interface Seen {
 
 /** Reads one ledger's headers and results from a node, and throws unless they verify. */
 export class History {
+  /** Means that a successor has been proven. */
+  isTakenOver = false;
   #seen: Seen;
   /** How many blocks to ask for. */
   #count = pageBlocks;

@@ -5,7 +5,7 @@ import { addressLength } from "./chain/address.js";
 import { Reader } from "./chain/codec.js";
 import type { SignedHeader } from "./chain/header.js";
 import { provenEntries, provenKeys, provenValue } from "./chain/state.js";
-import { isLive, newestOf, type Source } from "./newest.js";
+import { briefly, isLive, liveMs, newestOf, type Source } from "./newest.js";
 import type { Attempt } from "./nodes.js";
 
 /** The ledger that took over another, and the other's last block that counts. A takeover under version 2 of the rules has none. */
@@ -108,6 +108,8 @@ function namesakesOf(state: ProvenState, id: number): number[] {
 /** The lines of ledgers in one network. */
 export class Lineage {
   readonly #currencies = new Map([[0, 0]]);
+  /** The last look for each ledger's successor, and until when it stands. */
+  readonly #looks = new Map<number, { done: Promise<void>; until: number }>();
 
   constructor(
     readonly provider: Source,
@@ -140,6 +142,24 @@ export class Lineage {
       (state) => ({ takeover: takeoverOf(state, id), reached: reportedHeightOf(state, id) }),
       signal,
     );
+  }
+
+  /**
+   * Gives the provider a moment to prove a successor, since to a slow clock a stopped ledger's last block can seem
+   * recent. Its answer or its silence then stands for as long as a block does.
+   */
+  async lookForSuccessor(source: Source, signal?: AbortSignal): Promise<void> {
+    const last = this.#looks.get(source.id);
+    if (source.history.isTakenOver || (last && performance.now() < last.until)) return last?.done;
+    const ask = async () => {
+      // It throws only if the caller aborts, which leaves the question to the next.
+      const end = await briefly((brief) => this.endOf(source, brief), signal).catch(() => undefined);
+      if (end?.takeover) source.history.isTakenOver = true;
+      look.until = signal?.aborted ? 0 : performance.now() + liveMs;
+    };
+    const look = { done: ask(), until: Number.POSITIVE_INFINITY };
+    this.#looks.set(source.id, look);
+    return look.done;
   }
 
   async #ask<T>(id: number, find: (state: ProvenState) => T, signal?: AbortSignal): Promise<T> {

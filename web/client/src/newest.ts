@@ -53,9 +53,14 @@ export async function briefly<T>(
   }
 }
 
-/** Reports whether a recent block has been verified. One from the future only shows that this machine's clock is slow. */
-export function isLive({ history: { seen } }: Source): boolean {
-  return seen.time !== undefined && Math.abs(Date.now() - parseTime(seen.time)) < liveMs;
+/** Refuses a block from the future too, which only shows that this machine's clock is slow. */
+export function isRecent(time: string): boolean {
+  return Math.abs(Date.now() - parseTime(time)) < liveMs;
+}
+
+/** Reports whether a recent block has been verified, and no successor. */
+export function isLive({ history: { seen, isTakenOver } }: Source): boolean {
+  return seen.time !== undefined && isRecent(seen.time) && !isTakenOver;
 }
 
 /** Returns a header no older than any seen. If it is not recent, or is below `expected`, more nodes are asked. */
@@ -103,7 +108,7 @@ async function watch(source: Source, signal: AbortSignal): Promise<"recent" | "l
   let first: number | undefined;
   for (const began = performance.now(); performance.now() - began < dueMs; ) {
     const { time } = history.seen;
-    if (time === undefined || Date.now() - parseTime(time) > dueMs) break;
+    if (time === undefined || Date.now() - parseTime(time) > dueMs || history.isTakenOver) break;
     await nodes.rest();
     signal.throwIfAborted();
     const state = await findState(source, signal);

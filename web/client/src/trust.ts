@@ -9,7 +9,7 @@ import { advance, type Checkpoint, type FetchHeader, merge, OldSetError, verifyL
 import { keyOf } from "./lineage.js";
 import { type Link, Links, milestoneIn } from "./link.js";
 import { required, signedHeaderOf } from "./messages.js";
-import { liveMs } from "./newest.js";
+import { isRecent } from "./newest.js";
 import type { Attempt, Nodes } from "./nodes.js";
 
 /** How old a provider's header may be and still say who is liable. */
@@ -176,7 +176,7 @@ export class Trust {
     const { network, provider_height } = this.#checkpoint;
     const withinMs = Math.min(horizonWithinMs, this.#trustForMs / 2 || horizonWithinMs);
     let horizon = 0;
-    const askForAge = async (attempt: Attempt) => {
+    const showsRecent = async (attempt: Attempt) => {
       const { block } = await attempt.service.getHeader({}, attempt.options);
       const { header } = await this.believe({ network, ledger_id: 0 }, attempt, block);
       const ageMs = Date.now() - parseTime(header.time);
@@ -184,12 +184,12 @@ export class Trust {
         throw new Error(`its newest block, ${header.height}, is too old`);
       }
       horizon = Math.max(horizon, header.matured_through);
-      return ageMs;
+      return isRecent(header.time);
     };
-    if ((await this.#provider.ask(askForAge, signal)) < liveMs) return horizon;
+    if (await this.#provider.ask(showsRecent, signal)) return horizon;
     // Either the provider has stopped, or that node hides a release. Any other node would show that.
     const askForRecent = async (attempt: Attempt) => {
-      if ((await askForAge(attempt)) >= liveMs) throw new Error("it has no recent block");
+      if (!(await showsRecent(attempt))) throw new Error("it has no recent block");
     };
     await this.#provider.askAll(askForRecent, brief(signal, surveyMs)).catch(() => signal?.throwIfAborted());
     return horizon;

@@ -168,6 +168,15 @@ test("a payment in a block past the handover is undone", async (t) => {
   await assert.rejects(send(saved, 0), { name: "UndoneError", successor: 3 });
 });
 
+test("a payment past the handover is undone also to a clock that shows the time of the last block", async (t) => {
+  const ledger = await new Client(profile).ledger(2);
+  const [{ header }, now] = [await ledger.header(), Date.now];
+  const lagMs = now() - Date.parse(header.time);
+  t.mock.method(Date, "now", () => now() - lagMs);
+  t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover: { successor: 3, lastHeight: 1 } }));
+  await assert.rejects(ledger.send(saved), { name: "UndoneError", successor: 3 });
+});
+
 test("a payment on a stopped ledger is undecided while the provider cannot say whether it was undone", async (t) => {
   t.mock.method(Lineage.prototype, "endOf", () => Promise.reject(new Error("silence")));
   await assert.rejects(send(saved, 0), { name: "UndecidedError" });

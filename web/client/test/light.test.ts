@@ -177,6 +177,9 @@ test("one honest node shows that a set has just been paid", async () => {
   // A provider that has just stopped looks the same.
   await verifyAmong(liars);
   await assert.rejects(verifyAmong([...liars, now]), /no longer liable/);
+  // To a slow clock all are from the future.
+  const early = Array.from({ length: 10 }, () => headAt(15, -280_000, 0));
+  await assert.rejects(verifyAmong([...early, headAt(35, -300_000, 9)]), /no longer liable/);
 });
 
 test("a frozen provider is waited for only briefly, also in a program whose garbage is collected", async (t) => {
