@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -55,7 +54,23 @@ func TestASlowClockDoesNotHideASlowLink(t *testing.T) {
 			oldest = max(oldest, c.members[1].Now().Since(m.Head().Time).Std())
 		}
 	})
-	knownbug.Expect(t, "slow-clock-hides-slow-link", func(t require.TestingT) { require.Less(t, oldest, 10*time.Second) })
+	require.Less(t, oldest, 10*time.Second)
+	c.until(m.CaughtUp)
+}
+
+func TestStampsThatWereOnceAheadCauseNoEchoesLater(t *testing.T) {
+	c := newCluster(t, 4)
+	for _, step := range []time.Duration{10 * time.Second, 0} {
+		for _, m := range c.members {
+			m.stepped = step
+		}
+		c.pass(20 * time.Second)
+	}
+	c.loses = func(_ letter, message *wire.Message) bool {
+		require.Nil(t, message.Echo)
+		return false
+	}
+	c.reach(c.members[0].Head().Height + 10)
 }
 
 // passForOlder has the member's peers pass for programs with version 3 of the rules, after what loses already does.

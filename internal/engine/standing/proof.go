@@ -28,6 +28,10 @@ type Proof struct {
 	asOf, askAt time.Duration
 	// sweep lengthens the proof in a set so large that a third cannot be asked at once.
 	sweep time.Duration
+	// vouched is the part of asOf that rests on echoes.
+	vouched time.Duration
+	// started is the earliest time, by the stamps of blocks, at which the uptime can have begun.
+	started time.Time
 }
 
 const (
@@ -36,10 +40,18 @@ const (
 	renewAfter = 2 * time.Second
 )
 
-// OnHead takes the age of a new head. That is the newest block for an interval. A stamp from the future
+// OnHead takes the stamp of a new head. That is the newest block for an interval. A stamp from the future
 // shows a wrong clock, and so proves as little as an old one.
-func (f *Proof) OnHead(age, interval, now time.Duration) {
-	f.asOf = max(f.asOf, now-age.Abs()+interval)
+//
+// To a slow clock a late block seems new, so it is also dated by the uptime since the block that came soonest. That
+// measure begins anew whenever echoes show that the links are quick, or drift and false stamps would add up.
+func (f *Proof) OnHead(stamp, clock time.Time, interval, now time.Duration) {
+	started := stamp.Add(-now)
+	if started.After(f.started) || now < f.vouched+f.sweep+renewAfter {
+		f.started = started
+	}
+	age := max(clock.Sub(stamp).Abs(), f.started.Sub(started))
+	f.asOf = max(f.asOf, now-age+interval)
 }
 
 // Until returns the uptime at which the proof runs out.
@@ -53,7 +65,7 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 		return nil
 	}
 	vouched := f.vouchedAsOf(height, handsOver, alarm.Now)
-	if f.asOf = max(f.asOf, vouched); !isDue() {
+	if f.vouched, f.asOf = max(f.vouched, vouched), max(f.asOf, vouched); !isDue() {
 		return nil
 	}
 	if alarm.Reached(f.Until()); !alarm.Reached(f.askAt) {
