@@ -20,11 +20,19 @@ Both grow by as much as the client's clock is slow.
 The client holds the same bytes in both. It can only bound that header's age, and the bound must exceed a block interval, which may be 10 s, plus the error of its clock. Below that it would refuse a healthy network.
 A client that hears only liars cannot tell them from a provider that has just stopped. The minute is kept for that case, so that a change of leader or a short stall does not make such a consumer unreadable.
 
-Paying a minute after the horizon has passed would close this window, by arithmetic; it was not built. It would split the one number that decides payment, liability and pruning, and gain little:
+Paying a minute after the horizon has passed would close this window, by arithmetic. It would split the one number that decides payment, liability and pruning, and gain little:
 a signature costs its maker only if evidence arrives before the payment, so a set's last moments are free to it even before a client that knows the present exactly.
 
 **Test.** `TestOneHonestNodeShowsThatASetHasJustBeenPaid`, and its twin in `web/client/test/light.test.ts`. Both failed without the fix.
 
 **Cost.** One call to each node of the provider, only when a header of a replaced set is checked and the provider's is over 5 s old. A frozen node then adds up to 3 s.
 
-**Still open.** `TestLiarsAloneCannotShowAPaidSetAsLiable` is expected to fail. The later payment above would close it, and the test would then wait for that payment.
+**A header from the future.** Both clients took one for recent, so with a slow clock they asked no other node, and one liar was enough again. Go's choice among nodes for a header, a query or a status had the same mistake.
+Recent now means within 5 s on either side. `TestOneHonestNodeShowsASlowClockThatASetHasJustBeenPaid` and the twin in TypeScript fail without that. A client whose clock is over 5 s slow now asks more nodes, as one with a fast clock does.
+A liar who knows the clock's error can still choose a header that seems recent.
+
+**The later payment was tried.** Under version 4 of the rules, the provider paid by the horizon of a minute before. That failed 26 tests in the three packages that were run, among them the published bound on a withdrawal, the reference model and the audit.
+It also cures only the wording: evidence is still refused from the horizon on, so in that minute the stake is unpaid but cannot be slashed, and a forgery costs as little as before. It was undone.
+
+**Still open.** `TestLiarsAloneCannotShowAPaidSetAsLiable` is expected to fail. No client can close it, as shown above. A provider would have to publish its horizon a minute before it applies it to both payment and evidence,
+and consumers drop their evidence by the published one. That was not tried.

@@ -24,3 +24,6 @@ The request of such a program and one with a provider's old cursor are the same 
 
 **A second look** asked whether such a program's use was correct. The manual of 0.2.0 did say to store the id too. But its `ledger.proto` says that a cursor with id 0 is on "whichever ledger is asked",
 and a caller that starts at a height of its choice writes just that. So a refusal would break documented use, and the bug stays open.
+
+**No fix keeps the other promises.** Old cursors must still work, and so must older clients. A consumer's cursor from 0.1.0 has no id either, so take one at `7:1`, and a provider's from 0.2.0 at `7:1`.
+A consumer's node gets the same request for both, and has the same blocks. It must serve the first, so it serves the second. Only the caller knows which it holds, and says so with `on_provider`.

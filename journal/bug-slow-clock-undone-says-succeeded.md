@@ -13,9 +13,21 @@
 
 **Cost.** A client whose clock is over 5 s slow asks the provider about each success, as one with a fast clock does. Without the provider it waits for a block, and on a stopped ledger fails after 15 s.
 
+## A clock that shows the time of the last block
+
+For the 10 s in which a slow clock passes the time of the old ledger's last block, that block seemed recent, and the answer was `succeeded`. Events gave the undone deposit too.
+A node that hides later blocks can choose that moment. On a devnet with such a clock, `tx show` and `receipt verify` both passed the payment, and with the fix both say that it was undone.
+
+**Fix.** Both clients now give the provider a moment to prove a successor, also for a ledger that seems to run: 1.2 s in Go, and 2 s in TypeScript, as for a name. Its answer or its silence stands for 5 s.
+A ledger with a proven successor is never live again.
+
+**Tests.** `TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess`, `TestAClockThatShowsTheTimeOfTheLastBlockGivesNoUndoneEvent`, and one in `ending.test.ts`. Each fails without the fix.
+
+**Cost.** A client that pays or reads events asks the provider one query in 5 s for each ledger. While the provider is frozen, those calls wait that moment once in 5 s.
+
 ## Still open
 
-For the 10 s in which a slow clock passes the time of the old ledger's last block, that block seems recent, and the answer is `succeeded`. A node that hides later blocks can choose that moment.
-While the provider is down, such a node can also feign a rising height to a slow clock. `TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess` is expected to fail.
-
-Nothing that the ledger shows tells this from a right clock and a running ledger. Asking the provider about every success would, while it is up, but each payment would then wait for a frozen provider. That was not tried.
+The bug remains if the provider is silent for that moment, or its nodes hide the takeover too. It also remains with `--node`, which asks no other node about a ledger that runs.
+The client then holds the same bytes, and reads the same time, as one with a right clock whose ledger has just saved the payment, and that one must answer without the provider.
+Waiting for one more block would delay each such payment, and a node that hides later blocks could feign it.
+`TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked` is expected to fail.

@@ -22,4 +22,4 @@ has returned. The node answers for 5 s past that. An echo's number is now its ti
 The tester's thin link shows the bug only in spells, and one run before the fix missed it. Its growing delay gave 93 old answers before, and none after.
 
 **Cost.** Nothing while blocks come on time. On a halted or stalled ledger, or with a clock that is over 2 s wrong, a node exchanges echoes with a third of the power, [eight a second](bug-restarts-collapse-1950-nodes.md).
-An answer can still be three blocks and 5 s old, or more in a large set. Peers with an older program [got their own cure](bug-old-peers-vouch-over-slow-link.md). The bug remains in a node whose [clock is slow by just its link's delay](bug-slow-clock-hides-slow-link.md).
+An answer can still be three blocks and 5 s old, or more in a large set. Peers with an older program [got their own cure](bug-old-peers-vouch-over-slow-link.md). So did a node whose [clock is slow](bug-slow-clock-hides-slow-link.md).
