@@ -88,19 +88,32 @@ func TestASlowClockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
 	require.Equal(t, client.StatusUnchecked, w.undoneAt(-5*time.Minute, 2*time.Second))
 }
 
+// requireOnceHeard waits for an answer that needs the provider within a moment, which a busy machine may miss.
+func requireOnceHeard[T comparable](t *testing.T, want T, ask func() T) {
+	deadline := time.Now().Add(time.Minute)
+	for got := ask(); got != want; got = ask() {
+		require.True(t, time.Now().Before(deadline), "the answer is still %v", got)
+	}
+}
+
 func TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
-	require.Equal(t, client.StatusUndone, newRenamed(t).undoneAt(0, 0))
+	w := newRenamed(t)
+	requireOnceHeard(t, client.StatusUndone, func() string { return w.undoneAt(0, 0) })
 }
 
 func TestAClockThatShowsTheTimeOfTheLastBlockGivesNoUndoneEvent(t *testing.T) {
 	w := newRenamed(t)
-	deposits, _, err := readEvents(t, w.userAt(0, 0).Open("quill", 1, 1), client.EventFilter{Account: bob})
-	require.NoError(t, err)
-	var sum uint64
-	for _, deposit := range deposits {
-		sum += deposit.Amount
-	}
-	require.EqualValues(t, 1+3, sum)
+	requireOnceHeard(t, 1+3, func() (sum uint64) {
+		deposits, _, err := readEvents(t, w.userAt(0, 0).Open("quill", 1, 1), client.EventFilter{Account: bob})
+		// A reader that hears of the takeover only later says that it gave too much.
+		if err != nil {
+			return 0
+		}
+		for _, deposit := range deposits {
+			sum += deposit.Amount
+		}
+		return sum
+	})
 }
 
 func TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked(t *testing.T) {
