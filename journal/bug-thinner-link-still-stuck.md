@@ -21,4 +21,17 @@ On the devnet TypeScript takes 139 s and Go 215 s, where the link alone needs 53
 
 **Cost.** Rivals still take most of a thin link. A read that fails after long answers fails later, by one more round, which a node that sends junk can stretch as far as any one call. A link that cannot carry one block in 50 s still gets nothing.
 
-**Still open.** `TestABlockThatTakesTheLinkAMinuteIsRead` is expected to fail. It has the Go client alone, and models the node's limit of 50 s. A fix needs a block's results in parts, and so a model that serves them. That was not tried.
+**Still open.** `TestABlockThatTakesTheLinkAMinuteIsRead` is expected to fail. It has the Go client alone, and models the node's limit of 50 s.
+
+**What was tried.** The node gave a page that is one block of over 256 KiB two minutes, which is as long as both clients wait. The test's model then passed, but a devnet did not.
+Four nodes served one block of 24,576 payments, or 2.2 MB, through one paced link for each client. Each figure is one run, until the next deposit was reported.
+
+| Link, and what the block needs of it | Client | With 50 s | With two minutes |
+| --- | --- | --- | --- |
+| 53 KB/s, 41 s | Go | 394 s | 381 s |
+| 53 KB/s, 41 s | TypeScript | 252 s | 312 s |
+| 29 KB/s, 76 s | Go | Not in 500 s | Not in 500 s |
+| 29 KB/s, 76 s | TypeScript | 375 s | Not in 500 s |
+
+It helped nobody and hurt TypeScript, so it was undone. The link was full throughout. The likely cause, which was not traced, is that the node's limit also ends the rivals, which now kept their share for longer.
+TypeScript's 375 s also shows that 50 s is no sharp limit, probably since what a node has written to its socket still arrives. A fix needs a block's results in parts, so that what has arrived is kept. That is a change of the API, and was not built.
