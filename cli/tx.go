@@ -68,7 +68,7 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 		}
 		signed, err := decodeExactly[signedTx](text)
 		if err != nil || len(signed.Bytes) == 0 {
-			return fmt.Errorf("%s is not a signed transaction (%w); write one with --sign-only", args[0], cmp.Or(err, errors.New("it holds none")))
+			return fmt.Errorf("%s is not a signed transaction (%w); a command writes one with --sign-only, and without that it sends its transaction itself", args[0], cmp.Or(err, errors.New("it holds none")))
 		}
 		c, err := p.Connect()
 		if err != nil {

@@ -91,6 +91,7 @@ func giveBadInput(sh shell) {
 	stranger := sh.newAccount("stranger")
 	mistyped := stranger[:20] + map[bool]string{true: "p", false: "q"}[stranger[20] == 'q'] + stranger[21:]
 	const pay = "pay --ledger quill --from alice --to bob --amount "
+	payWith := func(old, other string) string { return strings.Replace(pay, old, other, 1) + "1" }
 	for line, cause := range map[string]string{
 		pay + "-5":                                       "negative",
 		pay + "0":                                        "at least 1",
@@ -98,11 +99,11 @@ func giveBadInput(sh shell) {
 		pay + "0x10":                                     "whole number",
 		pay + "9007199254740992":                         "too large",
 		pay + "99999999999999999999":                     "too large",
-		pay + "1 --to " + mistyped:                       "checksum",
-		pay + "1 --to nobody":                            `no key "nobody"`,
-		pay + "1 --from nobody":                          `no key "nobody"`,
-		pay + "1 --from stranger":                        "unknown_sender",
-		pay + "1 --ledger atlantis":                      `no ledger "atlantis"`,
+		payWith("bob", mistyped):                         "checksum",
+		payWith("bob", "nobody"):                         `no key "nobody"`,
+		payWith("alice", "nobody"):                       `no key "nobody"`,
+		payWith("alice", "stranger"):                     "unknown_sender",
+		payWith("quill", "atlantis"):                     `no ledger "atlantis"`,
 		pay + "1 --expires-in 1h":                        "at most 2m",
 		pay + "1 --after 12":                             "transaction id",
 		pay + "1 --memo " + strings.Repeat("m", 257):     "over the limit of 256",

@@ -42,7 +42,7 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	flags.BoolVar(&c.JSON, "json", false, "print JSON for a script")
 	flags.StringVar(&c.Node, "node", "", "ask only the node at this `URL`")
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) (err error) {
-		if err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkNotEmpty(command.Flags(), flags)); err != nil {
+		if err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkNotEmpty(command.Flags(), flags), checkNoneLost(command, flags, arguments)); err != nil {
 			return misuse(command, err)
 		}
 		if err := expandPaths(command.Flags()); err != nil {
@@ -76,19 +76,6 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	}
 	fmt.Fprintf(c.Err, "%s: %s\n", root.Name(), Text(strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; ")))
 	return 1
-}
-
-// checkNotEmpty refuses an empty value, which is how a script passes one that it has lost. Taken for
-// the default, it would drop a condition or choose another currency or payee. Free text and the global flags may be empty.
-func checkNotEmpty(flags, global *pflag.FlagSet) (err error) {
-	flags.Visit(func(flag *pflag.Flag) {
-		kind, _ := pflag.UnquoteUsage(flag)
-		mayBeEmpty := kind == "text" || flag.Hidden || global.Lookup(flag.Name) != nil
-		if flag.Value.Type() == "string" && flag.Value.String() == "" && !mayBeEmpty {
-			err = errors.Join(err, fmt.Errorf("--%s is empty; give it a value, or leave it out", flag.Name))
-		}
-	})
-	return err
 }
 
 // expandPaths reads a leading ~ in each flag whose help calls its value a file or a folder.
