@@ -54,9 +54,9 @@ export class Devnet {
   }
 
   /** Votes a ledger out, and waits for the provider to retire it. Its own nodes call it retired sooner. */
-  async retire(name: string): Promise<void> {
+  async retire(name: string, wait = eventually): Promise<void> {
     for (const voter of quorum) await this.run(`harbor consumer retire ${name} --from ${voter}`);
-    return eventually(`the provider has retired ${name}`, async () => {
+    return wait(`the provider has retired ${name}`, async () => {
       const answer = await this.run("harbor query ledger --ledger provider", JSON.stringify({ name }));
       return JSON.stringify(answer).includes('"state":"retired"');
     });

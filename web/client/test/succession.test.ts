@@ -25,6 +25,20 @@ async function freshProfile(): Promise<Profile> {
   return JSON.parse(devnet.read("profile.json"));
 }
 
+/** A period also lasts as many blocks as it has intervals, and a busy machine needs over a minute for a retirement's 900. */
+async function withinBlocks(what: string, holds: () => Promise<boolean>): Promise<void> {
+  const newest = async () => (await devnet.run<{ height: number }>("harbor query overview --ledger provider")).height;
+  let height = await newest();
+  for (const limit = height + 2000; !(await holds()); await sleep(250)) {
+    assert.ok(height < limit, `gave up waiting until ${what}`);
+    const last = height;
+    await eventually(`the provider passes block ${last}`, async () => {
+      height = await newest();
+      return height > last;
+    });
+  }
+}
+
 before(async () => {
   const periods = "--set block_interval=10ms --set unbonding_period=6s --set trust_period=6s --set maturity_period=1s";
   await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 --standby 4 ${periods}`);
@@ -33,11 +47,11 @@ before(async () => {
   const quill = await new Client(founding).ledger("quill");
   genuine = await quill.send(await quill.sign(alice, { operations: [pay(Key.generate().address, 1)] }));
   onRetired = await devnet.run<Receipt>("harbor pay --ledger tessel --from alice --to bob --amount 1");
-  await devnet.retire("tessel");
+  await devnet.retire("tessel", withinBlocks);
   for (const name of founders) {
     await devnet.run(`harbor stake undelegate --from ${name} --validator ${name} --amount 1000000`);
   }
-  await eventually("the founders are paid", async () => {
+  await withinBlocks("the founders are paid", async () => {
     return (await devnet.run<{ withdrawals: unknown[] }>("harbor stake show v3")).withdrawals.length === 0;
   });
   // A busy machine needs over a minute for a milestone.
