@@ -34,10 +34,14 @@ func (s *Signer) compact() error {
 	if err != nil {
 		return err
 	}
-	if err = draft.Append(stillNeeded(records)...); err == nil {
-		err = s.fs.Rename(draftName, fileName)
+	if err := draft.Append(stillNeeded(records)...); err != nil {
+		// The journal is whole, so a copy that does not fit must not stop a vote that does.
+		if disk.IsFull(err) {
+			s.compacted, err = s.journal.Size(), nil
+		}
+		return errors.Join(err, draft.Close(), s.fs.Remove(draftName))
 	}
-	if err != nil {
+	if err := s.fs.Rename(draftName, fileName); err != nil {
 		return errors.Join(err, draft.Close())
 	}
 	old := s.journal

@@ -74,6 +74,25 @@ func TestACrashWhileTheJournalIsWrittenAnewLosesNothing(t *testing.T) {
 	}
 }
 
+func TestASignerGoesOnWithoutRoomToWriteItsJournalAnew(t *testing.T) {
+	s := newStall(t)
+	for s.signer.journal.Size() <= 2*emptyAbove {
+		require.NoError(t, s.skip())
+	}
+	s.signer, _ = open(t, s.fs)
+	// A lock alone is small, so the draft needs room for the block too.
+	large := &chain.Block{Header: chain.Header{TxCount: 1}, Body: make([]byte, 1<<20)}
+	first := record{Version: formatVersion, Statement: s.signer.Memory().Statements[0], Block: large}
+	require.NoError(t, s.signer.journal.Append(codec.Encode(&first)))
+	s.fs.SetCapacity(s.fs.Used() + 1<<19)
+	require.NoError(t, s.skip())
+	names, err := s.fs.List()
+	require.NoError(t, err)
+	require.NotContains(t, names, draftName)
+	reopened, _ := open(t, s.fs)
+	require.Equal(t, s.round, reopened.Memory().Position.Round)
+}
+
 func TestPreparedBlocksDoNotFillTheJournal(t *testing.T) {
 	fs := memdisk.New()
 	signer, set := open(t, fs)
