@@ -12,6 +12,9 @@ import (
 	"harbor/chain"
 )
 
+// currencyWord matches what may follow an amount: any word, since ledgers name their own, or India's mark for a whole sum.
+const currencyWord = `(?:[\p{L}\p{M}\p{Sc}]+|/-)`
+
 var (
 	// ambiguous is a thousand times more in some countries than in others.
 	ambiguous = regexp.MustCompile(`^\+?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
@@ -22,7 +25,7 @@ var (
 		regexp.MustCompile(`^([1-9][0-9]{0,2}(?:[\p{Zs}'’_][0-9]{3})+)(?:[.,]([0-9]+))?$`),
 	}
 	// grouped starts with a number that has commas for thousands, as in 1,500 or India's 1,50,000.
-	grouped    = regexp.MustCompile(`^(\+?[1-9][0-9]{0,2}(?:,[0-9]{2}){0,7}(?:,[0-9]{3}){1,6})(?:$|[.,\p{Zs}])`)
+	grouped    = regexp.MustCompile(`^(\+?[1-9][0-9]{0,2}(?:,[0-9]{2}){0,7}(?:,[0-9]{3}){1,6})` + currencyWord + `?(?:$|[.,\p{Zs}])`)
 	scientific = regexp.MustCompile(`^[0-9.,]+[eE][-+]?[0-9]+$`)
 	numberLike = regexp.MustCompile(`^[-−+(]?[0-9][-+0-9.,'’_\p{Zs}eE)]*$`)
 	// date matches what a title may hold beside its words.

@@ -5,27 +5,19 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/currency"
 )
 
 var (
 	// noteTitle matches the title of a column for words, which rows often leave out.
 	noteTitle = regexp.MustCompile(`(?i)note|memo|comment|remark|description|message|purpose|reason|detail|\bname\b`)
-	// amountTail is what a decimal comma or a misplaced one cuts off an amount. It captures a word after that.
-	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?\p{Zs}*(?:\p{L}*\p{Sc}\p{L}*|(\p{L}+)\.?)?$`)
-	// currencyName matches a ledger's own currency by its capitals, and common ones that are written after an amount.
-	currencyName = regexp.MustCompile(`^(?:\p{Lu}{3,}|(?i:euros?|dollars?|pounds?|francs?|fr|kr|zł|kč|ft|lei|tl|руб|грн))$`)
+	// amountTail is what a decimal comma or a misplaced one cuts off an amount.
+	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?\p{Zs}*(?:` + currencyWord + `\.?)?$`)
+	ordinal    = regexp.MustCompile(`^[0-9]+(?:st|nd|rd|th)$`)
 )
 
 // mayEndAmount reports whether a cell is a number, alone or with a currency after it.
 func mayEndAmount(cell string) bool {
-	parts := amountTail.FindStringSubmatch(cell)
-	if parts == nil {
-		return false
-	}
-	_, err := currency.ParseISO(parts[1])
-	return err == nil || parts[1] == "" || currencyName.MatchString(parts[1])
+	return amountTail.MatchString(cell) && !ordinal.MatchString(cell)
 }
 
 // checkNotes refuses a number or a sum as the note after an amount. A row that has a comma in its amount and leaves
