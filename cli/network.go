@@ -193,6 +193,7 @@ func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
 	if err != nil {
 		return nil, err
 	}
+	lookedHeight := c.Provider().Seen()
 	if err := p.learnLedgers(ctx, c); err != nil {
 		return nil, err
 	}
@@ -203,7 +204,7 @@ func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
 	}
 	profile := c.Profile()
 	fitTrust(&profile)
-	profile.Providers, profile.LookedAt, profile.LookedHeight = urls, 0, 0
+	profile.Providers, profile.LookedAt, profile.LookedHeight = urls, 0, lookedHeight
 	profile.Origin, profile.Restored = "", false
 	return &profile, nil
 }

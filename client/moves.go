@@ -37,6 +37,10 @@ func (c *Client) resumeLooks() {
 	if len(p.Published) == 0 {
 		return
 	}
+	if p.LookedAt == 0 {
+		// With the height of a network file, Merge would take this first run for a look.
+		p.LookedHeight = 0
+	}
 	if now := chain.TimeOf(c.lookedAt); p.LookedAt == 0 || p.LookedAt > now {
 		p.LookedAt = now
 	}

@@ -133,3 +133,13 @@ func TestMergingTakesOnlyALaterLook(t *testing.T) {
 	pinned.Merge(stored)
 	require.Equal(t, []string{own}, pinned.Providers)
 }
+
+func TestAFirstRunFromTheSameNetworkFilePutsNoLookOff(t *testing.T) {
+	w := newWorld(t, 0)
+	shipped := w.profile()
+	shipped.Published, shipped.LookedHeight = shipped.Providers, 1
+	stored, lookedAt := shipped, chain.TimeOf(time.Now().Add(-time.Second))
+	stored.LookedAt = lookedAt
+	stored.Merge(w.connect(shipped, client.Options{}).Profile())
+	require.Equal(t, lookedAt, stored.LookedAt)
+}

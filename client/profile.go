@@ -29,7 +29,7 @@ type Profile struct {
 	// LookedAt is when a Client last looked, or first ran, so that short runs add up to the time between looks.
 	// A home's commands neither heed nor write it, since they look for themselves.
 	LookedAt chain.Time `json:"looked_at,omitzero"`
-	// LookedHeight is the provider's height that proved a Client's last look, or zero if none has looked.
+	// LookedHeight is the provider's height at the last look, by whichever program, or zero if that is not known.
 	LookedHeight uint64 `json:"looked_height,omitempty"`
 	// Origin is random, and new whenever a join begins a home's profile afresh. Only a home's commands heed it.
 	Origin string `json:"origin,omitempty"`

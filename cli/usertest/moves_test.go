@@ -19,6 +19,9 @@ func TestAUserStillFindsANetworkWhoseValidatorsHaveAllMoved(t *testing.T) {
 	file := user.home.Path("network.json")
 	operators.run("network export", file)
 	user.run("network join", file)
+	joined, err := user.home.Profile()
+	require.NoError(t, err)
+	require.NotZero(t, joined.LookedHeight, "or any older look would replace the file's URLs")
 
 	hosts, err := ports.Choose(user.home, 4)
 	require.NoError(t, err)
@@ -37,5 +40,8 @@ func TestAUserStillFindsANetworkWhoseValidatorsHaveAllMoved(t *testing.T) {
 	profile, err := user.home.Profile()
 	require.NoError(t, err)
 	require.ElementsMatch(t, moved, profile.Providers)
+	joined.LookedHeight++
+	profile.Merge(*joined)
+	require.ElementsMatch(t, moved, profile.Providers, "a program that has been idle since before the moves")
 	require.Equal(t, "running", user.json("status").named("ledgers", "provider")["state"])
 }

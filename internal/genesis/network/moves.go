@@ -58,6 +58,7 @@ func look(ctx context.Context, h home.Home, c *client.Client, own *OwnNode) erro
 	if err != nil {
 		return err
 	}
+	lookedHeight := c.Provider().Seen()
 	fitTrust, err := FollowPeriods(ctx, c.Provider())
 	if err != nil {
 		return err
@@ -70,6 +71,7 @@ func look(ctx context.Context, h home.Home, c *client.Client, own *OwnNode) erro
 		// A profile that has never looked has only its user's URLs.
 		if len(profile.Published) > 0 {
 			profile.Follow(published)
+			profile.LookedHeight = lookedHeight
 		}
 		profile.MergeProven(basis)
 		profile.LookDue = false
