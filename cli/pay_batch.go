@@ -73,13 +73,14 @@ func (s *sending) payBatch(ctx context.Context, path, ledger, asset string) (err
 	wasPaid := slices.DeleteFunc(slices.Clone(r.batch.Payments), func(p *payouts.Payment) bool { return !p.IsPaid() })
 	// A takeover may have undone some.
 	err = errors.Join(r.batch.Settle(ctx, c, r.ledger), r.markUnfinished())
-	before := len(slices.DeleteFunc(wasPaid, func(p *payouts.Payment) bool { return !r.batch.IsKept(p) }))
+	isNotKept := func(p *payouts.Payment) bool { return !r.batch.IsKept(p) }
+	wasPaid = slices.DeleteFunc(wasPaid, isNotKept)
 	if err == nil {
 		err = r.payRest(ctx, c)
-	} else if before == len(r.batch.Payments) {
+	} else if len(wasPaid) == len(r.batch.Payments) {
 		return err
 	}
-	report := r.report(before)
+	report := r.report(len(slices.DeleteFunc(wasPaid, isNotKept)))
 	if report.Paid == report.Rows || !slices.ContainsFunc(r.batch.Payments, (*payouts.Payment).MayBePaid) {
 		err = errors.Join(err, r.removeMarkers())
 	}

@@ -25,7 +25,8 @@ type Entry struct {
 // History yields all that an account has done on this ledger, a page at a time, from a node that keeps an index.
 //
 // The opening balance and each entry are proven, and no page is yielded unless it is complete. Only all of a block's
-// results prove that, so it reads as much as Events does.
+// results prove that, so it reads as much as Events does. It ends with *Undone in place of the first entry that a takeover
+// has undone, and with ErrUnchecked after the last entry if that cannot be told.
 func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
 	return l.history(ctx, account, false)
 }
@@ -51,6 +52,11 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	if err != nil {
 		return err
 	}
+	unchecked := l.CheckKept(ctx, closing.Height)
+	undone, isUndone := errors.AsType[*Undone](unchecked)
+	if isUndone {
+		unchecked = nil
+	}
 	var balance uint64
 	for from := uint64(1); from <= closing.Height; {
 		request := &harborv1.GetHistoryRequest{Account: account.String(), FromHeight: from, ToHeight: closing.Height}
@@ -62,6 +68,12 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 			return err
 		}
 		for i := range page.entries {
+			if height := page.entries[i].Height; isUndone && undone.Successor.Lacks(height) {
+				if undone.Height = height; !take(page.entries[:i]) {
+					return nil
+				}
+				return undone
+			}
 			balance = page.entries[i].applyTo(balance, account)
 			page.entries[i].Balance = balance
 		}
@@ -72,7 +84,7 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	if balance != closing.Value {
 		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance), closing.Value, closing.Height, errLeftOut)
 	}
-	return nil
+	return unchecked
 }
 
 // checkComplete finds each of the account's events in a page, in order, by reading all results of the blocks that it covers.

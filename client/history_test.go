@@ -100,3 +100,18 @@ func TestAHistoryWithoutTwoLinesThatCancelIsRefused(t *testing.T) {
 	_, err = read()
 	require.ErrorContains(t, err, "cannot be shown to be complete")
 }
+
+func TestAHistoryEndsAtTheFirstEntryThatATakeoverHasUndone(t *testing.T) {
+	w := newTakeover(t, chain.FairRules, func(quill *ledgertest.Ledger) { quill.Send("alice", pay(bob, 100)...) })
+	indexed := w.ServeIndexed("quill", w.height)
+	var amounts []uint64
+	var err error
+	for entries, failure := range w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(indexed.URL).History(t.Context(), bob) {
+		for _, entry := range entries {
+			amounts = append(amounts, entry.Amount)
+		}
+		err = failure
+	}
+	require.ErrorAs(t, err, new(*client.Undone))
+	require.Equal(t, []uint64{ledgertest.Funds, 1, 2}, amounts)
+}

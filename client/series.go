@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"harbor/chain"
 )
@@ -12,6 +14,7 @@ import (
 const firstUnderWay, mostUnderWay = 64, 4096
 
 // A SeriesError says why a series stopped. Every draft before Index has succeeded.
+// If it matches ErrUnchecked, those count only once the draft at Index is known to.
 type SeriesError struct {
 	Index int
 	// Receipt is that of the draft at Index, if it was saved as failed. Otherwise Err is what Ledger.Send
@@ -20,6 +23,7 @@ type SeriesError struct {
 	Err     error
 	// Signed has the transactions from Index on that were signed. After a Receipt or ErrExpired, none of them
 	// can take effect. After an *Undecided, send these again before you sign their drafts afresh.
+	// After an *Undone it is empty, and the drafts from Index on are still to be done on the successor.
 	Signed []*chain.Tx
 }
 
@@ -47,6 +51,24 @@ func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []
 	}
 	s := series{sender: l.NewSender(SenderOptions{Persist: true}), key: key, prices: prices}
 	defer s.sender.Close()
+	receipts, stop := s.run(ctx, drafts)
+	if len(receipts) > 0 {
+		// The process may have been suspended for as long as a takeover takes.
+		err = l.CheckKept(ctx, receipts[len(receipts)-1].Height)
+	}
+	switch undone, isUndone := errors.AsType[*Undone](err); {
+	case isUndone:
+		kept := slices.IndexFunc(receipts, func(r *Receipt) bool { return undone.Successor.Lacks(r.Height) })
+		undone.Height = receipts[kept].Height
+		return receipts[:kept], &SeriesError{Index: kept, Err: undone}
+	case err != nil:
+		last := len(receipts) - 1
+		return receipts[:last], &SeriesError{Index: last, Err: &Undecided{s.succeeded.ID, err}, Signed: slices.Insert(s.signed, 0, s.succeeded)}
+	}
+	return receipts, stop
+}
+
+func (s *series) run(ctx context.Context, drafts []Draft) ([]*Receipt, error) {
 	receipts := make([]*Receipt, 0, len(drafts))
 	for len(receipts) < len(drafts) {
 		var unsent error
@@ -58,8 +80,9 @@ func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []
 		}
 		receipt, err := s.awaitFirst(ctx)
 		if err != nil || !receipt.Succeeded() {
-			return receipts, &SeriesError{len(receipts), receipt, l.blameRetirement(ctx, err), s.signed}
+			return receipts, &SeriesError{len(receipts), receipt, s.sender.ledger.blameRetirement(ctx, err), s.signed}
 		}
+		s.succeeded = s.signed[0]
 		receipts, s.signed, s.outcomes = append(receipts, receipt), s.signed[1:], s.outcomes[1:]
 	}
 	return receipts, nil
@@ -72,6 +95,8 @@ type series struct {
 	prices   *Status
 	signed   []*chain.Tx
 	outcomes []chan conclusion
+	// succeeded is the one before them.
+	succeeded *chain.Tx
 }
 
 func (s *series) send(draft Draft) error {

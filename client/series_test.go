@@ -7,12 +7,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 )
 
 func payments300() []client.Draft {
@@ -65,4 +69,63 @@ func TestACancelledSeriesHandsBackWhatItSigned(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 3, w.paid(quill))
+}
+
+// seriesAcrossATakeover sends 65 payments. A successor takes over from before the last, whose receipt arrives afterwards.
+func seriesAcrossATakeover(t *testing.T, isProviderDown bool) ([]*client.Receipt, *client.SeriesError) {
+	t.Parallel()
+	w := serveWorld(t, servertest.NewUnder(t, 0, ledgertest.Settings()))
+	w.Step()
+	c := w.connect(w.profile(), client.Options{})
+	c.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
+	quill := c.Open("quill", 1, 1).At(w.good.URL)
+	var receipts []*client.Receipt
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		receipts, err = quill.SendSeries(t.Context(), alice, payments300()[:65])
+		ended <- err
+	}()
+	awaitHandedIn := func(count int) {
+		require.Eventually(t, func() bool {
+			distinct := map[chain.TxID]bool{}
+			for _, id := range w.good.HandedIn() {
+				distinct[id] = true
+			}
+			return len(distinct) == count
+		}, time.Minute, 10*time.Millisecond)
+	}
+	awaitHandedIn(64)
+	w.Step()
+	awaitHandedIn(65)
+	if isProviderDown {
+		w.provider.Kill()
+	}
+	w.Edit(func(n *ledgertest.Network) {
+		launch := n.NewSuccessor("heir", n.Consumer("quill"))
+		n.Step()
+		n.Consumer("quill").Stopped = true
+		n.Pass(provider.Motion{Retire: new(chain.LedgerID(1))})
+		n.RunUntil(chain.Day, func() bool {
+			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+		})
+		n.LaunchAs(launch)
+		n.Step()
+	})
+	var stop *client.SeriesError
+	require.ErrorAs(t, <-ended, &stop)
+	return receipts, stop
+}
+
+func TestASeriesStopsAtWhatATakeoverHasUndone(t *testing.T) {
+	receipts, stop := seriesAcrossATakeover(t, false)
+	require.ErrorAs(t, stop, new(*client.Undone))
+	require.Equal(t, []int{64, 64}, []int{len(receipts), stop.Index})
+}
+
+func TestASeriesThatATakeoverMayHaveUndoneHandsBackItsLastSuccess(t *testing.T) {
+	receipts, stop := seriesAcrossATakeover(t, true)
+	require.ErrorIs(t, stop, client.ErrUnchecked)
+	require.ErrorAs(t, stop, new(*client.Undecided))
+	require.Equal(t, []int{64, 64, 1}, []int{len(receipts), stop.Index, len(stop.Signed)})
 }

@@ -102,7 +102,7 @@ type Batch struct {
 	record *record
 	// signed has the transactions of this run.
 	signed map[chain.TxID]bool
-	// unchecked has the ledgers of which Settle could not learn what a takeover has undone.
+	// unchecked has the ledgers of which this run could not learn what a takeover has undone.
 	unchecked []chain.LedgerID
 }
 
@@ -194,7 +194,7 @@ func stillOpen(payments []*Payment) []*Payment {
 func (b *Batch) Settle(ctx context.Context, c *client.Client, ledger *client.Ledger) error {
 	b.unchecked = nil
 	if err := b.settleTakeovers(ctx, c, ledger.Domain().Ledger); err != nil {
-		return err
+		return errors.Join(err, b.checkKept(ctx, ledger))
 	}
 	open := stillOpen(b.Payments)
 	err := b.send(ctx, ledger, open, isExpiry)
@@ -218,6 +218,12 @@ const (
 
 // Pay makes each unpaid payment, after Settle and CheckOverlap have succeeded. One that fails is left for another run. It calls progress after each group.
 func (b *Batch) Pay(ctx context.Context, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error), progress func()) error {
+	err := b.payDue(ctx, ledger, sign, progress)
+	// The process may have been suspended for as long as a takeover takes.
+	return errors.Join(err, b.checkKept(ctx, ledger))
+}
+
+func (b *Batch) payDue(ctx context.Context, ledger *client.Ledger, sign func(*Payment) (*chain.Tx, error), progress func()) error {
 	due := b.due()
 	for range mostTries {
 		for group := range slices.Chunk(due, atOnce) {

@@ -15,29 +15,32 @@ import (
 // settleEarlier decides the payments that were sent to a ledger which has been taken over since. Only those
 // that the successor's first state includes are paid, and the others are due again.
 func (b *Batch) settleEarlier(ctx context.Context, c *client.Client, id chain.LedgerID) error {
-	earlier, err := c.LedgerByID(ctx, id)
+	earlier, handover, err := findHandover(ctx, c, id)
 	if err != nil {
+		b.unchecked = append(b.unchecked, id)
 		return err
-	}
-	lineage, err := earlier.Lineage(ctx)
-	switch {
-	case err != nil:
-		return err
-	case lineage.Successor == nil:
-		return errors.New("it has no successor")
 	}
 	// A takeover under version 2 of the rules names no height, so it decides nothing.
-	handover := lineage.Successor
 	if !handover.NoBlocks {
 		err = b.send(ctx, earlier, stillOpen(b.sentTo(id)), func(err error) bool {
 			retired, ended := errors.AsType[*client.Retired](err)
 			return errors.Is(err, client.ErrExpired) || ended && retired.Unread == nil && handover.Lacks(retired.Searched+1)
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return b.noteUndone(id, handover)
+	// The handover decides the rows that have a receipt, even if others stay open.
+	return errors.Join(err, b.noteUndone(id, handover))
+}
+
+func findHandover(ctx context.Context, c *client.Client, id chain.LedgerID) (*client.Ledger, *provider.Handover, error) {
+	earlier, err := c.LedgerByID(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	lineage, err := earlier.Lineage(ctx)
+	if err == nil && lineage.Successor == nil {
+		err = errors.New("it has no successor")
+	}
+	return earlier, lineage.Successor, err
 }
 
 // sentTo returns the payments that a ledger may have made.
@@ -54,7 +57,7 @@ func (b *Batch) noteUndone(id chain.LedgerID, handover *provider.Handover) error
 	return b.record.noteAs(undone, true)
 }
 
-// checkKept fails if the ledger on which the batch is run has been taken over from before one of its payments, or may have been.
+// checkKept fails if a ledger has been taken over from before one of its payments, or may have been.
 func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	id, last := ledger.Domain().Ledger, uint64(0)
 	for _, p := range b.sentTo(id) {
@@ -67,14 +70,14 @@ func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	undone, isUndone := errors.AsType[*client.Undone](err)
 	if !isUndone {
 		if err != nil {
-			b.unchecked = []chain.LedgerID{id}
+			b.unchecked = append(b.unchecked, id)
 		}
 		return err
 	}
 	return errors.Join(fmt.Errorf("%w, with --ledger %d", undone, undone.Successor.ID), b.noteUndone(id, &undone.Successor))
 }
 
-// settleTakeovers runs settleEarlier for each other ledger on which a payment may have been made.
+// settleTakeovers checks each other ledger on which a payment may have been made.
 func (b *Batch) settleTakeovers(ctx context.Context, c *client.Client, current chain.LedgerID) error {
 	var others []chain.LedgerID
 	for _, p := range b.Payments {
@@ -82,20 +85,30 @@ func (b *Batch) settleTakeovers(ctx context.Context, c *client.Client, current c
 			others = append(others, p.ledger)
 		}
 	}
-	for i, id := range others {
+	var failures []error
+	for _, id := range others {
 		// A successor has the higher id.
 		if id > current {
-			return fmt.Errorf("this batch has gone on to ledger %d, which has taken over; run it with --ledger %[1]d", id)
-		}
-		if err := b.settleEarlier(ctx, c, id); err != nil {
-			b.unchecked = append([]chain.LedgerID{current}, others[i:]...)
-			return fmt.Errorf("some payments were sent to ledger %d, which had this currency before, and their fate there cannot be proven: %w", id, err)
+			failures = append(failures, b.referTo(ctx, c, id))
+		} else if err := b.settleEarlier(ctx, c, id); err != nil {
+			failures = append(failures, fmt.Errorf("some payments were sent to ledger %d, which had this currency before, and their fate there cannot be proven: %w", id, err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
-// IsKept reports whether a payment has been made, and Settle has left no doubt that a takeover may have undone it.
+// referTo says where to run a batch that has gone on to a later ledger, which may have been taken over in its turn.
+func (b *Batch) referTo(ctx context.Context, c *client.Client, id chain.LedgerID) error {
+	later, err := c.LedgerByID(ctx, id)
+	if err != nil {
+		b.unchecked = append(b.unchecked, id)
+	} else if err = b.checkKept(ctx, later); errors.As(err, new(*client.Undone)) {
+		return err
+	}
+	return errors.Join(fmt.Errorf("this batch has gone on to ledger %d, which has taken over; run it with --ledger %[1]d", id), err)
+}
+
+// IsKept reports whether a payment has been made, and this run has left no doubt that a takeover may have undone it.
 func (b *Batch) IsKept(p *Payment) bool { return p.IsPaid() && !slices.Contains(b.unchecked, p.ledger) }
 
 // Outcomes returns the payments as they are to be shown. The record keeps an unchecked one as paid, so it is not paid again.
