@@ -54,6 +54,8 @@ type eventReader struct {
 	// last is the ledger's newest block, or once it has a successor the last that counts.
 	last      uint64
 	successor *provider.Handover
+	// hasAskedAll means that every node has been asked for its newest block.
+	hasAskedAll bool
 }
 
 func (r *eventReader) start(ctx context.Context, asked *Ledger) error {
@@ -135,7 +137,7 @@ func (c *Client) checkUnpinned(next *Ledger) error {
 
 // enter moves to a place on a ledger. A follower does so even if the ledger's nodes are down, or still starting.
 func (r *eventReader) enter(ctx context.Context, l *Ledger, after Cursor) error {
-	r.ledger, r.successor, r.last = l, nil, 0
+	r.ledger, r.successor, r.last, r.hasAskedAll = l, nil, 0, false
 	r.filter.After = cursorOn(l.domain.Ledger, max(after.Height, 1), after.Index)
 	newest, silence := l.Header(ctx, 0)
 	if silence == nil {
@@ -237,8 +239,18 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 // blocks cannot be verified, reading them then fails.
 func (r *eventReader) findsLaterBlock(ctx context.Context) bool {
 	l := r.ledger
+	if l.domain.Ledger == chain.ProviderID || l.isLive() {
+		return false
+	}
+	if !r.hasAskedAll {
+		r.hasAskedAll = true
+		_, _ = l.Newest(ctx) // It raises what has been seen, if it can.
+	} else if l.retirement(ctx) == nil {
+		// To a wrong clock a running ledger seems stopped, and always has a later block.
+		return false
+	}
 	newest := l.seen.newest.Load()
-	if l.domain.Ledger == chain.ProviderID || l.isLive() || newest == nil || newest.Header.Height <= r.last && !l.IsFollowed(ctx, &newest.Header) {
+	if newest == nil || newest.Header.Height <= r.last && !l.IsFollowed(ctx, &newest.Header) {
 		return false
 	}
 	r.last = max(r.last+1, newest.Header.Height)

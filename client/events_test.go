@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -136,4 +137,25 @@ func TestAReaderPassesATakeoverWithoutAHeightAfterTheLastBlockOfAnyNode(t *testi
 	amounts, _, err := w.read(t, client.Cursor{})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1, 2, 3}, amounts)
+}
+
+func TestEventsEndOnARunningLedgerThoughTheClockIsWrong(t *testing.T) {
+	for _, lead := range []time.Duration{6 * time.Second, -30 * time.Second} {
+		t.Run(lead.String(), func(t *testing.T) {
+			w := runningWorld(t)
+			paid := w.mustPay(w.quill(), 5)
+			w.provider.Kill()
+			c := w.connect(w.profile(), client.Options{})
+			c.SetClock(func() time.Time { return time.Now().Add(lead) })
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			var end client.Cursor
+			for page, err := range c.Open("quill", 1, 1).Events(ctx, client.EventFilter{Account: bob}) {
+				require.NoError(t, err)
+				end = page.Cursor
+			}
+			require.NoError(t, ctx.Err(), "they end by themselves")
+			require.Greater(t, end.Height, paid.Height)
+		})
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Only the Go client [recorded the height of a look](bug-merge-moves-profile-back.md), so its look counted as the later one, however old.
 
-**Fix.** `network export` and a home's commands record the provider's height too. A client's first run drops a file's height from its own copy, or `Merge` would take that run for a repeated look and put the next one off.
+**Fix.** `network export`, a home's commands and the TypeScript client record the provider's height too. A client's first run drops a file's height from its own copy, or `Merge` would take that run for a repeated look and put the next one off.
 
 **Tests.** `TestAUserStillFindsANetworkWhoseValidatorsHaveAllMoved` now merges an old look, and failed before. `TestAFirstRunFromTheSameNetworkFilePutsNoLookOff` fails without the second part.
 

@@ -29,6 +29,8 @@ export interface Profile {
   look_due?: boolean;
   /** When a client last looked, or first ran, so that short runs add up to the time between looks. */
   looked_at?: string;
+  /** The provider's height at the last look, by which Go's `Profile.Merge` tells the later of two. */
+  looked_height?: number;
   /** By ledger name, URLs that replace that rule. */
   urls?: Record<string, readonly string[]>;
   /** By name, the ledgers that have been proven, and the highest height seen on each. */

@@ -10,7 +10,7 @@ import { ValidatorSet } from "./chain/set.js";
 import { UndecidedError, UndoneError } from "./errors.js";
 import type { Lineage } from "./lineage.js";
 import { required, signedHeaderOf } from "./messages.js";
-import { askUnlessLive, briefly, findState, newestOf, type Source } from "./newest.js";
+import { askUnlessLive, findState, newestOf, type Source } from "./newest.js";
 import type { Attempt } from "./nodes.js";
 import type { Receipt } from "./receipt.js";
 
@@ -82,7 +82,7 @@ async function isClosedAt({ nodes, history }: Source, header: Header, signal?: A
 /** Returns the last height that can ever count on a ledger, if a takeover or its own validators prove one. */
 export async function findEnd(source: Source, lineage: Lineage, signal?: AbortSignal): Promise<number | undefined> {
   if (source.id === 0 || (await findState(source, signal)) !== "stopped") return undefined;
-  const { takeover, reached } = (await briefly((brief) => lineage.endOf(source, brief), signal)) ?? {};
+  const { takeover, reached } = (await lineage.endBriefly(source, signal)) ?? {};
   if (takeover?.lastHeight !== undefined || reached === undefined) return takeover?.lastHeight;
   const { header } = await newestOf(source, signal);
   if (header.height < reached) return undefined;

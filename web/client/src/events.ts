@@ -76,6 +76,8 @@ export async function* readEvents(
   const first = options.after?.includes("@") ? asked : await endure(findHolder);
   let { source, height, passed } = await endure(() => startOf(first, lineage, options));
   let takeover = await endure(() => findTakeover(source, lineage, followedName, signal));
+  /** The newest height of any node, as of when the ledger first showed no recent block. */
+  let surveyed: number | undefined;
 
   /** Returns nothing if what it read must be judged again, by a takeover that has come to light. */
   const readPage = async (last: number): Promise<Block[] | undefined> => {
@@ -105,7 +107,13 @@ export async function* readEvents(
       [height, passed] = [height + 1, 0];
       yield { events, cursor: cursorAt(source.id, height) };
     }
-    if (blocks.length > 0) continue;
+    if (!follow && !takeover && surveyed === undefined && (await findState(source, signal)) !== "live") {
+      surveyed = await surveyHeights(source, signal);
+    }
+    if (blocks.length > 0) {
+      if (!takeover && surveyed && height > surveyed && (await hasRunOn(source, lineage, surveyed, signal))) return;
+      continue;
+    }
 
     if (takeover) {
       const { successor, lastHeight } = takeover;
@@ -113,13 +121,31 @@ export async function* readEvents(
         await endure(() => seekLaterBlock(source, signal));
         if (height <= source.history.highest) continue;
       }
-      [source, height, passed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0];
+      [source, height, passed, surveyed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0, undefined];
       // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
       yield { events: [], cursor: cursorAt(source.id, height) };
       takeover = await endure(() => findTakeover(source, lineage, followedName, signal));
     } else if (follow) await source.nodes.rest();
     else if (await isAtEnd(source, height, signal)) return;
   }
+}
+
+/** Returns the highest height that is proven once every node has been asked. */
+async function surveyHeights({ nodes, history }: Source, signal?: AbortSignal): Promise<number> {
+  await nodes.survey(async (attempt) => {
+    const { block } = await attempt.service.getHeader({}, attempt.options);
+    if (Number(block?.header?.height) > history.highest) await history.believe(attempt, block);
+  }, signal);
+  return history.highest;
+}
+
+/**
+ * Reports whether a ledger has made blocks since a survey. To a wrong clock it seems stopped, and the search for its
+ * last block would never end. A retired ledger's later blocks are only those that the survey could not verify.
+ */
+async function hasRunOn(source: Source, lineage: Lineage, surveyed: number, signal?: AbortSignal): Promise<boolean> {
+  if (source.history.highest <= surveyed) return false;
+  return source.id === 0 || (await lineage.endBriefly(source, signal))?.reached === undefined;
 }
 
 /** Reports whether a height is the next to come. One node's empty page does not show that. */

@@ -5,7 +5,7 @@ import { addressLength } from "./chain/address.js";
 import { Reader } from "./chain/codec.js";
 import type { SignedHeader } from "./chain/header.js";
 import { provenEntries, provenKeys, provenValue } from "./chain/state.js";
-import { briefly, isLive, liveMs, newestOf, type Source } from "./newest.js";
+import { briefly, findState, isLive, liveMs, newestOf, type Source } from "./newest.js";
 import type { Attempt } from "./nodes.js";
 
 /** The ledger that took over another, and the other's last block that counts. A takeover under version 2 of the rules has none. */
@@ -105,6 +105,11 @@ function namesakesOf(state: ProvenState, id: number): number[] {
   return all.filter((other) => other !== id && hasLaunched(state, other));
 }
 
+interface End {
+  takeover?: Takeover;
+  reached?: number;
+}
+
 /** The lines of ledgers in one network. */
 export class Lineage {
   readonly #currencies = new Map([[0, 0]]);
@@ -136,12 +141,19 @@ export class Lineage {
   }
 
   /** Proves a ledger's takeover, and if it is retired, a height that it has reached. */
-  endOf({ id }: Source, signal?: AbortSignal): Promise<{ takeover?: Takeover; reached?: number }> {
+  endOf({ id }: Source, signal?: AbortSignal, hasNewest = false): Promise<End> {
     return this.#ask(
       id,
       (state) => ({ takeover: takeoverOf(state, id), reached: reportedHeightOf(state, id) }),
       signal,
+      hasNewest,
     );
+  }
+
+  /** Is endOf for a caller that can go on without it. Seeking the newest block may take all of one brief look-up. */
+  async endBriefly(source: Source, signal?: AbortSignal): Promise<End | undefined> {
+    if ((await findState(this.provider, signal)) === "unreachable") return undefined;
+    return briefly((brief) => this.endOf(source, brief, true), signal);
   }
 
   /**
@@ -153,7 +165,7 @@ export class Lineage {
     if (source.history.isTakenOver || (last && performance.now() < last.until)) return last?.done;
     const ask = async () => {
       // It throws only if the caller aborts, which leaves the question to the next.
-      const end = await briefly((brief) => this.endOf(source, brief), signal).catch(() => undefined);
+      const end = await this.endBriefly(source, signal).catch(() => undefined);
       if (end?.takeover) source.history.isTakenOver = true;
       look.until = signal?.aborted ? 0 : performance.now() + liveMs;
     };
@@ -162,10 +174,10 @@ export class Lineage {
     return look.done;
   }
 
-  async #ask<T>(id: number, find: (state: ProvenState) => T, signal?: AbortSignal): Promise<T> {
+  async #ask<T>(id: number, find: (state: ProvenState) => T, signal?: AbortSignal, hasNewest = false): Promise<T> {
     const { provider } = this;
     // An old state would prove that there is no successor yet.
-    if (!isLive(provider)) await newestOf(provider, signal);
+    if (!hasNewest && !isLive(provider)) await newestOf(provider, signal);
     const lowest = provider.history.highest;
     return provider.nodes.ask(async (attempt) => {
       const state = await prove(provider, attempt, "lineage", { id }, lowest);

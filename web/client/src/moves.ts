@@ -50,6 +50,7 @@ export class Directory {
   /** The checkpoint's validators as of the last look that succeeded, if they are known to have been followed. */
   #looked: readonly Validator[] | undefined;
   #lookedAt: number;
+  #lookedHeight: number | undefined;
   #triedAt: number;
   #look: Promise<void> | undefined;
   /** Whether earlier runs have left a look undone, for which this one has not waited yet. */
@@ -78,7 +79,8 @@ export class Directory {
     if (this.#published.length === 0) return profile;
     const due = this.#showsMove() && { look_due: true };
     const looked_at = formatTime(this.#lookedAt);
-    return { ...profile, providers: this.#providers, published: this.#published, looked_at, ...due };
+    const height = this.#lookedHeight && { looked_height: this.#lookedHeight };
+    return { ...profile, providers: this.#providers, published: this.#published, looked_at, ...height, ...due };
   }
 
   /** Returns where the ledger in a slot is. Each use of it starts a look if one is due, and none waits for that. */
@@ -113,7 +115,7 @@ export class Directory {
     const { validators } = provider.history.trust.checkpoint;
     try {
       this.#follow(await provider.nodes.askOnce((attempt) => publishedUrls(provider, attempt)));
-      [this.#looked, this.#lookedAt] = [validators, Date.now()];
+      [this.#looked, this.#lookedAt, this.#lookedHeight] = [validators, Date.now(), provider.history.highest];
     } catch {
       // It is tried again.
     }

@@ -16,7 +16,7 @@ import { Lineage } from "../src/lineage.js";
 import { Nodes } from "../src/nodes.js";
 import { Trust } from "../src/trust.js";
 import { Devnet, eventually } from "./devnet.js";
-import { answer } from "./stubs.js";
+import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
 let profile: Profile;
@@ -37,6 +37,21 @@ async function send(tx: Transaction, closers: number, first: string[] = []) {
     return answer(toBinary(GetStatusResponseSchema, status));
   };
   return (await new Client(profile, { fetch: hiding, patienceMs: 4000 }).ledger(2)).send(tx);
+}
+
+/** Returns what gives each ledger's source, by its id. */
+function sourcesThrough(through: typeof fetch) {
+  const nodesAt = (slot: number) =>
+    new Nodes(
+      `slot ${slot}`,
+      profile.providers.flatMap((url) => shiftPort(url, slot) ?? []),
+      { fetch: through },
+    );
+  const trust = new Trust(profile.checkpoint, 0, nodesAt(0));
+  return (id: number) => {
+    const history = new History({ network: profile.network, ledger_id: id }, trust);
+    return { id, name: `ledger ${id}`, nodes: nodesAt(id), history };
+  };
 }
 
 const outcomeOf = (tx: Transaction, closers: number, first?: string[]) =>
@@ -117,17 +132,7 @@ test("closings prove no end at a block that another is certified to follow, or b
       node.closings = [create(ClosingSchema, { key: key.publicKey, signature: key.sign(digest) })];
       return answer(toBinary(GetStatusResponseSchema, status));
     };
-    const nodesAt = (slot: number) =>
-      new Nodes(
-        `slot ${slot}`,
-        profile.providers.flatMap((url) => shiftPort(url, slot) ?? []),
-        { fetch: closingEarly },
-      );
-    const trust = new Trust(profile.checkpoint, 0, nodesAt(0));
-    const sourceOf = (id: number) => {
-      const history = new History({ network: profile.network, ledger_id: id }, trust);
-      return { id, name: `ledger ${id}`, nodes: nodesAt(id), history };
-    };
+    const sourceOf = sourcesThrough(closingEarly);
     return findEnd(sourceOf(2), new Lineage(sourceOf(0), async (id) => sourceOf(id)));
   };
   assert.equal(await endWhere(false), last - 1);
@@ -160,6 +165,16 @@ test("a successor decides them with no such signature", async () => {
   await devnet.approveSuccessor("tessel");
   await expires(0);
   assert.equal((await send(saved, 0)).status, "succeeded");
+});
+
+test("a frozen node of the provider hides no takeover from a slow clock", async (t) => {
+  const [frozen = "", now] = [profile.providers.at(-1), Date.now];
+  const freezing: typeof fetch = (url, init) => (String(url).startsWith(frozen) ? silence(init) : fetch(url, init));
+  t.mock.method(Date, "now", () => now() - 600_000);
+  await eventually("the end is found", async () => {
+    const sourceOf = sourcesThrough(freezing);
+    return (await findEnd(sourceOf(2), new Lineage(sourceOf(0), async (id) => sourceOf(id)))) !== undefined;
+  });
 });
 
 test("a payment in a block past the handover is undone", async (t) => {

@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { shiftPort } from "../src/api.js";
 import { Client, ExpiredError, Key, type Profile, pay } from "../src/index.js";
 import { Devnet, eventually } from "./devnet.js";
+import { silence } from "./stubs.js";
 
 const devnet = new Devnet();
 let profile: Profile;
@@ -80,7 +81,7 @@ test("short runs that store their profile follow a move that the set does not sh
     return client.profile;
   };
   const urls = [profile.providers[0] ?? "", gone];
-  const first = await run({ ...profile, providers: urls, published: urls, look_due: false });
+  const first = await run({ ...profile, providers: urls, published: urls, look_due: false, looked_height: 0 });
   assert.ok(first.looked_at);
   assert.equal((await run(first)).looked_at, first.looked_at, "a run without a look does not put the next one off");
 
@@ -91,4 +92,19 @@ test("short runs that store their profile follow a move that the set does not sh
   });
   assert.deepEqual([...later.providers].sort(), [...profile.providers].sort());
   assert.ok(String(later.looked_at) >= first.looked_at);
+  assert.ok(Number(later.looked_height) > 0);
+});
+
+test("events end though the clock is wrong and a node is frozen", async (t) => {
+  const frozen = shiftPort(profile.providers.at(-1) ?? "", 1) ?? "";
+  const freezing: typeof fetch = (url, init) => (String(url).startsWith(frozen) ? silence(init) : fetch(url, init));
+  const { height } = (await (await new Client(profile).ledger(1)).header()).header;
+  const now = Date.now;
+  t.mock.method(Date, "now", () => now() - 30_000);
+  const quill = await new Client(profile, { fetch: freezing }).ledger(1);
+  let end = 0;
+  for await (const { cursor } of quill.events({ after: `${height}:0@1`, signal: AbortSignal.timeout(120_000) })) {
+    end = Number.parseInt(cursor, 10);
+  }
+  assert.ok(end > height);
 });
