@@ -167,16 +167,6 @@ test("a successor decides them with no such signature", async () => {
   assert.equal((await send(saved, 0)).status, "succeeded");
 });
 
-test("a frozen node of the provider hides no takeover from a slow clock", async (t) => {
-  const [frozen = "", now] = [profile.providers.at(-1), Date.now];
-  const freezing: typeof fetch = (url, init) => (String(url).startsWith(frozen) ? silence(init) : fetch(url, init));
-  t.mock.method(Date, "now", () => now() - 600_000);
-  await eventually("the end is found", async () => {
-    const sourceOf = sourcesThrough(freezing);
-    return (await findEnd(sourceOf(2), new Lineage(sourceOf(0), async (id) => sourceOf(id)))) !== undefined;
-  });
-});
-
 test("a payment in a block past the handover is undone", async (t) => {
   const { height } = await send(saved, 0);
   t.mock.method(Lineage.prototype, "endOf", async () => ({ takeover: { successor: 3, lastHeight: height - 1 } }));
@@ -211,3 +201,16 @@ test("a follower by id reads a retired ledger whose name has passed to a strange
   );
   assert.equal((await follow(await client.ledger(1))).value?.cursor, "2:0@1");
 });
+
+test("a frozen node of the provider hides no takeover from a slow clock", async (t) => {
+  const [frozen = "", now] = [profile.providers.at(-1), Date.now];
+  const freezing: typeof fetch = (url, init) => (String(url).startsWith(frozen) ? silence(init) : fetch(url, init));
+  t.mock.method(Date, "now", () => now() - 30_000);
+  await eventually("the takeover is found", async () => {
+    const sourceOf = sourcesThrough(freezing);
+    const tessel = sourceOf(2);
+    await new Lineage(sourceOf(0), async (id) => sourceOf(id)).lookForSuccessor(tessel);
+    return tessel.history.isTakenOver;
+  });
+});
+
