@@ -109,3 +109,8 @@ Each was expected to fail, and changed as its bug was fixed.
 - `TestAWindowThatFollowsAnotherHasOneOpening` asked the model for one opening without giving it witnesses, which nothing could answer. It now asks the audit, and compares with the real rule.
 - `TestAConsumerKeepsAReserveForALedgerThatLaunchedBeforeVersion4` flooded in the block after the move. It now waits for [the provider's reminder](bug-reserves-miss-old-launches.md), and its consumer moves later than the provider.
 - `TestNoReportThatABanHasExcusedIsForgotten` gained a case of 1,011 reports, which come in several packets. Its earlier reports no longer differ in stake.
+
+## A note that may be a currency
+
+`TestANoteThatMayBeTheRestOfItsAmountIsRefused` demanded that `alice,12,50 days` pays 12. That demand was [the bug](bug-batch-currency-word-pays-other-number.md), since any word can be a ledger's currency.
+The row must now be refused. Two cases that must pass have its place: the same row with a quoted amount, and a note of several words.
