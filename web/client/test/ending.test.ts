@@ -213,4 +213,3 @@ test("a frozen node of the provider hides no takeover from a slow clock", async 
     return tessel.history.isTakenOver;
   });
 });
-
