@@ -15,6 +15,16 @@ func (s *Sender) HoldUp(meanwhile func()) {
 	meanwhile()
 }
 
+// TakeNodesAsDistant starts each node with the longest time to answer that one can earn. A near one that a busy
+// machine holds up for 200 ms counts as down.
+func (s *Sender) TakeNodesAsDistant() {
+	s.HoldUp(func() {
+		for _, lane := range s.lanes {
+			lane.measure(longestLateness)
+		}
+	})
+}
+
 // Age makes it as long since the client's last look for moves as one may be.
 func (c *Client) Age() {
 	c.mu.Lock()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/client"
 	"harbor/internal/engine"
 )
 
@@ -19,8 +20,10 @@ func TestAHaltIsNotReportedBeforeEveryNodeIsAsked(t *testing.T) {
 	// The second node is a matter of chance, so one send would not show that the search goes on.
 	for amount := range uint64(8) {
 		quill := w.quill().At(append(urls, w.good.URL)...)
-		quill.Prefer(0)
-		_, err := quill.Send(t.Context(), w.payment(quill, amount+1, 0))
-		require.NoError(t, err)
+		sender, outcome := quill.NewSender(client.SenderOptions{}), make(chan error, 1)
+		t.Cleanup(sender.Close)
+		sender.TakeNodesAsDistant()
+		require.NoError(t, sender.Send(w.payment(quill, amount+1, 0), 0, func(_ *client.Receipt, err error) { outcome <- err }))
+		require.NoError(t, <-outcome)
 	}
 }
