@@ -12,6 +12,7 @@ import (
 	"harbor/app"
 	"harbor/apps/lending"
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/genesis/grants"
 	"harbor/internal/host/console"
@@ -30,6 +31,8 @@ type funding struct {
 	// succession is what build found that the first state takes over, and handoverHeight as of which block.
 	succession     chain.Succession
 	handoverHeight uint64
+	// takenOver is the ledger that it succeeds, if any.
+	takenOver *provider.LedgerDetail
 }
 
 func (p *program) funding(command *cobra.Command) *funding {

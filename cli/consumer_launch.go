@@ -40,7 +40,9 @@ func (p *program) launchCommand() *cobra.Command {
 		Short: "Start a new ledger on the provider's validators",
 		Long: `Start a new ledger: build its first state, ask the validators to approve it, hand them the
 state, and wait until the ledger takes transactions. Its funds are its own, and cost
-nothing on the provider. If the command is cut short, run it again: it carries on.`,
+nothing on the provider. If the command is cut short, run it again: it carries on.
+
+A successor has its predecessor's fee, state price and state limit, unless flags name others.`,
 		Example: `  harbor consumer launch mint --app payments --from alice --fund alice=1000 --fund bob=500
   harbor consumer launch airdrop --app payments --from alice --fund-file accounts.csv
   harbor consumer launch credit --app lending --from alice --fund alice=1000 --interest-rate 8%
@@ -122,25 +124,30 @@ func (l *launch) prepare(ctx context.Context, name string) (request provider.New
 }
 
 // setPrices charges for transactions and state unless the flags say otherwise, since anyone could fill
-// a free ledger. A devnet's stay free, so that sums come out round.
+// a free ledger. A devnet's stay free, so that sums come out round. A successor keeps the terms of its
+// predecessor, whose holders may have nothing to pay a new fee with.
 func (l *launch) setPrices(ctx context.Context, request *provider.NewLedger) error {
 	c, err := l.p.Connect()
 	if err != nil {
 		return err
 	}
-	var price uint64
-	// Only a devnet's validators are trusted for ever.
-	if c.Profile().TrustFor != 0 {
-		if !l.command.Flags().Changed("fee") {
+	var usual chain.StateTerms
+	isFeeGiven := l.command.Flags().Changed("fee")
+	if last := l.funding.takenOver; last != nil {
+		if usual = last.StateTerms; !isFeeGiven {
+			request.Terms.Fee = last.Terms.Fee
+		}
+	} else if c.Profile().TrustFor != 0 { // Only a devnet's validators are trusted for ever.
+		if !isFeeGiven {
 			if request.Terms.Fee = 1; l.funding.isEmpty() {
 				return errors.New("the ledger would have no funds to pay its fee with; add --fund, or pass --fee 0 to let anyone fill it for nothing")
 			}
 		}
 		if !l.p.isOnFirstRules(ctx, chain.ProviderName) {
-			price = request.Terms.Fee
+			usual.Price = request.Terms.Fee
 		}
 	}
-	request.StateTerms, err = l.state.terms(price)
+	request.StateTerms, err = l.state.over(usual)
 	return err
 }
 

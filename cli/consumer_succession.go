@@ -69,7 +69,7 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	if isStale || file.Height < retired.ReportedHeight {
 		p.Progress("%s went on after this file was exported, so validators will refuse it. Export the ledger again, and launch with a higher --deposit.", line.Name)
 	}
-	if f.succession = claim; retired.ProviderRules >= chain.FairRules {
+	if f.succession, f.takenOver = claim, &retired; retired.ProviderRules >= chain.FairRules {
 		f.handoverHeight = file.Height
 	}
 	p.Progress("It takes over the currency of %s, what that held of others, and its transfers in flight.", line.Name)

@@ -33,7 +33,7 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 	if name := p.lineName(ctx, handover.ID); s.takesOver != name && s.takesOver != byID(handover.ID) && s.takesOver != byID(launch.Succession.Currency) {
 		return nil, fmt.Errorf("%s would take over the currency of %s and all that it held; to agree to that, pass --takes-over %[2]s", launch.Name, name)
 	}
-	retired, err := p.ledgerRecord(ctx, byID(handover.ID))
+	retired, err := p.ledgerDetail(ctx, byID(handover.ID))
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,11 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 		return nil, fmt.Errorf("%s would go back to version %d of %s, which cannot see what version %d recorded on %s; pass --force only if that version never ran",
 			launch.Name, next.Version, next.Application, last.Version, retired.Name)
 	}
-	own, err := p.stateToCompare(ctx, &retired, s)
+	if launch.Terms.Fee != retired.Terms.Fee || launch.StateTerms != retired.StateTerms {
+		p.Progress("%s has other terms than %s had: a fee of %d for %d, a state price of %d for %d, and a state limit of %d MiB for %d, where 0 is the default.",
+			launch.Name, retired.Name, launch.Terms.Fee, retired.Terms.Fee, launch.StateTerms.Price, retired.StateTerms.Price, launch.StateTerms.LimitMiB, retired.StateTerms.LimitMiB)
+	}
+	own, err := p.stateToCompare(ctx, &retired.Ledger, s)
 	if err != nil {
 		return nil, err
 	}

@@ -90,15 +90,21 @@ func newStateFlags(command *cobra.Command, priceDefault string) stateFlags {
 
 // terms returns the flags' values, with a price to fall back on.
 func (s stateFlags) terms(price uint64) (chain.StateTerms, error) {
+	return s.over(chain.StateTerms{Price: price})
+}
+
+// over returns the usual terms, as the flags change them.
+func (s stateFlags) over(usual chain.StateTerms) (chain.StateTerms, error) {
+	terms := chain.StateTerms{LimitMiB: min(usual.LimitMiB, chain.MaxStateLimitMiB), Price: min(usual.Price, chain.MaxStatePrice)}
 	if s.command.Flags().Changed("state-price") {
-		price = *s.price
-	} else {
-		price = min(price, chain.MaxStatePrice)
+		terms.Price = *s.price
 	}
 	if *s.limit > chain.MaxStateLimitMiB {
 		return chain.StateTerms{}, fmt.Errorf("--state-limit is in MiB, and at most %d, since a larger state may not fit a snapshot", chain.MaxStateLimitMiB)
 	}
-	terms := chain.StateTerms{LimitMiB: uint32(*s.limit), Price: price}
+	if s.command.Flags().Changed("state-limit") {
+		terms.LimitMiB = uint32(*s.limit)
+	}
 	return terms, terms.Check()
 }
 
