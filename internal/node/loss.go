@@ -74,11 +74,16 @@ func RanUnmarked(dir, marker string) bool {
 	return hasRun && notWhole != nil && noMarker != nil
 }
 
-// LostDataSince reports whether the node of a folder and a marker has lost its data, and had not got over that before a height.
-func LostDataSince(dir, marker string, height uint64) bool {
+// HasLostData reports whether the node of a folder and a marker has lost its data, and has yet to get over that.
+func HasLostData(dir, marker string) bool {
 	_, noMarker := os.Stat(marker)
 	_, notWhole := os.Stat(filepath.Join(dir, wholeFile))
-	return noMarker == nil && notWhole != nil || highestMark(dir, recoveredPrefix) >= max(height, 1)
+	return noMarker == nil && notWhole != nil
+}
+
+// LostDataSince reports whether such a node has lost its data, and had not got over that before a height.
+func LostDataSince(dir, marker string, height uint64) bool {
+	return HasLostData(dir, marker) || highestMark(dir, recoveredPrefix) >= max(height, 1)
 }
 
 func (n *Node) writeMarkers() error {

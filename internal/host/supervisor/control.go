@@ -57,6 +57,10 @@ type Node struct {
 	OwesClosing bool `json:"owes_closing,omitempty"`
 	// ClosingUnheard means that the validator has left, and may take the only copy of its closing with it.
 	ClosingUnheard bool `json:"closing_unheard,omitempty"`
+	// AwaitsLaunch means that the validator has left, and that this node of the provider is needed to start that of a new ledger.
+	AwaitsLaunch bool `json:"awaits_launch,omitempty"`
+	// LostData means that the node began without the data that it once had, and has yet to get over that.
+	LostData bool `json:"lost_data,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
 }

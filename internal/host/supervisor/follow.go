@@ -116,12 +116,13 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		}
 		s.mended = true
 	}
-	listedAt := time.Now()
-	ledgers, err := staking.Ledgers(ctx, c.Provider())
+	// In this order, a validator that has left knows of every ledger that was launched with it.
+	self, err := s.self(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	self, err := s.self(ctx, c)
+	listedAt := time.Now()
+	ledgers, err := staking.Ledgers(ctx, c.Provider())
 	if err != nil {
 		return nil, err
 	}
@@ -149,13 +150,17 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	} else if s.seatedAt.IsZero() {
 		s.seatedAt = time.Now()
 	}
-	if gone := self.Status == provider.StatusLeft || self.Status == provider.StatusBanned; gone && !self.InSet {
+	isGone := (self.Status == provider.StatusLeft || self.Status == provider.StatusBanned) && !self.InSet
+	if isGone {
 		s.leftBy = max(self.LeftSetAt, 1)
 	}
 	s.updateRelay()
 	s.mu.Unlock()
 
 	untidy := errors.Join(s.shareAddresses(ctx, c), s.tidyStates(ledgers, listedAt))
+	if isGone {
+		untidy = errors.Join(untidy, s.noteSuccessors(ctx, c))
+	}
 	if time.Since(s.tidied) >= s.lookEvery() {
 		s.tidied = time.Now()
 		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))

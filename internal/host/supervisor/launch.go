@@ -37,6 +37,7 @@ type launcher struct {
 	verdict error
 	// succession is what that first state takes over.
 	succession chain.Succession
+	launched   bool
 }
 
 func (l *launcher) run(ctx context.Context) {
@@ -87,6 +88,11 @@ func (l *launcher) advance(ctx context.Context) (done bool, _ error) {
 	}
 	if l.name = listed.Name; listed.State == provider.StateLaunching {
 		return false, l.consider(ctx, c, listed)
+	}
+	// Only once, so that the cause of a failure stays in the status while the start is tried again.
+	if !l.launched {
+		l.launched = true
+		l.note("launched; its node waits for its first state, or for the ports of a retired ledger")
 	}
 	err = l.start(ctx, c, &listed.Ledger)
 	return err == nil, err

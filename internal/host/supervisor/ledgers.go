@@ -27,7 +27,9 @@ type ledger struct {
 	// retired is the provider's record of the ledger, once that says so.
 	retired atomic.Pointer[staking.Ledger]
 	// retiredAt is when this supervisor first read the retirement from the provider. One that it recalls may be as fresh.
-	retiredAt   atomic.Pointer[time.Time]
+	retiredAt atomic.Pointer[time.Time]
+	// takenOver means that the ledger is known to have a successor. Only a validator that has left asks.
+	takenOver   atomic.Bool
 	relayPaused atomic.Bool
 	// spared is what the node runs on, if the last restart did not come to this one.
 	spared atomic.Pointer[setup]

@@ -8,6 +8,10 @@ import (
 	"harbor/internal/node"
 )
 
+func (s *supervisor) hasLostData(l *ledger) bool {
+	return node.HasLostData(s.nodeOf(l).Dir, markerPath(s.Home, l.genesis.Ledger))
+}
+
 // markEarlierRuns gives a marker to each ledger whose folder is gone from a home that was last run by a release
 // without markers. That release started a node for every genesis that it kept. Each node calls this before it
 // starts, since the provider's own marker ends the chance.

@@ -164,12 +164,18 @@ func (n *Node) Condition() string {
 		return "starting or paused"
 	case r.Problem != "":
 		return r.Problem
+	case n.AwaitsLaunch:
+		return "needed until a ledger that has launched has its node here"
+	case n.OwesClosing && n.LostData:
+		return "needed to close the ledger, but yet to get over the loss of its data"
 	case n.OwesClosing && !n.Retired:
 		return "ended, and needed to close the ledger once it is retired"
 	case n.OwesClosing:
 		return "retired, and yet to close the ledger"
 	case n.ClosingUnheard:
 		return "retired, and waiting to hand its closing to a validator that stays"
+	case n.Retired && n.LostData && r.InSet:
+		return "retired; it has signed no closing since the loss of its data"
 	case n.Retired || r.Ended:
 		return "retired"
 	case !r.CaughtUp && r.Peers == 0:

@@ -84,6 +84,18 @@ func (s *supervisor) keepLastState(ctx context.Context, l *ledger) {
 
 func (s *supervisor) hasClosed(l *ledger) bool { return node.HasTriedToClose(s.nodeOf(l).Dir) }
 
+// noteSuccessors finds the retired ledgers whose closings no longer matter, since a successor has fixed their last block.
+func (s *supervisor) noteSuccessors(ctx context.Context, c *client.Client) (failures error) {
+	for _, l := range s.all() {
+		if l.retired.Load() != nil && !l.takenOver.Load() {
+			lineage, err := client.Query(ctx, c.Provider(), staking.LineageQuery, staking.LedgerRequest{ID: l.genesis.Ledger})
+			l.takenOver.Store(err == nil && lineage.Value.Successor != nil)
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
+}
+
 // isClosingHeard reports whether a validator that stays has shown that it holds a leaver's closings. If none of the
 // ledger's last validators stays, a quorum's closings must do.
 func (s *supervisor) isClosingHeard(ctx context.Context, l *ledger, leftBy uint64) bool {

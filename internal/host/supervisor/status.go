@@ -47,6 +47,9 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	if ask && leftBy > 0 && slices.ContainsFunc(ledgers, s.hasClosed) {
 		s.askCheckpoint(ctx) // It tells who stays.
 	}
+	lacksNode := slices.ContainsFunc(live, func(id chain.LedgerID) bool {
+		return !slices.ContainsFunc(ledgers, func(l *ledger) bool { return l.genesis.Ledger == id })
+	})
 	status.Nodes = make([]Node, len(ledgers))
 	_ = each(ledgers, func(i int, l *ledger) error {
 		state, node := l.state(), s.nodeOf(l)
@@ -56,8 +59,11 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
 			node.OwesClosing = node.Report.owesClosing(state, node.Retired, s.hasClosed(l))
-			node.ClosingUnheard = leftBy > 0 && !node.OwesClosing && node.Report.owesClosing(state, node.Retired, false) && !s.isClosingHeard(ctx, l, leftBy)
-			node.SafeToStop = leftBy > 0 && !node.OwesClosing && !node.ClosingUnheard && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
+			node.ClosingUnheard = leftBy > 0 && !node.OwesClosing && node.Report.owesClosing(state, node.Retired, l.takenOver.Load()) && !s.isClosingHeard(ctx, l, leftBy)
+			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
+			node.LostData = s.hasLostData(l)
+			isNeeded := node.OwesClosing || node.ClosingUnheard || node.AwaitsLaunch
+			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		state.describe(&node)
 		status.Nodes[i] = node

@@ -1,17 +1,27 @@
 package supervisor
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api"
+	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/client/staking"
 	"harbor/codec"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/host/child"
 	"harbor/internal/host/home"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node"
+	"harbor/internal/node/server/servertest"
 	"harbor/internal/storage/disk"
 	"harbor/light"
 )
@@ -53,9 +63,7 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 		l := new(ledger)
 		l.genesis, l.runnerState = &chain.Genesis{Name: "quill", Domain: chain.Domain{Ledger: 1}}, c.runnerState
 		l.retired.Store(new(staking.Ledger))
-		s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, ledgers: []*ledger{l}, leftBy: 1}
-		s.config.Store(&Config{Data: DefaultData})
-		s.program.Store(new(installation))
+		s := leaverOf(t, l)
 		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
 		if c.closings != nil {
 			keepClosings(t, s.nodeOf(l).Dir, c.closings, c.holders...)
@@ -70,4 +78,87 @@ func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
 func TestANodeThatRunsAgainAfterCrashesStillOwesItsClosing(t *testing.T) {
 	var missed *Report
 	require.True(t, missed.owesClosing(runnerState{looping: true, process: new(process)}, true, false))
+}
+
+// leaverOf returns the supervisor of a validator that has left.
+func leaverOf(t *testing.T, ledgers ...*ledger) *supervisor {
+	s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, ledgers: ledgers, leftBy: 1}
+	s.config.Store(&Config{Data: DefaultData})
+	s.program.Store(new(installation))
+	return s
+}
+
+// reporting stands in for the API of a node.
+type reporting struct {
+	harborv1.LedgerServiceClient
+	status *harborv1.GetStatusResponse
+}
+
+func (r reporting) GetStatus(context.Context, *harborv1.GetStatusRequest) (*harborv1.GetStatusResponse, error) {
+	return r.status, nil
+}
+
+// endedLedger has a node that has caught up, and that has the seat of a validator if one is named.
+func endedLedger(t *testing.T, id chain.LedgerID, validator string) *ledger {
+	exited, err := child.Start(child.Command{Program: "true"}, func(notice) {})
+	require.NoError(t, err)
+	require.NoError(t, exited.Err())
+	l := new(ledger)
+	l.genesis = &chain.Genesis{Name: "quill", Domain: chain.Domain{Ledger: id}}
+	l.process = &process{Process: exited, domain: l.genesis.Domain, api: reporting{status: &harborv1.GetStatusResponse{
+		Network: l.genesis.Network.String(), LedgerId: uint32(id), State: api.StateRetired, Rules: chain.StrictRules,
+		Node: &harborv1.NodeStatus{CaughtUp: true, Validator: validator},
+	}}}
+	return l
+}
+
+func TestALeaverWaitsForALaunchedLedgerThatHasNoNodeYet(t *testing.T) {
+	s := leaverOf(t, endedLedger(t, chain.ProviderID, ""))
+	s.live = []chain.LedgerID{chain.ProviderID}
+	require.True(t, s.status(t.Context(), true).Nodes[0].SafeToStop)
+	s.live = append(s.live, 1)
+	require.False(t, s.status(t.Context(), true).Nodes[0].SafeToStop)
+}
+
+func TestALeaverHandsOnNoClosingOfALedgerThatHasASuccessor(t *testing.T) {
+	settings := ledgertest.Settings()
+	settings.MaturityPeriod = chain.Second
+	n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Settings: settings, Consumers: []string{"quill"}})
+	checkpoint := n.Checkpoint()
+	c, err := client.New(client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint, Providers: []string{n.Serve("provider").URL}}, client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	l := endedLedger(t, 1, "west")
+	l.retired.Store(new(staking.Ledger))
+	s := leaverOf(t, l)
+	keepClosings(t, s.nodeOf(l).Dir, nil)
+	isSafeAfter := func(change func(*ledgertest.Network)) bool {
+		n.Edit(change)
+		n.Step()
+		require.NoError(t, s.noteSuccessors(t.Context(), c))
+		return s.status(t.Context(), true).Nodes[0].SafeToStop
+	}
+	require.False(t, isSafeAfter(func(n *ledgertest.Network) {
+		n.Pass(provider.Motion{Retire: new(chain.LedgerID(1))})
+		n.RunUntil(chain.Hour, func() bool {
+			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+		})
+	}))
+	require.True(t, isSafeAfter(func(n *ledgertest.Network) { n.LaunchAs(n.NewSuccessor("heir", n.Consumer("quill"))) }))
+}
+
+func TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger(t *testing.T) {
+	l := endedLedger(t, 1, "south")
+	s := leaverOf(t, l)
+	condition := func() string { return s.status(t.Context(), true).Nodes[0].Condition() }
+	const loss = "the loss of its data"
+	require.NotContains(t, condition(), loss)
+	require.NoError(t, os.Mkdir(s.Home.Path("signing"), 0o700))
+	require.NoError(t, node.WriteMarker(markerPath(s.Home, 1)))
+	require.Contains(t, condition(), loss)
+
+	s.leftBy = 0
+	l.retired.Store(new(staking.Ledger))
+	keepClosings(t, s.nodeOf(l).Dir, nil)
+	require.Contains(t, condition(), loss, "it has tried to close")
 }
