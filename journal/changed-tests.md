@@ -114,3 +114,8 @@ Each was expected to fail, and changed as its bug was fixed.
 
 `TestANoteThatMayBeTheRestOfItsAmountIsRefused` demanded that `alice,12,50 days` pays 12. That demand was [the bug](bug-batch-currency-word-pays-other-number.md), since any word can be a ledger's currency.
 The row must now be refused. Two cases that must pass have its place: the same row with a quoted amount, and a note of several words.
+
+## A ledger's end in TypeScript, after a rotation
+
+A test of `ending.test.ts` failed once when it began 60 s late. It reads a halted ledger's last block after its validators have changed their keys, and the old keys were liable for only the two minutes of a devnet.
+So the file seems to have asserted on speed; that was read, not traced. Its devnet now unbonds in an hour. No test of the file waits for a release, and none changed.

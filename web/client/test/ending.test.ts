@@ -60,7 +60,8 @@ const expires = (closers: number, first?: string[]) =>
   eventually("it is proven expired", async () => (await outcomeOf(lost, closers, first)) instanceof ExpiredError);
 
 before(async () => {
-  const periods = "--set block_interval=200ms --set trust_period=8s --set maturity_period=1s";
+  // The last blocks are read after a rotation of keys, which must not race the release of the old ones.
+  const periods = "--set block_interval=200ms --set trust_period=8s --set maturity_period=1s --set unbonding_period=1h";
   await devnet.run(`harbor devnet up --detach --accounts 0 --consumers 2 ${periods}`);
   // After two transfers, the provider has read a block that is not the first.
   for (let sent = 0; sent < 2; sent++) {
