@@ -3,7 +3,6 @@ package app
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -107,24 +106,13 @@ func (a *Application) Query(name string) AnyQuery {
 	return nil
 }
 
-// mistyped keeps the Go type that refused a value, by which package schema tells an array from a slice.
-type mistyped struct {
-	*Failure
-	cause *json.UnmarshalTypeError
-}
-
-func (m mistyped) Unwrap() []error { return []error{m.Failure, m.cause} }
-
 func decodeJSON[T any](text []byte) (value T, err error) {
 	if len(text) == 0 {
 		return value, nil
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&value)
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return value, mistyped{ErrInvalid.Because("%v", err), wrong}
-	} else if err != nil {
+	if err := decoder.Decode(&value); err != nil {
 		return value, ErrInvalid.Because("%v", err)
 	}
 	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {

@@ -59,7 +59,7 @@ func (d derivation) of(t reflect.Type, limit int) Type {
 	parts := d.parts(t, limit)
 	if mayMisread(t, parts) {
 		// A struct of one field has that field's encoding.
-		parts = Type{Kind: Struct, Fields: []Field{{Name: wrapperField, Type: parts}}, reader: t}
+		parts = Type{Kind: Struct, Fields: []Field{{Name: wrapperField, Type: parts}}}
 	}
 	return d.custom(parts)
 }

@@ -38,10 +38,10 @@ type encoder struct {
 	// unwrapped is whether some value was in the form that needs none of its type's code.
 	unwrapped bool
 	// unchecked has the paths of the values that only their type's code can judge.
-	unchecked map[string]*Type
+	unchecked map[string]bool
 }
 
-func newChecker() *encoder { return &encoder{onlyChecks: true, unchecked: map[string]*Type{}} }
+func newChecker() *encoder { return &encoder{onlyChecks: true, unchecked: map[string]bool{}} }
 
 // leftOut stands for the value of an optional field that the JSON lacks.
 type leftOut struct{}
@@ -75,7 +75,7 @@ func (e *encoder) write(t *Type, value any, path string) error {
 	e.unwrapped = e.unwrapped || t.wraps(value)
 	switch holdsOthers := t.Element != nil; {
 	case e.onlyChecks && t.mayReadItself(value):
-		e.unchecked[path] = t
+		e.unchecked[path] = true
 		return nil
 	case e.onlyChecks && t.lifted != nil:
 		return e.writeStruct(&Type{Kind: Struct, Fields: t.lifted}, value, path)

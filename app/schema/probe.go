@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 )
@@ -47,8 +46,8 @@ func scan(decoder *json.Decoder, text []byte) (s span) {
 type probe struct {
 	text, body []byte
 	read       func(text []byte) (body []byte, _ error)
-	// unchecked has the values that such code reads, by their paths.
-	unchecked map[string]*Type
+	// unchecked has the paths of the values that such code reads.
+	unchecked map[string]bool
 }
 
 func (p *probe) run() error {
@@ -58,10 +57,10 @@ func (p *probe) run() error {
 }
 
 func (p *probe) check(s span, path string, isOwn bool) error {
-	own, isList := p.unchecked[path], p.isList(s)
-	isOwn = isOwn || own != nil
-	if isOwn && isList && (p.namesLongerArray(s) || p.isShort(s)) {
-		return errShort(s, path)
+	isOwn = isOwn || p.unchecked[path]
+	isList := p.text[s.start] == '['
+	if isOwn && isList && p.isShort(s) {
+		return at(path, fmt.Errorf("it has %d elements, and the application takes more", len(s.inner)))
 	}
 	for i, inner := range s.inner {
 		innerPath, isRead := path+"."+inner.name, func() bool { return p.readsField(inner, s) }
@@ -75,16 +74,7 @@ func (p *probe) check(s span, path string, isOwn bool) error {
 			return err
 		}
 	}
-	if own != nil && own.reader != nil {
-		return p.checkPadding(s, p.readInto(own.reader, s), path)
-	}
 	return nil
-}
-
-func (p *probe) isList(s span) bool { return p.text[s.start] == '[' }
-
-func errShort(list span, path string) error {
-	return at(path, fmt.Errorf("it has %d elements, and the application takes more", len(list.inner)))
 }
 
 type effect int
@@ -133,23 +123,10 @@ func (p *probe) readsField(field, object span) bool {
 	})
 }
 
-// namesLongerArray reports whether package json reads a list into an array with more places. It names the Go type
-// when it refuses a value of another sort, before any rule about the items can refuse a filler.
-func (p *probe) namesLongerArray(list span) bool {
-	_, err := p.readWith(list.start, list.end, "true")
-	wrong, ok := errors.AsType[*json.UnmarshalTypeError](err)
-	if !ok || wrong.Type == nil || wrong.Type.Kind() != reflect.Array || wrong.Type.Len() <= len(list.inner) {
-		return false
-	}
-	// Code that tries several forms may have named one that the list is not in.
-	return json.Unmarshal(p.text[list.start:list.end], reflect.New(wrong.Type).Interface()) == nil
-}
-
 // mostFiller bounds the bytes of the items that isShort adds to a list.
 const mostFiller = 1 << 20
 
 // isShort reports whether a list leaves places of an array empty: the code heeds one more item, but none far beyond.
-// It serves where the code hides the errors of package json.
 func (p *probe) isShort(list span) bool {
 	end, comma := list.end-1, strings.Repeat(",", min(len(list.inner), 1))
 	if p.effectOf(end, end, comma+"true") == sameBody {

@@ -9,6 +9,7 @@ import (
 
 	"harbor/app"
 	"harbor/app/schema"
+	"harbor/chain"
 	"harbor/internal/knownbug"
 )
 
@@ -172,6 +173,69 @@ func (t *trail) UnmarshalJSON(text []byte) error {
 	return json.Unmarshal(text, &(*t)[0])
 }
 
+// A tagged is a list of names, or one name and its weight.
+type tagged []string
+
+func (t *tagged) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, (*[]string)(t)) == nil {
+		return nil
+	}
+	var pair [2]json.RawMessage
+	if err := json.Unmarshal(text, &pair); err != nil {
+		return err
+	}
+	*t = make(tagged, 1)
+	return errors.Join(json.Unmarshal(pair[0], &(*t)[0]), json.Unmarshal(pair[1], new(uint8)))
+}
+
+// A ballot has no array but an address.
+type ballot struct {
+	Choices []uint16
+	Proxy   chain.Address
+}
+
+func (b *ballot) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(text, &struct{ Options *[]uint16 }{&b.Choices})
+}
+
+// A countedHand is given its count.
+type countedHand hand
+
+func (h *countedHand) UnmarshalJSON(text []byte) error {
+	var given struct {
+		Cards []uint64
+		Count uint8
+	}
+	err := json.Unmarshal(text, &given)
+	h.Count = given.Count
+	copy(h.Cards[:], given.Cards)
+	return err
+}
+
+// A ranking keeps its whole list, and the first three again.
+type ranking struct {
+	All    []uint64
+	Podium [3]uint64
+}
+
+func (r *ranking) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, &r.All)
+	copy(r.Podium[:], r.All)
+	return err
+}
+
+// seats are bits that are numbered from 1.
+type seats [2]uint64
+
+func (s *seats) UnmarshalJSON(text []byte) error {
+	var numbers []uint8
+	err := json.Unmarshal(text, &numbers)
+	for _, number := range numbers {
+		s[(number-1)/64%2] |= 1 << ((number - 1) % 64)
+	}
+	return err
+}
+
 // A basket has no tags and no code of its own.
 type basket struct {
 	First  limits
@@ -228,27 +292,43 @@ func TestWhatATypesOwnCodeWouldDropOrPadIsRefused(t *testing.T) {
 		`{"legs":[{"price":4},{"price":5}]}`: `"legs": it has 2 elements`,
 		`{"legs":[{"price":4}]}`:             `"legs": it has 1 elements`,
 	})
-	checkOwn[split](t, []string{`{"legs":[{"price":40},{"price":35},{"price":25}]}`}, map[string]string{
-		`{"legs":[{"price":40},{"price":35}]}`: `"legs": it has 2 elements`,
-		`{"legs":[]}`:                          `"legs": it has 0 elements`,
-	})
 	checkOwn[terseSplit](t, nil, map[string]string{`{"legs":[{"price":4},{"price":5}]}`: `"legs": it has 2 elements`})
-	checkOwn[trail](t, []string{`[[1,2]]`, `[1,2]`}, nil)
 	checkOwn[mask](t, []string{`[0,3,3]`, `[]`}, nil)
 	checkOwn[json.RawMessage](t, []string{`{"b": [1], "a": {"A": 1, "a": 2}}`}, nil)
 }
 
-func TestAShortListIsRefusedThoughTheCodeHidesItsErrors(t *testing.T) {
-	const short, whole = `[{"price":40},{"price":35}]`, `[{"price":40},{"price":35},{"price":25}]`
-	checkOwn[terseSplit](t, []string{`{"legs":` + whole + `}`}, map[string]string{`{"legs":` + short + `}`: `"legs": it has 2 elements`})
-	checkOwn[struct{ All []*terseSplit }](t, nil, map[string]string{`{"all":[{"LEGS":` + short + `}]}`: `"all[0].LEGS": it has 2 elements`})
-	checkOwn[bareSplit](t, []string{whole}, map[string]string{short: "it has 2 elements"})
-	checkOwn[renamedSplit](t, []string{`{"parts":` + whole + `}`}, map[string]string{`{"parts":` + short + `}`: `"parts": it has 2 elements`})
-	checkOwn[hand](t, []string{`[]`, `[7]`, `[7,8]`}, nil)
-	checkOwn[wideMask](t, []string{`[]`, `[0]`, `[1,70]`}, nil)
+func TestASoundListIsTakenThoughItResemblesAPaddedArray(t *testing.T) {
+	for name, check := range map[string]func(*testing.T){
+		"a count":         func(t *testing.T) { checkOwn[hand](t, []string{`[]`, `[7]`, `[7,8]`}, nil) },
+		"a given count":   func(t *testing.T) { checkOwn[countedHand](t, []string{`{"cards":[7,8],"count":2}`}, nil) },
+		"bits":            func(t *testing.T) { checkOwn[wideMask](t, []string{`[]`, `[0]`, `[1,70]`}, nil) },
+		"bits from 1":     func(t *testing.T) { checkOwn[seats](t, []string{`[1]`, `[2]`}, nil) },
+		"an address":      func(t *testing.T) { checkOwn[ballot](t, []string{`{"options":[0]}`}, nil) },
+		"a copy":          func(t *testing.T) { checkOwn[ranking](t, []string{`[9,5]`}, nil) },
+		"points or one":   func(t *testing.T) { checkOwn[trail](t, []string{`[]`, `[[1,2]]`, `[1,2]`}, nil) },
+		"names or a pair": func(t *testing.T) { checkOwn[tagged](t, []string{`["a"]`}, nil) },
+	} {
+		t.Run(name, check)
+	}
 }
 
-func TestAShortListIsRefusedThoughTheCodeKeepsNoArray(t *testing.T) {
-	_, err := schema.OfArguments[flatSplit]().EncodeWith([]byte(`{"legs":[{"price":40},{"price":35}]}`), readAs[flatSplit])
-	knownbug.Expect(t, "builder-pads-array-under-a-rule", func(t require.TestingT) { require.Error(t, err) })
+// expectPadding shows the known bug for each of some short lists.
+func expectPadding[T any](t *testing.T, whole string, short ...string) {
+	checkOwn[T](t, []string{whole}, nil)
+	for _, text := range short {
+		t.Run(text, func(t *testing.T) {
+			_, err := schema.OfArguments[T]().EncodeWith([]byte(text), readAs[T])
+			knownbug.Expect(t, "builder-pads-array-under-a-rule", func(t require.TestingT) { require.Error(t, err) })
+		})
+	}
+}
+
+func TestAShortListIsRefusedThoughARuleRefusesEveryFiller(t *testing.T) {
+	const short, whole = `[{"price":40},{"price":35}]`, `[{"price":40},{"price":35},{"price":25}]`
+	expectPadding[split](t, `{"legs":`+whole+`}`, `{"legs":`+short+`}`, `{"legs":[]}`)
+	expectPadding[terseSplit](t, `{"legs":`+whole+`}`, `{"legs":`+short+`}`)
+	expectPadding[flatSplit](t, `{"legs":`+whole+`}`, `{"legs":`+short+`}`)
+	expectPadding[struct{ All []*terseSplit }](t, `{"all":[{"LEGS":`+whole+`}]}`, `{"all":[{"LEGS":`+short+`}]}`)
+	expectPadding[bareSplit](t, whole, short)
+	expectPadding[renamedSplit](t, `{"parts":`+whole+`}`, `{"parts":`+short+`}`)
 }

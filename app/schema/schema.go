@@ -4,7 +4,6 @@ package schema
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 )
@@ -44,8 +43,6 @@ type Type struct {
 	Custom bool `json:"custom,omitempty"`
 	// lifted are the fields as package json reads them, for a Struct whose Fields keep an embedded one nested.
 	lifted []Field
-	// reader is the Go type whose code reads the value, for one with a wrapper.
-	reader reflect.Type
 }
 
 // A Field is one member of a Struct. They are in the order of the encoding.
