@@ -18,6 +18,8 @@ restarts) network="--consumers 12" traffic="--rate 30" window=70 ;;
 *) echo "usage: $0 busy|full|restarts [flags of harbor devnet up]" >&2 && exit 2 ;;
 esac
 shift
+# harbor refuses a second --stake, so the caller's takes the place of ours.
+case " $* " in *" --stake "* | *" --stake="*) network=${network% --stake uneven} ;; esac
 
 PATH="${BIN:-$(cd "$(dirname "$0")/../bin" && pwd)}:$PATH"
 run=$(mktemp -d "${TMPDIR:-/tmp}/harbor-one-machine.XXXXXX")
