@@ -19,6 +19,7 @@ reads are metered. A worker still gives up after 5 s in all, or a slow query cou
 
 **The application's other queries.** They still waited in one line with the viewers: on a devnet, a query that reads nothing took 4.1 to 4.5 s. The application now has three workers, and each query may hold or wait for two of them.
 That query now takes 0.2 s at most. `TestASlowQueryDoesNotHoldUpAnotherOfTheApplication` failed before. It costs up to one more core and one more child process.
+A tester found that this test also passed with three workers and no cap, 15 times of 15, since the quick query came before the extra slow calls. It now waits until those have reached the workers, and without the cap fails 5 times of 5.
 
 **What remains.** Calls of one query wait for each other: the viewers' slowest took 5.7 s. Sending the child a run of entries for each `Seek` would shorten that, and was not built.
 

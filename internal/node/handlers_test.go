@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -174,7 +175,20 @@ func isAnsweredBeside(t *testing.T, wait time.Duration, running ...string) bool 
 	for _, name := range running {
 		call(name)
 	}
+	require.Eventually(t, func() bool { return callsAtWorkers() == 2*len(running) || hasEnded.Load() }, patience, poll)
 	return ask(ctx, "lots") == http.StatusOK && ctx.Err() == nil && !hasEnded.Load()
+}
+
+// callsAtWorkers counts the calls of isAnsweredBeside that hold a worker or wait for one. Only their stacks show the latter.
+func callsAtWorkers() (calls int) {
+	var stacks strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2)
+	for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
+		if strings.Contains(stack, " [select") && strings.Contains(stack, "budget.(*Queue).Do(") && strings.Contains(stack, "isAnsweredBeside") {
+			calls++
+		}
+	}
+	return calls
 }
 
 func TestASlowQueryDoesNotHoldUpAnotherOfTheApplication(t *testing.T) {
