@@ -179,8 +179,10 @@ On a retired ledger, unknown comes at once, with the last block that is proven n
 			marshalers, deadline := queryprocess.NewPool(slog.New(slog.DiscardHandler)), time.Now().Add(client.DefaultPatience)
 			for _, operation := range found.Tx.Operations {
 				text := operationText{Kind: operation.Kind}
-				if application != nil {
-					text.Arguments = marshalers.Arguments(application, operation, deadline)
+				if application != nil && application.Operation(operation.Kind) != nil {
+					if text.Arguments = marshalers.Arguments(application, operation, deadline); text.Arguments == nil {
+						fmt.Fprintf(p.Err, "The arguments of %q are left out, since the application's code failed on them or did not show them within %v.\n", operation.Kind, client.DefaultPatience)
+					}
 				}
 				report.Operations = append(report.Operations, text)
 			}

@@ -15,6 +15,7 @@ Putting the transaction in quarantine would have cost one death of each node for
 
 **The rest of its kind.** Outside a block and the child, a node still runs `Check`, `FirstRules` and `Spending` when it admits a transaction. Those are watched and quarantined, and are part of [the open bug](bug-recursive-handler-kills-nodes.md).
 A builder's own `tx show` ran the marshalers itself, and died of such a transaction with a stack of 1 GB. It now uses a child too, and leaves out the arguments after a crash or 10 s. The test on real processes showed that first.
+A tester then found that it left them out in silence. It now says so on standard error, which the same test requires. A loop is tested with a short deadline, and not through `tx show`, which would take 10 s.
 A Go program that calls `ToJSON` still runs them itself.
 
 **Tests.** `TestAMarshalerThatRecursesOrLoopsCostsOnlyItsArguments` and `TestAnApplicationIsDescribedApart`, and `TestASavedTransactionIsReadThoughItsMarshalerRecursesOrNeverReturns` on real processes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,10 @@ func TestASavedTransactionIsReadThoughItsMarshalerRecursesOrNeverReturns(t *test
 		})
 		if c.colour != "1" {
 			sh.await("the builder's own command shows them too", func() bool {
-				shown := sh.json("tx show --ledger votes " + id).list("operations")[0]["arguments"]
+				out, warning, err := sh.try("--json tx show --ledger votes " + id)
+				require.NoError(t, err, warning)
+				shown := sh.parse(out).list("operations")[0]["arguments"]
+				require.Equal(t, shown == nil, strings.Contains(warning, `The arguments of "paint" are left out`), warning)
 				return fmt.Sprint(shown) == cmp.Or(c.shown, "<nil>")
 			})
 		}
