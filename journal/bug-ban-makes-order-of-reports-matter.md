@@ -13,7 +13,8 @@ The [older rule](bug-cutoff-in-pause-spares-leavers.md) that an onset brings its
 
 **A second fix.** The first kept one list of 64 for each validator, and forgot the rest. Each proof now has its own entry, which goes when the horizon passes it.
 The bound is on work instead: penalties take 1,000 in a block, lowest first. Until one has taken all, it holds the horizon and its validator stays in jail.
-`TestNoReportThatABanHasExcusedIsForgotten` failed before, and now plays up to 1,011 excused reports. It runs the real ledgers in one process. No test makes the horizon wait for a second batch.
+`TestNoReportThatABanHasExcusedIsForgotten` failed before, and now plays up to 1,011 excused reports. It runs the real ledgers in one process.
+`provider/excused_test.go` has a test each for the hold on the horizon, the wait in jail and the dropping of old proofs. Each fails with its rule taken out.
 
 **Cost.** Two small records for each excused provider height, for an unbonding period.
 
