@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -11,11 +12,15 @@ import (
 	"harbor/internal/ledger/ledgertest"
 )
 
-// outgrownBan bans v1, and brings a report of downtime that the ban excuses. A larger one is then on its way.
-func outgrownBan(t *testing.T) *recording {
+func foundWithCloseSlashes(t *testing.T) *recording {
 	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(7, 10_000), Consumers: []string{"quill", "tessel"}}
 	config.Settings.DowntimeWindow, config.Settings.DowntimeSlash, config.Settings.DoubleSignSlash = 10, 10*chain.Percent, 11*chain.Percent
-	r := found(t, config)
+	return found(t, config)
+}
+
+// outgrownBan bans v1, and brings a report of downtime that the ban excuses. A larger one is then on its way.
+func outgrownBan(t *testing.T) *recording {
+	r := foundWithCloseSlashes(t)
 	n, quill, tessel := r.net, r.net.Consumer("quill"), r.net.Consumer("tessel")
 	trifle := quill.DoubleSign("v1", 1)
 	n.Do("bob", delegate("v1", 500))
@@ -69,4 +74,70 @@ func TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan(t *testing.T) {
 	r.certified = true
 	_, err = r.audit()
 	require.ErrorContains(t, err, "proved downtime of v1, and it goes unpunished")
+}
+
+// lateRaise fixes the slash of v1 on a trifle. One packet then brings graver evidence and a report of downtime, whose
+// slash lies between the old one and the new. The record ends before the raise.
+func lateRaise(t *testing.T) *recording {
+	r := foundWithCloseSlashes(t)
+	n, quill := r.net, r.net.Consumer("quill")
+	trifle := quill.DoubleSign("v1", 1)
+	n.Do("alice", delegate("v1", 5000))
+	n.Run(3 * chain.Second)
+	quill.Cut = true
+	n.Provider.Offer(trifle)
+	quill.Offer(quill.DoubleSign("v1", quill.Head().Height))
+	quill.Absent = []string{"v1"}
+	n.Run(15 * chain.Second)
+	quill.Cut = false
+	n.Run(3 * chain.Second)
+	return r
+}
+
+func TestARaiseThatWaitsForItsSweepExcusesDowntime(t *testing.T) {
+	r := lateRaise(t)
+	r.net.Run(10 * chain.Second)
+	r.take(t)
+	require.Len(t, r.claims, 1)
+	require.EqualValues(t, 1650, r.claims[0].Amount)
+	_, err := r.audit()
+	require.NoError(t, err)
+}
+
+func TestTheAuditNoticesAPenaltyForDowntimeThatTheBanExcuses(t *testing.T) {
+	r := lateRaise(t)
+	r.take(t)
+	var graver *block
+	for b, err := range r.ledgers[chain.ProviderName].blocks {
+		require.NoError(t, err)
+		if b.count(provider.EventProven) > 0 {
+			graver = b
+		}
+	}
+	own := &graver.results[len(graver.txs)]
+	own.Events = append(own.Events, chain.Event{Kind: provider.OffenceDowntime, Subject: "v1"})
+	r.requireViolation(t, OnePenalty, "which its ban with a slash of 1650 excuses")
+}
+
+func TestAnExcusedOutageOfTheProvidersOwnMayJoinALaterPenalty(t *testing.T) {
+	r := foundWithCloseSlashes(t)
+	n, quill := r.net, r.net.Consumer("quill")
+	trifle := quill.DoubleSign("v1", 1)
+	n.Do("alice", delegate("v1", 5000))
+	n.Run(3 * chain.Second)
+	quill.Cut, quill.Absent = true, []string{"v1"}
+	n.Do("alice", undelegate("v1", 5000))
+	n.Provider.Absent = []string{"v1"}
+	// The ban comes in the last block of the window.
+	n.Run(9 * chain.Second)
+	n.Provider.Offer(trifle)
+	n.Run(8 * chain.Second)
+	quill.Cut = false
+	n.Run(10 * chain.Second)
+	r.take(t)
+	ban, _ := r.ledgers[chain.ProviderName].find(t, provider.OffenceDoubleSign)
+	b, _ := r.ledgers[chain.ProviderName].find(t, provider.OffenceDowntime)
+	require.Contains(t, b.ownEvents(), chain.Event{Kind: provider.EventProven, Subject: fmt.Sprint("v1/downtime/", ban.Height-1)})
+	_, err := r.audit()
+	require.NoError(t, err)
 }

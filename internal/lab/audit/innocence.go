@@ -30,7 +30,7 @@ func (n *innocence) check(b *block) error {
 			return s.SlashHeight-slashDelay <= b.Height && b.Height <= s.SlashHeight
 		}
 		recorded := chain.Event{Kind: provider.EventProven, Subject: fmt.Sprintf("%s/%s/%d", claim.Validator, claim.Offence, b.Height-2)}
-		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded)) {
+		if b.Height > 1 && (slices.ContainsFunc(claim.Stages(), isOpen) || slices.Contains(b.ownEvents(), recorded) || n.mayExcuseOwn(b, claim.Validator)) {
 			report := chain.Downtime{Validator: claim.Validator, Height: b.Height - 1, ProviderHeight: b.Height - 2}
 			if openings := n.ownOpenings(b, &report); n.attendance.confirm(&report, openings, b.rules) == nil {
 				n.offerOwn(b, report, openings, slices.Contains(b.ownEvents(), recorded))
@@ -58,6 +58,13 @@ func (n *innocence) check(b *block) error {
 		}
 	}
 	return nil
+}
+
+// mayExcuseOwn reports whether a banned validator still had a seat in the block before. A window that ended there
+// and was excused leaves no event, and yet it joins a later penalty.
+func (n *innocence) mayExcuseOwn(b *block, validator string) bool {
+	v := n.inbox.book.validators[validator]
+	return b.rules >= chain.StrictRules && v != nil && v.banned && n.inbox.timeline.isSeated(validator, b.Height-2)
 }
 
 // ownOpenings returns the blocks at which a window of the provider's own may have opened.

@@ -132,6 +132,9 @@ func (p *penalties) begin(b *block, c charge) error {
 	fraction := settings.DoubleSignSlash
 	if c.offence == provider.OffenceDowntime {
 		fraction = settings.DowntimeSlash
+		if err := p.checkNotExcused(b, c, fraction); err != nil {
+			return err
+		}
 	}
 	p.begun++
 	p.answered[c] = &penalty{charge: c, number: p.begun, banned: b.Height, opened: b.Height, fraction: fraction, paid: map[chain.Address]uint64{}}
@@ -256,6 +259,30 @@ func (p *penalties) checkDeadlines(b *block) error {
 	return nil
 }
 
+// checkNotExcused demands that a penalty for downtime which begins after a ban has a proof that outweighs the ban.
+func (p *penalties) checkNotExcused(b *block, c charge, fraction chain.Fraction) error {
+	ban := p.answered[charge{validator: c.validator, offence: provider.OffenceDoubleSign}]
+	if ban == nil {
+		return nil
+	}
+	least := p.slashSoFar(b, ban)
+	if !slices.ContainsFunc(p.inbox.proofs[c], func(f *proof) bool { return floorOf(fraction, f.stake) > least }) {
+		return fmt.Errorf("%s is punished for downtime, which its ban with a slash of %d excuses", c.validator, least)
+	}
+	return nil
+}
+
+// slashSoFar returns what is fixed of a slash. From version 4 of the rules, a recorded height counts before its sweep.
+func (p *penalties) slashSoFar(b *block, o *penalty) uint64 {
+	if o.docket == nil {
+		return floorOf(o.fraction, o.stake)
+	}
+	if b.rules < chain.StrictRules || len(o.waiting) == 0 {
+		return o.announced
+	}
+	return max(o.announced, floorOf(o.fraction, p.heaviestWaiting(o).stake))
+}
+
 // mayBeExcused reports whether a ban may have excused a proof that has opened no penalty. Each is judged in the block that brings it.
 func (p *penalties) mayBeExcused(b *block, f *proof) bool {
 	if f.offence != provider.OffenceDowntime || !p.inbox.book.validators[f.validator].banned {
@@ -266,10 +293,7 @@ func (p *penalties) mayBeExcused(b *block, f *proof) bool {
 		return true
 	}
 	// The ban's slash was no more than what is fixed by now, or than the fraction of a proof that awaits that.
-	most := floorOf(ban.fraction, ban.stake)
-	if ban.docket != nil {
-		most = max(most, ban.announced)
-	}
+	most := p.slashSoFar(b, ban)
 	for _, other := range p.inbox.proofs[ban.charge] {
 		most = max(most, floorOf(ban.fraction, other.stake))
 	}

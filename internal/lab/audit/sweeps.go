@@ -129,9 +129,8 @@ func (p *penalties) sweep(b *block, subject string) error {
 	return nil
 }
 
-// checkHeaviest holds the provider's record of a first slash to the heaviest of the proofs that wait.
-func (p *penalties) checkHeaviest(o *penalty) error {
-	var best *proof
+// heaviestWaiting returns the height with the most stake of those that wait, or nil.
+func (p *penalties) heaviestWaiting(o *penalty) (best *proof) {
 	for _, height := range o.waiting {
 		set := p.inbox.timeline.moments[height].set
 		index, _ := set.ByName(o.validator)
@@ -139,6 +138,12 @@ func (p *penalties) checkHeaviest(o *penalty) error {
 			best = f
 		}
 	}
+	return best
+}
+
+// checkHeaviest holds the provider's record of a first slash to the heaviest of the proofs that wait.
+func (p *penalties) checkHeaviest(o *penalty) error {
+	best := p.heaviestWaiting(o)
 	if o.heaviest = max(o.heaviest, best.stake); o.isAnnounced {
 		return nil
 	}

@@ -73,7 +73,7 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 		}
 		return changed
 	case offence == provider.OffenceDowntime && s.banned:
-		if ban := s.answered[provider.OffenceDoubleSign]; m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= ban.Fraction.Of(ban.Stake) {
+		if m.rules < chain.AssetRules || m.settings.DowntimeSlash.Of(stake) <= m.slashSoFar(s.answered[provider.OffenceDoubleSign]) {
 			s.excused = slices.DeleteFunc(s.excused, func(height uint64) bool { return height < m.cutoff })
 			if m.rules >= chain.StrictRules && !slices.Contains(s.excused, providerHeight) {
 				s.excused = append(s.excused, providerHeight)
@@ -106,6 +106,18 @@ func (m *Model) Convict(validator, offence string, providerHeight uint64) (chang
 		s.excused = nil
 	}
 	return true
+}
+
+// slashSoFar is what a report of downtime must exceed. From version 4 of the rules, a height counts before its sweep.
+func (m *Model) slashSoFar(ban *Penalty) uint64 {
+	stake := ban.Stake
+	if m.rules >= chain.StrictRules && ban.docket != nil {
+		for _, s := range ban.sweeps {
+			_, most := m.heaviestOf(ban, s.heights)
+			stake = max(stake, most)
+		}
+	}
+	return ban.Of(stake)
 }
 
 func (m *Model) pronounce(kind, validator string) {

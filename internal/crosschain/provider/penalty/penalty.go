@@ -171,6 +171,13 @@ func outweighsBan(c *app.View, v *validators.Record, slash uint64) bool {
 		return false
 	}
 	ban := Get(c, v.DoubleSignPenalty)
+	if c.Rules >= chain.StrictRules {
+		// Graver evidence counts from its arrival, though its raise waits for a sweep.
+		d, _ := dockets.Get(c, ban.Number)
+		for _, s := range d.Sweeps {
+			ban.Stake = max(ban.Stake, s.Heaviest.Stake)
+		}
+	}
 	return slash > ban.Amount()
 }
 
