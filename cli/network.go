@@ -205,7 +205,7 @@ func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
 	profile := c.Profile()
 	fitTrust(&profile)
 	profile.Providers, profile.LookedAt, profile.LookedHeight = urls, 0, lookedHeight
-	profile.Origin, profile.Restored = "", false
+	profile.Origin, profile.RestoredAt = "", 0
 	return &profile, nil
 }
 

@@ -33,8 +33,8 @@ type Profile struct {
 	LookedHeight uint64 `json:"looked_height,omitempty"`
 	// Origin is random, and new whenever a join begins a home's profile afresh. Only a home's commands heed it.
 	Origin string `json:"origin,omitempty"`
-	// Restored means that a supervisor has written the profile back since the last join.
-	Restored bool `json:"restored,omitempty"`
+	// RestoredAt is when a supervisor wrote the profile back, if one has since the last join.
+	RestoredAt chain.Time `json:"restored_at,omitzero"`
 	// URLs, by ledger name, replace that rule for a consumer.
 	URLs map[string][]string `json:"urls,omitempty"`
 	// Ledgers, by name, is what the client has learned and proven.

@@ -19,7 +19,7 @@
 A command that began before the join still stored what it had learnt. A supervisor also wrote back the profile that had been moved aside, and the join then kept that higher checkpoint.
 
 **Fix.** A join that begins a profile afresh gives it a random `origin`. A client stores nothing in a profile of another origin than the one that it began from, and `events --follow` and `relay` connect anew.
-A profile that was written back is marked `restored`, and the next join replaces it, as it would have without the supervisor.
+A profile that was written back is marked, and a join [within a day](bug-write-back-undoes-join.md) replaces it, as it would have without the supervisor.
 
 Comparing checkpoints was rejected: the true one may lie above the one that the command began from, and below the one that it has reached.
 

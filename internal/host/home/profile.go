@@ -12,6 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/light"
@@ -55,31 +56,46 @@ func MendProfile(profile *client.Profile) error {
 	return profile.Check()
 }
 
-// SetProfile stores a profile. It keeps whatever is newer in the one that was there, unless that had been
+// rejoinWithin is how long after a write-back a join counts as the one that the profile was removed for.
+const rejoinWithin = 24 * time.Hour
+
+// SetProfile stores a profile. It keeps whatever is newer in the one that was there, unless that has lately been
 // removed and written back: its operator may have meant to leave a false history.
 func (h Home) SetProfile(profile client.Profile) error {
-	profile.Origin, profile.Restored = rand.Text(), false
-	if !h.HasNetwork() {
-		return h.writeProfile(&profile)
+	profile.Origin, profile.RestoredAt = rand.Text(), 0
+	if err := os.MkdirAll(string(h), 0o700); err != nil {
+		return err
 	}
-	return h.EditProfile(func(stored *client.Profile) {
-		if !stored.Restored {
+	// Whoever holds the lock may be about to store the profile that was removed.
+	wasMissing := !h.HasNetwork()
+	return h.withProfileLock(func() error {
+		if wasMissing || !h.HasNetwork() {
+			return h.writeProfile(&profile)
+		}
+		stored, err := h.Profile()
+		if err != nil {
+			return err
+		}
+		if stored.RestoredAt == 0 || time.Since(stored.RestoredAt.Std()).Abs() > rejoinWithin {
 			// Of proven blocks, those of the new profile are the last to make room.
 			stored.MergeProven(profile)
 			profile.Origin, profile.ProvenBlocks = stored.Origin, nil
 			profile.MergeProven(*stored)
 		}
-		*stored = profile
+		return h.writeProfile(&profile)
 	})
 }
 
-// RestoreProfile writes back a profile that the home has lost, unless it has joined since.
-func (h Home) RestoreProfile(profile client.Profile) error {
-	if h.HasNetwork() {
-		return nil
-	}
-	profile.Restored = true
-	return h.writeProfile(&profile)
+// RestoreProfile writes back a profile that the home has lost, unless it has joined since. It first calls makeRoom,
+// which may take a damaged file away, at a time when no join can store a sound one.
+func (h Home) RestoreProfile(profile client.Profile, makeRoom func() error) error {
+	return h.withProfileLock(func() error {
+		if err := makeRoom(); err != nil || h.HasNetwork() {
+			return err
+		}
+		profile.RestoredAt = chain.TimeOf(time.Now())
+		return h.writeProfile(&profile)
+	})
 }
 
 // EditProfileFrom is EditProfile for what a client has learned. It makes no edit if the profile that the client began
@@ -94,18 +110,24 @@ func (h Home) EditProfileFrom(origin string, edit func(*client.Profile)) error {
 
 // EditProfile changes the stored profile under a lock, so that commands that run at once never
 // undo each other's progress.
-func (h Home) EditProfile(edit func(*client.Profile)) (err error) {
+func (h Home) EditProfile(edit func(*client.Profile)) error {
+	return h.withProfileLock(func() error {
+		profile, err := h.Profile()
+		if err != nil {
+			return err
+		}
+		edit(profile)
+		return h.writeProfile(profile)
+	})
+}
+
+func (h Home) withProfileLock(do func() error) (err error) {
 	lock := flock.New(h.Path(".profile.lock"))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	profile, err := h.Profile()
-	if err != nil {
-		return err
-	}
-	edit(profile)
-	return h.writeProfile(profile)
+	return do()
 }
 
 // writeProfile stores nothing that Profile would refuse, since no node starts without it.

@@ -3,6 +3,7 @@ package home
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,7 +34,7 @@ func TestACommandThatBeganBeforeAJoinDoesNotUndoIt(t *testing.T) {
 }
 
 func TestAProfileThatWasWrittenBackDoesNotUndoAJoin(t *testing.T) {
-	leaveFalseHistory(t, func(h Home, forked client.Profile) { require.NoError(t, h.RestoreProfile(forked)) })
+	leaveFalseHistory(t, func(h Home, forked client.Profile) { require.NoError(t, h.RestoreProfile(forked, needsNoRoom)) })
 }
 
 // leaveFalseHistory removes a false profile and joins, while a command runs.
@@ -73,6 +74,51 @@ func TestACommandStillSavesAfterAJoinThatRenewsOrAWriteBack(t *testing.T) {
 	require.NoError(t, h.SetProfile(file))
 	requireEdits()
 	require.NoError(t, os.Remove(h.ProfilePath()))
-	require.NoError(t, h.RestoreProfile(*began))
+	require.NoError(t, h.RestoreProfile(*began, needsNoRoom))
 	requireEdits()
+}
+
+func needsNoRoom() error { return nil }
+
+// earlierAndLater returns two profiles of one network.
+func earlierAndLater(t *testing.T) (earlier, later client.Profile) {
+	checkpoint, err := light.CheckpointOf(ledgertest.New(t, ledgertest.Config{}).Provider.Genesis)
+	require.NoError(t, err)
+	earlier = client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint}
+	later = earlier
+	later.Checkpoint.ProviderHeight += 100
+	return earlier, later
+}
+
+func requireCheckpointOf(t *testing.T, want client.Profile, h Home) {
+	stored, err := h.Profile()
+	require.NoError(t, err)
+	require.Equal(t, want.Checkpoint.ProviderHeight, stored.Checkpoint.ProviderHeight)
+}
+
+func TestAWriteThatIsUnderWayDoesNotUndoAJoin(t *testing.T) {
+	joined, forked := earlierAndLater(t)
+	h := Home(t.TempDir())
+	done := make(chan error, 1)
+	require.NoError(t, h.RestoreProfile(forked, func() error {
+		go func() { done <- h.SetProfile(joined) }()
+		// This is a slow disk. A join that waits for the lock passes however long it takes to begin.
+		time.Sleep(200 * time.Millisecond)
+		return h.writeProfile(new(restored(forked, 0)))
+	}))
+	require.NoError(t, <-done)
+	requireCheckpointOf(t, joined, h)
+}
+
+func restored(profile client.Profile, ago time.Duration) client.Profile {
+	profile.RestoredAt = chain.TimeOf(time.Now().Add(-ago))
+	return profile
+}
+
+func TestAJoinLongAfterAWriteBackMovesNothingBack(t *testing.T) {
+	file, own := earlierAndLater(t)
+	h := Home(t.TempDir())
+	require.NoError(t, h.writeProfile(new(restored(own, 25*time.Hour))))
+	require.NoError(t, h.SetProfile(file))
+	requireCheckpointOf(t, own, h)
 }

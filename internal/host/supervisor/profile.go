@@ -21,28 +21,42 @@ import (
 func (s *supervisor) keepProfile() (*client.Profile, error) {
 	s.profiling.Lock()
 	defer s.profiling.Unlock()
-	profile, damage := s.Home.Profile()
-	// Until the provider's node has run, the checkpoint that was read first may be the altered one.
-	if damage == nil && s.profile != nil && s.verified.Load() != nil && profile.Origin == s.profile.Origin && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
-		damage = fmt.Errorf("its checkpoint has other validators for provider block %d than it had", profile.Checkpoint.ProviderHeight)
-	}
+	damage := s.readProfile()
 	if damage == nil {
-		s.profile = profile
-		return profile, nil
+		return s.profile, nil
 	}
 	// A home without its configuration is being deleted.
 	if _, err := os.Stat(ConfigPath(s.Home)); err != nil || s.profile == nil {
 		return nil, damage
 	}
-	err := setAside(s.Home.ProfilePath())
-	if err == nil {
-		err = s.Home.RestoreProfile(*s.profile)
-	}
+	err := s.Home.RestoreProfile(*s.profile, func() error {
+		// A join may have come since the first reading.
+		if damage = s.readProfile(); damage == nil {
+			return nil
+		}
+		return setAside(s.Home.ProfilePath())
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be read, nor written back: %w", s.Home.ProfilePath(), err)
 	}
-	s.Log.Warn("the profile was lost or damaged, and has been written back; what was there is in profile.json"+damagedExtension, "cause", damage)
+	if damage != nil {
+		s.Log.Warn("the profile was lost or damaged, and has been written back; what was there is in profile.json"+damagedExtension, "cause", damage)
+	}
 	return s.profile, nil
+}
+
+// readProfile keeps the stored profile, or says what is wrong with it. The caller holds s.profiling.
+func (s *supervisor) readProfile() error {
+	profile, err := s.Home.Profile()
+	if err != nil {
+		return err
+	}
+	// Until the provider's node has run, the checkpoint that was read first may be the altered one.
+	if s.profile != nil && s.verified.Load() != nil && profile.Origin == s.profile.Origin && contradicts(profile.Checkpoint, s.profile.Checkpoint) {
+		return fmt.Errorf("its checkpoint has other validators for provider block %d than it had", profile.Checkpoint.ProviderHeight)
+	}
+	s.profile = profile
+	return nil
 }
 
 // contradicts reports whether a checkpoint was altered in place. A new one, as from a join, has another height.
