@@ -1,8 +1,10 @@
 package devnet
 
 import (
+	"errors"
 	"net"
 	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,15 +92,24 @@ func TestOnlyANodeCanHaveAnExposedPort(t *testing.T) {
 
 func TestARestartWaitsOnlyForThePortsOfItsLedgers(t *testing.T) {
 	pretendOutboundPorts(t, 1024, 65535)
-	var first, again Reservation
+	var again Reservation
 	defer again.Release()
-	hosts, err := first.Choose(home.Home(t.TempDir()), 1)
-	require.NoError(t, err)
-	first.Release()
-	_, err = connectFrom(t, hosts[0].API.Port+5)
-	require.NoError(t, err)
-	end, err := connectFrom(t, hosts[0].API.Port)
-	require.NoError(t, err)
+	var hosts []Host
+	var end func()
+	// A closed connection of an earlier test can linger on a port. That stops a dialer, though not a node.
+	for tries := 1; end == nil; tries++ {
+		var first Reservation
+		var err error
+		hosts, err = first.Choose(home.Home(t.TempDir()), 1)
+		require.NoError(t, err)
+		first.Release()
+		if _, err = connectFrom(t, hosts[0].API.Port+5); err == nil {
+			end, err = connectFrom(t, hosts[0].API.Port)
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || tries == 50 {
+			require.NoError(t, err)
+		}
+	}
 	waits := 0
 	require.NoError(t, again.retake(t.Context(), hosts, onlyProvider, func(error) { waits++; end() }))
 	require.Equal(t, 1, waits)
