@@ -119,3 +119,8 @@ The row must now be refused. Two cases that must pass have its place: the same r
 
 A test of `ending.test.ts` failed once when it began 60 s late. It reads a halted ledger's last block after its validators have changed their keys, and the old keys were liable for only the two minutes of a devnet.
 So the file seems to have asserted on speed; that was read, not traced. Its devnet now unbonds in an hour. No test of the file waits for a release, and none changed.
+
+## A port where a closed connection lingers
+
+`TestARestartWaitsOnlyForThePortsOfItsLedgers` failed once in its set-up, just after other tests had run networks. It dials from two ports of a random block, which a connection in `TIME_WAIT` prevents.
+With 5,000 such ports it failed 6 times of 30. It now takes another block in that case, and passed 60 times of 60. Its assertions are the same.
