@@ -197,9 +197,13 @@ func (l *Ledger) genesisHash(ctx context.Context, n *node) (chain.Hash, error) {
 		return first.Header.Parent, nil
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
 		return l.linkedHash(ctx, 0)
-	default:
-		return chain.Hash{}, err
+	case connect.CodeOf(err) == connect.CodeUnavailable:
+		// A node that began from a snapshot may wait for a block that all its peers have pruned, and hold its header.
+		if hash, linkErr := l.linkedHash(ctx, 0); linkErr == nil {
+			return hash, nil
+		}
 	}
+	return chain.Hash{}, err
 }
 
 func askGenesis(ctx context.Context, n *node) (*chain.Genesis, error) {

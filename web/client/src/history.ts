@@ -71,13 +71,15 @@ export class History {
     return claimed;
   }
 
-  /** Returns the hash of the ledger's genesis. A node that has pruned the first block still has its header. */
+  /** Returns the hash of the ledger's genesis. A node that lacks the first block may still have its header. */
   async #genesisHash(attempt: Attempt): Promise<string> {
     try {
       return (await this.header(attempt, 1)).header.parent;
     } catch (cause) {
-      if (!(cause instanceof ConnectError) || cause.code !== Code.OutOfRange) throw cause;
-      return this.trust.linkedHash(this.domain.ledger_id, 0, (read) => read(attempt));
+      if (!(cause instanceof ConnectError) || ![Code.OutOfRange, Code.Unavailable].includes(cause.code)) throw cause;
+      return this.trust
+        .linkedHash(this.domain.ledger_id, 0, (read) => read(attempt))
+        .catch((unlinked) => Promise.reject(cause.code === Code.Unavailable ? cause : unlinked));
     }
   }
 

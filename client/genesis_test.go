@@ -1,0 +1,25 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/ledger/ledgertest"
+)
+
+func TestAGenesisIsProvenByANodeThatHasOnlyTheHeaderOfTheFirstBlock(t *testing.T) {
+	w := newWorld(t, 0)
+	for range 3 {
+		w.Step()
+	}
+	late := w.NewNode("quill", 3).Serve()
+	w.Edit(func(n *ledgertest.Network) {
+		blocks := n.Consumer("quill").Blocks
+		require.NoError(t, late.Blocks().KeepAncestors([]chain.Header{blocks[1].Header, blocks[0].Header}))
+	})
+	genesis, err := w.quill().At(late.URL).Genesis(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, late.Genesis().Hash(), genesis.Hash())
+}
