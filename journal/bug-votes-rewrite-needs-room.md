@@ -8,6 +8,8 @@ Found by an independent tester (a model), in the area of the core.
 
 **Fix.** A copy that fails is deleted. If it failed for lack of room, the signer votes on in the old file, and tries again once that has doubled. Any other failure of the disk still stops the node.
 
+At first a disk with no room even for an empty file was still fatal, as a later tester (a model) read in the code. `TestASignerGoesOnWithoutRoomForAnotherFile` failed until that was treated alike.
+
 **Not done.** The report also suggested deleting a copy at every start. One is now left only by a crash during the copying, and the next copy deletes it.
 
 **Test.** `TestASignerGoesOnWithoutRoomToWriteItsJournalAnew` failed before the fix. The tester's script went from 46 deaths to none.

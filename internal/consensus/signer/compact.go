@@ -27,19 +27,16 @@ func (s *Signer) compact() error {
 		return err
 	}
 	// What a crash has left of a draft may not be readable.
-	if err := s.fs.Remove(draftName); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := s.removeDraft(); err != nil {
 		return err
 	}
-	draft, _, err := disk.OpenJournal(s.fs, draftName)
+	draft, err := s.writeDraft(stillNeeded(records))
 	if err != nil {
-		return err
-	}
-	if err := draft.Append(stillNeeded(records)...); err != nil {
 		// The journal is whole, so a copy that does not fit must not stop a vote that does.
 		if disk.IsFull(err) {
 			s.compacted, err = s.journal.Size(), nil
 		}
-		return errors.Join(err, draft.Close(), s.fs.Remove(draftName))
+		return errors.Join(err, s.removeDraft())
 	}
 	if err := s.fs.Rename(draftName, fileName); err != nil {
 		return errors.Join(err, draft.Close())
@@ -47,6 +44,24 @@ func (s *Signer) compact() error {
 	old := s.journal
 	s.journal, s.compacted = draft, draft.Size()
 	return old.Close()
+}
+
+func (s *Signer) writeDraft(raws [][]byte) (*disk.Journal, error) {
+	draft, _, err := disk.OpenJournal(s.fs, draftName)
+	if err != nil {
+		return nil, err
+	}
+	if err := draft.Append(raws...); err != nil {
+		return nil, errors.Join(err, draft.Close())
+	}
+	return draft, nil
+}
+
+func (s *Signer) removeDraft() error {
+	if err := s.fs.Remove(draftName); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // stillNeeded encodes the records of the newest round, and of that height's earlier rounds the newest lock and the

@@ -2,12 +2,14 @@ package signer
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/codec"
+	"harbor/internal/storage/disk"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -91,6 +93,25 @@ func TestASignerGoesOnWithoutRoomToWriteItsJournalAnew(t *testing.T) {
 	require.NotContains(t, names, draftName)
 	reopened, _ := open(t, s.fs)
 	require.Equal(t, s.round, reopened.Memory().Position.Round)
+}
+
+// withoutInodes is a disk on which files may grow, but no draft can be made.
+type withoutInodes struct{ disk.FS }
+
+func (fs withoutInodes) Open(name string) (disk.File, error) {
+	if name == draftName {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.Open(name)
+}
+
+func TestASignerGoesOnWithoutRoomForAnotherFile(t *testing.T) {
+	s := newStall(t)
+	s.signer.fs = withoutInodes{s.fs}
+	for s.signer.journal.Size() <= 3*emptyAbove {
+		require.NoError(t, s.skip())
+	}
+	s.requireRecalled(t, s.fs)
 }
 
 func TestPreparedBlocksDoNotFillTheJournal(t *testing.T) {
