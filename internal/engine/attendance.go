@@ -134,12 +134,15 @@ func (e *Engine) opensFrom() (from time.Duration) {
 	return from
 }
 
+// TooLate begins the warning of a validator whose votes miss their blocks.
+const TooLate = "TOO LATE TO ATTEND"
+
 // latenessProblem is empty unless the leaders' waits are not enough for this validator.
 func (e *Engine) latenessProblem() string {
 	if late := e.health.lateness; late.requests < requestsInVain || e.now() < late.since+absentAfter {
 		return ""
 	}
-	return fmt.Sprintf("TOO LATE TO ATTEND: this validator is up, but its votes do not reach the leaders within %v of a block, and it will be "+
+	return fmt.Sprintf(TooLate+": this validator is up, but its votes do not reach the leaders within %v of a block, and it will be "+
 		"punished for downtime if that lasts; look for a slow disk, or a slow or cut link",
 		e.head.Settings.BlockInterval.Std()+pace.LongAttendanceWait)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor/app"
@@ -43,6 +44,13 @@ func (s service) judge(status *server.Status) {
 	if key, needed := neededKey(head, view, name); needed {
 		s.judgeKey(status, key, "or run `harbor validator rotate-key`")
 	}
+}
+
+// MayCloseDespite reports whether a node whose status names some problem, or none, can close its ledger and hand that on.
+// Each of these warnings is shown only when no problem of the engine is.
+func MayCloseDespite(problem string) bool {
+	return problem == "" || strings.HasPrefix(problem, clockcheck.WrongClock) || strings.HasPrefix(problem, engine.TooLate) ||
+		strings.Contains(problem, queryRefused)
 }
 
 // judgeAwaited is for a node that may be unable to catch up only because no quorum answers without its key.

@@ -79,7 +79,7 @@ func (w *handlerWatch) look(running map[uint64]ledger.Handler) {
 		}
 		found, harm := &problem, "this node can run no block"
 		if handler.IsQuery() {
-			found, harm = &queryProblem, "this node refuses that query until it is restarted"
+			found, harm = &queryProblem, queryRefused
 		}
 		*found = fmt.Errorf("the application is stuck: %v has not returned, so %s; tell its builder", handler, harm)
 		if (seen[call]-stuckLooks)%int(logEvery/time.Second) == 0 {
@@ -90,6 +90,9 @@ func (w *handlerWatch) look(running map[uint64]ledger.Handler) {
 	w.problem.Store(&problem)
 	w.queryProblem.Store(&queryProblem)
 }
+
+// queryRefused is the harm of a stuck query.
+const queryRefused = "this node refuses that query until it is restarted"
 
 // stuck names a handler that has not returned for seconds.
 func (w *handlerWatch) stuck() error {

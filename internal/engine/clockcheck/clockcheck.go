@@ -74,6 +74,9 @@ func (v Verdict) IsWrong() bool { return v.Lead.Abs() > v.Allowance/warningShare
 // BreaksVoting reports whether the node and the others no longer take each other's proposals.
 func (v Verdict) BreaksVoting() bool { return v.Lead.Abs() > v.Allowance }
 
+// WrongClock begins every Problem.
+const WrongClock = "WRONG CLOCK"
+
 // Problem says what is wrong and what to do, or is empty.
 func (v Verdict) Problem() string {
 	if !v.IsWrong() {
@@ -86,6 +89,6 @@ func (v Verdict) Problem() string {
 	if v.BreaksVoting() {
 		harm = "that is past the allowance of %v, so proposals are refused"
 	}
-	return fmt.Sprintf("WRONG CLOCK: this host's clock is %v %s the other validators'; "+harm+"; set it, and check that NTP runs",
+	return fmt.Sprintf(WrongClock+": this host's clock is %v %s the other validators'; "+harm+"; set it, and check that NTP runs",
 		v.Lead.Abs().Round(10*time.Millisecond), side, v.Allowance)
 }

@@ -89,9 +89,9 @@ func (r *Report) past(leftBy uint64) bool {
 }
 
 // owesClosing reports whether a ledger that makes no more blocks still needs this node, and the key of its seat, to
-// close it. That comes only with the retirement. From then on a node that keeps crashing or has a problem is not waited for,
-// since it may stay so for ever, and neither is one whose program may know no closings. A held one can be released.
-// isDone means that the node has done what the caller needs of it.
+// close it. That comes only with the retirement. From then on a node that keeps crashing or has a problem that keeps it from closing
+// is not waited for, since it may stay so for ever, and neither is one whose program may know no closings.
+// A held one can be released. isDone means that the node has done what the caller needs of it.
 func (r *Report) owesClosing(state runnerState, isRetired, isDone bool) bool {
 	if r == nil {
 		return isRetired && !state.failing() && !isDone
@@ -102,7 +102,7 @@ func (r *Report) owesClosing(state runnerState, isRetired, isDone bool) bool {
 	if !isRetired {
 		return r.Ended
 	}
-	return r.Problem == "" && !isDone
+	return node.MayCloseDespite(r.Problem) && !isDone
 }
 
 // handedOver reports whether a ledger can do without such a validator. The old set signs the block that

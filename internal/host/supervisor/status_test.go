@@ -17,6 +17,7 @@ import (
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/engine/clockcheck"
 	"harbor/internal/host/child"
 	"harbor/internal/host/home"
 	"harbor/internal/ledger/ledgertest"
@@ -110,6 +111,22 @@ func endedLedger(t *testing.T, id chain.LedgerID, validator string) *ledger {
 		Node: &harborv1.NodeStatus{CaughtUp: true, Validator: validator},
 	}}}
 	return l
+}
+
+func TestAWarningDoesNotExcuseALeaverFromItsClosing(t *testing.T) {
+	for problem, isSafe := range map[string]bool{
+		clockcheck.Verdict{Lead: 500 * time.Millisecond, Allowance: time.Second}.Problem(): false,
+		engine.TooLate + ": this validator is up":                                          false,
+		"another process uses this validator's key":                                        true,
+	} {
+		l := endedLedger(t, 1, "west")
+		l.process.api.(reporting).status.Node.Problem = problem
+		l.retired.Store(new(staking.Ledger))
+		s := leaverOf(t, l)
+		require.Equal(t, isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, "before it closes: %s", problem)
+		keepClosings(t, s.nodeOf(l).Dir, nil)
+		require.Equal(t, isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, "while nobody holds its closing: %s", problem)
+	}
 }
 
 func TestALeaverWaitsForALaunchedLedgerThatHasNoNodeYet(t *testing.T) {
