@@ -6,7 +6,7 @@ Found by an independent tester (a model), who was testing halts and relays. [Tak
 
 **Cause.** That node took itself for halted, so it said where it stood and took each packet. The relay leaves such a node only after a wait of 25 s. The author of that fix had read the rule for leaving, and missed the wait.
 
-**Fix.** A node that is not current takes deliveries only while over a third of the power answers it, whatever those say of their data or their locks. That is the touch that a current node has too.
+**Fix.** A node that is not current takes deliveries only while over a third of the power answers it, whatever those say of their data or their locks. That is the touch that a current node has too. It was [too strict for a star](bug-star-halt-needs-hubs-relay.md).
 
 **Test.** `TestAHaltedNodeThatHearsNobodyWantsNoPacket` fails without the fix. The tester's script passes, with waits of under 3 s, and so do those of the two halts that the earlier fix ended.
 

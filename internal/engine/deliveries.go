@@ -30,7 +30,7 @@ func (e *Engine) Deliver(delivery *chain.Delivery, done func(error)) {
 // takesDeliveries needs no proof that a halted node is current. A packet proves itself, and where peers cannot
 // vouch, only the block that it brings would make them current again. One that is cut off would only waste it.
 func (e *Engine) takesDeliveries() bool {
-	return e.CaughtUp() || e.claims.CaughtUp() && e.halted() && e.touch.HearsAThird(e.now())
+	return e.CaughtUp() || e.claims.CaughtUp() && e.halted() && e.touch.ReachesAThird(e.height.rules.Number, e.now())
 }
 
 func (e *Engine) deliver(delivery *chain.Delivery, done func(error)) {

@@ -9,8 +9,11 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/genesis/firststate"
+	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/state"
 )
 
 // openingOnItsWay returns the opening of a part that travels whole, or nil.
@@ -143,6 +146,49 @@ func TestAHaltedNodeThatHearsNobodyWantsNoPacket(t *testing.T) {
 	c.pass(15 * time.Second)
 	require.False(t, m.Turn())
 	require.ErrorIs(t, m.deliver(&chain.Delivery{}), engine.ErrCatchingUp)
+}
+
+// newHaltedStar returns seven validators that are linked only to the first.
+func newHaltedStar(t *testing.T) (*cluster, *ledgertest.Network) {
+	n := ledgertest.New(t, ledgertest.Config{Stakes: ledgertest.Equal(7, 1000), Accounts: []string{"alice"}, Consumers: []string{"quill"}})
+	grants := []firststate.Grant{{Account: ledgertest.Address("alice"), Amount: ledgertest.Funds}}
+	for i := range 7 {
+		grants = append(grants, firststate.Grant{Account: ledgertest.Address(ledgertest.Validator(i)), Amount: ledgertest.Funds})
+	}
+	c := newClusterOf(t, 7, func() (ledger.Rules, *chain.Genesis, *state.Tree) {
+		return n.Consumer("quill").Rules(), n.Consumer("quill").Genesis, must(firststate.Build(grants))
+	})
+	for i, leaf := range c.members[1:] {
+		for _, other := range c.members[1 : 1+i] {
+			c.unlink(leaf, other)
+		}
+	}
+	c.pass(ledgertest.Settings().TrustPeriod.Std() + 20*time.Second)
+	require.True(t, c.members[0].Status().Halted)
+	return c, n
+}
+
+func TestAPacketEndsAHaltAtAValidatorThatHearsOnlyOneThatIsCurrent(t *testing.T) {
+	c, n := newHaltedStar(t)
+	leaf := c.members[1]
+	require.False(t, leaf.CaughtUp())
+	require.True(t, leaf.Turn())
+	leaf.requireResumes(n)
+}
+
+func TestHaltedNodesThatAreCutOffTogetherWantNoPacket(t *testing.T) {
+	for name, cut := range map[string]func(c *cluster, hub *member){
+		"the hub is silent": func(_ *cluster, hub *member) { hub.silence() },
+		"the hub hears no other": func(c *cluster, _ *member) {
+			c.loses = func(l letter, _ *wire.Message) bool { return l.from > 1 || l.to > 1 }
+		},
+	} {
+		c, _ := newHaltedStar(t)
+		cut(c, c.members[0])
+		c.pass(15 * time.Second)
+		require.False(t, c.members[1].Turn(), name)
+		require.ErrorIs(t, c.members[1].deliver(&chain.Delivery{}), engine.ErrCatchingUp, name)
+	}
 }
 
 // requireResumes gives a halted member a packet, which the round that is open must save.

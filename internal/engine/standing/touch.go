@@ -211,15 +211,23 @@ func (t *Touch) Unheard(due, now time.Duration, stalled bool) []*peerset.Peer {
 // IsSilent reports whether a validator has no link to this node, or has long left a question unanswered.
 // A follower links to few validators, so it calls none silent.
 func (t *Touch) IsSilent(seat int, now time.Duration) bool {
-	isHeard := func(p *peerset.Peer) bool { return p.OwesSince == 0 || now-p.OwesSince <= mostAskGaps*askEvery }
-	return t.WholeSet && seat != t.Peers.Self() && !slices.ContainsFunc(t.Peers.At(seat), isHeard)
+	return t.WholeSet && seat != t.Peers.Self() && !slices.ContainsFunc(t.Peers.At(seat), func(p *peerset.Peer) bool { return isHeard(p, now) })
 }
 
-// HearsAThird reports whether a validator and those who are not silent hold over a third of the power, whatever they say.
-func (t *Touch) HearsAThird(now time.Duration) bool {
+func isHeard(p *peerset.Peer, now time.Duration) bool {
+	return p.OwesSince == 0 || now-p.OwesSince <= mostAskGaps*askEvery
+}
+
+// ReachesAThird reports whether a validator and those who are not silent hold over a third of the power, whatever they
+// say. It is also enough that one of them is current at this height, since that one hears such a third itself.
+func (t *Touch) ReachesAThird(height uint64, now time.Duration) bool {
+	isCurrent := func(p *peerset.Peer) bool { return p.Current && p.Claimed == height && isHeard(p, now) }
 	set := t.Peers.Members()
 	var power uint64
 	for seat, member := range set.Members() {
+		if t.WholeSet && seat != t.Peers.Self() && slices.ContainsFunc(t.Peers.At(seat), isCurrent) {
+			return true
+		}
 		if !t.IsSilent(seat, now) {
 			power += member.Power
 		}
