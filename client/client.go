@@ -53,6 +53,8 @@ type Client struct {
 	links   *lru.Cache[place, chain.Hash]
 	// provider is what the user gets. anyProvider ignores Options.Node, for the client's own proofs.
 	provider, anyProvider *Ledger
+	// successorWithin is how long the provider gets to prove a successor of a ledger that seems to run.
+	successorWithin time.Duration
 
 	// moved holds the profile's URLs, once they have changed.
 	moved atomic.Pointer[Profile]
@@ -75,6 +77,7 @@ func New(profile Profile, options Options) (*Client, error) {
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	c := &Client{network: profile.Network, options: options, now: time.Now, http: newHTTPClient(), profile: profile.clone()}
 	c.seen = map[chain.LedgerID]*seen{}
+	c.successorWithin = refreshWithin
 	c.resumeLooks()
 	// Only a size below one is an error.
 	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)

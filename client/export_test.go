@@ -5,6 +5,9 @@ import "time"
 // SetClock replaces the clock by which a ledger is judged to run. Call it before any other method.
 func (c *Client) SetClock(now func() time.Time) { c.now = now }
 
+// HearProviderOut lengthens the moment in which a successor must be proven, which a busy machine may miss.
+func (c *Client) HearProviderOut() { c.successorWithin = time.Minute }
+
 // Prefer makes the next call start at a node, in place of a random one.
 func (l *Ledger) Prefer(index int) { l.preferred.Store(int64(index)) }
 

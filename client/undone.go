@@ -49,20 +49,24 @@ func (l *Ledger) CheckKept(ctx context.Context, height uint64) error {
 }
 
 // lookForSuccessor gives the provider a moment to prove a successor, since to a slow clock a stopped ledger's last block
-// can seem recent. Its answer or its silence then stands for as long as a block does. Options.Node forbids the question.
+// can seem recent. Its answer or its silence then stands for as long as a block does, however the wait ended, or a caller
+// that always gives up early would never be served. Options.Node forbids the question, and a near deadline has no time for it.
 func (l *Ledger) lookForSuccessor(ctx context.Context) {
+	if deadline, set := ctx.Deadline(); set && time.Until(deadline) < staleAfter {
+		return
+	}
 	s := l.seen
 	s.asking.Lock()
 	defer s.asking.Unlock()
-	if l.domain.Ledger == chain.ProviderID || l.client.options.Node != "" || s.takenOver.Load() || time.Now().Before(s.askAt) {
+	if l.domain.Ledger == chain.ProviderID || l.client.options.Node != "" || s.takenOver.Load() || time.Now().Before(s.askAt) || ctx.Err() != nil {
 		return
 	}
-	if lineage, err := briefly(ctx, l.Lineage); err == nil && lineage.Successor != nil {
+	ctx, cancel := context.WithTimeout(ctx, l.client.successorWithin)
+	defer cancel()
+	if lineage, err := l.Lineage(ctx); err == nil && lineage.Successor != nil {
 		s.takenOver.Store(true)
 	}
-	if ctx.Err() == nil {
-		s.askAt = time.Now().Add(staleAfter)
-	}
+	s.askAt = time.Now().Add(staleAfter)
 }
 
 func (l *Ledger) mayBeTakenOver(ctx context.Context) bool {

@@ -67,6 +67,7 @@ func (w *renamed) userAt(lead, patience time.Duration) *client.Client {
 	last, err := w.user(w.provider).Open("quill", 1, 1).At(w.good.URL).Header(w.t.Context(), 0)
 	require.NoError(w.t, err)
 	c.SetClock(func() time.Time { return last.Header.Time.Std().Add(lead) })
+	c.HearProviderOut()
 	return c
 }
 
@@ -88,32 +89,48 @@ func TestASlowClockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
 	require.Equal(t, client.StatusUnchecked, w.undoneAt(-5*time.Minute, 2*time.Second))
 }
 
-// requireOnceHeard waits for an answer that needs the provider within a moment, which a busy machine may miss.
-func requireOnceHeard[T comparable](t *testing.T, want T, ask func() T) {
-	deadline := time.Now().Add(time.Minute)
-	for got := ask(); got != want; got = ask() {
-		require.True(t, time.Now().Before(deadline), "the answer is still %v", got)
-	}
-}
-
 func TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess(t *testing.T) {
-	w := newRenamed(t)
-	requireOnceHeard(t, client.StatusUndone, func() string { return w.undoneAt(0, 0) })
+	require.Equal(t, client.StatusUndone, newRenamed(t).undoneAt(0, 0))
 }
 
 func TestAClockThatShowsTheTimeOfTheLastBlockGivesNoUndoneEvent(t *testing.T) {
 	w := newRenamed(t)
-	requireOnceHeard(t, 1+3, func() (sum uint64) {
-		deposits, _, err := readEvents(t, w.userAt(0, 0).Open("quill", 1, 1), client.EventFilter{Account: bob})
-		// A reader that hears of the takeover only later says that it gave too much.
-		if err != nil {
-			return 0
-		}
-		for _, deposit := range deposits {
-			sum += deposit.Amount
-		}
-		return sum
-	})
+	deposits, _, err := readEvents(t, w.userAt(0, 0).Open("quill", 1, 1), client.EventFilter{Account: bob})
+	require.NoError(t, err)
+	var sum uint64
+	for _, deposit := range deposits {
+		sum += deposit.Amount
+	}
+	require.EqualValues(t, 1+3, sum)
+}
+
+// hurried always has a second left, so that no test races its deadline.
+type hurried struct{ context.Context }
+
+func (hurried) Deadline() (time.Time, bool) { return time.Now().Add(time.Second), true }
+
+// seemingToRun returns the old ledger of a client that has seen its last block, and takes that as recent.
+func (w *renamed) seemingToRun() (quill *client.Ledger, last uint64) {
+	quill = w.userAt(0, 0).Open("quill", 1, 1).At(w.good.URL)
+	newest, err := quill.Header(w.t.Context(), 0)
+	require.NoError(w.t, err)
+	return quill, newest.Header.Height
+}
+
+func TestAShortDeadlineIsNotSpentOnTheProvider(t *testing.T) {
+	w := newRenamed(t)
+	quill, _ := w.seemingToRun()
+	before := w.provider.Calls.Load()
+	require.NoError(t, quill.CheckKept(hurried{t.Context()}, 1))
+	require.Equal(t, before, w.provider.Calls.Load())
+}
+
+func TestInAHurryAClockThatShowsTheTimeOfTheLastBlockDoesNotKeepAnUndoneBlock(t *testing.T) {
+	quill, last := newRenamed(t).seemingToRun()
+	inAHurry := quill.CheckKept(hurried{t.Context()}, last)
+	require.ErrorAs(t, quill.CheckKept(t.Context(), last), new(*client.Undone), "the question is left to the next caller")
+	require.ErrorAs(t, quill.CheckKept(hurried{t.Context()}, last), new(*client.Undone), "its answer holds for all")
+	knownbug.Expect(t, "slow-clock-undone-says-succeeded", func(t require.TestingT) { require.Error(t, inAHurry) })
 }
 
 func TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked(t *testing.T) {

@@ -158,16 +158,17 @@ export class Lineage {
 
   /**
    * Gives the provider a moment to prove a successor, since to a slow clock a stopped ledger's last block can seem
-   * recent. Its answer or its silence then stands for as long as a block does.
+   * recent. Its answer or its silence then stands for as long as a block does. A caller with a signal does not ask:
+   * that may be a deadline of any length, which a silent provider would use up.
    */
   async lookForSuccessor(source: Source, signal?: AbortSignal): Promise<void> {
+    if (signal) return;
     const last = this.#looks.get(source.id);
     if (source.history.isTakenOver || (last && performance.now() < last.until)) return last?.done;
     const ask = async () => {
-      // It throws only if the caller aborts, which leaves the question to the next.
-      const end = await this.endBriefly(source, signal).catch(() => undefined);
+      const end = await this.endBriefly(source);
       if (end?.takeover) source.history.isTakenOver = true;
-      look.until = signal?.aborted ? 0 : performance.now() + liveMs;
+      look.until = performance.now() + liveMs;
     };
     const look = { done: ask(), until: Number.POSITIVE_INFINITY };
     this.#looks.set(source.id, look);

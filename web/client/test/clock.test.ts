@@ -2,8 +2,11 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { checkKept } from "../src/ending.js";
 import { UnreachableError } from "../src/errors.js";
+import { Lineage } from "../src/lineage.js";
 import { askUnlessLive, isLive, type Source } from "../src/newest.js";
+import type { Receipt } from "../src/receipt.js";
 
 /** A ledger whose first block is so old by this clock. Each rest takes a second, and brings a block if it runs. */
 function ledger(t: TestContext, ageMs: number, runs: boolean): Source {
@@ -44,4 +47,15 @@ test("a stopped ledger whose last block is in a slow clock's future does not run
   const stopped = ledger(t, -300_000, false);
   assert.equal(isLive(stopped), false);
   await assert.rejects(askUnlessLive(stopped, outage), UnreachableError);
+});
+
+test("a caller with a signal, which may be a short deadline, does not wait for the provider", async (t) => {
+  const running = ledger(t, 0, true);
+  const lineage = new Lineage(running, async () => running);
+  const { mock } = t.mock.method(lineage, "endBriefly", async () => undefined);
+  const receipt = { status: "succeeded", height: 1 } as Receipt;
+  await checkKept(running, lineage, receipt, new AbortController().signal);
+  assert.equal(mock.callCount(), 0);
+  await checkKept(running, lineage, receipt);
+  assert.equal(mock.callCount(), 1);
 });
