@@ -360,6 +360,7 @@ type isolation struct {
 
 func (i *isolation) Now() chain.Time      { return i.now }
 func (*isolation) Uptime() time.Duration  { return 0 }
+func (*isolation) Awake() time.Duration   { return 0 }
 func (*isolation) WakeAt(time.Duration)   {}
 func (*isolation) Want([]peer.Target)     {}
 func (*isolation) Know([]chain.PublicKey) {}

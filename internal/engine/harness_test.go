@@ -65,6 +65,8 @@ type member struct {
 	wake    time.Duration
 	// stepped is how far its wall clock is from the others'.
 	stepped time.Duration
+	// slept is what steps forward have added to its uptime.
+	slept time.Duration
 	// far are the members to which its round trip is long.
 	far     []int
 	dropped []peer.ID
@@ -172,8 +174,9 @@ func (m *member) Now() chain.Time {
 	return ledgertest.Epoch.Add(chain.DurationOf(m.cluster.now + m.stepped))
 }
 
-func (m *member) Uptime() time.Duration           { return m.cluster.now }
-func (m *member) WakeAt(uptime time.Duration)     { m.wake = uptime }
+func (m *member) Uptime() time.Duration           { return m.cluster.now + m.slept }
+func (m *member) Awake() time.Duration            { return m.cluster.now }
+func (m *member) WakeAt(uptime time.Duration)     { m.wake = uptime - m.slept }
 func (m *member) SendBulk(id peer.ID, raw []byte) { m.Send(id, raw) }
 func (m *member) Drop(id peer.ID)                 { m.dropped = append(m.dropped, id) }
 func (*member) Queued(peer.ID) int                { return 0 }

@@ -49,6 +49,7 @@ var (
 
 func (l *leader) Now() chain.Time                      { return ledgertest.Epoch.Add(chain.DurationOf(l.uptime)) }
 func (l *leader) Uptime() time.Duration                { return l.uptime }
+func (l *leader) Awake() time.Duration                 { return l.uptime }
 func (*leader) WakeAt(time.Duration)                   {}
 func (*leader) Send(peer.ID, []byte)                   {}
 func (*leader) SendBulk(peer.ID, []byte)               {}

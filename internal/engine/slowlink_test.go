@@ -73,6 +73,25 @@ func TestStampsThatWereOnceAheadCauseNoEchoesLater(t *testing.T) {
 	c.reach(c.members[0].Head().Height + 10)
 }
 
+// requireServesLate has the member's letters wait so long. Once it has settled after an upset, it must answer throughout.
+func (m *member) requireServesLate(delay time.Duration, upset func(elapsed time.Duration)) {
+	c, start := m.cluster, m.cluster.now
+	m.readLate(80*time.Second, func(letter) time.Duration { return delay }, func() {
+		upset(c.now - start)
+		require.True(c.t, c.now < start+time.Minute || m.CaughtUp(), "after %v", c.now-start)
+	})
+}
+
+func TestANodeOnASlowLinkAnswersAgainAfterItsClockIsSetForward(t *testing.T) {
+	m := newCluster(t, 4).members[0]
+	m.stepped = -time.Hour
+	m.requireServesLate(4500*time.Millisecond, func(elapsed time.Duration) {
+		if elapsed > 20*time.Second {
+			m.stepped, m.slept = 0, time.Hour
+		}
+	})
+}
+
 // passForOlder has the member's peers pass for programs with version 3 of the rules, after what loses already does.
 func (m *member) passForOlder() {
 	c, loses := m.cluster, m.cluster.loses

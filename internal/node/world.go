@@ -14,6 +14,7 @@ type clock struct{ *Node }
 
 func (clock) Now() chain.Time               { return chain.TimeOf(time.Now()) }
 func (c clock) Uptime() time.Duration       { return c.uptime() }
+func (c clock) Awake() time.Duration        { return time.Since(c.started) }
 func (c clock) WakeAt(uptime time.Duration) { c.timer.Reset(uptime - c.Uptime()) }
 
 // lateMesh is an engine.Network whose mesh is filled in between the engine's Open and its Start.

@@ -30,7 +30,7 @@ type Proof struct {
 	sweep time.Duration
 	// vouched is the part of asOf that rests on echoes.
 	vouched time.Duration
-	// started is the earliest time, by the stamps of blocks, at which the uptime can have begun.
+	// started is the earliest time, by the stamps of blocks, at which the time awake can have begun.
 	started time.Time
 }
 
@@ -43,12 +43,17 @@ const (
 // OnHead takes the stamp of a new head. That is the newest block for an interval. A stamp from the future
 // shows a wrong clock, and so proves as little as an old one.
 //
-// To a slow clock a late block seems new, so it is also dated by the uptime since the block that came soonest. That
-// measure begins anew whenever echoes show that the links are quick, or drift and false stamps would add up.
-func (f *Proof) OnHead(stamp, clock time.Time, interval, now time.Duration) {
-	started := stamp.Add(-now)
-	if started.After(f.started) || now < f.vouched+f.sweep+renewAfter {
+// To a slow clock a late block seems new, so it is also dated by the time awake since the block that came soonest. Drift
+// and false stamps would add up in that measure, so it gives up any delay that the echoes rule out. It does so by at most
+// an interval for each block, since one that was locked before a stall has an old stamp and was not delayed.
+func (f *Proof) OnHead(stamp, clock time.Time, interval, now, awake time.Duration) {
+	started := stamp.Add(-awake)
+	if started.After(f.started) {
 		f.started = started
+	}
+	longestDelay := max(0, now-f.vouched-f.sweep-renewAfter)
+	if excess := f.started.Sub(started) - longestDelay; excess > 0 {
+		f.started = f.started.Add(-min(excess, interval))
 	}
 	age := max(clock.Sub(stamp).Abs(), f.started.Sub(started))
 	f.asOf = max(f.asOf, now-age+interval)

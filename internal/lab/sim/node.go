@@ -290,6 +290,9 @@ func (p *process) Now() chain.Time {
 // Uptime implements engine.Clock.
 func (p *process) Uptime() time.Duration { return p.world.now + p.spent() - p.startedAt }
 
+// Awake implements engine.Clock.
+func (p *process) Awake() time.Duration { return p.Uptime() }
+
 // WakeAt implements engine.Clock.
 func (p *process) WakeAt(uptime time.Duration) {
 	p.alarms++
