@@ -9,6 +9,7 @@ It was wider than was thought: the age was unsigned, so a stamp from the future 
 
 **Fix.** The age has a sign. A block is also dated by the uptime since the block that came soonest, which no clock enters, and the greater age counts.
 That measure begins anew whenever echoes show that the links are quick, so that drift or stamps that were once ahead cause no echoes for ever.
+On a far link it never did, and [the rule has changed since](bug-clock-step-on-far-link-never-serves.md).
 
 Sending echoes also while blocks seem on time was rejected, since [echoes have made a large network collapse](bug-restarts-collapse-1950-nodes.md).
 

@@ -24,10 +24,12 @@ A ledger with a proven successor is never live again.
 **Tests.** `TestAClockThatShowsTheTimeOfTheLastBlockDoesNotMakeAnUndonePaymentASuccess`, `TestAClockThatShowsTheTimeOfTheLastBlockGivesNoUndoneEvent`, and one in `ending.test.ts`. Each fails without the fix.
 
 **Cost.** A client that pays or reads events asks the provider one query in 5 s for each ledger. While the provider is frozen, those calls wait that moment once in 5 s.
+That [starved callers with short deadlines](bug-short-deadline-needs-provider.md), so they no longer ask.
 
 ## Still open
 
-The bug remains if the provider is silent for that moment, or its nodes hide the takeover too. It also remains with `--node`, which asks no other node about a ledger that runs.
+The bug remains if the provider is silent for that moment, or its nodes hide the takeover too. It also remains with `--node`, which asks no other node about a ledger that runs,
+and for a call with a Go deadline under 5 s or a TypeScript `signal`, unless another call has found the successor. A Go call that is cancelled as it asks counts as the provider's silence.
 The client then holds the same bytes, and reads the same time, as one with a right clock whose ledger has just saved the payment, and that one must answer without the provider.
 Waiting for one more block would delay each such payment, and a node that hides later blocks could feign it.
-`TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked` is expected to fail.
+`TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked` and `TestInAHurryAClockThatShowsTheTimeOfTheLastBlockDoesNotKeepAnUndoneBlock` are expected to fail.
