@@ -105,3 +105,21 @@ func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) 
 		require.Equal(t, halted+1, m.Head().Height, "the locked block is final")
 	}
 }
+
+func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	stayers := slices.Clone(c.members[2:])
+	c.isolate(c.members[0])
+	failedOver := c.start(ledgertest.SigningKey("failover"))
+	for _, m := range c.members[1:4] {
+		c.link(failedOver, m)
+	}
+	c.pass(10 * time.Second)
+	c.isolate(c.members[1])
+	m, recovered := c.startWiped(keyOf(1), append(stayers, failedOver)...)
+	c.pass(20 * time.Second)
+	require.Equal(t, stayers[0].Head().Height, m.Head().Height)
+	knownbug.Expect(t, "move-after-failover-never-resumes", func(t require.TestingT) {
+		require.True(t, *recovered, "the halted set lacks the new key, so only two of the three other seats answer")
+	})
+}
