@@ -83,7 +83,7 @@ func (p *program) surveyNode(ctx context.Context) ([]*ledgerStatus, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the node at %s did not answer (%w); check that it runs, or leave out --node", p.Node, err)
 	}
-	ledger, err := p.ledger(ctx, claimed.Name)
+	ledger, err := p.ledger(ctx, byID(chain.LedgerID(claimed.LedgerId)))
 	if err != nil {
 		return nil, err
 	}

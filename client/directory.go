@@ -24,7 +24,7 @@ var ErrLaunching = errors.New("the ledger is still launching")
 
 // Ledger returns a ledger by its name, or by its id in decimal. A name means the newest ledger that has
 // launched under it. The provider proves which that is; while it is down, the one that the profile
-// remembers serves if it has a recent block. With Options.Node, it is the one that the node serves.
+// remembers serves if it has a recent block. With Options.Node, the node must serve that ledger.
 func (c *Client) Ledger(ctx context.Context, nameOrID string) (*Ledger, error) {
 	request, err := provider.ParseLedger(nameOrID)
 	switch {
@@ -114,7 +114,11 @@ func (c *Client) pinnedLedger(ctx context.Context, request provider.LedgerReques
 		return nil, fmt.Errorf("the node at %s claims to serve %s, but serves %s; ask another", c.options.Node, claimed.Name, proven.name)
 	}
 	pinned := proven.At(c.options.Node)
-	pinned.byName = request.Name != ""
+	if pinned.byName = request.Name != ""; pinned.byName && claimed.Ledger != chain.ProviderID {
+		if err := pinned.checkPinnedName(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return pinned, nil
 }
 

@@ -154,6 +154,55 @@ func (l *Ledger) liftDoubt(ctx context.Context) error {
 	return nil
 }
 
+// checkPinnedName fails if the ledger that Options.Node serves has lost its name, or has stopped and may have.
+func (l *Ledger) checkPinnedName(ctx context.Context) error {
+	holder, err := l.holderAtPinnedNode(ctx)
+	if err == nil && holder.domain.Ledger > l.domain.Ledger {
+		return fmt.Errorf("the name %s has passed from ledger %d to ledger %d, which the node at %s does not serve; ask another node, or for ledger %[2]d by its id",
+			l.name, l.domain.Ledger, holder.domain.Ledger, l.client.options.Node)
+	}
+	return err
+}
+
+// holderAtPinnedNode asks the ledger before the provider, which may be out of reach of a user who names a node.
+func (l *Ledger) holderAtPinnedNode(ctx context.Context) (*Ledger, error) {
+	if known := l.client.Profile().Ledgers[l.name]; known.ID > l.domain.Ledger {
+		return l.client.Open(l.name, known.ID, known.Slot), nil
+	}
+	if runs, _ := l.runs(ctx); runs {
+		return l, nil
+	}
+	first := l.seen.newest.Load()
+	if holder, err := briefly(ctx, func(ctx context.Context) (*Ledger, error) { return l.client.openNamed(ctx, l.name) }); err == nil {
+		return holder, nil
+	}
+	switch grows, err := l.growsPast(ctx, first); {
+	case err != nil:
+		return nil, err
+	case grows:
+		return l, nil
+	}
+	return l.nameHolder(ctx)
+}
+
+// growsPast waits for a recent block, or one after first, which may be nil. That is all that a node which lags, or a
+// wrong clock, lets a running ledger show.
+func (l *Ledger) growsPast(ctx context.Context, first *Header) (bool, error) {
+	for end := time.Now().Add(l.client.options.Patience); time.Now().Before(end); {
+		newest, err := l.Header(ctx, 0)
+		if err != nil {
+			return false, err
+		}
+		if first = cmp.Or(first, newest); l.isLive() || newest.Header.Height > first.Header.Height {
+			return true, nil
+		}
+		if !sleep.For(ctx, retryAfter) {
+			return false, context.Cause(ctx)
+		}
+	}
+	return false, nil
+}
+
 // withoutDoubt returns the ledger for a caller to whom only its id matters.
 func (l *Ledger) withoutDoubt() *Ledger {
 	if l.doubt == nil {

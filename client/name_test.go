@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,8 +23,20 @@ func TestAPaymentOnALaterLedgerOfTheNameIsNotCalledExpiredAtTheEarlierOnesNode(t
 		paid = n.Consumer("quill").Send("alice", pay(bob, 5)...).Tx
 		n.Run(3 * chain.Minute)
 	})
-	quill, err := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL}).Ledger(t.Context(), "quill")
+	c := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL})
+	last, err := w.connect(c.Profile(), client.Options{Node: w.good.URL}).Open("quill", 1, 1).Header(t.Context(), 0)
 	require.NoError(t, err)
+	// The ledger is opened while it runs, and the name passes afterwards.
+	var hasPassed atomic.Bool
+	c.SetClock(func() time.Time {
+		if hasPassed.Load() {
+			return time.Now()
+		}
+		return last.Header.Time.Std()
+	})
+	quill, err := c.Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	hasPassed.Store(true)
 	_, err = quill.Transaction(t.Context(), paid.ID, 0)
 	require.ErrorContains(t, err, "ledger 2 has had that name too")
 }
@@ -73,6 +86,47 @@ func TestALedgerWhoseNextBlockIsDueNeedsNoProvider(t *testing.T) {
 				n.Step()
 			})
 			require.NoError(t, use(t, w.connect(profile, client.Options{})))
+		})
+	}
+}
+
+func TestANodeOfALedgerThatHasLostItsNameServesItOnlyByID(t *testing.T) {
+	w := newRenamed(t)
+	unaware := w.user(w.provider).Profile()
+	const passed = "the name quill has passed from ledger 1 to ledger 2"
+	c := w.connect(unaware, client.Options{Node: w.good.URL})
+	_, err := c.Ledger(t.Context(), "quill")
+	require.ErrorContains(t, err, passed)
+	_, err = w.connect(unaware, client.Options{Node: w.heir.URL}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+
+	w.provider.Kill()
+	_, err = w.connect(c.Profile(), client.Options{Node: w.good.URL}).Ledger(t.Context(), "quill")
+	require.ErrorContains(t, err, passed, "the profile remembers it")
+	_, err = w.connect(unaware, client.Options{Node: w.good.URL, Patience: time.Second}).Ledger(t.Context(), "quill")
+	require.Error(t, err, "the ledger has stopped, and the provider is silent")
+	_, err = c.Ledger(t.Context(), "1")
+	require.NoError(t, err)
+}
+
+func TestANamedNodeOfARunningLedgerNeedsNoProvider(t *testing.T) {
+	for name, behind := range map[string]time.Duration{"recent blocks": 0, "a fast clock, or a node that lags": 10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, time.Hour)
+			w.provider.Kill()
+			// A recent block must do by itself. An old one is followed by another only after several looks.
+			var headers atomic.Int32
+			w.good.Lie(func(answer proto.Message) {
+				if _, isHeader := answer.(*harborv1.GetHeaderResponse); isHeader && behind > 0 && headers.Add(1) > 4 {
+					w.Step()
+				}
+			})
+			w.Edit(func(n *ledgertest.Network) {
+				n.Now = chain.TimeOf(time.Now().Add(-behind))
+				n.Step()
+			})
+			_, err := w.connect(w.profile(), client.Options{Node: w.good.URL}).Ledger(t.Context(), "quill")
+			require.NoError(t, err)
 		})
 	}
 }
