@@ -48,7 +48,7 @@ func TestAnAssetsNameMeansItsNewestLedgerAtAnyNode(t *testing.T) {
 	w.provider.Kill()
 	w.quill.Kill()
 	w.join()
-	w.refuse("--asset", "balance "+bob.String()+pinned)
+	w.refuse("--asset", "balance "+bob.String()+" --ledger 2 --asset quill --node "+w.tessel.URL)
 	require.EqualValues(t, 1, w.json("balance " + bob.String() + " --ledger 2 --asset 1")["asset_id"], "an id cannot pass")
 }
 
