@@ -93,6 +93,11 @@ type BlockRange struct {
 // Blocks returns consecutive blocks. The page may be short, and is empty if the node that answered
 // does not have From yet; the next call then asks another.
 func (l *Ledger) Blocks(ctx context.Context, span BlockRange) ([]*Block, error) {
+	return l.askBlocks(ctx, span, false)
+}
+
+// askBlocks is Blocks. With mustHave an empty page is that node's failure, so the others' answers are still awaited.
+func (l *Ledger) askBlocks(ctx context.Context, span BlockRange, mustHave bool) ([]*Block, error) {
 	checkpoint, _ := l.client.checkpoint()
 	request := &harborv1.GetBlocksRequest{
 		FromHeight: max(span.From, 1), Count: uint32(min(max(span.Count, 0), api.MaxPageBlocks)),
@@ -103,6 +108,9 @@ func (l *Ledger) Blocks(ctx context.Context, span BlockRange) ([]*Block, error) 
 		page, err := l.fetchPage(ctx, n, flow, request)
 		if err != nil {
 			return nil, err
+		}
+		if mustHave && len(page) == 0 {
+			return nil, fmt.Errorf("it lacks block %d", request.FromHeight)
 		}
 		return l.verifyPage(ctx, request, page, checkpoint.Set)
 	})

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
 	"harbor/client"
@@ -137,6 +139,20 @@ func TestAReaderPassesATakeoverWithoutAHeightAfterTheLastBlockOfAnyNode(t *testi
 	amounts, _, err := w.read(t, client.Cursor{})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1, 2, 3}, amounts)
+}
+
+func TestAFinalBlockIsReadFromASlowNodeThoughAQuickOneLacksIt(t *testing.T) {
+	w := newTakeover(t, chain.FairRules, func(*ledgertest.Ledger) {})
+	w.good.Lie(func(answer proto.Message) {
+		if page, is := answer.(*harborv1.GetBlocksResponse); is && len(page.Blocks) > 0 && page.Blocks[0].Block.Header.Height <= 2 {
+			// By then the other node has been asked too, and has sent an empty page.
+			time.Sleep(2200 * time.Millisecond)
+		}
+	})
+	quill := w.connect(w.profile(), client.Options{Patience: time.Minute}).Open("quill", 1, 1)
+	deposits, _, err := readEvents(t, quill, client.EventFilter{OneLedger: true})
+	require.NoError(t, err)
+	require.Len(t, deposits, 2)
 }
 
 func TestEventsEndOnARunningLedgerThoughTheClockIsWrong(t *testing.T) {

@@ -120,5 +120,9 @@ func (l *Ledger) finalBlocks(ctx context.Context, span BlockRange) ([]*Block, er
 			return blocks, err
 		}
 	}
+	// Each of those tries ended at the first answer, so a quick node without the block may have outrun a slow one with it.
+	if blocks, err := l.askBlocks(ctx, span, true); err == nil {
+		return blocks, nil
+	}
 	return nil, fmt.Errorf("no node of %s has block %d, though it is final; try again shortly", l.name, span.From)
 }
