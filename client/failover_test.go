@@ -118,7 +118,11 @@ func TestChainSentDuringAnOutageArrivesHeadFirst(t *testing.T) {
 	b.sendChain(count, nil)
 	eventually(t, func() bool { return w.bad.Calls.Load() > 0 && w.good.Calls.Load() > 0 })
 	w.good.Behave(servertest.Conduct{})
-	eventually(t, func() bool { return pooled(w.good) == count })
+	// The pool must keep growing, at whatever pace the machine allows.
+	for held := 0; held < count; held = pooled(w.good) {
+		eventually(t, func() bool { return pooled(w.good) > held })
+	}
+	require.Equal(t, count, pooled(w.good))
 	// A busy machine can silence the node for so long that the chain goes again, on a new stream.
 	handedIn, streamed := w.good.HandedIn(), 0
 	for _, ids := range tap.Streams() {

@@ -10,10 +10,10 @@
 
 **Test.** The same. It passed 32 of 32 runs beside the old one's 31. With a sender that gives up after the five refusals, and so never asks the last node, it fails 4 of 4.
 
-**What stays.** Under overloads several times that of CI, three other tests failed once each, and are unchanged:
+**Others.** Under overloads several times that of CI, three other tests failed once each. They led to a [fix in the client](bug-slow-holder-outrun.md) and to [changed tests](bug-flaky-lease-and-pool.md):
 
-| Test | What it needs |
+| Test | What it needed |
 | --- | --- |
 | `TestChainSentDuringAnOutageArrivesHeadFirst` | Its whole chain pooled within 30 s |
 | `TestAReaderPassesATakeoverWithoutAHeightAfterTheLastBlockOfAnyNode` | By reading, that the node with the block answers before the lagging one's empty page |
-| `TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal` | Four payments within a lease of 12 s, with the relays paused. Two other tests have 10 s for the same steps |
+| `TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal` | Four payments within a lease of 12 s, with the relays paused. Two other tests had 10 s for the same steps |

@@ -1,24 +1,29 @@
 package usertest
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider/history"
+	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
+	"harbor/internal/sleep"
 )
 
 // background starts a command that the test's end kills.
@@ -42,6 +47,28 @@ func (sh shell) newest(name string) chain.Header {
 	header, err := ledger.Header(sh.Context(), 0)
 	require.NoError(sh, err)
 	return header.Header
+}
+
+// relayOnlyToQuill pauses the validators' relays for good. Until stop, it brings quill the provider's blocks and takes
+// nothing back, so that the steps meanwhile do not race the lease.
+func (sh shell) relayOnlyToQuill() (stop func()) {
+	config, err := supervisor.LoadConfig(devnet.ValidatorHome(sh.home, "v0"))
+	require.NoError(sh, err)
+	http := api.NewHTTPClient()
+	provider, quill := relay.Remote(api.Dial(http, config.API.URL(0))), relay.Remote(api.Dial(http, config.API.URL(1)))
+	ctx, cancel := context.WithCancel(sh.Context())
+	var carrying sync.WaitGroup
+	carrying.Go(func() {
+		defer http.CloseIdleConnections()
+		for sleep.For(ctx, 250*time.Millisecond) {
+			_ = relay.Carry(ctx, chain.ProviderID, provider, quill) // The next trip makes up for one that fails.
+		}
+	})
+	sh.control(supervisor.Control.PauseRelay, "quill")
+	return func() {
+		cancel()
+		carrying.Wait()
+	}
 }
 
 func TestASpareRelayFollowsValidatorsThatMove(t *testing.T) {

@@ -34,17 +34,23 @@ func (sh shell) report(validator string) supervisor.Report {
 	return supervisor.Report{}
 }
 
+// payPastV3 makes payments, holds v3 before the last two, and returns the height of the last. The provider reads
+// nothing more, so nothing will prove the blocks that v3 misses.
+func (sh shell) payPastV3() float64 {
+	stop := sh.relayOnlyToQuill()
+	defer stop()
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	require.NoError(sh, devnet.Control(sh.home, "v3").Hold(sh.Context(), "quill"))
+	sh.run("pay --ledger quill --from alice --to bob --amount 1")
+	return sh.json("pay --ledger quill --from alice --to bob --amount 7")["height"].(float64)
+}
+
 func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1 --set block_interval=300ms --set maturity_period=1s --set trust_period=12s --set unbonding_period=14s")
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
-	// The provider reads nothing more, so nothing will prove the block that v3 misses.
-	sh.control(supervisor.Control.PauseRelay, "quill")
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "quill"))
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	paid := uint64(sh.json("pay --ledger quill --from alice --to bob --amount 7")["height"].(float64))
+	paid := uint64(sh.payPastV3())
 	sh.retire("quill")
 	sh.replaceSigners()
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))

@@ -16,12 +16,7 @@ func TestNodesThatHaveLostTheirDataConfirmNoExportAndApproveNoSuccessor(t *testi
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
 	launcher := sh.joinedHome()
-	sh.control(supervisor.Control.PauseRelay, "quill")
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	require.NoError(t, devnet.Control(sh.home, "v3").Hold(t.Context(), "quill"))
-	sh.run("pay --ledger quill --from alice --to bob --amount 1")
-	paid := sh.json("pay --ledger quill --from alice --to bob --amount 7")["height"].(float64)
+	paid := sh.payPastV3()
 	sh.control(supervisor.Control.Hold, "quill")
 	for _, wiped := range []string{"v0", "v1"} {
 		require.NoError(t, os.RemoveAll(devnet.ValidatorHome(sh.home, wiped).Path(supervisor.DefaultData, "1-quill")))

@@ -48,9 +48,10 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 	stale, last := filepath.Join(t.TempDir(), "stale"), filepath.Join(t.TempDir(), "last")
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
 	// The provider reads nothing more, so only the validators' own nodes know of the payment.
-	sh.control(supervisor.Control.PauseRelay, "quill")
+	stop := sh.relayOnlyToQuill()
 	sh.run("consumer export quill --out", stale)
 	sh.run("pay --ledger quill --from alice --to bob --amount 777")
+	stop()
 	owed := sh.balance("bob", "quill")
 	sh.retire("quill")
 	sh.awaitLastStates("v0", "v1", "v2", "v3")

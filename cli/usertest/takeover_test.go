@@ -137,11 +137,12 @@ func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *te
 	sh.await("the provider has confirmed it", func() bool {
 		return sh.json(`query harbor-transfer {"origin":0,"number":0} --ledger quill`)["answer"].(map[string]any)["confirmed"] == 1.0
 	})
-	sh.control(supervisor.Control.PauseRelay, "quill")
+	stop := sh.relayOnlyToQuill()
 	sh.run("consumer export quill --out", agreed)
 	undone := sh.json(send)["id"].(string)
 	signed := sh.file(sh.run("pay --ledger quill --from alice --to bob --amount 1 --sign-only"))
 	receipt := sh.run("--json tx send", signed)
+	stop()
 	cursor := sh.deposits("--ledger quill --account bob")[0]["cursor"].(string)
 	sh.retire("quill")
 
