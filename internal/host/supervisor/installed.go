@@ -168,7 +168,10 @@ func (b Build) Check(program string, need Need) error {
 // CheckInstalled returns what keeps the validator of a home from running an application. Its
 // supervisor answers for it. If none runs, own is taken to be the program that it will be.
 func CheckInstalled(ctx context.Context, h home.Home, config *Config, own Build, need Need) error {
-	err := Control{Home: h}.order(ctx, "check-installed", controlRequest{Need: need})
+	// The supervisor may have to run two programs first.
+	bounded, cancel := context.WithTimeout(ctx, 3*programTimeout)
+	defer cancel()
+	err := Control{Home: h}.order(bounded, "check-installed", controlRequest{Need: need})
 	if errors.Is(err, ErrNotRunning) {
 		return checkInstalled(ctx, h, config, own, need)
 	}

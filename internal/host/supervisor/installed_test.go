@@ -1,8 +1,12 @@
 package supervisor
 
 import (
+	"context"
+	"net/http"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +29,25 @@ func TestAHostIsJudgedByTheProgramThatItWouldRun(t *testing.T) {
 	require.ErrorContains(t, check("auction", 1, 2), "lacks version 2 of its rules")
 	require.ErrorContains(t, check("other", 1, 1), "is not installed")
 	require.ErrorContains(t, check("gone", 1, 1), "does not run")
+}
+
+// frozen stands in for a supervisor that takes a connection and never answers.
+type frozen struct{}
+
+func (frozen) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestACheckOfTheInstallationGivesUpOnAFrozenSupervisor(t *testing.T) {
+	h, usual := home.Home(t.TempDir()), controlClient
+	require.NoError(t, home.WriteJSON(accessPath(h), controlAccess{Address: "127.0.0.1:1"}))
+	controlClient = &http.Client{Transport: frozen{}}
+	defer func() { controlClient = usual }()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.ErrorContains(t, CheckInstalled(ctx, h, new(Config), Build{}, Need{}), "did not answer")
+		require.NoError(t, ctx.Err(), "it waited for as long as its caller")
+	})
 }
