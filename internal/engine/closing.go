@@ -32,8 +32,8 @@ func (e *Engine) Ending() Ending {
 	return e.ending
 }
 
-// Holders names the validators of the last set whose nodes have sent back every closing of a seat that this node then
-// held, its own included. The caller must not change the list.
+// Holders names the validators of the last set whose nodes have sent back every closing of a seat that this node
+// holds, its own included. The caller must not change the list.
 func (e *Engine) Holders() []string { return e.holders }
 
 // RecallEnding takes what Ending and Holders returned before a restart.
@@ -57,9 +57,7 @@ func (e *Engine) CloseLedger() {
 	if !held.Own || slices.ContainsFunc(e.ownKeys(), func(key chain.PublicKey) bool { return !held.has(key) }) {
 		own := e.pen.Signer.SignClosing(e.head.Hash)
 		e.addClosings(own)
-		if !held.Own {
-			e.ending.Own, e.holders = true, nil
-		}
+		e.ending.Own = true
 		// A validator that has left stops soon after it has closed, so it cannot wait to be asked.
 		for _, p := range e.closingPeers() {
 			e.send(p, &wire.Message{Closings: &wire.Closings{Last: e.head.Hash, Closings: own}})
@@ -87,6 +85,9 @@ func (e *Engine) addClosings(news []chain.Closing) {
 	for _, c := range slices.Concat(held.Closings, news) {
 		if slices.Contains(counted, c.Key) && !e.ending.has(c.Key) {
 			e.ending.Closings = append(e.ending.Closings, c)
+			if _, isSeated := e.height.set.ByKey(c.Key); isSeated && !held.has(c.Key) {
+				e.holders = nil
+			}
 		}
 	}
 	var power uint64

@@ -150,3 +150,29 @@ func TestAClosingThatComesThroughAnotherValidatorDoesNotShowWhatItsSignerHolds(t
 	require.NotContains(t, stayer.Ending().Closings, left)
 	require.Equal(t, []string{c.genesis.Validators[1].Name}, leaver.Holders())
 }
+
+func TestAHolderMustShowAClosingThatCameLaterToo(t *testing.T) {
+	c := newCluster(t, 4)
+	c.until(func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
+	})
+	c.retired = true
+	last, stayer, leaver := c.members[0], c.members[1], c.members[2]
+	c.isolate(last)
+	c.isolate(leaver)
+	c.link(last, stayer)
+	c.pass(2 * time.Second)
+	last.CloseLedger()
+	last.SeekClosings()
+	c.pass(time.Second)
+	holders := []string{c.genesis.Validators[1].Name}
+	require.Equal(t, holders, last.Holders())
+
+	left := closingsOf(leaver)
+	require.NoError(t, last.hear(1, &wire.Message{Closings: &wire.Closings{Last: last.Head().Hash, Closings: left}}))
+	require.Empty(t, last.Holders())
+	last.SeekClosings()
+	c.pass(time.Second)
+	require.Equal(t, holders, last.Holders())
+	require.Contains(t, stayer.Ending().Closings, left[0])
+}
