@@ -25,8 +25,8 @@ That fix took a stayer's closing for proof that the stayer had the leaver's. Rea
 the leavers are a quorum by themselves, a broken link loses the answer, or the stayer's closing came through another leaver.
 
 **Fix.** The leaver now needs an acknowledgement, made of the two messages that there were. Once a second a node sends the seats' closings to the next peer, and asks for them back.
-A validator that returns them all is a *holder*, and is not asked again. Holders are kept by name in `closings`, and are forgotten when the node first signs its own.
-A leaver is safe once a holder stays. A quorum's closings do only if none of the ledger's last validators stays.
+A validator that returns them all is a *holder*, and is not asked again. Holders are kept by name in `closings`, and are forgotten when the node first signs its own ([later](bug-last-holder-leaves-with-closings.md), at any new closing of a seat).
+A leaver is safe once a holder stays. A quorum's closings do only if none of the ledger's last validators stays ([later](bug-leaver-never-safe-after-stayers-failover.md), with its key).
 
 **Tests.** `TestLeaversThatAreAQuorumWaitForAValidatorThatStays` and `TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain` were expected to fail, and pass.
 `TestAClosingThatComesThroughAnotherValidatorDoesNotShowWhatItsSignerHolds` is new. On real processes three of four left while the fourth's node was held. None was called safe until its release, all were within 4 s of it, and the export was `final`.

@@ -13,7 +13,6 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
-	"harbor/client/staking"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
@@ -24,8 +23,6 @@ import (
 // A ledger is one that this validator runs.
 type ledger struct {
 	runner
-	// retired is the provider's record of the ledger, once that says so.
-	retired atomic.Pointer[staking.Ledger]
 	// retiredAt is when this supervisor first read the retirement from the provider. One that it recalls may be as fresh.
 	retiredAt atomic.Pointer[time.Time]
 	// takenOver means that the ledger is known to have a successor. Only a validator that has left asks.

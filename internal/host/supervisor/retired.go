@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
@@ -31,9 +32,7 @@ func (s *supervisor) retire(l *ledger, record *staking.Ledger) {
 		}
 		s.retirements.Ring()
 	}
-	if p := l.state().process; p != nil {
-		p.retire(record.ReportedHeight)
-	}
+	l.tellRetired()
 }
 
 // recallRetirement returns the record that retire kept, or nil. One that is damaged comes again from the provider.
@@ -97,7 +96,8 @@ func (s *supervisor) noteSuccessors(ctx context.Context, c *client.Client) (fail
 }
 
 // isClosingHeard reports whether a validator that stays has shown that it holds a leaver's closings. If none of the
-// ledger's last validators stays, a quorum's closings must do.
+// ledger's last validators stays with its key, a quorum's closings must do: a new key may mean a new host, which runs
+// no node of a retired ledger.
 func (s *supervisor) isClosingHeard(ctx context.Context, l *ledger, leftBy uint64) bool {
 	staying := s.verified.Load()
 	if staying == nil || staying.ProviderHeight < leftBy {
@@ -117,7 +117,11 @@ func (s *supervisor) isClosingHeard(ctx context.Context, l *ledger, leftBy uint6
 		return false
 	}
 	last, err := p.api.GetValidators(ctx, &harborv1.GetValidatorsRequest{})
-	return err == nil && !slices.ContainsFunc(last.Validators, func(v *harborv1.Validator) bool { return stays(v.Name) })
+	seats, unreadable := api.ParseSet(last.GetValidators())
+	return err == nil && unreadable == nil && !slices.ContainsFunc(seats.Members(), func(v chain.Validator) bool {
+		_, keepsKey := staying.Set.ByKey(v.Key)
+		return keepsKey
+	})
 }
 
 // vacate keeps the closings and the last state of the ledger whose ports a new one is about to take. That can be in the very

@@ -2,6 +2,10 @@ package supervisor
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,6 +91,10 @@ func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 		require.False(t, s.isClosingHeard(t.Context(), l, 1))
 		l.process.api = lastSet{members: members[1:]}
 		require.True(t, s.isClosingHeard(t.Context(), l, 1), "none of the ledger's validators stays")
+		failedOver := slices.Clone(members)
+		failedOver[0].Key = chain.NewPrivateKey().Public()
+		l.process.api = lastSet{members: failedOver}
+		require.True(t, s.isClosingHeard(t.Context(), l, 1), "the one that stays is on a new host, with no node of the ledger")
 	})
 }
 
@@ -110,4 +118,23 @@ func TestAReusedSlotIsLeftToLateValidatorsThoughTheSupervisorRestarts(t *testing
 		waited = time.Since(retired)
 	})
 	require.GreaterOrEqual(t, waited, client.DefaultPatience)
+}
+
+func TestANodeThatStartsAsItsLedgerRetiresIsTold(t *testing.T) {
+	s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}, retirements: sleep.NewBell()}
+	l, orders := new(ledger), filepath.Join(t.TempDir(), "orders")
+	l.spawn = func([]chain.PublicKey) (*process, error) {
+		p := new(process)
+		command := child.Command{Program: "/bin/sh", Args: []string{"-c", `cat > "$0"`, orders}, Output: os.Stderr}
+		return p, p.start(command, order{}, func() error {
+			s.retire(l, &staking.Ledger{ID: 1, ReportedHeight: 7})
+			return nil
+		})
+	}
+	require.NoError(t, l.release())
+	defer l.close()
+	require.Eventually(t, func() bool {
+		heard, _ := os.ReadFile(orders)
+		return strings.Contains(string(heard), `"retired":true,"reached":7`)
+	}, time.Minute, 10*time.Millisecond)
 }

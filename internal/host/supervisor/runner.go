@@ -5,9 +5,11 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor/chain"
+	"harbor/client/staking"
 )
 
 const (
@@ -25,6 +27,8 @@ type runner struct {
 	genesis *chain.Genesis
 	log     *slog.Logger
 	spawn   func(blocked []chain.PublicKey) (*process, error)
+	// retired is the provider's record of the ledger, once that says so.
+	retired atomic.Pointer[staking.Ledger]
 
 	// acting is held throughout a start or a stop, so that two processes never share the folder.
 	acting sync.Mutex
@@ -116,6 +120,15 @@ func (r *runner) block(ctx context.Context, keys []chain.PublicKey) {
 	p.awaitObeyed(ctx, serial)
 }
 
+// tellRetired passes a retirement on to the node. It holds mu, so that an older record never follows a newer one.
+func (r *runner) tellRetired() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if record := r.retired.Load(); record != nil && r.process != nil {
+		r.process.retire(record.ReportedHeight)
+	}
+}
+
 // The methods below need acting, or take it.
 
 func (r *runner) end(how func(*process)) {
@@ -139,6 +152,8 @@ func (r *runner) start() error {
 		return err
 	}
 	r.change(func(s *runnerState) { s.process = p })
+	// A retirement that came during the start found no process to tell.
+	r.tellRetired()
 	go r.mind(p)
 	return nil
 }
