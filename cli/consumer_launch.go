@@ -53,8 +53,8 @@ A successor has its predecessor's fee, state price and state limit, unless flags
 		sending: p.sending(command), funding: p.funding(command),
 		application: requiredFlag(command, "app", "the `application`: payments, items, lending or a builder's own"),
 		version:     numberFlag(command, "version", "the application's version (default that of the ledger in --state, or else the newest in this program)"),
-		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays (default 1, or 0 on a devnet)"),
-		state:       newStateFlags(command, " (default the fee, or 0 on a devnet)"),
+		fee:         numberFlag(command, "fee", "what each transaction on the new ledger pays (default 1, or 0 on a devnet, or a predecessor's)"),
+		state:       newStateFlags(command, " (default the fee, or 0 on a devnet, or a predecessor's)"),
 		deposit:     numberFlag(command, "deposit", "funds to hold while the launch waits, to outbid another for its name or place"),
 	}
 	command.Flags().DurationVar(&l.wait, "wait", time.Minute, "how long to wait for approval and the first block; with 0, do not wait")

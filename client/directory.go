@@ -203,6 +203,9 @@ func (l *Ledger) genesisHash(ctx context.Context, n *node) (chain.Hash, error) {
 		return l.linkedHash(ctx, 0)
 	case connect.CodeOf(err) == connect.CodeUnavailable:
 		// A node that began from a snapshot may wait for a block that all its peers have pruned, and hold its header.
+		// The search must end before the caller's patience does, or this node's reason would be lost.
+		ctx, cancel := context.WithTimeout(ctx, l.client.options.Patience/2)
+		defer cancel()
 		if hash, linkErr := l.linkedHash(ctx, 0); linkErr == nil {
 			return hash, nil
 		}

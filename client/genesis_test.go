@@ -7,6 +7,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 )
 
 func TestAGenesisIsProvenByANodeThatHasOnlyTheHeaderOfTheFirstBlock(t *testing.T) {
@@ -22,4 +23,15 @@ func TestAGenesisIsProvenByANodeThatHasOnlyTheHeaderOfTheFirstBlock(t *testing.T
 	genesis, err := w.quill().At(late.URL).Genesis(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, late.Genesis().Hash(), genesis.Hash())
+}
+
+func TestANodeThatCannotProveAGenesisYetIsQuoted(t *testing.T) {
+	w := newWorld(t, 0)
+	for range 3 {
+		w.Step()
+	}
+	late := w.NewNode("quill", 3).Serve()
+	late.Behave(servertest.Conduct{CatchingUp: true})
+	_, err := w.quill().At(late.URL).Genesis(t.Context())
+	require.ErrorContains(t, err, "catching up")
 }
