@@ -33,5 +33,5 @@ func TestANodeThatCannotProveAGenesisYetIsQuoted(t *testing.T) {
 	late := w.NewNode("quill", 3).Serve()
 	late.Behave(servertest.Conduct{CatchingUp: true})
 	_, err := w.quill().At(late.URL).Genesis(t.Context())
-	require.ErrorContains(t, err, "catching up")
+	require.ErrorContains(t, err, "has not fetched block 1")
 }
