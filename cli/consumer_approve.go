@@ -35,7 +35,8 @@ of its validators has closed it. Run it on the validator's host, where what its 
 	o := p.operating(command)
 	id := numberFlag(command, "id", "the id of the launch that you inspected, from harbor consumer show or validator status")
 	var s scrutiny
-	command.Flags().BoolVar(&s.force, "force", false, forceUsage+", or though a takeover changes the application, lowers its version or, with --state, gives up blocks")
+	command.Flags().BoolVar(&s.force, "force", false, forceUsage+", or though a takeover, with --state, gives up blocks")
+	command.Flags().BoolVar(&s.allowsAppChange, "allow-app-change", false, "go on though a takeover changes the application or lowers its version")
 	command.Flags().StringVar(&s.ownExport, "state", "", "for a takeover with --force: compare with this `file` of your own harbor consumer export, in place of the retired ledger's nodes")
 	command.Flags().StringVar(&s.takesOver, "takes-over", "", "the `name` or id of the retired ledger whose holdings the launch takes over, if it is a successor")
 	command.RunE = func(command *cobra.Command, args []string) error {

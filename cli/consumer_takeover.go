@@ -18,6 +18,8 @@ import (
 type scrutiny struct {
 	validator string
 	force     bool
+	// allowsAppChange is apart from force, which operators who approve from another host pass every time.
+	allowsAppChange bool
 	// takesOver names the retired ledger, and ownExport a file to compare with in place of its nodes.
 	takesOver, ownExport string
 }
@@ -38,12 +40,12 @@ func (p *program) checkTakeOver(ctx context.Context, launch *provider.LedgerDeta
 		return nil, err
 	}
 	switch next, last := launch.Terms, retired.Terms; {
-	case s.force:
+	case s.allowsAppChange:
 	case next.Application != last.Application:
-		return nil, fmt.Errorf("%s would run %s on the funds and data of %s, which ran %s; pass --force only if that application is known to honour them",
+		return nil, fmt.Errorf("%s would run %s on the funds and data of %s, which ran %s; pass --allow-app-change only if that application is known to honour them",
 			launch.Name, next.Application, retired.Name, last.Application)
 	case next.Version < last.Version:
-		return nil, fmt.Errorf("%s would go back to version %d of %s, which cannot see what version %d recorded on %s; pass --force only if that version never ran",
+		return nil, fmt.Errorf("%s would go back to version %d of %s, which cannot see what version %d recorded on %s; pass --allow-app-change only if that version never ran",
 			launch.Name, next.Version, next.Application, last.Version, retired.Name)
 	}
 	if launch.Terms.Fee != retired.Terms.Fee || launch.StateTerms != retired.StateTerms {

@@ -100,9 +100,11 @@ func TestAnExchangeMissesNothingAcrossATakeover(t *testing.T) {
 	sh.refuse("would undo saved transactions", approve+"4 --force")
 	sh.run(launch+"--app items --deposit 3 --state", fresh)
 	require.Regexp(t, `Takes over +quill \(id 1\)(.|\n)*another application`, sh.run("consumer show quill"))
-	sh.refuse("--force", approve+"5")
-	sh.refuse("would undo saved transactions", approve+"5 --force --state", stale)
-	sh.vote("consumer approve 5 --takes-over 1 --force")
+	for _, flags := range []string{"--force", ""} {
+		sh.refuse("would run items on the funds", approve+"5 "+flags)
+	}
+	sh.refuse("would undo saved transactions", approve+"5 --allow-app-change --force --state", stale)
+	sh.vote("consumer approve 5 --takes-over 1 --allow-app-change")
 	sh.await("the successor runs", func() bool { return sh.status("quill")["id"] == 5.0 && sh.status("quill")["state"] == "running" })
 	require.Subset(t, sh.json("consumer show 1")["successor"], object{"id": 5.0, "name": "quill"})
 	require.EqualValues(t, 1, sh.json("consumer list").list("consumers")[2]["predecessor_id"])
