@@ -12,8 +12,8 @@ import (
 	"harbor/chain"
 )
 
-// currencyWord matches what may follow an amount: any word, since ledgers name their own, or India's mark for a whole sum.
-const currencyWord = `(?:[\p{L}\p{M}\p{Sc}]+|/-)`
+// currencyWord matches what may follow an amount: any word, since ledgers name their own, or a mark for a whole sum.
+const currencyWord = `(?:[\p{L}\p{M}\p{Sc}]+|/[-=])`
 
 var (
 	// ambiguous is a thousand times more in some countries than in others.

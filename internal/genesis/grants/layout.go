@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/width"
+
 	"harbor/internal/genesis/firststate"
 )
 
@@ -82,9 +84,9 @@ func (l layout) splitAmount(r row) string {
 	if l.amount+1 >= len(r.cells) {
 		return ""
 	}
-	match := grouped.FindStringSubmatch(strings.Join(r.cells[l.amount:], ","))
+	match := grouped.FindStringSubmatch(width.Fold.String(strings.Join(r.cells[l.amount:], ",")))
 	// With another separator, or with quotation marks, the file does not hold that text.
-	if match == nil || strings.Contains(r.cells[l.amount], ",") || !strings.Contains(withoutSpaces(string(r.text)), match[1]) {
+	if match == nil || strings.ContainsAny(r.cells[l.amount], ",，") || !strings.Contains(withoutSpaces(width.Fold.String(string(r.text))), match[1]) {
 		return ""
 	}
 	return match[1]

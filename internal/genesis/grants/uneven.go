@@ -5,18 +5,22 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/width"
 )
 
 var (
 	// noteTitle matches the title of a column for words, which rows often leave out.
 	noteTitle = regexp.MustCompile(`(?i)note|memo|comment|remark|description|message|purpose|reason|detail|\bname\b`)
-	// amountTail is what a decimal comma or a misplaced one cuts off an amount.
-	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?\p{Zs}*(?:` + currencyWord + `\.?)?$`)
+	// amountTail is what a decimal comma or a misplaced one cuts off an amount. A currency's name may hold digits, hyphens
+	// and dots, but only after a space, or every id that starts with a digit would match.
+	amountTail = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?(?:\p{Zs}*(?:` + currencyWord + `\.?)?|\p{Zs}+\p{L}[-.0-9\p{L}]*)$`)
 	ordinal    = regexp.MustCompile(`^[0-9]+(?:st|nd|rd|th)$`)
 )
 
 // mayEndAmount reports whether a cell is a number, alone or with a currency after it.
 func mayEndAmount(cell string) bool {
+	cell = width.Fold.String(cell)
 	return amountTail.MatchString(cell) && !ordinal.MatchString(cell)
 }
 

@@ -49,6 +49,12 @@ func TestANoteThatMayBeTheRestOfItsAmountIsRefused(t *testing.T) {
 		"account,amount,note\nalice,12,50 kr.",
 		"account,amount,note\nalice,12,50 QUILL",
 		"account,amount,note\nalice,12,50 quill",
+		"account,amount,note\nalice,12,50 quill2",
+		"account,amount,note\nalice,12,50 my-coin",
+		"account,amount,note\nalice,12,50 USDC.e",
+		"account,amount,note\nalice,1,500/=",
+		"account,amount,note\nalice,１２,５０",
+		"account,amount,invoice\nalice,１,５００円",
 		"account,amount,note\nalice,12,50 Rs",
 		"account,amount,note\nalice,12,50 रुपये",
 		"account,amount,note\nalice,12,50 days",
@@ -72,6 +78,8 @@ func TestANoteThatMayBeTheRestOfItsAmountIsRefused(t *testing.T) {
 		"account,amount,note\nalice,\"12\",50 €",
 		"account,amount,note\nalice,12,50 € for rent",
 		"account,amount,note\nalice,12,1st",
+		"account,amount,note\nalice,12,7c9e6679-7425",
+		"account,amount,note\nalice,\"１２\",５０",
 		"account,amount,invoice\nalice,12,50",
 	} {
 		rows, err := grants.ReadRows(strings.NewReader(text), resolve)
