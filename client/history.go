@@ -26,7 +26,7 @@ type Entry struct {
 //
 // The opening balance and each entry are proven, and no page is yielded unless it is complete. Only all of a block's
 // results prove that, so it reads as much as Events does. It ends with *Undone in place of the first entry that a takeover
-// has undone, and with ErrUnchecked after the last entry if that cannot be told.
+// has undone, or after it if the takeover came later, and with ErrUnchecked after the last entry if that cannot be told.
 func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
 	return l.history(ctx, account, false)
 }
@@ -52,12 +52,8 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	if err != nil {
 		return err
 	}
-	unchecked := l.CheckKept(ctx, closing.Height)
-	undone, isUndone := errors.AsType[*Undone](unchecked)
-	if isUndone {
-		unchecked = nil
-	}
-	var balance uint64
+	var balance, listed uint64
+	var doubt error
 	for from := uint64(1); from <= closing.Height; {
 		request := &harborv1.GetHistoryRequest{Account: account.String(), FromHeight: from, ToHeight: closing.Height}
 		page, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (historyPage, error) { return l.askHistory(ctx, n, account, request) })
@@ -67,6 +63,11 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 		if err != nil {
 			return err
 		}
+		// This comes between reading and yielding, since a slow caller may have let a takeover pass.
+		if doubt == nil {
+			doubt = l.CheckKept(ctx, closing.Height)
+		}
+		undone, isUndone := errors.AsType[*Undone](doubt)
 		for i := range page.entries {
 			if height := page.entries[i].Height; isUndone && undone.Successor.Lacks(height) {
 				if undone.Height = height; !take(page.entries[:i]) {
@@ -75,7 +76,7 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 				return undone
 			}
 			balance = page.entries[i].applyTo(balance, account)
-			page.entries[i].Balance = balance
+			page.entries[i].Balance, listed = balance, page.entries[i].Height
 		}
 		if from = page.last + 1; !take(page.entries) {
 			return nil
@@ -84,7 +85,11 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	if balance != closing.Value {
 		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance), closing.Value, closing.Height, errLeftOut)
 	}
-	return unchecked
+	if errors.Is(doubt, ErrUnchecked) {
+		return doubt
+	}
+	// The caller may have been slow over the last page too.
+	return l.CheckKept(ctx, listed)
 }
 
 // checkComplete finds each of the account's events in a page, in order, by reading all results of the blocks that it covers.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -12,7 +13,9 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
 )
 
 type historyReader func(*client.Ledger, context.Context, chain.Address) iter.Seq2[[]client.Entry, error]
@@ -114,4 +117,36 @@ func TestAHistoryEndsAtTheFirstEntryThatATakeoverHasUndone(t *testing.T) {
 	}
 	require.ErrorAs(t, err, new(*client.Undone))
 	require.Equal(t, []uint64{ledgertest.Funds, 1, 2}, amounts)
+}
+
+func TestAHistoryFailsIfATakeoverUndoesAnEntryThatItsCallerHolds(t *testing.T) {
+	t.Parallel()
+	w := serveWorld(t, servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Consumers: []string{"quill"}}))
+	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	var takeOver func()
+	var height uint64
+	w.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		launch := n.NewSuccessor("heir", quill)
+		quill.Send("alice", pay(bob, 100)...)
+		n.Step()
+		height = quill.Head().Height
+		takeOver = func() {
+			quill.Stopped = true
+			n.Pass(provider.Motion{Retire: new(quill.ID())})
+			n.RunUntil(chain.Day, func() bool {
+				return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+			})
+			n.LaunchAs(launch)
+			n.Step()
+		}
+	})
+	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(w.ServeIndexed("quill", height).URL)
+	var err error
+	for entries, failure := range quill.History(t.Context(), bob) {
+		if err = failure; len(entries) > 0 && entries[len(entries)-1].Amount == 100 {
+			w.Edit(func(*ledgertest.Network) { takeOver() })
+		}
+	}
+	require.ErrorAs(t, err, new(*client.Undone))
 }
