@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor/chain"
+	"harbor/internal/sleep"
 )
 
 // What is under way behind a failure may still be charged its fee. So a series starts with few at once,
 // and earns one more with each success.
 const firstUnderWay, mostUnderWay = 64, 4096
+
+// lastCheckWithin is how long the question about a takeover may go on once the context of a series has ended.
+const lastCheckWithin = 5 * time.Second
 
 // A SeriesError says why a series stopped. Every draft before Index has succeeded.
 // If it matches ErrUnchecked, those count only once the draft at Index is known to.
@@ -39,6 +44,7 @@ func (e *SeriesError) Unwrap() error { return e.Err }
 // SendSeries signs and sends drafts so that they take effect in order, each only if all before it have
 // succeeded. Many go into one block, and each is signed when its turn comes, so a series may be of any
 // length. It returns the receipts of those that succeeded, and a *SeriesError unless all did.
+// Once ctx has ended, it may take 5 s more to learn whether the receipts still count.
 func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []Draft) ([]*Receipt, error) {
 	for i := 1; i < len(drafts); i++ {
 		if drafts[i].After != nil {
@@ -54,6 +60,8 @@ func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []
 	receipts, stop := s.run(ctx, drafts)
 	if len(receipts) > 0 {
 		// The process may have been suspended for as long as a takeover takes.
+		ctx, cancel := sleep.Outlast(ctx, lastCheckWithin)
+		defer cancel()
 		err = l.CheckKept(ctx, receipts[len(receipts)-1].Height)
 	}
 	switch undone, isUndone := errors.AsType[*Undone](err); {
@@ -62,6 +70,10 @@ func (l *Ledger) SendSeries(ctx context.Context, key chain.PrivateKey, drafts []
 		undone.Height = receipts[kept].Height
 		return receipts[:kept], &SeriesError{Index: kept, Err: undone}
 	case err != nil:
+		if stop != nil {
+			// It is not wrapped, since it speaks of a later draft than Index.
+			err = fmt.Errorf("%w; after it, %s", err, stop.Error())
+		}
 		last := len(receipts) - 1
 		return receipts[:last], &SeriesError{Index: last, Err: &Undecided{s.succeeded.ID, err}, Signed: slices.Insert(s.signed, 0, s.succeeded)}
 	}

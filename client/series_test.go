@@ -71,11 +71,8 @@ func TestACancelledSeriesHandsBackWhatItSigned(t *testing.T) {
 	require.EqualValues(t, 3, w.paid(quill))
 }
 
-// seriesAcrossATakeover sends 65 payments. A successor takes over from before the last, whose receipt arrives afterwards.
-func seriesAcrossATakeover(t *testing.T, isProviderDown bool) ([]*client.Receipt, *client.SeriesError) {
-	t.Parallel()
-	w := serveWorld(t, servertest.NewUnder(t, 0, ledgertest.Settings()))
-	w.Step()
+// start65 starts a series of 65 payments on a ledger that seems stopped, and saves all but the last.
+func (w *world) start65(ctx context.Context, t *testing.T) (await func() ([]*client.Receipt, *client.SeriesError)) {
 	c := w.connect(w.profile(), client.Options{})
 	c.SetClock(func() time.Time { return time.Now().Add(time.Hour) })
 	quill := c.Open("quill", 1, 1).At(w.good.URL)
@@ -83,7 +80,7 @@ func seriesAcrossATakeover(t *testing.T, isProviderDown bool) ([]*client.Receipt
 	ended := make(chan error, 1)
 	go func() {
 		var err error
-		receipts, err = quill.SendSeries(t.Context(), alice, payments300()[:65])
+		receipts, err = quill.SendSeries(ctx, alice, payments300()[:65])
 		ended <- err
 	}()
 	awaitHandedIn := func(count int) {
@@ -98,6 +95,19 @@ func seriesAcrossATakeover(t *testing.T, isProviderDown bool) ([]*client.Receipt
 	awaitHandedIn(64)
 	w.Step()
 	awaitHandedIn(65)
+	return func() ([]*client.Receipt, *client.SeriesError) {
+		var stop *client.SeriesError
+		require.ErrorAs(t, <-ended, &stop)
+		return receipts, stop
+	}
+}
+
+// seriesAcrossATakeover sends 65 payments. A successor takes over from before the last, whose receipt arrives afterwards.
+func seriesAcrossATakeover(t *testing.T, isProviderDown bool) ([]*client.Receipt, *client.SeriesError) {
+	t.Parallel()
+	w := serveWorld(t, servertest.NewUnder(t, 0, ledgertest.Settings()))
+	w.Step()
+	await := w.start65(t.Context(), t)
 	if isProviderDown {
 		w.provider.Kill()
 	}
@@ -112,9 +122,7 @@ func seriesAcrossATakeover(t *testing.T, isProviderDown bool) ([]*client.Receipt
 		n.LaunchAs(launch)
 		n.Step()
 	})
-	var stop *client.SeriesError
-	require.ErrorAs(t, <-ended, &stop)
-	return receipts, stop
+	return await()
 }
 
 func TestASeriesStopsAtWhatATakeoverHasUndone(t *testing.T) {
@@ -128,4 +136,18 @@ func TestASeriesThatATakeoverMayHaveUndoneHandsBackItsLastSuccess(t *testing.T) 
 	require.ErrorIs(t, stop, client.ErrUnchecked)
 	require.ErrorAs(t, stop, new(*client.Undecided))
 	require.Equal(t, []int{64, 64, 1}, []int{len(receipts), stop.Index, len(stop.Signed)})
+}
+
+func TestASeriesThatIsCancelledInAStallKeepsItsReceipts(t *testing.T) {
+	t.Parallel()
+	w := serveWorld(t, servertest.NewUnder(t, 0, ledgertest.Settings()))
+	w.Step()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	await := w.start65(ctx, t)
+	cancel()
+	receipts, stop := await()
+	require.NotErrorIs(t, stop, client.ErrUnchecked)
+	require.ErrorIs(t, stop, context.Canceled)
+	require.Equal(t, []int{stop.Index, 65 - stop.Index}, []int{len(receipts), len(stop.Signed)})
 }

@@ -15,6 +15,19 @@ func For(ctx context.Context, span time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// Outlast returns a context that ends a span after ctx has, for a last step that must follow an interruption.
+func Outlast(ctx context.Context, span time.Duration) (context.Context, context.CancelFunc) {
+	later, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		For(later, span)
+		cancel(context.Cause(ctx))
+	})
+	return later, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
 // A Bell wakes the one goroutine that receives from it. Rings that come while it is busy merge into one.
 type Bell chan struct{}
 

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/sleep"
 )
 
 // settleEarlier decides the payments that were sent to a ledger which has been taken over since. Only those
@@ -57,6 +59,9 @@ func (b *Batch) noteUndone(id chain.LedgerID, handover *provider.Handover) error
 	return b.record.noteAs(undone, true)
 }
 
+// checkWithin is how long an interrupted run goes on asking about a takeover, so that its report can call rows paid.
+const checkWithin = 5 * time.Second
+
 // checkKept fails if a ledger has been taken over from before one of its payments, or may have been.
 func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	id, last := ledger.Domain().Ledger, uint64(0)
@@ -66,6 +71,8 @@ func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 	if last == 0 {
 		return nil
 	}
+	ctx, cancel := sleep.Outlast(ctx, checkWithin)
+	defer cancel()
 	err := ledger.CheckKept(ctx, last)
 	undone, isUndone := errors.AsType[*client.Undone](err)
 	if !isUndone {

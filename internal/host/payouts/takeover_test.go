@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -168,4 +169,18 @@ func TestARunOnAnEarlierLedgerChecksTheRowsOfALaterOne(t *testing.T) {
 	require.ErrorContains(t, b.Settle(t.Context(), c, c.Open("quill", 1, 1)), "--ledger 3")
 	require.Equal(t, api.StatusSucceeded, b.Outcomes()[0].Status)
 	require.Equal(t, b.Payments[1:], b.due())
+}
+
+func TestAnInterruptedRunStillAsksWhichRowsAreKept(t *testing.T) {
+	b, c := lineOfThree(t)
+	b.Payments[0].payAt(1, 1)
+	b.Payments[1].open, b.Payments[1].Status = nil, StatusUnsent
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	err := b.Pay(ctx, c.Open("quill", 1, 1), func(*Payment) (*chain.Tx, error) {
+		interrupt()
+		return nil, ctx.Err()
+	}, func() {})
+	require.NotErrorIs(t, err, client.ErrUnchecked)
+	require.Equal(t, api.StatusSucceeded, b.Outcomes()[0].Status)
 }
