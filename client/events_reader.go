@@ -54,7 +54,7 @@ type eventReader struct {
 	// last is the ledger's newest block, or once it has a successor the last that counts.
 	last      uint64
 	successor *provider.Handover
-	// hasAskedAll means that every node has been asked for its newest block.
+	// hasAskedAll means that every node has been asked for its newest block, and that one showed a new one.
 	hasAskedAll bool
 }
 
@@ -216,7 +216,8 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 		start := cursorOn(r.successor.ID, 1, 0)
 		return []EventPage{{Cursor: start}}, true, r.enter(ctx, next, start)
 	case !isFinal && !r.filter.Follow:
-		return nil, r.findsLaterBlock(ctx), nil
+		more, err := r.findsLaterBlock(ctx)
+		return nil, more, err
 	}
 	pages, err = r.read(ctx, isFinal)
 	if ctx.Err() != nil {
@@ -237,24 +238,33 @@ func (r *eventReader) next(ctx context.Context) (pages []EventPage, more bool, e
 
 // findsLaterBlock keeps a node that lacks a stopped consumer's last blocks from ending the pages early. If those
 // blocks cannot be verified, reading them then fails.
-func (r *eventReader) findsLaterBlock(ctx context.Context) bool {
+func (r *eventReader) findsLaterBlock(ctx context.Context) (bool, error) {
 	l := r.ledger
 	if l.domain.Ledger == chain.ProviderID || l.isLive() {
-		return false
+		return false, nil
 	}
-	if !r.hasAskedAll {
-		r.hasAskedAll = true
+	hadAskedAll := r.hasAskedAll
+	if !hadAskedAll {
+		seen := l.Seen()
 		_, _ = l.Newest(ctx) // It raises what has been seen, if it can.
-	} else if l.retirement(ctx) == nil {
-		// To a wrong clock a running ledger seems stopped, and always has a later block.
-		return false
+		r.hasAskedAll = l.Seen() > seen
 	}
 	newest := l.seen.newest.Load()
 	if newest == nil || newest.Header.Height <= r.last && !l.IsFollowed(ctx, &newest.Header) {
-		return false
+		return false, nil
+	}
+	if hadAskedAll {
+		// To a wrong clock a running ledger seems stopped, and always has a later block.
+		lineage, err := askUnlessItRuns(ctx, l, Lineage{}, l.Lineage)
+		if err != nil {
+			return false, fmt.Errorf("%v has blocks after %d but no recent one, and only the provider can say whether it still runs: %w", l, r.last, err)
+		}
+		if lineage.State != provider.StateRetired {
+			return false, nil
+		}
 	}
 	r.last = max(r.last+1, newest.Header.Height)
-	return true
+	return true, nil
 }
 
 // endure returns the error that ends the reader, after a read that brought nothing. For a follower, an outage is only a wait.

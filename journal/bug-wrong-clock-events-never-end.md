@@ -7,6 +7,7 @@
 **Cause.** To such a clock no block is recent, so the reader sought the end as on a stopped ledger. Each search outlasted a block, and found one more.
 
 **Fix.** A reader that sees no recent block asks every node for its newest, once, and reads up to the highest. It seeks further blocks only if the provider proves a retirement, since the last ones may then no longer verify.
+One survey [proved too little](bug-ts-events-end-early-after-restart.md).
 
 In TypeScript, a brief question about a ledger's end could spend all its 2 s on finding the provider's newest block, if the clock was wrong and one provider node frozen. An expired transaction then gave `RefusedError`.
 The two steps now have 2 s each, and a silent provider still costs only the first.

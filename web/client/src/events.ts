@@ -76,8 +76,8 @@ export async function* readEvents(
   const first = options.after?.includes("@") ? asked : await endure(findHolder);
   let { source, height, passed } = await endure(() => startOf(first, lineage, options));
   let takeover = await endure(() => findTakeover(source, lineage, followedName, signal));
-  /** The newest height of any node, as of when the ledger first showed no recent block. */
-  let surveyed: number | undefined;
+  /** How often all nodes were asked since the ledger showed no recent block, and the highest height at the last time. */
+  let [surveys, surveyed] = [0, 0];
 
   /** Returns nothing if what it read must be judged again, by a takeover that has come to light. */
   const readPage = async (last: number): Promise<Block[] | undefined> => {
@@ -107,11 +107,12 @@ export async function* readEvents(
       [height, passed] = [height + 1, 0];
       yield { events, cursor: cursorAt(source.id, height) };
     }
-    if (!follow && !takeover && surveyed === undefined && (await findState(source, signal)) !== "live") {
-      surveyed = await surveyHeights(source, signal);
-    }
     if (blocks.length > 0) {
-      if (!takeover && surveyed && height > surveyed && (await hasRunOn(source, lineage, surveyed, signal))) return;
+      if (!follow && !takeover && height > surveyed && (await findState(source, signal)) !== "live") {
+        // A survey may have heard only a node that lags, so the last one is made once the reader has caught up.
+        if (surveys >= 2 && (await hasRunOn(source, lineage, surveyed, signal))) return;
+        [surveys, surveyed] = [surveys + 1, await surveyHeights(source, signal)];
+      }
       continue;
     }
 
@@ -121,7 +122,8 @@ export async function* readEvents(
         await endure(() => seekLaterBlock(source, signal));
         if (height <= source.history.highest) continue;
       }
-      [source, height, passed, surveyed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0, undefined];
+      [source, height, passed] = [await endure(() => lineage.sourceOf(successor, signal)), 1, 0];
+      [surveys, surveyed] = [0, 0];
       // With this cursor the caller never again needs the predecessor, whose nodes will not run for ever.
       yield { events: [], cursor: cursorAt(source.id, height) };
       takeover = await endure(() => findTakeover(source, lineage, followedName, signal));
@@ -130,8 +132,10 @@ export async function* readEvents(
   }
 }
 
-/** Returns the highest height that is proven once every node has been asked. */
-async function surveyHeights({ nodes, history }: Source, signal?: AbortSignal): Promise<number> {
+/** Returns the highest height that is proven once every node has been asked. It throws if none shows its newest block. */
+async function surveyHeights(source: Source, signal?: AbortSignal): Promise<number> {
+  const { nodes, history } = source;
+  await newestOf(source, signal);
   await nodes.survey(async (attempt) => {
     const { block } = await attempt.service.getHeader({}, attempt.options);
     if (Number(block?.header?.height) > history.highest) await history.believe(attempt, block);
@@ -145,7 +149,8 @@ async function surveyHeights({ nodes, history }: Source, signal?: AbortSignal): 
  */
 async function hasRunOn(source: Source, lineage: Lineage, surveyed: number, signal?: AbortSignal): Promise<boolean> {
   if (source.history.highest <= surveyed) return false;
-  return source.id === 0 || (await lineage.endBriefly(source, signal))?.reached === undefined;
+  if (source.id === 0) return true;
+  return (await askUnlessLive(source, (either) => lineage.endOf(source, either), signal))?.reached === undefined;
 }
 
 /** Reports whether a height is the next to come. One node's empty page does not show that. */

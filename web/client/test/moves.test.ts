@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { shiftPort } from "../src/api.js";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { GetBlocksResponseSchema, shiftPort } from "../src/api.js";
 import { Client, ExpiredError, Key, type Profile, pay } from "../src/index.js";
 import { Devnet, eventually } from "./devnet.js";
-import { silence } from "./stubs.js";
+import { answer, silence } from "./stubs.js";
 
 const devnet = new Devnet();
 let profile: Profile;
@@ -107,4 +108,31 @@ test("events end though the clock is wrong and a node is frozen", async (t) => {
     end = Number.parseInt(cursor, 10);
   }
   assert.ok(end > height);
+});
+
+test("events do not end early after an outage that falls on their first page", async () => {
+  const newest = async () => (await (await new Client(profile).ledger(0)).header()).header.height;
+  await eventually("the first blocks are no longer recent", async () => (await newest()) > 40);
+  const saved = await newest();
+  let isDown = false;
+  // The first pages have one block. The outage lasts until the next is asked for, or for three rounds of all nodes.
+  let refusals = 3 * profile.providers.length;
+  const failing: typeof fetch = async (url, init) => {
+    const isPage = String(url).endsWith("/GetBlocks");
+    isDown &&= !isPage && refusals-- > 0;
+    if (isDown) throw new TypeError("the link is down");
+    const response = await fetch(url, init);
+    if (!isPage || !response.ok) return response;
+    const page = fromBinary(GetBlocksResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    const [first] = page.blocks;
+    if (Number(first?.block?.header?.height) < 4) page.blocks = page.blocks.slice(0, 1);
+    return answer(toBinary(GetBlocksResponseSchema, page));
+  };
+  const provider = await new Client({ ...profile, published: [], ledgers: {} }, { fetch: failing }).ledger(0);
+  let end = 0;
+  for await (const { cursor } of provider.events({})) {
+    if (end === 0) isDown = true;
+    end = Number.parseInt(cursor, 10);
+  }
+  assert.ok(end > saved, `they end at ${end}, before ${saved}`);
 });
