@@ -97,6 +97,7 @@ func (f *File) checkState() error {
 // Join makes the network a home's own. Joining the same one again renews the checkpoint and the
 // addresses. A home never changes networks.
 func (f *File) Join(h home.Home) error {
+	setProfile := h.BeginJoin()
 	// A damaged genesis is replaced. The profile then keeps another network out.
 	var own chain.Hash
 	if old, err := h.Genesis(chain.ProviderID); err == nil {
@@ -115,5 +116,5 @@ func (f *File) Join(h home.Home) error {
 	if err := h.SaveGenesis(f.Genesis); err != nil {
 		return err
 	}
-	return h.SetProfile(f.Profile)
+	return setProfile(f.Profile)
 }

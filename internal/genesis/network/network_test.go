@@ -3,7 +3,9 @@ package network_test
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,6 +63,28 @@ func TestClientsThatShareAHomeNeverMoveItsProfileBack(t *testing.T) {
 	profile, err := h.Profile()
 	require.NoError(t, err)
 	require.EqualValues(t, len(failures), profile.Ledgers["quill"].ID)
+}
+
+func TestASaveThatEndsDuringAJoinDoesNotUndoIt(t *testing.T) {
+	_, file := found(t)
+	h := home.Home(t.TempDir())
+	require.NoError(t, file.Join(h))
+	forked, genesis := file.Profile, h.GenesisPath(chain.ProviderID)
+	forked.Checkpoint.ProviderHeight += 100
+	require.NoError(t, os.Remove(h.ProfilePath()))
+
+	// A pipe in place of the genesis holds the join up, as a slow disk would, until the save has ended.
+	require.NoError(t, errors.Join(os.Remove(genesis), syscall.Mkfifo(genesis, 0o600)))
+	saved := make(chan error, 1)
+	go func() {
+		pipe, err := os.OpenFile(genesis, os.O_WRONLY, 0)
+		saved <- errors.Join(err, home.WriteJSON(h.ProfilePath(), forked), pipe.Close())
+	}()
+	require.NoError(t, file.Join(h))
+	require.NoError(t, <-saved)
+	stored, err := h.Profile()
+	require.NoError(t, err)
+	require.Equal(t, file.Profile.Checkpoint.ProviderHeight, stored.Checkpoint.ProviderHeight)
 }
 
 func FuzzParseFile(f *testing.F) {

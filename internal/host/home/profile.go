@@ -61,13 +61,20 @@ const rejoinWithin = 24 * time.Hour
 
 // SetProfile stores a profile. It keeps whatever is newer in the one that was there, unless that has lately been
 // removed and written back: its operator may have meant to leave a false history.
-func (h Home) SetProfile(profile client.Profile) error {
+func (h Home) SetProfile(profile client.Profile) error { return h.BeginJoin()(profile) }
+
+// BeginJoin returns SetProfile for a join that has other files to write first. If there is no profile now, it replaces
+// whatever is stored meanwhile, since a save that is under way may bring back the one that was removed.
+func (h Home) BeginJoin() func(client.Profile) error {
+	wasMissing := !h.HasNetwork()
+	return func(profile client.Profile) error { return h.setProfile(profile, wasMissing) }
+}
+
+func (h Home) setProfile(profile client.Profile, wasMissing bool) error {
 	profile.Origin, profile.RestoredAt = rand.Text(), 0
 	if err := os.MkdirAll(string(h), 0o700); err != nil {
 		return err
 	}
-	// Whoever holds the lock may be about to store the profile that was removed.
-	wasMissing := !h.HasNetwork()
 	return h.withProfileLock(func() error {
 		if wasMissing || !h.HasNetwork() {
 			return h.writeProfile(&profile)
