@@ -8,7 +8,7 @@
 
 **Fix.** Under version 4 of the rules, the heaviest proof that waits for a sweep counts too, in the provider and in the model. The audit refuses a penalty for downtime that begins after a ban, unless one of its proofs outweighs that.
 
-**Tests.** `TestARaiseThatWaitsForItsSweepExcusesDowntime`, `TestTheModelExcusesDowntimeWhileARaiseWaits` and `TestTheAuditNoticesAPenaltyForDowntimeThatTheBanExcuses` fail without their fixes. On real processes the holder now loses 55,000, and the new audit objects to the old nodes' history.
+**Tests.** `TestARaiseThatWaitsForItsSweepExcusesDowntime`, `TestTheModelExcusesDowntimeWhileARaiseWaits` and `TestTheAuditNoticesAPenaltyForDowntimeThatTheBanExcuses` fail without their fixes. `TestUnderTheThirdRulesARaiseThatWaitsExcusesNothing` fails if the fix reaches older rules. On real processes the holder now loses 55,000, and the new audit objects to the old nodes' history.
 
 **Cost.** One more record is read for a report against a banned validator.
 

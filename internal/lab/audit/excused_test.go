@@ -12,15 +12,15 @@ import (
 	"harbor/internal/ledger/ledgertest"
 )
 
-func foundWithCloseSlashes(t *testing.T) *recording {
-	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(7, 10_000), Consumers: []string{"quill", "tessel"}}
+func foundWithCloseSlashes(t *testing.T, rules uint32) *recording {
+	config := ledgertest.Config{Settings: ledgertest.Settings(), Stakes: ledgertest.Equal(7, 10_000), Consumers: []string{"quill", "tessel"}, Rules: rules}
 	config.Settings.DowntimeWindow, config.Settings.DowntimeSlash, config.Settings.DoubleSignSlash = 10, 10*chain.Percent, 11*chain.Percent
 	return found(t, config)
 }
 
 // outgrownBan bans v1, and brings a report of downtime that the ban excuses. A larger one is then on its way.
 func outgrownBan(t *testing.T) *recording {
-	r := foundWithCloseSlashes(t)
+	r := foundWithCloseSlashes(t, chain.NewestRules)
 	n, quill, tessel := r.net, r.net.Consumer("quill"), r.net.Consumer("tessel")
 	trifle := quill.DoubleSign("v1", 1)
 	n.Do("bob", delegate("v1", 500))
@@ -78,8 +78,8 @@ func TestTheAuditNoticesAnExcusedReportThatOutweighsTheBan(t *testing.T) {
 
 // lateRaise fixes the slash of v1 on a trifle. One packet then brings graver evidence and a report of downtime, whose
 // slash lies between the old one and the new. The record ends before the raise.
-func lateRaise(t *testing.T) *recording {
-	r := foundWithCloseSlashes(t)
+func lateRaise(t *testing.T, rules uint32) *recording {
+	r := foundWithCloseSlashes(t, rules)
 	n, quill := r.net, r.net.Consumer("quill")
 	trifle := quill.DoubleSign("v1", 1)
 	n.Do("alice", delegate("v1", 5000))
@@ -95,7 +95,7 @@ func lateRaise(t *testing.T) *recording {
 }
 
 func TestARaiseThatWaitsForItsSweepExcusesDowntime(t *testing.T) {
-	r := lateRaise(t)
+	r := lateRaise(t, chain.NewestRules)
 	r.net.Run(10 * chain.Second)
 	r.take(t)
 	require.Len(t, r.claims, 1)
@@ -104,8 +104,18 @@ func TestARaiseThatWaitsForItsSweepExcusesDowntime(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// Blocks that were made under those rules must replay as they ran.
+func TestUnderTheThirdRulesARaiseThatWaitsExcusesNothing(t *testing.T) {
+	r := lateRaise(t, chain.FairRules)
+	r.net.Run(10 * chain.Second)
+	r.take(t)
+	require.Len(t, r.claims, 2)
+	_, err := r.audit()
+	require.NoError(t, err)
+}
+
 func TestTheAuditNoticesAPenaltyForDowntimeThatTheBanExcuses(t *testing.T) {
-	r := lateRaise(t)
+	r := lateRaise(t, chain.NewestRules)
 	r.take(t)
 	var graver *block
 	for b, err := range r.ledgers[chain.ProviderName].blocks {
@@ -120,7 +130,7 @@ func TestTheAuditNoticesAPenaltyForDowntimeThatTheBanExcuses(t *testing.T) {
 }
 
 func TestAnExcusedOutageOfTheProvidersOwnMayJoinALaterPenalty(t *testing.T) {
-	r := foundWithCloseSlashes(t)
+	r := foundWithCloseSlashes(t, chain.NewestRules)
 	n, quill := r.net, r.net.Consumer("quill")
 	trifle := quill.DoubleSign("v1", 1)
 	n.Do("alice", delegate("v1", 5000))
