@@ -13,5 +13,6 @@ A time limit was rejected, since it would also let go of leavers whose stayer is
 **Test.** The last case of `TestLeaversThatAreAQuorumWaitForAValidatorThatStays` failed before. The tester's script passes, as do those for a forced takeover and for three leavers whose stayer is held.
 
 **Cost.** A rotation looks like a failover. If every last validator that stays has rotated its key since the ledger's end, leavers with a quorum's closings are safe at once. A stayer whose node is down then lacks those closings until a leaver starts again on its `data/`.
+That is an open bug, and `TestLeaversWaitForAValidatorThatStaysAndHasRotatedItsKey` is expected to fail. No fix was tried: the set shows only a new key, and to wait by name is the bug above.
 
 **Limit.** A leaver still waits for a last stayer that has its old key and no node of the ledger, as one that was down from the launch to the retirement. That ends when it rotates its key, or the ledger has a successor.

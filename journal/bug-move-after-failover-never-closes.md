@@ -13,6 +13,6 @@
 3. The others of the 33 do the same, one at a time. That makes 70 closings, though the faulty and the recovering never reached a third.
 
 **What changed.** The manual's move now copies `data/` if any ledger is halted, or has ended and has no successor, and it gives the real rule. The status names the loss, before the retirement and after it.
-The tester's script, which leaves `data/` behind, still shows the ledger unclosed. It passes with `data/` copied. The README lists this as a limit.
+The tester's script, which leaves `data/` behind, still shows the ledger unclosed. It passes with `data/` copied. The README lists this as a known issue.
 
-**Test.** `TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger` fails without the change to the status.
+**Tests.** `TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger` fails without the change to the status. `TestAValidatorWithANewDiskClosesAnEndedLedgerAfterAnotherHasFailedOver` is expected to fail.

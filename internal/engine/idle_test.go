@@ -106,8 +106,8 @@ func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) 
 	}
 }
 
-func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
-	c, _ := newHaltedCluster(t)
+// moveAfterFailover gives a validator of a halted ledger a new disk, once another has failed over to a new key.
+func moveAfterFailover(t *testing.T, c *cluster) (m *member, recovered *bool) {
 	stayers := slices.Clone(c.members[2:])
 	c.isolate(c.members[0])
 	failedOver := c.start(ledgertest.SigningKey("failover"))
@@ -116,10 +116,30 @@ func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
 	}
 	c.pass(10 * time.Second)
 	c.isolate(c.members[1])
-	m, recovered := c.startWiped(keyOf(1), append(stayers, failedOver)...)
+	m, recovered = c.startWiped(keyOf(1), append(stayers, failedOver)...)
 	c.pass(20 * time.Second)
 	require.Equal(t, stayers[0].Head().Height, m.Head().Height)
+	return m, recovered
+}
+
+func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	_, recovered := moveAfterFailover(t, c)
 	knownbug.Expect(t, "move-after-failover-never-resumes", func(t require.TestingT) {
 		require.True(t, *recovered, "the halted set lacks the new key, so only two of the three other seats answer")
+	})
+}
+
+func TestAValidatorWithANewDiskClosesAnEndedLedgerAfterAnotherHasFailedOver(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m, _ := moveAfterFailover(t, c)
+	c.retired = true
+	c.pass(10 * time.Second)
+	stayer := c.members[2]
+	stayer.CloseLedger()
+	require.True(t, stayer.Ending().Own)
+	m.CloseLedger()
+	knownbug.Expect(t, "move-after-failover-never-closes", func(t require.TestingT) {
+		require.True(t, m.Ending().Own, "the ended set lacks the new key, so the loss stands")
 	})
 }

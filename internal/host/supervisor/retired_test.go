@@ -19,6 +19,7 @@ import (
 	"harbor/client/staking"
 	"harbor/internal/host/child"
 	"harbor/internal/host/home"
+	"harbor/internal/knownbug"
 	"harbor/internal/sleep"
 	"harbor/light"
 )
@@ -68,8 +69,8 @@ func (l lastSet) GetValidators(context.Context, *harborv1.GetValidatorsRequest) 
 	return &harborv1.GetValidatorsResponse{Validators: api.Validators(l.members)}, nil
 }
 
-func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
-	var members []chain.Validator
+// leaverOfFour returns a leaver of a ledger that all but the first of its four validators have closed and left.
+func leaverOfFour(t *testing.T) (s *supervisor, l *ledger, members []chain.Validator) {
 	var closings []chain.Closing
 	for _, name := range []string{"east", "north", "south", "west"} {
 		key := chain.NewPrivateKey().Public()
@@ -77,14 +78,19 @@ func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 	}
 	staying, err := chain.NewSet(members[:1])
 	require.NoError(t, err)
+	l = new(ledger)
+	l.genesis = &chain.Genesis{Domain: chain.Domain{Ledger: 1}}
+	s = &supervisor{Options: Options{Home: home.Home(t.TempDir())}}
+	s.config.Store(&Config{Data: DefaultData})
+	s.program.Store(new(installation))
+	s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
+	keepClosings(t, s.nodeOf(l).Dir, closings[1:])
+	return s, l, members
+}
+
+func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := new(ledger)
-		l.genesis = &chain.Genesis{Domain: chain.Domain{Ledger: 1}}
-		s := &supervisor{Options: Options{Home: home.Home(t.TempDir())}}
-		s.config.Store(&Config{Data: DefaultData})
-		s.program.Store(new(installation))
-		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
-		keepClosings(t, s.nodeOf(l).Dir, closings[1:])
+		s, l, members := leaverOfFour(t)
 		require.False(t, s.isClosingHeard(t.Context(), l, 1), "the validator that stays has not closed")
 		l.process = closedByQuorum(t)
 		l.process.api = lastSet{members: members}
@@ -95,6 +101,25 @@ func TestLeaversThatAreAQuorumWaitForAValidatorThatStays(t *testing.T) {
 		failedOver[0].Key = chain.NewPrivateKey().Public()
 		l.process.api = lastSet{members: failedOver}
 		require.True(t, s.isClosingHeard(t.Context(), l, 1), "the one that stays is on a new host, with no node of the ledger")
+	})
+}
+
+func TestLeaversWaitForAValidatorThatStaysAndHasRotatedItsKey(t *testing.T) {
+	var isSafe bool
+	synctest.Test(t, func(t *testing.T) {
+		s, l, members := leaverOfFour(t)
+		l.process = closedByQuorum(t)
+		l.process.api = lastSet{members: members}
+		require.False(t, s.isClosingHeard(t.Context(), l, 1))
+		stayer := members[0]
+		stayer.Key = chain.NewPrivateKey().Public()
+		rotated, err := chain.NewSet([]chain.Validator{stayer})
+		require.NoError(t, err)
+		s.verified.Store(&light.Checkpoint{ProviderHeight: 2, Set: rotated})
+		isSafe = s.isClosingHeard(t.Context(), l, 1)
+	})
+	knownbug.Expect(t, "leaver-never-safe-after-stayers-failover", func(t require.TestingT) {
+		require.False(t, isSafe, "a rotation looks like a failover, though this host has a node that lacks the closings")
 	})
 }
 
