@@ -21,3 +21,8 @@
 **Fix.** The test fails if the pool stops growing for 30 s. The chain must still be pooled whole and in order, and be saved within its lifetime of 100 s.
 
 **Test.** It passed 16 of 16 runs under that load.
+
+## What stays
+
+`TestFrozenProviderNodesDoNotMakeAnUndonePaymentASuccess` got `unknown` once, while three copies of the client's tests under the race detector shared four cores with two devnets and two busy loops.
+By reading, the successor's node answered, and the node with the payment was over 1.8 s late. Asking only the latter would drop a case, so the test is unchanged.
