@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, type TestContext, test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { GetBlocksResponseSchema, GetHeaderRequestSchema, GetStatusResponseSchema, shiftPort } from "../src/api.js";
 import { Writer } from "../src/chain/codec.js";
@@ -52,6 +52,32 @@ function sourcesThrough(through: typeof fetch) {
     const history = new History({ network: profile.network, ledger_id: id }, trust);
     return { id, name: `ledger ${id}`, nodes: nodesAt(id), history };
   };
+}
+
+/** Gives a new client's view of the retired ledger, with a slow clock and one node of the provider frozen. */
+function withFrozenProviderNode(t: TestContext) {
+  const [frozen = "", now, schedule] = [profile.providers.at(-1), Date.now, setTimeout];
+  let [underWay, answeredAt] = [0, 0];
+  const freezing: typeof fetch = async (url, init) => {
+    if (String(url).startsWith(frozen)) return silence(init);
+    underWay++;
+    try {
+      const response = await fetch(url, init);
+      return new Response(await response.arrayBuffer(), response);
+    } finally {
+      [underWay, answeredAt] = [underWay - 1, performance.now()];
+    }
+  };
+  // Only the frozen node uses up the 2 s of a brief look-up. A busy machine's slow answers start them again.
+  const patiently = (expire: (...values: unknown[]) => void, ms: number, ...values: unknown[]) => {
+    const isBusy = () => ms === 2000 && (underWay > 0 || performance.now() - answeredAt < 1000);
+    const timer: NodeJS.Timeout = schedule(() => (isBusy() ? timer.refresh() : expire(...values)), ms);
+    return timer;
+  };
+  t.mock.method(globalThis, "setTimeout", patiently);
+  t.mock.method(Date, "now", () => now() - 600_000);
+  const sourceOf = sourcesThrough(freezing);
+  return { tessel: sourceOf(2), lineage: new Lineage(sourceOf(0), async (id) => sourceOf(id)) };
 }
 
 const outcomeOf = (tx: Transaction, closers: number, first?: string[]) =>
@@ -144,6 +170,12 @@ test("closings prove no end at a block that another is certified to follow, or b
   assert.equal(await endWhere(false, reported_height - 1), undefined);
 });
 
+test("a frozen node of the provider hides no ledger's end from a slow clock", async (t) => {
+  const { height: last } = (await (await new Client(profile).ledger(2)).header()).header;
+  const { tessel, lineage } = withFrozenProviderNode(t);
+  assert.equal(await findEnd(tessel, lineage), last);
+});
+
 test("a validator that has changed its key counts as a closer only once both keys have signed", async () => {
   const keysOf = ({ checkpoint }: Profile) => checkpoint.validators.map(({ key }) => key);
   const old = keysOf(profile);
@@ -204,13 +236,13 @@ test("a follower by id reads a retired ledger whose name has passed to a strange
 });
 
 test("a frozen node of the provider hides no takeover from a slow clock", async (t) => {
-  const [frozen = "", now] = [profile.providers.at(-1), Date.now];
-  const freezing: typeof fetch = (url, init) => (String(url).startsWith(frozen) ? silence(init) : fetch(url, init));
-  t.mock.method(Date, "now", () => now() - 30_000);
-  await eventually("the takeover is found", async () => {
-    const sourceOf = sourcesThrough(freezing);
-    const tessel = sourceOf(2);
-    await new Lineage(sourceOf(0), async (id) => sourceOf(id)).lookForSuccessor(tessel);
-    return tessel.history.isTakenOver;
-  });
+  const { tessel, lineage } = withFrozenProviderNode(t);
+  await lineage.lookForSuccessor(tessel);
+  assert.ok(tessel.history.isTakenOver);
+});
+
+const knownIssue = { todo: "journal/bug-slow-clock-frozen-node-hides-end.md" };
+test("a frozen node of the provider hides no end from a slow clock after a rotation of keys", knownIssue, async (t) => {
+  const { tessel, lineage } = withFrozenProviderNode(t);
+  assert.notEqual(await findEnd(tessel, lineage), undefined);
 });
