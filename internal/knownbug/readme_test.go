@@ -21,11 +21,13 @@ func TestTheReadmeListsTheBugsThatTestsExpect(t *testing.T) {
 	}
 	expected, listed := map[string]bool{}, map[string]bool{}
 	require.NoError(t, fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, "_test.go") {
+		isClientTest := strings.HasPrefix(path, "web/client/test/") && strings.HasSuffix(path, ".test.ts")
+		if err != nil || !isClientTest && !strings.HasSuffix(path, "_test.go") {
 			return err
 		}
 		source, err := fs.ReadFile(project, path)
 		note(expected, `knownbug\.Expect\(\w+, "(.+?)"`, string(source))
+		note(expected, `todo: "journal/bug-([\w-]+)\.md"`, string(source))
 		return err
 	}))
 	readme, err := fs.ReadFile(project, "README.md")
