@@ -169,10 +169,15 @@ func (l *Ledger) holderAtPinnedNode(ctx context.Context) (*Ledger, error) {
 	if known := l.client.Profile().Ledgers[l.name]; known.ID > l.domain.Ledger {
 		return l.client.Open(l.name, known.ID, known.Slot), nil
 	}
-	if runs, _ := l.runs(ctx); runs {
+	runs, err := l.runs(ctx)
+	if runs {
 		return l, nil
 	}
-	first := l.seen.newest.Load()
+	// Without the node's answer, the newest block seen may be any old one.
+	var first *Header
+	if err == nil {
+		first = l.seen.newest.Load()
+	}
 	if holder, err := briefly(ctx, func(ctx context.Context) (*Ledger, error) { return l.client.openNamed(ctx, l.name) }); err == nil {
 		return holder, nil
 	}

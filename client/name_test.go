@@ -12,6 +12,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -129,4 +130,37 @@ func TestANamedNodeOfARunningLedgerNeedsNoProvider(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+func TestAnOldBlockAndASlowAnswerAreNoSignThatALedgerGrows(t *testing.T) {
+	w := newRenamed(t)
+	c := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL, Patience: 3 * time.Second})
+	_, err := c.Open("quill", 1, 1).Header(t.Context(), 1)
+	require.NoError(t, err)
+	w.provider.Kill()
+	w.good.Lie(func(answer proto.Message) {
+		if _, isHeader := answer.(*harborv1.GetHeaderResponse); isHeader {
+			time.Sleep(1300 * time.Millisecond)
+		}
+	})
+	_, err = c.Ledger(t.Context(), "quill")
+	require.Error(t, err)
+}
+
+func TestANodeThatCatchesUpWithARetiredLedgerDoesNotKeepItsName(t *testing.T) {
+	w := newRenamed(t)
+	unaware := w.user(w.provider).Profile()
+	var first atomic.Pointer[harborv1.GetHeaderResponse]
+	var headers atomic.Int32
+	w.good.Lie(func(answer proto.Message) {
+		if header, isHeader := answer.(*harborv1.GetHeaderResponse); isHeader && !first.CompareAndSwap(nil, proto.CloneOf(header)) && headers.Add(1) <= 3 {
+			proto.Reset(header)
+			proto.Merge(header, first.Load())
+		}
+	})
+	_, err := w.connect(unaware, client.Options{Node: w.good.URL}).Open("quill", 1, 1).Header(t.Context(), 1)
+	require.NoError(t, err)
+	w.provider.Kill()
+	_, err = w.connect(unaware, client.Options{Node: w.good.URL, Patience: time.Minute}).Ledger(t.Context(), "quill")
+	knownbug.Expect(t, "own-follower-name-reads-retired", func(t require.TestingT) { require.Error(t, err) })
 }

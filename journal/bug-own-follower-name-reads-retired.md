@@ -16,8 +16,11 @@ The older test of a payment at the earlier ledger's node now opens that ledger w
 
 **What failed.** The first try looked once for a later block, after the question to the provider. A provider that refuses connections fails at once, so no block had come by then.
 
+A second tester (a model) got the old balance again when both the node and the provider took over 1.2 s. The block to grow past was then block 1, seen while proving the genesis. Only a block that the node gives as its newest counts now. `TestAnOldBlockAndASlowAnswerAreNoSignThatALedgerGrows` failed before that.
+
 **Cost.** One more request for a header. While the provider is down, a stopped ledger must be asked for by id with `--node` too, and the refusal takes 10 s or more.
 If the newest block is not within 5 s of the clock, a command waits for the provider or for the next block.
 
-**Not done.** While the provider is silent, a home that has not heard of the successor still takes the retired ledger for running if its node is catching up with it, or feigns that.
+**Still open.** While the provider is silent, a home that has not heard of the successor still takes the retired ledger for running if its node is catching up with it, or feigns that.
+The first try above refused that case, and every lagging follower of a running ledger with it: the two give the same answers. `TestANodeThatCatchesUpWithARetiredLedgerDoesNotKeepItsName` is expected to fail.
 A follower does not log its ledger's retirement.
