@@ -13,5 +13,10 @@ Stamps that were once ahead did the same. The tester also read that beginning an
 
 **Cost.** After stamps that were 10 s ahead, echoes go on for about ten blocks, where one sufficed.
 
-**Limits.** These follow from the rule, and were not run. With a round trip of over 7 s, stamps that were once ahead can still keep a node from serving until its links get quicker or it restarts.
+**Still open.** With a round trip of over 7 s, drift or stamps that were once ahead can still keep a node from serving until its links get quicker or it restarts. An echo to a peer of 0.2.0 takes two round trips, so by the rule the limit is 3.5 s there.
+`TestStampsThatWereOnceAheadDoNotStopANodeOnAVeryFarLink` is expected to fail. A second tester saw a validator with a drifting clock serve 51% of the time at 7 s, against 100% before the measure came.
+
+No change was tried for that. Such a node sees slow echoes, and blocks that are new by its wall clock and old by the measure. A node whose slow clock hides a slow link sees the same, so to serve the one is to let the other give stale answers.
+
+**Limits.** These follow from the rule, and were not run.
 The measure does not see a machine's sleep, so the blocks that waited through one are dated by the wall clock alone. In a large set, the 2 s grow by the time that it takes to ask a third.

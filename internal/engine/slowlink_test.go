@@ -106,28 +106,33 @@ func (m *member) passForOlder() {
 	}
 }
 
-func TestOlderPeersDoNotVouchOverASlowLink(t *testing.T) {
-	c := newCluster(t, 4)
-	m, start := c.members[0], c.now
+// oldestAnswerAmongOlder lets the delay from older peers grow to a limit, and returns the true age of the oldest block
+// that the member answers from.
+func (m *member) oldestAnswerAmongOlder(span, limit time.Duration) (oldest time.Duration) {
+	c, start := m.cluster, m.cluster.now
 	var waiting []letter
 	var dues []time.Duration
 	c.loses = func(l letter, _ *wire.Message) bool {
 		if l.to == m.index {
-			waiting, dues = append(waiting, l), append(dues, c.now+(c.now-start)/2)
+			waiting, dues = append(waiting, l), append(dues, c.now+min((c.now-start)/2, limit))
 		}
 		return l.to == m.index
 	}
 	m.passForOlder()
-	var oldest time.Duration
-	for c.now < start+time.Minute {
+	for c.now < start+span {
 		for c.pass(20 * time.Millisecond); len(dues) > 0 && dues[0] <= c.now; waiting, dues = waiting[1:], dues[1:] {
 			m.read(waiting[:1], func() {})
 		}
 		if m.CaughtUp() {
-			oldest = max(oldest, m.Now().Since(m.Head().Time).Std())
+			oldest = max(oldest, c.members[1].Now().Since(m.Head().Time).Std())
 		}
 	}
-	require.Less(t, oldest, 10*time.Second)
+	return oldest
+}
+
+func TestOlderPeersDoNotVouchOverASlowLink(t *testing.T) {
+	m := newCluster(t, 4).members[0]
+	require.Less(t, m.oldestAnswerAmongOlder(time.Minute, time.Minute), 10*time.Second)
 }
 
 func TestAHaltedLedgerStaysReadableAmongOlderPeersOnAFewQuestions(t *testing.T) {
@@ -189,6 +194,34 @@ func TestAFollowerNeedsOverAThirdOfThePowerInOlderPeers(t *testing.T) {
 	c.link(m, c.members[1])
 	c.pass(20 * time.Second)
 	require.True(t, m.CaughtUp())
+}
+
+func TestAFollowerOfFewOlderPeersAnswersAfterStampsThatWereOnceAhead(t *testing.T) {
+	c := newCluster(t, 4)
+	m := c.start()
+	m.passForOlder()
+	c.link(m, c.members[0])
+	for _, step := range []time.Duration{10 * time.Second, 0} {
+		for _, each := range c.members {
+			each.stepped = step
+		}
+		c.pass(30 * time.Second)
+	}
+	for range 100 {
+		c.pass(100 * time.Millisecond)
+		require.True(t, m.CaughtUp())
+	}
+}
+
+func TestASlowClockDoesNotHideASlowLinkToFewOlderPeers(t *testing.T) {
+	const lag = 20 * time.Second
+	c := newCluster(t, 4)
+	m := c.start()
+	m.passForOlder()
+	c.link(m, c.members[0])
+	c.until(m.CaughtUp)
+	m.stepped = -lag
+	require.Less(t, m.oldestAnswerAmongOlder(90*time.Second, lag), 10*time.Second)
 }
 
 func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {

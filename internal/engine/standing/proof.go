@@ -28,8 +28,8 @@ type Proof struct {
 	asOf, askAt time.Duration
 	// sweep lengthens the proof in a set so large that a third cannot be asked at once.
 	sweep time.Duration
-	// vouched is the part of asOf that rests on echoes.
-	vouched time.Duration
+	// echoed is the uptime up to which echoes show that no block is still on its way.
+	echoed time.Duration
 	// started is the earliest time, by the stamps of blocks, at which the time awake can have begun.
 	started time.Time
 }
@@ -51,7 +51,7 @@ func (f *Proof) OnHead(stamp, clock time.Time, interval, now, awake time.Duratio
 	if started.After(f.started) {
 		f.started = started
 	}
-	longestDelay := max(0, now-f.vouched-f.sweep-renewAfter)
+	longestDelay := max(0, now-f.echoed-f.sweep-renewAfter)
 	if excess := f.started.Sub(started) - longestDelay; excess > 0 {
 		f.started = f.started.Add(-min(excess, interval))
 	}
@@ -70,7 +70,8 @@ func (f *Proof) Watch(height uint64, handsOver bool, alarm *pace.Alarm) (ask []*
 		return nil
 	}
 	vouched := f.vouchedAsOf(height, handsOver, alarm.Now)
-	if f.vouched, f.asOf = max(f.vouched, vouched), max(f.asOf, vouched); !isDue() {
+	f.echoed = max(f.echoed, vouched, f.olderEchoedAsOf(height))
+	if f.asOf = max(f.asOf, vouched); !isDue() {
 		return nil
 	}
 	if alarm.Reached(f.Until()); !alarm.Reached(f.askAt) {
@@ -101,6 +102,20 @@ func (f *Proof) vouchedAsOf(height uint64, handsOver bool, now time.Duration) ti
 			if p.Seat >= 0 && dates(p, height) && hasProof(p) {
 				asOf = max(asOf, p.FreshAsOf)
 			}
+		}
+	}
+	return asOf
+}
+
+// olderEchoedAsOf returns the newest echo that a follower has from a validator with an older program. Its few such
+// peers may never hold enough power to vouch, but they show that its links are quick.
+func (f *Proof) olderEchoedAsOf(height uint64) (asOf time.Duration) {
+	if f.WholeSet {
+		return 0
+	}
+	for _, p := range f.Peers.All() {
+		if p.Seat >= 0 && p.Rules < chain.StrictRules && dates(p, height) {
+			asOf = max(asOf, p.FreshAsOf)
 		}
 	}
 	return asOf

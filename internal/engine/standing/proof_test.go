@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/internal/knownbug"
 )
 
 // onBlock gives the proof a block that was made at one uptime, and arrives at another. Blocks are a second apart.
@@ -19,19 +21,30 @@ func TestAnOldStampAfterAStallDoesNotLetASlowClockHideADelay(t *testing.T) {
 	f.onBlock(time.Minute, time.Minute, -lag)
 	// The next block was locked as the stall began, and is committed as it ends, while echoes are quick.
 	resumed := time.Minute + lag
-	f.vouched = resumed
+	f.echoed = resumed
 	f.onBlock(time.Minute+time.Second, resumed, -lag)
 	f.onBlock(resumed+time.Second, resumed+time.Second+lag, -lag)
 	require.Less(t, f.Until(), resumed+lag)
 }
 
-func TestStampsThatWereOnceAheadDoNotStopANodeOnAFarLink(t *testing.T) {
-	const trip = 5 * time.Second
+// untilOnFarLink returns when the proof runs out after the second minute, which begins with a stamp that is so far ahead.
+func untilOnFarLink(trip, ahead time.Duration) time.Duration {
 	var f Proof
-	f.onBlock(time.Minute+10*time.Second, time.Minute, 0)
+	f.onBlock(time.Minute+ahead, time.Minute, 0)
 	for now := time.Minute; now < 2*time.Minute; now += time.Second {
-		f.vouched = now - trip
+		f.echoed = now - trip
 		f.onBlock(now-trip/2, now, 0)
 	}
-	require.Greater(t, f.Until(), 2*time.Minute)
+	return f.Until()
+}
+
+func TestStampsThatWereOnceAheadDoNotStopANodeOnAFarLink(t *testing.T) {
+	require.Greater(t, untilOnFarLink(5*time.Second, 10*time.Second), 2*time.Minute)
+}
+
+func TestStampsThatWereOnceAheadDoNotStopANodeOnAVeryFarLink(t *testing.T) {
+	const trip = 8 * time.Second
+	require.Greater(t, untilOnFarLink(trip, 0), 2*time.Minute)
+	until := untilOnFarLink(trip, 10*time.Second)
+	knownbug.Expect(t, "clock-step-on-far-link-never-serves", func(t require.TestingT) { require.Greater(t, until, 2*time.Minute) })
 }
