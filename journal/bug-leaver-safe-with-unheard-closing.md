@@ -35,4 +35,4 @@ The first fix had also weakened `TestALeaverWaitsForARetiredNodeThatMayYetAnswer
 
 **Cost.** Each pair of validators exchanges all closings once more, at one peer a second. A leaver waits while every stayer's node of that ledger is down or behind, even if a quorum has closed it.
 
-**Limits.** A holder writes the closings to its disk within a second of knowing of the retirement. One that crashes sooner, or lies, does not have them. The leaver's `data/` still does.
+**Limits.** A holder writes the closings to its disk within a second, [whether or not it knows of the retirement](bug-untold-holder-forgets-closings.md). One that crashes sooner, has a full disk or lies does not have them. The leaver's `data/` still does.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,4 +56,19 @@ func TestANodeThatStopsAsSoonAsItHasClosedKeepsItsClosing(t *testing.T) {
 	own := n.Service().Status().Closings
 	require.NoError(t, n.Close())
 	require.Equal(t, own, KeptClosings(config.Dir))
+}
+
+func TestANodeThatHasNotHeardOfTheRetirementKeepsTheClosingsThatItHolds(t *testing.T) {
+	leaver := chain.NewPrivateKey()
+	n := startAlone(t, func(c *Config) {
+		c.Genesis.Validators = append(c.Genesis.Validators, chain.Validator{Name: "v1", Power: 1, Key: leaver.Public()})
+	})
+	var closings []chain.Closing
+	n.with(func(e *engine.Engine) {
+		last := e.Head().Hash
+		closings = []chain.Closing{{Key: leaver.Public(), Signature: leaver.Sign(chain.ClosingDigest(n.config.Genesis.Domain, last))}}
+		e.RecallEnding(engine.Ending{Last: last, Closings: slices.Clone(closings)}, nil)
+	})
+	require.Eventually(t, func() bool { return slices.Equal(closings, KeptClosings(n.config.Dir)) }, time.Minute, time.Millisecond)
+	require.False(t, n.isRetired())
 }

@@ -51,9 +51,7 @@ func (n *Node) recallEnding() (duty func()) {
 	n.with(func(e *engine.Engine) { e.RecallEnding(kept.Ending, kept.Holders) })
 	var written []byte
 	return func() {
-		if !n.isRetired() && len(n.config.Keys) > 0 {
-			return
-		}
+		// Also before it hears of the retirement, since a leaver may by then have counted on what this node holds.
 		n.closeLedger()
 		n.learnHeirs()
 		n.with(func(e *engine.Engine) {
