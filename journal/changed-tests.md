@@ -124,3 +124,8 @@ So the file seems to have asserted on speed; that was read, not traced. Its devn
 
 `TestARestartWaitsOnlyForThePortsOfItsLedgers` failed once in its set-up, just after other tests had run networks. It dials from two ports of a random block, which a connection in `TIME_WAIT` prevents.
 With 5,000 such ports it failed 6 times of 30. It now takes another block in that case, and passed 60 times of 60. Its assertions are the same.
+
+## The rows of a slash in the explorer
+
+"The rows of a slash add up to the loss" summed every amount in the slash's block. It failed once with 50,501 for 50,500, when a fee of 1 from an earlier test reached the provider in that block. The page was right.
+The sum now leaves out rows of a transfer's arrival, and still takes every other.

@@ -279,12 +279,14 @@ test("the rows of a slash add up to the loss, in its block and in its holder's a
     operator: string;
     penalties: { burned: number; slash_height: number }[];
   }>("harbor validator show v3");
-  const total = async (name: string) => (await visitor.amountsIn(name)).reduce((a, b) => a + b, 0);
+  const total = async (name: string, except?: string) =>
+    (await visitor.amountsIn(name, except)).reduce((a, b) => a + b, 0);
   await visitor.open(`account/${operator}`);
   assert.equal(await total("Activity on provider"), 50_000);
   await visitor.open(`ledger/provider/block/${penalties[0]?.slash_height}`);
   const rows = await visitor.card("The block's own events").innerText();
-  assert.equal(await total("The block's own events"), penalties[0]?.burned, rows);
+  // The fees of an earlier test may reach the provider in that very block.
+  assert.equal(await total("The block's own events", "transfer arrived"), penalties[0]?.burned, rows);
 
   // What the backer lost is on its page even when it has left, and the node has no block to show.
   await save("provider", backer, stake.undelegate("v3", 9500));

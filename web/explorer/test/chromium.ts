@@ -62,10 +62,11 @@ export class Visitor {
     return this.card(within).locator("tbody tr").filter({ hasText }).first();
   }
 
-  /** Returns the amounts in a card's table, once it has rows. */
-  async amountsIn(name: string): Promise<number[]> {
-    await this.card(name).locator("tbody tr").first().waitFor();
-    const cells = await this.card(name).locator("td.number").allInnerTexts();
+  /** Returns the amounts in a card's table, once it has rows, without those of rows that have some text. */
+  async amountsIn(name: string, except?: string): Promise<number[]> {
+    const rows = this.card(name).locator("tbody tr");
+    await rows.first().waitFor();
+    const cells = await (except ? rows.filter({ hasNotText: except }) : rows).locator("td.number").allInnerTexts();
     return cells.filter(Boolean).map((text) => Number.parseInt(text.replaceAll(",", ""), 10));
   }
 
