@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -150,22 +151,36 @@ func (l *Ledger) Currency(ctx context.Context) (chain.Asset, error) {
 	if known := l.seen.currency.Load(); known != nil {
 		return *known, nil
 	}
-	brief, cancel := context.WithTimeout(ctx, refreshWithin)
-	defer cancel()
-	detail, err := Query(brief, l.client.anyProvider, provider.LedgerDetailQuery, provider.LedgerRequest{ID: l.domain.Ledger})
-	currency := cmp.Or(detail.Value.Succession.Currency, l.domain.Ledger)
+	currency, err := l.proveCurrency(ctx)
 	if err != nil {
-		own, err := Query(ctx, l, app.Assets, app.AssetsRequest{Account: chain.Abroad})
-		if err != nil {
-			return 0, err
-		}
-		currency = own.Value.Currency
+		return 0, err
 	}
 	l.seen.currency.Store(&currency)
 	l.client.update(func(p *Profile) bool {
 		return p.Ledgers[l.name].ID == l.domain.Ledger && p.learn(l.name, Known{ID: l.domain.Ledger, Slot: l.slot, Currency: currency})
 	})
 	return currency, nil
+}
+
+// proveCurrency asks a ledger that runs before the provider, whose silence could use up every deadline of a caller in a hurry.
+func (l *Ledger) proveCurrency(ctx context.Context) (chain.Asset, error) {
+	askOwn := sync.OnceValues(func() (chain.Asset, error) {
+		own, err := Query(ctx, l, app.Assets, app.AssetsRequest{Account: chain.Abroad})
+		return own.Value.Currency, err
+	})
+	askProvider := func(ctx context.Context) (chain.Asset, error) {
+		detail, err := Query(ctx, l.client.anyProvider, provider.LedgerDetailQuery, provider.LedgerRequest{ID: l.domain.Ledger})
+		return cmp.Or(detail.Value.Succession.Currency, l.domain.Ledger), err
+	}
+	if l.isLive() {
+		if currency, err := askOwn(); err == nil {
+			return currency, nil
+		}
+	}
+	if currency, err := briefly(ctx, askProvider); err == nil {
+		return currency, nil
+	}
+	return askOwn()
 }
 
 // Genesis returns what the ledger started from. The network's id proves the provider's, and the

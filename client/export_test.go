@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 // SetClock replaces the clock by which a ledger is judged to run. Call it before any other method.
 func (c *Client) SetClock(now func() time.Time) { c.now = now }
@@ -34,3 +37,6 @@ func (c *Client) Age() {
 	defer c.mu.Unlock()
 	c.lookedAt = c.lookedAt.Add(-lookEvery)
 }
+
+// SetTransport replaces the way to the nodes. Call it before any other method.
+func (c *Client) SetTransport(through http.RoundTripper) { c.http.Transport = through }
