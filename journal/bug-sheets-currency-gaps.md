@@ -10,6 +10,9 @@
 
 **Test.** `TestANoteThatMayBeTheRestOfItsAmountIsRefused` has the new cases, and failed before.
 
-**Cost.** A note such as `2026 Q1` needs quotation marks. `1,500quill2` still pays 1, since without a space it reads like an id such as `7c9e6679`.
+**Cost.** A note such as `2026 Q1` needs quotation marks.
+
+**Without a space.** `1,500quill2` still paid 1 after that fix, since it reads like an id such as `7c9e6679`. Now three or more letters and one digit count as a currency too; the same test has the cases, and failed before.
+An id of that shape, such as `123abc4`, needs quotation marks. `1,500my-coin` and `1,500quill22` still pay 1: a rule for them would refuse notes such as `3rd-party` and `15Jan27`.
 
 The tester also noted that `750,101A` is refused under any title. That stays, and the changelog says so: a row may leave out its last cell, so no title tells it from `1,500원`.

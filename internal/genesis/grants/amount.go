@@ -13,7 +13,8 @@ import (
 )
 
 // currencyWord matches what may follow an amount: any word, since ledgers name their own, or a mark for a whole sum.
-const currencyWord = `(?:[\p{L}\p{M}\p{Sc}]+|/[-=])`
+// It may end in one digit, as quill2 does. With more, or after fewer letters, it is rather part of an id or a date.
+const currencyWord = `(?:[\p{L}\p{M}\p{Sc}]+|\p{L}{3,}[0-9]|/[-=])`
 
 var (
 	// ambiguous is a thousand times more in some countries than in others.
