@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"harbor/api/harborv1"
+	"harbor/client"
+	"harbor/internal/knownbug"
+	"harbor/internal/node/server/servertest"
+)
+
+// quillByWrongClock returns the ledger at one node, once the provider has vouched for it, for a client whose clock is off by lead.
+func (w *world) quillByWrongClock(node *servertest.Port, lead time.Duration) *client.Ledger {
+	c := w.connect(w.profile(), client.Options{})
+	c.SetClock(func() time.Time { return time.Now().Add(lead) })
+	quill := c.Open("quill", 1, 1).At(node.URL)
+	_, err := quill.Header(w.t.Context(), 0)
+	require.NoError(w.t, err)
+	return quill
+}
+
+// growAfter makes a block after each of the good node's answers that is chosen, and reports whether its few blocks are used up.
+func (w *world) growAfter(chosen func(proto.Message) bool) (hasStopped func() bool) {
+	const blocks = 20
+	var made atomic.Int64
+	w.good.Lie(func(answer proto.Message) {
+		if chosen(answer) && made.Add(1) <= blocks {
+			w.Step()
+		}
+	})
+	return func() bool { return made.Load() > blocks }
+}
+
+func TestAHistoryByAWrongClockDoesNotAskAFailingProviderAtEachPage(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Step()
+	payer := w.quill()
+	for amount := range uint64(70) {
+		w.good.Submit([][]byte{w.payment(payer, amount+1, 0).Raw}, false, nil)
+		w.Step()
+	}
+	quill := w.quillByWrongClock(w.ServeIndexed("quill", 50), -time.Hour)
+	var asked atomic.Bool
+	w.provider.Lie(func(answer proto.Message) {
+		asked.Store(true)
+		proto.Reset(answer)
+	})
+	w.Run()
+	var pages, waits int
+	for _, err := range quill.History(t.Context(), bob) {
+		require.NoError(t, err)
+		if pages++; asked.Swap(false) {
+			waits++
+		}
+	}
+	require.Greater(t, pages, 1)
+	knownbug.Expect(t, "history-asks-at-each-page", func(t require.TestingT) { require.Less(t, waits, pages) })
+}
+
+func TestEventsOfOneLedgerThatGrowsNeedNoProviderByAFastClock(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Step()
+	quill := w.quillByWrongClock(w.good, time.Hour)
+	w.provider.Lie(proto.Reset)
+	w.growAfter(func(proto.Message) bool { return true })
+	_, _, err := readEvents(t, quill, client.EventFilter{Account: bob, OneLedger: true})
+	if err != nil {
+		require.ErrorContains(t, err, "only the provider can say whether it still runs")
+	}
+	knownbug.Expect(t, "plain-events-need-provider", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestEventsByAWrongClockEndThoughABlockComesDuringEachSurvey(t *testing.T) {
+	w := newWorld(t, 0)
+	w.Step()
+	quill := w.quillByWrongClock(w.good, time.Hour)
+	// The first header after a page is the survey's, so the block comes as if while that waited for a silent node.
+	var hasRead atomic.Bool
+	hasStopped := w.growAfter(func(answer proto.Message) bool {
+		if _, isPage := answer.(*harborv1.GetBlocksResponse); isPage {
+			hasRead.Store(true)
+		}
+		_, isHeader := answer.(*harborv1.GetHeaderResponse)
+		return isHeader && hasRead.Swap(false)
+	})
+	_, _, err := readEvents(t, quill, client.EventFilter{Account: bob, OneLedger: true})
+	require.NoError(t, err)
+	knownbug.Expect(t, "events-run-on-at-slow-blocks", func(t require.TestingT) {
+		require.False(t, hasStopped(), "the reader ended only when the ledger did")
+	})
+}
