@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -186,7 +187,9 @@ func (l *Ledger) proveCurrency(ctx context.Context) (chain.Asset, error) {
 // Genesis returns what the ledger started from. The network's id proves the provider's, and the
 // first header a consumer's.
 func (l *Ledger) Genesis(ctx context.Context) (*chain.Genesis, error) {
-	return ask(ctx, l, 0, func(ctx context.Context, n *node) (*chain.Genesis, error) {
+	// A search through headers may outlast the call, which would then miss why the node lacks the first block.
+	var lacks atomic.Pointer[NodeError]
+	genesis, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (*chain.Genesis, error) {
 		genesis, err := askGenesis(ctx, n)
 		if err != nil {
 			return nil, err
@@ -196,7 +199,7 @@ func (l *Ledger) Genesis(ctx context.Context) (*chain.Genesis, error) {
 		}
 		proven := genesis.NetworkID() == l.domain.Network
 		if l.domain.Ledger != chain.ProviderID {
-			hash, err := l.genesisHash(ctx, n)
+			hash, err := l.genesisHash(ctx, n, &lacks)
 			if err != nil {
 				return nil, err
 			}
@@ -207,9 +210,15 @@ func (l *Ledger) Genesis(ctx context.Context) (*chain.Genesis, error) {
 		}
 		return genesis, nil
 	})
+	if failure, unserved := errors.AsType[*NodeError](err); unserved && lacks.Load() != nil &&
+		(errors.Is(err, errSilent) || connect.CodeOf(err) == connect.CodeUnavailable) {
+		said := lacks.Load()
+		failure.URL, failure.Err = said.URL, said.Err
+	}
+	return genesis, err
 }
 
-func (l *Ledger) genesisHash(ctx context.Context, n *node) (chain.Hash, error) {
+func (l *Ledger) genesisHash(ctx context.Context, n *node, lacks *atomic.Pointer[NodeError]) (chain.Hash, error) {
 	first, err := l.askHeader(ctx, n, &harborv1.GetHeaderRequest{Height: 1})
 	switch {
 	case err == nil:
@@ -218,9 +227,7 @@ func (l *Ledger) genesisHash(ctx context.Context, n *node) (chain.Hash, error) {
 		return l.linkedHash(ctx, 0)
 	case connect.CodeOf(err) == connect.CodeUnavailable:
 		// A node that began from a snapshot may wait for a block that all its peers have pruned, and hold its header.
-		// The search must end before the caller's patience does, or this node's reason would be lost.
-		ctx, cancel := context.WithTimeout(ctx, l.client.options.Patience/2)
-		defer cancel()
+		lacks.Store(&NodeError{URL: n.url, Err: err})
 		if hash, linkErr := l.linkedHash(ctx, 0); linkErr == nil {
 			return hash, nil
 		}

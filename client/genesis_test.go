@@ -2,10 +2,14 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
@@ -20,7 +24,14 @@ func TestAGenesisIsProvenByANodeThatHasOnlyTheHeaderOfTheFirstBlock(t *testing.T
 		blocks := n.Consumer("quill").Blocks
 		require.NoError(t, late.Blocks().KeepAncestors([]chain.Header{blocks[1].Header, blocks[0].Header}))
 	})
-	genesis, err := w.quill().At(late.URL).Genesis(t.Context())
+	// The search may take most of a call's patience, as it does over a thin link.
+	const patience = 24 * time.Second
+	late.Lie(func(answer proto.Message) {
+		if _, isMilestone := answer.(*harborv1.GetMilestoneResponse); isMilestone {
+			time.Sleep(patience/2 + time.Second)
+		}
+	})
+	genesis, err := w.connect(w.profile(), client.Options{Patience: patience}).Open("quill", 1, 1).At(late.URL).Genesis(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, late.Genesis().Hash(), genesis.Hash())
 }

@@ -6,6 +6,6 @@ Found by an independent tester (a model), in the area of the clients. It was a r
 
 **Cause.** The search through headers asks again until its context ends, and that was the outer call's. A reply that comes after the end is not noted.
 
-**Fix.** The search gets half of the client's patience. That is a new bound. To ask only the node at hand, as TypeScript does, would have needed a second copy of the search.
+**Fix.** The node's reason is kept before the search begins, and reported if no node serves. The first try, half of the patience for the search, [caused a new bug](bug-genesis-search-cut-at-5s.md). To ask only the node at hand, as TypeScript does, would have needed a second copy of the search.
 
 **Test.** `TestANodeThatCannotProveAGenesisYetIsQuoted` failed before the fix, and the tester's script now passes.
