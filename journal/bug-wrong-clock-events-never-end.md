@@ -13,6 +13,6 @@ In TypeScript, a brief question about a ledger's end could spend all its 2 s on 
 The two steps now have 2 s each, and a silent provider still costs only the first.
 
 **Tests.** These failed before: `TestEventsEndOnARunningLedgerThoughTheClockIsWrong`, "events end though the clock is wrong and a node is frozen" and "a frozen node of the provider hides no takeover from a slow clock".
-That one and "a frozen node of the provider hides no ledger's end from a slow clock" take the first answer, since only the frozen node may use up their brief look-ups. [One more case was fixed later](bug-slow-clock-frozen-node-hides-end.md).
+That one and "a frozen node of the provider hides no ledger's end from a slow clock" take the first answer, since only the frozen node may use up their brief look-ups. [One case stays open](bug-slow-clock-frozen-node-hides-end.md).
 
 **Cost.** One more request to each node of a ledger that shows no recent block. A wrong clock still makes each page slow while the provider or a node is silent.

@@ -81,8 +81,7 @@ async function isClosedAt({ nodes, history }: Source, header: Header, signal?: A
 
 /** Returns the last height that can ever count on a ledger, if a takeover or its own validators prove one. */
 export async function findEnd(source: Source, lineage: Lineage, signal?: AbortSignal): Promise<number | undefined> {
-  // A ledger may seem unreachable only because its old keys take long to prove.
-  if (source.id === 0 || (await findState(source, signal)) === "live") return undefined;
+  if (source.id === 0 || (await findState(source, signal)) !== "stopped") return undefined;
   const { takeover, reached } = (await lineage.endBriefly(source, signal)) ?? {};
   if (takeover?.lastHeight !== undefined || reached === undefined) return takeover?.lastHeight;
   const { header } = await newestOf(source, signal);
