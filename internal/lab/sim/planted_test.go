@@ -137,7 +137,7 @@ func plantFor(t *testing.T, tests string, bugs []bug) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-run", tests, ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-failfast", "-run", tests, ".").CombinedOutput()
 			failed := regexp.MustCompile(`--- FAIL: \S+|breaks "fair turns".*`).FindAllString(string(output), -1)
 			require.NotEmpty(t, failed, "no test noticed: %.1000s", output)
 			t.Log(failed)
@@ -151,7 +151,7 @@ func (b bug) overlay(t *testing.T) (path string) {
 
 func (b bug) build(t *testing.T) (program string) {
 	program = filepath.Join(t.TempDir(), "harbor-lab")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", b.overlay(t), "-o", program, "harbor/cmd/harbor-lab").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -w", "-overlay", b.overlay(t), "-o", program, "harbor/cmd/harbor-lab").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return program
 }
