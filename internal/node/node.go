@@ -203,7 +203,7 @@ func (n *Node) startEngine() (err error) {
 	}
 	n.mesh, err = peer.Start(peer.Config{
 		Domain: n.config.Genesis.Domain, Keys: n.config.Keys, Listen: n.config.PeerListen,
-		MaxMessage: wire.MaxMessageBytes, Handler: handler{n}, Log: n.config.Log,
+		MaxMessage: wire.MaxMessageBytes, ForProtocol4: wire.ForProtocol4, Handler: handler{n}, Log: n.config.Log,
 	})
 	if err != nil {
 		return errors.Join(err, opened.Close())

@@ -5,7 +5,7 @@
 //
 //  1. The dialler's knock, in the TLS server name, lets the other side turn away a connection that
 //     would be the second between the two, before either has paid for a handshake.
-//  2. TLS proves each side's ID, a key that the process drew when it started.
+//  2. TLS proves each side's ID, a key that the process drew when it started, and settles the Protocol.
 //  3. Each side sends a hello: the format version, the ledger, and its signing keys' signatures on its ID.
 //  4. Each side sends a verdict. The lower ID speaks last, so it alone picks among several connections.
 //

@@ -50,7 +50,7 @@ func (m *Mesh) greet(conn *net.TCPConn, config *tls.Config, dialled string) (*li
 	}
 	secure := side(socket, config)
 	if err := secure.Handshake(); err != nil {
-		return nil, err
+		return nil, explainHandshake(err)
 	}
 	m.counters.handshakes.Add(1)
 	l := newLink(m, socket, secure, dialled)

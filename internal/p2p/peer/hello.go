@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Version covers the hello, the verdict, the frames and the messages in them. It is the first
-	// byte on a link, so that any two versions can tell that they differ.
+	// Version covers the hello, the verdict and the frames, while a Protocol covers the messages in them.
+	// It is the first byte on a link, so that any two versions can tell that they differ.
 	Version = 4
 	maxKeys = 2
 )

@@ -1,0 +1,18 @@
+package wire
+
+import "bytes"
+
+// This file is all that a link to release 0.3 needs. It goes when that release no longer has to be a peer.
+
+// kindsOfProtocol4 counts the fields of Message that release 0.3 has. They keep their places and their bytes.
+const kindsOfProtocol4 = 27
+
+// ForProtocol4 returns what a peer of release 0.3 is sent in place of an encoded message, or nil for nothing.
+// Such a peer takes a kind that it does not know for a forgery, and drops the link.
+func ForProtocol4(raw []byte) []byte {
+	// Each absent field is one zero byte, so the first 1 marks the message's kind.
+	if bytes.IndexByte(raw, 1) >= kindsOfProtocol4 {
+		return nil
+	}
+	return raw
+}
