@@ -62,3 +62,16 @@ func TestInnerLoopsHaveNoSSE(t *testing.T) {
 		require.Greater(t, seen, 5)
 	}
 }
+
+// Hashing cannot avoid such switches, so it must clear the registers' upper halves first, and then leave them alone.
+// Without that it is a hundred times slower on Intel's processors, and no slower on Zen 5.
+func TestHashingRunsWithClearUpperHalves(t *testing.T) {
+	listing, err := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", "../../shorthash").CombinedOutput()
+	require.NoError(t, err, string(listing))
+	_, rest, _ := strings.Cut(string(listing), "shorthash.sumPair STEXT ")
+	sumPair, _, _ := strings.Cut(rest, " STEXT ")
+	beforeHashing, _, hashes := strings.Cut(sumPair, "\tSHA256")
+	require.True(t, hashes)
+	require.Contains(t, beforeHashing, "\tVZEROUPPER")
+	require.NotRegexp(t, `\b[YZ]\d+\b`, sumPair)
+}
