@@ -9,7 +9,7 @@
 // the draft links all its changes at once into copies of their paths and hashes those in
 // batches, so that the processor waits for many nodes together. No committed node ever changes: that
 // makes a draft cheap to discard, and lets a Version, which is a committed state, be read without a
-// lock while commits go on.
+// lock while commits go on. A draft can be built on another, so a block can run before its parent is final.
 //
 // A proof is the trie with every subtree that a reader did not enter replaced by its hash, and a
 // Partial runs the same lookup over it that a Version runs over the whole.

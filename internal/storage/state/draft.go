@@ -9,12 +9,17 @@ import (
 	"harbor/chain"
 )
 
-// A Draft is the committed state with changes that nobody else sees. It ends with its Commit, its
-// Discard or another draft's Commit; after that only Discard may be called. What it returns must
-// not be changed, and is valid until its next change.
+// A Draft is the committed state, or another draft, with changes that nobody else sees. It ends with its
+// Commit, its Discard, its parent's Discard, or the Commit of a draft that it is not built on. After that
+// only Discard may be called. What it returns must not be changed, and is valid until its next change or
+// any Commit.
 type Draft struct {
 	// tree is nil once the draft has ended.
 	tree *Tree
+	// parent is nil for a draft of the committed state.
+	parent *Draft
+	// isSealed says that other drafts have been built on this one, and share its nodes.
+	isSealed bool
 	// view is the draft's trie, which lags behind its changes.
 	view view
 	*workspace
@@ -51,7 +56,7 @@ type change struct {
 	tag uint32
 	// newest holds the key, and its value unless deleted is set.
 	newest ref
-	// linked and committed are the key's leaves in the draft's trie and in the tree's, or none.
+	// linked and committed are the key's leaves in the draft's trie and in the one that it started from, or none.
 	linked, committed ref
 	deleted           bool
 	// waiting says that the change is listed in unlinked.
@@ -65,6 +70,14 @@ func (d *Draft) open() *view {
 	return &d.view
 }
 
+// Draft starts a set of changes on top of this draft, which can then change no more. The new draft
+// outlives this one's Commit, and can be committed only after it.
+func (d *Draft) Draft() *Draft {
+	d.Root()
+	d.isSealed = true
+	return d.tree.draftOn(d, d.view.root)
+}
+
 // A place is where a draft has a key.
 type place struct {
 	tag uint32
@@ -76,12 +89,17 @@ type place struct {
 
 func (d *Draft) locate(key []byte) place {
 	v, tag := d.open(), tagOf(key)
-	for number := range d.changed.candidates(tag) {
-		if c := &d.changes[number-1]; bytes.Equal(v.leaf(c.newest).key(), key) {
-			if c.deleted {
-				return place{tag, number, none}
+	for layer := d; layer != nil; layer = layer.parent {
+		for number := range layer.changed.candidates(tag) {
+			if c := &layer.changes[number-1]; bytes.Equal(v.leaf(c.newest).key(), key) {
+				if layer != d {
+					number = 0
+				}
+				if c.deleted {
+					return place{tag, number, none}
+				}
+				return place{tag, number, c.newest}
 			}
-			return place{tag, number, c.newest}
 		}
 	}
 	for node := range d.tree.leaves.candidates(tag) {
@@ -90,6 +108,13 @@ func (d *Draft) locate(key []byte) place {
 		}
 	}
 	return place{tag: tag}
+}
+
+func (d *Draft) locateToWrite(key []byte) place {
+	if d.isSealed {
+		panic("state: a draft is changed after another was built on it")
+	}
+	return d.locate(key)
 }
 
 // Get returns the value at key.
@@ -124,7 +149,7 @@ func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {
 	if err := checkEntry(key, value); err != nil {
 		panic("state: " + err.Error())
 	}
-	at := d.locate(key)
+	at := d.locateToWrite(key)
 	var held []byte
 	if existed = at.leaf != none; existed {
 		held = d.view.value(d.view.leaf(at.leaf))
@@ -145,7 +170,7 @@ func (d *Draft) Set(key, value, old []byte) (previous []byte, existed bool) {
 
 // Delete removes an entry, and appends the value that it had, if any, to old.
 func (d *Draft) Delete(key, old []byte) (previous []byte, existed bool) {
-	at := d.locate(key)
+	at := d.locateToWrite(key)
 	if at.leaf == none {
 		return old, false
 	}
@@ -186,8 +211,11 @@ func (d *Draft) Root() chain.Hash {
 	return v.hashOf(v.root)
 }
 
-// Commit makes the draft the committed state, and ends every draft of the tree.
+// Commit makes the draft the committed state, and ends every draft that is not built on it.
 func (d *Draft) Commit() {
+	if d.parent != nil {
+		panic("state: a draft is committed before its parent")
+	}
 	d.Root()
 	t := d.tree
 	for i := range d.changes {
@@ -205,17 +233,22 @@ func (d *Draft) Commit() {
 		t.rehasher = rehasher{}
 	}
 	d.end()
-	for len(t.drafts) > 0 {
-		t.drafts[0].Discard()
+	t.discardDraftsOn(nil)
+	for _, survivor := range t.drafts {
+		if survivor.parent == d {
+			survivor.parent = nil
+			t.indexLastCommit()
+		}
 	}
 }
 
-// Discard drops the draft's changes. It does nothing to a draft that has ended.
+// Discard drops the draft's changes, and the drafts that are built on it. It does nothing to a draft that has ended.
 func (d *Draft) Discard() {
 	t := d.tree
 	if t == nil {
 		return
 	}
+	t.discardDraftsOn(d)
 	for i := range d.changes {
 		c := &d.changes[i]
 		d.forget(c, &c.newest)

@@ -57,15 +57,26 @@ func (t *Tree) Root() chain.Hash {
 }
 
 // Draft starts a set of changes to the committed state. Several may be open at once.
-func (t *Tree) Draft() *Draft {
+func (t *Tree) Draft() *Draft { return t.draftOn(nil, t.current.root) }
+
+func (t *Tree) draftOn(parent *Draft, root ref) *Draft {
 	t.indexLastCommit()
 	t.reclaim()
-	d := &Draft{tree: t, view: view{&t.arena.pages, t.current.root}, workspace: t.spareWork, replaced: t.spareNodes}
+	d := &Draft{tree: t, parent: parent, view: view{&t.arena.pages, root}, workspace: t.spareWork, replaced: t.spareNodes}
 	if d.workspace == nil {
 		d.workspace = new(workspace)
 	}
 	t.drafts, t.spareWork, t.spareNodes = append(t.drafts, d), nil, nodes{}
 	return d
+}
+
+func (t *Tree) discardDraftsOn(parent *Draft) {
+	// A draft is listed after its parent, so a discard leaves all earlier ones in their places.
+	for i := len(t.drafts) - 1; i >= 0; i-- {
+		if t.drafts[i].parent == parent {
+			t.drafts[i].Discard()
+		}
+	}
 }
 
 func (t *Tree) indexLastCommit() {
