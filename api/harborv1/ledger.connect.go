@@ -51,6 +51,9 @@ const (
 	// LedgerServiceGetTransactionProcedure is the fully-qualified name of the LedgerService's
 	// GetTransaction RPC.
 	LedgerServiceGetTransactionProcedure = "/harbor.v1.LedgerService/GetTransaction"
+	// LedgerServiceGetStandingProcedure is the fully-qualified name of the LedgerService's GetStanding
+	// RPC.
+	LedgerServiceGetStandingProcedure = "/harbor.v1.LedgerService/GetStanding"
 	// LedgerServiceGetHeaderProcedure is the fully-qualified name of the LedgerService's GetHeader RPC.
 	LedgerServiceGetHeaderProcedure = "/harbor.v1.LedgerService/GetHeader"
 	// LedgerServiceStreamHeadersProcedure is the fully-qualified name of the LedgerService's
@@ -117,6 +120,8 @@ type LedgerServiceClient interface {
 	Pipeline(context.Context) (*connect.BidiStreamForClientSimple[WatchRequest, Progress], error)
 	// Where one transaction stands.
 	GetTransaction(context.Context, *GetTransactionRequest) (*GetTransactionResponse, error)
+	// Proves which block is the newest, as of a nonce that the caller has just drawn.
+	GetStanding(context.Context, *GetStandingRequest) (*GetStandingResponse, error)
 	// One certified header.
 	GetHeader(context.Context, *GetHeaderRequest) (*GetHeaderResponse, error)
 	// Certified headers in order, as they become final.
@@ -208,6 +213,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetTransactionProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetTransaction")),
+			connect.WithClientOptions(opts...),
+		),
+		getStanding: connect.NewClient[GetStandingRequest, GetStandingResponse](
+			httpClient,
+			baseURL+LedgerServiceGetStandingProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetStanding")),
 			connect.WithClientOptions(opts...),
 		),
 		getHeader: connect.NewClient[GetHeaderRequest, GetHeaderResponse](
@@ -336,6 +347,7 @@ type ledgerServiceClient struct {
 	watch          *connect.Client[WatchRequest, Progress]
 	pipeline       *connect.Client[WatchRequest, Progress]
 	getTransaction *connect.Client[GetTransactionRequest, GetTransactionResponse]
+	getStanding    *connect.Client[GetStandingRequest, GetStandingResponse]
 	getHeader      *connect.Client[GetHeaderRequest, GetHeaderResponse]
 	streamHeaders  *connect.Client[StreamHeadersRequest, StreamHeadersResponse]
 	getMilestone   *connect.Client[GetMilestoneRequest, GetMilestoneResponse]
@@ -406,6 +418,15 @@ func (c *ledgerServiceClient) Pipeline(ctx context.Context) (*connect.BidiStream
 // GetTransaction calls harbor.v1.LedgerService.GetTransaction.
 func (c *ledgerServiceClient) GetTransaction(ctx context.Context, req *GetTransactionRequest) (*GetTransactionResponse, error) {
 	response, err := c.getTransaction.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStanding calls harbor.v1.LedgerService.GetStanding.
+func (c *ledgerServiceClient) GetStanding(ctx context.Context, req *GetStandingRequest) (*GetStandingResponse, error) {
+	response, err := c.getStanding.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -579,6 +600,8 @@ type LedgerServiceHandler interface {
 	Pipeline(context.Context, *connect.BidiStream[WatchRequest, Progress]) error
 	// Where one transaction stands.
 	GetTransaction(context.Context, *GetTransactionRequest) (*GetTransactionResponse, error)
+	// Proves which block is the newest, as of a nonce that the caller has just drawn.
+	GetStanding(context.Context, *GetStandingRequest) (*GetStandingResponse, error)
 	// One certified header.
 	GetHeader(context.Context, *GetHeaderRequest) (*GetHeaderResponse, error)
 	// Certified headers in order, as they become final.
@@ -666,6 +689,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetTransactionProcedure,
 		svc.GetTransaction,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetTransaction")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetStandingHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetStandingProcedure,
+		svc.GetStanding,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetStanding")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetHeaderHandler := connect.NewUnaryHandlerSimple(
@@ -798,6 +827,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServicePipelineHandler.ServeHTTP(w, r)
 		case LedgerServiceGetTransactionProcedure:
 			ledgerServiceGetTransactionHandler.ServeHTTP(w, r)
+		case LedgerServiceGetStandingProcedure:
+			ledgerServiceGetStandingHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeaderProcedure:
 			ledgerServiceGetHeaderHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamHeadersProcedure:
@@ -871,6 +902,10 @@ func (UnimplementedLedgerServiceHandler) Pipeline(context.Context, *connect.Bidi
 
 func (UnimplementedLedgerServiceHandler) GetTransaction(context.Context, *GetTransactionRequest) (*GetTransactionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetTransaction is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetStanding(context.Context, *GetStandingRequest) (*GetStandingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harbor.v1.LedgerService.GetStanding is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetHeader(context.Context, *GetHeaderRequest) (*GetHeaderResponse, error) {

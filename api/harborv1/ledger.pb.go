@@ -1434,6 +1434,253 @@ func (x *Operation) GetArgumentsJson() string {
 	return ""
 }
 
+type GetStandingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes, in hexadecimal.
+	Nonce string `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// How long to wait for a proof; 0 is 5 s. Without one by then, the call fails as unavailable.
+	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStandingRequest) Reset() {
+	*x = GetStandingRequest{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStandingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStandingRequest) ProtoMessage() {}
+
+func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
+func (*GetStandingRequest) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetStandingRequest) GetNonce() string {
+	if x != nil {
+		return x.Nonce
+	}
+	return ""
+}
+
+func (x *GetStandingRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// A proof that no block above this one was final when the nonce was drawn. docs/api.md says how to check it.
+type GetStandingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *CertifiedHeader       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// Leads from the nonce to what the whereabouts sign or, if there are none, to the header's state.
+	Trail         []*Step        `protobuf:"bytes,2,rep,name=trail,proto3" json:"trail,omitempty"`
+	Whereabouts   []*Whereabouts `protobuf:"bytes,3,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStandingResponse) Reset() {
+	*x = GetStandingResponse{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStandingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStandingResponse) ProtoMessage() {}
+
+func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
+func (*GetStandingResponse) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetStandingResponse) GetBlock() *CertifiedHeader {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *GetStandingResponse) GetTrail() []*Step {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
+}
+
+func (x *GetStandingResponse) GetWhereabouts() []*Whereabouts {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
+}
+
+// Turns a hash x into SHA-256(before, x, after).
+type Step struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        []byte                 `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Step) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Step) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// A validator's signed word of how far it had got when it saw a nonce.
+type Whereabouts struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Round  uint32                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// It holds no lock at that height, and so has committed no block there.
+	Unlocked      bool   `protobuf:"varint,4,opt,name=unlocked,proto3" json:"unlocked,omitempty"`
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Whereabouts) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Whereabouts) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetUnlocked() bool {
+	if x != nil {
+		return x.Unlocked
+	}
+	return false
+}
+
+func (x *Whereabouts) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type GetHeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 is the newest.
@@ -1448,7 +1695,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1707,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[18]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1720,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1506,7 +1753,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1765,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[19]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1778,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetHeaderResponse) GetBlock() *CertifiedHeader {
@@ -1551,7 +1798,7 @@ type StreamHeadersRequest struct {
 
 func (x *StreamHeadersRequest) Reset() {
 	*x = StreamHeadersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1810,7 @@ func (x *StreamHeadersRequest) String() string {
 func (*StreamHeadersRequest) ProtoMessage() {}
 
 func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[20]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1823,7 @@ func (x *StreamHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersRequest.ProtoReflect.Descriptor instead.
 func (*StreamHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamHeadersRequest) GetFromHeight() uint64 {
@@ -1595,7 +1842,7 @@ type StreamHeadersResponse struct {
 
 func (x *StreamHeadersResponse) Reset() {
 	*x = StreamHeadersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1854,7 @@ func (x *StreamHeadersResponse) String() string {
 func (*StreamHeadersResponse) ProtoMessage() {}
 
 func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[21]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1867,7 @@ func (x *StreamHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHeadersResponse.ProtoReflect.Descriptor instead.
 func (*StreamHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamHeadersResponse) GetBlock() *CertifiedHeader {
@@ -1639,7 +1886,7 @@ type GetMilestoneRequest struct {
 
 func (x *GetMilestoneRequest) Reset() {
 	*x = GetMilestoneRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1898,7 @@ func (x *GetMilestoneRequest) String() string {
 func (*GetMilestoneRequest) ProtoMessage() {}
 
 func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[22]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1911,7 @@ func (x *GetMilestoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneRequest.ProtoReflect.Descriptor instead.
 func (*GetMilestoneRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetMilestoneRequest) GetHeight() uint64 {
@@ -1687,7 +1934,7 @@ type GetMilestoneResponse struct {
 
 func (x *GetMilestoneResponse) Reset() {
 	*x = GetMilestoneResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1946,7 @@ func (x *GetMilestoneResponse) String() string {
 func (*GetMilestoneResponse) ProtoMessage() {}
 
 func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[23]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1959,7 @@ func (x *GetMilestoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMilestoneResponse.ProtoReflect.Descriptor instead.
 func (*GetMilestoneResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetMilestoneResponse) GetBlock() *CertifiedHeader {
@@ -1740,7 +1987,7 @@ type GetAncestorsRequest struct {
 
 func (x *GetAncestorsRequest) Reset() {
 	*x = GetAncestorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1999,7 @@ func (x *GetAncestorsRequest) String() string {
 func (*GetAncestorsRequest) ProtoMessage() {}
 
 func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[24]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +2012,7 @@ func (x *GetAncestorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetAncestorsRequest) GetHeight() uint64 {
@@ -1792,7 +2039,7 @@ type GetAncestorsResponse struct {
 
 func (x *GetAncestorsResponse) Reset() {
 	*x = GetAncestorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +2051,7 @@ func (x *GetAncestorsResponse) String() string {
 func (*GetAncestorsResponse) ProtoMessage() {}
 
 func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[25]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +2064,7 @@ func (x *GetAncestorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestorsResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetAncestorsResponse) GetHeaders() [][]byte {
@@ -1845,7 +2092,7 @@ type GetBlocksRequest struct {
 
 func (x *GetBlocksRequest) Reset() {
 	*x = GetBlocksRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2104,7 @@ func (x *GetBlocksRequest) String() string {
 func (*GetBlocksRequest) ProtoMessage() {}
 
 func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[26]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2117,7 @@ func (x *GetBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBlocksRequest) GetFromHeight() uint64 {
@@ -1926,7 +2173,7 @@ type GetBlocksResponse struct {
 
 func (x *GetBlocksResponse) Reset() {
 	*x = GetBlocksResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2185,7 @@ func (x *GetBlocksResponse) String() string {
 func (*GetBlocksResponse) ProtoMessage() {}
 
 func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[27]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2198,7 @@ func (x *GetBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBlocksResponse) GetBlocks() []*EncodedBlock {
@@ -1983,7 +2230,7 @@ type EncodedBlock struct {
 
 func (x *EncodedBlock) Reset() {
 	*x = EncodedBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2242,7 @@ func (x *EncodedBlock) String() string {
 func (*EncodedBlock) ProtoMessage() {}
 
 func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[28]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2255,7 @@ func (x *EncodedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedBlock.ProtoReflect.Descriptor instead.
 func (*EncodedBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EncodedBlock) GetBlock() *CertifiedHeader {
@@ -2052,7 +2299,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2311,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[29]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2324,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -2119,7 +2366,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2378,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[30]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2391,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBlockResponse) GetBlock() *CertifiedHeader {
@@ -2199,7 +2446,7 @@ type GetValidatorsRequest struct {
 
 func (x *GetValidatorsRequest) Reset() {
 	*x = GetValidatorsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2458,7 @@ func (x *GetValidatorsRequest) String() string {
 func (*GetValidatorsRequest) ProtoMessage() {}
 
 func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[31]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2471,7 @@ func (x *GetValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*GetValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetValidatorsRequest) GetHeight() uint64 {
@@ -2245,7 +2492,7 @@ type GetValidatorsResponse struct {
 
 func (x *GetValidatorsResponse) Reset() {
 	*x = GetValidatorsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2504,7 @@ func (x *GetValidatorsResponse) String() string {
 func (*GetValidatorsResponse) ProtoMessage() {}
 
 func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[32]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2517,7 @@ func (x *GetValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*GetValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetValidatorsResponse) GetHeight() uint64 {
@@ -2297,7 +2544,7 @@ type GetAttendanceRequest struct {
 
 func (x *GetAttendanceRequest) Reset() {
 	*x = GetAttendanceRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2556,7 @@ func (x *GetAttendanceRequest) String() string {
 func (*GetAttendanceRequest) ProtoMessage() {}
 
 func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[33]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2569,7 @@ func (x *GetAttendanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceRequest.ProtoReflect.Descriptor instead.
 func (*GetAttendanceRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAttendanceRequest) GetCount() uint32 {
@@ -2344,7 +2591,7 @@ type GetAttendanceResponse struct {
 
 func (x *GetAttendanceResponse) Reset() {
 	*x = GetAttendanceResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2603,7 @@ func (x *GetAttendanceResponse) String() string {
 func (*GetAttendanceResponse) ProtoMessage() {}
 
 func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[34]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2616,7 @@ func (x *GetAttendanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttendanceResponse.ProtoReflect.Descriptor instead.
 func (*GetAttendanceResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAttendanceResponse) GetFromHeight() uint64 {
@@ -2407,7 +2654,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2666,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[35]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2679,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Attendance) GetName() string {
@@ -2479,7 +2726,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2738,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[36]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2751,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QueryRequest) GetName() string {
@@ -2558,7 +2805,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2817,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[37]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2830,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *QueryResponse) GetAnswerJson() string {
@@ -2652,7 +2899,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2911,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[38]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2924,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -2721,7 +2968,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2980,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[39]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2993,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StreamEventsRequest) GetAfter() *Cursor {
@@ -2781,7 +3028,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +3040,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[40]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +3053,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*PlacedEvent {
@@ -2839,7 +3086,7 @@ type PlacedEvent struct {
 
 func (x *PlacedEvent) Reset() {
 	*x = PlacedEvent{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3098,7 @@ func (x *PlacedEvent) String() string {
 func (*PlacedEvent) ProtoMessage() {}
 
 func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[41]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3111,7 @@ func (x *PlacedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacedEvent.ProtoReflect.Descriptor instead.
 func (*PlacedEvent) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PlacedEvent) GetCursor() *Cursor {
@@ -2914,7 +3161,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3173,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[42]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3186,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetHistoryRequest) GetAccount() string {
@@ -2978,7 +3225,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3237,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[43]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3250,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetHistoryResponse) GetOpeningBalance() uint64 {
@@ -3046,7 +3293,7 @@ type HistoryBlock struct {
 
 func (x *HistoryBlock) Reset() {
 	*x = HistoryBlock{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3305,7 @@ func (x *HistoryBlock) String() string {
 func (*HistoryBlock) ProtoMessage() {}
 
 func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[44]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3318,7 @@ func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
 func (*HistoryBlock) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HistoryBlock) GetResults() *Receipts {
@@ -3100,7 +3347,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3359,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[45]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3372,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3157,7 +3404,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3416,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[46]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3429,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetLogResponse) GetBefore() *LogEnd {
@@ -3226,7 +3473,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3485,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[47]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3498,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetTransfersRequest) GetToLedgerId() uint32 {
@@ -3290,7 +3537,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3549,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[48]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3562,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetTransfersResponse) GetSent() uint64 {
@@ -3357,7 +3604,7 @@ type GetInboxRequest struct {
 
 func (x *GetInboxRequest) Reset() {
 	*x = GetInboxRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3616,7 @@ func (x *GetInboxRequest) String() string {
 func (*GetInboxRequest) ProtoMessage() {}
 
 func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[49]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3629,7 @@ func (x *GetInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxRequest.ProtoReflect.Descriptor instead.
 func (*GetInboxRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetInboxRequest) GetFromLedgerId() uint32 {
@@ -3428,7 +3675,7 @@ type GetInboxResponse struct {
 
 func (x *GetInboxResponse) Reset() {
 	*x = GetInboxResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3687,7 @@ func (x *GetInboxResponse) String() string {
 func (*GetInboxResponse) ProtoMessage() {}
 
 func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[50]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3700,7 @@ func (x *GetInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInboxResponse.ProtoReflect.Descriptor instead.
 func (*GetInboxResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetInboxResponse) GetHeight() uint64 {
@@ -3557,7 +3804,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3816,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[51]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3829,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DeliverRequest) GetDelivery() []byte {
@@ -3602,7 +3849,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3861,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[52]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3874,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeliverResponse) GetRedundant() bool {
@@ -3651,7 +3898,7 @@ type WaitTurnRequest struct {
 
 func (x *WaitTurnRequest) Reset() {
 	*x = WaitTurnRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3910,7 @@ func (x *WaitTurnRequest) String() string {
 func (*WaitTurnRequest) ProtoMessage() {}
 
 func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[53]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3923,7 @@ func (x *WaitTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitTurnRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WaitTurnRequest) GetServedHeight() uint64 {
@@ -3717,7 +3964,7 @@ type WaitTurnResponse struct {
 
 func (x *WaitTurnResponse) Reset() {
 	*x = WaitTurnResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3976,7 @@ func (x *WaitTurnResponse) String() string {
 func (*WaitTurnResponse) ProtoMessage() {}
 
 func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[54]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3989,7 @@ func (x *WaitTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTurnResponse.ProtoReflect.Descriptor instead.
 func (*WaitTurnResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WaitTurnResponse) GetWanted() bool {
@@ -3792,7 +4039,7 @@ type PutFirstStateRequest struct {
 
 func (x *PutFirstStateRequest) Reset() {
 	*x = PutFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +4051,7 @@ func (x *PutFirstStateRequest) String() string {
 func (*PutFirstStateRequest) ProtoMessage() {}
 
 func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[55]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +4064,7 @@ func (x *PutFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*PutFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PutFirstStateRequest) GetRoot() string {
@@ -3842,7 +4089,7 @@ type PutFirstStateResponse struct {
 
 func (x *PutFirstStateResponse) Reset() {
 	*x = PutFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4101,7 @@ func (x *PutFirstStateResponse) String() string {
 func (*PutFirstStateResponse) ProtoMessage() {}
 
 func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[56]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4114,7 @@ func (x *PutFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*PutFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type GetFirstStateRequest struct {
@@ -3879,7 +4126,7 @@ type GetFirstStateRequest struct {
 
 func (x *GetFirstStateRequest) Reset() {
 	*x = GetFirstStateRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4138,7 @@ func (x *GetFirstStateRequest) String() string {
 func (*GetFirstStateRequest) ProtoMessage() {}
 
 func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[57]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4151,7 @@ func (x *GetFirstStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstStateRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetFirstStateRequest) GetRoot() string {
@@ -3924,7 +4171,7 @@ type GetFirstStateResponse struct {
 
 func (x *GetFirstStateResponse) Reset() {
 	*x = GetFirstStateResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4183,7 @@ func (x *GetFirstStateResponse) String() string {
 func (*GetFirstStateResponse) ProtoMessage() {}
 
 func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[58]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4196,7 @@ func (x *GetFirstStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstStateResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstStateResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetFirstStateResponse) GetData() []byte {
@@ -3970,7 +4217,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4229,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[59]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4242,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExportRequest) GetMinHeight() uint64 {
@@ -4017,7 +4264,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4276,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harbor_v1_ledger_proto_msgTypes[60]
+	mi := &file_harbor_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4289,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_harbor_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportResponse) GetBlock() *CertifiedHeader {
@@ -4181,7 +4428,23 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x03raw\x18\b \x01(\fR\x03raw\"F\n" +
 	"\tOperation\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12%\n" +
-	"\x0earguments_json\x18\x02 \x01(\tR\rargumentsJson\"^\n" +
+	"\x0earguments_json\x18\x02 \x01(\tR\rargumentsJson\"C\n" +
+	"\x12GetStandingRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\tR\x05nonce\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xa8\x01\n" +
+	"\x13GetStandingResponse\x120\n" +
+	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12%\n" +
+	"\x05trail\x18\x02 \x03(\v2\x0f.harbor.v1.StepR\x05trail\x128\n" +
+	"\vwhereabouts\x18\x03 \x03(\v2\x16.harbor.v1.WhereaboutsR\vwhereabouts\"4\n" +
+	"\x04Step\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\fR\x06before\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\"\x87\x01\n" +
+	"\vWhereabouts\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1a\n" +
+	"\bunlocked\x18\x04 \x01(\bR\bunlocked\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"^\n" +
 	"\x10GetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x04R\asinceMs\x12\x17\n" +
@@ -4366,7 +4629,7 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"V\n" +
 	"\x0eExportResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.harbor.v1.CertifiedHeaderR\x05block\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data2\x98\x0f\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data2\xe6\x0f\n" +
 	"\rLedgerService\x12F\n" +
 	"\tGetStatus\x12\x1b.harbor.v1.GetStatusRequest\x1a\x1c.harbor.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -4375,7 +4638,8 @@ const file_harbor_v1_ledger_proto_rawDesc = "" +
 	"\x06Submit\x12\x18.harbor.v1.SubmitRequest\x1a\x13.harbor.v1.Progress\x127\n" +
 	"\x05Watch\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress0\x01\x12<\n" +
 	"\bPipeline\x12\x17.harbor.v1.WatchRequest\x1a\x13.harbor.v1.Progress(\x010\x01\x12U\n" +
-	"\x0eGetTransaction\x12 .harbor.v1.GetTransactionRequest\x1a!.harbor.v1.GetTransactionResponse\x12F\n" +
+	"\x0eGetTransaction\x12 .harbor.v1.GetTransactionRequest\x1a!.harbor.v1.GetTransactionResponse\x12L\n" +
+	"\vGetStanding\x12\x1d.harbor.v1.GetStandingRequest\x1a\x1e.harbor.v1.GetStandingResponse\x12F\n" +
 	"\tGetHeader\x12\x1b.harbor.v1.GetHeaderRequest\x1a\x1c.harbor.v1.GetHeaderResponse\x12T\n" +
 	"\rStreamHeaders\x12\x1f.harbor.v1.StreamHeadersRequest\x1a .harbor.v1.StreamHeadersResponse0\x01\x12O\n" +
 	"\fGetMilestone\x12\x1e.harbor.v1.GetMilestoneRequest\x1a\x1f.harbor.v1.GetMilestoneResponse\x12O\n" +
@@ -4409,7 +4673,7 @@ func file_harbor_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_harbor_v1_ledger_proto_rawDescData
 }
 
-var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_harbor_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 0: harbor.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 1: harbor.v1.GetStatusResponse
@@ -4429,159 +4693,168 @@ var file_harbor_v1_ledger_proto_goTypes = []any{
 	(*GetTransactionResponse)(nil), // 15: harbor.v1.GetTransactionResponse
 	(*Transaction)(nil),            // 16: harbor.v1.Transaction
 	(*Operation)(nil),              // 17: harbor.v1.Operation
-	(*GetHeaderRequest)(nil),       // 18: harbor.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),      // 19: harbor.v1.GetHeaderResponse
-	(*StreamHeadersRequest)(nil),   // 20: harbor.v1.StreamHeadersRequest
-	(*StreamHeadersResponse)(nil),  // 21: harbor.v1.StreamHeadersResponse
-	(*GetMilestoneRequest)(nil),    // 22: harbor.v1.GetMilestoneRequest
-	(*GetMilestoneResponse)(nil),   // 23: harbor.v1.GetMilestoneResponse
-	(*GetAncestorsRequest)(nil),    // 24: harbor.v1.GetAncestorsRequest
-	(*GetAncestorsResponse)(nil),   // 25: harbor.v1.GetAncestorsResponse
-	(*GetBlocksRequest)(nil),       // 26: harbor.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),      // 27: harbor.v1.GetBlocksResponse
-	(*EncodedBlock)(nil),           // 28: harbor.v1.EncodedBlock
-	(*GetBlockRequest)(nil),        // 29: harbor.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),       // 30: harbor.v1.GetBlockResponse
-	(*GetValidatorsRequest)(nil),   // 31: harbor.v1.GetValidatorsRequest
-	(*GetValidatorsResponse)(nil),  // 32: harbor.v1.GetValidatorsResponse
-	(*GetAttendanceRequest)(nil),   // 33: harbor.v1.GetAttendanceRequest
-	(*GetAttendanceResponse)(nil),  // 34: harbor.v1.GetAttendanceResponse
-	(*Attendance)(nil),             // 35: harbor.v1.Attendance
-	(*QueryRequest)(nil),           // 36: harbor.v1.QueryRequest
-	(*QueryResponse)(nil),          // 37: harbor.v1.QueryResponse
-	(*Cursor)(nil),                 // 38: harbor.v1.Cursor
-	(*StreamEventsRequest)(nil),    // 39: harbor.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),   // 40: harbor.v1.StreamEventsResponse
-	(*PlacedEvent)(nil),            // 41: harbor.v1.PlacedEvent
-	(*GetHistoryRequest)(nil),      // 42: harbor.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 43: harbor.v1.GetHistoryResponse
-	(*HistoryBlock)(nil),           // 44: harbor.v1.HistoryBlock
-	(*GetLogRequest)(nil),          // 45: harbor.v1.GetLogRequest
-	(*GetLogResponse)(nil),         // 46: harbor.v1.GetLogResponse
-	(*GetTransfersRequest)(nil),    // 47: harbor.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 48: harbor.v1.GetTransfersResponse
-	(*GetInboxRequest)(nil),        // 49: harbor.v1.GetInboxRequest
-	(*GetInboxResponse)(nil),       // 50: harbor.v1.GetInboxResponse
-	(*DeliverRequest)(nil),         // 51: harbor.v1.DeliverRequest
-	(*DeliverResponse)(nil),        // 52: harbor.v1.DeliverResponse
-	(*WaitTurnRequest)(nil),        // 53: harbor.v1.WaitTurnRequest
-	(*WaitTurnResponse)(nil),       // 54: harbor.v1.WaitTurnResponse
-	(*PutFirstStateRequest)(nil),   // 55: harbor.v1.PutFirstStateRequest
-	(*PutFirstStateResponse)(nil),  // 56: harbor.v1.PutFirstStateResponse
-	(*GetFirstStateRequest)(nil),   // 57: harbor.v1.GetFirstStateRequest
-	(*GetFirstStateResponse)(nil),  // 58: harbor.v1.GetFirstStateResponse
-	(*ExportRequest)(nil),          // 59: harbor.v1.ExportRequest
-	(*ExportResponse)(nil),         // 60: harbor.v1.ExportResponse
-	(*Terms)(nil),                  // 61: harbor.v1.Terms
-	(*Settings)(nil),               // 62: harbor.v1.Settings
-	(*Genesis)(nil),                // 63: harbor.v1.Genesis
-	(*CertifiedHeader)(nil),        // 64: harbor.v1.CertifiedHeader
-	(*ProvenResult)(nil),           // 65: harbor.v1.ProvenResult
-	(*Validator)(nil),              // 66: harbor.v1.Validator
-	(*Result)(nil),                 // 67: harbor.v1.Result
-	(*Event)(nil),                  // 68: harbor.v1.Event
-	(*Certificate)(nil),            // 69: harbor.v1.Certificate
-	(*LogEnd)(nil),                 // 70: harbor.v1.LogEnd
+	(*GetStandingRequest)(nil),     // 18: harbor.v1.GetStandingRequest
+	(*GetStandingResponse)(nil),    // 19: harbor.v1.GetStandingResponse
+	(*Step)(nil),                   // 20: harbor.v1.Step
+	(*Whereabouts)(nil),            // 21: harbor.v1.Whereabouts
+	(*GetHeaderRequest)(nil),       // 22: harbor.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),      // 23: harbor.v1.GetHeaderResponse
+	(*StreamHeadersRequest)(nil),   // 24: harbor.v1.StreamHeadersRequest
+	(*StreamHeadersResponse)(nil),  // 25: harbor.v1.StreamHeadersResponse
+	(*GetMilestoneRequest)(nil),    // 26: harbor.v1.GetMilestoneRequest
+	(*GetMilestoneResponse)(nil),   // 27: harbor.v1.GetMilestoneResponse
+	(*GetAncestorsRequest)(nil),    // 28: harbor.v1.GetAncestorsRequest
+	(*GetAncestorsResponse)(nil),   // 29: harbor.v1.GetAncestorsResponse
+	(*GetBlocksRequest)(nil),       // 30: harbor.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),      // 31: harbor.v1.GetBlocksResponse
+	(*EncodedBlock)(nil),           // 32: harbor.v1.EncodedBlock
+	(*GetBlockRequest)(nil),        // 33: harbor.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),       // 34: harbor.v1.GetBlockResponse
+	(*GetValidatorsRequest)(nil),   // 35: harbor.v1.GetValidatorsRequest
+	(*GetValidatorsResponse)(nil),  // 36: harbor.v1.GetValidatorsResponse
+	(*GetAttendanceRequest)(nil),   // 37: harbor.v1.GetAttendanceRequest
+	(*GetAttendanceResponse)(nil),  // 38: harbor.v1.GetAttendanceResponse
+	(*Attendance)(nil),             // 39: harbor.v1.Attendance
+	(*QueryRequest)(nil),           // 40: harbor.v1.QueryRequest
+	(*QueryResponse)(nil),          // 41: harbor.v1.QueryResponse
+	(*Cursor)(nil),                 // 42: harbor.v1.Cursor
+	(*StreamEventsRequest)(nil),    // 43: harbor.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),   // 44: harbor.v1.StreamEventsResponse
+	(*PlacedEvent)(nil),            // 45: harbor.v1.PlacedEvent
+	(*GetHistoryRequest)(nil),      // 46: harbor.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 47: harbor.v1.GetHistoryResponse
+	(*HistoryBlock)(nil),           // 48: harbor.v1.HistoryBlock
+	(*GetLogRequest)(nil),          // 49: harbor.v1.GetLogRequest
+	(*GetLogResponse)(nil),         // 50: harbor.v1.GetLogResponse
+	(*GetTransfersRequest)(nil),    // 51: harbor.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 52: harbor.v1.GetTransfersResponse
+	(*GetInboxRequest)(nil),        // 53: harbor.v1.GetInboxRequest
+	(*GetInboxResponse)(nil),       // 54: harbor.v1.GetInboxResponse
+	(*DeliverRequest)(nil),         // 55: harbor.v1.DeliverRequest
+	(*DeliverResponse)(nil),        // 56: harbor.v1.DeliverResponse
+	(*WaitTurnRequest)(nil),        // 57: harbor.v1.WaitTurnRequest
+	(*WaitTurnResponse)(nil),       // 58: harbor.v1.WaitTurnResponse
+	(*PutFirstStateRequest)(nil),   // 59: harbor.v1.PutFirstStateRequest
+	(*PutFirstStateResponse)(nil),  // 60: harbor.v1.PutFirstStateResponse
+	(*GetFirstStateRequest)(nil),   // 61: harbor.v1.GetFirstStateRequest
+	(*GetFirstStateResponse)(nil),  // 62: harbor.v1.GetFirstStateResponse
+	(*ExportRequest)(nil),          // 63: harbor.v1.ExportRequest
+	(*ExportResponse)(nil),         // 64: harbor.v1.ExportResponse
+	(*Terms)(nil),                  // 65: harbor.v1.Terms
+	(*Settings)(nil),               // 66: harbor.v1.Settings
+	(*Genesis)(nil),                // 67: harbor.v1.Genesis
+	(*CertifiedHeader)(nil),        // 68: harbor.v1.CertifiedHeader
+	(*ProvenResult)(nil),           // 69: harbor.v1.ProvenResult
+	(*Validator)(nil),              // 70: harbor.v1.Validator
+	(*Result)(nil),                 // 71: harbor.v1.Result
+	(*Event)(nil),                  // 72: harbor.v1.Event
+	(*Certificate)(nil),            // 73: harbor.v1.Certificate
+	(*LogEnd)(nil),                 // 74: harbor.v1.LogEnd
 }
 var file_harbor_v1_ledger_proto_depIdxs = []int32{
-	61, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
-	62, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
+	65, // 0: harbor.v1.GetStatusResponse.terms:type_name -> harbor.v1.Terms
+	66, // 1: harbor.v1.GetStatusResponse.settings:type_name -> harbor.v1.Settings
 	2,  // 2: harbor.v1.GetStatusResponse.node:type_name -> harbor.v1.NodeStatus
 	3,  // 3: harbor.v1.NodeStatus.closings:type_name -> harbor.v1.Closing
 	6,  // 4: harbor.v1.GetApplicationResponse.endorsements:type_name -> harbor.v1.Endorsement
-	63, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
+	67, // 5: harbor.v1.GetGenesisResponse.genesis:type_name -> harbor.v1.Genesis
 	12, // 6: harbor.v1.Progress.refusals:type_name -> harbor.v1.Refusal
 	13, // 7: harbor.v1.Progress.receipts:type_name -> harbor.v1.Receipts
-	64, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
-	65, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
+	68, // 8: harbor.v1.Receipts.block:type_name -> harbor.v1.CertifiedHeader
+	69, // 9: harbor.v1.Receipts.results:type_name -> harbor.v1.ProvenResult
 	16, // 10: harbor.v1.GetTransactionResponse.transaction:type_name -> harbor.v1.Transaction
-	65, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
-	64, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
+	69, // 11: harbor.v1.GetTransactionResponse.result:type_name -> harbor.v1.ProvenResult
+	68, // 12: harbor.v1.GetTransactionResponse.block:type_name -> harbor.v1.CertifiedHeader
 	17, // 13: harbor.v1.Transaction.operations:type_name -> harbor.v1.Operation
-	64, // 14: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
-	64, // 15: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
-	64, // 16: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
-	28, // 17: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
-	64, // 18: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
-	66, // 19: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
-	64, // 20: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
-	16, // 21: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
-	67, // 22: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
-	68, // 23: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
-	69, // 24: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
-	66, // 25: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
-	35, // 26: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
-	64, // 27: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
-	38, // 28: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
-	41, // 29: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
-	38, // 30: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
-	38, // 31: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
-	68, // 32: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
-	44, // 33: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
-	13, // 34: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
-	70, // 35: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
-	70, // 36: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
-	70, // 37: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
-	66, // 38: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
-	62, // 39: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
-	64, // 40: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
-	0,  // 41: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
-	7,  // 42: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
-	4,  // 43: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
-	9,  // 44: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
-	10, // 45: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
-	10, // 46: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
-	14, // 47: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
-	18, // 48: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
-	20, // 49: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
-	22, // 50: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
-	24, // 51: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
-	26, // 52: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
-	29, // 53: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
-	31, // 54: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
-	33, // 55: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
-	36, // 56: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
-	39, // 57: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
-	42, // 58: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
-	45, // 59: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
-	47, // 60: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
-	49, // 61: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
-	51, // 62: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
-	53, // 63: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
-	55, // 64: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
-	57, // 65: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
-	59, // 66: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
-	1,  // 67: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
-	8,  // 68: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
-	5,  // 69: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
-	11, // 70: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
-	11, // 71: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
-	11, // 72: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
-	15, // 73: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
-	19, // 74: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
-	21, // 75: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
-	23, // 76: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
-	25, // 77: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
-	27, // 78: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
-	30, // 79: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
-	32, // 80: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
-	34, // 81: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
-	37, // 82: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
-	40, // 83: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
-	43, // 84: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
-	46, // 85: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
-	48, // 86: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
-	50, // 87: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
-	52, // 88: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
-	54, // 89: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
-	56, // 90: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
-	58, // 91: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
-	60, // 92: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
-	67, // [67:93] is the sub-list for method output_type
-	41, // [41:67] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	68, // 14: harbor.v1.GetStandingResponse.block:type_name -> harbor.v1.CertifiedHeader
+	20, // 15: harbor.v1.GetStandingResponse.trail:type_name -> harbor.v1.Step
+	21, // 16: harbor.v1.GetStandingResponse.whereabouts:type_name -> harbor.v1.Whereabouts
+	68, // 17: harbor.v1.GetHeaderResponse.block:type_name -> harbor.v1.CertifiedHeader
+	68, // 18: harbor.v1.StreamHeadersResponse.block:type_name -> harbor.v1.CertifiedHeader
+	68, // 19: harbor.v1.GetMilestoneResponse.block:type_name -> harbor.v1.CertifiedHeader
+	32, // 20: harbor.v1.GetBlocksResponse.blocks:type_name -> harbor.v1.EncodedBlock
+	68, // 21: harbor.v1.EncodedBlock.block:type_name -> harbor.v1.CertifiedHeader
+	70, // 22: harbor.v1.EncodedBlock.signers:type_name -> harbor.v1.Validator
+	68, // 23: harbor.v1.GetBlockResponse.block:type_name -> harbor.v1.CertifiedHeader
+	16, // 24: harbor.v1.GetBlockResponse.transactions:type_name -> harbor.v1.Transaction
+	71, // 25: harbor.v1.GetBlockResponse.results:type_name -> harbor.v1.Result
+	72, // 26: harbor.v1.GetBlockResponse.events:type_name -> harbor.v1.Event
+	73, // 27: harbor.v1.GetBlockResponse.attendance:type_name -> harbor.v1.Certificate
+	70, // 28: harbor.v1.GetValidatorsResponse.validators:type_name -> harbor.v1.Validator
+	39, // 29: harbor.v1.GetAttendanceResponse.validators:type_name -> harbor.v1.Attendance
+	68, // 30: harbor.v1.QueryResponse.block:type_name -> harbor.v1.CertifiedHeader
+	42, // 31: harbor.v1.StreamEventsRequest.after:type_name -> harbor.v1.Cursor
+	45, // 32: harbor.v1.StreamEventsResponse.events:type_name -> harbor.v1.PlacedEvent
+	42, // 33: harbor.v1.StreamEventsResponse.cursor:type_name -> harbor.v1.Cursor
+	42, // 34: harbor.v1.PlacedEvent.cursor:type_name -> harbor.v1.Cursor
+	72, // 35: harbor.v1.PlacedEvent.event:type_name -> harbor.v1.Event
+	48, // 36: harbor.v1.GetHistoryResponse.blocks:type_name -> harbor.v1.HistoryBlock
+	13, // 37: harbor.v1.HistoryBlock.results:type_name -> harbor.v1.Receipts
+	74, // 38: harbor.v1.GetLogResponse.before:type_name -> harbor.v1.LogEnd
+	74, // 39: harbor.v1.GetLogResponse.end:type_name -> harbor.v1.LogEnd
+	74, // 40: harbor.v1.GetInboxResponse.log:type_name -> harbor.v1.LogEnd
+	70, // 41: harbor.v1.GetInboxResponse.trusted:type_name -> harbor.v1.Validator
+	66, // 42: harbor.v1.GetInboxResponse.settings:type_name -> harbor.v1.Settings
+	68, // 43: harbor.v1.ExportResponse.block:type_name -> harbor.v1.CertifiedHeader
+	0,  // 44: harbor.v1.LedgerService.GetStatus:input_type -> harbor.v1.GetStatusRequest
+	7,  // 45: harbor.v1.LedgerService.GetGenesis:input_type -> harbor.v1.GetGenesisRequest
+	4,  // 46: harbor.v1.LedgerService.GetApplication:input_type -> harbor.v1.GetApplicationRequest
+	9,  // 47: harbor.v1.LedgerService.Submit:input_type -> harbor.v1.SubmitRequest
+	10, // 48: harbor.v1.LedgerService.Watch:input_type -> harbor.v1.WatchRequest
+	10, // 49: harbor.v1.LedgerService.Pipeline:input_type -> harbor.v1.WatchRequest
+	14, // 50: harbor.v1.LedgerService.GetTransaction:input_type -> harbor.v1.GetTransactionRequest
+	18, // 51: harbor.v1.LedgerService.GetStanding:input_type -> harbor.v1.GetStandingRequest
+	22, // 52: harbor.v1.LedgerService.GetHeader:input_type -> harbor.v1.GetHeaderRequest
+	24, // 53: harbor.v1.LedgerService.StreamHeaders:input_type -> harbor.v1.StreamHeadersRequest
+	26, // 54: harbor.v1.LedgerService.GetMilestone:input_type -> harbor.v1.GetMilestoneRequest
+	28, // 55: harbor.v1.LedgerService.GetAncestors:input_type -> harbor.v1.GetAncestorsRequest
+	30, // 56: harbor.v1.LedgerService.GetBlocks:input_type -> harbor.v1.GetBlocksRequest
+	33, // 57: harbor.v1.LedgerService.GetBlock:input_type -> harbor.v1.GetBlockRequest
+	35, // 58: harbor.v1.LedgerService.GetValidators:input_type -> harbor.v1.GetValidatorsRequest
+	37, // 59: harbor.v1.LedgerService.GetAttendance:input_type -> harbor.v1.GetAttendanceRequest
+	40, // 60: harbor.v1.LedgerService.Query:input_type -> harbor.v1.QueryRequest
+	43, // 61: harbor.v1.LedgerService.StreamEvents:input_type -> harbor.v1.StreamEventsRequest
+	46, // 62: harbor.v1.LedgerService.GetHistory:input_type -> harbor.v1.GetHistoryRequest
+	49, // 63: harbor.v1.LedgerService.GetLog:input_type -> harbor.v1.GetLogRequest
+	51, // 64: harbor.v1.LedgerService.GetTransfers:input_type -> harbor.v1.GetTransfersRequest
+	53, // 65: harbor.v1.LedgerService.GetInbox:input_type -> harbor.v1.GetInboxRequest
+	55, // 66: harbor.v1.LedgerService.Deliver:input_type -> harbor.v1.DeliverRequest
+	57, // 67: harbor.v1.LedgerService.WaitTurn:input_type -> harbor.v1.WaitTurnRequest
+	59, // 68: harbor.v1.LedgerService.PutFirstState:input_type -> harbor.v1.PutFirstStateRequest
+	61, // 69: harbor.v1.LedgerService.GetFirstState:input_type -> harbor.v1.GetFirstStateRequest
+	63, // 70: harbor.v1.LedgerService.Export:input_type -> harbor.v1.ExportRequest
+	1,  // 71: harbor.v1.LedgerService.GetStatus:output_type -> harbor.v1.GetStatusResponse
+	8,  // 72: harbor.v1.LedgerService.GetGenesis:output_type -> harbor.v1.GetGenesisResponse
+	5,  // 73: harbor.v1.LedgerService.GetApplication:output_type -> harbor.v1.GetApplicationResponse
+	11, // 74: harbor.v1.LedgerService.Submit:output_type -> harbor.v1.Progress
+	11, // 75: harbor.v1.LedgerService.Watch:output_type -> harbor.v1.Progress
+	11, // 76: harbor.v1.LedgerService.Pipeline:output_type -> harbor.v1.Progress
+	15, // 77: harbor.v1.LedgerService.GetTransaction:output_type -> harbor.v1.GetTransactionResponse
+	19, // 78: harbor.v1.LedgerService.GetStanding:output_type -> harbor.v1.GetStandingResponse
+	23, // 79: harbor.v1.LedgerService.GetHeader:output_type -> harbor.v1.GetHeaderResponse
+	25, // 80: harbor.v1.LedgerService.StreamHeaders:output_type -> harbor.v1.StreamHeadersResponse
+	27, // 81: harbor.v1.LedgerService.GetMilestone:output_type -> harbor.v1.GetMilestoneResponse
+	29, // 82: harbor.v1.LedgerService.GetAncestors:output_type -> harbor.v1.GetAncestorsResponse
+	31, // 83: harbor.v1.LedgerService.GetBlocks:output_type -> harbor.v1.GetBlocksResponse
+	34, // 84: harbor.v1.LedgerService.GetBlock:output_type -> harbor.v1.GetBlockResponse
+	36, // 85: harbor.v1.LedgerService.GetValidators:output_type -> harbor.v1.GetValidatorsResponse
+	38, // 86: harbor.v1.LedgerService.GetAttendance:output_type -> harbor.v1.GetAttendanceResponse
+	41, // 87: harbor.v1.LedgerService.Query:output_type -> harbor.v1.QueryResponse
+	44, // 88: harbor.v1.LedgerService.StreamEvents:output_type -> harbor.v1.StreamEventsResponse
+	47, // 89: harbor.v1.LedgerService.GetHistory:output_type -> harbor.v1.GetHistoryResponse
+	50, // 90: harbor.v1.LedgerService.GetLog:output_type -> harbor.v1.GetLogResponse
+	52, // 91: harbor.v1.LedgerService.GetTransfers:output_type -> harbor.v1.GetTransfersResponse
+	54, // 92: harbor.v1.LedgerService.GetInbox:output_type -> harbor.v1.GetInboxResponse
+	56, // 93: harbor.v1.LedgerService.Deliver:output_type -> harbor.v1.DeliverResponse
+	58, // 94: harbor.v1.LedgerService.WaitTurn:output_type -> harbor.v1.WaitTurnResponse
+	60, // 95: harbor.v1.LedgerService.PutFirstState:output_type -> harbor.v1.PutFirstStateResponse
+	62, // 96: harbor.v1.LedgerService.GetFirstState:output_type -> harbor.v1.GetFirstStateResponse
+	64, // 97: harbor.v1.LedgerService.Export:output_type -> harbor.v1.ExportResponse
+	71, // [71:98] is the sub-list for method output_type
+	44, // [44:71] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_harbor_v1_ledger_proto_init() }
@@ -4596,7 +4869,7 @@ func file_harbor_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harbor_v1_ledger_proto_rawDesc), len(file_harbor_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,12 +33,16 @@ func SigningKey(validator string) chain.PrivateKey { return Key("signing key of 
 
 // Sign signs a statement as the member at index. Its key must have come from Key or SigningKey.
 func Sign(domain chain.Domain, set *chain.Set, index int, statement chain.Statement) chain.Vote {
-	member := set.Members()[index]
+	return chain.SignVote(domain, KeyOf(set.Members()[index]), index, statement)
+}
+
+// KeyOf returns a validator's private key, which must have come from Key or SigningKey.
+func KeyOf(member chain.Validator) chain.PrivateKey {
 	key, ok := keysByPublic.Load(member.Key)
 	if !ok {
 		panic("ledgertest: the key of " + member.Name + " is not from Key or SigningKey")
 	}
-	return chain.SignVote(domain, key.(chain.PrivateKey), index, statement)
+	return key.(chain.PrivateKey)
 }
 
 // Certify has a set commit to a header, except for the members named as absent.

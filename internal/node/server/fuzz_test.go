@@ -36,6 +36,7 @@ func FuzzCalls(f *testing.F) {
 		"Submit": &v1.SubmitRequest{Transactions: [][]byte{tx.Raw}, WaitMs: 1}, "Watch": watch, "Pipeline": watch,
 		"GetTransaction": &v1.GetTransactionRequest{Id: tx.ID.String(), WaitMs: 1},
 		"GetHeader":      &v1.GetHeaderRequest{SinceMs: 5},
+		"GetStanding":    &v1.GetStandingRequest{Nonce: root, WaitMs: 1},
 		"GetMilestone":   &v1.GetMilestoneRequest{Height: 1},
 		"GetAncestors":   &v1.GetAncestorsRequest{Height: 2, Count: 9},
 		"GetBlocks":      &v1.GetBlocksRequest{FromHeight: 1, Count: 3, WithBody: true, WithResults: true},

@@ -3,12 +3,15 @@
 package server
 
 import (
+	"context"
+
 	"harbor/chain"
 	"harbor/internal/crosschain/attendance"
 	"harbor/internal/engine"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/state"
+	"harbor/light"
 )
 
 // A Status is what the engine says of itself, with how the ledger judges the node's validator.
@@ -34,6 +37,8 @@ type Node interface {
 	Pin() (*ledger.Head, *state.Version, error)
 	// PinLast is Pin whether or not the node is current. The state is certified, but may be old.
 	PinLast() (*ledger.Head, *state.Version)
+	// ProveStanding waits for a proof of which block is the newest, as of a nonce. Head is at that block or past it.
+	ProveStanding(ctx context.Context, nonce chain.Hash) (*light.Proof, error)
 	Status() Status
 	// Changed returns a channel that closes when Status().CaughtUp or Stranded may have changed.
 	Changed() <-chan struct{}

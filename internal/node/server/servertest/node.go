@@ -24,6 +24,8 @@ type Conduct struct {
 	Lagging, CatchingUp bool
 	// Swallowing accepts transactions, calls them pending, and brings them to no leader. Stranded admits to that.
 	Swallowing, Stranded bool
+	// Old answers GetStanding as a node of release 0.3.0 does, and NoQuorum as one whose peers are silent.
+	Old, NoQuorum bool
 	// Refusal is given to every transaction.
 	Refusal *engine.Refusal
 	// Closes names the validator with whose key the node closes the ledger at its head.

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harbor/v1/ledger.proto.
  */
 export const file_harbor_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCLJAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQiuQIKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkSFQoNd2luZG93X21pc3NlZBgLIAEoBBIXCg93aW5kb3dfYXR0ZW5kZWQYDCABKAQSEQoJd3Jvbmdfa2V5GA0gASgIEg4KBmFic2VudBgOIAMoCRIkCghjbG9zaW5ncxgPIAMoCzISLmhhcmJvci52MS5DbG9zaW5nIikKB0Nsb3NpbmcSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoDCIXChVHZXRBcHBsaWNhdGlvblJlcXVlc3QiYAoWR2V0QXBwbGljYXRpb25SZXNwb25zZRIYChBkZXNjcmlwdGlvbl9qc29uGAEgASgJEiwKDGVuZG9yc2VtZW50cxgCIAMoCzIWLmhhcmJvci52MS5FbmRvcnNlbWVudCItCgtFbmRvcnNlbWVudBILCgNrZXkYASABKAkSEQoJc2lnbmF0dXJlGAIgASgJIhMKEUdldEdlbmVzaXNSZXF1ZXN0IjkKEkdldEdlbmVzaXNSZXNwb25zZRIjCgdnZW5lc2lzGAEgASgLMhIuaGFyYm9yLnYxLkdlbmVzaXMiUAoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHd2FpdF9tcxgCIAEoDRIYChB0cmFuc2FjdGlvbnNfaGV4GAMgAygJImkKDFdhdGNoUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSCwoDaWRzGAIgAygJEhQKDGhlYXJ0YmVhdF9tcxgDIAEoDRIPCgdjb21wYWN0GAQgASgIEg8KB2JhY2tsb2cYBSABKAgi/QEKCFByb2dyZXNzEhcKD2Fuc3dlcnNfcmVxdWVzdBgBIAEoCBIQCghhY2NlcHRlZBgCIAMoCRIkCghyZWZ1c2FscxgDIAMoCzISLmhhcmJvci52MS5SZWZ1c2FsEiUKCHJlY2VpcHRzGAQgAygLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEg8KB2V4cGlyZWQYBSADKAkSDwoHdW5rbm93bhgGIAMoCRIOCgZoZWlnaHQYByABKAQSDwoHdGltZV9tcxgIIAEoBBITCgtjYXRjaGluZ191cBgJIAEoCBIPCgdkcm9wcGVkGAogAygJEhAKCHN0cmFuZGVkGAsgASgIIloKB1JlZnVzYWwSDQoFaW5kZXgYASABKA0SCgoCaWQYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZkZXRhaWwYBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ingEKCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIPCgdpbmRleGVzGAMgAygNEhcKD2VuY29kZWRfcmVzdWx0cxgEIAMoDBITCgtqb2ludF9wcm9vZhgFIAEoDCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIiUKE0dldE1pbGVzdG9uZVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlAKFEdldE1pbGVzdG9uZVJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchINCgVwcm9vZhgCIAEoDCI0ChNHZXRBbmNlc3RvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDSInChRHZXRBbmNlc3RvcnNSZXNwb25zZRIPCgdoZWFkZXJzGAEgAygMIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJImsKDFF1ZXJ5UmVxdWVzdBIMCgRuYW1lGAEgASgJEhQKDHJlcXVlc3RfanNvbhgCIAEoCRISCgptaW5faGVpZ2h0GAMgASgEEg0KBXByb3ZlGAQgASgIEhQKDGtub3duX2hlaWdodBgFIAEoBCKgAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiTwoGQ3Vyc29yEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDRIRCglsZWRnZXJfaWQYAyABKA0SEwoLb25fcHJvdmlkZXIYBCABKAgiWAoTU3RyZWFtRXZlbnRzUmVxdWVzdBIgCgVhZnRlchgBIAEoCzIRLmhhcmJvci52MS5DdXJzb3ISDwoHYWNjb3VudBgCIAEoCRIOCgZmb2xsb3cYAyABKAgiYQoUU3RyZWFtRXZlbnRzUmVzcG9uc2USJgoGZXZlbnRzGAEgAygLMhYuaGFyYm9yLnYxLlBsYWNlZEV2ZW50EiEKBmN1cnNvchgCIAEoCzIRLmhhcmJvci52MS5DdXJzb3IifAoLUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgd0aW1lX21zGAIgASgEEgoKAmlkGAMgASgJEh8KBWV2ZW50GAQgASgLMhAuaGFyYm9yLnYxLkV2ZW50EgwKBG1lbW8YBSABKAkiTAoRR2V0SGlzdG9yeVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRITCgtmcm9tX2hlaWdodBgCIAEoBBIRCgl0b19oZWlnaHQYAyABKAQigAEKEkdldEhpc3RvcnlSZXNwb25zZRIXCg9vcGVuaW5nX2JhbGFuY2UYASABKAQSFQoNb3BlbmluZ19wcm9vZhgCIAEoDBInCgZibG9ja3MYAyADKAsyFy5oYXJib3IudjEuSGlzdG9yeUJsb2NrEhEKCXRvX2hlaWdodBgEIAEoBCJKCgxIaXN0b3J5QmxvY2sSJAoHcmVzdWx0cxgBIAEoCzITLmhhcmJvci52MS5SZWNlaXB0cxIUCgx0cmFuc2FjdGlvbnMYAiADKAwiLQoNR2V0TG9nUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVjb3VudBgCIAEoDSJ0Cg5HZXRMb2dSZXNwb25zZRIhCgZiZWZvcmUYASABKAsyES5oYXJib3IudjEuTG9nRW5kEg8KB2VudHJpZXMYAiADKAwSHgoDZW5kGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIOCgZoZWlnaHQYBCABKAQiTAoTR2V0VHJhbnNmZXJzUmVxdWVzdBIUCgx0b19sZWRnZXJfaWQYASABKA0SDQoFYWZ0ZXIYAiABKAQSEAoIdG9fcnVsZXMYAyABKA0iVQoUR2V0VHJhbnNmZXJzUmVzcG9uc2USDAoEc2VudBgBIAEoBBIQCghyZWNlaXZlZBgCIAEoBBINCgVwcm9vZhgDIAEoDBIOCgZoZWlnaHQYBCABKAQiPwoPR2V0SW5ib3hSZXF1ZXN0EhYKDmZyb21fbGVkZ2VyX2lkGAEgASgNEhQKDHdpdGhfdHJ1c3RlZBgCIAEoCCLqAgoQR2V0SW5ib3hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBBIeCgNsb2cYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEhcKD21hdHVyZWRfdGhyb3VnaBgEIAEoBBIlCgd0cnVzdGVkGAUgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvchITCgtvd25fdGltZV9tcxgGIAEoBBIlCghzZXR0aW5ncxgHIAEoCzITLmhhcmJvci52MS5TZXR0aW5ncxIXCg90YWtlc190cmFuc2ZlcnMYCCABKAgSGgoSdHJhbnNmZXJzX3JlY2VpdmVkGAkgASgEEhsKE3RyYW5zZmVyc19jb25maXJtZWQYCiABKAQSFQoNb3duX2xlZGdlcl9pZBgLIAEoDRINCgVydWxlcxgMIAEoDRIhChlhd2FpdHNfcHJvb2Zfb2ZfdHJhbnNmZXJzGA0gASgIIiIKDkRlbGl2ZXJSZXF1ZXN0EhAKCGRlbGl2ZXJ5GAEgASgMIiQKD0RlbGl2ZXJSZXNwb25zZRIRCglyZWR1bmRhbnQYASABKAgiUgoPV2FpdFR1cm5SZXF1ZXN0EhUKDXNlcnZlZF9oZWlnaHQYASABKAQSFwoPZXZpZGVuY2VfZGlnZXN0GAIgASgJEg8KB3dhaXRfbXMYAyABKA0ibQoQV2FpdFR1cm5SZXNwb25zZRIOCgZ3YW50ZWQYASABKAgSDgoGaGFsdGVkGAIgASgIEg4KBmhlaWdodBgDIAEoBBIQCghldmlkZW5jZRgEIAMoDBIXCg9ldmlkZW5jZV9kaWdlc3QYBSABKAkiMgoUUHV0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRkYXRhGAIgASgMIhcKFVB1dEZpcnN0U3RhdGVSZXNwb25zZSIkChRHZXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJIiUKFUdldEZpcnN0U3RhdGVSZXNwb25zZRIMCgRkYXRhGAEgASgMIiMKDUV4cG9ydFJlcXVlc3QSEgoKbWluX2hlaWdodBgBIAEoBCJJCg5FeHBvcnRSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEZGF0YRgCIAEoDDKYDwoNTGVkZ2VyU2VydmljZRJGCglHZXRTdGF0dXMSGy5oYXJib3IudjEuR2V0U3RhdHVzUmVxdWVzdBocLmhhcmJvci52MS5HZXRTdGF0dXNSZXNwb25zZRJJCgpHZXRHZW5lc2lzEhwuaGFyYm9yLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEdlbmVzaXNSZXNwb25zZRJVCg5HZXRBcHBsaWNhdGlvbhIgLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0QXBwbGljYXRpb25SZXNwb25zZRI3CgZTdWJtaXQSGC5oYXJib3IudjEuU3VibWl0UmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcxI3CgVXYXRjaBIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MwARI8CghQaXBlbGluZRIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MoATABElUKDkdldFRyYW5zYWN0aW9uEiAuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlEkYKCUdldEhlYWRlchIbLmhhcmJvci52MS5HZXRIZWFkZXJSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEhlYWRlclJlc3BvbnNlElQKDVN0cmVhbUhlYWRlcnMSHy5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1JlcXVlc3QaIC5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1Jlc3BvbnNlMAESTwoMR2V0TWlsZXN0b25lEh4uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlcXVlc3QaHy5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVzcG9uc2USTwoMR2V0QW5jZXN0b3JzEh4uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1JlcXVlc3QaHy5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVzcG9uc2USRgoJR2V0QmxvY2tzEhsuaGFyYm9yLnYxLkdldEJsb2Nrc1JlcXVlc3QaHC5oYXJib3IudjEuR2V0QmxvY2tzUmVzcG9uc2USQwoIR2V0QmxvY2sSGi5oYXJib3IudjEuR2V0QmxvY2tSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEJsb2NrUmVzcG9uc2USUgoNR2V0VmFsaWRhdG9ycxIfLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVxdWVzdBogLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVzcG9uc2USUgoNR2V0QXR0ZW5kYW5jZRIfLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVxdWVzdBogLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVzcG9uc2USOgoFUXVlcnkSFy5oYXJib3IudjEuUXVlcnlSZXF1ZXN0GhguaGFyYm9yLnYxLlF1ZXJ5UmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwARJJCgpHZXRIaXN0b3J5EhwuaGFyYm9yLnYxLkdldEhpc3RvcnlSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEhpc3RvcnlSZXNwb25zZRI9CgZHZXRMb2cSGC5oYXJib3IudjEuR2V0TG9nUmVxdWVzdBoZLmhhcmJvci52MS5HZXRMb2dSZXNwb25zZRJPCgxHZXRUcmFuc2ZlcnMSHi5oYXJib3IudjEuR2V0VHJhbnNmZXJzUmVxdWVzdBofLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXNwb25zZRJDCghHZXRJbmJveBIaLmhhcmJvci52MS5HZXRJbmJveFJlcXVlc3QaGy5oYXJib3IudjEuR2V0SW5ib3hSZXNwb25zZRJACgdEZWxpdmVyEhkuaGFyYm9yLnYxLkRlbGl2ZXJSZXF1ZXN0GhouaGFyYm9yLnYxLkRlbGl2ZXJSZXNwb25zZRJDCghXYWl0VHVybhIaLmhhcmJvci52MS5XYWl0VHVyblJlcXVlc3QaGy5oYXJib3IudjEuV2FpdFR1cm5SZXNwb25zZRJUCg1QdXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXNwb25zZSgBElQKDUdldEZpcnN0U3RhdGUSHy5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlMAESPwoGRXhwb3J0EhguaGFyYm9yLnYxLkV4cG9ydFJlcXVlc3QaGS5oYXJib3IudjEuRXhwb3J0UmVzcG9uc2UwAUIVWhNoYXJib3IvYXBpL2hhcmJvcnYxYgZwcm90bzM", [file_harbor_v1_chain]);
+  fileDesc("ChZoYXJib3IvdjEvbGVkZ2VyLnByb3RvEgloYXJib3IudjEiEgoQR2V0U3RhdHVzUmVxdWVzdCLJAwoRR2V0U3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIRCglsZWRnZXJfaWQYAiABKA0SDAoEbmFtZRgDIAEoCRIMCgRzbG90GAQgASgNEg0KBXN0YXRlGAUgASgJEg4KBmhlaWdodBgGIAEoBBIPCgd0aW1lX21zGAcgASgEEh8KBXRlcm1zGAggASgLMhAuaGFyYm9yLnYxLlRlcm1zEiUKCHNldHRpbmdzGAkgASgLMhMuaGFyYm9yLnYxLlNldHRpbmdzEhQKDGxlYXNlX2VuZF9tcxgKIAEoBBIXCg9wcm92aWRlcl9oZWlnaHQYCyABKAQSFwoPbWF0dXJlZF90aHJvdWdoGAwgASgEEg8KB3VwZGF0ZXMYDSABKAQSFAoMcmV0aXJlX2F0X21zGA4gASgEEhQKDGZpcnN0X2hlaWdodBgPIAEoBBIjCgRub2RlGBAgASgLMhUuaGFyYm9yLnYxLk5vZGVTdGF0dXMSDQoFcnVsZXMYESABKA0SEwoLc3RhdGVfYnl0ZXMYEiABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYEyABKAQSEwoLc3RhdGVfcHJpY2UYFCABKAQiuQIKCk5vZGVTdGF0dXMSDQoFcm91bmQYASABKA0SFgoObmV0d29ya19oZWlnaHQYAiABKAQSEQoJY2F1Z2h0X3VwGAMgASgIEhEKCXZhbGlkYXRvchgEIAEoCRIPCgdzaWduaW5nGAUgASgIEg4KBm1pc3NlZBgGIAEoBBINCgVwZWVycxgHIAEoDRIQCghwb29sX3R4cxgIIAEoDRISCgpwb29sX2J5dGVzGAkgASgNEg8KB3Byb2JsZW0YCiABKAkSFQoNd2luZG93X21pc3NlZBgLIAEoBBIXCg93aW5kb3dfYXR0ZW5kZWQYDCABKAQSEQoJd3Jvbmdfa2V5GA0gASgIEg4KBmFic2VudBgOIAMoCRIkCghjbG9zaW5ncxgPIAMoCzISLmhhcmJvci52MS5DbG9zaW5nIikKB0Nsb3NpbmcSCwoDa2V5GAEgASgJEhEKCXNpZ25hdHVyZRgCIAEoDCIXChVHZXRBcHBsaWNhdGlvblJlcXVlc3QiYAoWR2V0QXBwbGljYXRpb25SZXNwb25zZRIYChBkZXNjcmlwdGlvbl9qc29uGAEgASgJEiwKDGVuZG9yc2VtZW50cxgCIAMoCzIWLmhhcmJvci52MS5FbmRvcnNlbWVudCItCgtFbmRvcnNlbWVudBILCgNrZXkYASABKAkSEQoJc2lnbmF0dXJlGAIgASgJIhMKEUdldEdlbmVzaXNSZXF1ZXN0IjkKEkdldEdlbmVzaXNSZXNwb25zZRIjCgdnZW5lc2lzGAEgASgLMhIuaGFyYm9yLnYxLkdlbmVzaXMiUAoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSDwoHd2FpdF9tcxgCIAEoDRIYChB0cmFuc2FjdGlvbnNfaGV4GAMgAygJImkKDFdhdGNoUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwSCwoDaWRzGAIgAygJEhQKDGhlYXJ0YmVhdF9tcxgDIAEoDRIPCgdjb21wYWN0GAQgASgIEg8KB2JhY2tsb2cYBSABKAgi/QEKCFByb2dyZXNzEhcKD2Fuc3dlcnNfcmVxdWVzdBgBIAEoCBIQCghhY2NlcHRlZBgCIAMoCRIkCghyZWZ1c2FscxgDIAMoCzISLmhhcmJvci52MS5SZWZ1c2FsEiUKCHJlY2VpcHRzGAQgAygLMhMuaGFyYm9yLnYxLlJlY2VpcHRzEg8KB2V4cGlyZWQYBSADKAkSDwoHdW5rbm93bhgGIAMoCRIOCgZoZWlnaHQYByABKAQSDwoHdGltZV9tcxgIIAEoBBITCgtjYXRjaGluZ191cBgJIAEoCBIPCgdkcm9wcGVkGAogAygJEhAKCHN0cmFuZGVkGAsgASgIIloKB1JlZnVzYWwSDQoFaW5kZXgYASABKA0SCgoCaWQYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZkZXRhaWwYBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ingEKCFJlY2VpcHRzEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchIoCgdyZXN1bHRzGAIgAygLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIPCgdpbmRleGVzGAMgAygNEhcKD2VuY29kZWRfcmVzdWx0cxgEIAMoDBITCgtqb2ludF9wcm9vZhgFIAEoDCI0ChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSCgoCaWQYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKpAQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIOCgZzdGF0dXMYASABKAkSKwoLdHJhbnNhY3Rpb24YAiABKAsyFi5oYXJib3IudjEuVHJhbnNhY3Rpb24SJwoGcmVzdWx0GAMgASgLMhcuaGFyYm9yLnYxLlByb3ZlblJlc3VsdBIpCgVibG9jaxgEIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIioQEKC1RyYW5zYWN0aW9uEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIRCglleHBpcnlfbXMYAyABKAQSDwoHbWF4X2ZlZRgEIAEoBBINCgVhZnRlchgFIAEoCRIMCgRtZW1vGAYgASgJEigKCm9wZXJhdGlvbnMYByADKAsyFC5oYXJib3IudjEuT3BlcmF0aW9uEgsKA3JhdxgIIAEoDCIxCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCSI0ChJHZXRTdGFuZGluZ1JlcXVlc3QSDQoFbm9uY2UYASABKAkSDwoHd2FpdF9tcxgCIAEoDSKNAQoTR2V0U3RhbmRpbmdSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISHgoFdHJhaWwYAiADKAsyDy5oYXJib3IudjEuU3RlcBIrCgt3aGVyZWFib3V0cxgDIAMoCzIWLmhhcmJvci52MS5XaGVyZWFib3V0cyIlCgRTdGVwEg4KBmJlZm9yZRgBIAEoDBINCgVhZnRlchgCIAEoDCJeCgtXaGVyZWFib3V0cxILCgNrZXkYASABKAkSDgoGaGVpZ2h0GAIgASgEEg0KBXJvdW5kGAMgASgNEhAKCHVubG9ja2VkGAQgASgIEhEKCXNpZ25hdHVyZRgFIAEoDCJFChBHZXRIZWFkZXJSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzaW5jZV9tcxgCIAEoBBIPCgd3YWl0X21zGAMgASgNIj4KEUdldEhlYWRlclJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlciIrChRTdHJlYW1IZWFkZXJzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBCJCChVTdHJlYW1IZWFkZXJzUmVzcG9uc2USKQoFYmxvY2sYASABKAsyGi5oYXJib3IudjEuQ2VydGlmaWVkSGVhZGVyIiUKE0dldE1pbGVzdG9uZVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIlAKFEdldE1pbGVzdG9uZVJlc3BvbnNlEikKBWJsb2NrGAEgASgLMhouaGFyYm9yLnYxLkNlcnRpZmllZEhlYWRlchINCgVwcm9vZhgCIAEoDCI0ChNHZXRBbmNlc3RvcnNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBINCgVjb3VudBgCIAEoDSInChRHZXRBbmNlc3RvcnNSZXNwb25zZRIPCgdoZWFkZXJzGAEgAygMIocBChBHZXRCbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEg0KBWNvdW50GAIgASgNEhEKCXdpdGhfYm9keRgDIAEoCBIUCgx3aXRoX3Jlc3VsdHMYBCABKAgSDwoHd2FpdF9tcxgFIAEoDRIVCg1rbm93bl9zaWduZXJzGAYgASgJIkwKEUdldEJsb2Nrc1Jlc3BvbnNlEicKBmJsb2NrcxgBIAMoCzIXLmhhcmJvci52MS5FbmNvZGVkQmxvY2sSDgoGaGVpZ2h0GAIgASgEIn8KDEVuY29kZWRCbG9jaxIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEYm9keRgCIAEoDBIPCgdyZXN1bHRzGAMgAygMEiUKB3NpZ25lcnMYBCADKAsyFC5oYXJib3IudjEuVmFsaWRhdG9yIkQKD0dldEJsb2NrUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKZnJvbV9pbmRleBgCIAEoDRINCgVjb3VudBgDIAEoDSL2AQoQR2V0QmxvY2tSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISLAoMdHJhbnNhY3Rpb25zGAIgAygLMhYuaGFyYm9yLnYxLlRyYW5zYWN0aW9uEiIKB3Jlc3VsdHMYAyADKAsyES5oYXJib3IudjEuUmVzdWx0EiAKBmV2ZW50cxgEIAMoCzIQLmhhcmJvci52MS5FdmVudBIqCgphdHRlbmRhbmNlGAUgASgLMhYuaGFyYm9yLnYxLkNlcnRpZmljYXRlEhcKD2RlbGl2ZXJpZXNfanNvbhgGIAMoCSImChRHZXRWYWxpZGF0b3JzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiUQoVR2V0VmFsaWRhdG9yc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIoCgp2YWxpZGF0b3JzGAIgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvciIlChRHZXRBdHRlbmRhbmNlUmVxdWVzdBINCgVjb3VudBgBIAEoDSJqChVHZXRBdHRlbmRhbmNlUmVzcG9uc2USEwoLZnJvbV9oZWlnaHQYASABKAQSEQoJdG9faGVpZ2h0GAIgASgEEikKCnZhbGlkYXRvcnMYAyADKAsyFS5oYXJib3IudjEuQXR0ZW5kYW5jZSJICgpBdHRlbmRhbmNlEgwKBG5hbWUYASABKAkSCwoDZHVlGAIgASgNEhAKCGF0dGVuZGVkGAMgASgNEg0KBW1hcmtzGAQgASgJImsKDFF1ZXJ5UmVxdWVzdBIMCgRuYW1lGAEgASgJEhQKDHJlcXVlc3RfanNvbhgCIAEoCRISCgptaW5faGVpZ2h0GAMgASgEEg0KBXByb3ZlGAQgASgIEhQKDGtub3duX2hlaWdodBgFIAEoBCKgAQoNUXVlcnlSZXNwb25zZRITCgthbnN3ZXJfanNvbhgBIAEoCRIPCgdmYWlsdXJlGAIgASgJEg4KBmRldGFpbBgDIAEoCRIOCgZoZWlnaHQYBCABKAQSDwoHdGltZV9tcxgFIAEoBBINCgVwcm9vZhgGIAEoDBIpCgVibG9jaxgHIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXIiTwoGQ3Vyc29yEg4KBmhlaWdodBgBIAEoBBINCgVpbmRleBgCIAEoDRIRCglsZWRnZXJfaWQYAyABKA0SEwoLb25fcHJvdmlkZXIYBCABKAgiWAoTU3RyZWFtRXZlbnRzUmVxdWVzdBIgCgVhZnRlchgBIAEoCzIRLmhhcmJvci52MS5DdXJzb3ISDwoHYWNjb3VudBgCIAEoCRIOCgZmb2xsb3cYAyABKAgiYQoUU3RyZWFtRXZlbnRzUmVzcG9uc2USJgoGZXZlbnRzGAEgAygLMhYuaGFyYm9yLnYxLlBsYWNlZEV2ZW50EiEKBmN1cnNvchgCIAEoCzIRLmhhcmJvci52MS5DdXJzb3IifAoLUGxhY2VkRXZlbnQSIQoGY3Vyc29yGAEgASgLMhEuaGFyYm9yLnYxLkN1cnNvchIPCgd0aW1lX21zGAIgASgEEgoKAmlkGAMgASgJEh8KBWV2ZW50GAQgASgLMhAuaGFyYm9yLnYxLkV2ZW50EgwKBG1lbW8YBSABKAkiTAoRR2V0SGlzdG9yeVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRITCgtmcm9tX2hlaWdodBgCIAEoBBIRCgl0b19oZWlnaHQYAyABKAQigAEKEkdldEhpc3RvcnlSZXNwb25zZRIXCg9vcGVuaW5nX2JhbGFuY2UYASABKAQSFQoNb3BlbmluZ19wcm9vZhgCIAEoDBInCgZibG9ja3MYAyADKAsyFy5oYXJib3IudjEuSGlzdG9yeUJsb2NrEhEKCXRvX2hlaWdodBgEIAEoBCJKCgxIaXN0b3J5QmxvY2sSJAoHcmVzdWx0cxgBIAEoCzITLmhhcmJvci52MS5SZWNlaXB0cxIUCgx0cmFuc2FjdGlvbnMYAiADKAwiLQoNR2V0TG9nUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVjb3VudBgCIAEoDSJ0Cg5HZXRMb2dSZXNwb25zZRIhCgZiZWZvcmUYASABKAsyES5oYXJib3IudjEuTG9nRW5kEg8KB2VudHJpZXMYAiADKAwSHgoDZW5kGAMgASgLMhEuaGFyYm9yLnYxLkxvZ0VuZBIOCgZoZWlnaHQYBCABKAQiTAoTR2V0VHJhbnNmZXJzUmVxdWVzdBIUCgx0b19sZWRnZXJfaWQYASABKA0SDQoFYWZ0ZXIYAiABKAQSEAoIdG9fcnVsZXMYAyABKA0iVQoUR2V0VHJhbnNmZXJzUmVzcG9uc2USDAoEc2VudBgBIAEoBBIQCghyZWNlaXZlZBgCIAEoBBINCgVwcm9vZhgDIAEoDBIOCgZoZWlnaHQYBCABKAQiPwoPR2V0SW5ib3hSZXF1ZXN0EhYKDmZyb21fbGVkZ2VyX2lkGAEgASgNEhQKDHdpdGhfdHJ1c3RlZBgCIAEoCCLqAgoQR2V0SW5ib3hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBBIeCgNsb2cYAyABKAsyES5oYXJib3IudjEuTG9nRW5kEhcKD21hdHVyZWRfdGhyb3VnaBgEIAEoBBIlCgd0cnVzdGVkGAUgAygLMhQuaGFyYm9yLnYxLlZhbGlkYXRvchITCgtvd25fdGltZV9tcxgGIAEoBBIlCghzZXR0aW5ncxgHIAEoCzITLmhhcmJvci52MS5TZXR0aW5ncxIXCg90YWtlc190cmFuc2ZlcnMYCCABKAgSGgoSdHJhbnNmZXJzX3JlY2VpdmVkGAkgASgEEhsKE3RyYW5zZmVyc19jb25maXJtZWQYCiABKAQSFQoNb3duX2xlZGdlcl9pZBgLIAEoDRINCgVydWxlcxgMIAEoDRIhChlhd2FpdHNfcHJvb2Zfb2ZfdHJhbnNmZXJzGA0gASgIIiIKDkRlbGl2ZXJSZXF1ZXN0EhAKCGRlbGl2ZXJ5GAEgASgMIiQKD0RlbGl2ZXJSZXNwb25zZRIRCglyZWR1bmRhbnQYASABKAgiUgoPV2FpdFR1cm5SZXF1ZXN0EhUKDXNlcnZlZF9oZWlnaHQYASABKAQSFwoPZXZpZGVuY2VfZGlnZXN0GAIgASgJEg8KB3dhaXRfbXMYAyABKA0ibQoQV2FpdFR1cm5SZXNwb25zZRIOCgZ3YW50ZWQYASABKAgSDgoGaGFsdGVkGAIgASgIEg4KBmhlaWdodBgDIAEoBBIQCghldmlkZW5jZRgEIAMoDBIXCg9ldmlkZW5jZV9kaWdlc3QYBSABKAkiMgoUUHV0Rmlyc3RTdGF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRkYXRhGAIgASgMIhcKFVB1dEZpcnN0U3RhdGVSZXNwb25zZSIkChRHZXRGaXJzdFN0YXRlUmVxdWVzdBIMCgRyb290GAEgASgJIiUKFUdldEZpcnN0U3RhdGVSZXNwb25zZRIMCgRkYXRhGAEgASgMIiMKDUV4cG9ydFJlcXVlc3QSEgoKbWluX2hlaWdodBgBIAEoBCJJCg5FeHBvcnRSZXNwb25zZRIpCgVibG9jaxgBIAEoCzIaLmhhcmJvci52MS5DZXJ0aWZpZWRIZWFkZXISDAoEZGF0YRgCIAEoDDLmDwoNTGVkZ2VyU2VydmljZRJGCglHZXRTdGF0dXMSGy5oYXJib3IudjEuR2V0U3RhdHVzUmVxdWVzdBocLmhhcmJvci52MS5HZXRTdGF0dXNSZXNwb25zZRJJCgpHZXRHZW5lc2lzEhwuaGFyYm9yLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEdlbmVzaXNSZXNwb25zZRJVCg5HZXRBcHBsaWNhdGlvbhIgLmhhcmJvci52MS5HZXRBcHBsaWNhdGlvblJlcXVlc3QaIS5oYXJib3IudjEuR2V0QXBwbGljYXRpb25SZXNwb25zZRI3CgZTdWJtaXQSGC5oYXJib3IudjEuU3VibWl0UmVxdWVzdBoTLmhhcmJvci52MS5Qcm9ncmVzcxI3CgVXYXRjaBIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MwARI8CghQaXBlbGluZRIXLmhhcmJvci52MS5XYXRjaFJlcXVlc3QaEy5oYXJib3IudjEuUHJvZ3Jlc3MoATABElUKDkdldFRyYW5zYWN0aW9uEiAuaGFyYm9yLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLmhhcmJvci52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlEkwKC0dldFN0YW5kaW5nEh0uaGFyYm9yLnYxLkdldFN0YW5kaW5nUmVxdWVzdBoeLmhhcmJvci52MS5HZXRTdGFuZGluZ1Jlc3BvbnNlEkYKCUdldEhlYWRlchIbLmhhcmJvci52MS5HZXRIZWFkZXJSZXF1ZXN0GhwuaGFyYm9yLnYxLkdldEhlYWRlclJlc3BvbnNlElQKDVN0cmVhbUhlYWRlcnMSHy5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1JlcXVlc3QaIC5oYXJib3IudjEuU3RyZWFtSGVhZGVyc1Jlc3BvbnNlMAESTwoMR2V0TWlsZXN0b25lEh4uaGFyYm9yLnYxLkdldE1pbGVzdG9uZVJlcXVlc3QaHy5oYXJib3IudjEuR2V0TWlsZXN0b25lUmVzcG9uc2USTwoMR2V0QW5jZXN0b3JzEh4uaGFyYm9yLnYxLkdldEFuY2VzdG9yc1JlcXVlc3QaHy5oYXJib3IudjEuR2V0QW5jZXN0b3JzUmVzcG9uc2USRgoJR2V0QmxvY2tzEhsuaGFyYm9yLnYxLkdldEJsb2Nrc1JlcXVlc3QaHC5oYXJib3IudjEuR2V0QmxvY2tzUmVzcG9uc2USQwoIR2V0QmxvY2sSGi5oYXJib3IudjEuR2V0QmxvY2tSZXF1ZXN0GhsuaGFyYm9yLnYxLkdldEJsb2NrUmVzcG9uc2USUgoNR2V0VmFsaWRhdG9ycxIfLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVxdWVzdBogLmhhcmJvci52MS5HZXRWYWxpZGF0b3JzUmVzcG9uc2USUgoNR2V0QXR0ZW5kYW5jZRIfLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVxdWVzdBogLmhhcmJvci52MS5HZXRBdHRlbmRhbmNlUmVzcG9uc2USOgoFUXVlcnkSFy5oYXJib3IudjEuUXVlcnlSZXF1ZXN0GhguaGFyYm9yLnYxLlF1ZXJ5UmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4uaGFyYm9yLnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5oYXJib3IudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwARJJCgpHZXRIaXN0b3J5EhwuaGFyYm9yLnYxLkdldEhpc3RvcnlSZXF1ZXN0Gh0uaGFyYm9yLnYxLkdldEhpc3RvcnlSZXNwb25zZRI9CgZHZXRMb2cSGC5oYXJib3IudjEuR2V0TG9nUmVxdWVzdBoZLmhhcmJvci52MS5HZXRMb2dSZXNwb25zZRJPCgxHZXRUcmFuc2ZlcnMSHi5oYXJib3IudjEuR2V0VHJhbnNmZXJzUmVxdWVzdBofLmhhcmJvci52MS5HZXRUcmFuc2ZlcnNSZXNwb25zZRJDCghHZXRJbmJveBIaLmhhcmJvci52MS5HZXRJbmJveFJlcXVlc3QaGy5oYXJib3IudjEuR2V0SW5ib3hSZXNwb25zZRJACgdEZWxpdmVyEhkuaGFyYm9yLnYxLkRlbGl2ZXJSZXF1ZXN0GhouaGFyYm9yLnYxLkRlbGl2ZXJSZXNwb25zZRJDCghXYWl0VHVybhIaLmhhcmJvci52MS5XYWl0VHVyblJlcXVlc3QaGy5oYXJib3IudjEuV2FpdFR1cm5SZXNwb25zZRJUCg1QdXRGaXJzdFN0YXRlEh8uaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXF1ZXN0GiAuaGFyYm9yLnYxLlB1dEZpcnN0U3RhdGVSZXNwb25zZSgBElQKDUdldEZpcnN0U3RhdGUSHy5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlcXVlc3QaIC5oYXJib3IudjEuR2V0Rmlyc3RTdGF0ZVJlc3BvbnNlMAESPwoGRXhwb3J0EhguaGFyYm9yLnYxLkV4cG9ydFJlcXVlc3QaGS5oYXJib3IudjEuRXhwb3J0UmVzcG9uc2UwAUIVWhNoYXJib3IvYXBpL2hhcmJvcnYxYgZwcm90bzM", [file_harbor_v1_chain]);
 
 /**
  * @generated from message harbor.v1.GetStatusRequest
@@ -794,6 +794,128 @@ export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
   messageDesc(file_harbor_v1_ledger, 17);
 
 /**
+ * @generated from message harbor.v1.GetStandingRequest
+ */
+export type GetStandingRequest = Message<"harbor.v1.GetStandingRequest"> & {
+  /**
+   * 32 random bytes, in hexadecimal.
+   *
+   * @generated from field: string nonce = 1;
+   */
+  nonce: string;
+
+  /**
+   * How long to wait for a proof; 0 is 5 s. Without one by then, the call fails as unavailable.
+   *
+   * @generated from field: uint32 wait_ms = 2;
+   */
+  waitMs: number;
+};
+
+/**
+ * Describes the message harbor.v1.GetStandingRequest.
+ * Use `create(GetStandingRequestSchema)` to create a new message.
+ */
+export const GetStandingRequestSchema: GenMessage<GetStandingRequest> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 18);
+
+/**
+ * A proof that no block above this one was final when the nonce was drawn. docs/api.md says how to check it.
+ *
+ * @generated from message harbor.v1.GetStandingResponse
+ */
+export type GetStandingResponse = Message<"harbor.v1.GetStandingResponse"> & {
+  /**
+   * @generated from field: harbor.v1.CertifiedHeader block = 1;
+   */
+  block?: CertifiedHeader | undefined;
+
+  /**
+   * Leads from the nonce to what the whereabouts sign or, if there are none, to the header's state.
+   *
+   * @generated from field: repeated harbor.v1.Step trail = 2;
+   */
+  trail: Step[];
+
+  /**
+   * @generated from field: repeated harbor.v1.Whereabouts whereabouts = 3;
+   */
+  whereabouts: Whereabouts[];
+};
+
+/**
+ * Describes the message harbor.v1.GetStandingResponse.
+ * Use `create(GetStandingResponseSchema)` to create a new message.
+ */
+export const GetStandingResponseSchema: GenMessage<GetStandingResponse> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 19);
+
+/**
+ * Turns a hash x into SHA-256(before, x, after).
+ *
+ * @generated from message harbor.v1.Step
+ */
+export type Step = Message<"harbor.v1.Step"> & {
+  /**
+   * @generated from field: bytes before = 1;
+   */
+  before: Uint8Array;
+
+  /**
+   * @generated from field: bytes after = 2;
+   */
+  after: Uint8Array;
+};
+
+/**
+ * Describes the message harbor.v1.Step.
+ * Use `create(StepSchema)` to create a new message.
+ */
+export const StepSchema: GenMessage<Step> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 20);
+
+/**
+ * A validator's signed word of how far it had got when it saw a nonce.
+ *
+ * @generated from message harbor.v1.Whereabouts
+ */
+export type Whereabouts = Message<"harbor.v1.Whereabouts"> & {
+  /**
+   * @generated from field: string key = 1;
+   */
+  key: string;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 round = 3;
+   */
+  round: number;
+
+  /**
+   * It holds no lock at that height, and so has committed no block there.
+   *
+   * @generated from field: bool unlocked = 4;
+   */
+  unlocked: boolean;
+
+  /**
+   * @generated from field: bytes signature = 5;
+   */
+  signature: Uint8Array;
+};
+
+/**
+ * Describes the message harbor.v1.Whereabouts.
+ * Use `create(WhereaboutsSchema)` to create a new message.
+ */
+export const WhereaboutsSchema: GenMessage<Whereabouts> = /*@__PURE__*/
+  messageDesc(file_harbor_v1_ledger, 21);
+
+/**
  * @generated from message harbor.v1.GetHeaderRequest
  */
 export type GetHeaderRequest = Message<"harbor.v1.GetHeaderRequest"> & {
@@ -824,7 +946,7 @@ export type GetHeaderRequest = Message<"harbor.v1.GetHeaderRequest"> & {
  * Use `create(GetHeaderRequestSchema)` to create a new message.
  */
 export const GetHeaderRequestSchema: GenMessage<GetHeaderRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 18);
+  messageDesc(file_harbor_v1_ledger, 22);
 
 /**
  * @generated from message harbor.v1.GetHeaderResponse
@@ -841,7 +963,7 @@ export type GetHeaderResponse = Message<"harbor.v1.GetHeaderResponse"> & {
  * Use `create(GetHeaderResponseSchema)` to create a new message.
  */
 export const GetHeaderResponseSchema: GenMessage<GetHeaderResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 19);
+  messageDesc(file_harbor_v1_ledger, 23);
 
 /**
  * @generated from message harbor.v1.StreamHeadersRequest
@@ -860,7 +982,7 @@ export type StreamHeadersRequest = Message<"harbor.v1.StreamHeadersRequest"> & {
  * Use `create(StreamHeadersRequestSchema)` to create a new message.
  */
 export const StreamHeadersRequestSchema: GenMessage<StreamHeadersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 20);
+  messageDesc(file_harbor_v1_ledger, 24);
 
 /**
  * @generated from message harbor.v1.StreamHeadersResponse
@@ -877,7 +999,7 @@ export type StreamHeadersResponse = Message<"harbor.v1.StreamHeadersResponse"> &
  * Use `create(StreamHeadersResponseSchema)` to create a new message.
  */
 export const StreamHeadersResponseSchema: GenMessage<StreamHeadersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 21);
+  messageDesc(file_harbor_v1_ledger, 25);
 
 /**
  * @generated from message harbor.v1.GetMilestoneRequest
@@ -894,7 +1016,7 @@ export type GetMilestoneRequest = Message<"harbor.v1.GetMilestoneRequest"> & {
  * Use `create(GetMilestoneRequestSchema)` to create a new message.
  */
 export const GetMilestoneRequestSchema: GenMessage<GetMilestoneRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 22);
+  messageDesc(file_harbor_v1_ledger, 26);
 
 /**
  * A milestone is the hash of an old header, which the state keeps. GetAncestors leads from there,
@@ -921,7 +1043,7 @@ export type GetMilestoneResponse = Message<"harbor.v1.GetMilestoneResponse"> & {
  * Use `create(GetMilestoneResponseSchema)` to create a new message.
  */
 export const GetMilestoneResponseSchema: GenMessage<GetMilestoneResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 23);
+  messageDesc(file_harbor_v1_ledger, 27);
 
 /**
  * @generated from message harbor.v1.GetAncestorsRequest
@@ -945,7 +1067,7 @@ export type GetAncestorsRequest = Message<"harbor.v1.GetAncestorsRequest"> & {
  * Use `create(GetAncestorsRequestSchema)` to create a new message.
  */
 export const GetAncestorsRequestSchema: GenMessage<GetAncestorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 24);
+  messageDesc(file_harbor_v1_ledger, 28);
 
 /**
  * @generated from message harbor.v1.GetAncestorsResponse
@@ -964,7 +1086,7 @@ export type GetAncestorsResponse = Message<"harbor.v1.GetAncestorsResponse"> & {
  * Use `create(GetAncestorsResponseSchema)` to create a new message.
  */
 export const GetAncestorsResponseSchema: GenMessage<GetAncestorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 25);
+  messageDesc(file_harbor_v1_ledger, 29);
 
 /**
  * @generated from message harbor.v1.GetBlocksRequest
@@ -1014,7 +1136,7 @@ export type GetBlocksRequest = Message<"harbor.v1.GetBlocksRequest"> & {
  * Use `create(GetBlocksRequestSchema)` to create a new message.
  */
 export const GetBlocksRequestSchema: GenMessage<GetBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 26);
+  messageDesc(file_harbor_v1_ledger, 30);
 
 /**
  * @generated from message harbor.v1.GetBlocksResponse
@@ -1038,7 +1160,7 @@ export type GetBlocksResponse = Message<"harbor.v1.GetBlocksResponse"> & {
  * Use `create(GetBlocksResponseSchema)` to create a new message.
  */
 export const GetBlocksResponseSchema: GenMessage<GetBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 27);
+  messageDesc(file_harbor_v1_ledger, 31);
 
 /**
  * @generated from message harbor.v1.EncodedBlock
@@ -1076,7 +1198,7 @@ export type EncodedBlock = Message<"harbor.v1.EncodedBlock"> & {
  * Use `create(EncodedBlockSchema)` to create a new message.
  */
 export const EncodedBlockSchema: GenMessage<EncodedBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 28);
+  messageDesc(file_harbor_v1_ledger, 32);
 
 /**
  * @generated from message harbor.v1.GetBlockRequest
@@ -1107,7 +1229,7 @@ export type GetBlockRequest = Message<"harbor.v1.GetBlockRequest"> & {
  * Use `create(GetBlockRequestSchema)` to create a new message.
  */
 export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 29);
+  messageDesc(file_harbor_v1_ledger, 33);
 
 /**
  * @generated from message harbor.v1.GetBlockResponse
@@ -1157,7 +1279,7 @@ export type GetBlockResponse = Message<"harbor.v1.GetBlockResponse"> & {
  * Use `create(GetBlockResponseSchema)` to create a new message.
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 30);
+  messageDesc(file_harbor_v1_ledger, 34);
 
 /**
  * @generated from message harbor.v1.GetValidatorsRequest
@@ -1176,7 +1298,7 @@ export type GetValidatorsRequest = Message<"harbor.v1.GetValidatorsRequest"> & {
  * Use `create(GetValidatorsRequestSchema)` to create a new message.
  */
 export const GetValidatorsRequestSchema: GenMessage<GetValidatorsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 31);
+  messageDesc(file_harbor_v1_ledger, 35);
 
 /**
  * @generated from message harbor.v1.GetValidatorsResponse
@@ -1200,7 +1322,7 @@ export type GetValidatorsResponse = Message<"harbor.v1.GetValidatorsResponse"> &
  * Use `create(GetValidatorsResponseSchema)` to create a new message.
  */
 export const GetValidatorsResponseSchema: GenMessage<GetValidatorsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 32);
+  messageDesc(file_harbor_v1_ledger, 36);
 
 /**
  * @generated from message harbor.v1.GetAttendanceRequest
@@ -1219,7 +1341,7 @@ export type GetAttendanceRequest = Message<"harbor.v1.GetAttendanceRequest"> & {
  * Use `create(GetAttendanceRequestSchema)` to create a new message.
  */
 export const GetAttendanceRequestSchema: GenMessage<GetAttendanceRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 33);
+  messageDesc(file_harbor_v1_ledger, 37);
 
 /**
  * @generated from message harbor.v1.GetAttendanceResponse
@@ -1248,7 +1370,7 @@ export type GetAttendanceResponse = Message<"harbor.v1.GetAttendanceResponse"> &
  * Use `create(GetAttendanceResponseSchema)` to create a new message.
  */
 export const GetAttendanceResponseSchema: GenMessage<GetAttendanceResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 34);
+  messageDesc(file_harbor_v1_ledger, 38);
 
 /**
  * @generated from message harbor.v1.Attendance
@@ -1284,7 +1406,7 @@ export type Attendance = Message<"harbor.v1.Attendance"> & {
  * Use `create(AttendanceSchema)` to create a new message.
  */
 export const AttendanceSchema: GenMessage<Attendance> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 35);
+  messageDesc(file_harbor_v1_ledger, 39);
 
 /**
  * @generated from message harbor.v1.QueryRequest
@@ -1327,7 +1449,7 @@ export type QueryRequest = Message<"harbor.v1.QueryRequest"> & {
  * Use `create(QueryRequestSchema)` to create a new message.
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 36);
+  messageDesc(file_harbor_v1_ledger, 40);
 
 /**
  * @generated from message harbor.v1.QueryResponse
@@ -1376,7 +1498,7 @@ export type QueryResponse = Message<"harbor.v1.QueryResponse"> & {
  * Use `create(QueryResponseSchema)` to create a new message.
  */
 export const QueryResponseSchema: GenMessage<QueryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 37);
+  messageDesc(file_harbor_v1_ledger, 41);
 
 /**
  * A place in the stream of events: after every earlier block, and after the first `index` events
@@ -1416,7 +1538,7 @@ export type Cursor = Message<"harbor.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 38);
+  messageDesc(file_harbor_v1_ledger, 42);
 
 /**
  * @generated from message harbor.v1.StreamEventsRequest
@@ -1447,7 +1569,7 @@ export type StreamEventsRequest = Message<"harbor.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 39);
+  messageDesc(file_harbor_v1_ledger, 43);
 
 /**
  * @generated from message harbor.v1.StreamEventsResponse
@@ -1471,7 +1593,7 @@ export type StreamEventsResponse = Message<"harbor.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 40);
+  messageDesc(file_harbor_v1_ledger, 44);
 
 /**
  * @generated from message harbor.v1.PlacedEvent
@@ -1514,7 +1636,7 @@ export type PlacedEvent = Message<"harbor.v1.PlacedEvent"> & {
  * Use `create(PlacedEventSchema)` to create a new message.
  */
 export const PlacedEventSchema: GenMessage<PlacedEvent> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 41);
+  messageDesc(file_harbor_v1_ledger, 45);
 
 /**
  * @generated from message harbor.v1.GetHistoryRequest
@@ -1543,7 +1665,7 @@ export type GetHistoryRequest = Message<"harbor.v1.GetHistoryRequest"> & {
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 42);
+  messageDesc(file_harbor_v1_ledger, 46);
 
 /**
  * @generated from message harbor.v1.GetHistoryResponse
@@ -1580,7 +1702,7 @@ export type GetHistoryResponse = Message<"harbor.v1.GetHistoryResponse"> & {
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 43);
+  messageDesc(file_harbor_v1_ledger, 47);
 
 /**
  * @generated from message harbor.v1.HistoryBlock
@@ -1606,7 +1728,7 @@ export type HistoryBlock = Message<"harbor.v1.HistoryBlock"> & {
  * Use `create(HistoryBlockSchema)` to create a new message.
  */
 export const HistoryBlockSchema: GenMessage<HistoryBlock> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 44);
+  messageDesc(file_harbor_v1_ledger, 48);
 
 /**
  * @generated from message harbor.v1.GetLogRequest
@@ -1632,7 +1754,7 @@ export type GetLogRequest = Message<"harbor.v1.GetLogRequest"> & {
  * Use `create(GetLogRequestSchema)` to create a new message.
  */
 export const GetLogRequestSchema: GenMessage<GetLogRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 45);
+  messageDesc(file_harbor_v1_ledger, 49);
 
 /**
  * @generated from message harbor.v1.GetLogResponse
@@ -1670,7 +1792,7 @@ export type GetLogResponse = Message<"harbor.v1.GetLogResponse"> & {
  * Use `create(GetLogResponseSchema)` to create a new message.
  */
 export const GetLogResponseSchema: GenMessage<GetLogResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 46);
+  messageDesc(file_harbor_v1_ledger, 50);
 
 /**
  * @generated from message harbor.v1.GetTransfersRequest
@@ -1701,7 +1823,7 @@ export type GetTransfersRequest = Message<"harbor.v1.GetTransfersRequest"> & {
  * Use `create(GetTransfersRequestSchema)` to create a new message.
  */
 export const GetTransfersRequestSchema: GenMessage<GetTransfersRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 47);
+  messageDesc(file_harbor_v1_ledger, 51);
 
 /**
  * @generated from message harbor.v1.GetTransfersResponse
@@ -1738,7 +1860,7 @@ export type GetTransfersResponse = Message<"harbor.v1.GetTransfersResponse"> & {
  * Use `create(GetTransfersResponseSchema)` to create a new message.
  */
 export const GetTransfersResponseSchema: GenMessage<GetTransfersResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 48);
+  messageDesc(file_harbor_v1_ledger, 52);
 
 /**
  * @generated from message harbor.v1.GetInboxRequest
@@ -1762,7 +1884,7 @@ export type GetInboxRequest = Message<"harbor.v1.GetInboxRequest"> & {
  * Use `create(GetInboxRequestSchema)` to create a new message.
  */
 export const GetInboxRequestSchema: GenMessage<GetInboxRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 49);
+  messageDesc(file_harbor_v1_ledger, 53);
 
 /**
  * @generated from message harbor.v1.GetInboxResponse
@@ -1854,7 +1976,7 @@ export type GetInboxResponse = Message<"harbor.v1.GetInboxResponse"> & {
  * Use `create(GetInboxResponseSchema)` to create a new message.
  */
 export const GetInboxResponseSchema: GenMessage<GetInboxResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 50);
+  messageDesc(file_harbor_v1_ledger, 54);
 
 /**
  * @generated from message harbor.v1.DeliverRequest
@@ -1873,7 +1995,7 @@ export type DeliverRequest = Message<"harbor.v1.DeliverRequest"> & {
  * Use `create(DeliverRequestSchema)` to create a new message.
  */
 export const DeliverRequestSchema: GenMessage<DeliverRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 51);
+  messageDesc(file_harbor_v1_ledger, 55);
 
 /**
  * @generated from message harbor.v1.DeliverResponse
@@ -1892,7 +2014,7 @@ export type DeliverResponse = Message<"harbor.v1.DeliverResponse"> & {
  * Use `create(DeliverResponseSchema)` to create a new message.
  */
 export const DeliverResponseSchema: GenMessage<DeliverResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 52);
+  messageDesc(file_harbor_v1_ledger, 56);
 
 /**
  * The call returns once the node wants packets for a block above served_height, or its evidence
@@ -1924,7 +2046,7 @@ export type WaitTurnRequest = Message<"harbor.v1.WaitTurnRequest"> & {
  * Use `create(WaitTurnRequestSchema)` to create a new message.
  */
 export const WaitTurnRequestSchema: GenMessage<WaitTurnRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 53);
+  messageDesc(file_harbor_v1_ledger, 57);
 
 /**
  * @generated from message harbor.v1.WaitTurnResponse
@@ -1969,7 +2091,7 @@ export type WaitTurnResponse = Message<"harbor.v1.WaitTurnResponse"> & {
  * Use `create(WaitTurnResponseSchema)` to create a new message.
  */
 export const WaitTurnResponseSchema: GenMessage<WaitTurnResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 54);
+  messageDesc(file_harbor_v1_ledger, 58);
 
 /**
  * @generated from message harbor.v1.PutFirstStateRequest
@@ -1995,7 +2117,7 @@ export type PutFirstStateRequest = Message<"harbor.v1.PutFirstStateRequest"> & {
  * Use `create(PutFirstStateRequestSchema)` to create a new message.
  */
 export const PutFirstStateRequestSchema: GenMessage<PutFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 55);
+  messageDesc(file_harbor_v1_ledger, 59);
 
 /**
  * @generated from message harbor.v1.PutFirstStateResponse
@@ -2008,7 +2130,7 @@ export type PutFirstStateResponse = Message<"harbor.v1.PutFirstStateResponse"> &
  * Use `create(PutFirstStateResponseSchema)` to create a new message.
  */
 export const PutFirstStateResponseSchema: GenMessage<PutFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 56);
+  messageDesc(file_harbor_v1_ledger, 60);
 
 /**
  * @generated from message harbor.v1.GetFirstStateRequest
@@ -2025,7 +2147,7 @@ export type GetFirstStateRequest = Message<"harbor.v1.GetFirstStateRequest"> & {
  * Use `create(GetFirstStateRequestSchema)` to create a new message.
  */
 export const GetFirstStateRequestSchema: GenMessage<GetFirstStateRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 57);
+  messageDesc(file_harbor_v1_ledger, 61);
 
 /**
  * @generated from message harbor.v1.GetFirstStateResponse
@@ -2044,7 +2166,7 @@ export type GetFirstStateResponse = Message<"harbor.v1.GetFirstStateResponse"> &
  * Use `create(GetFirstStateResponseSchema)` to create a new message.
  */
 export const GetFirstStateResponseSchema: GenMessage<GetFirstStateResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 58);
+  messageDesc(file_harbor_v1_ledger, 62);
 
 /**
  * A node answers with the state after the last block that it holds, whether or not it is current.
@@ -2065,7 +2187,7 @@ export type ExportRequest = Message<"harbor.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 59);
+  messageDesc(file_harbor_v1_ledger, 63);
 
 /**
  * @generated from message harbor.v1.ExportResponse
@@ -2091,7 +2213,7 @@ export type ExportResponse = Message<"harbor.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_harbor_v1_ledger, 60);
+  messageDesc(file_harbor_v1_ledger, 64);
 
 /**
  * Every node of every ledger serves this. None of it is administrative.
@@ -2168,6 +2290,16 @@ export const LedgerService: GenService<{
     methodKind: "unary";
     input: typeof GetTransactionRequestSchema;
     output: typeof GetTransactionResponseSchema;
+  },
+  /**
+   * Proves which block is the newest, as of a nonce that the caller has just drawn.
+   *
+   * @generated from rpc harbor.v1.LedgerService.GetStanding
+   */
+  getStanding: {
+    methodKind: "unary";
+    input: typeof GetStandingRequestSchema;
+    output: typeof GetStandingResponseSchema;
   },
   /**
    * One certified header.
