@@ -83,36 +83,3 @@ func TestAQuorumThatHasLostItsDataClearsNothing(t *testing.T) {
 	require.False(t, r.MaySign(at(9, 0), set, set), "having recovered, it does not vouch for its answer from before")
 	require.True(t, r.MaySign(at(10, 0), set, set))
 }
-
-func TestOnlyABlockThatIsProvablyNewAnswersForItsSigners(t *testing.T) {
-	equal, founder := testSet(t, equalPowers(4)...), testSet(t, 100, 1, 1, 1)
-	signedBy := func(set *chain.Set, height uint64, signers ...int) *chain.Certificate {
-		var votes []chain.Vote
-		for _, signer := range signers {
-			seat, _ := set.ByKey(testKey(signer).Public())
-			votes = append(votes, chain.SignVote(chain.Domain{}, testKey(signer), seat, chain.Statement{Kind: chain.KindCommit, Position: at(height, 0)}))
-		}
-		return new(chain.NewCertificate(set, votes))
-	}
-	for name, each := range map[string]struct {
-		set      *chain.Set
-		second   Answer
-		attended []int
-		isNew    bool
-	}{
-		"both attended after their answers":        {equal, Answer{Position: at(8, 3)}, []int{1, 2, 3}, true},
-		"one may have attended before its answer":  {equal, Answer{Position: at(9, 0)}, []int{1, 2, 3}, false},
-		"one was behind, and did not attend":       {equal, Answer{Position: at(5, 0)}, []int{0, 1, 3}, false},
-		"one has lost its data":                    {equal, Answer{Position: at(1, 0), Lost: true}, []int{1, 2, 3}, false},
-		"the node's former self alone is a quorum": {founder, Answer{Position: at(5, 0)}, []int{0, 3}, false},
-	} {
-		// The first peer has an older program, which does not know that its disk is empty.
-		r := answered(at(1, 0), at(1, 0))
-		r.LoseData()
-		r.OnAnswer(testKey(2).Public(), each.second)
-		r.OnBlock(signedBy(each.set, 9, each.attended...), each.set, signedBy(each.set, 10, 1, 2, 3), each.set)
-		_, answered := r.AnswerOf(testKey(3).Public())
-		require.Equal(t, each.isNew, answered, name)
-		require.False(t, r.MaySign(at(10, 1), each.set, each.set), name)
-	}
-}

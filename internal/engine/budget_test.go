@@ -93,7 +93,7 @@ func TestSayingAgainAndAgainThatABlockIsLackingIsNotFree(t *testing.T) {
 	c := newCluster(t, 4)
 	m := c.members[0]
 	m.Linked(idOf(stranger), nil)
-	require.NoError(t, m.hear(stranger, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 20}, First: 1, Final: 19}}))
+	require.NoError(t, m.hear(stranger, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 20}, First: 1, Final: 19}}))
 	var want *wire.WantBlock
 	c.until(func() bool {
 		return c.isOnItsWay(func(_ int, m *wire.Message) bool {

@@ -78,21 +78,6 @@ func TestALockThatKeepsTheSetLeavesAStalledLedgerReadable(t *testing.T) {
 	require.EqualValues(t, 3, left[0].Head().Height)
 }
 
-func TestOlderPeersVouchOnlyUnderALockThatKeepsTheSet(t *testing.T) {
-	for amount, isReadable := range map[uint64]bool{100_000: false, 0: true} {
-		c := newClusterThatDelegates(t, amount)
-		m := c.members[0]
-		c.loses = func(_ letter, m *wire.Message) bool { return m.Vote != nil && m.Vote.Vote.Kind == chain.KindCommit }
-		m.passForOlder()
-		c.pass(8 * time.Second)
-		for range 100 {
-			c.pass(100 * time.Millisecond)
-			require.Equal(t, isReadable, m.CaughtUp(), "at %v", c.now)
-		}
-		require.EqualValues(t, 3, m.Head().Height)
-	}
-}
-
 func TestANodeWithoutASeatThatStartsBehindACutServes(t *testing.T) {
 	c := newCluster(t, 4)
 	m := c.start(ledgertest.SigningKey("standby"))
@@ -121,34 +106,6 @@ func TestValidatorsThatReplayTheirLogsStillOwnUpToAHandover(t *testing.T) {
 		restarted := c.startOn(m.disk.Clone(), keyOf(i))
 		require.Less(t, restarted.Head().Height, follower.Head().Height, "it has blocks to replay")
 		c.link(follower, restarted)
-	}
-	for range 100 {
-		c.pass(100 * time.Millisecond)
-		require.False(t, follower.CaughtUp(), "it answers from block 3 of %d", c.members[3].Head().Height)
-	}
-}
-
-func TestOlderPeersThatReplayTheirLogsVouchForNobody(t *testing.T) {
-	c, left := cutAfterCommit(t, 100_000)
-	follower := c.start()
-	// An older program tells of no lock while it replays, and here that lasts.
-	c.loses = func(l letter, m *wire.Message) bool {
-		if l.to == follower.index && l.from > follower.index && m.Status != nil {
-			m.Status.Locked = 0
-		}
-		return l.to/2 == 1 != (l.from/2 == 1)
-	}
-	follower.passForOlder()
-	for _, m := range left {
-		c.link(follower, m)
-	}
-	c.pass(7 * time.Second)
-	require.EqualValues(t, 3, follower.Head().Height)
-	require.False(t, follower.CaughtUp())
-
-	for i, m := range left {
-		c.unlink(follower, m)
-		c.link(follower, c.startOn(m.disk.Clone(), keyOf(i)))
 	}
 	for range 100 {
 		c.pass(100 * time.Millisecond)

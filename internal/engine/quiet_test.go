@@ -57,7 +57,7 @@ func TestALeaderThatSaysItIsBehindIsNotWaitedForUntilItAttends(t *testing.T) {
 		c.loses = func(l letter, _ *wire.Message) bool { return l.from == trailer.index && !attends }
 		c.reach(height - 2)
 		for _, seat := range c.allBut(trailer) {
-			require.NoError(t, c.members[seat].hear(trailer.index, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 1}}}))
+			require.NoError(t, c.members[seat].hear(trailer.index, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 1}}}))
 		}
 
 		c.until(func() bool { return witness.Head().Height == height-1 })

@@ -96,7 +96,7 @@ func TestAStrangersClaimsMoveNothing(t *testing.T) {
 	c := newCluster(t, 4)
 	m := c.members[0]
 	m.Linked(idOf(stranger), []chain.PublicKey{keyOf(stranger).Public()})
-	require.NoError(t, m.hear(stranger, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 1e9}, First: 1, Final: 1e9}}))
+	require.NoError(t, m.hear(stranger, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 1e9}, First: 1, Final: 1e9}}))
 	require.True(t, m.CaughtUp())
 	require.True(t, m.Status().Signing)
 	require.NoError(t, m.hear(stranger, &wire.Message{Forward: &wire.Forward{Txs: [][]byte{[]byte("junk")}, Adopt: true}}))
@@ -114,7 +114,7 @@ func FuzzReceive(f *testing.F) {
 	prepare := chain.Statement{Kind: chain.KindPrepare, Position: position, Block: proposal.Vote.Block}
 	evidence := &chain.Evidence{First: c.vote(leader, prepare), Second: c.vote(leader, prepare), Anchor: &record.CertifiedHeader}
 	shards := []wire.ShardName{{Hash: [16]byte(new(sha256.Sum256([]byte{1}))[:])}, {}, {}}
-	status := &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 20}, First: 1, Final: 19, Snapshots: []uint64{18}, Ask: true}}
+	status := &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 20}, First: 1, Final: 19, Snapshots: []uint64{18}, Ask: true}}
 	for _, message := range []*wire.Message{
 		status, {Proposal: proposal},
 		{Part: &wire.BlockPart{Position: position, Number: proposal.Parts, Whole: new(wire.Contents).Encode(nil)}},

@@ -96,7 +96,7 @@ func TestWhatAThirdHasClaimedOutlastsTheirLinks(t *testing.T) {
 	c := newCluster(t, 4)
 	m := c.members[0]
 	for _, other := range c.members[1:3] {
-		require.NoError(t, m.hear(other.index, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 20}}}))
+		require.NoError(t, m.hear(other.index, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 20}}}))
 	}
 	require.False(t, m.CaughtUp())
 	c.unlink(m, c.members[1])

@@ -34,7 +34,7 @@ func TestAValidatorThatSavesABlockSignsUntilPeersHaveFinishedTheNextToo(t *testi
 		m.worked, m.slow = nil, true
 		for _, height := range []uint64{5, 6} {
 			for _, other := range c.allBut(m) {
-				require.NoError(t, m.hear(other, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: height}}}))
+				require.NoError(t, m.hear(other, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: height}}}))
 			}
 			signing[height] = m.Status().Signing
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbor/chain"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 )
@@ -43,18 +42,23 @@ func TestANodeWhoseLinksGrowEverSlowerStopsAnswering(t *testing.T) {
 	c.until(m.CaughtUp)
 }
 
-func TestASlowClockDoesNotHideASlowLink(t *testing.T) {
-	const lag = 20 * time.Second
-	c := newCluster(t, 4)
-	m, start := c.members[0], c.now
-	m.stepped = -lag
-	var oldest time.Duration
+// oldestAnswerAsLinksSlowTo returns the true age of the oldest block that the member answers from.
+func (m *member) oldestAnswerAsLinksSlowTo(lag time.Duration) (oldest time.Duration) {
+	c, start := m.cluster, m.cluster.now
 	m.readLate(90*time.Second, func(letter) time.Duration { return min((c.now-start)/2, lag) }, func() {
 		if m.CaughtUp() {
 			oldest = max(oldest, c.members[1].Now().Since(m.Head().Time).Std())
 		}
 	})
-	require.Less(t, oldest, 10*time.Second)
+	return oldest
+}
+
+func TestASlowClockDoesNotHideASlowLink(t *testing.T) {
+	const lag = 20 * time.Second
+	c := newCluster(t, 4)
+	m := c.members[0]
+	m.stepped = -lag
+	require.Less(t, m.oldestAnswerAsLinksSlowTo(lag), 10*time.Second)
 	c.until(m.CaughtUp)
 }
 
@@ -92,114 +96,9 @@ func TestANodeOnASlowLinkAnswersAgainAfterItsClockIsSetForward(t *testing.T) {
 	})
 }
 
-// passForOlder has the member's peers pass for programs with version 3 of the rules, after what loses already does.
-func (m *member) passForOlder() {
-	c, loses := m.cluster, m.cluster.loses
-	c.loses = func(l letter, message *wire.Message) bool {
-		isOlder := l.to == m.index && message.Status != nil
-		if isOlder {
-			message.Status.Rules = chain.FairRules
-			l.raw = wire.Encode(message)
-		}
-		isUnknown := l.to == m.index && message.Echo != nil
-		return isUnknown || loses != nil && loses(l, message) || isOlder && c.passAsOlder(l, message, chain.FairRules)
-	}
-}
-
-// oldestAnswerAmongOlder lets the delay from older peers grow to a limit, and returns the true age of the oldest block
-// that the member answers from.
-func (m *member) oldestAnswerAmongOlder(span, limit time.Duration) (oldest time.Duration) {
-	c, start := m.cluster, m.cluster.now
-	var waiting []letter
-	var dues []time.Duration
-	c.loses = func(l letter, _ *wire.Message) bool {
-		if l.to == m.index {
-			waiting, dues = append(waiting, l), append(dues, c.now+min((c.now-start)/2, limit))
-		}
-		return l.to == m.index
-	}
-	m.passForOlder()
-	for c.now < start+span {
-		for c.pass(20 * time.Millisecond); len(dues) > 0 && dues[0] <= c.now; waiting, dues = waiting[1:], dues[1:] {
-			m.read(waiting[:1], func() {})
-		}
-		if m.CaughtUp() {
-			oldest = max(oldest, c.members[1].Now().Since(m.Head().Time).Std())
-		}
-	}
-	return oldest
-}
-
-func TestOlderPeersDoNotVouchOverASlowLink(t *testing.T) {
-	m := newCluster(t, 4).members[0]
-	require.Less(t, m.oldestAnswerAmongOlder(time.Minute, time.Minute), 10*time.Second)
-}
-
-func TestAHaltedLedgerStaysReadableAmongOlderPeersOnAFewQuestions(t *testing.T) {
-	const seconds = 30
-	c, _ := newHaltedCluster(t)
-	m, questions := c.members[0], 0
-	c.loses = func(l letter, message *wire.Message) bool {
-		if l.from == m.index && message.WantChunk != nil {
-			questions++
-		}
-		return false
-	}
-	m.passForOlder()
-	c.pass(5 * time.Second)
-	for range 10 * seconds {
-		c.pass(100 * time.Millisecond)
-		require.True(t, m.CaughtUp())
-	}
-	require.InDelta(t, seconds, questions, seconds*2/3)
-}
-
-func TestOlderPeersThatOnlyLoseTouchStillVouch(t *testing.T) {
-	c, _ := newHaltedCluster(t)
-	m := c.members[0]
-	c.loses = func(l letter, message *wire.Message) bool {
-		if l.to == m.index && message.Status != nil {
-			message.Status.Current = false
-		}
-		return false
-	}
-	m.passForOlder()
-	c.pass(5 * time.Second)
-	c.requireReadable(m)
-}
-
-func TestOlderPeersWhoseLogsEndBeforeTheirPositionsDoNotVouch(t *testing.T) {
-	c, _ := newHaltedCluster(t)
-	m := c.members[0]
-	c.loses = func(l letter, message *wire.Message) bool {
-		if l.to == m.index && message.Status != nil {
-			message.Status.Final--
-		}
-		return false
-	}
-	m.passForOlder()
-	c.pass(30 * time.Second)
-	require.False(t, m.CaughtUp())
-}
-
-func TestAFollowerNeedsOverAThirdOfThePowerInOlderPeers(t *testing.T) {
-	c, _ := newHaltedCluster(t)
-	m := c.start()
-	m.passForOlder()
-	c.link(m, c.members[0])
-	c.pass(20 * time.Second)
-	require.Equal(t, c.members[0].Head().Height, m.Head().Height)
-	require.False(t, m.CaughtUp())
-
-	c.link(m, c.members[1])
-	c.pass(20 * time.Second)
-	require.True(t, m.CaughtUp())
-}
-
-func TestAFollowerOfFewOlderPeersAnswersAfterStampsThatWereOnceAhead(t *testing.T) {
+func TestAFollowerOfOnePeerAnswersAfterStampsThatWereOnceAhead(t *testing.T) {
 	c := newCluster(t, 4)
 	m := c.start()
-	m.passForOlder()
 	c.link(m, c.members[0])
 	for _, step := range []time.Duration{10 * time.Second, 0} {
 		for _, each := range c.members {
@@ -213,15 +112,14 @@ func TestAFollowerOfFewOlderPeersAnswersAfterStampsThatWereOnceAhead(t *testing.
 	}
 }
 
-func TestASlowClockDoesNotHideASlowLinkToFewOlderPeers(t *testing.T) {
+func TestASlowClockDoesNotHideAFollowersSlowLink(t *testing.T) {
 	const lag = 20 * time.Second
 	c := newCluster(t, 4)
 	m := c.start()
-	m.passForOlder()
 	c.link(m, c.members[0])
 	c.until(m.CaughtUp)
 	m.stepped = -lag
-	require.Less(t, m.oldestAnswerAmongOlder(90*time.Second, lag), 10*time.Second)
+	require.Less(t, m.oldestAnswerAsLinksSlowTo(lag), 10*time.Second)
 }
 
 func TestAHaltedLedgerStaysReadableOverADistantLink(t *testing.T) {

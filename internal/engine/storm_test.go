@@ -82,7 +82,7 @@ func TestOnlyTheNewestQuestionsStayOpen(t *testing.T) {
 	others := c.allBut(m)
 	for range 2 {
 		for _, from := range others {
-			require.NoError(t, m.hear(from, &wire.Message{Status: &wire.Status{Position: firstRound, Ask: true}}))
+			require.NoError(t, m.hear(from, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: firstRound, Ask: true}}))
 		}
 	}
 	c.letters = nil

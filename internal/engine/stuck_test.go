@@ -23,7 +23,7 @@ func TestWhoeverIsStuckGetsTheCertificatesThatFollow(t *testing.T) {
 	prepare := chain.Statement{Kind: chain.KindPrepare, Position: firstRound, Block: chain.Hash{1}}
 	for name, request := range map[string]func(*cluster) *wire.Message{
 		"it asks where others stand": func(*cluster) *wire.Message {
-			return &wire.Message{Status: &wire.Status{Position: firstRound, Ask: true}}
+			return &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: firstRound, Ask: true}}
 		},
 		"it asks with a vote": func(c *cluster) *wire.Message {
 			return &wire.Message{Vote: &wire.Vote{Vote: c.vote(0, prepare), Subscribe: true}}
@@ -53,7 +53,7 @@ func TestAValidatorThatWasLeftInAnEarlierRoundIsToldHowTheHeightEnded(t *testing
 	commit := must(c.members[1].Blocks().Header(4)).Certificate.Statement
 	require.Equal(t, secondRound, commit.Position)
 	for _, request := range []*wire.Message{
-		{Status: &wire.Status{Position: firstRound, Ask: true}},
+		{Status: &wire.Status{Rules: chain.NewestRules, Position: firstRound, Ask: true}},
 		{Vote: &wire.Vote{Vote: c.vote(0, chain.Statement{Kind: chain.KindPrepare, Position: firstRound}), Subscribe: true}},
 	} {
 		c.letters = nil
@@ -98,7 +98,7 @@ func TestAValidatorThatHasJustCaughtUpTakesItsTurn(t *testing.T) {
 	c.until(func() bool { return c.anyBut(m).Head().Height >= 6 })
 	c.loses = nil
 	for _, other := range c.allBut(m) {
-		require.NoError(t, m.hear(other, &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 7}, Final: 6}}))
+		require.NoError(t, m.hear(other, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 7}, Final: 6}}))
 	}
 	c.until(func() bool {
 		c.reach(c.members[0].Head().Height + 1)
@@ -180,7 +180,7 @@ func TestACutExcusesOnlyTheSilenceOfThoseBeyondIt(t *testing.T) {
 	c.pass(10 * time.Millisecond)
 	require.EqualValues(t, 1, m.Status().Round)
 	c.letters = nil
-	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Status: &wire.Status{Position: secondRound, Ask: true}}))
+	require.NoError(t, m.hear(c.leaderOf(0).index, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: secondRound, Ask: true}}))
 	require.True(t, m.isCasting(chain.KindSkip), "its link worked during the cut, so the leader has fallen silent since")
 }
 
@@ -202,7 +202,7 @@ func TestWhoeverShowsThatItIsInAnEarlierRoundIsSentTheOpening(t *testing.T) {
 	c.skipTo(secondRound)
 	skip := chain.Statement{Kind: chain.KindSkip, Position: firstRound}
 	for name, sign := range map[string]*wire.Message{
-		"a status":        {Status: &wire.Status{Position: firstRound}},
+		"a status":        {Status: &wire.Status{Rules: chain.NewestRules, Position: firstRound}},
 		"a repeated skip": {Vote: &wire.Vote{Vote: c.vote(0, skip), Subscribe: true}},
 	} {
 		c.letters = nil

@@ -85,7 +85,7 @@ func TestATransactionIsForwardedAgainUntilItIsSaved(t *testing.T) {
 
 func TestANodeThatAThirdSaysIsBehindRefusesTransactionsAndDeliveries(t *testing.T) {
 	c := newCluster(t, 4)
-	m, ahead := c.members[0], &wire.Message{Status: &wire.Status{Position: chain.Position{Height: 50}}}
+	m, ahead := c.members[0], &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 50}}}
 	require.NoError(t, m.hear(1, ahead))
 	require.True(t, m.CaughtUp(), "a quarter of the power may be lying")
 	require.NoError(t, m.hear(2, ahead))

@@ -1,16 +1,13 @@
 package engine_test
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger"
-	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/state"
 )
@@ -23,72 +20,23 @@ func newClusterOn(t *testing.T, rules uint32) *cluster {
 	}}
 }
 
-// passAsOlder delivers a status with another version of the rules, and reports that the letter is dealt with.
-func (c *cluster) passAsOlder(l letter, m *wire.Message, rules uint32) bool {
-	m.Status.Rules = rules
-	require.NoError(c.t, c.members[l.to].hear(l.from, m))
-	return true
-}
-
-// newHalfUpgradedCluster returns four validators on version 3 of the rules. All but those with the first two keys
-// pass for older programs, which read no roll call and no word of a loss.
-func newHalfUpgradedCluster(t *testing.T) *cluster {
-	c := newClusterOn(t, chain.FairRules)
-	isOlder := func(index int) bool {
-		return !slices.Contains([]chain.PublicKey{keyOf(0).Public(), keyOf(1).Public()}, c.members[index].keys[0])
-	}
-	c.loses = func(l letter, m *wire.Message) bool {
-		return m.Status != nil && (isOlder(l.from) || isOlder(l.to)) && c.passAsOlder(l, m, chain.FairRules)
-	}
-	c.launch(4)
-	return c
-}
-
-func TestAWipedValidatorThatIsCutFromAnOlderProgramSignsAgain(t *testing.T) {
-	c := newHalfUpgradedCluster(t)
+func TestAPeerFromBeforeVersionFourOfTheRulesIsRefused(t *testing.T) {
+	c := newCluster(t, 4)
 	c.isolate(c.members[0])
-	m, recovered := c.startWiped(keyOf(0), c.members[1:3]...)
-	c.until(func() bool { return *recovered && m.Status().Signing && m.CaughtUp() })
-	require.EqualValues(t, chain.FairRules, m.Head().Rules)
-}
-
-func TestOldBlocksDoNotAnswerForAnOlderProgramThatIsAhead(t *testing.T) {
-	c := newHalfUpgradedCluster(t)
-	laggard, keeper := c.members[1], c.members[3]
-	follower := c.start(ledgertest.SigningKey("standby"))
-	c.link(follower, keeper)
-	c.isolate(laggard)
-	c.pass(10 * time.Second)
-	c.isolate(follower)
-	c.pass(10 * time.Second)
-	require.Less(t, laggard.Head().Height+3, follower.Head().Height)
-	require.Less(t, follower.Head().Height+3, keeper.Head().Height)
-
-	// Two lose their disks, and the older program cannot know it. The keeper's signatures come from the follower.
-	c.isolate(c.members[0])
-	c.isolate(c.members[2])
-	older := c.start(keyOf(2))
-	m, _ := c.startWiped(keyOf(0), laggard, older)
-	c.link(older, laggard)
-	c.pass(time.Second)
-	for _, each := range []*member{m, older, laggard} {
-		c.link(each, follower)
+	c.loses = func(l letter, _ *wire.Message) bool { return l.to == 4 }
+	m, _ := c.startWiped(keyOf(0), c.members[1:4]...)
+	for from := 1; from < 4; from++ {
+		status := &wire.Status{Position: chain.Position{Height: 9}, Final: 8, Rules: chain.FairRules}
+		require.ErrorContains(t, m.hear(from, &wire.Message{Status: status}), "0.3.0")
 	}
-	last, end := follower.Head().Height, c.now+30*time.Second
-	c.until(func() bool {
-		require.False(t, m.Status().Signing || m.CaughtUp())
-		return c.now > end
-	})
-	require.Equal(t, last, m.Head().Height)
+	require.Zero(t, m.NetworkHeight(), "what they said counts for nothing")
 }
 
 func TestALeaderCannotKeepALedgerOnRulesWithoutFairTurns(t *testing.T) {
 	c := newClusterOn(t, chain.AssetRules)
-	// The clinger is told that nobody has newer rules, and so offers none.
+	// The clinger never hears that anybody has newer rules, and so offers none.
 	clings := func(int) bool { return true }
-	c.loses = func(l letter, m *wire.Message) bool {
-		return m.Status != nil && clings(l.to) && c.passAsOlder(l, m, chain.AssetRules)
-	}
+	c.loses = func(l letter, m *wire.Message) bool { return m.Status != nil && clings(l.to) }
 	c.launch(4)
 	clinger := c.comingLeader()
 	clings = func(index int) bool { return index == clinger.index }

@@ -42,7 +42,7 @@ func dangleSnapshot(w *world, v *validator) cheat {
 			if n.isAwake() {
 				height := n.process.engine.Head().Height
 				for _, e := range n.process.ends {
-					e.post(&wire.Message{Status: &wire.Status{Position: chain.Position{Height: height + 1}, Snapshots: []uint64{height}}})
+					e.post(&wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: height + 1}, Snapshots: []uint64{height}}})
 				}
 			}
 		}

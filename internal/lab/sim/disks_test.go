@@ -186,7 +186,7 @@ func restoreAmongStrangers(t *testing.T, seed uint64) {
 		return true
 	})
 	s.restartFrom(victim, memdisk.New())
-	p, offer := victim.process, wire.Encode(&wire.Message{Status: &wire.Status{Snapshots: []uint64{1e9}}})
+	p, offer := victim.process, wire.Encode(&wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Snapshots: []uint64{1e9}}})
 	for stranger := range byte(8) {
 		id := peer.ID{31: stranger}
 		p.engine.Linked(id, nil)

@@ -39,7 +39,6 @@ type Message struct {
 	Brought *Brought
 	Ride    *Ride
 
-	// These go only to peers whose Status has Rules of chain.StrictRules or more.
 	Echo   *Echo   `codec:"added"`
 	Call   *Call   `codec:"added"`
 	Answer *Answer `codec:"added"`
