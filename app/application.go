@@ -45,6 +45,9 @@ func (a *Application) Check() error {
 		if a.Operation(operation.Kind()) != operation {
 			return fmt.Errorf("application %s has two operations of kind %q", a.Name, operation.Kind())
 		}
+		if err := operation.CheckDecoders(); err != nil {
+			return fmt.Errorf("in the arguments of %s's operation %q, %w", a.Name, operation.Kind(), err)
+		}
 	}
 	for _, query := range a.Queries {
 		if a.Query(query.Name()) != query {

@@ -25,6 +25,9 @@ func (o *Operation[T]) Describe() schema.Operation {
 	return schema.Operation{Name: o.kind, Arguments: schema.OfArguments[T](), Since: o.since}
 }
 
+// CheckDecoders implements AnyOperation.
+func (*Operation[T]) CheckDecoders() error { return schema.CheckDecoders[T]() }
+
 // Describe implements AnyQuery.
 func (q *Query[Request, Answer]) Describe() schema.Query {
 	return schema.Query{Name: q.name, Request: schema.OfJSON[Request](), Answer: schema.OfJSON[Answer]()}

@@ -15,6 +15,8 @@ type AnyOperation interface {
 	Kind() string
 	// FirstVersion is the version of the application that brought the operation.
 	FirstVersion() uint32
+	// FirstRules is the version of Harbor's own rules that the operation needs, or 0.
+	FirstRules() uint32
 	// Decode reads and checks an operation's body, and returns the step that applies it.
 	Decode(body []byte) (Step, error)
 	// FromJSON and ToJSON convert for tools that were not built with the operation's type.
@@ -22,6 +24,8 @@ type AnyOperation interface {
 	ToJSON(body []byte) ([]byte, error)
 	// Describe gives the form of the arguments, for programs that lack the operation's code.
 	Describe() schema.Operation
+	// CheckDecoders is schema.CheckDecoders for the arguments.
+	CheckDecoders() error
 }
 
 // A Step is a decoded operation.
@@ -115,6 +119,9 @@ func (o *Operation[T]) SinceRules(version uint32) *Operation[T] {
 	o.rules = version
 	return o
 }
+
+// FirstRules implements AnyOperation.
+func (o *Operation[T]) FirstRules() uint32 { return o.rules }
 
 // Vital marks an operation that must work even when the ledger's state is full, such as taking funds
 // out. What it adds is neither refused nor priced, so the operation must bound that itself, or

@@ -59,7 +59,7 @@ func (d derivation) of(t reflect.Type, limit int) Type {
 	parts := d.parts(t, limit)
 	if mayMisread(t, parts) {
 		// A struct of one field has that field's encoding.
-		parts = Type{Kind: Struct, Fields: []Field{{Name: wrapperField, Type: parts}}}
+		parts = Type{Kind: Struct, Fields: []Field{{Name: wrapperField, Type: parts}}, isRaw: t == rawJSON}
 	}
 	return d.custom(parts)
 }
@@ -94,11 +94,15 @@ func hasOwnJSON(t reflect.Type) bool {
 // isPairs reports whether a type is a list of names and values that JSON shows as an object. That is how
 // arguments hold a map, which itself has no encoding.
 func isPairs(t reflect.Type) bool {
-	if t.Kind() != reflect.Slice || t.Elem().Kind() != reflect.Struct || t.Elem().NumField() != 2 || t.Elem().Field(0).Type != reflect.TypeFor[string]() {
+	if !holdsPairs(t) {
 		return false
 	}
 	empty, _ := json.Marshal(reflect.MakeSlice(t, 0, 0).Interface())
 	return string(empty) == "{}"
+}
+
+func holdsPairs(t reflect.Type) bool {
+	return t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Struct && t.Elem().NumField() == 2 && t.Elem().Field(0).Type == reflect.TypeFor[string]()
 }
 
 func (d derivation) parts(t reflect.Type, limit int) Type {

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -37,11 +36,9 @@ type encoder struct {
 	values     int
 	// unwrapped is whether some value was in the form that needs none of its type's code.
 	unwrapped bool
-	// unchecked has the paths of the values that only their type's code can judge.
-	unchecked map[string]bool
 }
 
-func newChecker() *encoder { return &encoder{onlyChecks: true, unchecked: map[string]bool{}} }
+func newChecker() *encoder { return &encoder{onlyChecks: true} }
 
 // leftOut stands for the value of an optional field that the JSON lacks.
 type leftOut struct{}
@@ -75,8 +72,7 @@ func (e *encoder) write(t *Type, value any, path string) error {
 	e.unwrapped = e.unwrapped || t.wraps(value)
 	switch holdsOthers := t.Element != nil; {
 	case e.onlyChecks && t.mayReadItself(value):
-		e.unchecked[path] = true
-		return nil
+		return at(path, t.checkOwnValue(value))
 	case e.onlyChecks && t.lifted != nil:
 		return e.writeStruct(&Type{Kind: Struct, Fields: t.lifted}, value, path)
 	case t.Kind == Struct:
@@ -125,7 +121,7 @@ func (e *encoder) writeStruct(t *Type, value any, path string) error {
 	if !isObject && value != (leftOut{}) {
 		return at(path, mismatch(value, "an object"))
 	}
-	values, names := map[int]any{}, map[int]string{}
+	values := map[int]any{}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		i := slices.IndexFunc(t.Fields, func(f Field) bool { return f.Name == name })
 		if i < 0 {
@@ -135,10 +131,7 @@ func (e *encoder) writeStruct(t *Type, value any, path string) error {
 		if _, repeated := values[i]; i < 0 || repeated {
 			return at(path+"."+name, errors.New("there is no such field"))
 		}
-		// A probe finds its way by the text, so its paths need the names as they were given.
-		if values[i] = given[name]; e.onlyChecks {
-			names[i] = name
-		}
+		values[i] = given[name]
 	}
 	end := len(e.out)
 	for i, field := range t.Fields {
@@ -148,7 +141,7 @@ func (e *encoder) writeStruct(t *Type, value any, path string) error {
 		} else if member == nil {
 			member = leftOut{}
 		}
-		if err := e.write(&field.Type, member, path+"."+cmp.Or(names[i], field.Name)); err != nil {
+		if err := e.write(&field.Type, member, path+"."+field.Name); err != nil {
 			return err
 		}
 		if !field.Added || len(bytes.TrimLeft(e.out[start:], "\x00")) > 0 {

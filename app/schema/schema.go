@@ -43,6 +43,8 @@ type Type struct {
 	Custom bool `json:"custom,omitempty"`
 	// lifted are the fields as package json reads them, for a Struct whose Fields keep an embedded one nested.
 	lifted []Field
+	// isRaw marks a json.RawMessage.
+	isRaw bool
 }
 
 // A Field is one member of a Struct. They are in the order of the encoding.
