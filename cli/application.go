@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -19,9 +18,11 @@ import (
 	"harbor/internal/host/console"
 )
 
+func isProvider(ledger *client.Ledger) bool { return ledger.Domain().Ledger == chain.ProviderID }
+
 // applicationOf returns the application that a ledger runs, or nil if this program does not hold it.
 func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger, describe describer) (*app.Application, error) {
-	if ledger.Domain().Ledger == chain.ProviderID {
+	if isProvider(ledger) {
 		return provider.Application, nil
 	}
 	genesis, err := ledger.Genesis(ctx)
@@ -43,7 +44,7 @@ func runsNamesake(ctx context.Context, ledger *client.Ledger, builtIn *app.Appli
 	own := builtIn.Describe()
 	isForeign := func(theirs schema.Operation) bool {
 		ours, err := own.Operation(theirs.Name)
-		return err != nil || !reflect.DeepEqual(ours.Arguments, theirs.Arguments)
+		return err != nil || !ours.Arguments.ReadsLike(theirs.Arguments)
 	}
 	described, err := describe(ledger, ctx)
 	if err != nil {
@@ -72,14 +73,38 @@ func (p *program) describedLedger(ctx context.Context, name string, describe des
 	if l.Ledger, err = p.ledger(ctx, name); err != nil {
 		return l, err
 	}
-	switch l.code, err = p.applicationOf(ctx, l.Ledger, describe); {
-	case err != nil:
-	case l.code != nil:
-		l.description = l.code.Describe()
-	default:
-		l.description, err = describe(l.Ledger, ctx)
+	if l.code, err = p.applicationOf(ctx, l.Ledger, describe); err == nil {
+		l.description, err = descriptionOf(ctx, l.Ledger, l.code, describe)
 	}
 	return l, err
+}
+
+// descriptionOf asks the nodes only if the program lacks the ledger's code.
+func descriptionOf(ctx context.Context, ledger *client.Ledger, code *app.Application, describe describer) (*schema.Application, error) {
+	if code != nil {
+		return code.Describe(), nil
+	}
+	return describe(ledger, ctx)
+}
+
+// A shownOperation is one line of `app show`.
+type shownOperation struct {
+	schema.Operation
+	// Awaits is what must come into force before the ledger takes the operation.
+	Awaits string `json:"awaits,omitempty"`
+}
+
+func (l describedLedger) shownOperations(status *client.Status) (shown []shownOperation) {
+	for _, operation := range l.description.Operations {
+		line, code := shownOperation{Operation: operation}, cmp.Or(l.code, new(app.Application)).Operation(operation.Name)
+		if operation.Since > status.Terms.Version {
+			line.Awaits = fmt.Sprintf("version %d of the application", operation.Since)
+		} else if code != nil && code.FirstRules() > status.Rules {
+			line.Awaits = fmt.Sprintf("version %d of Harbor's rules", code.FirstRules())
+		}
+		shown = append(shown, line)
+	}
+	return shown
 }
 
 func (l describedLedger) operation(kind string, arguments []byte) (chain.Operation, error) {
@@ -150,11 +175,24 @@ func (p *program) appCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return p.Print(ledger.description, func(w io.Writer) {
-			fmt.Fprintf(w, "%s runs %s. A field with ? may be left out.\n\n", ledger.Name(), console.Text(ledger.description.Name))
+		status, err := ledger.Status(command.Context())
+		if err != nil {
+			return err
+		}
+		operations := ledger.shownOperations(status)
+		return p.Print(struct {
+			*schema.Application
+			Version    uint32           `json:"version"`
+			Operations []shownOperation `json:"operations"`
+		}{ledger.description, status.Terms.Version, operations}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s runs %s, version %d. A field with ? may be left out.\n\n", ledger.Name(), console.Text(ledger.description.Name), status.Terms.Version)
 			console.Row(w, "OPERATION", "ARGUMENTS, FOR harbor tx call")
-			for _, operation := range ledger.description.Operations {
-				console.Row(w, operation.Name, operation.Arguments)
+			for _, operation := range operations {
+				if operation.Awaits == "" {
+					console.Row(w, operation.Name, operation.Arguments)
+				} else {
+					console.Row(w, operation.Name, fmt.Sprintf("%v (not in force until %s)", operation.Arguments, operation.Awaits))
+				}
 			}
 			fmt.Fprintln(w)
 			console.Row(w, "QUERY", "REQUEST, FOR harbor query")

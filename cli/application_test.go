@@ -57,48 +57,79 @@ func TestABuildersApplicationWithABuiltInNameIsEncodedByItsOwnDescription(t *tes
 		"the built-in one needs no validator's signature")
 }
 
-// A bidding reads its own JSON to have a default, and so ignores the fields that it lacks.
-type bidding struct {
-	Price uint64 `json:"price"`
-	Count uint64 `json:"count"`
+func marketOf(operations ...app.AnyOperation) *app.Application {
+	return &app.Application{Name: "market", Version: 2, Operations: operations}
 }
 
-func (b *bidding) UnmarshalJSON(text []byte) error {
-	type plain bidding
-	b.Count = 1
-	return json.Unmarshal(text, (*plain)(b))
+func TestABuiltInCommandSignsNothingThatTheLedgerReadsDifferently(t *testing.T) {
+	t.Parallel()
+	sell := app.NewOperation("sell", func(*app.Context, struct{ Price, Item uint64 }) error { return nil })
+	h := homeOn(t, marketOf(sell, payments.Pay), "v0", "v1")
+	const flags = " --ledger quill --from dave"
+	for line, cause := range map[string]string{
+		"item sell --item 7 --price 500":             `"sell" takes {"Price": uint64, "Item": uint64}`,
+		"item sell --item 7 --price 500 --sign-only": "harbor tx call",
+		"loan borrow --amount 5 --sign-only":         `quill has no operation "borrow"`,
+	} {
+		out, failure := runOffline(t, h, "", line+flags)
+		require.Contains(t, failure, cause, line)
+		require.NotContains(t, out, `"transaction"`, line)
+	}
+	require.NotContains(t, mustRunOffline(t, h, "pay --to dave --amount 1 --sign-only"+flags), "unchecked")
+
+	// A vault reaches no node, so the check is left to the machine that sends.
+	online, err := h.Profile()
+	require.NoError(t, err)
+	offline := *online
+	offline.URLs, offline.Providers = nil, nil
+	require.NoError(t, home.WriteJSON(h.ProfilePath(), offline))
+	signed := mustRunOffline(t, h, "item sell --item 7 --price 500 --sign-only --ledger 1 --from dave")
+	require.NoError(t, home.WriteJSON(h.ProfilePath(), online))
+	_, failure := runOffline(t, h, signed, "tx send -")
+	require.Contains(t, failure, `is not sent: on quill, "sell" takes`)
+}
+
+func TestAppShowMarksOperationsThatAreNotYetInForce(t *testing.T) {
+	t.Parallel()
+	craft := app.NewOperation("craft", func(*app.Context, struct{}) error { return nil }).Since(3)
+	var shown struct{ Operations []shownOperation }
+	out := mustRunOffline(t, homeOn(t, marketOf(craft, payments.Pay), "v0", "v1"), "app show --ledger quill --json")
+	require.NoError(t, json.Unmarshal([]byte(out), &shown))
+	require.Equal(t, "version 3 of the application", shown.Operations[0].Awaits)
+	require.Empty(t, shown.Operations[1].Awaits)
+
+	old := describedLedger{description: payments.Application.Describe()}.shownOperations(&client.Status{Terms: chain.Terms{Version: 1}, Rules: chain.AssetRules})
+	require.Equal(t, shownOperation{app.Sponsor.Describe(), "version 3 of Harbor's rules"}, old[len(old)-1])
+}
+
+// A price is in cents, and is written in dollars.
+type price uint64
+
+func (p *price) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, (*uint64)(p))
+	*p *= 100
+	return err
 }
 
 func TestABuildersProgramSignsAllThatItIsGivenOrNothing(t *testing.T) {
 	type basket struct {
-		Bids []bidding `json:"bids"`
+		Bids []price `json:"bids"`
 	}
-	bid := app.NewOperation("bid", func(*app.Context, bidding) error { return nil })
 	bids := app.NewOperation("bids", func(*app.Context, basket) error { return nil })
-	market := &app.Application{Name: "market", Version: 1, Operations: []app.AnyOperation{bid, bids}}
+	market := marketOf(bids)
 	own, plain := describedLedger{description: market.Describe(), code: market}, describedLedger{description: market.Describe()}
-
-	for text, want := range map[string]chain.Operation{
-		`{"encoded":{"price":12,"count":3}}`:            bid.With(bidding{12, 3}),
-		`{"bids":[{"Encoded":{"price":12,"count":0}}]}`: bids.With(basket{[]bidding{{12, 0}}}),
-	} {
-		for _, program := range []describedLedger{own, plain} {
-			got, err := program.operation(want.Kind, []byte(text))
+	for text, programs := range map[string][]describedLedger{`{"bids":[{"Encoded":1200}]}`: {own, plain}, `{"bids":[12]}`: {own}} {
+		for _, program := range programs {
+			got, err := program.operation("bids", []byte(text))
 			require.NoError(t, err)
-			require.Equal(t, want, got, text)
+			require.Equal(t, bids.With(basket{[]price{1200}}), got, text)
 		}
 	}
-	for text, want := range map[string]bidding{`{"price":12}`: {12, 1}, `{"price":0,"count":1}`: {0, 1}} {
-		got, err := own.operation("bid", []byte(text))
-		require.NoError(t, err)
-		require.Equal(t, bid.With(want), got, text)
-	}
 	for text, cause := range map[string]string{
-		`{"bids":[{"prize":12}]}`:                                   `field "bids[0].prize": the application does not read it`,
-		`{"bids":[{"price":1,"price":12}]}`:                         "appears twice",
-		`{"bids":[{"encoded":{"price":12}}]}`:                       `"bids[0].encoded.count": it is missing`,
-		`{"bids":[{"price":1},{"encoded":{"price":12,"count":1}}]}`: `"bids[0].price": there is no such field`,
-		`{"bids":[{"count":2,"encoded":{"price":12,"count":1}}]}`:   `"bids[0].count": there is no such field`,
+		`{"bids":[{"prize":12}]}`:             "cannot be a list or an object",
+		`{"bids":[1],"bids":[12]}`:            "appears twice",
+		`{"bids":[1,{"encoded":12}]}`:         `"bids[0]": 1 is not an object`,
+		`{"bids":[{"count":2,"encoded":12}]}`: `"bids[0].count": there is no such field`,
 	} {
 		_, err := own.operation("bids", []byte(text))
 		require.ErrorContains(t, err, cause, text)

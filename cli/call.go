@@ -29,6 +29,7 @@ Several go in one transaction, and succeed or fail together. "harbor app show" l
 		},
 	}
 	s, name := p.sending(command), ledgerFlag(command)
+	s.isDescribed = true
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ledger, err := p.describedLedger(command.Context(), *name, (*client.Ledger).Describe)
 		if err != nil {

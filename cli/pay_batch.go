@@ -161,6 +161,9 @@ func (r *batchRun) payRest(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if err := r.p.checkBuiltIn(ctx, r.ledger, r.pay(chain.Address{}, 1)); err != nil {
+		return err
+	}
 	if err := payouts.CheckClock(status, time.Now().Add(r.draft.Lifetime)); err != nil {
 		return err
 	}

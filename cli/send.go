@@ -23,6 +23,8 @@ type sending struct {
 	expiry   string
 	draft    client.Draft
 	signOnly bool
+	// isDescribed means that the operations were written by the ledger's own description.
+	isDescribed bool
 }
 
 // sending gives a command the flags of a transaction.
@@ -80,12 +82,12 @@ func (s *sending) submit(ctx context.Context, ledgerName string, operations ...c
 	if err != nil {
 		return nil, err
 	}
-	tx, err := s.sign(ctx, ledger, key)
+	tx, isChecked, err := s.signChecked(ctx, ledger, key)
 	if err != nil {
 		return nil, err
 	}
 	if s.signOnly {
-		return nil, s.p.printSigned(ledger.Name(), tx)
+		return nil, s.p.printSigned(ledger.Name(), tx, isChecked)
 	}
 	return s.p.transact(ctx, ledger, tx)
 }

@@ -29,11 +29,13 @@ type signedTx struct {
 	Sender chain.Address `json:"sender"`
 	Expiry chain.Time    `json:"expiry"`
 	Bytes  chain.Bytes   `json:"transaction"`
+	// Unchecked means that its signer could not ask whether the ledger reads its built-in operations as they were meant.
+	Unchecked bool `json:"unchecked,omitempty"`
 }
 
 // printSigned prints JSON with or without --json, since the output is for a file.
-func (p *program) printSigned(ledger string, tx *chain.Tx) error {
-	return json.NewEncoder(p.Out).Encode(signedTx{tx.ID, ledger, tx.Sender, tx.Guard.Expiry, tx.Raw})
+func (p *program) printSigned(ledger string, tx *chain.Tx, isChecked bool) error {
+	return json.NewEncoder(p.Out).Encode(signedTx{tx.ID, ledger, tx.Sender, tx.Guard.Expiry, tx.Raw, !isChecked})
 }
 
 func (s *signedTx) parse(network chain.Hash) (*chain.Tx, error) {
@@ -85,6 +87,11 @@ If it was signed with --expires-at and is not valid yet, this waits until it is.
 		}
 		if tx.Ledger != ledger.Domain().Ledger || ledger.Name() != signed.Ledger {
 			return fmt.Errorf("%s was signed for another ledger than %s, that with id %d; send it there, with --ledger %[3]d, which also tells whether it was saved", args[0], cmp.Or(*expected, signed.Ledger), tx.Ledger)
+		}
+		if signed.Unchecked {
+			if err := p.checkBuiltIn(command.Context(), ledger, tx.Operations...); err != nil {
+				return fmt.Errorf("%s is not sent: %w; if it was sent before, look it up with `harbor tx show`", args[0], err)
+			}
 		}
 		receipt, err := p.transact(command.Context(), ledger, tx)
 		_, undecided := errors.AsType[*client.Undecided](err)

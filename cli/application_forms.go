@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor/app/schema"
+	"harbor/chain"
+	"harbor/client"
+)
+
+// errOtherForm is why a built-in command cannot be used on a ledger.
+var errOtherForm = errors.New("`harbor app show` lists its operations, and `harbor tx call` sends them")
+
+// checkBuiltIn refuses built-in operations that a ledger would read differently. A transaction names only an
+// operation's kind, and a builder may have given that kind other arguments.
+func (p *program) checkBuiltIn(ctx context.Context, ledger *client.Ledger, operations ...chain.Operation) error {
+	// One node is enough to confirm an application that the genesis names. Any other description must be signed.
+	code, err := p.applicationOf(ctx, ledger, (*client.Ledger).DescribeUnverified)
+	if err != nil {
+		return err
+	}
+	description, err := descriptionOf(ctx, ledger, code, (*client.Ledger).Describe)
+	if err != nil {
+		return err
+	}
+	for _, operation := range operations {
+		theirs, err := description.Operation(operation.Kind)
+		if err != nil {
+			return fmt.Errorf("%s has no operation %q; %w", ledger.Name(), operation.Kind, errOtherForm)
+		}
+		if ours, isKnown := builtInForm(operation.Kind); isKnown && !isProvider(ledger) && !ours.ReadsLike(theirs.Arguments) {
+			return fmt.Errorf("on %s, %q takes %v, but this command writes %v; %w", ledger.Name(), operation.Kind, theirs.Arguments, ours, errOtherForm)
+		}
+	}
+	return nil
+}
+
+func builtInForm(kind string) (schema.Type, bool) {
+	for _, application := range builtInApplications() {
+		if operation := application.Operation(kind); operation != nil {
+			return operation.Describe().Arguments, true
+		}
+	}
+	return schema.Type{}, false
+}
+
+// signChecked signs the draft while it checks its operations. With --sign-only there may be no node in reach.
+// Then the transaction is unchecked, and `harbor tx send` checks it.
+func (s *sending) signChecked(ctx context.Context, ledger *client.Ledger, key chain.PrivateKey) (_ *chain.Tx, isChecked bool, _ error) {
+	if s.isDescribed {
+		tx, err := s.sign(ctx, ledger, key)
+		return tx, true, err
+	}
+	checking, stop := context.WithCancel(ctx)
+	defer stop()
+	if s.signOnly {
+		checking, stop = context.WithTimeout(checking, offlineAfter)
+		defer stop()
+	}
+	verdict := make(chan error, 1)
+	operations := s.draft.Operations
+	go func() { verdict <- s.p.checkBuiltIn(checking, ledger, operations...) }()
+	tx, err := s.sign(ctx, ledger, key)
+	if err != nil {
+		return nil, false, err
+	}
+	switch err := <-verdict; {
+	case err == nil:
+		return tx, true, nil
+	case s.signOnly && !errors.Is(err, errOtherForm):
+		return tx, false, nil
+	default:
+		return nil, false, err
+	}
+}
