@@ -202,7 +202,7 @@ func (n *Node) startEngine() (err error) {
 		return errors.Join(err, opened.Close())
 	}
 	n.mesh, err = peer.Start(peer.Config{
-		Domain: n.config.Genesis.Domain, Keys: n.config.Keys, Listen: n.config.PeerListen,
+		Domain: n.config.Genesis.Domain, Vouch: peer.VouchWith(n.config.Genesis.Domain, n.config.Keys...), Listen: n.config.PeerListen,
 		MaxMessage: wire.MaxMessageBytes, ForProtocol4: wire.ForProtocol4, Handler: handler{n}, Log: n.config.Log,
 	})
 	if err != nil {
@@ -337,7 +337,7 @@ func (n *Node) startAPI() (err error) {
 		}
 	}
 	n.api, err = server.Listen(n.config.APIListen, service{n}, server.Options{
-		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Keys: n.config.Keys, History: history,
+		FirstStates: n.config.FirstStates, Scratch: n.config.Dir, Endorse: n.endorse, History: history,
 		Metrics: n.metrics.registry, Root: n.pages(), Log: n.config.Log,
 	})
 	return err

@@ -20,7 +20,7 @@ func peersOf(set *chain.Set, ledger netview.Ledger, validator string) (peers []p
 
 // linkTo starts a mesh that proves some keys, and keeps dialling peers.
 func linkTo(peers []peer.Target, domain chain.Domain, keys []chain.PrivateKey, links listener) (*peer.Mesh, error) {
-	mesh, err := peer.Start(peer.Config{Domain: domain, Keys: keys, MaxMessage: wire.MaxMessageBytes, Handler: links})
+	mesh, err := peer.Start(peer.Config{Domain: domain, Vouch: peer.VouchWith(domain, keys...), MaxMessage: wire.MaxMessageBytes, Handler: links})
 	if err != nil {
 		return nil, err
 	}

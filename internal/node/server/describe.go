@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	"harbor/api/harborv1"
-	"harbor/chain"
 	"harbor/internal/node/queryprocess"
 )
 
@@ -32,10 +31,14 @@ func (s *service) describe(deadline time.Time) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	response := &harborv1.GetApplicationResponse{DescriptionJson: string(text)}
-	digest := chain.DescriptionDigest(s.node.Genesis().Domain, response.DescriptionJson)
-	for _, key := range s.options.Keys {
-		signature := key.Sign(digest)
-		response.Endorsements = append(response.Endorsements, &harborv1.Endorsement{Key: key.Public().String(), Signature: hex.EncodeToString(signature[:])})
+	if s.options.Endorse != nil {
+		endorsements, err := s.options.Endorse(response.DescriptionJson)
+		if err != nil {
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
+		for _, each := range endorsements {
+			response.Endorsements = append(response.Endorsements, &harborv1.Endorsement{Key: each.Key.String(), Signature: hex.EncodeToString(each.Signature[:])})
+		}
 	}
 	s.description.Store(response)
 	return nil

@@ -21,8 +21,8 @@ type Options struct {
 	FirstStates string
 	// Scratch is where an export is written while it is sent. The default is the system's.
 	Scratch string
-	// Keys sign the application's description. A follower has none.
-	Keys []chain.PrivateKey
+	// Endorse returns the validator's signatures of chain.DescriptionDigest. It is nil for a follower.
+	Endorse func(description string) ([]chain.Endorsement, error)
 	// History is nil unless the node keeps an index.
 	History *History
 	// Metrics is served at /metrics, and Root at every path that is not the API's.

@@ -45,7 +45,7 @@ func (t *tally) Receive(id ID, message []byte) error {
 
 func startTally(t testing.TB, handler *tally) (*Mesh, Target) {
 	key := chain.NewPrivateKey()
-	m, err := Start(Config{Domain: testDomain, Keys: []chain.PrivateKey{key}, Listen: anyPort, MaxMessage: testMaxMessage, Handler: handler})
+	m, err := Start(Config{Domain: testDomain, Vouch: VouchWith(testDomain, key), Listen: anyPort, MaxMessage: testMaxMessage, Handler: handler})
 	require.NoError(t, err)
 	return m, Target{key.Public(), m.Address()}
 }

@@ -44,7 +44,11 @@ type node struct {
 type option func(*Config, *timing)
 
 func withKeys(keys ...chain.PrivateKey) option {
-	return func(c *Config, _ *timing) { c.Keys = keys }
+	return func(c *Config, _ *timing) { c.Vouch = VouchWith(c.Domain, keys...) }
+}
+
+func encodeHello(domain chain.Domain, id ID, keys []chain.PrivateKey) []byte {
+	return (&hello{domain, chain.Endorse(chain.LinkDigest(domain, id), keys...)}).encode()
 }
 
 func listeningOn(address string) option { return func(c *Config, _ *timing) { c.Listen = address } }
@@ -57,19 +61,19 @@ func newNode(t testing.TB, options ...option) *node {
 	t.Helper()
 	n := &node{t: t, peers: map[ID][]chain.PublicKey{}, inCall: map[ID]bool{}}
 	config := Config{
-		Domain: testDomain, Keys: []chain.PrivateKey{chain.NewPrivateKey()}, Listen: anyPort,
+		Domain: testDomain, Vouch: VouchWith(testDomain, chain.NewPrivateKey()), Listen: anyPort,
 		MaxMessage: testMaxMessage, Handler: n, Log: slog.New(slog.NewTextHandler(n, nil)),
 	}
 	timing := defaultTiming
 	for _, apply := range options {
 		apply(&config, &timing)
 	}
-	if len(config.Keys) > 0 {
-		n.key = config.Keys[0].Public()
-	}
 	var err error
 	n.Mesh, err = start(config, timing)
 	require.NoError(t, err)
+	if len(n.self.keys) > 0 {
+		n.key = n.self.keys[0]
+	}
 	t.Cleanup(func() {
 		n.Close()
 		require.Zero(t, n.peerCount(), "Close returned before every Unlinked")

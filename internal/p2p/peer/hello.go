@@ -19,26 +19,22 @@ const (
 // A hello is sent after the version and its own length, one byte each.
 type hello struct {
 	Domain chain.Domain
-	Claims []claim `max:"2"`
+	// Claims are signatures of chain.LinkDigest.
+	Claims []chain.Endorsement `max:"2"`
 }
 
-// A claim is a signing key's word that a process speaks for it on one ledger. It is worthless to
-// anyone else, since only that process can complete a handshake under the ID.
-type claim struct {
-	Key       chain.PublicKey
-	Signature chain.Signature
-}
+// A Voucher returns a validator's signatures of chain.LinkDigest, one for each of its keys.
+type Voucher func(ID) ([]chain.Endorsement, error)
 
-func claimDigest(domain chain.Domain, id ID) chain.Hash {
-	return chain.KeyClaim("peer link", append(codec.Encode(&domain), id[:]...))
-}
-
-func encodeHello(domain chain.Domain, id ID, keys []chain.PrivateKey) []byte {
-	h := hello{Domain: domain}
-	for _, key := range keys {
-		h.Claims = append(h.Claims, claim{key.Public(), key.Sign(claimDigest(domain, id))})
+// VouchWith is the Voucher of a process that holds the keys itself, as the laboratory's do.
+func VouchWith(domain chain.Domain, keys ...chain.PrivateKey) Voucher {
+	return func(id ID) ([]chain.Endorsement, error) {
+		return chain.Endorse(chain.LinkDigest(domain, id), keys...), nil
 	}
-	body := codec.Encode(&h)
+}
+
+func (h *hello) encode() []byte {
+	body := codec.Encode(h)
 	return append([]byte{Version, byte(len(body))}, body...)
 }
 
@@ -67,7 +63,7 @@ func readHello(r io.Reader, domain chain.Domain, id ID) ([]chain.PublicKey, erro
 	var keys []chain.PublicKey
 	for _, c := range h.Claims {
 		// Anyone can sign for the zero key, which stands for "no key" in a Target.
-		if c.Key == (chain.PublicKey{}) || !c.Key.Verify(claimDigest(domain, id), c.Signature) {
+		if c.Key == (chain.PublicKey{}) || !c.Key.Verify(chain.LinkDigest(domain, id), c.Signature) {
 			return nil, fmt.Errorf("%w: it does not prove to hold key %v", errGarbage, c.Key)
 		}
 		keys = append(keys, c.Key)

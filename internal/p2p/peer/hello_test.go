@@ -63,7 +63,7 @@ func TestStartRefusesWhatCannotWork(t *testing.T) {
 	a, key := newNode(t), chain.NewPrivateKey()
 	for cause, config := range map[string]Config{
 		"need a handler":          {MaxMessage: 1},
-		"at most 2 signing keys":  {MaxMessage: 1, Handler: a, Keys: []chain.PrivateKey{key, key, key}},
+		"at most 2 signing keys":  {MaxMessage: 1, Handler: a, Vouch: VouchWith(testDomain, key, key, key)},
 		"cannot listen for peers": {MaxMessage: 1, Handler: a, Listen: a.Address()},
 	} {
 		_, err := Start(config)

@@ -19,10 +19,7 @@ type identity struct {
 	tls   *tls.Config
 }
 
-func newIdentity(domain chain.Domain, keys []chain.PrivateKey) (*identity, error) {
-	if len(keys) > maxKeys {
-		return nil, fmt.Errorf("a node proves at most %d signing keys to its peers, not %d", maxKeys, len(keys))
-	}
+func newIdentity(domain chain.Domain, vouch Voucher) (*identity, error) {
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, fmt.Errorf("drawing a TLS key: %w", err)
@@ -32,9 +29,18 @@ func newIdentity(domain chain.Domain, keys []chain.PrivateKey) (*identity, error
 	if err != nil {
 		return nil, fmt.Errorf("making a TLS certificate: %w", err)
 	}
-	self := &identity{id: ID(public), hello: encodeHello(domain, ID(public), keys)}
-	for _, key := range keys {
-		self.keys = append(self.keys, key.Public())
+	greeting := hello{Domain: domain}
+	if vouch != nil {
+		if greeting.Claims, err = vouch(ID(public)); err != nil {
+			return nil, fmt.Errorf("proving the validator's keys to its peers: %w", err)
+		}
+	}
+	if len(greeting.Claims) > maxKeys {
+		return nil, fmt.Errorf("a node proves at most %d signing keys to its peers, not %d", maxKeys, len(greeting.Claims))
+	}
+	self := &identity{id: ID(public), hello: greeting.encode()}
+	for _, claim := range greeting.Claims {
+		self.keys = append(self.keys, claim.Key)
 	}
 	self.tls = &tls.Config{
 		Certificates:     []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},

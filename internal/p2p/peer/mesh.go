@@ -35,8 +35,8 @@ type Handler interface {
 // Config is what a Mesh needs to start.
 type Config struct {
 	Domain chain.Domain
-	// Keys are the signing keys to prove: none for a follower, two around a rotation.
-	Keys []chain.PrivateKey
+	// Vouch is called once, and is nil for a follower.
+	Vouch Voucher
 	// Listen is a host and port, or empty for outbound links only.
 	Listen string
 	// MaxMessage bounds a message, in bytes. Every node of a ledger must use the same.
@@ -102,7 +102,7 @@ func start(config Config, timing timing) (*Mesh, error) {
 	if config.Clock == nil {
 		config.Clock = func() chain.Time { return chain.TimeOf(time.Now()) }
 	}
-	self, err := newIdentity(config.Domain, config.Keys)
+	self, err := newIdentity(config.Domain, config.Vouch)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,10 @@ func (n *Network) Serve(name string) *Port { return n.NewNode(name, 1).Serve() }
 
 // ServeAs is Serve for a node that has a validator's signing key.
 func (n *Network) ServeAs(name, validator string) *Port {
-	return n.NewNode(name, 1).serve(server.Options{Keys: []chain.PrivateKey{ledgertest.SigningKey(validator)}})
+	node := n.NewNode(name, 1)
+	return node.serve(server.Options{Endorse: func(description string) ([]chain.Endorsement, error) {
+		return chain.Endorse(chain.DescriptionDigest(node.Genesis().Domain, description), ledgertest.SigningKey(validator)), nil
+	}})
 }
 
 // ServeIndexed is Serve for a node with an index, which covers the blocks up to a height.
