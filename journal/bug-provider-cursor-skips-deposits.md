@@ -1,5 +1,7 @@
 # The provider's cursor was taken on a consumer, and skipped deposits
 
+**Closed.** A node now refuses a cursor that names no ledger: see [the proof of standing](proof-of-standing.md#cursors-that-name-no-ledger).
+
 **Found by.** An independent tester (a model), whose area was the clients and connectors.
 
 **How it showed.** `events --ledger 1 --after 7:1`, with a cursor from the provider, exited 0 and left out a deposit of 111.

@@ -2888,8 +2888,8 @@ type Cursor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Index  uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// The consumer that the place is on. A node of any other ledger refuses the cursor. With 0, it
-	// is whichever ledger is asked, unless `on_provider` is set.
+	// The consumer that the place is on. A node of any other ledger refuses the cursor. Any place
+	// but the start needs either this or `on_provider`.
 	LedgerId uint32 `protobuf:"varint,3,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	// The place is on the provider, whose id is 0. A consumer's node refuses the cursor.
 	OnProvider    bool `protobuf:"varint,4,opt,name=on_provider,json=onProvider,proto3" json:"on_provider,omitempty"`

@@ -19,3 +19,15 @@ func TestAConsumerRefusesTheProvidersCursor(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, next(t, stream).Cursor.OnProvider)
 }
+
+func TestACursorThatNamesNoLedgerServesOnlyAsTheStart(t *testing.T) {
+	for _, name := range []string{"provider", "quill"} {
+		s := serve(t, name)
+		for _, stored := range []*harborv1.Cursor{{Height: 2}, {Height: 1, Index: 1}} {
+			requireRefusal(t, ending(s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{After: stored})), connect.CodeFailedPrecondition, "names no ledger")
+		}
+		stream, err := s.StreamEvents(t.Context(), &harborv1.StreamEventsRequest{After: &harborv1.Cursor{Height: 1}})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, next(t, stream).Cursor.Height)
+	}
+}

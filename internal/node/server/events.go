@@ -32,10 +32,10 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 	if !request.Follow && !s.node.Status().CaughtUp {
 		return connect.NewError(connect.CodeUnavailable, engine.ErrCatchingUp)
 	}
-	after := s.cursorAt(1, 0)
-	if other := request.After.GetLedgerId(); (other != 0 || request.After.GetOnProvider()) && other != after.LedgerId {
-		return refuse(connect.CodeFailedPrecondition, `the cursor is from ledger %d, and this is ledger %d; the provider's query "lineage" says which follows which`, other, after.LedgerId)
+	if err := s.checkCursor(request.After); err != nil {
+		return err
 	}
+	after := s.cursorAt(1, 0)
 	if request.After.GetHeight() > 0 {
 		after = s.cursorAt(request.After.Height, request.After.Index)
 	}
@@ -55,6 +55,21 @@ func (s *service) StreamEvents(ctx context.Context, request *harborv1.StreamEven
 		if err := s.sendBlock(ctx, stream.Send, after, account, after.Height == head.Height || after.Height%progressEvery == 0); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkCursor refuses a place that may be on another ledger, since the stream would skip this one's events before it.
+func (s *service) checkCursor(cursor *harborv1.Cursor) error {
+	own := uint32(s.node.Genesis().Ledger)
+	isStart := cursor.GetHeight() == 0 || cursor.Height == 1 && cursor.Index == 0
+	switch namesLedger := cursor.GetLedgerId() != 0 || cursor.GetOnProvider(); {
+	case namesLedger && cursor.LedgerId != own:
+		return refuse(connect.CodeFailedPrecondition,
+			`the cursor is from ledger %d, and this is ledger %d; the provider's query "lineage" says which follows which`, cursor.LedgerId, own)
+	case !namesLedger && !isStart:
+		return refuse(connect.CodeFailedPrecondition,
+			"the cursor names no ledger; add the ledger_id of the consumer that it came from, or on_provider if it came from the provider")
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func FuzzCalls(f *testing.F) {
 		"GetBlock":       &v1.GetBlockRequest{Height: 2, FromIndex: 1<<32 - 1},
 		"GetValidators":  &v1.GetValidatorsRequest{Height: 1<<64 - 1},
 		"Query":          &v1.QueryRequest{Name: "stake", RequestJson: `{"account":"` + bob.String() + `"}`, Prove: true},
-		"StreamEvents":   &v1.StreamEventsRequest{After: &v1.Cursor{Height: 2, Index: 1}, Account: bob.String()},
+		"StreamEvents":   &v1.StreamEventsRequest{After: &v1.Cursor{Height: 2, Index: 1, LedgerId: 1}, Account: bob.String()},
 		"GetHistory":     &v1.GetHistoryRequest{Account: bob.String(), FromHeight: 1},
 		"GetLog":         &v1.GetLogRequest{After: 1, Count: 1},
 		"Deliver":        &v1.DeliverRequest{Delivery: codec.Encode(evidence)},

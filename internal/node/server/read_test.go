@@ -68,7 +68,7 @@ func TestQueryWaitsForItsHeightAndNeverAnswersFromBelow(t *testing.T) {
 func TestEventStreamResumesAndReportsProgressWithoutMatches(t *testing.T) {
 	s := serve(t, "quill")
 	s.save(s.payment(bob, 1, 0), s.payment(ledgertest.Address("carol"), 2, 0), s.payment(bob, 3, 0))
-	request := &harborv1.StreamEventsRequest{Account: bob.String(), After: &harborv1.Cursor{Height: 2, Index: 1}, Follow: true}
+	request := &harborv1.StreamEventsRequest{Account: bob.String(), After: &harborv1.Cursor{Height: 2, Index: 1, LedgerId: 1}, Follow: true}
 	stream, err := s.StreamEvents(t.Context(), request)
 	require.NoError(t, err)
 	page := next(t, stream)
@@ -166,7 +166,7 @@ func TestPrunedAndNotYetFetchedAreToldApart(t *testing.T) {
 	s.pass(10 * chain.Second)
 	fromSnapshot := serveNode(t, s.network, s.network.NewNode("quill", 8))
 	require.NoError(t, s.node.Blocks().Prune(8))
-	request := &harborv1.StreamEventsRequest{After: &harborv1.Cursor{Height: 3}}
+	request := &harborv1.StreamEventsRequest{After: &harborv1.Cursor{Height: 3, LedgerId: 1}}
 	requireRefusal(t, ending(s.StreamEvents(t.Context(), request)), connect.CodeOutOfRange, "has pruned block 3, and holds those from 8")
 	requireRefusal(t, ending(fromSnapshot.StreamEvents(t.Context(), request)), connect.CodeUnavailable, "has not fetched block 3 yet")
 	requireRefusal(t, errorOf(s.GetHeader(t.Context(), &harborv1.GetHeaderRequest{SinceMs: 1})), connect.CodeOutOfRange, "pruned")

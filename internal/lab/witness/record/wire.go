@@ -154,6 +154,9 @@ type Proven struct {
 type Cursor struct {
 	Height uint64 `json:"height,string"`
 	Index  uint32 `json:"index"`
+	// A node refuses a cursor that does not name its ledger.
+	LedgerID   chain.LedgerID `json:"ledger_id,omitempty"`
+	OnProvider bool           `json:"on_provider,omitempty"`
 }
 
 // An EventPage is one message of StreamEvents.

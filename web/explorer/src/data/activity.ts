@@ -91,7 +91,7 @@ function precedes(a: Place, b: Place): boolean {
 
 /** Returns the last entries from a block up to a place: one more than a page, to show whether there are more. */
 async function entriesBetween(
-  { service, application }: Ledger,
+  { id: ledgerId, service, application }: Ledger,
   account: string,
   from: number,
   end: Place,
@@ -101,7 +101,8 @@ async function entriesBetween(
   const stopper = new AbortController();
   const options = { timeoutMs: 20_000, signal: AbortSignal.any([call.signal, stopper.signal]) };
   let entries: PlacedEntry[] = [];
-  for await (const page of service.streamEvents({ account, after: { height: BigInt(from) } }, options)) {
+  const after = { height: BigInt(from), ledgerId, onProvider: ledgerId === 0 };
+  for await (const page of service.streamEvents({ account, after }, options)) {
     const added = page.events
       .flatMap(({ event, id, timeMs, cursor }) => (event ? { event, id, timeMs, ...placeOf({ cursor }) } : []))
       .filter((entry) => precedes(entry, end));

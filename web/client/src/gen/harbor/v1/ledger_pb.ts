@@ -1518,8 +1518,8 @@ export type Cursor = Message<"harbor.v1.Cursor"> & {
   index: number;
 
   /**
-   * The consumer that the place is on. A node of any other ledger refuses the cursor. With 0, it
-   * is whichever ledger is asked, unless `on_provider` is set.
+   * The consumer that the place is on. A node of any other ledger refuses the cursor. Any place
+   * but the start needs either this or `on_provider`.
    *
    * @generated from field: uint32 ledger_id = 3;
    */
