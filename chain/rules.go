@@ -13,7 +13,9 @@ const (
 	// StrictRules keep a retired ledger verifiable, and close the ways in which a vote or a fault could
 	// release, freeze or spare stake.
 	StrictRules uint32 = 4
-	NewestRules        = StrictRules
+	// ProvenRules let clients prove what they had to guess: that a ledger is running, and where it ended.
+	ProvenRules uint32 = 5
+	NewestRules        = ProvenRules
 )
 
 // EventRules is the kind of the event in a block that moves its ledger to newer rules. Its Subject
