@@ -126,10 +126,13 @@ type Delivery struct {
 	Evidence *Evidence `json:"evidence,omitempty"`
 }
 
-// Check refuses a delivery that holds both or neither.
+// Check refuses a delivery that no relay may bring.
 func (d *Delivery) Check() error {
 	if (d.Packet == nil) == (d.Evidence == nil) {
 		return errors.New("a delivery is either a packet or evidence")
+	}
+	if d.IsNonceMark() {
+		return errors.New("only a leader adds a mark of nonces")
 	}
 	return nil
 }

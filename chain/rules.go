@@ -29,11 +29,19 @@ const EventRules = "rules"
 // certificate is itself the proof that a quorum runs the new rules.
 func (d *Delivery) MovesRules() bool { return d.Packet == nil && d.Evidence == nil }
 
-// Relayed returns the body's packets and evidence: its deliveries after the marks of a move.
+// Relayed returns the body's packets and evidence: its deliveries between the marks of a move and that of nonces.
 func (b *Body) Relayed() []Delivery {
-	relayed := b.Deliveries
-	for len(relayed) > 0 && relayed[0].MovesRules() {
-		relayed = relayed[1:]
+	relayed := b.Deliveries[b.Moves():]
+	if last := len(relayed) - 1; last >= 0 && relayed[last].IsNonceMark() {
+		return relayed[:last]
 	}
 	return relayed
+}
+
+// Moves returns by how many versions the block moves its ledger's rules.
+func (b *Body) Moves() (count uint32) {
+	for int(count) < len(b.Deliveries) && b.Deliveries[count].MovesRules() {
+		count++
+	}
+	return count
 }

@@ -59,8 +59,14 @@ func (m *Machine) begin(offer Offer, expected int, isCertified bool) (*Building,
 		return nil, err
 	}
 	for i := offer.marks(); i < len(offer.Deliveries); i++ {
+		var err error
+		if delivery := offer.Deliveries[i]; delivery.IsNonceMark() {
+			err = b.x.markNonces(delivery, i == len(offer.Deliveries)-1)
+		} else {
+			err = b.x.deliver(delivery)
+		}
 		// What is refused is stale or will fit a later block.
-		if err := b.x.deliver(offer.Deliveries[i]); err != nil && b.refusal == nil {
+		if err != nil && b.refusal == nil {
 			b.refusal = fmt.Errorf("delivery %d: %w", i, err)
 		}
 	}

@@ -123,7 +123,7 @@ func CheckedFirstState(genesis *chain.Genesis, load func() (*state.Tree, error))
 func (k *Keeper) AfterBlock(machine *ledger.Machine, executed *ledger.Executed, commit *chain.Certificate) {
 	header := &executed.Block.Header
 	k.noteHorizon(header)
-	for _, delivery := range executed.Body.Deliveries {
+	for _, delivery := range executed.Body.Relayed() {
 		if delivery.Packet != nil {
 			k.noteHorizon(&delivery.Packet.Header)
 		}

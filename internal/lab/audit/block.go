@@ -65,7 +65,7 @@ func decodeBlock(message *harborv1.EncodedBlock) (*block, error) {
 		return nil, errors.New("the results are not the ones that the header names")
 	}
 	b.attendance, b.deliveries = body.Attendance, body.Relayed()
-	b.moves = uint32(len(body.Deliveries) - len(b.deliveries))
+	b.moves = body.Moves()
 	b.txs, b.results = make([]*chain.Tx, len(body.Txs)), make([]chain.Result, len(message.Results))
 	for i, encoded := range message.Results {
 		if err := codec.DecodeInto(encoded, &b.results[i]); err != nil {

@@ -42,7 +42,7 @@ func (u *updateCheck) check(b *block) error {
 }
 
 func (b *block) packets() (packets []*chain.Packet) {
-	for _, delivery := range b.body.Deliveries {
+	for _, delivery := range b.body.Relayed() {
 		if delivery.Packet != nil {
 			packets = append(packets, delivery.Packet)
 		}

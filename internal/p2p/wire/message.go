@@ -49,6 +49,12 @@ type Message struct {
 
 	WantClosings *WantClosings `codec:"added"`
 	Closings     *Closings     `codec:"added"`
+
+	Nonce           *Nonce           `codec:"added"`
+	WantWhereabouts *WantWhereabouts `codec:"added"`
+	Whereabouts     *Whereabouts     `codec:"added"`
+	WantStanding    *WantStanding    `codec:"added"`
+	Standing        *Standing        `codec:"added"`
 }
 
 // WantClosings asks for the closings that some keys have made of a retired ledger's last block.

@@ -31,6 +31,7 @@ func samples() []*Message {
 		Shards: []ShardName{{Hash: [16]byte{22}, Helper: 23}}, Signature: chain.Signature{24},
 	}
 	wantBlock, wantChunk := WantBlock{Height: 25, Part: PartAll}, WantChunk{Height: 26, Piece: 27}
+	whereabouts := chain.Whereabouts{Key: chain.PublicKey{74}, Position: position, Unlocked: true, Signature: chain.Signature{75}}
 	return []*Message{
 		{Status: &Status{Position: position, Locked: 28, First: 29, Final: 30, Snapshots: []uint64{31, 32}, Ask: true, Rules: 33}},
 		{Proposal: &Proposal{Vote: vote, Header: header, Lock: &certificate, Parts: 34, Collectors: []uint8{35}, Spare: 55, Seal: chain.Signature{58}}},
@@ -62,6 +63,14 @@ func samples() []*Message {
 		{Spare: &Spare{}},
 		{WantClosings: &WantClosings{Last: chain.Hash{69}, Keys: []chain.PublicKey{{70}}}},
 		{Closings: &Closings{Last: chain.Hash{71}, Closings: []chain.Closing{{Key: chain.PublicKey{72}, Signature: chain.Signature{73}}}}},
+		{Nonce: &Nonce{Hash: chain.Hash{76}}},
+		{WantWhereabouts: &WantWhereabouts{Nonce: chain.Hash{77}}},
+		{Whereabouts: &Whereabouts{Nonce: chain.Hash{78}, Signed: whereabouts}},
+		{WantStanding: &WantStanding{Nonce: chain.Hash{79}}},
+		{Standing: &Standing{
+			Nonce: chain.Hash{80}, Height: 81, Trail: chain.Trail{{Before: chain.Bytes{82}, After: chain.Bytes{83}}},
+			Whereabouts: []chain.Whereabouts{whereabouts}, OlderPeers: true,
+		}},
 	}
 }
 

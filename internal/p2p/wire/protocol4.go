@@ -11,8 +11,12 @@ const kindsOfProtocol4 = 27
 // Such a peer takes a kind that it does not know for a forgery, and drops the link.
 func ForProtocol4(raw []byte) []byte {
 	// Each absent field is one zero byte, so the first 1 marks the message's kind.
-	if bytes.IndexByte(raw, 1) >= kindsOfProtocol4 {
-		return nil
+	if bytes.IndexByte(raw, 1) < kindsOfProtocol4 {
+		return raw
 	}
-	return raw
+	// The Answer to a Call is a whereabouts that makes no claim about a lock.
+	if m, err := Decode(raw); err == nil && m.WantWhereabouts != nil {
+		return Encode(&Message{Call: &Call{Nonce: m.WantWhereabouts.Nonce}})
+	}
+	return nil
 }

@@ -14,7 +14,9 @@ import (
 func TestAPeerOfProtocol4GetsItsOwnKindsUnchangedAndNoOther(t *testing.T) {
 	var sent strings.Builder
 	for i, m := range samples() {
-		if raw := ForProtocol4(Encode(m)); raw != nil {
+		if raw := ForProtocol4(Encode(m)); m.WantWhereabouts != nil {
+			require.Equal(t, Encode(&Message{Call: &Call{Nonce: m.WantWhereabouts.Nonce}}), raw)
+		} else if raw != nil {
 			fmt.Fprintf(&sent, "%s %x\n", reflect.TypeFor[Message]().Field(i).Name, raw)
 		}
 	}

@@ -76,11 +76,11 @@ func (l *ledger) append(header chain.Header, body *chain.Body, wire *record.Bloc
 	if len(wire.Results) != len(body.Txs)+1 {
 		return fmt.Errorf("block %d has %d transactions and %d results", header.Height, len(body.Txs), len(wire.Results))
 	}
-	b := &block{Header: header, bodyHash: labelled("body", wire.Body), deliveries: body.Deliveries}
+	b := &block{Header: header, bodyHash: labelled("body", wire.Body), deliveries: body.Relayed()}
 	if b.rules = max(l.genesis.Rules, 1); len(l.blocks) > 0 {
 		b.rules = l.blocks[len(l.blocks)-1].rules
 	}
-	b.rules += uint32(len(body.Deliveries) - len(body.Relayed()))
+	b.rules += body.Moves()
 	for index, raw := range body.Txs {
 		tx, err := chain.ParseTx(l.genesis.Network, raw)
 		if err != nil {
