@@ -74,8 +74,12 @@ func (p *program) validatorStatusCommand() *cobra.Command {
 		Use:   "status [NAME]",
 		Short: "Show how this validator's nodes are doing, and which may stop",
 		Long: `Show how this validator's nodes are doing, and which may stop. It also fails if a node has a problem,
-such as the wrong signing key. --wait waits out only the problems that may pass by themselves:
-incompatible peers, a node that does not start, and a provider that cannot be read.`,
+such as the wrong signing key, or if the validator is jailed or banned. A count of missed blocks
+such as ~120 is an estimate, for a node that is down, behind or cut off.
+
+--wait waits out only the problems that may pass by themselves: incompatible peers, a node that is
+down, and a provider that cannot be read. It judges the nodes alone, so a jailed validator can use
+it before "harbor validator unjail".`,
 		Example: `  harbor validator status
   harbor validator status --wait 10m`,
 		Args: cobra.MaximumNArgs(1),
@@ -90,7 +94,11 @@ incompatible peers, a node that does not start, and a provider that cannot be re
 			if err != nil {
 				return err
 			}
-			return cmp.Or(p.Print(status, func(w io.Writer) { describeSupervisor(w, status) }), status.Problem())
+			problem := status.Problem()
+			if wait == 0 {
+				problem = cmp.Or(problem, status.Exclusion())
+			}
+			return cmp.Or(p.Print(status, func(w io.Writer) { describeSupervisor(w, status) }), problem)
 		},
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for every ledger's node to be caught up and, if in the set, signing")
@@ -135,7 +143,14 @@ func (p *program) signingKeysOf(ctx context.Context, peers []string) ([]chain.Pu
 func describeSupervisor(w io.Writer, status *supervisor.Status) {
 	console.Row(w, "LEDGER", "PID", "HEIGHT", "PEERS", "MISSED", "CRASHES", "CONDITION")
 	for _, node := range status.Nodes {
-		report := cmp.Or(node.Report, new(supervisor.Report))
+		var height, peers any = "-", "-"
+		if node.Report != nil {
+			height, peers = node.Report.Height, node.Report.Peers
+		}
+		var missed any = node.Attendance.Missed
+		if node.Attendance.Estimated {
+			missed = fmt.Sprint("~", missed)
+		}
 		condition := node.Condition()
 		if node.RelayPaused {
 			condition += ", relay paused"
@@ -149,7 +164,13 @@ func describeSupervisor(w io.Writer, status *supervisor.Status) {
 		if node.SafeToStop {
 			condition += ", safe to stop"
 		}
-		console.Row(w, node.Ledger, pidText(node.PID), report.Height, report.Peers, max(report.Missed, report.WindowMissed), node.Crashes, condition)
+		console.Row(w, node.Ledger, pidText(node.PID), height, peers, missed, node.Crashes, condition)
+	}
+	if status.Exclusion() != nil {
+		fmt.Fprintf(w, "\nThis validator is %s.\n", status.State)
+	}
+	if count := len(status.Slashes); count > 0 {
+		fmt.Fprintf(w, "\n%v. `harbor validator show %s` lists all its penalties.\n", status.Slashes[count-1], status.Validator)
 	}
 	if advice := status.Advice(); advice != "" {
 		fmt.Fprintf(w, "\nAdvice: %s.\n", advice)

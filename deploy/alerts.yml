@@ -65,6 +65,43 @@ groups:
           summary: "{{ $labels.ledger }}: {{ $value | humanizePercentage }} of the downtime window is missed. The penalty comes at 95%."
           action: "Bring the node back now. By default the penalty is a permanent ban."
 
+      # A node that is down serves no metric, so the provider's node serves its supervisor's estimate.
+      - alert: HarborAbsentNodeMissingBlocks
+        expr: harbor_estimated_missed_blocks >= 30
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.of }}: the node is down, held, behind or cut off, and has missed about {{ $value }} blocks."
+          action: "Unless the whole ledger has stopped, the downtime penalty is coming. `harbor validator status` says what ails the node."
+
+      - alert: HarborJailed
+        expr: harbor_jailed == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The validator is jailed for downtime, and earns nothing."
+          action: "Once `harbor validator status --wait 10m` succeeds, run `harbor validator unjail`."
+
+      - alert: HarborBanned
+        expr: harbor_banned == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The validator is banned for good."
+          action: "Tell its stakers to move their stake. Keep each node running until `harbor validator status` calls it safe to stop."
+
+      - alert: HarborSlashed
+        expr: harbor_slashed_stake - min_over_time(harbor_slashed_stake[1d]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A penalty has taken {{ $value }} of the validator's stake within the last day."
+          action: "`harbor validator status` names the offence and the ledger."
+
+      - alert: HarborUpgradeNeeded
+        expr: harbor_upgrade_needed == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.of }}: an upgrade has passed that the node's program lacks. The node stops when it comes into force."
+          action: "`harbor validator status` gives the version and the block. Install it, and run `harbor validator restart`."
+
       - alert: HarborNotSigning
         expr: >-
           harbor_in_set == 1 and harbor_signing == 0 and harbor_halted == 0 and harbor_handler_stuck == 0

@@ -238,3 +238,42 @@ tests:
         eval_time: 8m
         exp_samples:
           - { labels: '{alertname="HarborRetirementVoteDue", consumer="quill"}', value: 1 }
+  - name: a held node, the jail that follows, and the return
+    interval: 1m
+    input_series:
+      - series: 'harbor_estimated_missed_blocks{ledger="provider",of="quill"}'
+        values: '0+60x9 0+0x20'
+      - series: 'harbor_jailed{ledger="provider"}'
+        values: '0+0x9 1+0x9 0+0x10'
+      - series: 'harbor_slashed_stake{ledger="provider"}'
+        values: '70+0x9 170+0x20'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="HarborAbsentNodeMissingBlocks"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="HarborJailed"}', value: 1 }
+          - { labels: '{alertname="HarborSlashed"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="HarborSlashed"}', value: 1 }
+  - name: an upgrade that is never installed, and the ban that follows
+    interval: 1m
+    input_series:
+      - series: 'harbor_upgrade_needed{ledger="provider",of="quill"}'
+        values: '1+0x9 0+0x9'
+      - series: 'harbor_banned{ledger="provider"}'
+        values: '0+0x9 1+0x9'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="HarborUpgradeNeeded"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="HarborBanned"}', value: 1 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"net"
 	"os"
 	"slices"
@@ -34,8 +35,15 @@ func (s *shell) nodes() []supervisor.Node {
 	return ask[struct{ Nodes []supervisor.Node }](s, "harbor devnet nodes").Nodes
 }
 
-func (s *shell) status(validator string) supervisor.Status {
-	return ask[supervisor.Status](s, "harbor validator status "+validator)
+// status fails the test on any problem but those that follow from holding a node: missed blocks and their penalty.
+func (s *shell) status(validator string) (status supervisor.Status) {
+	s.t.Helper()
+	output, err := s.try("harbor validator status " + validator + " --json")
+	if err != nil {
+		require.Regexp(s.t, "DOWNTIME PENALTY AHEAD|JAILED|BANNED", err.Error())
+	}
+	require.NoError(s.t, json.Unmarshal([]byte(output), &status))
+	return status
 }
 
 // report waits for what one of a validator's nodes says of itself. A status lacks that whenever the node takes over a second.

@@ -30,7 +30,8 @@ func TestTheManualListsTheMetricsThatNodesServeAndTheAlertsAndDashboardUseNoOthe
 	var served string
 	eventually(t, "quill holds the horizon", func() bool {
 		served = get(nodes[0].API+"/metrics") + get(nodes[1].API+"/metrics")
-		return strings.Contains(served, "\nharbor_horizon_held_by{") && strings.Contains(served, "\nharbor_retire_vote_left_seconds{")
+		return strings.Contains(served, "\nharbor_horizon_held_by{") && strings.Contains(served, "\nharbor_retire_vote_left_seconds{") &&
+			strings.Contains(served, "\nharbor_upgrade_needed{")
 	})
 	manual := readText("../../docs/monitoring.md")
 	require.Equal(t, matches(`(?m)^# TYPE (harbor_\w+) (\w+)$`, served), matches("(?m)^\\| `(harbor_\\w+)` \\| (\\w+) \\|", manual),

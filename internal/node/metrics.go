@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,7 @@ type metrics struct {
 	submitted                      *prometheus.CounterVec
 
 	transfers *transferWatch
+	concerns  atomic.Pointer[map[string]Concern]
 
 	with promauto.Factory
 
@@ -105,7 +107,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("harbor_"+name, help, nil, nil), kind, value)
 	}
 	gauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value) }
-	flag := func(name, help string, set bool) { gauge(name, help, map[bool]float64{true: 1}[set]) }
+	flag := func(name, help string, set bool) { gauge(name, help, oneIf(set)) }
 
 	status, links := service(g).Status(), g.mesh.Stats()
 	head, _ := service(g).Head()
@@ -148,7 +150,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	if head.Domain.Ledger == chain.ProviderID {
 		flag("provider_unread", "Whether the supervisor's last read of this node failed, though the node is at work.", g.isUnread.Load())
 		gauge("horizon", "The provider height up to which withdrawals are paid.", float64(head.MaturedThrough))
-		g.collectHolders(out)
+		g.collectConcerns(out)
+		g.collectProviderState(out)
 		return
 	}
 	left := time.Until(head.LeaseEnd.Std())
@@ -164,13 +167,14 @@ var holdsHorizon = prometheus.NewDesc("harbor_horizon_held_by",
 var voteLeft = prometheus.NewDesc("harbor_retire_vote_left_seconds",
 	"For each consumer whose acknowledgement is late, the time left for a vote to retire it that delays no withdrawal.", []string{"consumer"}, nil)
 
-func (g gauges) collectHolders(out chan<- prometheus.Metric) {
+func (g gauges) collectProviderState(out chan<- prometheus.Metric) {
 	head, version, err := service(g).Pin()
 	if err != nil {
 		return
 	}
 	defer version.Release()
 	view := app.NewUnmeteredView(version, app.Namespace, head.Moment())
+	g.collectPenalties(view, out)
 	for page := new(provider.LedgersRequest); page != nil; {
 		list, _ := provider.LedgersQuery.Answer(view, *page) // A failure leaves the list empty.
 		for _, l := range list.Ledgers {

@@ -49,6 +49,10 @@ type Node struct {
 
 	// Only Status fills in the rest. Report is nil if the node is down, paused or still starting.
 	Report *Report `json:"report,omitempty"`
+	// Attendance is there with or without a Report, unless the ledger is retired.
+	Attendance Attendance `json:"attendance,omitzero"`
+	// Lacks is an upgrade that has passed, and at which the node's program stops.
+	Lacks *Upgrade `json:"lacks,omitempty"`
 	// Advice is for a node that has long been unable to catch up.
 	Advice string `json:"advice,omitempty"`
 	// KeyOverdue means that the ledger has taken up the published key, and the node still lacks the one that it needs.
@@ -71,11 +75,16 @@ type Launch struct {
 	// ID tells the launch from any other of its name.
 	ID   chain.LedgerID `json:"id"`
 	Step string         `json:"step"`
+	// Attendance is set once the ledger runs without a node here.
+	Attendance Attendance `json:"attendance,omitzero"`
 }
 
 // A Status is all that a supervisor knows.
 type Status struct {
 	Validator string `json:"validator"`
+	// State is the validator's on the provider, such as "active" or "jailed", when that was last read. Slashes are oldest first.
+	State   string  `json:"state,omitempty"`
+	Slashes []Slash `json:"slashes,omitempty"`
 	// PID, Started and Version are the supervisor's own. A planned restart keeps the PID.
 	PID     int       `json:"pid"`
 	Started time.Time `json:"started,omitzero"`

@@ -131,6 +131,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 		return nil, err
 	}
 	s.trustFor.Store(uint64(trust.Value.Most))
+	untidy := s.keepRecord(ctx, c, self, ledgers)
 	var live []chain.LedgerID
 	for _, listed := range ledgers {
 		retired := listed.State == provider.StateRetired
@@ -145,11 +146,6 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	}
 	s.mu.Lock()
 	s.live = live
-	if !self.InSet {
-		s.seatedAt = time.Time{}
-	} else if s.seatedAt.IsZero() {
-		s.seatedAt = time.Now()
-	}
 	isGone := (self.Status == provider.StatusLeft || self.Status == provider.StatusBanned) && !self.InSet
 	if isGone {
 		s.leftBy = max(self.LeftSetAt, 1)
@@ -157,7 +153,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	s.updateRelay()
 	s.mu.Unlock()
 
-	untidy := errors.Join(s.shareAddresses(ctx, c), s.tidyStates(ledgers, listedAt))
+	untidy = errors.Join(untidy, s.shareAddresses(ctx, c), s.tidyStates(ledgers, listedAt))
 	if isGone {
 		untidy = errors.Join(untidy, s.noteSuccessors(ctx, c))
 	}
@@ -172,10 +168,10 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 }
 
 // self returns the provider's record of this validator, which is empty until it has registered.
-func (s *supervisor) self(ctx context.Context, c *client.Client) (provider.Validator, error) {
+func (s *supervisor) self(ctx context.Context, c *client.Client) (provider.ValidatorDetail, error) {
 	answer, err := client.Query(ctx, c.Provider(), provider.ValidatorQuery, provider.ValidatorName{Validator: s.config.Load().Name})
 	if errors.Is(err, app.ErrNotFound) {
-		return provider.Validator{}, nil
+		return provider.ValidatorDetail{}, nil
 	}
-	return answer.Value.Validator, err
+	return answer.Value, err
 }

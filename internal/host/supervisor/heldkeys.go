@@ -110,7 +110,8 @@ func (s *supervisor) published(ctx context.Context) (provider.Validator, error) 
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
 	defer cancel()
-	return s.self(ctx, c)
+	self, err := s.self(ctx, c)
+	return self.Validator, err
 }
 
 // writeBack never replaces a key, and leaves no key in a home that is being deleted.

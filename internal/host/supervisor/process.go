@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ type order struct {
 	Addresses map[string]string `json:"addresses,omitempty"`
 	// Unread means that the supervisor cannot read this node, which is the provider's.
 	Unread bool `json:"unread,omitempty"`
+	// Concerns, by ledger, are for that node to serve as metrics.
+	Concerns map[string]node.Concern `json:"concerns,omitempty"`
 	// Machine is what the node shares its cores with.
 	Machine flow.Machine `json:"machine,omitzero"`
 	// Questions are those still open. A node answers each once.
@@ -144,6 +147,19 @@ func (p *process) tellUnread(unread bool) {
 	defer p.mu.Unlock()
 	if p.want.Unread != unread {
 		p.want.Unread = unread
+		p.unsent.Ring()
+	}
+}
+
+// tellConcerns is like tellUnread.
+func (p *process) tellConcerns(concerns map[string]node.Concern) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !maps.Equal(p.want.Concerns, concerns) {
+		p.want.Concerns = concerns
 		p.unsent.Ring()
 	}
 }

@@ -221,6 +221,8 @@ func (s *Status) problems() (lasting, passing error) {
 	for _, n := range s.Nodes {
 		switch r := n.Report; {
 		case n.Retired:
+		case n.Lacks != nil:
+			return errors.New(n.Lacks.warning(n.Ledger)), nil
 		case n.Failing:
 			passing = cmp.Or(passing, fmt.Errorf("the node of %s does not start: %s", n.Ledger, n.LastCrash))
 		case r == nil, r.Problem == "", r.Ended, r.WrongKey && rotated && !n.KeyOverdue:
@@ -233,7 +235,25 @@ func (s *Status) problems() (lasting, passing error) {
 	if s.Unread != "" {
 		passing = cmp.Or(passing, errors.New(providerUnread+": "+s.Unread))
 	}
-	return nil, passing
+	return nil, cmp.Or(passing, s.absence())
+}
+
+// absence returns the first ledger on which the validator nears a penalty because no node answers for it.
+func (s *Status) absence() error {
+	warning := func(ledger, condition string, a Attendance) error {
+		return fmt.Errorf("%s: about %d blocks of %s are missed, and the penalty comes after %d; its node is %s", penaltyAhead, a.Missed, ledger, a.PenaltyAfter, condition)
+	}
+	for _, n := range s.Nodes {
+		if n.Report == nil && n.Attendance.AtRisk {
+			return warning(n.Ledger, n.Condition(), n.Attendance)
+		}
+	}
+	for _, launch := range s.Launches {
+		if launch.Attendance.AtRisk {
+			return warning(launch.Ledger, "not started", launch.Attendance)
+		}
+	}
+	return nil
 }
 
 const providerUnread = "THE PROVIDER CANNOT BE READ, so no new ledger gets a node"

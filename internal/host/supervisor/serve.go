@@ -9,6 +9,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/crosschain/provider/ledgers"
+	"harbor/internal/crosschain/provider/votes"
 	"harbor/internal/engine/upkeep"
 	"harbor/internal/host/child"
 	"harbor/internal/node"
@@ -63,6 +64,7 @@ func (s Site) serve(parent *child.Link) error {
 			running.Block(next.Blocked)
 			running.Locate(next.Addresses)
 			running.NoteUnread(next.Unread)
+			running.NoteConcerns(next.Concerns)
 			cores.hear(next.Machine)
 			for _, q := range next.Questions {
 				if q.ID > taken {
@@ -109,11 +111,17 @@ func summarize(running server.Node, validator string) (string, error) {
 	// A validator that has not registered has no record, which is summary enough.
 	self, _ := provider.ValidatorQuery.Answer(view, provider.ValidatorName{Validator: validator})
 	text := fmt.Appendln(nil, self.Status, self.InSet, head.Settings.TrustFor())
+	for _, penalty := range self.Penalties {
+		text = fmt.Appendln(text, penalty.Number, penalty.Amount)
+	}
+	for _, passed := range votes.Scheduled(view) {
+		text = fmt.Appendln(text, passed.ID())
+	}
 	for _, member := range head.NextSigners.Members() {
 		text = append(text, member.Address...)
 	}
 	for id, record := range ledgers.From(view, 0) {
-		text = fmt.Appendln(text, id, record.State, len(record.Bid.Approvals))
+		text = fmt.Appendln(text, id, record.State, record.Terms.Version, len(record.Bid.Approvals))
 	}
 	return string(text), nil
 }

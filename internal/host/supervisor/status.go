@@ -44,6 +44,13 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	}
 	s.mu.Unlock()
 
+	record := s.record.Load()
+	record.describe(status)
+	for i, launch := range status.Launches {
+		if ask && slices.Contains(live, launch.ID) && s.ledger(launch.ID) == nil {
+			status.Launches[i].Attendance = s.drifts.judge(launch.ID, ledgers[0].genesis, nil, record)
+		}
+	}
 	if ask && leftBy > 0 && slices.ContainsFunc(ledgers, s.hasClosed) {
 		s.askCheckpoint(ctx) // It tells who stays.
 	}
@@ -64,6 +71,9 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			node.LostData = s.hasLostData(l)
 			isNeeded := node.OwesClosing || node.ClosingUnheard || node.AwaitsLaunch
 			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
+		}
+		if ask && !node.Retired {
+			node.Attendance, node.Lacks = s.drifts.judge(node.LedgerID, l.genesis, node.Report, record), s.upgradeLacked(l, node.Report, record)
 		}
 		state.describe(&node)
 		status.Nodes[i] = node

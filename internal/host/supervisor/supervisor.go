@@ -58,6 +58,9 @@ type supervisor struct {
 	verified atomic.Pointer[light.Checkpoint]
 	// trustFor is the chain.Duration that the provider's settings allow, or 0 until they have been read.
 	trustFor atomic.Uint64
+	// record is nil until the provider has been read.
+	record atomic.Pointer[ownRecord]
+	drifts drifts
 	// addresses has the peer address that each validator now publishes, by name.
 	addresses atomic.Pointer[map[string]string]
 	// damagedStates holds the roots of the first states that nodes could not load.
@@ -96,8 +99,6 @@ type supervisor struct {
 	live []chain.LedgerID
 	// leftBy is a provider height by which the validator had left for good, or 0.
 	leftBy uint64
-	// seatedAt is since when the provider has been seen to have the validator in its set, or zero.
-	seatedAt time.Time
 	// unread is why the provider cannot be read though its node is at work, as it has been since unreadSince.
 	unread      error
 	unreadSince time.Time

@@ -1,13 +1,13 @@
 package supervisor
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/node"
 	"harbor/internal/sleep"
 )
 
@@ -16,96 +16,103 @@ const (
 	warnInterval  = time.Minute
 )
 
-// A drift follows one ledger for signs of a downtime penalty.
-type drift struct {
-	// last is the newest report, from heardAt. It is nil if the node has never made one.
-	last              *Report
-	heardAt, warnedAt time.Time
-	// seatedAt is since when the provider has had the validator in its set, or zero.
-	seatedAt time.Time
-}
-
-// estimate brings the last report up to date. A node that says nothing is taken to miss a block each block
-// interval. If it was outside the set, that begins when the provider gave the validator a seat.
-func (d *drift) estimate(genesis *chain.Genesis, now time.Time) *Report {
-	since := d.heardAt
-	switch {
-	case d.last == nil || d.last.InSet && !d.last.Ended:
-	case d.last.Ended || d.seatedAt.IsZero():
-		return new(Report)
-	case d.seatedAt.After(since):
-		since = d.seatedAt
-	case !since.Before(now):
-		return new(Report)
-	}
-	last := *cmp.Or(d.last, &Report{DowntimeWindow: genesis.Settings.DowntimeWindow, BlockInterval: genesis.Settings.BlockInterval})
-	silent := uint64(max(now.Sub(since), 0) / max(last.BlockInterval.Std(), time.Millisecond))
-	last.Missed, last.WindowMissed = last.Missed+silent, last.WindowMissed+silent
-	return &last
-}
-
-// warn logs a coming penalty, at most every warnInterval.
-func (d *drift) warn(log *slog.Logger, r *Report, condition string, now time.Time) {
-	if r.drifting() && now.Sub(d.warnedAt) >= warnInterval {
-		d.warnedAt = now
-		log.Error("DOWNTIME PENALTY AHEAD, unless the whole ledger has stopped: this validator signs few blocks or none",
-			"missed_in_window", r.WindowMissed, "attended_in_window", r.WindowAttended, "missed_in_a_row", r.Missed,
-			"penalty_after", r.missedLimit(), "node", condition)
-	}
-}
-
 // watch is silent while all is well, and otherwise says so every warnInterval until it is put right.
 func (s *supervisor) watch(ctx context.Context) {
-	drifts := map[chain.LedgerID]*drift{}
-	driftOf := func(id chain.LedgerID, seatedAt time.Time) *drift {
-		if drifts[id] == nil {
-			drifts[id] = &drift{heardAt: time.Now().Add(-watchInterval)}
-		}
-		drifts[id].seatedAt = seatedAt
-		return drifts[id]
-	}
-	announced := map[chain.LedgerID]bool{}
-	var advisedAt, unreadAt, seekLateAt time.Time
+	warnings := &warnings{log: s.Log, warnedAt: map[topic]time.Time{}, mayStop: map[chain.LedgerID]bool{}}
+	var seekLateAt time.Time
 	for sleep.For(ctx, watchInterval) {
 		s.guardKeys(ctx)
 		s.guardProfile()
-		now, status := time.Now(), s.status(ctx, true)
+		status := s.status(ctx, true)
 		s.notify(statusLine(status))
-		if advice := status.Advice(); advice != "" && now.Sub(advisedAt) >= warnInterval {
-			advisedAt = now
-			s.Log.Warn(advice)
-		}
-		if status.Unread != "" && now.Sub(unreadAt) >= warnInterval {
-			unreadAt = now
-			s.Log.Error(providerUnread, "cause", status.Unread)
-		}
-		if now.After(seekLateAt) {
+		warnings.tell(status)
+		s.all()[0].state().process.tellConcerns(concernsIn(status))
+		if now := time.Now(); now.After(seekLateAt) {
 			seekLateAt = now.Add(s.warnOfLate(ctx))
 		}
-		s.mu.Lock()
-		live, seatedAt := s.live, s.seatedAt
-		s.mu.Unlock()
-		for _, launch := range status.Launches {
-			if slices.Contains(live, launch.ID) && !seatedAt.IsZero() && s.ledger(launch.ID) == nil {
-				d := driftOf(launch.ID, seatedAt)
-				d.warn(s.Log.With("ledger", launch.Ledger), d.estimate(s.all()[0].genesis, now), "not started: "+launch.Step, now)
-			}
+	}
+}
+
+// concernsIn returns, by ledger, what the metrics need and no node knows of itself.
+func concernsIn(status *Status) map[string]node.Concern {
+	concerns := map[string]node.Concern{}
+	for _, launch := range status.Launches {
+		if launch.Attendance.Estimated {
+			concerns[launch.Ledger] = node.Concern{Missed: launch.Attendance.missedInARow}
 		}
-		for _, node := range status.Nodes {
-			l := s.ledger(node.LedgerID)
-			if l == nil || node.Retired {
-				continue
-			}
-			if node.SafeToStop && !announced[node.LedgerID] {
-				announced[node.LedgerID] = true
-				l.log.Info("this validator has left the ledger's set for good, so its node may stop")
-			}
-			d := driftOf(node.LedgerID, seatedAt)
-			// A node that is behind or cut off cannot count the blocks that it misses.
-			if node.Report != nil && node.Report.CaughtUp && !node.Report.Stalled {
-				d.last, d.heardAt = node.Report, now
-			}
-			d.warn(l.log, d.estimate(l.genesis, now), node.Condition(), now)
+	}
+	for _, n := range status.Nodes {
+		concern := node.Concern{NeedsUpgrade: n.Lacks != nil}
+		if n.Attendance.Estimated {
+			concern.Missed = n.Attendance.missedInARow
 		}
+		if !n.Retired {
+			concerns[n.Ledger] = concern
+		}
+	}
+	return concerns
+}
+
+// warnings turns a series of statuses into the log.
+type warnings struct {
+	log      *slog.Logger
+	warnedAt map[topic]time.Time
+	// These are news, and are logged once.
+	slashes []Slash
+	mayStop map[chain.LedgerID]bool
+}
+
+type topic struct {
+	kind   string
+	ledger chain.LedgerID
+}
+
+// isDue reports, once in each warnInterval, that a warning should be repeated.
+func (w *warnings) isDue(kind string, ledger chain.LedgerID) bool {
+	if time.Since(w.warnedAt[topic{kind, ledger}]) < warnInterval {
+		return false
+	}
+	w.warnedAt[topic{kind, ledger}] = time.Now()
+	return true
+}
+
+func (w *warnings) tell(status *Status) {
+	if advice := status.Advice(); advice != "" && w.isDue("advice", chain.ProviderID) {
+		w.log.Warn(advice)
+	}
+	if status.Unread != "" && w.isDue("unread", chain.ProviderID) {
+		w.log.Error(providerUnread, "cause", status.Unread)
+	}
+	for _, slash := range status.Slashes {
+		if !slices.Contains(w.slashes, slash) {
+			w.log.Error(slash.String())
+		}
+	}
+	w.slashes = status.Slashes
+	if exclusion := status.Exclusion(); exclusion != nil && w.isDue(status.State, chain.ProviderID) {
+		w.log.Error(exclusion.Error())
+	}
+	for _, launch := range status.Launches {
+		w.tellDowntime(launch.ID, launch.Ledger, launch.Attendance, "not started: "+launch.Step)
+	}
+	for _, n := range status.Nodes {
+		if n.SafeToStop && !n.Retired && !w.mayStop[n.LedgerID] {
+			w.mayStop[n.LedgerID] = true
+			w.log.Info("this validator has left the ledger's set for good, so its node may stop", "ledger", n.Ledger)
+		}
+		if n.Lacks != nil && w.isDue("upgrade", n.LedgerID) {
+			w.log.Error(n.Lacks.warning(n.Ledger), "ledger", n.Ledger)
+		}
+		w.tellDowntime(n.LedgerID, n.Ledger, n.Attendance, n.Condition())
+	}
+}
+
+const penaltyAhead = "DOWNTIME PENALTY AHEAD, unless the whole ledger has stopped"
+
+func (w *warnings) tellDowntime(id chain.LedgerID, ledger string, a Attendance, condition string) {
+	if a.AtRisk && w.isDue("downtime", id) {
+		w.log.Error(penaltyAhead+": this validator signs few blocks or none", "ledger", ledger,
+			"missed_in_window", a.Missed, "attended_in_window", a.Attended, "missed_in_a_row", a.missedInARow,
+			"penalty_after", a.PenaltyAfter, "node", condition)
 	}
 }
