@@ -22,7 +22,6 @@ import (
 	"harbor/internal/consensus/signer"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
-	"harbor/internal/engine/peerset"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/lab/assetmodel"
@@ -354,7 +353,7 @@ func sizes(t *testing.T, fs disk.FS) map[string]int64 {
 
 // isolation is a stopped clock and a network without peers, so all that a node has is from its disk.
 type isolation struct {
-	peerset.Network
+	engine.Network
 	now chain.Time
 }
 

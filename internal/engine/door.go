@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/intake"
 	"harbor/internal/engine/mempool"
 	"harbor/internal/engine/verify"
 	"harbor/internal/ledger"
@@ -22,14 +23,15 @@ type Door struct {
 	clock    Clock
 	verifier *verify.Verifier
 	// clients holds the transactions that this node answers for.
-	clients *mempool.Pool
-	machine atomic.Pointer[ledger.Machine]
-	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
-	currentUntil  atomic.Int64
-	networkHeight atomic.Uint64
-	coming        atomic.Pointer[timetable]
-	// closedAt is the block at which a quorum has closed a retired ledger, or nil.
-	closedAt atomic.Pointer[chain.Hash]
+	clients  *mempool.Pool
+	machine  atomic.Pointer[ledger.Machine]
+	coming   atomic.Pointer[timetable]
+	currency interface {
+		CaughtUp() bool
+		NetworkHeight() uint64
+	}
+	// closedAt returns the block at which a quorum has closed a retired ledger, or nil.
+	closedAt func() *chain.Hash
 }
 
 // A timetable says when blocks are expected, from the one being decided.
@@ -48,10 +50,10 @@ func (t *timetable) stampAfter(uptime time.Duration) chain.Time {
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from.
-func (d *Door) CaughtUp() bool { return int64(d.clock.Uptime()) < d.currentUntil.Load() }
+func (d *Door) CaughtUp() bool { return d.currency.CaughtUp() }
 
 // NetworkHeight is the newest block that over a third of the power claims.
-func (d *Door) NetworkHeight() uint64 { return d.networkHeight.Load() }
+func (d *Door) NetworkHeight() uint64 { return d.currency.NetworkHeight() }
 
 // PinHead returns the newest final block and its state, which the caller releases.
 func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load().PinHead() }
@@ -59,18 +61,14 @@ func (d *Door) PinHead() (*ledger.Head, *state.Version) { return d.machine.Load(
 // Pending reports whether a client's transaction waits in this node's pool.
 func (d *Door) Pending(id chain.TxID) bool { return d.clients.Has(id) }
 
-func (d *Door) openGate() *ledger.Gate { return d.machine.Load().OpenGate(d.clock.Now()) }
-
 // openSieve returns a sieve for what is at this node now. The caller closes its gate.
 func (d *Door) openSieve() verify.Sieve {
-	sieve := verify.Sieve{Gate: d.openGate()}
+	sieve := verify.Sieve{Gate: d.machine.Load().OpenGate(d.clock.Now())}
 	if coming := d.coming.Load(); coming != nil {
 		sieve.Soonest = coming.stampAfter(d.clock.Uptime())
 	}
 	return sieve
 }
-
-func senderOf(tx *chain.Tx) mempool.Owner { return tx.Signer.Key }
 
 // A Batch is a client's transactions on their way in.
 type Batch struct {
@@ -88,7 +86,7 @@ func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 	sieve := d.openSieve()
 	gate := sieve.Gate
 	defer gate.Close()
-	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, sieve, d.clients, senderOf, backlog)}
+	b := &Batch{Admissions: make([]Admission, len(raw)), candidates: d.verifier.Screen(raw, sieve, d.clients, intake.SenderOf, backlog)}
 	if closed := d.closed(gate.Head); closed != nil {
 		for i := range b.candidates {
 			c := &b.candidates[i]
@@ -102,6 +100,22 @@ func (d *Door) Check(raw [][]byte, backlog bool) *Batch {
 	return b
 }
 
+// answer completes the Admissions. untilRoom is how long it is until the node expects to have room.
+func (b *Batch) answer(untilRoom time.Duration) {
+	var cause error
+	var refusal *Refusal
+	for i, c := range b.candidates {
+		// An overload refuses thousands for one cause.
+		if !errors.Is(c.Err, cause) {
+			cause, refusal = c.Err, refusalOf(c.Err, untilRoom)
+		}
+		b.Admissions[i].Err = refusal
+		if c.Tx != nil {
+			b.Admissions[i].ID, b.Admissions[i].Copy = c.Tx.ID, c.Copy
+		}
+	}
+}
+
 // untilRoom is how long it is until the next block should be final.
 func (d *Door) untilRoom() time.Duration {
 	const soonest = 100 * time.Millisecond
@@ -112,10 +126,12 @@ func (d *Door) untilRoom() time.Duration {
 }
 
 // IsClosedByQuorum reports whether the node holds a quorum's closings of its retired ledger.
-func (d *Door) IsClosedByQuorum() bool { return d.closedAt.Load() != nil }
+func (d *Door) IsClosedByQuorum() bool { return d.closedAt() != nil }
+
+func (d *Door) isOpen(head *ledger.Head) bool { return d.closed(head) == nil }
 
 func (d *Door) closed(head *ledger.Head) *Refusal {
-	last := d.closedAt.Load()
+	last := d.closedAt()
 	switch now := max(d.clock.Now(), head.Time+1); {
 	// Nobody may be left to tell a retired ledger's node that it is current.
 	case !d.CaughtUp() && (last == nil || *last != head.Hash):

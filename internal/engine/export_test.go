@@ -1,14 +1,17 @@
 package engine
 
-import "harbor/internal/consensus/signer"
+import (
+	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/height"
+)
 
 // BlocksInMemory counts the open height's blocks that the signer holds, and the engine's candidates.
 func (e *Engine) BlocksInMemory() (signed, candidates int) {
-	return len(e.pen.Signer.Memory().Blocks), len(e.height.blocks)
+	return len(e.seat.Signed().Blocks), len(e.height.Blocks)
 }
 
-const SpareCandidates = spareCandidates
+const SpareCandidates = height.SpareBlocks
 
-func (e *Engine) Signer() *signer.Signer { return e.pen.Signer }
+func (e *Engine) Signer() *signer.Signer { return e.signer }
 
-func (e *Engine) KeepsEnough() bool { return e.keepsEnough() }
+func (e *Engine) KeepsEnough() bool { return e.seat.KeepsEnough(e.height) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
@@ -58,7 +59,7 @@ func (c *Carrier) Enter(position chain.Position, leader int, now time.Duration) 
 func (c *Carrier) HasRiders() bool { return len(c.rides) > 0 }
 
 // OnSeek answers a member that has not heard a round's leader, now or once this validator has.
-func (c *Carrier) OnSeek(p *peerset.Peer, seek *wire.Seek, now time.Duration) []peerset.Letter {
+func (c *Carrier) OnSeek(p *peerset.Peer, seek *wire.Seek, now time.Duration) []outbox.Letter {
 	wanted := aPart
 	if seek.Proposal {
 		wanted = theProposal
@@ -76,7 +77,7 @@ func (c *Carrier) OnSeek(p *peerset.Peer, seek *wire.Seek, now time.Duration) []
 }
 
 // OnWord takes a part or the proposal from the current leader's own link, and passes it on.
-func (c *Carrier) OnWord(word *wire.Brought, bytes int, holds func() bool, now time.Duration) []peerset.Letter {
+func (c *Carrier) OnWord(word *wire.Brought, bytes int, holds func() bool, now time.Duration) []outbox.Letter {
 	h := &c.current
 	if signOf(h.newest) == theProposal {
 		if word.Proposal != nil {
@@ -97,17 +98,19 @@ func (c *Carrier) OnWord(word *wire.Brought, bytes int, holds func() bool, now t
 	return c.bring(h, to, now)
 }
 
-func (c *Carrier) bring(h *hearing, to []*peerset.Peer, now time.Duration) []peerset.Letter {
+func (c *Carrier) bring(h *hearing, to []*peerset.Peer, now time.Duration) []outbox.Letter {
 	if len(to) == 0 || h.newest == nil || !h.holds() {
 		return nil
 	}
-	letter := c.paying(to, h.bytes, now).Urgent(&wire.Message{Brought: h.newest})
-	letter.Bulk = h.newest.Part != nil && len(h.newest.Part.Whole) > 0
-	return []peerset.Letter{letter}
+	class := outbox.Vote
+	if h.newest.Part != nil && len(h.newest.Part.Whole) > 0 {
+		class = outbox.Block
+	}
+	return []outbox.Letter{class.Letter(c.paying(to, h.bytes, now), &wire.Message{Brought: h.newest})}
 }
 
 // OnRide takes a member's request to be carried. If the ride is new, it returns the current leader's word.
-func (c *Carrier) OnRide(p *peerset.Peer, m *wire.Ride, now time.Duration) (isNew bool, _ []peerset.Letter) {
+func (c *Carrier) OnRide(p *peerset.Peer, m *wire.Ride, now time.Duration) (isNew bool, _ []outbox.Letter) {
 	before := len(c.rides)
 	c.rides = slices.DeleteFunc(c.rides, func(r *ride) bool { return r.peer == p })
 	if isNew = len(c.rides) == before; m.Ends || !c.hasRoomFor(p) {

@@ -13,6 +13,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/consensus"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
@@ -89,7 +90,7 @@ type search struct {
 }
 
 // Enter starts a round, and returns the letters that renew or end the rides.
-func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (letters []peerset.Letter) {
+func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (letters []outbox.Letter) {
 	s := &r.search
 	if r.Via() != nil {
 		s.via.neededUntil = now + rideLasts*r.Pace.Period()
@@ -105,7 +106,7 @@ func (r *Rider) Enter(position chain.Position, leader int, now time.Duration) (l
 	if len(r.carriers) == 0 {
 		return letters
 	}
-	return append(letters, r.Carriers().Urgent(r.ride()))
+	return append(letters, outbox.Control.Letter(r.Carriers(), r.ride()))
 }
 
 // remember adds a key to a list that keeps the newest.
@@ -131,11 +132,11 @@ func (r *Rider) ride() *wire.Message {
 	return &wire.Message{Ride: m}
 }
 
-func (r *Rider) leave(unwanted func(*carrier) bool) (letters []peerset.Letter) {
+func (r *Rider) leave(unwanted func(*carrier) bool) (letters []outbox.Letter) {
 	r.carriers = slices.DeleteFunc(r.carriers, func(c *carrier) bool {
 		leaves := unwanted(c)
 		if leaves {
-			letters = append(letters, peerset.To(c.Peer).Urgent(&wire.Message{Ride: &wire.Ride{Ends: true}}))
+			letters = append(letters, outbox.Control.Letter(peerset.To(c.Peer), &wire.Message{Ride: &wire.Ride{Ends: true}}))
 		}
 		return leaves
 	})
@@ -143,7 +144,7 @@ func (r *Rider) leave(unwanted func(*carrier) bool) (letters []peerset.Letter) {
 }
 
 // Alight ends every ride.
-func (r *Rider) Alight() []peerset.Letter {
+func (r *Rider) Alight() []outbox.Letter {
 	r.search.via = nil
 	return r.leave(func(*carrier) bool { return true })
 }
@@ -176,7 +177,7 @@ func (r *Rider) carrierOf(p *peerset.Peer) *carrier {
 
 // OnBrought takes a genuine word of the leader that a peer has brought. If that is news, the peer is the
 // round's carrier, and changes reports whether it has only now become so.
-func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration) (changes bool, letters []peerset.Letter) {
+func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration) (changes bool, letters []outbox.Letter) {
 	s := &r.search
 	c, last, isDoubted := r.carrierOf(p), r.Toward(s.leader), r.isDoubted(p)
 	boards, isNewCut := c == nil, len(r.carriers) == 0 || s.wanted != nothing && r.Hears(s.leader)
@@ -196,7 +197,7 @@ func (r *Rider) OnBrought(p *peerset.Peer, word *wire.Brought, now time.Duration
 	s.via, s.brought, r.silent = c, max(s.brought, signOf(word)), forget(r.silent, s.leaderKey)
 	r.carriers = slices.Insert(slices.DeleteFunc(r.carriers, func(other *carrier) bool { return other == c }), 0, c)
 	if boards || isNewCut {
-		letters = append(letters, r.Carriers().Urgent(r.ride()))
+		letters = append(letters, outbox.Control.Letter(r.Carriers(), r.ride()))
 	}
 	if len(r.carriers) > mostCarriers {
 		oldest := r.carriers[mostCarriers]
@@ -214,7 +215,7 @@ func (r *Rider) Vouch(seat int, now time.Duration) {
 
 // Seek asks a few more peers for the leader, if its first part, its next or its proposal is overdue. Those were
 // due at three uptimes, and the first may be pace.Never.
-func (r *Rider) Seek(firstAt, nextAt, proposalAt time.Duration, alarm *pace.Alarm) []peerset.Letter {
+func (r *Rider) Seek(firstAt, nextAt, proposalAt time.Duration, alarm *pace.Alarm) []outbox.Letter {
 	s, slack, wanted := &r.search, r.Pace.Patience()/2, nothing
 	isTrusted := func(c *carrier) bool { return !r.isDoubted(c.Peer) }
 	switch heard := max(s.direct, s.trusted); {
@@ -246,7 +247,7 @@ func (r *Rider) Seek(firstAt, nextAt, proposalAt time.Duration, alarm *pace.Alar
 	s.againAt = alarm.Now + r.Peers.Farthest(wave) + slack/2<<min(s.waves, mostDoublings)
 	s.waves++
 	alarm.Set(s.againAt)
-	return []peerset.Letter{peerset.To(wave...).Urgent(&wire.Message{Seek: &wire.Seek{Position: s.position, Proposal: wanted == theProposal}})}
+	return []outbox.Letter{outbox.Control.Letter(peerset.To(wave...), &wire.Message{Seek: &wire.Seek{Position: s.position, Proposal: wanted == theProposal}})}
 }
 
 // isDoubted holds for the carriers that failed last, up to a third of the seats.
@@ -314,4 +315,10 @@ func (r *Rider) Presence(seat int, now time.Duration) (_ consensus.Presence, qui
 		return consensus.Present, 0
 	}
 	return r.Peers.Presence(seat)
+}
+
+// MayLead reports whether a seat's turn would be waited for.
+func (r *Rider) MayLead(seat int, now time.Duration) bool {
+	presence, _ := r.Presence(seat, now)
+	return presence == consensus.Present
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 )
@@ -54,6 +56,7 @@ func isAwaited(q *question) bool { return isOwed(q) && !q.late }
 // What sources claim only decides whom it asks first. Whole answers alone set the pace: see lane.
 type asker struct {
 	network               Network
+	out                   *outbox.Outbox
 	sources               []*source
 	questions             []*question
 	validators, strangers lane
@@ -303,7 +306,7 @@ func (a *asker) put(r request, s *source) *question {
 	if r.block == (wire.WantBlock{}) {
 		message = &wire.Message{WantChunk: &r.chunk}
 	}
-	a.network.Send(s.id, wire.Encode(message))
+	a.out.Send(outbox.Control, peerset.Audience{s.id}, message)
 	return q
 }
 

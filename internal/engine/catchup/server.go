@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"harbor/internal/engine/job"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
@@ -17,6 +19,7 @@ type Server struct {
 	Blocks    *blockstore.Store
 	Snapshots *Snapshots
 	Network   Network
+	Out       *outbox.Outbox
 	Chore     job.Runner
 	Uptime    func() time.Duration
 	// Share is the part of one core that serving may take.
@@ -78,7 +81,7 @@ func (s *Server) Advance(alarm *pace.Alarm) {
 	s.Chore(func() {
 		began := s.Uptime()
 		if m := answer(); m != nil {
-			s.Network.SendBulk(next.from, wire.Encode(m))
+			s.Out.Send(outbox.Repair, peerset.Audience{next.from}, m)
 		}
 		took = min(s.Uptime()-began, longestAnswer)
 	}, func() {

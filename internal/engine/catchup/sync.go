@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
@@ -24,8 +25,6 @@ import (
 
 // A Network is the part of a peer.Mesh that catching up uses.
 type Network interface {
-	Send(id peer.ID, message []byte)
-	SendBulk(id peer.ID, message []byte)
 	Queued(id peer.ID) int
 	Drop(id peer.ID)
 	RoundTrip(id peer.ID) time.Duration
@@ -45,6 +44,7 @@ type Config struct {
 	Blocks      *blockstore.Store
 	Snapshots   *Snapshots
 	Network     Network
+	Out         *outbox.Outbox
 	Log         *slog.Logger
 }
 
@@ -96,7 +96,7 @@ const (
 
 // NewSync makes a Sync that knows no peer yet.
 func NewSync(config Config) *Sync {
-	return &Sync{config: config, asker: asker{network: config.Network}, behindSince: never}
+	return &Sync{config: config, asker: asker{network: config.Network, out: config.Out}, behindSince: never}
 }
 
 // Close closes the file of a snapshot that is half fetched, which a later start resumes.

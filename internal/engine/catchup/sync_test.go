@@ -12,6 +12,7 @@ import (
 	"harbor/chain"
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/peer"
@@ -104,7 +105,7 @@ type laggard struct {
 func newLaggard(t testing.TB, h *history, snapshotGap uint64, peers ...conduct) *laggard {
 	l := &laggard{t: t, history: h, peers: peers, head: h.heads[0]}
 	config := emptyConfig(t, h.config.Domain)
-	config.Network, config.SnapshotGap = l, snapshotGap
+	config.Network, config.Out, config.SnapshotGap = l, outbox.New(l, nil), snapshotGap
 	l.Sync = NewSync(config)
 	for i := range peers {
 		l.OnStatus(peer.ID{byte(i)}, &wire.Status{First: 1, Final: h.top(), Snapshots: []uint64{h.top()}}, 1000)

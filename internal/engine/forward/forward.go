@@ -11,6 +11,7 @@ import (
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/flow"
 	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
@@ -134,7 +135,7 @@ func (f *Forwarder) HasWork() bool { return f.Pool.Len()+f.Deliveries.Len() > 0 
 
 // Advance returns what is due to be sent, given the coming blocks in order, and what is meant for this
 // node as a leader.
-func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []peerset.Letter, own []*mempool.Entry) {
+func (f *Forwarder) Advance(turns []Turn, alarm *pace.Alarm) (letters []outbox.Letter, own []*mempool.Entry) {
 	f.unsent.Fill(f.Pool)
 	for _, turn := range turns {
 		misses := func(b *batch) bool {
@@ -258,7 +259,7 @@ func (f *Forwarder) covers(b *batch, turn Turn) bool {
 	return !slices.ContainsFunc(turn.Leaders, func(seat int) bool { return !slices.Contains(b.to, f.keyOf(seat)) })
 }
 
-func (f *Forwarder) pack(letters []peerset.Letter, to peerset.Audience, entries []*mempool.Entry, adopt bool) []peerset.Letter {
+func (f *Forwarder) pack(letters []outbox.Letter, to peerset.Audience, entries []*mempool.Entry, adopt bool) []outbox.Letter {
 	for len(entries) > 0 && len(to) > 0 {
 		m := &wire.Forward{Adopt: adopt, Backlog: entries[0].Backlog}
 		for bytes := 0; len(entries) > 0 && entries[0].Backlog == m.Backlog && bytes < messageBytes && len(m.Txs) < wire.MaxForwardTxs; entries = entries[1:] {
@@ -266,19 +267,19 @@ func (f *Forwarder) pack(letters []peerset.Letter, to peerset.Audience, entries 
 		}
 		f.Work.Forwards.Add(1)
 		f.Work.TxsForwarded.Add(uint64(len(m.Txs)))
-		letters = append(letters, to.Bulk(&wire.Message{Forward: m}))
+		letters = append(letters, outbox.Forward.Letter(to, &wire.Message{Forward: m}))
 	}
 	return letters
 }
 
-func (f *Forwarder) deliver(letters []peerset.Letter, key chain.PublicKey, to peerset.Audience, height uint64) []peerset.Letter {
+func (f *Forwarder) deliver(letters []outbox.Letter, key chain.PublicKey, to peerset.Audience, height uint64) []outbox.Letter {
 	if f.Deliveries.Len() == 0 || len(to) == 0 {
 		return letters
 	}
 	for _, delivery := range f.Deliveries.Fairest(height) {
 		if each := (delivered{delivery, key}); !f.delivered[each] {
 			f.delivered[each] = true
-			letters = append(letters, to.Bulk(&wire.Message{Forward: &wire.Forward{Delivery: delivery}}))
+			letters = append(letters, outbox.Forward.Letter(to, &wire.Message{Forward: &wire.Forward{Delivery: delivery}}))
 		}
 	}
 	return letters

@@ -3,13 +3,14 @@ package forward
 import (
 	"time"
 
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 )
 
 // AdvanceOutside is Advance for a node outside the set, at some height. It sees no rounds, so it asks a
 // validator to adopt what it holds, and another after each block that lacks it.
-func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []peerset.Letter {
+func (f *Forwarder) AdvanceOutside(height uint64, alarm *pace.Alarm) []outbox.Letter {
 	f.unsent.Fill(f.Pool)
 	if f.via != nil && f.Peers.ByID(f.via.ID) != f.via {
 		f.via = nil

@@ -1,46 +1,56 @@
 package forward
 
 import (
-	"slices"
 	"time"
 
-	"harbor/internal/consensus/schedule"
-	"harbor/internal/ledger"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/pace"
 )
 
-// A Forecast is who will lead the heights after the current one.
-type Forecast [schedule.Horizon - 1][]int
-
-// ForecastAfter returns the leaders of the heights after the one that follows head. Each first leader is
-// certain. But one that is not present will be skipped, and one that head leaves out may be, so the next
-// round's is named too.
-func ForecastAfter(head *ledger.Head, isPresent func(seat int) bool) (forecast Forecast) {
-	const mostRounds = 4
-	for ahead := range forecast {
-		rounds := head.Schedule(ahead + 1)
-		for round := range uint32(mostRounds) {
-			seat := rounds.Leader(round)
-			if !isPresent(seat) || slices.Contains(forecast[ahead], seat) {
-				continue
-			}
-			forecast[ahead] = append(forecast[ahead], seat)
-			if len(forecast[ahead]) == 2 || !slices.Contains(head.Absent, rounds.Set().Members()[seat].Name) {
-				break
-			}
+// Turns returns the coming blocks. That of h is among them until it has been proposed, and again, with its next
+// leader, from a little before this validator gives up on the round. gaveUp means that it has.
+func (f *Forwarder) Turns(h *height.Height, gaveUp bool, alarm *pace.Alarm) []Turn {
+	round, turns := h.Round, make([]Turn, 0, 1+len(h.Forecast))
+	from := min(h.RoundStart(), max(alarm.Now, h.Due))
+	doubted := gaveUp || round.GivesUpAt != 0 && alarm.Reached(round.GivesUpAt-f.Pace.Patience()/2)
+	switch {
+	case h.Final() != nil || h.Behind || h.Lock() != nil:
+	case doubted:
+		from = max(alarm.Now, h.Due)
+		leaders := []int{f.nextLeader(h, alarm.Now)}
+		// The others may not share this validator's doubt, as when it alone has benched the leader.
+		if round.Block.Stream().Len() > 0 && round.Block.Proposal() == nil && h.Leader() != leaders[0] {
+			leaders = append(leaders, h.Leader())
 		}
+		turns = append(turns, Turn{Height: round.Height, Leaders: leaders, Cutoff: max(from, alarm.Now+pace.LongestTrip)})
+	case round.Block.Proposal() == nil && (round.Lead == nil || !round.Lead.Ended()):
+		turns = append(turns, Turn{Height: round.Height, Leaders: []int{h.Leader()}, Cutoff: from, Open: round.Block.IsOpen()})
 	}
-	return forecast
+	turns = laterTurns(turns, h.Forecast, round.Height, h.OnGrid, from, h.Parent.Settings.BlockInterval.Std(), f.Pace.Usual())
+	turns[0].Delayed = h.Lock() != nil && h.Final() == nil && h.IsOverdue(f.Pace, alarm.Now) && alarm.Reached(turns[0].Cutoff-pace.LongestTrip/2)
+	return turns
 }
 
-// Turns returns the blocks that follow the current one, which is due or was proposed at from, and whose
+// nextLeader returns the first leader of a later round that seems to be alive.
+func (f *Forwarder) nextLeader(h *height.Height, now time.Duration) (seat int) {
+	const farthest = 16
+	for ahead := range uint32(farthest) {
+		if seat = h.Schedule.Leader(h.Round.Round + 1 + ahead); f.Rider.MayLead(seat, now) {
+			break
+		}
+	}
+	return seat
+}
+
+// laterTurns appends the blocks that follow one with some number, which is due or was proposed at from, and whose
 // place on the grid is at due. Each falls on the next point of the grid, so after a late block they come
 // sooner than an interval apart. But none can be proposed before its parent is final, which takes usual.
-func (f *Forecast) Turns(into []Turn, height uint64, due, from, interval, usual time.Duration) []Turn {
-	for _, leaders := range f {
+func laterTurns(into []Turn, forecast height.Forecast, number uint64, due, from, interval, usual time.Duration) []Turn {
+	for _, leaders := range forecast {
 		late := max(from-due, 0)
-		height, due = height+1, due+late-late%interval+interval
+		number, due = number+1, due+late-late%interval+interval
 		from = max(due, from+usual*3/4)
-		into = append(into, Turn{Height: height, Leaders: leaders, Cutoff: from})
+		into = append(into, Turn{Height: number, Leaders: leaders, Cutoff: from})
 	}
 	return into
 }

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/internal/engine/height"
 )
 
 func TestCutoffsAfterALateBlockReturnToTheGrid(t *testing.T) {
 	const ms = time.Millisecond
 	cutoffs := func(from time.Duration) (at []time.Duration) {
-		for _, turn := range new(Forecast).Turns(nil, 1, 0, from, 250*ms, 200*ms) {
+		for _, turn := range laterTurns(nil, height.Forecast{}, 1, 0, from, 250*ms, 200*ms) {
 			at = append(at, turn.Cutoff)
 		}
 		return at

@@ -43,6 +43,10 @@ const (
 	// RelayLead is how long before its proposal a leader wants the relay's packets. On a busy machine
 	// the relay's four calls can take most of that.
 	RelayLead = 500 * time.Millisecond
+	// StalledAfter is how long after a block was due the operator is told that the ledger has stopped.
+	StalledAfter = 4 * time.Second
+	// AbsentAfter is how long blocks must leave a validator out before it is called absent. One late vote is no news.
+	AbsentAfter = 5 * time.Second
 	// LongestTrip is the most that is allowed for a round trip, which a peer can lengthen at will.
 	LongestTrip = 400 * time.Millisecond
 )
@@ -116,6 +120,10 @@ func (p *Pace) Gather() time.Duration { return min(p.interval/14, 70*time.Millis
 
 // Beat is the longest that a leader stays silent.
 func (p *Pace) Beat() time.Duration { return max(leastBeat, p.interval/4) }
+
+// Greets reports whether a leader starts its round with an empty part, straight to everyone. Whoever misses
+// that has time to find a carrier before its transactions are due. Very short blocks have no such time.
+func (p *Pace) Greets() bool { return p.interval > p.Beat() }
 
 // Lead is how long before its block is due a leader sends the opening, if the block is so much work.
 // No transaction can run before that, and no packet or evidence joins the block after it.

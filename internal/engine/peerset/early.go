@@ -1,9 +1,14 @@
 package peerset
 
 import (
+	"errors"
+
 	"harbor/chain"
 	"harbor/internal/p2p/wire"
 )
+
+// ErrEarly means that a message is for a position that the node has not reached yet.
+var ErrEarly = errors.New("the message is early")
 
 // An Early message is for a position that the node has not reached. It waits with its peer.
 type Early struct {

@@ -24,6 +24,6 @@ func TestAMemberIsAlsoDialledWhereTheProviderNowHasIt(t *testing.T) {
 	d := new(dialler)
 	s := New(d, 0)
 	s.Seat(set, -1)
-	s.Dial(Plan{Slot: 1, WholeSet: true, Published: map[string]string{"v0": "new.example:7000", "outsider": "other.example:7000"}})
+	(&Dialer{Peers: s, Slot: 1, WholeSet: true}).Locate(map[string]string{"v0": "new.example:7000", "outsider": "other.example:7000"})
 	require.Equal(t, []peer.Target{{Key: key, Address: "old.example:7001"}, {Key: key, Address: "new.example:7001"}}, d.targets)
 }

@@ -10,8 +10,17 @@ import (
 // IsMember reports whether a peer is still linked, and in the set.
 func (s *Set) IsMember(p *Peer) bool { return p.Seat >= 0 && s.byID[p.ID] == p }
 
-// Holding returns the peers that hold a key.
-func (s *Set) Holding(key chain.PublicKey) []*Peer { return s.byKey[key] }
+// Holders returns the members that hold any of some keys, each once, but for one peer.
+func (s *Set) Holders(keys []chain.PublicKey, but *Peer) (once Audience) {
+	for _, key := range keys {
+		for _, p := range s.byKey[key] {
+			if p.Seat >= 0 && p != but && !slices.Contains(once, p.ID) {
+				once = append(once, p.ID)
+			}
+		}
+	}
+	return once
+}
 
 // Spread returns so many members for which suits is true, at all distances alike, and others at each call.
 // Cuts follow geography, so such a few say what asking everyone would.

@@ -16,6 +16,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/execute"
 	"harbor/internal/engine/job"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/spread"
@@ -155,7 +156,7 @@ func (b *Block) Stamp(stage *chain.Time) {
 
 // Deal sends this leader's next part, whose transactions it has checked. One that holds nothing is a
 // sign of life.
-func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) ([]peerset.Letter, error) {
+func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) ([]outbox.Letter, error) {
 	var data []byte
 	if contents := (wire.Contents{Opening: part.Opening}); part.Opening != nil || len(part.Txs) > 0 {
 		for _, tx := range part.Txs {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/verify"
@@ -13,7 +14,7 @@ import (
 )
 
 // OnPart takes the leader's word on a part, which comes alone or with a shard.
-func (b *Block) OnPart(word *wire.BlockPart, shard *wire.Shard, from *peerset.Peer, now time.Duration) (onward []peerset.Letter, err error) {
+func (b *Block) OnPart(word *wire.BlockPart, shard *wire.Shard, from *peerset.Peer, now time.Duration) (onward []outbox.Letter, err error) {
 	switch {
 	case b.isOwn:
 		return nil, nil
@@ -34,7 +35,7 @@ const mostChecking = 2
 // Follow starts to check the parts of another's block that are whole, and returns the requests for those
 // that are overdue. certified means that a quorum has vouched for the proposed block. Until then, no more than
 // mostBytes of transactions are checked, since a leader can sign any amount that no block could hold.
-func (b *Block) Follow(certified bool, mostBytes int, alarm *pace.Alarm) []peerset.Letter {
+func (b *Block) Follow(certified bool, mostBytes int, alarm *pace.Alarm) []outbox.Letter {
 	if b.isOwn || b.run.IsOver() {
 		return nil
 	}

@@ -3,6 +3,7 @@ package spread
 import (
 	"time"
 
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
 )
@@ -76,7 +77,7 @@ func (d *dealer) choose(helpers peerset.Helpers, count int, haste Haste) []int {
 
 // Deal returns the letters that take the leader's next part to everyone. Without data, it is only a sign
 // of life.
-func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration) (letters []peerset.Letter, _ error) {
+func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration) (letters []outbox.Letter, _ error) {
 	shape := shapeOf(len(data), s.Peers.Members().Len(), helpers, haste)
 	seats := s.dealer.choose(helpers, shape.total, haste)
 	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}, data, shape, seats)
@@ -86,12 +87,12 @@ func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now tim
 	p.word.Signature = s.Sign(p.word.Unsigned())
 	s.put(p, now).taken = true
 	if len(seats) == 0 {
-		return []peerset.Letter{s.Peers.Readers(-1, now).Bulk(&wire.Message{Part: p.word}).Beside()}, nil
+		return []outbox.Letter{outbox.Block.Letter(s.Peers.Readers(-1, now), &wire.Message{Part: p.word}).Beside()}, nil
 	}
 	for index, seat := range seats {
 		m := p.shard(index)
 		m.Shard.PassOn = true
-		letter := s.Peers.ToSeat(seat).Bulk(m)
+		letter := outbox.Block.Letter(s.Peers.ToSeat(seat), m)
 		// Meanwhile the leader of a large block has forwards to read.
 		letter.InJob = len(data) > wholeTotalBytes
 		letters = append(letters, letter)

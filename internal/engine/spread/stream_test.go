@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/trace"
@@ -41,5 +42,5 @@ func TestAStreamIsStillServedAfterItsLeaderHasLeftTheSet(t *testing.T) {
 	require.NoError(t, s.OnPart(word, leader, 0))
 	seat(2)
 	answer, _ := s.Serve(new(wire.WantShards), asker)
-	require.Equal(t, []peerset.Letter{peerset.To(asker).Bulk(&wire.Message{Part: word})}, answer)
+	require.Equal(t, []outbox.Letter{outbox.Repair.Letter(peerset.To(asker), &wire.Message{Part: word})}, answer)
 }

@@ -23,8 +23,6 @@ type Claims struct {
 	Peers *peerset.Set
 	// Recovery has the answers that peers gave after the start. It is nil for a node without a key.
 	Recovery *consensus.Recovery
-	// Halted reports whether the lease of the node's newest block has run out.
-	Halted func() bool
 	// StartTime is when the node started.
 	StartTime chain.Time
 
@@ -51,6 +49,8 @@ type View struct {
 	Replaying bool
 	// Doubts means that the height's validators may have nothing left to lose.
 	Doubts bool
+	// Halted means that the lease of the block before has run out.
+	Halted bool
 	// Heirs, if set, are later validators whose claims count toward NetworkHeight as well.
 	Heirs *chain.Set
 }
@@ -118,7 +118,7 @@ func (c *Claims) isLevel(v View) bool {
 		return c.isLevelWithMost()
 	}
 	// No carrier brings answers to a node without a seat. So with a block that is newer than its start, it may judge as a follower.
-	return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1}) || c.isHaltedWithAThird() ||
+	return c.Recovery.QuorumBefore(c.Peers.Members(), chain.Position{Height: c.height + 1}) || v.Halted && c.isHaltedWithAThird() ||
 		!v.Seated && v.HeadTime > c.StartTime && c.isLevelWithMost()
 }
 
@@ -139,7 +139,7 @@ func (c *Claims) isLevelWithMost() bool {
 // validator is ahead. Then no later block can have been built on, and a quorum may never come back to say so.
 // An emptied disk comes to this very height by fetching this node's blocks, so it vouches for nothing.
 func (c *Claims) isHaltedWithAThird() bool {
-	if c.height <= 1 || c.Recovery.HasLostData() || !c.Halted() {
+	if c.height <= 1 || c.Recovery.HasLostData() {
 		return false
 	}
 	set := c.Peers.Members()

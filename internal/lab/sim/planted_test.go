@@ -99,7 +99,7 @@ var slowdowns = []bug{
 	{"parts checked only after the proposal", "internal/engine/roundblock/follow.go", "b.checking < mostChecking", "b.checking < mostChecking && b.proposal != nil"},
 	{"a final block is run again", "internal/engine/execute/pipeline.go", "executed.Hash == commit.Block", "false"},
 	{"nothing written ahead", "internal/engine/execute/pipeline.go", "w.draft.Add(w.building.SoFar())", ""},
-	{"a block goes to the vote journal too", "internal/engine/votes.go", "h.round.block.Draft()", "nil"},
+	{"a block goes to the vote journal too", "internal/engine/voter/voter.go", "h.Round.Block.Draft()", "nil"},
 	{"known signatures checked again", "internal/engine/verify/verify.go", "return pool.Holds(tx)", "return false"},
 	{"no allowance for forwards", "internal/engine/forward/forward.go", "f.via, f.allowance, f.backlogSent = nil, allowance, 0", "f.via, f.backlogSent, f.allowance.Backlog = nil, 0, chain.MaxBlockTxBytes"},
 	{"helpers at any distance", "internal/engine/peerset/presence.go", "trips[seat] = s.TripTo(seat)", "trips[seat] = 0"},
@@ -115,7 +115,7 @@ func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", 
 var usurpations = []bug{
 	{"the last leader says who is absent", "internal/ledger/head.go", "h.Rota == nil", "true"},
 	{"the line follows the stake", "internal/ledger/head.go", "h.Rota.Schedule(height, ahead, h.NextSigners)", "schedule.ByAttendance(h.Domain.Ledger, height, h.NextSigners, nil)"},
-	{"the next leader waits to be sent the last block", "internal/engine/succession.go", "s.commit.Kind == 0 ||", "true ||"},
+	{"the next leader waits to be sent the last block", "internal/engine/resolve/candidate.go", "n.commit.Kind == 0 ||", "true ||"},
 }
 
 func TestPlantedUsurpationsAreCaught(t *testing.T) {

@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"harbor/internal/consensus"
+	"harbor/internal/engine/attendance"
+	"harbor/internal/engine/carry"
+	"harbor/internal/engine/catchup"
+	"harbor/internal/engine/closing"
+	"harbor/internal/engine/deliveries"
+	"harbor/internal/engine/execute"
+	"harbor/internal/engine/flow"
+	"harbor/internal/engine/follow"
+	"harbor/internal/engine/intake"
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/part"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/propose"
+	"harbor/internal/engine/recovery"
+	"harbor/internal/engine/resolve"
+	"harbor/internal/engine/roundblock"
+	"harbor/internal/engine/rounds"
+	"harbor/internal/engine/route"
+	"harbor/internal/engine/seat"
+	"harbor/internal/engine/standing"
+	"harbor/internal/engine/thinlink"
+	"harbor/internal/engine/voter"
+	"harbor/internal/engine/voting"
+)
+
+// parts are what an engine is made of. Each holds only some of those above it.
+type parts struct {
+	env      *part.Env
+	window   *flow.Window
+	tallies  *voting.Tallies
+	dialer   *peerset.Dialer
+	pipeline *execute.Pipeline
+	sync     *catchup.Sync
+
+	seat       *seat.Seat
+	recovery   *recovery.Recovery
+	closing    *closing.Gatherer
+	standing   *standing.Watcher
+	deliveries *deliveries.Desk
+	intake     *intake.Pools
+	attendance *attendance.Register
+	rounds     *rounds.Planner
+	link       *thinlink.Link
+	resolver   *resolve.Resolver
+	router     *route.Router
+	proposer   *propose.Proposer
+	voter      *voter.Voter
+	follower   *follow.Follower
+}
+
+// assemble gives each part what it works with.
+func (e *Engine) assemble() {
+	c := &e.config
+	env := &part.Env{
+		Clock: c.Clock, Domain: c.Genesis.Domain, Peers: peerset.New(c.Network, c.Salt), Out: outbox.New(c.Network, c.Background),
+		Pace: pace.New(), Background: c.Background, Work: c.Work, Log: c.Log, Fail: e.fail,
+	}
+	rider := &carry.Rider{Peers: env.Peers, Pace: env.Pace}
+	e.env, e.tallies, e.Door = env, new(voting.Tallies), &Door{genesis: c.Genesis, clock: c.Clock}
+	e.window = &flow.Window{Gauge: flow.Gauge{Uptime: env.Uptime}, Peers: env.Peers, Pace: env.Pace, Cores: c.Cores}
+	e.window.Start()
+	e.dialer = &peerset.Dialer{Peers: env.Peers, Slot: c.Genesis.Slot, Seeds: c.Seeds, WholeSet: len(c.Keys) > 0}
+	e.pipeline = execute.New(execute.Config{
+		Blocks: e.blocks, Stepping: e.window.Running(c.Background), Background: c.Background, Uptime: env.Uptime, Work: c.Work, Fail: e.fail,
+	})
+	e.sync = catchup.NewSync(catchup.Config{
+		Domain: env.Domain, Checkpoint: c.Checkpoint, Liable: c.Liable, Tip: c.Tip, SnapshotGap: 4 * e.keeper.Step(),
+		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Log: c.Log,
+	})
+
+	e.seat = &seat.Seat{Env: env, Signer: e.signer, Blocks: e.blocks, Retired: c.Retired}
+	for _, key := range c.Keys {
+		e.seat.Keys = append(e.seat.Keys, key.Public())
+	}
+	if e.seat.Restart = consensus.NewRecovery(e.seat.Keys, e.seat.OnDisk()); c.Loss != nil {
+		e.seat.Restart.LoseData()
+	}
+	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Keys: c.Keys, Nonce: c.Nonce, Loss: c.Loss}
+	e.closing = &closing.Gatherer{Env: env, Seat: e.seat, Blocks: e.blocks, Checkpoint: c.Checkpoint}
+	e.standing = standing.NewWatcher(standing.Config{
+		Env: env, Seat: e.seat, Recovery: e.recovery, Sync: e.sync, Blocks: e.blocks, Snapshots: e.snapshots, Dialer: e.dialer,
+		Heirs: e.closing.Heirs, OnCaughtUp: c.OnCaughtUp,
+	})
+
+	e.deliveries = &deliveries.Desk{Env: env, Seat: e.seat, Tallies: e.tallies, Pipeline: e.pipeline, Blocks: e.blocks, OnTurn: c.OnTurn}
+	e.intake = intake.New(intake.Config{
+		Env: env, Seat: e.seat, Rider: rider, Window: e.window, Deliveries: &e.deliveries.Held,
+		OpenSieve: e.openSieve, CaughtUp: e.standing.CaughtUp, TakesClients: e.isOpen, OnStranded: c.OnCaughtUp,
+	})
+	e.verifier, e.clients, e.currency, e.closedAt = e.intake.Verifier, e.intake.Clients, e.standing, e.closing.ClosedAt
+	e.tallies.Verify = e.verifier.Votes
+
+	e.attendance = &attendance.Register{Env: env, Seat: e.seat, Tallies: e.tallies}
+	e.rounds = &rounds.Planner{
+		Env: env, Slot: c.Genesis.Slot, Seat: e.seat, Tallies: e.tallies, Attendance: e.attendance, Rider: rider, Window: e.window,
+		Verifier: e.verifier, Past: roundblock.NewPast(e.blocks),
+	}
+	e.link = &thinlink.Link{Env: env, Rider: rider, IsFollower: e.seat.IsFollower()}
+	e.resolver = &resolve.Resolver{
+		Env: env, Blocks: e.blocks, Sync: e.sync, Rider: rider, Link: e.link, Dialer: e.dialer,
+		Server: &catchup.Server{
+			Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Chore: c.Chore, Uptime: env.Uptime, Share: e.window.Spare,
+		},
+	}
+	e.router = &route.Router{
+		Env: env, Seat: e.seat, Tallies: e.tallies, Window: e.window, Rider: rider, Carrier: &carry.Carrier{Peers: env.Peers, Pace: env.Pace},
+	}
+	e.proposer = &propose.Proposer{
+		Env: env, Seat: e.seat, Router: e.router, Rider: rider, Window: e.window,
+		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held,
+	}
+	e.voter = &voter.Voter{
+		Env: env, Seat: e.seat, Pen: &voting.Pen{Signer: e.signer, Background: c.Background, Fail: e.fail},
+		Tallies: e.tallies, Verifier: e.verifier, Router: e.router, Rider: rider,
+		Builder: e.proposer, Standing: e.standing, OpenRound: e.openRound, OnStuck: e.deliveries.SharePackets,
+	}
+	e.follower = &follow.Follower{Env: env, Seat: e.seat, Voter: e.voter, Router: e.router, Rider: rider, Window: e.window, Link: e.link}
+}

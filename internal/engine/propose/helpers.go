@@ -1,0 +1,30 @@
+package propose
+
+import (
+	"slices"
+
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/peerset"
+)
+
+// helpers chooses those to whom this validator, as the leader, hands its chores.
+func (p *Proposer) helpers(h *height.Height, wanted func(h *height.Height, name string) bool) peerset.Helpers {
+	seats := h.Schedule.Seats(h.Round.Round, func(seat int) bool { return p.Rider.Hears(seat) && wanted(h, h.Member(seat).Name) })
+	return p.Peers.Helpers(seats, p.Uptime())
+}
+
+// hasJustSigned reports whether the parent's attendance holds a validator's commit, or this node has its
+// commit of the parent. So the last leader cannot choose the next one's helpers by leaving others out.
+func hasJustSigned(h *height.Height, name string) bool {
+	if _, absent := slices.BinarySearch(h.Parent.Absent, name); !absent {
+		return true
+	}
+	_, committed := h.CommittedParent(name)
+	return committed
+}
+
+// isAround is less strict, and is for collectors. When blocks are short a distant region misses most of
+// them, and without collectors of its own it would miss all.
+func isAround(h *height.Height, name string) bool {
+	return h.Parent.Rota == nil || !h.Parent.Rota.IsAway(name)
+}

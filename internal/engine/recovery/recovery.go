@@ -1,0 +1,78 @@
+// Package recovery gathers the answers that a validator needs before it signs after a start, and gives its own to others.
+// The rules that weigh them are R1 to R7 of package consensus, and package seat applies those.
+//
+//	Status        A peer's reply over a link of its own says how far it has got.
+//	Lost          It precedes the reply of a peer that knows that it has lost its data (R4).
+//	Idle          It follows the reply where no block may ever come, if the peer has not voted (R7).
+//	Call, Answer  The same question and a signed answer, through a third node, for a validator behind a cut.
+//
+// An answer is safe to count only if it was given after this node started. A link begins after the start, and
+// a carried Answer is signed over a nonce that was drawn at the start. An answer that is lost only delays signing.
+package recovery
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/part"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/seat"
+)
+
+// A Loss is the knowledge that a validator's disk lacks what it may have signed.
+type Loss struct {
+	// Marker is the file that says so, for the operator.
+	Marker string
+	// OnRecovered is called once the disk holds a block past all that.
+	OnRecovered func()
+}
+
+// A Recovery is one node's way back to signing.
+type Recovery struct {
+	*part.Env
+	Seat *seat.Seat
+	// Keys sign this node's carried answers.
+	Keys []chain.PrivateKey
+	// Nonce is drawn at random for each start.
+	Nonce chain.Hash
+	// Loss is set if the node started under R4.
+	Loss *Loss
+
+	startTime chain.Time
+	// toldLoss means that some peers take this node to have lost its data.
+	toldLoss bool
+	rollCall rollCall
+}
+
+// Start takes the time of the node's start.
+func (r *Recovery) Start(at chain.Time) { r.startTime = at }
+
+// OnReply takes the position in a peer's reply. A greeting from the same height may be lower. It is
+// dropped once the peer has told of a loss, or it would later pass for an intact answer.
+func (r *Recovery) OnReply(p *peerset.Peer, position chain.Position) {
+	p.Intact, p.SaidLost = !p.SaidLost, false
+	if p.Greeting.Height == position.Height {
+		position = p.Greeting
+	}
+	for _, key := range p.Keys {
+		if _, again := r.Seat.Restart.AnswerOf(key); !again && p.Seat >= 0 {
+			r.rollCall.greetedAt = r.Uptime()
+		}
+		r.Seat.Restart.OnAnswer(key, consensus.Answer{Position: position, Lost: !p.Intact})
+	}
+	if !p.Intact {
+		p.Greeting = chain.Position{}
+	}
+}
+
+// OnUnlinked forgets the answers of a stranger's keys that no other link holds, since anyone can draw keys.
+func (r *Recovery) OnUnlinked(h *height.Height, p *peerset.Peer, unheld []chain.PublicKey) {
+	isStranger := p.Seat < 0 && (h.Parent.Signers == nil || p.SeatIn(h.Parent.Signers) < 0)
+	for _, key := range unheld {
+		if isStranger && !slices.Contains(r.Seat.Keys, key) {
+			r.Seat.Restart.Forget(key)
+		}
+	}
+}

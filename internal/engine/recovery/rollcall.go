@@ -1,0 +1,141 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
+)
+
+// A rollCall is how a validator that has started behind a cut gets the answers that R1 and R2 need. Its peers
+// carry its nonce to those whom it cannot reach, and bring back their signed positions.
+type rollCall struct {
+	// calledAt is when this node last asked, and next the seat at which it goes on.
+	calledAt time.Duration
+	next     int
+	// greetedAt is when a validator last gave its first answer over a link of its own.
+	greetedAt time.Duration
+	// carried are the calls of others whose answers this node would still pass on.
+	carried []carriedCall
+}
+
+type carriedCall struct {
+	caller *peerset.Peer
+	nonce  chain.Hash
+	// asked are those who have not answered yet.
+	asked []chain.PublicKey
+	at    time.Duration
+}
+
+const (
+	callEvery    = time.Second
+	callsAtOnce  = 4
+	callOpenFor  = 2 * time.Second
+	callsOfAPeer = 2
+	// mostCarriedCalls keeps what a carrier asks of one validator within half of its budget there.
+	mostCarriedCalls = 16
+)
+
+// hasVouched is false for a validator that has answered only without its data, since it may recover.
+func (r *Recovery) hasVouched(key chain.PublicKey) bool {
+	answer, answered := r.Seat.Restart.AnswerOf(key)
+	return answered && !answer.Lost
+}
+
+// isStillLinking reports whether links are being made, and more answers are missing than one call holds.
+// All who start together would then ask for what is already on its way.
+func (r *Recovery) isStillLinking(h *height.Height, now time.Duration) bool {
+	missing := 0
+	for _, member := range h.Set.Members() {
+		if !r.hasVouched(member.Key) {
+			missing++
+		}
+	}
+	return missing > wire.MaxOnward && now < r.rollCall.greetedAt+max(callEvery, r.Pace.Patience())
+}
+
+// CallRoll asks a few peers for the answers that are missing, while this validator may not sign.
+func (r *Recovery) CallRoll(h *height.Height, alarm *pace.Alarm) {
+	c, members := &r.rollCall, h.Set.Members()
+	if !r.Seat.TakesPart(h) || r.Seat.MaySign(h) || !alarm.Reached(c.calledAt+callEvery) {
+		return
+	}
+	c.calledAt = alarm.Now
+	alarm.Set(alarm.Now + callEvery)
+	if r.isStillLinking(h, alarm.Now) {
+		return
+	}
+	for _, carrier := range r.Peers.Spread(callsAtOnce, func(*peerset.Peer) bool { return true }) {
+		call := &wire.Call{Nonce: r.Nonce}
+		for left := len(members); left > 0 && len(call.Onward) < wire.MaxOnward; left-- {
+			c.next = (c.next + 1) % len(members)
+			if key := members[c.next].Key; !r.hasVouched(key) {
+				call.Onward = append(call.Onward, key)
+			}
+		}
+		if len(call.Onward) > 0 {
+			r.Out.Send(outbox.Control, peerset.To(carrier), &wire.Message{Call: call})
+		}
+	}
+}
+
+// OnCall answers a roll call, or carries it to the validators that it names.
+func (r *Recovery) OnCall(h *height.Height, p *peerset.Peer, call *wire.Call) {
+	switch {
+	case p.Seat < 0 || !r.Affords(p, peerset.CostOfAnswer):
+	case len(call.Onward) > 0:
+		r.carryCall(p, call)
+	default:
+		// It may be asked for either key around a rotation.
+		for _, key := range r.Keys {
+			answer := &wire.Answer{Nonce: call.Nonce, Position: r.Seat.Position(h), Lost: r.Seat.Restart.HasLostData(), Key: key.Public()}
+			answer.Signature = key.Sign(chain.PositionDigest(r.Domain, answer.Nonce, answer.Position, answer.Lost))
+			r.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Answer: answer})
+		}
+	}
+}
+
+func (r *Recovery) carryCall(caller *peerset.Peer, call *wire.Call) {
+	c, now, own := &r.rollCall, r.Uptime(), 0
+	c.carried = slices.DeleteFunc(c.carried, func(each carriedCall) bool { return now >= each.at+callOpenFor })
+	for _, each := range c.carried {
+		if each.caller.Seat == caller.Seat {
+			own++
+		}
+	}
+	if own >= callsOfAPeer || len(c.carried) >= mostCarriedCalls {
+		return
+	}
+	c.carried = append(c.carried, carriedCall{caller, call.Nonce, call.Onward, now})
+	r.Out.Send(outbox.Control, r.Peers.Holders(call.Onward, caller), &wire.Message{Call: &wire.Call{Nonce: call.Nonce}})
+}
+
+// OnAnswer takes an answer for this node, or passes on one that it has asked for. A carrier does not check the
+// signature, so a bad one is not held against it. It reports whether the answer counts here.
+func (r *Recovery) OnAnswer(h *height.Height, p *peerset.Peer, answer *wire.Answer) (counts bool) {
+	if slices.Contains(p.Keys, answer.Key) {
+		for i := range r.rollCall.carried {
+			call := &r.rollCall.carried[i]
+			if place := slices.Index(call.asked, answer.Key); place >= 0 && call.nonce == answer.Nonce {
+				call.asked = slices.Delete(call.asked, place, place+1)
+				r.Out.Send(outbox.Control, peerset.To(call.caller), &wire.Message{Answer: answer})
+			}
+		}
+	}
+	_, isMember := h.Set.ByKey(answer.Key)
+	if answer.Nonce != r.Nonce || p.Seat < 0 || !isMember || r.hasVouched(answer.Key) || !r.Affords(p, peerset.CostOfAnswer/2) {
+		return false
+	}
+	r.Work.VoteSignatures.Add(1)
+	if !answer.Key.Verify(chain.PositionDigest(r.Domain, answer.Nonce, answer.Position, answer.Lost), answer.Signature) {
+		return false
+	}
+	r.Seat.Restart.OnAnswer(answer.Key, consensus.Answer{Position: answer.Position, Lost: answer.Lost})
+	return true
+}

@@ -1,0 +1,165 @@
+// Package rounds opens each height and round, and learns from those that end.
+//
+// Opening a height fixes who sits where, when its block is due and how long the node will wait for it. The end of a
+// round shows how long blocks take, and which leaders and helpers were late or silent. That sets the next one's waits.
+//
+// Only times and the choice of helpers follow from this, so a wrong lesson can cost a round, and never a wrong vote.
+package rounds
+
+import (
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/engine/attendance"
+	"harbor/internal/engine/carry"
+	"harbor/internal/engine/flow"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/lead"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/part"
+	"harbor/internal/engine/roundblock"
+	"harbor/internal/engine/seat"
+	"harbor/internal/engine/spread"
+	"harbor/internal/engine/trace"
+	"harbor/internal/engine/verify"
+	"harbor/internal/engine/voting"
+	"harbor/internal/ledger"
+)
+
+// A Planner opens one node's heights and rounds.
+type Planner struct {
+	*part.Env
+	// Slot is the ledger's, which sets its place on the grid of due times.
+	Slot       uint8
+	Seat       *seat.Seat
+	Tallies    *voting.Tallies
+	Attendance *attendance.Register
+	Rider      *carry.Rider
+	Window     *flow.Window
+	Verifier   *verify.Verifier
+	Past       *roundblock.Past
+
+	bench pace.Bench
+	// lastRoute is that of the newest round, whose failures the next height's route allows for.
+	lastRoute *voting.Route
+}
+
+// OpenHeight returns the height after a final block, as entered at an uptime. It has no round yet.
+func (p *Planner) OpenHeight(parent *ledger.Head, commit *chain.Certificate, now time.Duration) *height.Height {
+	set := parent.NextSigners
+	self := p.Seat.In(set)
+	p.Peers.Seat(set, self)
+	p.Peers.NoteAttendance(parent.Absent)
+	p.Pace.SetInterval(parent.Settings.BlockInterval.Std())
+	h := &height.Height{
+		Set: set, Tally: p.Tallies.Enter(parent, commit), Blocks: map[chain.Hash]*chain.Block{},
+		Parent: parent, ParentCommit: commit, ParentTally: p.Tallies.At(parent.Height), EnteredAt: p.Now(),
+		Forecast: height.ForecastAfter(parent, func(seat int) bool { return p.Rider.MayLead(seat, now) }),
+	}
+	var leeway time.Duration
+	h.Awaited, leeway = p.Attendance.Plan(parent)
+	clock := p.AgreedTime()
+	wait, place := pace.Due(parent, p.Slot, clock)
+	// Entry nodes learn only now what the parent lacks, and must send that across the world.
+	if commit != nil && commit.Round > 0 {
+		wait = max(wait, 2*p.Pace.Gather())
+	}
+	due, patience := now+wait, p.Pace.Patience()
+	if len(h.Awaited) > 0 {
+		patience += max(h.Awaited[0].Until-due, 0)
+	}
+	h.Rules = consensus.New(consensus.Height{
+		Number: parent.Height + 1, Schedule: parent.Schedule(0),
+		Self: self, Due: due, Leeway: leeway, Patience: patience, Beat: p.Pace.Beat(), Gather: p.Pace.Gather(),
+		ClockAllowance: parent.Settings.ClockAllowance, LeaseEnd: parent.LeaseEnd,
+	}, now)
+	h.OnGrid, h.Stamp, h.DueAt = now+place, clock.Add(chain.DurationOf(wait)), h.EnteredAt.Add(chain.DurationOf(wait))
+	h.Benched = h.Leader() != self && p.bench.Holds(h.Member(h.Leader()).Name, now)
+	return h
+}
+
+// PrepareToLead has the recent blocks indexed, if this validator will soon make one that refers to them.
+func (p *Planner) PrepareToLead(h *height.Height) {
+	if h.Self >= 0 && !h.Behind && (h.Leads() || h.LeadsNext()) {
+		p.Past.PrepareToLead(p.Background)
+	}
+}
+
+// OpenRound gives h the round that its rules have reached.
+func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
+	// The next height keeps the stream, which must not keep this height, and so every one before it.
+	set, leader := h.Set, h.Leader()
+	blocks := roundblock.Config{
+		Config: spread.Config{
+			Domain: p.Domain, Peers: p.Peers, Pace: p.Pace, BlockBytes: p.Window.OwnBytes, Work: p.Work,
+			Sign: func(word []byte) chain.Signature { return p.Seat.Seal(set, word) },
+		},
+		Verifier: p.Verifier, Background: p.Window.Checking(p.Background), Past: p.Past,
+		OnPart: p.Window.Count, OnChoked: p.Window.Choke, Clock: p.Now,
+	}
+	round := &height.Round{
+		Position: h.Position(), Route: voting.NewRoute(p.Peers, p.Pace, leader),
+		Block: roundblock.New(blocks, verify.Parent{Head: h.Parent, Commit: h.ParentCommit}, h.Position(), leader),
+	}
+	if h.Round != nil {
+		round.Route = h.Round.Route.Next(leader)
+	} else if p.lastRoute != nil {
+		round.Route.Follow(p.lastRoute)
+	}
+	if leader == h.Self {
+		round.Lead = lead.New(p.Pace, now)
+	}
+	h.Round, p.lastRoute = round, round.Route
+}
+
+// OnSkipped learns from the round of h, which a quorum has skipped.
+func (p *Planner) OnSkipped(h *height.Height, now time.Duration) {
+	round := h.Round
+	if round.FirstSkip != 0 {
+		// One that was a round ahead sent its skip before that.
+		p.Peers.NoteSkipped(round.FirstSkip, now, h.HasSkipped)
+	}
+	if round.Block.IsOpen() && p.Peers.IsPresent(h.Schedule.Leader(round.Round)) {
+		h.Failed++
+	}
+	p.Peers.Judge(round.Block.Stream().Chores(), now)
+}
+
+// Took returns the time from when the final block of h was due until now, or 0 if the node only caught up on it.
+func (p *Planner) Took(h *height.Height) time.Duration {
+	if h.Round.Block.Proposal() == nil || h.Final().Round != h.Round.Round || h.Behind {
+		return 0
+	}
+	return max(p.Uptime()-h.Due, 1)
+}
+
+// Trace completes the record of the final block of h, which has just been saved.
+func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) {
+	round := h.Final().Round
+	if round == h.Round.Round {
+		stream := h.Round.Block.Stream()
+		t = h.Round.Block.Trace
+		t.Parts, t.Pulls = stream.Len(), stream.Pulls
+	}
+	t.Height, t.Round, t.Leader = header.Height, round, h.Member(h.Schedule.Leader(round)).Name
+	t.Txs, t.Stamp, t.Entered, t.Due, t.Final = int(header.TxCount), header.Time, h.EnteredAt, h.DueAt, p.Now()
+	return t
+}
+
+// OnFinal learns from the saved block of h. took is what Took returned as it was saved.
+func (p *Planner) OnFinal(h *height.Height, block *chain.Block, took time.Duration) {
+	if took > 0 {
+		// A block that may have waited for attendance says nothing of the pace, and clears no late leader.
+		isPlain := h.Leeway == 0
+		if late := p.Pace.IsLate(took - h.Leeway); !h.Benched && (late || h.Final().Round == 0 && isPlain) {
+			p.bench.Observe(h.Set, h.Schedule.Leader(0), late, p.Uptime())
+		}
+		if isPlain {
+			p.Pace.Observe(p.Uptime() - h.RoundStart())
+		}
+	}
+	p.Past.Add(block.Body)
+	p.Peers.Judge(append(h.Round.Block.Stream().Chores(), h.Round.Route.Chores()...), p.Uptime())
+	p.Peers.PayForBlock(len(block.Body))
+}

@@ -1,0 +1,173 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/engine/carry"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/spread"
+	"harbor/internal/p2p/wire"
+)
+
+// This file sends messages round a cut. Package carry knows through whom.
+
+// OnSkipped takes the end of a round of h without a block. Its carrier is doubted, and the new leader attended.
+func (r *Router) OnSkipped(h *height.Height) {
+	r.Rider.Doubt()
+	r.Attend(h, h.Leader())
+}
+
+// EnterRound renews or ends this validator's rides.
+func (r *Router) EnterRound(h *height.Height) {
+	now := r.Uptime()
+	if r.Rider.Via() != nil {
+		r.Work.RoundsCarried.Add(1)
+	}
+	r.Carrier.Enter(h.Round.Position, h.Leader(), now)
+	for _, letter := range r.Rider.Enter(h.Round.Position, h.Leader(), now) {
+		if !h.Behind || letter.Message.Ride.Ends {
+			r.Out.Post(letter)
+		}
+	}
+}
+
+// OnSeek answers a member that has not heard a round's leader.
+func (r *Router) OnSeek(p *peerset.Peer, seek *wire.Seek) {
+	if p.Seat >= 0 && r.Affords(p, peerset.CostOfAnswer) {
+		r.Out.Post(r.Carrier.OnSeek(p, seek, r.Uptime())...)
+	}
+}
+
+// OnRide gives a new rider what it has missed. It may still be at the height before.
+func (r *Router) OnRide(h *height.Height, p *peerset.Peer, ride *wire.Ride) {
+	if p.Seat < 0 || h.Self < 0 {
+		return
+	}
+	isNew, letters := r.Carrier.OnRide(p, ride, r.Uptime())
+	if !isNew || !r.Affords(p, peerset.CostOfAnswer) {
+		return
+	}
+	for _, stream := range []*spread.Stream{h.ParentStream, h.Round.Block.Stream()} {
+		if stream == nil || stream.Position().Before(ride.Position) {
+			continue
+		}
+		for number := range stream.Len() {
+			r.Serve(p, func() int {
+				part, bytes := stream.Serve(&wire.WantShards{Part: uint8(number)}, p)
+				letters = append(letters, part...)
+				return bytes
+			})
+		}
+	}
+	r.Out.Post(letters...)
+	r.SendDecision(h, p, ride.Height)
+}
+
+// CarryWord passes on a part that came without a shard, from the leader's own link.
+func (r *Router) CarryWord(h *height.Height, number uint8) {
+	if held, holds := h.Round.Block.Stream().CarryWord(number); held != nil {
+		r.Out.Post(r.Carrier.OnWord(&wire.Brought{Part: held}, len(held.Whole), holds, r.Uptime())...)
+	}
+}
+
+// CarryProposal passes on a proposal from the leader's own link. isSealed is called only if somebody wants it.
+func (r *Router) CarryProposal(proposal *wire.Proposal, isSealed func() bool) {
+	r.Out.Post(r.Carrier.OnWord(&wire.Brought{Proposal: proposal}, sizeOf(proposal.Lock), sync.OnceValue(isSealed), r.Uptime())...)
+}
+
+// CarryShard passes a shard that came from a seat on to the riders that have not had it from there.
+func (r *Router) CarryShard(h *height.Height, shard *wire.Shard, from int) {
+	if !r.Carrier.HasRiders() || shard.PassOn && from == h.Leader() {
+		return
+	}
+	if m, helper := h.Round.Block.Stream().Carry(shard.Of.Number, shard.Index); m != nil {
+		if from != helper {
+			from = carry.Nobody
+		}
+		r.Out.Send(outbox.Block, r.Carrier.For(from, len(shard.Data), r.Uptime()), m)
+	}
+}
+
+// Deal sends a part of this leader's block. Its own riders get every shard, since no helper sends one back to it.
+func (r *Router) Deal(h *height.Height, letters []outbox.Letter) {
+	r.Out.Post(letters...)
+	for _, letter := range letters {
+		if shard := letter.Message.Shard; shard != nil {
+			r.CarryShard(h, shard, int(shard.Of.Shards[shard.Index].Helper))
+		}
+	}
+}
+
+// CarrySkip has a few peers take this validator's skip to the coming leaders whose own it lacks. If links are so
+// cut that nobody hears a quorum skip, and no leader speaks, nobody has a carrier.
+func (r *Router) CarrySkip(h *height.Height, few peerset.Audience) {
+	if h.Self < 0 || len(few) == 0 {
+		return
+	}
+	if vote, skipped := h.Tally.Vote(h.Skip(), h.Self); skipped {
+		r.sendOnward(h, few, &wire.Vote{Vote: vote}, slices.DeleteFunc(comingLeaders(h), h.HasSkipped))
+	}
+}
+
+// sendRound has the carriers take this validator's vote to those seats of h that its own links may not reach.
+func (r *Router) sendRound(h *height.Height, vote chain.Vote, window uint32, seats ...int) {
+	if carriers := r.Rider.Carriers(); len(carriers) > 0 {
+		r.sendOnward(h, carriers, &wire.Vote{Vote: vote, Window: window}, slices.DeleteFunc(slices.Clone(seats), r.Rider.Hears))
+	}
+}
+
+func (r *Router) sendOnward(h *height.Height, through peerset.Audience, m *wire.Vote, seats []int) {
+	for _, seat := range seats {
+		if key := h.Member(seat).Key; !slices.Contains(m.Onward, key) && len(m.Onward) < wire.MaxOnward {
+			m.Onward = append(m.Onward, key)
+		}
+	}
+	tally := r.Tallies.At(m.Vote.Height)
+	if len(m.Onward) == 0 || tally == nil {
+		return
+	}
+	if m.Window > 0 {
+		m.Seal = new(r.Seat.Seal(tally.Set(), m.Sealed()))
+	}
+	r.Out.Send(outbox.Vote, through, &wire.Message{Vote: m})
+}
+
+// CarryVote takes a genuine vote that is to be carried, or has been, and whose signer has a key. An error means
+// that the offer beside it is forged.
+func (r *Router) CarryVote(h *height.Height, p *peerset.Peer, m *wire.Vote, key chain.PublicKey) error {
+	if err := r.takeOffer(h, p, m, key); err != nil {
+		return err
+	}
+	if !m.Carried && r.Carrier.TakesVote(p, m.Vote.Kind) && r.Affords(p, peerset.CostOfMessage*time.Duration(len(m.Onward))) {
+		r.Out.Send(outbox.Vote, r.Peers.Holders(m.Onward, p), &wire.Message{Vote: &wire.Vote{Vote: m.Vote, Window: m.Window, Seal: m.Seal, Carried: true}})
+	}
+	return nil
+}
+
+// takeOffer checks the seal on a window that is to be carried, or has been carried to a coming leader.
+func (r *Router) takeOffer(h *height.Height, p *peerset.Peer, m *wire.Vote, key chain.PublicKey) error {
+	leads := h.Leads() || h.LeadsNext()
+	if m.Window == 0 || m.Carried && (m.Vote.Height < h.Parent.Height || !leads) {
+		return nil
+	}
+	r.Charge(p, peerset.CostOfAnswer/2)
+	if m.Seal == nil || !r.BearsSeal(key, m.Sealed(), *m.Seal) {
+		return fmt.Errorf("validator %d has not sealed the window that is carried for it", m.Vote.Signer)
+	}
+	if m.Carried {
+		r.Window.Hear(r.Peers.Afar(key), m.Window, r.Uptime())
+	}
+	return nil
+}
+
+// BearsSeal checks the signature that lets a third node carry what no vote covers.
+func (r *Router) BearsSeal(key chain.PublicKey, sealed []byte, seal chain.Signature) bool {
+	r.Work.VoteSignatures.Add(1)
+	return key.Verify(chain.PartDigest(r.Domain, sealed), seal)
+}

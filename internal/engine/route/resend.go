@@ -1,0 +1,94 @@
+package route
+
+import (
+	"cmp"
+
+	"harbor/chain"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
+)
+
+// OnStatus sends a peer whatever its status shows it to lack. isGreeting means that it is the link's first.
+func (r *Router) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Status, isGreeting bool) {
+	switch at := status.Position; {
+	case p.Seat < 0:
+	case at.Height == h.Number:
+		lock := h.Lock()
+		if r.sendCertificates(h, p, at.Round, lock != nil && status.Locked > lock.Round); status.Ask {
+			r.sendVotes(h, p)
+		}
+		// At a height that is overdue the question stays open, so a certificate that one node makes reaches all who
+		// are stuck. The one with which a link begins goes to everyone, and so does not.
+		if status.Ask && !isGreeting && h.IsOverdue(r.Pace, r.Uptime()) {
+			h.Round.Route.KeepQuestion(p)
+		}
+	case status.Ask:
+		r.SendDecision(h, p, at.Height)
+	}
+}
+
+// Subscribe takes a vote with which a peer asks for certificates. One of a later round of h has no effect yet.
+func (r *Router) Subscribe(h *height.Height, p *peerset.Peer, vote *chain.Vote) {
+	switch {
+	case vote.Height != h.Number:
+		// Whoever sends a commit has most likely asked with its prepare, and been answered.
+		if vote.Kind == chain.KindPrepare {
+			r.SendDecision(h, p, vote.Height)
+		}
+	case vote.Round > h.Round.Round:
+	case vote.Kind == chain.KindSkip:
+		// A skip is repeated to one peer after another, with a status that asks for the lock.
+		if h.Round.Route.KeepQuestion(p); r.Affords(p, peerset.CostOfAnswer) {
+			r.sendCertificates(h, p, vote.Round, true)
+		}
+	case h.Round.Route.Subscribe(p):
+		r.sendCertificates(h, p, vote.Round, vote.Kind == chain.KindCommit)
+	}
+}
+
+// SendDecision gives a validator the best certificate that this node has of a height, which is h or its parent.
+func (r *Router) SendDecision(h *height.Height, p *peerset.Peer, number uint64) {
+	certificate := cmp.Or(h.Final(), h.Lock())
+	if number == h.Parent.Height {
+		certificate = h.ParentCommit
+	}
+	if certificate != nil && certificate.Height == number && p.Seat >= 0 && r.Affords(p, peerset.CostOfAnswer) {
+		r.sendCertificate(peerset.To(p), certificate)
+	}
+}
+
+// sendCertificates gives a peer that is in some round of h what it lacks.
+func (r *Router) sendCertificates(h *height.Height, p *peerset.Peer, round uint32, hasLock bool) {
+	to := peerset.To(p)
+	if final := h.Final(); final != nil {
+		r.sendCertificate(to, final)
+		return
+	}
+	if lock := h.Lock(); lock != nil && !hasLock {
+		r.sendCertificate(to, lock)
+	}
+	if opening := h.Opening(); opening != nil && round <= opening.Round {
+		r.sendCertificate(to, opening)
+	}
+}
+
+// sendVotes sends again what this validator has said in the current round and the peer should have.
+func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
+	memory := r.Seat.Signed()
+	if !r.Seat.TakesPart(h) || memory.Position != h.Round.Position {
+		return
+	}
+	for _, statement := range memory.Statements {
+		switch vote, flushed := h.Tally.Vote(statement, h.Self); {
+		case !flushed:
+		case statement.Kind == chain.KindProposal:
+			if proposal := h.Round.Block.Proposal(); proposal != nil {
+				r.Out.Send(outbox.Vote, peerset.To(p), &wire.Message{Proposal: proposal})
+			}
+		case statement.Kind == chain.KindSkip || h.Round.Route.Collects(p.Seat):
+			r.Out.Send(outbox.Vote, peerset.To(p), h.Round.Route.MessageFor(p.Seat, vote))
+		}
+	}
+}

@@ -1,0 +1,132 @@
+// Package route decides who is sent each vote and certificate. It decides nothing about what is signed.
+//
+//	A prepare or commit   goes to the round's leader and collectors, and a commit also to the next leader
+//	A skip                goes to everyone, after the validator's lock has gone to the next leader
+//	A certificate         goes to those who have asked for it with a vote or a status
+//
+// A peer that shows what it lacks is sent that again (resend.go). Where a link is cut, all of these go through a
+// third validator, as do the parts of the block (cut.go).
+//
+// All that is routed bears its author's signature, and the receiver checks it. So a wrong route, or a faulty
+// collector or carrier, can cost a round and nothing more.
+package route
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/engine/carry"
+	"harbor/internal/engine/flow"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/part"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/seat"
+	"harbor/internal/engine/voting"
+	"harbor/internal/p2p/wire"
+)
+
+// A Router sends one node's votes and certificates.
+type Router struct {
+	*part.Env
+	Seat    *seat.Seat
+	Tallies *voting.Tallies
+	Window  *flow.Window
+	Rider   *carry.Rider
+	Carrier *carry.Carrier
+}
+
+// Propose sends this leader's signed proposal.
+func (r *Router) Propose(proposal *wire.Proposal) {
+	// The leader's own prepare must not wait behind messages to those whom no quorum needs.
+	largest, others := r.Peers.Largest()
+	m := &wire.Message{Proposal: proposal}
+	r.Out.Post(outbox.Vote.Letter(largest, m), outbox.Vote.Letter(others, m).Beside())
+}
+
+// Cast sends this validator's prepare or commit of some round to those who collect it.
+func (r *Router) Cast(h *height.Height, round *height.Round, vote chain.Vote) {
+	way := round.Route
+	if vote.Kind == chain.KindCommit {
+		way.Window = r.Window.OfferAfterBlock()
+	}
+	r.Out.Post(way.Cast(vote, r.Uptime())...)
+	if vote.Kind == chain.KindPrepare {
+		r.sendRound(h, vote, 0, way.Seats()...)
+		round.Block.Stamp(&round.Block.Trace.Prepared)
+		return
+	}
+	r.sendRound(h, vote, way.Window, slices.Concat(h.Forecast[0], way.Seats())...)
+	// The next leader needs it for the attendance, and with it learns soonest that the block is final.
+	for _, next := range h.Forecast[0] {
+		if h.Attended = append(h.Attended, h.Member(next).Key); !way.Collects(next) {
+			r.Out.Send(outbox.Vote, r.Peers.ToSeat(next), &wire.Message{Vote: &wire.Vote{Vote: vote, Window: way.Window}})
+		}
+	}
+}
+
+// Attend sends a leader of h this validator's commit of the parent, for the attendance record.
+func (r *Router) Attend(h *height.Height, leader int) {
+	if h.ParentCommit == nil || h.Behind {
+		return
+	}
+	if self := r.Seat.In(h.ParentTally.Set()); self >= 0 {
+		if vote, signed := h.ParentTally.Vote(h.ParentCommit.Statement, self); signed {
+			r.Out.Send(outbox.Vote, r.Peers.ToSeat(leader), &wire.Message{Vote: &wire.Vote{Vote: vote, Window: r.Window.Offered()}})
+			r.sendRound(h, vote, r.Window.Offered(), leader)
+		}
+	}
+}
+
+// lockHolders is how many peers besides the next leader get a skipping validator's lock. From all to all, a lock would
+// weigh as much as several full blocks. If many hold it, a few each reach the rest.
+const lockHolders = 8
+
+// BriefNextLeader sends what the next round's leader needs ahead of the skips, since it starts as soon as they add up.
+func (r *Router) BriefNextLeader(h *height.Height) {
+	next := h.Schedule.Leader(h.Round.Round + 1)
+	r.Attend(h, next)
+	if lock := h.Lock(); lock != nil {
+		few := r.Peers.Spread(lockHolders, func(p *peerset.Peer) bool { return p.Seat != next })
+		r.sendCertificate(append(r.Peers.ToSeat(next), peerset.To(few...)...), lock)
+	}
+}
+
+// ShowLock sends this validator's lock to the round's leader, which would otherwise waste its round on a new block.
+func (r *Router) ShowLock(h *height.Height) { r.sendCertificate(r.Peers.ToSeat(h.Leader()), h.Lock()) }
+
+// SendSkip sends this validator's skip to some peers, and through its carriers to the coming leaders of h.
+func (r *Router) SendSkip(h *height.Height, to peerset.Audience, skip *wire.Vote) {
+	r.Out.Send(outbox.Vote, to, &wire.Message{Vote: skip})
+	r.sendRound(h, skip.Vote, 0, comingLeaders(h)...)
+}
+
+// comingLeaders returns those of the next few rounds, who need this one's skips most.
+func comingLeaders(h *height.Height) []int {
+	seats := make([]int, 4)
+	for ahead := range seats {
+		seats[ahead] = h.Schedule.Leader(h.Round.Round + 1 + uint32(ahead))
+	}
+	return seats
+}
+
+// Publish passes on a certificate that is news here. Skips have no collectors, so theirs go to carriers as well as riders.
+func (r *Router) Publish(h *height.Height, certificate *chain.Certificate) {
+	r.Out.Post(h.Round.Route.Publish(certificate, h.Tally))
+	to := r.Carrier.For(carry.Nobody, sizeOf(certificate), r.Uptime())
+	if certificate.Kind == chain.KindSkip {
+		to = append(to, r.Rider.Carriers()...)
+	}
+	r.sendCertificate(to, certificate)
+}
+
+func (r *Router) sendCertificate(to peerset.Audience, certificate *chain.Certificate) {
+	r.Out.Send(outbox.Vote, to, &wire.Message{Certificate: certificate})
+}
+
+func sizeOf(certificate *chain.Certificate) int {
+	if certificate == nil {
+		return 0
+	}
+	return len(certificate.Signatures) * len(chain.Signature{})
+}

@@ -1,0 +1,110 @@
+// Package seat answers one question for the other parts: may this node act as a validator at a height? It is
+// also their way to what the signer remembers.
+//
+// Each answer is stricter than the one before:
+//
+//	IsSeated    its key is in the set, no twin has been seen, and the ledger is not retired
+//	Holds       and its disk shows no later position, as it does while the log is replayed
+//	TakesPart   and the height is not known to be decided already
+//
+// MaySign is apart from those. It applies the restart rules R1 and R2 of package consensus, so that a node which
+// started from an old disk signs no block where its former self may have. A validator that takes part and may not
+// sign still skips rounds (R3), since a skip conflicts with nothing.
+package seat
+
+import (
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/part"
+	"harbor/internal/storage/blockstore"
+)
+
+// A Seat is one node's place among the validators. A follower has one too, which is never seated.
+type Seat struct {
+	*part.Env
+	Signer *signer.Signer
+	Blocks *blockstore.Store
+	// Keys are none for a follower, and two around a rotation, the newest first.
+	Keys []chain.PublicKey
+	// Restart holds the peers' answers, which package recovery gathers.
+	Restart *consensus.Recovery
+	// Retired reports whether the ledger has ended.
+	Retired func() bool
+
+	twin string
+}
+
+// IsFollower reports whether the node has no key at all.
+func (s *Seat) IsFollower() bool { return len(s.Keys) == 0 }
+
+// In returns this validator's index in a set, or −1.
+func (s *Seat) In(set *chain.Set) int { return s.Signer.Seat(set) }
+
+// Signed returns what the validator has signed at the newest height at which it has.
+func (s *Seat) Signed() signer.Memory { return s.Signer.Memory() }
+
+// Seal signs a word that is no vote, such as that on a part, with the validator's key in a set.
+func (s *Seat) Seal(set *chain.Set, word []byte) chain.Signature { return s.Signer.SignPart(set, word) }
+
+// OnDisk is at or after every position at which this disk shows a signature.
+func (s *Seat) OnDisk() chain.Position {
+	return later(chain.Position{Height: s.Blocks.Last() + 1}, s.Signed().Position)
+}
+
+// Position is what the node tells its peers. It is ahead of h while the node replays its log.
+func (s *Seat) Position(h *height.Height) chain.Position { return later(s.OnDisk(), h.Position()) }
+
+func later(a, b chain.Position) chain.Position {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+// IsSeated is false outside the set, once a twin is seen, and on a retired ledger.
+func (s *Seat) IsSeated(h *height.Height) bool { return h.Self >= 0 && s.twin == "" && !s.Retired() }
+
+// Holds is false at a position that the disk is past.
+func (s *Seat) Holds(h *height.Height) bool {
+	return s.IsSeated(h) && s.Position(h) == h.Round.Position
+}
+
+// TakesPart is false at a height that is known to be decided already.
+func (s *Seat) TakesPart(h *height.Height) bool { return !h.Behind && s.Holds(h) }
+
+// MaySign applies R1 and R2 to the current round. A yes is remembered, and ends R4 once that height is final.
+func (s *Seat) MaySign(h *height.Height) bool {
+	return s.Restart.MaySign(h.Round.Position, h.Set, h.Parent.Signers)
+}
+
+// IsSigning is what the operator is told. A validator takes no part while it saves a block, since its disk and
+// quicker peers are then a height ahead of it. That is no break in signing if it has voted for that block.
+func (s *Seat) IsSigning(h *height.Height) bool {
+	savesItsVote := h.Saving && h.Signed(chain.KindCommit) && h.NetworkHeight <= h.Number+1
+	return (s.TakesPart(h) || savesItsVote && s.IsSeated(h)) && s.MaySign(h)
+}
+
+// HandsOver reports whether this validator may have committed a block, at h or later, that changes the set.
+func (s *Seat) HandsOver(h *height.Height) bool {
+	lock := s.Signed().Lock
+	if lock == nil || lock.Height < h.Number {
+		return false
+	}
+	block := h.Blocks[lock.Block]
+	return block == nil || block.Header.NextSigners != block.Header.Signers
+}
+
+// MostKeptBlocks is how many full blocks a validator votes for at one height. It must keep each until the height ends.
+const MostKeptBlocks = 8
+
+// KeepsEnough reports whether the blocks that the signer keeps weigh as much as that many full ones. A count of
+// rounds would not keep them within its journal: a restart forgets it, and a faulty leader ignores it.
+func (s *Seat) KeepsEnough(h *height.Height) bool {
+	memory, bytes := s.Signed(), 0
+	for _, block := range memory.Blocks {
+		bytes += len(block.Body)
+	}
+	return memory.Position.Height == h.Number && bytes >= MostKeptBlocks*chain.MaxBlockTxBytes
+}

@@ -1,0 +1,27 @@
+package seat
+
+import "harbor/internal/engine/height"
+
+// Twin says how the node learnt that another process uses its key, or is empty.
+func (s *Seat) Twin() string { return s.twin }
+
+// LookForTwin looks for a linked process with the key of this node's seat. A key that was rotated away may
+// be a thief's, so it counts only where this node may sign with it, and not at the old heights that it passes.
+func (s *Seat) LookForTwin(h *height.Height) {
+	if h.Self < 0 || len(s.Peers.At(h.Self)) == 0 {
+		return
+	}
+	if isNewest := h.Member(h.Self).Key == s.Keys[0]; isNewest || s.TakesPart(h) && s.MaySign(h) {
+		s.SawTwin("it is linked to this one")
+	}
+}
+
+// SawTwin ends all signing. Only a restart resumes it, since R1 and R2 then cover what the other
+// process signed.
+func (s *Seat) SawTwin(how string) {
+	if s.twin == "" {
+		s.twin = "another process uses this validator's key (" + how + "); this one has stopped signing: " +
+			"stop the other, then restart this one"
+		s.Log.Error(s.twin)
+	}
+}

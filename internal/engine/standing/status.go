@@ -1,0 +1,84 @@
+package standing
+
+import (
+	"harbor/chain"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
+)
+
+// Ask sends peers the node's status, and asks for theirs and for whatever it lacks.
+func (w *Watcher) Ask(h *height.Height, to peerset.Audience) { w.sendStatus(h, to, true) }
+
+// Announce sends a status that nobody asked for. Under R4 it is a question, since that vouches for nothing.
+func (w *Watcher) Announce(h *height.Height, to peerset.Audience) {
+	w.sendStatus(h, to, w.Seat.Restart.HasLostData())
+}
+
+// AnnounceParent tells followers and standby validators of a new block, since they see no votes.
+func (w *Watcher) AnnounceParent(h *height.Height) {
+	if h.Behind || h.Parent.Height < w.Blocks.Last() {
+		return
+	}
+	var outside peerset.Audience
+	for _, p := range w.Peers.All() {
+		if p.Seat < 0 || h.Parent.Signers != h.Set && p.SeatIn(h.Parent.Signers) < 0 {
+			outside = append(outside, p.ID)
+		}
+	}
+	w.Announce(h, outside)
+}
+
+// Reply answers a peer that has asked for the node's status.
+func (w *Watcher) Reply(h *height.Height, p *peerset.Peer) {
+	w.Recovery.TellLoss(p)
+	w.sendStatus(h, peerset.To(p), false)
+	w.Recovery.TellIdle(h, p)
+}
+
+func (w *Watcher) sendStatus(h *height.Height, to peerset.Audience, ask bool) {
+	if len(to) == 0 {
+		return
+	}
+	status := &wire.Status{
+		Position: w.Seat.Position(h), Ask: ask, Current: w.CaughtUp(), Rules: chain.NewestRules,
+		First: w.Blocks.First(), Final: w.Blocks.Last(), Snapshots: w.Snapshots.Heights(),
+	}
+	// While the log is replayed, only the signer knows the lock at that position.
+	for _, lock := range []*chain.Certificate{h.Lock(), w.Seat.Signed().Lock} {
+		if lock != nil && lock.Height == status.Position.Height {
+			status.Locked = max(status.Locked, lock.Round+1)
+		}
+	}
+	w.Out.Send(outbox.Control, to, &wire.Message{Status: status})
+}
+
+// OnStatus records where a peer says that it stands, and reports whether that is the link's first status.
+func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Status) (isGreeting bool) {
+	if isGreeting = p.Claimed == 0; isGreeting {
+		// Only an echo shows that its lock is on no block that changes the set.
+		if p.Greeting = status.Position; status.Locked > 0 {
+			p.FreshAsOf = 0
+		}
+	}
+	p.Claimed, p.Rules, p.Current = max(p.Claimed, status.Position.Height), status.Rules, status.Current
+	// No Lost precedes a question, so it vouches for nothing.
+	if !status.Ask {
+		w.Recovery.OnReply(p, status.Position)
+	}
+	p.Trails = Trails(status.Position.Height, h.Number)
+	w.Sync.OnStatus(p.ID, status, w.Sync.PowerOf(h.Parent, p.Keys))
+	w.Weigh(h)
+	return isGreeting
+}
+
+// OnEcho returns a peer's echo, or takes one of the node's own that has come back.
+func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
+	if echo.Height != 0 {
+		p.OnEcho(echo.Number)
+		w.NoteHeight(h, p, echo.Height)
+	} else if !w.Seat.HandsOver(h) && w.Affords(p, peerset.CostOfMessage) {
+		w.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Echo: &wire.Echo{Number: echo.Number, Height: w.Seat.Position(h).Height}})
+	}
+}

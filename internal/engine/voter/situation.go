@@ -1,0 +1,64 @@
+package voter
+
+import (
+	"time"
+
+	"harbor/internal/consensus"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/roundblock"
+)
+
+// situation gathers what the rules need to know of the world. Only MaySign and Clock bear on safety: the rest times skips.
+func (v *Voter) situation(h *height.Height, now time.Duration) consensus.Situation {
+	presence, quietSince := v.leaderPresence(h, now)
+	block, maySign := h.Round.Block, v.Seat.MaySign(h)
+	return consensus.Situation{
+		Now: now, Clock: v.Now(), MaySign: maySign, AwaitsRoll: !maySign && v.awaitsRoll(h), CanBuild: v.Builder.CanBuild(h),
+		OthersSkip: v.othersSkip(h, now), HalfSkips: h.Tally.Power(h.Skip()) > h.Set.Power()/2,
+		Leader: presence, QuietSince: quietSince, RoundTrip: v.Rider.TripTo(h.Leader()), HeardAt: block.Stream().HeardAt,
+		WorkedAt: block.WorkedAt(now), Building: v.Builder.Builds(h), Built: block.Built(),
+	}
+}
+
+// awaitsRoll reports whether answers for R1 and R2 are missing that this node's own links cannot bring.
+func (v *Voter) awaitsRoll(h *height.Height) bool {
+	var linked uint64
+	for seat, member := range h.Set.Members() {
+		if seat == h.Self || len(v.Peers.At(seat)) > 0 {
+			linked += member.Power
+		}
+	}
+	return !h.Set.IsQuorum(linked) && v.Seat.Restart.Unanswered(h.Set)
+}
+
+// othersSkip counts the validators that are gone with those that skip, since no quorum can then form. A leader
+// cannot know whom carriers take its block to, so it gives up for want of links only if it has no more than a third.
+func (v *Voter) othersSkip(h *height.Height, now time.Duration) bool {
+	power := h.Tally.Power(h.Skip())
+	if power == 0 {
+		return false
+	}
+	var unlinked, gone uint64
+	for seat, member := range h.Set.Members() {
+		if presence, _ := v.Rider.Presence(seat, now); presence == consensus.Gone {
+			if unlinked += member.Power; !h.HasSkipped(seat) {
+				gone += member.Power
+			}
+		}
+	}
+	if h.Leads() && h.Set.IsOverThird(h.Set.Power()-unlinked) {
+		gone = 0
+	}
+	return h.Set.IsOverThird(power + gone)
+}
+
+func (v *Voter) leaderPresence(h *height.Height, now time.Duration) (_ consensus.Presence, quietSince time.Duration) {
+	leader := h.Leader()
+	if h.Round.Block.State() == roundblock.Invalid || h.Round.Round == 0 && h.Benched {
+		return consensus.Faulty, 0
+	}
+	if leader != h.Self && h.HasSkipped(leader) {
+		return consensus.Gone, 0
+	}
+	return v.Rider.Presence(leader, now)
+}

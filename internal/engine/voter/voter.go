@@ -1,0 +1,185 @@
+// Package voter runs the rules of package consensus at one validator. It checks each vote, certificate and proposal
+// before the rules hear of it, asks them what to sign, and has package route send that.
+//
+//  1. The round's leader proposes a block (C1).
+//  2. A validator prepares it if it is valid and timely, or if it is the block of its lock (C2).
+//  3. A quorum's prepares are a lock, and a validator that holds this round's commits the block (C3).
+//  4. A quorum's commits make the block final (C4).
+//  5. A validator that waits too long skips, and a quorum's skips open the next round (C5).
+//
+// Package consensus says why those rules are safe. They assume three things of their caller, which this package provides.
+// They hear only of genuine certificates and valid blocks (count.go). A vote is signed only after it has been flushed,
+// with the certificates and the block that it rests on (sign). After a restart, they hear of all that again (Enter).
+package voter
+
+import (
+	"harbor/chain"
+	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/carry"
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/part"
+	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/route"
+	"harbor/internal/engine/seat"
+	"harbor/internal/engine/standing"
+	"harbor/internal/engine/verify"
+	"harbor/internal/engine/voting"
+	"harbor/internal/p2p/wire"
+)
+
+// A Builder makes this validator's own blocks.
+type Builder interface {
+	// CanBuild reports whether any new block could be valid, and Builds whether this validator is at work on one.
+	CanBuild(*height.Height) bool
+	Builds(*height.Height) bool
+	// Proposal returns all of the proposal of a statement but its vote's signature.
+	Proposal(*height.Height, chain.Statement) *wire.Proposal
+}
+
+// Standing tells peers where this node stands.
+type Standing interface {
+	Announce(*height.Height, peerset.Audience)
+	Ask(*height.Height, peerset.Audience)
+	OnSkipped()
+}
+
+// A Voter is one node's part in consensus. Outside the set it only counts.
+type Voter struct {
+	*part.Env
+	Seat     *seat.Seat
+	Pen      *voting.Pen
+	Tallies  *voting.Tallies
+	Verifier *verify.Verifier
+	Router   *route.Router
+	Rider    *carry.Rider
+	Builder  Builder
+	Standing Standing
+	// OpenRound must give the height the Round that its rules have reached.
+	OpenRound func(*height.Height)
+	// OnStuck is called now and then while a round that this validator has skipped does not end.
+	OnStuck func(*height.Height)
+
+	// position is the height after the newest final block. A flush may end after the voter has left its height.
+	position *height.Height
+}
+
+// Enter makes h the height that is voted on. It gives the rules what the signer flushed there before a restart.
+func (v *Voter) Enter(h *height.Height) {
+	v.position = h
+	memory := v.Seat.Signed()
+	if memory.Position.Height == h.Number {
+		for _, certificate := range []*chain.Certificate{memory.Opening, memory.Lock} {
+			if certificate != nil {
+				h.OnCertificate(certificate, v.Uptime())
+			}
+		}
+		for _, block := range memory.Blocks {
+			v.AddBlock(h, block)
+		}
+	}
+	v.enterRound(h)
+	// The round's votes are signed again, for peers that ask.
+	if memory.Position == h.Round.Position && h.Self >= 0 {
+		for _, statement := range memory.Statements {
+			v.sign(h, statement, func(chain.Vote) {})
+		}
+	}
+}
+
+func (v *Voter) enterRound(h *height.Height) {
+	v.OpenRound(h)
+	h.Tally.Reach(h.Round.Round)
+	v.collect(h, h.Skip())
+}
+
+// Vote asks the rules for their next action, and reports whether there was one.
+func (v *Voter) Vote(h *height.Height, alarm *pace.Alarm) bool {
+	if !v.Seat.TakesPart(h) {
+		return false
+	}
+	// This node may have begun to run late since it entered the height.
+	h.Patience = max(h.Patience, v.Pace.Patience())
+	action := h.Next(v.situation(h, alarm.Now))
+	switch h.Round.GivesUpAt = 0; {
+	case action.Sign.Kind == chain.KindProposal:
+		v.propose(h, action.Sign)
+	case action.Sign.Kind == chain.KindSkip:
+		v.skip(h)
+	case action.Sign.Kind != 0:
+		v.cast(h, action.Sign)
+	case action.Repeat:
+		v.repeat(h)
+	default:
+		if alarm.Set(action.Wake); action.TimesOut {
+			h.Round.GivesUpAt = action.Wake
+		}
+		return false
+	}
+	return true
+}
+
+// Attend adds this validator's commit to a block that is final without it, if it may and the rules allow.
+func (v *Voter) Attend(h *height.Height, may bool) {
+	if late, attends := h.Attend(may); attends {
+		v.cast(h, late)
+	}
+}
+
+// Flush starts to flush all that has been staged for signing in this turn.
+func (v *Voter) Flush() { v.Pen.Advance() }
+
+// sign hands then a vote of the current round, once that is flushed. The node may have moved on by then.
+func (v *Voter) sign(h *height.Height, statement chain.Statement, then func(chain.Vote)) {
+	grounds := signer.Grounds{Opening: h.Opening(), Lock: h.Lock()}
+	if statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare {
+		grounds.Block, grounds.Draft = h.Blocks[statement.Block], h.Round.Block.Draft()
+	} else if lock := grounds.Lock; lock != nil && lock.Round >= signer.KeptRounds {
+		grounds.Block = h.Blocks[lock.Block]
+	}
+	h.OnSigned(statement)
+	v.Pen.Sign(h.Set, statement, grounds, func(vote chain.Vote) {
+		h.Tally.AddGenuine(&vote)
+		then(vote)
+		v.collect(v.position, statement)
+	})
+}
+
+// propose carries out C1, for the block that was just built or for the lock's.
+func (v *Voter) propose(h *height.Height, statement chain.Statement) {
+	round, proposal := h.Round, v.Builder.Proposal(h, statement)
+	v.sign(h, statement, func(vote chain.Vote) {
+		if proposal.Vote = vote; v.position.Round == round {
+			v.Router.Propose(proposal)
+		}
+	})
+	// The leader's own prepare then shares the flush.
+	v.TakeProposal(h, proposal, v.Now())
+}
+
+// cast signs a prepare or commit.
+func (v *Voter) cast(h *height.Height, statement chain.Statement) {
+	round := h.Round
+	v.sign(h, statement, func(vote chain.Vote) {
+		if v.position == h {
+			v.Router.Cast(h, round, vote)
+		} else {
+			v.Router.Attend(v.position, v.position.Leader())
+		}
+	})
+}
+
+func (v *Voter) skip(h *height.Height) {
+	v.Router.BriefNextLeader(h)
+	v.Standing.OnSkipped()
+	v.sign(h, h.Skip(), func(vote chain.Vote) { v.Router.SendSkip(v.position, v.Peers.Everyone(), &wire.Vote{Vote: vote}) })
+}
+
+// repeat is the last part of C5: a round that will not end has lost messages somewhere.
+func (v *Voter) repeat(h *height.Height) {
+	v.OnStuck(h)
+	few := peerset.To(v.Peers.Spread(standing.AskedAtOnce, func(*peerset.Peer) bool { return true })...)
+	v.Standing.Ask(h, few)
+	v.sign(h, h.Skip(), func(vote chain.Vote) { v.Router.SendSkip(v.position, few, &wire.Vote{Vote: vote, Subscribe: true}) })
+	v.Router.CarrySkip(h, few)
+}
