@@ -160,7 +160,10 @@ func (p *penalties) reopen(b *block, validator string) error {
 		if one == nil || !slices.ContainsFunc(p.inbox.proofs[one.charge], func(f *proof) bool { return one.isRaisedBy(f, b, p.inbox.book.horizon) }) {
 			continue
 		}
-		if stages := p.stagesOf(one); one.raises+1 < len(stages) && stages[one.raises+1].SlashHeight == b.Height+slashDelay {
+		// The record says which of two penalties was raised. But the move to version 3 takes a raise that still waits out of it.
+		later := p.stagesOf(one)
+		later = later[min(one.raises+1, len(later)):]
+		if len(later) == 0 && o == nil || len(later) > 0 && later[0].SlashHeight == b.Height+slashDelay {
 			o = one
 		}
 	}

@@ -164,3 +164,24 @@ func TestAWaitThatAnOutageOrAVoteCutShortIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseThatWaitsAcrossTheMoveToTheThirdRulesRaisesNoFalseAlarm(t *testing.T) {
+	r := found(t, ledgertest.Config{Stakes: ledgertest.Equal(7, 10_000), Consumers: []string{"quill"}, Rules: chain.AssetRules})
+	n, quill := r.net, r.net.Consumer("quill")
+	lesser := quill.DoubleSign("v1", quill.Head().Height+1)
+	n.Do("bob", delegate("v1", 6000))
+	n.Run(3 * chain.Second)
+	graver := quill.DoubleSign("v1", quill.Head().Height+1)
+	n.Provider.Offer(lesser)
+	n.Run(8 * chain.Second)
+	n.Provider.Offer(graver)
+	n.Step()
+	n.Provider.MoveTo = chain.FairRules
+	for range 2 * slashDelay {
+		n.Step()
+		r.take(t)
+		_, err := r.audit()
+		require.NoError(t, err)
+	}
+	require.Len(t, r.claims[0].RaisedFrom, 1)
+}
