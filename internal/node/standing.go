@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"harbor/chain"
-	"harbor/internal/engine/attest"
+	"harbor/internal/engine/prove"
 	"harbor/light"
 )
 
 func (s service) ProveStanding(context.Context, chain.Hash) (*light.Proof, error) {
-	return nil, attest.ErrOlderPeers
+	return nil, prove.ErrOlderPeers
 }

@@ -9,7 +9,7 @@ import (
 
 	"harbor/api"
 	"harbor/api/harborv1"
-	"harbor/internal/engine/attest"
+	"harbor/internal/engine/prove"
 )
 
 func (s *service) GetStanding(ctx context.Context, request *harborv1.GetStandingRequest) (*harborv1.GetStandingResponse, error) {
@@ -27,7 +27,7 @@ func (s *service) GetStanding(ctx context.Context, request *harborv1.GetStanding
 	switch proof, err := s.node.ProveStanding(ctx, nonce); {
 	case err == nil:
 		return api.StandingProof(proof), nil
-	case errors.Is(err, attest.ErrOlderPeers):
+	case errors.Is(err, prove.ErrOlderPeers):
 		return nil, connect.NewError(connect.CodeUnimplemented, err)
 	case ctx.Err() == nil:
 		return nil, connect.NewError(connect.CodeUnavailable, err)

@@ -7,7 +7,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
-	"harbor/internal/engine/attest"
+	"harbor/internal/engine/prove"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/light"
 )
@@ -22,7 +22,7 @@ func (n *Node) ProveStanding(_ context.Context, nonce chain.Hash) (*light.Proof,
 	head := n.head
 	switch {
 	case n.conduct.Old:
-		return nil, attest.ErrOlderPeers
+		return nil, prove.ErrOlderPeers
 	case n.conduct.CatchingUp || head.Height != n.ledger.Head().Height || head.Height == 0:
 		return nil, engine.ErrCatchingUp
 	}

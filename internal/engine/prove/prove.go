@@ -1,5 +1,5 @@
-// Package attest gets a node's callers the proof of its ledger's standing, which package light checks.
-package attest
+// Package prove gets a node's callers the proof of its ledger's standing, which package light checks.
+package prove
 
 import "errors"
 
