@@ -18,7 +18,7 @@ func FreeBytes(folder string) int64 {
 		}
 		folder = parent
 	}
-	return int64(stat.Bavail * uint64(stat.Bsize))
+	return int64(stat.Bavail) * blockBytes(&stat)
 }
 
 // IsUnreadable reports whether an error may be that of a bad sector. A write to part of one fails so too.
