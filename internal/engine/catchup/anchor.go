@@ -52,6 +52,11 @@ type belief struct {
 	believed bool
 }
 
+// Trust replaces the checkpoint with a newer one. A set that was believed on the old one's word is judged afresh.
+func (s *Sync) Trust(checkpoint *light.Checkpoint) {
+	s.config.Checkpoint, s.belief = checkpoint, belief{}
+}
+
 func (s *Sync) isBeforeCheckpoint(head *ledger.Head) bool {
 	return s.config.Checkpoint != nil && head.NextProviderHeight < s.config.Checkpoint.ProviderHeight
 }

@@ -82,6 +82,18 @@ func TestASetThatIsFarFromTheCheckpointIsBelievedOnlyWhileItIsLiable(t *testing.
 	}
 }
 
+func TestANewCheckpointEndsTheBeliefInASetThatHasBeenPaidSince(t *testing.T) {
+	l := newLaggard(t, historyOf(t, "quill", 6, founder), 100)
+	checkpoint, liable := historyOf(t, "quill", 12, heirs).checkpoint(), true
+	l.config.Checkpoint, l.config.Liable = checkpoint, func(uint64, *chain.Set) bool { return liable }
+	require.False(t, l.Doubts(l.head))
+	l.Trust(checkpoint)
+	require.False(t, l.Doubts(l.head))
+	liable = false
+	l.Trust(checkpoint)
+	require.True(t, l.Doubts(l.head))
+}
+
 func TestANodeGetsEveryHeaderFromPeersThatHavePrunedTheBlocks(t *testing.T) {
 	h := historyOf(t, chain.ProviderName, 30, founder)
 	require.NoError(t, h.config.Blocks.Prune(h.top()-2))
