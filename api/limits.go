@@ -9,6 +9,9 @@ const (
 	// MaxResponseBytes is what a client should be ready to read in one message: a full page, and
 	// one more block of the largest size with its results.
 	MaxResponseBytes = 96 << 20
+	// UsualResponseBytes is the most that gRPC's own clients read by default. A node ends a page of blocks, or a
+	// stream's message of receipts, before it passes this, unless the first item alone does.
+	UsualResponseBytes = 4 << 20
 	// MaxBatch bounds the transactions and ids of one request.
 	MaxBatch = 1024
 	// MaxWait bounds every wait_ms.

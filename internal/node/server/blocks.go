@@ -49,11 +49,16 @@ func (s *service) readPage(page pageRequest, last uint64) (blocks []*harborv1.En
 		if err != nil {
 			return nil, s.storeError(page.from, err)
 		}
+		if size += proto.Size(block); len(blocks) > 0 && !fitsPage(size) {
+			break
+		}
 		blocks, page.knownSigners = append(blocks, block), block.Block.Header.Signers
-		size += proto.Size(block)
 	}
 	return blocks, nil
 }
+
+// fitsPage reports whether any client can read a page whose blocks take so many bytes. It leaves room for the other fields.
+func fitsPage(size int) bool { return size <= api.UsualResponseBytes-64<<10 }
 
 // encodedBlock reads no more of a page's first block than the request needs.
 func (s *service) encodedBlock(request pageRequest) (*harborv1.EncodedBlock, error) {

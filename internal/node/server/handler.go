@@ -44,8 +44,9 @@ func newRoutes(node Node, options Options) http.Handler {
 	reflector := grpcreflect.NewStaticReflector(harborv1.LedgerServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, common))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, common))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", service.serveReadiness)
+	// These take any method, since haproxy asks with OPTIONS by default.
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", service.serveReadiness)
 	if options.Metrics != nil {
 		// A compressor takes more memory than the gate charges a scrape.
 		mux.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))

@@ -57,14 +57,24 @@ func (s *service) GetHistory(ctx context.Context, request *harborv1.GetHistoryRe
 			response.ToHeight = heights[0] - 1
 			break
 		}
-		err = s.workers.read(ctx, func() error {
-			block, err := s.historyIn(heights[0], account)
-			if block == nil {
+		var block *harborv1.HistoryBlock
+		err = s.workers.read(ctx, func() (err error) {
+			if block, err = s.historyIn(heights[0], account); block == nil {
 				return err
 			}
-			response.Blocks, size = append(response.Blocks, block), size+proto.Size(block)
+			size += proto.Size(block)
 			return callOf(ctx).hold(proto.Size(block))
 		})
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Blocks) > 0 && !fitsPage(size) {
+			response.ToHeight = heights[0] - 1
+			break
+		}
+		if block != nil {
+			response.Blocks = append(response.Blocks, block)
+		}
 	}
 	return response, err
 }

@@ -83,14 +83,18 @@ func TestEveryProtocolReachesTheSameService(t *testing.T) {
 
 func TestNodeThatIsCatchingUpIsHealthyButNotReady(t *testing.T) {
 	s := serve(t, "quill")
-	codes := func() []int {
-		health, _, _ := s.plainHTTP(http.MethodGet, "/healthz", "")
-		readiness, _, _ := s.plainHTTP(http.MethodGet, "/readyz", "")
-		return []int{health, readiness}
+	expect := func(health, readiness int) {
+		// haproxy asks with OPTIONS unless it is told otherwise.
+		for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodOptions} {
+			for path, want := range map[string]int{"/healthz": health, "/readyz": readiness} {
+				code, _, _ := s.plainHTTP(method, path, "")
+				require.Equal(t, want, code, "%s %s", method, path)
+			}
+		}
 	}
-	require.Equal(t, []int{200, 200}, codes())
+	expect(200, 200)
 	s.node.Behave(servertest.Conduct{CatchingUp: true})
-	require.Equal(t, []int{200, 503}, codes())
+	expect(200, 503)
 }
 
 func TestReaderThatStopsIsCutOffWhileAQuietStreamLivesOn(t *testing.T) {

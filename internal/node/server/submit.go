@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harbor/api"
 	"harbor/api/harborv1"
@@ -152,12 +153,7 @@ func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-
 			return err
 		}
 		if len(news) > 0 || out.owesWord(s.watchers.condition(), !done) {
-			progress := new(harborv1.Progress)
-			paid, err := s.report(ctx, progress, news)
-			if w.call.release(len(news) * portionBytes); err == nil {
-				err = out.send(progress)
-			}
-			if w.call.release(paid); err != nil {
+			if err := s.sendPortion(ctx, w, out, news, len(news)*portionBytes); err != nil {
 				return err
 			}
 		}
@@ -173,6 +169,25 @@ func (s *service) sendNews(ctx context.Context, w *watcher, out *feed, noMore <-
 			return ctx.Err()
 		}
 	}
+}
+
+// sendPortion sends outcomes in one message, or by halves if that is more than gRPC's own clients read.
+// It gives back the memory that was reserved for them once they are proven, and so paid for.
+func (s *service) sendPortion(ctx context.Context, w *watcher, out *feed, news []outcome, reserved int) error {
+	progress := new(harborv1.Progress)
+	paid, err := s.report(ctx, progress, news)
+	w.call.release(reserved)
+	fits := len(news) < 2 || proto.Size(progress) <= api.UsualResponseBytes
+	if err == nil && fits {
+		err = out.send(progress)
+	}
+	if w.call.release(paid); err != nil || fits {
+		return err
+	}
+	if err := s.sendPortion(ctx, w, out, news[:len(news)/2], 0); err != nil {
+		return err
+	}
+	return s.sendPortion(ctx, w, out, news[len(news)/2:], 0)
 }
 
 // portion takes the outcomes for one message, and pays portionBytes for each until they are proven.
