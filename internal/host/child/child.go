@@ -7,8 +7,10 @@ package child
 
 import (
 	"errors"
+	"net"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -25,6 +27,9 @@ type Command struct {
 	Detach bool
 	// TimerSlack, if set, is how late the timers of the child and its own children may fire.
 	TimerSlack time.Duration
+	// Serve, if set, is given a second socket, whose other end the child gets from Service. It is called once if Start
+	// succeeds, and must return when the socket ends. The process is not Done before that.
+	Serve func(net.Conn)
 }
 
 // A Process is a running child.
@@ -37,18 +42,20 @@ type Process struct {
 
 // Start starts a child, and calls receive with each value that it sends, one at a time.
 func Start[Message any](command Command, receive func(Message)) (*Process, error) {
-	link, far, err := newLink()
+	near, far, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
+	// The child has its own copy, and nothing is written through this one.
+	defer func() { _ = far.Close() }()
+	link := newLink(near)
 	cmd := exec.Command(command.Program, command.Args...)
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = command.Env, far, command.Output, command.Output
 	cmd.SysProcAttr = tiedToParent()
 	if command.Detach {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}
-	err = startWithSlack(cmd, command.TimerSlack)
-	_ = far.Close() // The child has its own copy, and nothing was written through this one.
+	endService, err := command.start(cmd)
 	if err != nil {
 		return nil, errors.Join(err, link.conn.Close())
 	}
@@ -63,9 +70,32 @@ func Start[Message any](command Command, receive func(Message)) (*Process, error
 		}
 		// Closing first also ends a child that is alive but sent something unreadable.
 		p.err = errors.Join(link.conn.Close(), cmd.Wait())
+		endService()
 		close(p.done)
 	}()
 	return p, nil
+}
+
+// start starts the process and its service, if it has one.
+func (c *Command) start(cmd *exec.Cmd) (endService func(), _ error) {
+	if c.Serve == nil {
+		return func() {}, startWithSlack(cmd, c.TimerSlack)
+	}
+	near, far, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = far.Close() }() // As in Start.
+	cmd.ExtraFiles = []*os.File{far}
+	if err := startWithSlack(cmd, c.TimerSlack); err != nil {
+		return nil, errors.Join(err, near.Close())
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { c.Serve(near) })
+	return func() {
+		_ = near.Close() // Serve may have closed it.
+		serving.Wait()
+	}, nil
 }
 
 // PID returns the process id.

@@ -1,6 +1,8 @@
 package child_test
 
 import (
+	"io"
+	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -18,6 +20,11 @@ func TestMain(m *testing.M) {
 	switch os.Getenv(roleVariable) {
 	case "":
 		os.Exit(m.Run())
+	case "served":
+		if conn, err := child.Service(); err == nil {
+			_, _ = conn.Write([]byte("hello"))
+		}
+		time.Sleep(time.Hour)
 	case "deaf":
 		time.Sleep(time.Hour)
 	}
@@ -61,4 +68,21 @@ func TestASiblingDoesNotKeepALinkOpen(t *testing.T) {
 func TestAMissingProgramIsAnError(t *testing.T) {
 	_, err := child.Start(child.Command{Program: t.TempDir() + "/absent", Output: os.Stderr}, func(int) {})
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestAChildIsNotGoneBeforeItsServiceHasEnded(t *testing.T) {
+	greeted, ended := make(chan string), false
+	command := child.Command{Program: os.Args[0], Env: []string{roleVariable + "=served"}, Output: os.Stderr, Serve: func(conn net.Conn) {
+		greeting, _ := io.ReadAll(io.LimitReader(conn, 5))
+		greeted <- string(greeting)
+		_, _ = io.Copy(io.Discard, conn)
+		time.Sleep(50 * time.Millisecond)
+		ended = true
+	}}
+	process, err := child.Start(command, func(int) {})
+	require.NoError(t, err)
+	t.Cleanup(process.Kill)
+	require.Equal(t, "hello", <-greeted)
+	process.Kill()
+	require.True(t, ended)
 }

@@ -3,6 +3,7 @@ package child
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"sync"
@@ -16,16 +17,29 @@ type Link struct {
 	sending sync.Mutex
 }
 
+func newLink(conn *net.UnixConn) *Link { return &Link{conn: conn, decoder: json.NewDecoder(conn)} }
+
 // Parent returns the child's end of the link.
 func Parent() (*Link, error) {
-	link, err := linkOn(os.Stdin)
+	conn, err := socketOn(os.Stdin)
 	if err != nil {
 		return nil, errors.New("this form of the command is only for another harbor process to start")
 	}
-	return link, nil
+	return newLink(conn), nil
 }
 
-func linkOn(file *os.File) (*Link, error) {
+// Service returns, once, the child's end of the socket of Command.Serve. The child's own children do not inherit it.
+func Service() (net.Conn, error) {
+	const firstExtraFile = 3
+	inherited := os.NewFile(firstExtraFile, "service")
+	conn, err := socketOn(inherited)
+	if err != nil {
+		return nil, fmt.Errorf("file descriptor %d must be passed on by any script that starts this program: %w", firstExtraFile, err)
+	}
+	return conn, inherited.Close()
+}
+
+func socketOn(file *os.File) (*net.UnixConn, error) {
 	conn, err := net.FileConn(file)
 	if err != nil {
 		return nil, err
@@ -34,11 +48,11 @@ func linkOn(file *os.File) (*Link, error) {
 	if !ok {
 		return nil, errors.Join(errors.New("not a local socket"), conn.Close())
 	}
-	return &Link{conn: local, decoder: json.NewDecoder(local)}, nil
+	return local, nil
 }
 
-// newLink returns the parent's end, and the file to give the child.
-func newLink() (*Link, *os.File, error) {
+// socketPair returns the parent's end, and the file to give the child.
+func socketPair() (*net.UnixConn, *os.File, error) {
 	// No other child may inherit either end, or the link would stay open after its owner died.
 	syscall.ForkLock.RLock()
 	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
@@ -51,11 +65,11 @@ func newLink() (*Link, *os.File, error) {
 		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
 	near, far := os.NewFile(uintptr(ends[0]), "link"), os.NewFile(uintptr(ends[1]), "link")
-	link, err := linkOn(near)
+	conn, err := socketOn(near)
 	if err = errors.Join(err, near.Close()); err != nil {
 		return nil, nil, errors.Join(err, far.Close())
 	}
-	return link, far, nil
+	return conn, far, nil
 }
 
 // Send writes a value. It blocks while the other process is paused and the socket is full.
