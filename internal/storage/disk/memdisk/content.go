@@ -3,6 +3,8 @@ package memdisk
 import (
 	"math/rand/v2"
 	"slices"
+
+	"harbor/internal/storage/disk"
 )
 
 // A content is one file's bytes, and the changes to them that a crash can still undo.
@@ -12,6 +14,7 @@ type content struct {
 	// stored is what the disk held at the last flush, if a failed one has left it unlike the cache.
 	stored *content
 	bad    []badSector
+	stamp  disk.Stamp
 }
 
 // A change is a write of data at offset or, if data is nil, a truncation to offset.
@@ -65,6 +68,7 @@ func (c *content) dropCache() {
 		return
 	}
 	pending := c.unflushed
+	c.stored.stamp = c.stamp
 	*c = *c.stored
 	for _, redone := range pending {
 		c.change(redone.offset, redone.data)

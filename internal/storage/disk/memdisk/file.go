@@ -61,6 +61,7 @@ func (f *file) WriteAt(data []byte, offset int64) (written int, err error) {
 		fitting, err := f.disk.fit(f.content, data, offset)
 		if written = len(fitting); written > 0 {
 			f.content.change(offset, fitting)
+			f.touch()
 		}
 		return err
 	})
@@ -81,6 +82,7 @@ func (f *file) Truncate(size int64) error {
 			return err
 		}
 		f.content.change(size, nil)
+		f.touch()
 		return nil
 	})
 }

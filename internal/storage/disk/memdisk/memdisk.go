@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"harbor/internal/storage/disk"
 )
@@ -33,11 +34,12 @@ type Disk struct {
 	flushes     int
 	// flushFailure decides what the next flush loses, if that is to fail.
 	flushFailure *rand.Rand
+	now          func() time.Time
 }
 
 // New returns an empty disk without a limit on its size.
 func New() *Disk {
-	return &Disk{files: map[string]*content{}, capacity: never, changesLeft: never}
+	return &Disk{files: map[string]*content{}, capacity: never, changesLeft: never, now: func() time.Time { return time.Unix(0, 0) }}
 }
 
 // Open opens a file, and creates it if it is absent.
@@ -48,7 +50,7 @@ func (d *Disk) Open(name string) (disk.File, error) {
 		if err := d.spendChange(); err != nil {
 			return nil, err
 		}
-		d.files[name] = new(content)
+		d.files[name] = d.newContent(pages{})
 	}
 	return &file{disk: d, content: d.files[name], boot: d.boot}, nil
 }
@@ -66,7 +68,7 @@ func (d *Disk) Rename(from, to string) error {
 	defer d.mutex.Unlock()
 	moved, err := d.unlink(from)
 	if err == nil {
-		d.files[to] = moved
+		d.files[to], moved.stamp.Changed = moved, d.now()
 	}
 	return err
 }
@@ -97,7 +99,8 @@ func (d *Disk) Clone() *Disk {
 	defer d.mutex.Unlock()
 	clone := New()
 	for name, c := range d.files {
-		clone.files[name] = &content{data: c.data.clone()}
+		clone.files[name] = d.newContent(c.data.clone())
+		clone.files[name].stamp.Modified = c.stamp.Modified
 	}
 	return clone
 }

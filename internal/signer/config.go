@@ -1,0 +1,34 @@
+package signer
+
+import (
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/storage/disk"
+	"harbor/light"
+)
+
+// Config is what a signer takes from its host. None of it may come from the node.
+type Config struct {
+	// Disk is a folder for this ledger's record alone, apart from the node's data. Without a record there, that is lost: see Create.
+	Disk    disk.FS
+	Genesis *chain.Genesis
+	// Keys are one, or two around a rotation, the newest first.
+	Keys []chain.PrivateKey
+	// Checkpoint, if set, returns the host's newest, or nil. Liable, if set, speaks for sets that it does not cover.
+	Checkpoint func() *light.Checkpoint
+	Liable     light.Liable
+	// Retired, if set, reports whether the provider is proven to have ended the ledger. Only then is it closed.
+	Retired func() bool
+	// Now is the clock that stamps the disk's files. The default is time.Now.
+	Now func() time.Time
+}
+
+// Status is what an operator is told of a record.
+type Status struct {
+	Memory
+	// Copied means that it is Lost only because it is a copy, and so may not be the newest.
+	Copied bool
+	// RecoveredAt, unless zero, is the height of the newest final block when rule R4 last ended.
+	RecoveredAt uint64
+}

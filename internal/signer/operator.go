@@ -1,0 +1,78 @@
+package signer
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/storage/disk"
+)
+
+// Inspect reads the record in a folder, which a signer may have open. Without one it fails with fs.ErrNotExist.
+func Inspect(folder string) (Status, error) {
+	file, err := disk.Peek(filepath.Join(folder, recordName))
+	if err != nil {
+		return Status{}, err
+	}
+	found, _, err := readRecord(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return Status{}, err
+	}
+	return found.Status, nil
+}
+
+// Create leaves the record of a key that has never signed on the ledger, unless there is a record already.
+func Create(folder disk.FS, key chain.PublicKey) error {
+	if names, err := folder.List(); err != nil || slices.Contains(names, recordName) {
+		return err
+	}
+	return (&recordFile{fs: folder, now: time.Now, blankFor: key}).rest(blank())
+}
+
+// Consent takes an operator's word that a copied record is the newest, and the only one in use. With force it ends
+// any other loss too. If that word is wrong, the validator may sign twice.
+func Consent(folder disk.FS, force bool) error {
+	return amend(folder, false, func(s *state) {
+		if s.Copied || force {
+			s.Lost, s.Copied = false, false
+		}
+	})
+}
+
+// Forget leaves the record of a validator that has never signed. One that has signed needs that only if the blocks
+// below its position are gone from every node, and it will then sign other blocks in their place.
+func Forget(folder disk.FS) error { return (&recordFile{fs: folder, now: time.Now}).rest(blank()) }
+
+// Import takes what a release before 0.4.0 kept with the node. That is believed, but never moves a record back.
+func Import(folder disk.FS, past *Memory) error {
+	return amend(folder, true, func(s *state) {
+		s.enter(past.Position, past.Opening)
+		for _, statement := range past.Statements {
+			ofItsKind := func(signed chain.Statement) bool { return signed.Kind == statement.Kind }
+			if statement.Position == s.Position && !slices.ContainsFunc(s.Statements, ofItsKind) {
+				s.Statements = append(s.Statements, statement)
+			}
+		}
+		if lock := past.Lock; lock != nil && lock.Height == s.Position.Height && (s.Lock == nil || lock.Round > s.Lock.Round) {
+			s.Lock = lock
+		}
+		if past.Closed != nil {
+			s.Closed = past.Closed
+		}
+		if past.Lost {
+			s.Lost, s.Copied = true, false
+		}
+	})
+}
+
+// amend changes a record that no signer has open.
+func amend(folder disk.FS, isNew bool, apply func(*state)) error {
+	file, found, err := openRecord(folder, nil, isNew)
+	if err != nil {
+		return err
+	}
+	apply(found)
+	return file.rest(found)
+}

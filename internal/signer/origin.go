@@ -1,0 +1,55 @@
+package signer
+
+import (
+	"time"
+
+	"harbor/chain"
+	"harbor/internal/storage/disk"
+)
+
+// An origin is how a record knows that it is a copy. A copy in another file has another identity. One that was put
+// over the same file has changed that file long after the record was written.
+type origin struct {
+	File    disk.Identity
+	Written chain.Time
+	// AtRest means that this is the file's only record ever, so that a change of its owner or mode means nothing.
+	AtRest bool
+}
+
+// writeWindow is how long after a record the signer's own writes may change its file. A power cut can keep the time
+// of a write and lose its bytes, which must not look like a restore. So a later write goes to a new file.
+const writeWindow = 5 * chain.Second
+
+// allowsWriteAt leaves a second for the write to begin.
+func (o origin) allowsWriteAt(now time.Time) bool {
+	at := chain.TimeOf(now)
+	return at >= o.Written && at.Since(o.Written) <= writeWindow-chain.Second
+}
+
+func (r *record) isCopy(stamp disk.Stamp) bool {
+	changed := chain.TimeOf(stamp.Changed)
+	switch o := r.Origin; {
+	case stamp.Identity != o.File:
+		return true
+	case o.AtRest && o.File.Born != 0:
+		return false
+	case changed > o.Written.Add(writeWindow):
+		return true
+	default:
+		// A write sets both times, where cp -a sets one back. Only the rename after record 0 also parts them.
+		return r.Number > 0 && changed > o.Written && stamp.Changed.Sub(stamp.Modified) > time.Millisecond
+	}
+}
+
+// A lateWrite is one that the file system has stamped so late that it would be taken for a restore.
+type lateWrite struct{ at chain.Time }
+
+func (lateWrite) Error() string { return "the write came late" }
+
+func (f *recordFile) checkOrigin() error {
+	stamp, err := disk.StampOf(f.file)
+	if err == nil && f.last.isCopy(stamp) {
+		return lateWrite{chain.TimeOf(stamp.Changed)}
+	}
+	return err
+}

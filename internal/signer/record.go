@@ -1,0 +1,204 @@
+package signer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/storage/disk"
+)
+
+const (
+	recordName = "record"
+	// draftName is where the file is written anew. Until it is renamed, nothing reads it.
+	draftName     = recordName + ".new"
+	formatVersion = 1
+)
+
+// A record is what one write stores. Writes take turns between two places, so one that is torn leaves the one before.
+type record struct {
+	Version uint8
+	// Number counts the writes to this file, from 0.
+	Number uint64
+	Origin origin
+	Domain chain.Domain
+	// BlankFor is the key that the record was made for, until a signer has opened it and set Domain.
+	BlankFor chain.PublicKey
+	Status   Status
+}
+
+// storedTrust is written once, with the file.
+type storedTrust struct {
+	Height, ProviderHeight uint64
+	Set                    []byte
+}
+
+// A recordFile stores states. Most writes go in place and cost one flush, which waits for no change to the file system.
+type recordFile struct {
+	fs       disk.FS
+	now      func() time.Time
+	domain   chain.Domain
+	blankFor chain.PublicKey
+	// file is nil until this process has made one. last and trust are what that holds.
+	file  disk.File
+	last  record
+	trust trust
+}
+
+func blank() *state {
+	return &state{Status: Status{Memory: Memory{Position: chain.Position{Height: 1}}}}
+}
+
+func openRecord(folder disk.FS, now func() time.Time, isNew bool) (*recordFile, *state, error) {
+	if now == nil {
+		now = time.Now
+	}
+	f := &recordFile{fs: folder, now: now}
+	names, err := folder.List()
+	if err != nil {
+		return nil, nil, err
+	}
+	found := blank()
+	if found.Lost = !isNew; !slices.Contains(names, recordName) {
+		return f, found, nil
+	}
+	file, err := folder.Open(recordName)
+	if err == nil {
+		found, f.last, err = readRecord(file)
+		f.domain, f.blankFor = f.last.Domain, f.last.BlankFor
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the signer's record: %w", err)
+	}
+	return f, found, nil
+}
+
+func readRecord(file disk.File) (found *state, _ record, _ error) {
+	var newest *record
+	for _, at := range recordPlaces {
+		copies, err := at.read(file)
+		if err != nil {
+			return nil, record{}, err
+		}
+		for _, raw := range copies {
+			r, err := codec.Decode[record](raw)
+			if err != nil || r.Version != formatVersion {
+				return nil, record{}, fmt.Errorf("it is not in format version %d; run the version of Harbor that wrote it", formatVersion)
+			}
+			if newest == nil || r.Number > newest.Number {
+				newest = &r
+			}
+		}
+	}
+	if found = blank(); newest == nil {
+		found.Lost = true
+		return found, record{}, nil
+	}
+	stamp, err := disk.StampOf(file)
+	if err != nil {
+		return nil, record{}, err
+	}
+	if found.Status = newest.Status; !found.Lost && newest.isCopy(stamp) { // S6
+		found.Lost, found.Copied = true, true
+	}
+	found.trust = readTrust(file)
+	return found, *newest, nil
+}
+
+// readTrust returns none if both copies are damaged. It can be traced again from the genesis or the checkpoint.
+func readTrust(file disk.File) trust {
+	copies, _ := trustPlace.read(file)
+	for _, raw := range copies {
+		if stored, err := codec.Decode[storedTrust](raw); err == nil {
+			if set, err := chain.DecodeSet(stored.Set); err == nil {
+				return trust{height: stored.Height, providerHeight: stored.ProviderHeight, set: set}
+			}
+		}
+	}
+	return trust{}
+}
+
+// store makes a state durable.
+func (f *recordFile) store(s *state) error {
+	if f.file != nil && f.trust.standsFor(s.trust) {
+		isStored := bytes.Equal(codec.Encode(&f.last.Status), codec.Encode(&s.Status))
+		// A new file also gets round a sector that has gone bad, and a flush that has failed.
+		if isStored || f.last.Origin.allowsWriteAt(f.now()) && f.overwrite(s) == nil {
+			return nil
+		}
+	}
+	return f.renew(s, false)
+}
+
+// rest stores a state in a file that is never written again.
+func (f *recordFile) rest(s *state) error { return errors.Join(f.renew(s, true), f.close()) }
+
+func (f *recordFile) overwrite(s *state) error {
+	f.last.Number, f.last.Status, f.last.Origin.Written = f.last.Number+1, s.Status, chain.TimeOf(f.now())
+	if err := f.flushLast(); err != nil {
+		return err
+	}
+	return f.checkOrigin()
+}
+
+func (f *recordFile) flushLast() error {
+	if err := recordPlaces[f.last.Number%2].write(f.file, codec.Encode(&f.last)); err != nil {
+		return err
+	}
+	return f.file.Sync()
+}
+
+func (f *recordFile) renew(s *state, atRest bool) error {
+	err := f.replace(s, origin{Written: chain.TimeOf(f.now()), AtRest: atRest})
+	if late, isLate := errors.AsType[lateWrite](err); isLate {
+		// The disk stalled, or its clock is ahead. A record that is still late is only taken for a copy after a crash.
+		err = f.replace(s, origin{Written: late.at.Add(late.at.Since(f.last.Origin.Written)), AtRest: atRest})
+	}
+	if _, isLate := errors.AsType[lateWrite](err); err == nil || isLate {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("storing the signer's record: %w; free some space or repair the disk, then start again", err), f.close())
+}
+
+func (f *recordFile) replace(s *state, from origin) (err error) {
+	// Nothing rests on the old file's handle.
+	_ = f.close()
+	if err := f.fs.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if f.file, err = f.fs.Open(draftName); err != nil {
+		return err
+	}
+	stamp, err := disk.StampOf(f.file)
+	if err != nil {
+		return err
+	}
+	from.File = stamp.Identity
+	f.last, f.trust = record{Version: formatVersion, Origin: from, Domain: f.domain, BlankFor: f.blankFor, Status: s.Status}, s.trust
+	if t := s.trust; t.set != nil {
+		if err := trustPlace.write(f.file, codec.Encode(&storedTrust{t.height, t.providerHeight, t.set.Encode()})); err != nil {
+			return err
+		}
+	}
+	if err := f.flushLast(); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(draftName, recordName); err != nil {
+		return err
+	}
+	return f.checkOrigin()
+}
+
+func (f *recordFile) close() error {
+	file := f.file
+	if f.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

@@ -1,0 +1,182 @@
+package signer
+
+import (
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/consensus"
+	"harbor/light"
+)
+
+// A change is one request's work on a copy of the state. It replaces slices, since the stored state shares them.
+type change struct {
+	state
+	signer *Signer
+	proof  *Proof
+}
+
+func (c *change) vote(statements []chain.Statement) error {
+	if len(statements) == 0 {
+		return refuse(Malformed, "a vote has no statement")
+	}
+	at := statements[0].Position
+	isEarly := at == chain.Position{Height: c.Position.Height + 1} && c.proof.Lock == nil
+	for _, s := range statements {
+		if !s.Kind.IsValid() || s.Position != at || (s.Kind == chain.KindSkip) != (s.Block == chain.Hash{}) {
+			return refuse(Malformed, "a vote's statements are of no known kind, or of different positions")
+		}
+		isEarly = isEarly && (s.Kind == chain.KindProposal || s.Kind == chain.KindPrepare)
+	}
+	switch {
+	case c.Closed != nil: // S5
+		return refuse(Unsafe, "it has closed the ledger at block %d", c.Closed.Height)
+	case at.Before(c.Position): // S2
+		return refuse(Unsafe, "%v is before its position %v", at, c.Position)
+	case !isEarly:
+		if err := c.reach(at); err != nil {
+			return err
+		}
+	}
+	for _, s := range statements {
+		if err := c.add(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) add(s chain.Statement) error {
+	for _, signed := range c.SignedAt(s.Position) {
+		if signed == s {
+			return nil
+		}
+		if signed.Kind == s.Kind { // S1
+			return refuse(Unsafe, "another %v is already signed at %v", s.Kind, s.Position)
+		}
+	}
+	if s.Position != c.Position {
+		c.Early = append(slices.Clip(c.Early), EarlyVote{Statement: s})
+		return nil
+	}
+	c.Statements = append(slices.Clip(c.Statements), s)
+	return c.checkLock(s)
+}
+
+// checkLock is S3.
+func (c *change) checkLock(s chain.Statement) error {
+	certifies := func(lock *chain.Certificate) bool {
+		return lock != nil && lock.Position == s.Position && lock.Block == s.Block
+	}
+	switch {
+	case s.Kind == chain.KindSkip:
+	case s.Kind != chain.KindCommit:
+		if c.Lock != nil && c.Lock.Block != s.Block {
+			return refuse(Unsafe, "it is locked on another block since round %d", c.Lock.Round)
+		}
+	case certifies(c.Lock):
+	case certifies(c.proof.Lock):
+		// Its lock is of a later round than its position.
+		return c.verify(c.proof.Lock)
+	default:
+		return refuse(Unproven, "a commit needs a certificate of its round and block")
+	}
+	return nil
+}
+
+// reach moves to a position that is not before the signer's, and takes the proof's lock if that is news.
+func (c *change) reach(at chain.Position) error {
+	lock, opening := c.proof.Lock, c.proof.Opening
+	if lock != nil && (lock.Height != at.Height || lock.Kind != chain.KindPrepare && lock.Kind != chain.KindCommit) {
+		return refuse(Malformed, "the lock is no prepare or commit certificate of height %d", at.Height)
+	}
+	if lock != nil && (at.Height > c.Position.Height || c.Lock == nil || lock.Round > c.Lock.Round) {
+		if err := c.verify(lock); err != nil {
+			return err
+		}
+		c.enter(chain.Position{Height: at.Height}, nil)
+		c.Lock = lock
+	}
+	switch {
+	case at == c.Position:
+		return nil
+	case at.Round == 0:
+		return c.followTo(at.Height)
+	case opening == nil || opening.Statement != chain.Statement{Kind: chain.KindSkip, Position: chain.Position{Height: at.Height, Round: at.Round - 1}}:
+		return refuse(Unproven, "no skip certificate opens %v", at)
+	}
+	if err := c.verify(opening); err != nil {
+		return err
+	}
+	c.enter(at, opening)
+	return nil
+}
+
+// enter moves to a position, if that is later, and adopts the early votes that were signed there.
+func (m *Memory) enter(at chain.Position, opening *chain.Certificate) {
+	if !m.Position.Before(at) {
+		return
+	}
+	if at.Height > m.Position.Height {
+		m.Lock = nil
+	}
+	adopted := m.SignedAt(at)
+	m.Position, m.Opening, m.Statements = at, opening, adopted
+	m.Early = slices.DeleteFunc(slices.Clone(m.Early), func(v EarlyVote) bool { return v.Height <= at.Height })
+}
+
+// SignedAt returns what is remembered of a position, early votes included.
+func (m *Memory) SignedAt(at chain.Position) (signed []chain.Statement) {
+	if at == m.Position {
+		return m.Statements
+	}
+	for _, early := range m.Early {
+		if early.Position == at {
+			signed = append(signed, early.Statement)
+		}
+	}
+	return signed
+}
+
+// recover takes the node's word that R4 has ended, since the answers that end it come unsigned over the node's links.
+func (c *change) recover(at chain.Position) error {
+	if !c.Lost {
+		return nil
+	}
+	if c.Position.Before(at) {
+		if err := c.reach(at); err != nil {
+			return err
+		}
+	}
+	c.Lost, c.Copied, c.RecoveredAt = false, false, c.Position.Height-1
+	return nil
+}
+
+// close is S5.
+func (c *change) close() error {
+	last := light.Link{Hash: c.signer.config.Genesis.Hash()}
+	if parent := c.proof.Parent; parent != nil {
+		last = light.LinkOf(&parent.Header)
+	}
+	switch {
+	case c.Closed != nil && c.Closed.Hash == last.Hash:
+		// A later key signs it again, though that has no seat.
+		return nil
+	case !c.signer.isRetired():
+		return refuse(Unproven, "its host knows of no retirement")
+	case c.Lost:
+		return errLost
+	case c.Position.Height-1 > last.Height || c.Lock != nil && c.Lock.Height > last.Height:
+		return refuse(Unsafe, "it may have committed a block after %d", last.Height)
+	}
+	if !c.knowsSetOf(last.Height + 1) {
+		if err := c.followTo(last.Height + 1); err != nil {
+			return err
+		}
+	}
+	// Otherwise it could be the heir of a seat whose votes it knows nothing of.
+	if !consensus.Seats(c.trust.set, c.signer.publicKeys()) {
+		return refuse(Unsafe, "it has no seat after block %d", last.Height)
+	}
+	c.Closed = &last
+	return nil
+}

@@ -1,0 +1,22 @@
+package disk
+
+import (
+	"io/fs"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f file) Stamp() (Stamp, error) {
+	var stat unix.Statx_t
+	const wanted = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME
+	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, wanted, &stat); err != nil {
+		return Stamp{}, &fs.PathError{Op: "statx", Path: f.Name(), Err: err}
+	}
+	timeOf := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
+	stamp := Stamp{Identity{Inode: stat.Ino}, timeOf(stat.Mtime), timeOf(stat.Ctime)}
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		stamp.Identity.Born = uint64(timeOf(stat.Btime).UnixNano())
+	}
+	return stamp, nil
+}
