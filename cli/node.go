@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -99,14 +98,12 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	if err != nil {
 		return cmp.Or(err, running.Close())
 	}
-	var current atomic.Pointer[node.Node]
-	current.Store(running)
 	var own *network.OwnNode
 	if genesis.Ledger == chain.ProviderID {
 		own = &network.OwnNode{
 			URL:          url,
-			Checkpoint:   func() (light.Checkpoint, error) { return supervisor.CheckpointOf(current.Load()) },
-			CheckHistory: func(height uint64, set chain.Hash) error { return current.Load().CheckHistory(height, set) },
+			Checkpoint:   func() (light.Checkpoint, error) { return supervisor.CheckpointOf(running) },
+			CheckHistory: running.CheckHistory,
 		}
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -116,36 +113,11 @@ func (p *program) runNode(ctx context.Context, site supervisor.Site, flags nodeF
 	renewing.Go(func() {
 		network.KeepRenewed(ctx, p.Home, own, func(err error) { site.Log.Warn("the profile could not be renewed", "cause", err) })
 	})
-	// A follower keeps the port that was printed.
-	if config.Validator == "" {
-		flags.api = config.APIListen
-	}
-	return outlastTrust(ctx, site, flags, config, &current)
-}
-
-// outlastTrust waits for a node to end. A node goes by the profile of its start, so it is started again if that has run out and the home has a better one.
-func outlastTrust(ctx context.Context, site supervisor.Site, flags nodeFlags, config node.Config, current *atomic.Pointer[node.Node]) error {
-	for {
-		running := current.Load()
-		select {
-		case <-ctx.Done():
-			return running.Close()
-		case <-running.Done():
-		}
-		ended := running.Err()
-		if err := running.Close(); !errors.Is(ended, node.ErrStaleTrust) {
-			return cmp.Or(ended, err)
-		}
-		next, err := nodeConfig(site, config.Genesis, flags)
-		if err != nil || next.Checkpoint.Time <= config.Checkpoint.Time && next.TrustFor == config.TrustFor {
-			return errors.Join(ended, err)
-		}
-		site.Log.Info("starting the node again, with the renewed profile")
-		if running, err = site.Start(next); err != nil {
-			return err
-		}
-		config = next
-		current.Store(running)
+	select {
+	case <-ctx.Done():
+		return running.Close()
+	case <-running.Done():
+		return cmp.Or(running.Err(), running.Close())
 	}
 }
 

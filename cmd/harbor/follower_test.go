@@ -32,7 +32,7 @@ func TestAFollowerRenewsItsProfileAndGoesOnByTheNewOne(t *testing.T) {
 	s.run("harbor devnet down")
 	// On a busy machine the trust may end too soon, so each try has more of it.
 	margin := time.Second
-	eventually(t, "a node whose trust has ended starts again", func() bool {
+	eventually(t, "a node whose trust has ended goes on", func() bool {
 		margin *= 2
 		require.NoError(t, follower.home.EditProfile(func(p *client.Profile) {
 			p.TrustFor = chain.TimeOf(time.Now().Add(margin)).Since(p.Checkpoint.Time)
@@ -42,7 +42,7 @@ func TestAFollowerRenewsItsProfileAndGoesOnByTheNewOne(t *testing.T) {
 			return false
 		}
 		require.NoError(t, follower.home.EditProfile(func(p *client.Profile) { p.TrustFor = chain.Day }))
-		return running.saysBeforeItEnds(t, "starting the node again")
+		return running.saysBeforeItEnds(t, "goes on from the renewed checkpoint")
 	})
 	require.NoError(t, running.stop(syscall.SIGTERM))
 }

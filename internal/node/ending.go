@@ -80,7 +80,7 @@ func (n *Node) learnHeirs() {
 		return
 	}
 	// It reads a file, which is not done under the engine's lock.
-	if newest := n.config.Renewed(); newest != nil && newest.Network == n.config.Checkpoint.Network && newest.ProviderHeight > n.config.Checkpoint.ProviderHeight {
+	if newest, _ := n.config.Renewed(); newest != nil && newest.Network == n.config.Checkpoint.Network && newest.ProviderHeight > n.config.Checkpoint.ProviderHeight {
 		n.with(func(e *engine.Engine) { e.LearnHeirs(newest.Set) })
 	}
 }

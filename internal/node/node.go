@@ -59,8 +59,8 @@ type Config struct {
 	Liable light.Liable
 	// Tip, on a consumer, gives the newest header that the provider is proven to have read of it.
 	Tip func() light.Link
-	// Renewed, on a consumer, gives the newest checkpoint that the host has, or nil.
-	Renewed func() *light.Checkpoint
+	// Renewed, if set, gives the newest Checkpoint and TrustFor that the host has. The checkpoint is nil if it has none.
+	Renewed func() (*light.Checkpoint, chain.Duration)
 	// Retired is set if the ledger is already known to have ended.
 	Retired *Retirement
 	// KeepBlocks is how many blocks to keep at least, or 0 to keep all.

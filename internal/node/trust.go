@@ -10,8 +10,8 @@ import (
 	"harbor/light"
 )
 
-// ErrStaleTrust ends a node that a newer checkpoint would let go on.
-var ErrStaleTrust = errors.New("get a newer file from `harbor network export`, and pass it to `harbor network join`")
+// errStaleTrust ends a node that a newer checkpoint would let go on.
+var errStaleTrust = errors.New("get a newer file from `harbor network export`, and pass it to `harbor network join`")
 
 // A Consent is an operator's word that the whole network has stood still at a block of the provider. To a node
 // that looks the same as having been away while its validators left.
@@ -27,22 +27,55 @@ type Consent struct {
 // stopIfUntrusted ends a node that has been cut off for so long that its set may have left. It comes before every
 // event, since those who have left can stamp a block as they like, and one such block would renew the trust.
 func (n *Node) stopIfUntrusted(now chain.Time) {
+	var err error
+	switch {
+	case n.engine.Err() != nil:
+	case n.vouchedAt == n.config.Consent.Time && n.vouchedAt > now:
+		err = fmt.Errorf("the consent to resume is dated %v, and the clock has been set back since", n.vouchedAt)
+	case n.lapse(now) != nil:
+		err = n.renewTrust(now)
+	}
+	if err != nil {
+		n.stop(err)
+		n.engine.Stop()
+	}
+}
+
+// lapse fails if the node's newest reason to trust its validators is too old.
+func (n *Node) lapse(now chain.Time) error {
 	head, trustFor := n.engine.Head(), n.config.TrustFor
 	// A vote may have shortened the periods since the profile was read. Those of a block that is being replayed are outdated.
 	if head.Time >= n.vouchedAt {
 		trustFor = min(trustFor, head.Settings.TrustFor())
 	}
-	switch c := &n.config; {
-	case n.engine.Err() != nil:
-		return
-	case n.vouchedAt == c.Consent.Time && n.vouchedAt > now:
-		n.stop(fmt.Errorf("the consent to resume is dated %v, and the clock has been set back since", n.vouchedAt))
-	case c.hasExpired(max(n.vouchedAt, head.Time), now, trustFor):
-		n.stop(c.staleTrust(n.engine.Blocks(), trustFor))
-	default:
-		return
+	if n.config.hasExpired(max(n.vouchedAt, head.Time), now, trustFor) {
+		return n.config.staleTrust(n.engine.Blocks(), trustFor)
 	}
-	n.engine.Stop()
+	return nil
+}
+
+// renewTrust goes on from the host's newest checkpoint, if a node could start from that. It reads a file under the
+// hold on the engine, but only when no block has come for a whole period of trust.
+func (n *Node) renewTrust(now chain.Time) error {
+	if n.config.Renewed == nil {
+		return n.lapse(now)
+	}
+	renewed := n.config
+	if renewed.Checkpoint, renewed.TrustFor = n.config.Renewed(); renewed.Checkpoint == nil || renewed.Checkpoint.Network != n.config.Checkpoint.Network {
+		return n.lapse(now)
+	}
+	vouchedAt, err := renewed.checkTrust(n.engine.Blocks(), now)
+	if err != nil {
+		return err
+	}
+	n.vouchedAt, n.config.TrustFor = vouchedAt, renewed.TrustFor
+	if err := n.lapse(now); err != nil {
+		return err
+	}
+	// The checkpoint's time vouches for its own set, which need not be the node's.
+	n.engine.Trust(renewed.Checkpoint)
+	n.config.Log.Info("no block has come for trust_for, so the node goes on from the renewed checkpoint", "provider_height", renewed.Checkpoint.ProviderHeight)
+	return nil
 }
 
 func (c *Config) hasExpired(vouchedAt, now chain.Time, trustFor chain.Duration) bool {
@@ -97,7 +130,7 @@ func (c *Config) checkHistory(blocks *blockstore.Store, providerHeight uint64, s
 
 func (c *Config) staleTrust(blocks *blockstore.Store, trustFor chain.Duration) error {
 	stale := fmt.Errorf("the profile's checkpoint and the blocks in %s are over %v old, so their validators may have nothing left to lose; %w",
-		c.Dir, trustFor, ErrStaleTrust)
+		c.Dir, trustFor, errStaleTrust)
 	at, found := c.standstill(blocks)
 	if !found || !c.holdsSeat(at.signers) {
 		return fmt.Errorf("%w; after a standstill of the whole network, a validator that has its blocks and has been told to resume can export one", stale)

@@ -104,6 +104,38 @@ func TestAValidatorThatOutlivesItsTrustStopsBeforeItsNextEvent(t *testing.T) {
 	}
 }
 
+func TestARenewedCheckpointKeepsANodeRunningButVouchesOnlyForItsOwnSet(t *testing.T) {
+	strangers, err := chain.NewSet([]chain.Validator{{Name: "v9", Power: 1, Key: chain.NewPrivateKey().Public()}})
+	require.NoError(t, err)
+	for name, test := range map[string]struct {
+		change        func(*light.Checkpoint)
+		runs, answers bool
+	}{
+		"the same set":    {func(*light.Checkpoint) {}, true, true},
+		"another set":     {func(c *light.Checkpoint) { c.Set = strangers }, true, false},
+		"too old as well": {func(c *light.Checkpoint) { c.Time -= chain.Time(2 * chain.Hour) }, false, false},
+		"another network": {func(c *light.Checkpoint) { c.Network[0]++ }, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			later := chain.TimeOf(time.Now()).Add(chain.Day)
+			n := startAlone(t, func(c *Config) {
+				first, err := light.CheckpointOf(c.Genesis)
+				require.NoError(t, err)
+				renewed := light.Checkpoint{Network: first.Network, ProviderHeight: 100, Time: later, Set: first.Set}
+				test.change(&renewed)
+				c.Checkpoint, c.TrustFor = &first, chain.Hour
+				c.Renewed = func() (*light.Checkpoint, chain.Duration) { return &renewed, chain.Hour }
+			})
+			require.Eventually(t, func() bool { return n.Service().Status().CaughtUp }, time.Minute, 10*time.Millisecond)
+			n.with(func(e *engine.Engine) {
+				n.stopIfUntrusted(later)
+				require.Equal(t, test.runs, e.Err() == nil)
+				require.Equal(t, test.answers, test.runs && e.Status().CaughtUp)
+			})
+		})
+	}
+}
+
 func TestANodeTrustsNoLongerThanItsNewestBlocksPeriodsAllow(t *testing.T) {
 	n := startAlone(t, func(c *Config) {
 		c.Genesis.Validators = append(c.Genesis.Validators, chain.Validator{Name: "v1", Power: 1, Key: chain.NewPrivateKey().Public()})

@@ -30,7 +30,7 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	if err != nil {
 		return config, err
 	}
-	config.Checkpoint, config.TrustFor = &profile.Checkpoint, profile.TrustFor
+	config.Checkpoint, config.TrustFor, config.Renewed = &profile.Checkpoint, profile.TrustFor, s.checkpoint
 	// A node knows the addresses in its genesis, but every one of them may have changed since.
 	for _, member := range profile.Checkpoint.Set.Members() {
 		known := slices.ContainsFunc(genesis.Validators, func(first chain.Validator) bool { return first.Address == member.Address && first.Key == member.Key })
@@ -46,19 +46,18 @@ func (s Site) Follower(genesis *chain.Genesis, seeds []Endpoint) (node.Config, e
 	} else {
 		config.Liable = newLiability(s.Home, config.Log).isLiable
 		config.Tip = (&tipFinder{home: s.Home, ledger: genesis.Ledger}).newest
-		config.Renewed = s.checkpoint
 		config.Application, err = s.Application(genesis.Terms.Application)
 	}
 	return config, err
 }
 
-// checkpoint returns the home's, which is renewed while its nodes run, or nil if it cannot be read.
-func (s Site) checkpoint() *light.Checkpoint {
+// checkpoint returns the home's, which is renewed while its nodes run, or nil if it cannot be read, and how long it is good for.
+func (s Site) checkpoint() (*light.Checkpoint, chain.Duration) {
 	profile, err := s.Home.Profile()
 	if err != nil {
-		return nil
+		return nil, 0
 	}
-	return &profile.Checkpoint
+	return &profile.Checkpoint, profile.TrustFor
 }
 
 // Validator returns the configuration of a validator's node.
