@@ -33,3 +33,4 @@ It took a larger block, with longer proofs, to pass the limit.
 ## Tests
 
 `sizes_test.go` reads with gRPC's limit, and gave the three sizes above before the change. `TestNodeThatIsCatchingUpIsHealthyButNotReady` asks with three methods.
+A real haproxy with `option httpchk /readyz` answered 503 in front of release 0.3.0, and 200 in front of this one.
