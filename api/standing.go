@@ -8,7 +8,7 @@ import (
 	"harbor/light"
 )
 
-// StandingWait is how long GetStanding waits for a proof, unless the caller says.
+// StandingWait is how long GetStanding waits for a proof, besides two block intervals, unless the caller says.
 const StandingWait = 5 * time.Second
 
 // StandingProof shows a proof of a ledger's standing.

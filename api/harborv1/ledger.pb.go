@@ -1438,7 +1438,7 @@ type GetStandingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 random bytes, in hexadecimal.
 	Nonce string `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// How long to wait for a proof; 0 is 5 s. Without one by then, the call fails as unavailable.
+	// How long to wait for a proof; 0 is 5 s and two block intervals. The call then fails as unavailable.
 	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

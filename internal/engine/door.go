@@ -27,7 +27,7 @@ type Door struct {
 	machine  atomic.Pointer[ledger.Machine]
 	coming   atomic.Pointer[timetable]
 	currency interface {
-		CaughtUp() bool
+		StaysCaughtUp(time.Duration) bool
 		NetworkHeight() uint64
 	}
 	// closedAt returns the block at which a quorum has closed a retired ledger, or nil.
@@ -50,7 +50,10 @@ func (t *timetable) stampAfter(uptime time.Duration) chain.Time {
 }
 
 // CaughtUp reports whether the node's state is recent enough to answer from.
-func (d *Door) CaughtUp() bool { return d.currency.CaughtUp() }
+func (d *Door) CaughtUp() bool { return d.StaysCaughtUp(0) }
+
+// StaysCaughtUp reports whether CaughtUp will hold for a span, if nothing happens.
+func (d *Door) StaysCaughtUp(span time.Duration) bool { return d.currency.StaysCaughtUp(span) }
 
 // NetworkHeight is the newest block that over a third of the power claims.
 func (d *Door) NetworkHeight() uint64 { return d.currency.NetworkHeight() }

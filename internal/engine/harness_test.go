@@ -16,6 +16,8 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/engine/pace"
+	"harbor/internal/engine/standing"
 	"harbor/internal/engine/trace"
 	"harbor/internal/genesis/firststate"
 	"harbor/internal/ledger"
@@ -46,6 +48,11 @@ type cluster struct {
 	liable     light.Liable
 	retired    bool
 	loss       *engine.Loss
+	// older are the members that pass for release 0.3.0.
+	older []int
+	// unread takes away the reader that otherwise asks each member for its status, next at readAt.
+	unread bool
+	readAt time.Duration
 	// snapshotStep is 2 unless it is set.
 	snapshotStep uint64
 }
@@ -193,6 +200,9 @@ func (m *member) RoundTrip(id peer.ID) time.Duration {
 }
 
 func (m *member) Send(id peer.ID, raw []byte) {
+	if raw = m.cluster.asBetweenReleases(m.index, int(id[0]), raw); raw == nil {
+		return
+	}
 	m.cluster.letters = append(m.cluster.letters, letter{m.index, int(id[0]), raw})
 }
 
@@ -249,8 +259,23 @@ func (c *cluster) step() {
 		return
 	}
 	first := slices.MinFunc(c.members, func(a, b *member) int { return int(a.wake - b.wake) })
+	if !c.unread && c.readAt < first.wake {
+		c.glance()
+		return
+	}
 	c.now, first.wake = max(c.now, first.wake), time.Hour
 	first.Tick()
+}
+
+// glance does for each member that is awake what a node does when it is asked for its status.
+func (c *cluster) glance() {
+	c.now = max(c.now, c.readAt)
+	c.readAt = c.now + 100*time.Millisecond
+	for _, m := range c.members {
+		if m.wake != pace.Never && !m.StaysCaughtUp(standing.ReadMargin) {
+			m.AwaitCurrent(standing.Glance, func(bool) {})
+		}
+	}
 }
 
 func (c *cluster) until(done func() bool) {
@@ -403,7 +428,7 @@ func (c *cluster) isOnItsWay(wanted func(from int, message *wire.Message) bool) 
 func (c *cluster) pass(span time.Duration) {
 	end := c.now + span
 	c.until(func() bool {
-		return len(c.letters) == 0 && !slices.ContainsFunc(c.members, func(m *member) bool { return m.wake < end })
+		return len(c.letters) == 0 && (c.unread || c.readAt >= end) && !slices.ContainsFunc(c.members, func(m *member) bool { return m.wake < end })
 	})
 	c.now = end
 }

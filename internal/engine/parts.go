@@ -16,6 +16,7 @@ import (
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/engine/propose"
+	"harbor/internal/engine/prove"
 	"harbor/internal/engine/recovery"
 	"harbor/internal/engine/resolve"
 	"harbor/internal/engine/roundblock"
@@ -41,6 +42,7 @@ type parts struct {
 	recovery   *recovery.Recovery
 	closing    *closing.Gatherer
 	standing   *standing.Watcher
+	prover     *prove.Prover
 	deliveries *deliveries.Desk
 	intake     *intake.Pools
 	attendance *attendance.Register
@@ -86,11 +88,12 @@ func (e *Engine) assemble() {
 		Env: env, Seat: e.seat, Recovery: e.recovery, Sync: e.sync, Blocks: e.blocks, Snapshots: e.snapshots, Dialer: e.dialer,
 		Heirs: e.closing.Heirs, OnCaughtUp: c.OnCaughtUp,
 	})
+	e.prover = &prove.Prover{Env: env, Seat: e.seat, Blocks: e.blocks, Keys: c.Keys, Salt: c.Nonce, Pin: e.PinHead, Watcher: e.standing}
 
 	e.deliveries = &deliveries.Desk{Env: env, Seat: e.seat, Tallies: e.tallies, Pipeline: e.pipeline, Blocks: e.blocks, OnTurn: c.OnTurn}
 	e.intake = intake.New(intake.Config{
 		Env: env, Seat: e.seat, Rider: rider, Window: e.window, Deliveries: &e.deliveries.Held,
-		OpenSieve: e.openSieve, CaughtUp: e.standing.CaughtUp, TakesClients: e.isOpen, OnStranded: c.OnCaughtUp,
+		OpenSieve: e.openSieve, InTouch: e.standing.InTouch, TakesClients: e.isOpen, OnStranded: c.OnCaughtUp,
 	})
 	e.verifier, e.clients, e.currency, e.closedAt = e.intake.Verifier, e.intake.Clients, e.standing, e.closing.ClosedAt
 	e.tallies.Verify = e.verifier.Votes
@@ -112,7 +115,7 @@ func (e *Engine) assemble() {
 	}
 	e.proposer = &propose.Proposer{
 		Env: env, Seat: e.seat, Router: e.router, Rider: rider, Window: e.window,
-		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held,
+		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held, Prover: e.prover,
 	}
 	e.voter = &voter.Voter{
 		Env: env, Seat: e.seat, Pen: &voting.Pen{Signer: e.signer, Background: c.Background, Fail: e.fail},

@@ -1,8 +1,13 @@
 package engine
 
 import (
+	"time"
+
 	"harbor/chain"
 	"harbor/internal/engine/clockcheck"
+	"harbor/internal/engine/prove"
+	"harbor/internal/engine/standing"
+	"harbor/light"
 )
 
 // This file is what the rest of the node asks of the engine's parts.
@@ -25,6 +30,20 @@ func (e *Engine) Deliver(delivery *chain.Delivery, done func(error)) {
 		return
 	}
 	e.deliveries.Deliver(delivery, done)
+	e.advance()
+}
+
+// ProveStanding calls done within wait, with a proof of which block is the newest as of a nonce, or with why there is none.
+func (e *Engine) ProveStanding(nonce chain.Hash, wait time.Duration, done func(*light.Proof, error)) *prove.Request {
+	request := e.prover.Ask(nonce, wait, done)
+	e.advance()
+	return request
+}
+
+// AwaitCurrent calls done, now or once peers have answered, with whether the node's state is recent enough for a reader
+// that has just come.
+func (e *Engine) AwaitCurrent(need standing.Need, done func(isCurrent bool)) {
+	e.standing.Await(need, done)
 	e.advance()
 }
 

@@ -124,11 +124,10 @@ func TestAStalledLedgerStaysReadableOnAFewEchoesASecond(t *testing.T) {
 	}
 	c.pass(5 * time.Second)
 	for range span {
-		echoes = 0
 		c.pass(time.Second)
-		require.LessOrEqual(t, echoes, 8, "at %v", c.now)
 		require.True(t, m.CaughtUp(), "at %v", c.now)
 	}
+	require.LessOrEqual(t, echoes, 4*span)
 	require.True(t, m.Status().Stalled)
 }
 

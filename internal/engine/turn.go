@@ -66,6 +66,7 @@ func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
 	e.pipeline.Advance(h.LiveRun())
 	e.resolver.Server.Advance(alarm)
 	e.recovery.CallRoll(h, alarm)
+	e.prover.Advance(h, alarm)
 
 	ask := e.standing.Inquire(h, alarm)
 	e.router.CarrySkip(h, ask)

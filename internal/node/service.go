@@ -5,6 +5,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine"
+	"harbor/internal/engine/standing"
 	"harbor/internal/ledger"
 	"harbor/internal/node/server"
 	"harbor/internal/storage/blockstore"
@@ -38,6 +39,7 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinHead() }
 
 func (s service) Status() (status server.Status) {
+	s.awaitCurrent(standing.Glance)
 	s.closeLedger()
 	s.with(func(e *engine.Engine) { status.Status, status.Closings = e.Status(), e.Ending().Closings })
 	if s.isRetired() {
@@ -61,6 +63,7 @@ func (s service) Status() (status server.Status) {
 func (s service) Changed() <-chan struct{} { return s.caughtUp.next() }
 
 func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []engine.Admission {
+	s.awaitCurrent(standing.Glance)
 	s.verifying.Lock()
 	batch := s.engine.Check(raw, backlog)
 	s.verifying.Unlock()

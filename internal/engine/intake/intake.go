@@ -43,8 +43,8 @@ type Config struct {
 	Deliveries *mempool.Deliveries
 	// OpenSieve returns a sieve for what is at this node now.
 	OpenSieve func() verify.Sieve
-	// CaughtUp reports whether the node is current, and TakesClients whether it admits transactions after a block.
-	CaughtUp     func() bool
+	// InTouch reports whether the node follows its ledger, and TakesClients whether it admits transactions after a block.
+	InTouch      func() bool
 	TakesClients func(*ledger.Head) bool
 	// OnStranded is called when Stranded has changed.
 	OnStranded func()
@@ -120,7 +120,7 @@ func (in *Pools) OnForward(h *height.Height, p *peerset.Peer, m *wire.Forward) {
 	case len(m.Txs) == 0 || m.Adopt && !in.TakesClients(h.Parent):
 		return
 	case m.Adopt:
-	case p.Seat < 0 || h.Self < 0 || !in.CaughtUp():
+	case p.Seat < 0 || h.Self < 0 || !in.InTouch():
 		return
 	default:
 		arrival.Pool, arrival.Owner = in.Offers, ownedBy(h, p.Seat)

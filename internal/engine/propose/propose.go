@@ -26,6 +26,7 @@ import (
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/prove"
 	"harbor/internal/engine/roundblock"
 	"harbor/internal/engine/route"
 	"harbor/internal/engine/seat"
@@ -46,6 +47,7 @@ type Proposer struct {
 	Offers     *mempool.Pool
 	Checker    *verify.Intake
 	Deliveries *mempool.Deliveries
+	Prover     *prove.Prover
 
 	// exhausted means that the newest block ran out of work.
 	exhausted bool
@@ -167,6 +169,7 @@ func (p *Proposer) opening(h *height.Height) *wire.Opening {
 			o.Deliveries, room = append(o.Deliveries, *delivery), room-size
 		}
 	}
+	o.Deliveries = p.Prover.Mark(h.Parent, o.Deliveries)
 	return o
 }
 

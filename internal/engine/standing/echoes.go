@@ -1,31 +1,29 @@
 package standing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"harbor/internal/engine/height"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/p2p/wire"
 )
 
-// nextToEcho returns a few of the largest third, those who were asked longest ago. Blocks are late for everyone at
-// once, and if each node then asked a whole third, the echoes would keep a busy network from ever recovering.
+// nextToEcho returns those of the largest third whose word is not yet as new as wanted. Blocks are late for everyone at
+// once, so a peer is never sent an echo while its last could still be of use: a slow network gets its questions slowly.
 //
-// One who owes an answer, or has been silent since heardFrom, may never return it. It is asked only if the rest are too few.
-func nextToEcho(peers *peerset.Set, heardFrom time.Duration, counts func(*peerset.Peer) bool) []*peerset.Peer {
+// One who owes an answer may never give it. Others are asked in its place, and it is asked only if they are too few.
+func nextToEcho(peers *peerset.Set, wanted, now time.Duration, counts func(*peerset.Peer) bool) []*peerset.Peer {
 	var ask, doubtful []*peerset.Peer
 	var power uint64
 	set := peers.Members()
 	for _, seat := range peers.ByPower() {
-		if set.IsOverThird(power) {
-			doubtful = nil
-			break
-		}
 		before := len(ask)
 		for _, p := range peers.At(seat) {
 			switch {
-			case !counts(p) || p.IgnoresEcho():
-			case p.OwesEcho() || p.OwesSince != 0 || p.HeardAt < heardFrom:
+			case !counts(p):
+			case p.OwesEcho() || p.OwesSince != 0:
 				doubtful = append(doubtful, p)
 			default:
 				ask = append(ask, p)
@@ -34,24 +32,57 @@ func nextToEcho(peers *peerset.Set, heardFrom time.Duration, counts func(*peerse
 		if len(ask) > before {
 			power += set.Members()[seat].Power
 		}
+		// In a small set, spares cost little, and save the wait for one that has just died.
+		if set.IsOverThird(power) && len(ask) >= AskedAtOnce {
+			doubtful = nil
+			break
+		}
 	}
-	ask = append(ask, doubtful...)
-	slices.SortStableFunc(ask, func(a, b *peerset.Peer) int { return cmp.Compare(a.EchoAskedAt, b.EchoAskedAt) })
-	return ask[:min(len(ask), AskedAtOnce)]
+	return slices.DeleteFunc(append(ask, doubtful...), func(p *peerset.Peer) bool {
+		return p.FreshAsOf > wanted || p.OwesEcho() && now < p.EchoAskedAt+proofLasts
+	})
 }
 
-// timeToEchoAThird is how long after the first echo the last goes out, if only the largest of some seats are asked.
-func timeToEchoAThird(peers *peerset.Set, answers func(seat int) bool) time.Duration {
-	var power uint64
-	set, before := peers.Members(), 0
-	for _, seat := range peers.ByPower() {
-		if !answers(seat) {
-			continue
+// An owedEcho is a follower's. A follower relies on this node's word that it is current, so it counts as a reader here.
+type owedEcho struct {
+	to     *peerset.Peer
+	number uint32
+	isDue  bool
+}
+
+// OnEcho returns a peer's echo, or takes one of the node's own that has come back.
+func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
+	switch {
+	case echo.Height != 0:
+		p.OnEcho(echo.Number)
+		w.proof.trip = w.Uptime() - p.FreshAsOf
+		w.NoteHeight(h, p, echo.Height)
+	case !w.Affords(p, peerset.CostOfMessage):
+	case len(p.Keys) > 0:
+		// A validator that hears too few others takes a packet only if one of them is current.
+		if w.returnEcho(h, p, echo.Number); p.Seat >= 0 && w.IsHalted(h.Parent) && len(w.proof.readers) == 0 {
+			w.Await(Glance, func(bool) {})
 		}
-		if power += set.Members()[seat].Power; set.IsOverThird(power) {
-			return time.Duration(before/AskedAtOnce) * askEvery
-		}
-		before++
+	case !slices.ContainsFunc(w.owed, func(o *owedEcho) bool { return o.to == p }):
+		owed := &owedEcho{to: p, number: echo.Number}
+		w.owed = append(w.owed, owed)
+		w.Await(vouch, func(bool) { owed.isDue = true })
 	}
-	return 0
+}
+
+func (w *Watcher) returnEcho(h *height.Height, p *peerset.Peer, number uint32) {
+	if !w.Seat.HandsOver(h) {
+		w.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Echo: &wire.Echo{Number: number, Height: w.Seat.Position(h).Height}})
+	}
+}
+
+// returnOwedEchoes tells each follower whose wait is over whether this node is current.
+func (w *Watcher) returnOwedEchoes(h *height.Height) {
+	w.owed = slices.DeleteFunc(w.owed, func(o *owedEcho) bool {
+		if o.isDue {
+			w.Announce(h, peerset.To(o.to))
+			w.returnEcho(h, o.to, o.number)
+		}
+		return o.isDue
+	})
 }

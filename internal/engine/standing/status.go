@@ -72,13 +72,3 @@ func (w *Watcher) OnStatus(h *height.Height, p *peerset.Peer, status *wire.Statu
 	w.Weigh(h)
 	return isGreeting
 }
-
-// OnEcho returns a peer's echo, or takes one of the node's own that has come back.
-func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
-	if echo.Height != 0 {
-		p.OnEcho(echo.Number)
-		w.NoteHeight(h, p, echo.Height)
-	} else if !w.Seat.HandsOver(h) && w.Affords(p, peerset.CostOfMessage) {
-		w.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Echo: &wire.Echo{Number: echo.Number, Height: w.Seat.Position(h).Height}})
-	}
-}

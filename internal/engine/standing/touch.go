@@ -170,13 +170,25 @@ func (t *Touch) isLevel(p *peerset.Peer, height uint64) bool {
 }
 
 func (t *Touch) hearsEnough(height uint64) bool {
+	return t.hearsAThird(func(p *peerset.Peer) (counts, suffices bool) {
+		return t.isLevel(p, height) && t.isFresh(p), p.Current
+	})
+}
+
+// mayReturn reports whether the node is in touch, or would be if those whom it hears returned an echo.
+func (t *Touch) mayReturn(height uint64) bool {
+	return !t.lost || t.hearsAThird(func(p *peerset.Peer) (counts, suffices bool) { return t.isLevel(p, height), true })
+}
+
+// hearsAThird lets one peer suffice only for a follower.
+func (t *Touch) hearsAThird(judge func(*peerset.Peer) (counts, suffices bool)) bool {
 	set := t.Peers.Members()
 	var power uint64
 	for seat, member := range set.Members() {
 		heard := seat == t.Peers.Self()
 		for _, p := range t.Peers.At(seat) {
-			level := t.isLevel(p, height) && t.isFresh(p)
-			if heard = heard || level; level && p.Current && !t.WholeSet {
+			counts, suffices := judge(p)
+			if heard = heard || counts; counts && suffices && !t.WholeSet {
 				return true
 			}
 		}

@@ -29,6 +29,8 @@ type Watcher struct {
 	caughtUp bool
 	// askedAt is when a peer was last asked why the head has not moved.
 	askedAt time.Duration
+	// owed are the followers' echoes that wait for this node's own, at most one of each.
+	owed []*owedEcho
 	// currentUntil is an uptime, so that a node which has been frozen is not current as it wakes.
 	currentUntil  atomic.Int64
 	networkHeight atomic.Uint64
@@ -70,7 +72,21 @@ func (w *Watcher) Start(at chain.Time) {
 func (w *Watcher) Stop() { w.currentUntil.Store(0) }
 
 // CaughtUp reports whether the node's state is recent enough to answer from. Any goroutine may call it.
-func (w *Watcher) CaughtUp() bool { return int64(w.Uptime()) < w.currentUntil.Load() }
+func (w *Watcher) CaughtUp() bool { return w.StaysCaughtUp(0) }
+
+// StaysCaughtUp reports whether CaughtUp will hold for a span, if nothing happens. Any goroutine may call it.
+func (w *Watcher) StaysCaughtUp(span time.Duration) bool {
+	return int64(w.Uptime()+span) < w.currentUntil.Load()
+}
+
+// InTouch is CaughtUp without the proof. It is enough for passing things on, which gives nobody an answer.
+func (w *Watcher) InTouch() bool { return w.claims.CaughtUp() && w.Uptime() < w.touch.Until() }
+
+// Await takes a reader, for whom the node asks its peers if its proof has run out. Prove calls done.
+func (w *Watcher) Await(need Need, done func(isCurrent bool)) { w.proof.Await(need, w.Uptime(), done) }
+
+// OnProven takes an uptime at which, by a proof that a caller asked for, no block above the head was final.
+func (w *Watcher) OnProven(asOf time.Duration) { w.proof.extend(asOf) }
 
 // NetworkHeight is the newest block that over a third of the power claims. Any goroutine may call it.
 func (w *Watcher) NetworkHeight() uint64 { return w.networkHeight.Load() }
@@ -81,7 +97,7 @@ func (w *Watcher) IsStalled(h *height.Height) bool { return w.Uptime() > h.Due+p
 // TakesDeliveries needs no proof that a halted node is current. A packet proves itself, and where peers cannot
 // vouch, only the block that it brings would make them current again. One that is cut off would only waste it.
 func (w *Watcher) TakesDeliveries(h *height.Height) bool {
-	return w.CaughtUp() || w.claims.CaughtUp() && w.IsHalted(h.Parent) && w.touch.ReachesAThird(h.Number, w.Uptime())
+	return w.InTouch() || w.claims.CaughtUp() && w.IsHalted(h.Parent) && w.touch.ReachesAThird(h.Number, w.Uptime())
 }
 
 // OnHeight takes a height that the node entered at an uptime. Until the next Weigh, it stands as the last one did.
@@ -151,7 +167,7 @@ func (w *Watcher) Inquire(h *height.Height, alarm *pace.Alarm) peerset.Audience 
 	return peerset.To(w.touch.Watch(h.Number, alarm)...)
 }
 
-// Prove keeps CaughtUp up to date, and sends the echoes that it takes.
+// Prove keeps CaughtUp up to date, sends the echoes that readers need, and ends their waits.
 func (w *Watcher) Prove(h *height.Height, alarm *pace.Alarm) {
 	for _, p := range w.proof.Watch(h.Number, w.Seat.HandsOver(h), alarm) {
 		w.Out.Send(outbox.Control, peerset.To(p), p.Echo(alarm.Now))
@@ -164,6 +180,8 @@ func (w *Watcher) Prove(h *height.Height, alarm *pace.Alarm) {
 		w.caughtUp = !w.caughtUp
 		w.OnCaughtUp()
 	}
+	w.proof.Release(h.Number, w.claims.CaughtUp(), alarm)
+	w.returnOwedEchoes(h)
 }
 
 // Poll returns more peers to ask, when the head has stopped moving. A node that runs no round timer would

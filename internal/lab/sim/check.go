@@ -15,6 +15,7 @@ const (
 	promiseGrounds  = "a vote's block survives a crash"
 	promiseReceipts = "every receipt stands"
 	promiseFresh    = "a node catches up before it answers"
+	promiseStanding = "a proven standing hides no block"
 	promiseOnce     = "a transaction applies at most once, and only if it was sent"
 	promiseTime     = "no block is from the future"
 	promiseUpdates  = "updates apply in order"

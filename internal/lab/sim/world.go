@@ -61,6 +61,7 @@ func newWorld(p plan, trace io.Writer) *world {
 	}
 	w.every(meshPeriod, w.tendLinks)
 	w.every(relayPeriod, w.pollRelays)
+	w.every(glancePeriod, w.glance)
 	return w
 }
 

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/crosschain/attendance"
@@ -33,12 +34,15 @@ type Node interface {
 	// Head returns the newest final block, which is flushed and in Blocks. next closes when there
 	// is a newer one.
 	Head() (head *ledger.Head, next <-chan struct{})
+	// AwaitCurrent reports whether the state is recent enough for a call that began now. If the node's proof of that
+	// has run out, it waits for its peers' word.
+	AwaitCurrent() bool
 	// Pin returns the newest state, which the caller releases, or engine.ErrCatchingUp.
 	Pin() (*ledger.Head, *state.Version, error)
 	// PinLast is Pin whether or not the node is current. The state is certified, but may be old.
 	PinLast() (*ledger.Head, *state.Version)
 	// ProveStanding waits for a proof of which block is the newest, as of a nonce. Head is at that block or past it.
-	ProveStanding(ctx context.Context, nonce chain.Hash) (*light.Proof, error)
+	ProveStanding(ctx context.Context, nonce chain.Hash, wait time.Duration) (*light.Proof, error)
 	Status() Status
 	// Changed returns a channel that closes when Status().CaughtUp or Stranded may have changed.
 	Changed() <-chan struct{}

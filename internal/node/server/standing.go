@@ -21,17 +21,14 @@ func (s *service) GetStanding(ctx context.Context, request *harborv1.GetStanding
 	if err != nil {
 		return nil, err
 	}
-	wait = cmp.Or(wait, api.StandingWait)
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	switch proof, err := s.node.ProveStanding(ctx, nonce); {
+	head, _ := s.node.Head()
+	wait = cmp.Or(wait, api.StandingWait+2*head.Settings.BlockInterval.Std())
+	switch proof, err := s.node.ProveStanding(ctx, nonce, wait); {
 	case err == nil:
 		return api.StandingProof(proof), nil
 	case errors.Is(err, prove.ErrOlderPeers):
 		return nil, connect.NewError(connect.CodeUnimplemented, err)
-	case ctx.Err() == nil:
+	default:
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	return nil, refuse(connect.CodeUnavailable,
-		"this node got no proof within %v: it is behind or cut off, or a third of the validators are down; ask another, or try again", wait)
 }

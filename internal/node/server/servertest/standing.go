@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"harbor/chain"
 	"harbor/internal/engine"
@@ -12,9 +13,12 @@ import (
 	"harbor/light"
 )
 
+// AwaitCurrent implements server.Node.
+func (n *Node) AwaitCurrent() bool { return n.Status().CaughtUp }
+
 // ProveStanding implements server.Node. The validators who are not absent answer at once. On a ledger that could
 // make a block, they answer as they would have just before the newest, which proves Running.
-func (n *Node) ProveStanding(_ context.Context, nonce chain.Hash) (*light.Proof, error) {
+func (n *Node) ProveStanding(_ context.Context, nonce chain.Hash, _ time.Duration) (*light.Proof, error) {
 	n.network.mu.Lock()
 	defer n.network.mu.Unlock()
 	n.mu.Lock()

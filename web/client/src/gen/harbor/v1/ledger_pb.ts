@@ -805,7 +805,7 @@ export type GetStandingRequest = Message<"harbor.v1.GetStandingRequest"> & {
   nonce: string;
 
   /**
-   * How long to wait for a proof; 0 is 5 s. Without one by then, the call fails as unavailable.
+   * How long to wait for a proof; 0 is 5 s and two block intervals. The call then fails as unavailable.
    *
    * @generated from field: uint32 wait_ms = 2;
    */
