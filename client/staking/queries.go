@@ -35,6 +35,8 @@ var (
 	LineageQuery = provider.LineageQuery
 	// TipQuery gives the newest header that the provider has read of a consumer.
 	TipQuery = provider.TipQuery
+	// EndingQuery gives the closings and the votes on a retired ledger's last block.
+	EndingQuery = provider.EndingQuery
 	// VotesQuery gives the motions under way.
 	VotesQuery = provider.VotesQuery
 	// LineQuery gives the books of a ledger's transfers, and PassageQuery those of one. Package transfers reads both for you.
@@ -102,6 +104,10 @@ type (
 	Lineage = provider.Lineage
 	// A Tip is the Height and Hash of a header that can be believed for ever.
 	Tip = provider.Tip
+	// An End is the Height, Hash and State root of the last block that counts on a retired ledger.
+	End = provider.End
+	// An Ending is a ledger's End, or the Closers and Votes that have yet to decide it.
+	Ending = provider.Ending
 	// Votes are the motions that are Open, and those that have passed and are Scheduled.
 	Votes = provider.Votes
 	// A Line is the provider's books of a ledger and its successors.

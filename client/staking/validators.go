@@ -15,6 +15,8 @@ var (
 	Unjail = provider.Unjail
 	// Approve backs a launch, and Vote a Motion.
 	Approve = provider.Approve
+	// VoteEnd backs a block as a retired ledger's last, for when too few of its validators can close it.
+	VoteEnd = provider.VoteEnd
 	Vote    = provider.Vote
 )
 
@@ -42,6 +44,8 @@ type (
 	Approval = provider.Approval
 	// A Ballot is a Validator's vote for a Motion, or the withdrawal of one.
 	Ballot = provider.Ballot
+	// An EndBallot is a Validator's vote for the Last block of a retired Ledger, or the withdrawal of one.
+	EndBallot = provider.EndBallot
 )
 
 // The reasons for which those operations fail.
@@ -53,5 +57,6 @@ var (
 	ErrNameTaken    = provider.ErrNameTaken
 	ErrKeyUsed      = provider.ErrKeyUsed
 	ErrNameInUse    = provider.ErrNameInUse
+	ErrLedgerEnded  = provider.ErrLedgerEnded
 	ErrNoRoom       = provider.ErrNoRoom
 )

@@ -114,6 +114,9 @@ func (g *Gate) pledge(sender chain.Address, charge, amount uint64) Pledge {
 // its fee can still be paid.
 func (g *Gate) Renew(tx *chain.Tx, pledge *Pledge) bool {
 	charge := g.Head.chargeFor(tx)
+	if charge == 0 && *pledge == waivedPledge {
+		return g.machine.waives(g.view, tx)
+	}
 	if charge == 0 {
 		*pledge = Pledge{}
 		return true

@@ -7,10 +7,10 @@ import (
 	"harbor/chain"
 )
 
-// A Waiver is a Role that holds funds which pay no fees, and so must let their owner ask for them without one.
+// A Waiver is a Role that must take some transactions from senders with no funds, such as a holder whose funds are all staked.
 type Waiver interface {
 	// Waives reports whether a transaction may go free because its sender cannot pay. A block holds it only
-	// if it succeeds, and it must then use up something that was paid for, so that it cannot be repeated.
+	// if it succeeds, and it must then use up something scarce, so that it cannot be repeated.
 	Waives(v *app.View, tx *chain.Tx) bool
 }
 
@@ -24,7 +24,8 @@ var waivedPledge = Pledge{Amount: 1}
 
 // forgives reports whether the role lets a transaction pass that Head.check has refused.
 func (m *Machine) forgives(v *app.View, tx *chain.Tx, refusal error) bool {
-	return errors.As(refusal, new(unpaidError)) && m.waives(v, tx)
+	lacksFunds := errors.As(refusal, new(unpaidError)) || v.Rules >= chain.ProvenRules && errors.Is(refusal, ErrUnknownSender)
+	return lacksFunds && m.waives(v, tx)
 }
 
 // waives passes over a transaction that follows another. If that one failed, no block could hold this, and pools would keep it.

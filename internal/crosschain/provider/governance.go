@@ -30,7 +30,7 @@ type NewLedger struct {
 	// Succession, unless it is zero, takes over a retired ledger's currency, holdings and transfers.
 	Succession chain.Succession `json:"succession,omitzero" codec:"added"`
 	// HandoverHeight is the retired ledger's last block that the first state includes. Readers of events go on
-	// with the successor from there. The provider cannot check it, so each validator does before it approves.
+	// with the successor from there. It must be the height of that ledger's End, if one is recorded.
 	HandoverHeight uint64 `json:"handover_height,omitempty" codec:"added"`
 }
 
@@ -77,7 +77,9 @@ func (n NewLedger) propose(c *app.Context, launcher chain.Address) (*ledgers.Rec
 	if n.Succession == (chain.Succession{}) {
 		return r, nil
 	}
-	r.Claim(c, n.Succession, n.HandoverHeight)
+	if err := r.Claim(c, n.Succession, n.HandoverHeight); err != nil {
+		return nil, err
+	}
 	return r, transfer.CheckSuccession(c, n.Succession)
 }
 

@@ -5,10 +5,10 @@
 //
 //  1. The parent's attendance is counted, which may prove downtime.
 //  2. Packets and evidence are taken. The first proof of an offence bans in this very block.
-//  3. Transactions change stake and validators, and bring launches, approvals and votes.
+//  3. Transactions change stake and validators, and bring launches, approvals, votes and closings.
 //     Then the provider sends and takes its own transfers.
 //  4. Slashes that are due are fixed and collected.
-//  5. Motions and launches that have a quorum take effect, and overdue consumers get notice.
+//  5. Motions, ends and launches that have a quorum take effect, and overdue consumers get notice.
 //  6. The set is elected, and one update tells all consumers of everything that changed.
 //  7. The stake behind that set gets one block's part of the fees.
 //  8. The horizon rises, and withdrawals at or below it are paid.
@@ -18,7 +18,7 @@
 // left at or below it is paid, evidence is in time at or above it, and history below it is dropped.
 // Since one number decides all three, no stake is ever both paid and liable.
 //
-// Each sub-package owns one part of the state: validators, stake, rewards, penalty, ledgers, votes
+// Each sub-package owns one part of the state: validators, stake, rewards, penalty, ledgers, ending, votes
 // and history. This package checks who may do what, and joins them.
 package provider
 
@@ -45,10 +45,10 @@ var Application = &app.Application{
 	Operations: []app.AnyOperation{
 		payments.Pay, Delegate, Undelegate, Redelegate, Claim,
 		Register, Update, RotateKey, Leave, Unjail, SetCommission,
-		Launch, Approve, Vote,
+		Launch, Approve, Vote, Close, VoteEnd,
 	},
 	Queries: []app.AnyQuery{
-		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, TipQuery, GenesisQuery, VotesQuery,
+		OverviewQuery, LedgersQuery, LedgerQuery, LedgerDetailQuery, LineageQuery, TipQuery, EndingQuery, GenesisQuery, VotesQuery,
 		ValidatorsQuery, ValidatorQuery, PenaltiesQuery, LossesQuery, DuplicateQuery,
 		StakeQuery, WithdrawalsQuery, DelegatorsQuery,
 		transfer.LineQuery, transfer.PassageQuery,
@@ -103,6 +103,7 @@ const (
 	EventLaunched = ledgers.Running
 	EventRetiring = ledgers.Retiring
 	EventRetired  = ledgers.Retired
+	EventEnded    = ledgers.EventEnded
 	EventLapsed   = ledgers.EventLapsed
 	EventSettings = "settings"
 	// EventEnacted marks a motion that took effect, and EventVoid one that passed but that others had
@@ -154,6 +155,7 @@ var (
 	ErrUnsettled         = penalty.ErrUnsettled
 	ErrNameInUse         = ledgers.ErrNameInUse
 	ErrNoRoom            = ledgers.ErrNoRoom
+	ErrLedgerEnded       = ledgers.ErrEnded
 	ErrTooManyVotes      = votes.ErrTooMany
 )
 

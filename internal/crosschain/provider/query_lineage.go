@@ -34,13 +34,15 @@ func (h *Handover) Lacks(height uint64) bool {
 	return height > h.Height && (h.Height > 0 || h.NoBlocks)
 }
 
-// A Lineage says whom a ledger succeeded, who succeeded it, and which ledgers only share its name.
+// A Lineage says whom a ledger succeeded, where it ended, who succeeded it, and which ledgers only share its name.
 type Lineage struct {
 	Relative
 	Currency chain.Asset `json:"currency"`
 	// A launch that waits has its Predecessor already, but is nobody's Successor until it runs.
 	Predecessor *Handover `json:"predecessor,omitempty"`
 	Successor   *Handover `json:"successor,omitempty"`
+	// End is the ledger's last block, once the provider has recorded it. No later block counts.
+	End *End `json:"end,omitempty"`
 	// Namesakes are the other ledgers that have launched under its name, newest first.
 	Namesakes []Relative `json:"namesakes"`
 }
@@ -51,7 +53,7 @@ var LineageQuery = app.NewQuery("lineage", func(v *app.View, request LedgerReque
 	if err != nil {
 		return Lineage{}, err
 	}
-	found := Lineage{Relative: relativeOf(r), Currency: ledgers.CurrencyOf(v, r.ID), Namesakes: []Relative{}}
+	found := Lineage{Relative: relativeOf(r), Currency: ledgers.CurrencyOf(v, r.ID), End: ledgers.EndOf(v, r.ID), Namesakes: []Relative{}}
 	if id, has := r.Predecessor(v); has {
 		found.Predecessor, err = handoverWith(v, id, r.ID)
 	}

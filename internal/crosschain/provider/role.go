@@ -8,6 +8,7 @@ import (
 	"harbor/app"
 	"harbor/chain"
 	"harbor/internal/crosschain/attendance"
+	"harbor/internal/crosschain/provider/ending"
 	"harbor/internal/crosschain/provider/history"
 	"harbor/internal/crosschain/provider/ledgers"
 	"harbor/internal/crosschain/provider/penalty"
@@ -48,6 +49,9 @@ func (*role) Migrate(b *ledger.Block) {
 		for _, r := range ledgers.Consumers(b) {
 			b.NoteLaunches([]chain.Notice{{Ledger: r.ID, Kind: chain.NoticeLaunched}})
 		}
+	}
+	if b.Rules == chain.ProvenRules {
+		ledgers.MoveToRecordedEnds(b.Context)
 	}
 }
 
@@ -92,6 +96,7 @@ func end(b *ledger.Block) (next *chain.Set, err error) {
 	told := enact(c, signers)
 	settings := settingsOf(c)
 	told.notices = append(told.notices, ledgers.RetireDue(c, ledgers.DeadlinesUnder(c, settings))...)
+	ending.Decide(c, signers)
 	launched, err := ledgers.Decide(c, signers)
 	if err != nil {
 		return nil, err

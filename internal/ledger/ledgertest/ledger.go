@@ -105,8 +105,12 @@ func (l *Ledger) Halted() bool { return l.network.Now > l.Head().LeaseEnd }
 
 // Send signs a transaction with Key(from) and pools it until a block saves it or it expires.
 func (l *Ledger) Send(from string, operations ...chain.Operation) *Sent {
+	return l.sendWith(Key(from), operations...)
+}
+
+func (l *Ledger) sendWith(key chain.PrivateKey, operations ...chain.Operation) *Sent {
 	l.salt++
-	tx, err := chain.SignTx(l.Genesis.Network, Key(from), chain.TxBody{
+	tx, err := chain.SignTx(l.Genesis.Network, key, chain.TxBody{
 		Ledger: l.ID(), MaxFee: l.Head().Terms.Fee, Operations: operations,
 		Guard: chain.Guard{Expiry: l.network.Now.Add(chain.Minute), Salt: l.salt},
 	})

@@ -32,7 +32,7 @@ func Append(c *app.Context, previous, next *chain.Set, settings *chain.Settings,
 		return
 	}
 	update := chain.Update{Previous: LogEnd(c), Height: c.Height, Time: c.Time, Settings: settings, Notices: notices}
-	update.Records, update.Powers = difference(previous, next)
+	update.Records, update.Powers = Difference(previous, next)
 	update.TellReturns(returned)
 	entry := codec.Encode(&update)
 	end := update.Previous.Append(entry)
@@ -43,7 +43,8 @@ func Append(c *app.Context, previous, next *chain.Set, settings *chain.Settings,
 	}
 }
 
-func difference(previous, next *chain.Set) (records []chain.Validator, powers []chain.Power) {
+// Difference returns the changes that lead from one set to another, as an update holds them.
+func Difference(previous, next *chain.Set) (records []chain.Validator, powers []chain.Power) {
 	for _, member := range next.Members() {
 		var before chain.Validator
 		if index, sat := previous.ByName(member.Name); sat {

@@ -30,14 +30,30 @@ type Sets struct {
 type cacheKey struct{ network, update chain.Hash }
 
 // After returns the set that was made from the stake after a provider block before v's own.
-func (s *Sets) After(v *app.View, height uint64) (*chain.Set, error) {
+func After(v *app.View, height uint64) (*chain.Set, error) {
+	length, err := logLengthAfter(v, height)
+	if err != nil {
+		return nil, err
+	}
+	return replay(v, length)
+}
+
+func logLengthAfter(v *app.View, height uint64) (uint64, error) {
 	if first := Horizon(v); height < first {
-		return nil, fmt.Errorf("%w: provider height %d is below the horizon, %d", ErrTooOld, height, first)
+		return 0, fmt.Errorf("%w: provider height %d is below the horizon, %d", ErrTooOld, height, first)
 	}
 	if height >= v.Height {
-		return nil, fmt.Errorf("provider height %d is not in the past", height)
+		return 0, fmt.Errorf("provider height %d is not in the past", height)
 	}
-	length := At(v, height).Updates
+	return At(v, height).Updates, nil
+}
+
+// After is the function After with a cache. What it reads differs from node to node, so it is only for a view that is not metered.
+func (s *Sets) After(v *app.View, height uint64) (*chain.Set, error) {
+	length, err := logLengthAfter(v, height)
+	if err != nil {
+		return nil, err
+	}
 	newest, _ := updates.Get(v, length)
 	key := cacheKey{v.Network, sha256.Sum256(newest)}
 

@@ -59,7 +59,7 @@ func (b *Bid) count(set *chain.Set) (changed bool) {
 // Propose enters a launch and gives it its id.
 func Propose(c *app.Context, r *Record, settings *chain.Settings) error {
 	if len(slotLine.Get(c)) == 0 {
-		return ErrNoRoom.Because("the network already runs %d ledgers; one must retire first", chain.MaxLedgers)
+		return ErrNoRoom.Because("the network already has %d ledgers; one must retire and end first", chain.MaxLedgers)
 	}
 	if err := makeRoom(c, r); err != nil {
 		return err

@@ -68,12 +68,17 @@ func HandoverTo(s app.State, successor chain.LedgerID) (height uint64, given boo
 }
 
 // Claim records that a launch is to succeed the newest ledger of a line, from that one's state at a height.
-func (r *Record) Claim(c *app.Context, succession chain.Succession, height uint64) {
+func (r *Record) Claim(c *app.Context, succession chain.Succession, height uint64) error {
 	predecessor := heirID(c, succession.Currency)
+	end := EndOf(&c.View, predecessor)
+	if end != nil && end.Height != height {
+		return ErrEnded.Because("the ledger ended at block %d, and this state is from block %d; export it again", end.Height, height)
+	}
 	claims.Set(c, r.ID, claim{succession, predecessor})
-	if height > 0 || c.Rules >= chain.StrictRules && isUnread(c, predecessor) {
+	if height > 0 || end != nil || c.Rules >= chain.StrictRules && isUnread(c, predecessor) {
 		handovers.Set(c, r.ID, height)
 	}
+	return nil
 }
 
 // isUnread reports whether the provider has seen no block of a ledger. Only then can a handover at height 0 be true.
@@ -82,14 +87,29 @@ func isUnread(s app.State, id chain.LedgerID) bool {
 	return r.Inbox.Height == 0
 }
 
-// isForestalled reports whether another launch has taken over what this one claims.
-func (r *Record) isForestalled(s app.State) bool {
-	claimed, found := claims.Get(s, r.ID)
-	return found && heirID(s, claimed.Currency) != claimed.Predecessor
+// isForestalled reports whether the ledger that this launch claims has been taken over by another, or has ended at another block.
+func (r *Record) isForestalled(c *app.Context) bool {
+	claimed, found := claims.Get(c, r.ID)
+	if !found || heirID(c, claimed.Currency) != claimed.Predecessor {
+		return found
+	}
+	end := EndOf(&c.View, claimed.Predecessor)
+	if end == nil {
+		return false
+	}
+	height, given := HandoverTo(c, r.ID)
+	return !given || height != end.Height
 }
 
+// takeOver makes a successor the heir of its line. If its predecessor's end is still open, the quorum that approved it has decided that too.
 func (r *Record) takeOver(c *app.Context) {
-	if claimed, found := claims.Get(c, r.ID); found {
-		heirs.Set(c, claimed.Currency, r.ID)
+	claimed, found := claims.Get(c, r.ID)
+	if !found {
+		return
 	}
+	if predecessor, _ := Get(c, claimed.Predecessor); c.Rules >= chain.ProvenRules && predecessor.AwaitsEnd(&c.View) {
+		predecessor.recordHandover(c, r.ID)
+		predecessor.freeSlot(c)
+	}
+	heirs.Set(c, claimed.Currency, r.ID)
 }

@@ -155,8 +155,7 @@ func RetireDue(c *app.Context, d Deadlines) (notices []chain.Notice) {
 			if c.Rules >= chain.StrictRules {
 				countdowns.Delete(c, r.ID)
 			}
-			// At the back of the line, the slot's ports have the longest time to fall quiet.
-			slotLine.Set(c, append(slotLine.Get(c), r.Slot))
+			r.vacate(c)
 			r.enter(c, Retired)
 			notices = append(notices, chain.Notice{Ledger: r.ID, Kind: chain.NoticeRetired})
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // A Tip is the newest header that the provider has read of a consumer. Its signers were liable then, so
-// it can be believed for ever. The ledger may have later blocks, and never has fewer.
+// it can be believed for ever. The ledger may have later blocks. Once an End has a hash, that block is the tip for good.
 type Tip struct {
 	Height uint64     `json:"height"`
 	Hash   chain.Hash `json:"hash"`
@@ -23,7 +23,7 @@ func TipOf(s app.State, id chain.LedgerID) Tip {
 
 // SetTip records the header that the ledger's Inbox has just reached.
 func (r *Record) SetTip(c *app.Context, header *chain.Header) {
-	if c.Rules >= chain.StrictRules {
+	if c.Rules >= chain.StrictRules && !EndOf(&c.View, r.ID).fixesTip() {
 		tips.Set(c, r.ID, Tip{header.Height, header.Hash()})
 	}
 }
