@@ -108,6 +108,10 @@ type (
 	End = provider.End
 	// An Ending is a ledger's End, or the Closers and Votes that have yet to decide it.
 	Ending = provider.Ending
+	// A Closer is a Key that has closed a ledger at a Height.
+	Closer = provider.Closer
+	// An EndTally is a block with the Voters who back it as the last.
+	EndTally = provider.EndTally
 	// Votes are the motions that are Open, and those that have passed and are Scheduled.
 	Votes = provider.Votes
 	// A Line is the provider's books of a ledger and its successors.

@@ -15,6 +15,8 @@ var (
 	Unjail = provider.Unjail
 	// Approve backs a launch, and Vote a Motion.
 	Approve = provider.Approve
+	// Close brings a Closing. A validator's supervisor sends it by itself.
+	Close = provider.Close
 	// VoteEnd backs a block as a retired ledger's last, for when too few of its validators can close it.
 	VoteEnd = provider.VoteEnd
 	Vote    = provider.Vote
@@ -44,6 +46,10 @@ type (
 	Approval = provider.Approval
 	// A Ballot is a Validator's vote for a Motion, or the withdrawal of one.
 	Ballot = provider.Ballot
+	// A Closing is a Key's Signature that a retired Ledger ends with its Last block.
+	Closing = provider.Closing
+	// A PastSet gives the Signers of a Closing once they have been paid.
+	PastSet = provider.PastSet
 	// An EndBallot is a Validator's vote for the Last block of a retired Ledger, or the withdrawal of one.
 	EndBallot = provider.EndBallot
 )

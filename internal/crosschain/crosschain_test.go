@@ -58,6 +58,7 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 		"delivered ", "returned unwanted", "returned destination_not_running", "returned account_has_no_key", "returned destination_on_first_rules",
 		"lapses", "launch under a retired name", "launch stale_succession", "name lost", "takeover under the old name", "takeover under a new name",
 		"tracked in_flight", "tracked returned", "tracked never left", "deposits", "reader follows a takeover", "reader past a takeover",
+		"end by closings", "end by vote", "end by takeover", "closing of a paid set", "launch ledger_ended",
 	} {
 		require.Positive(t, seen[what], "no history had any %s", what)
 	}

@@ -17,10 +17,10 @@ type consumer struct {
 	launch uint64
 
 	// What the provider knows. Notice is the block that made it retiring.
-	state                          string
-	votedOut                       bool
-	notice, acknowledged, consumed uint64
-	tip                            provider.Tip
+	state                                string
+	votedOut                             bool
+	notice, acknowledged, consumed, read uint64
+	tip                                  provider.Tip
 
 	// What the consumer knows: the newest packet applied, the next block's P, and that of each so far.
 	newest, p uint64
@@ -69,9 +69,10 @@ func (m *model) takePacket(packet *chain.Packet) {
 		m.seen["evidence by outbox"]++
 	}
 	require.Nil(m.t, due, "a report lacks its onset")
-	if m.network.Provider.Head().Rules >= chain.StrictRules {
+	if end := m.byID(packet.Header.Ledger).end; m.network.Provider.Head().Rules >= chain.StrictRules && (end == nil || end.Hash == chain.Hash{}) {
 		c.tip = provider.Tip{Height: packet.Header.Height, Hash: packet.Header.Hash()}
 	}
+	c.read = packet.Header.Height
 	c.consumed, c.acknowledged = packet.Header.Log.Length, max(c.acknowledged, packet.Header.MaturedThrough)
 }
 

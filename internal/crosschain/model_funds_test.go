@@ -75,9 +75,17 @@ func (m *model) followFunds(e *entry, block *ledgertest.Block) {
 		tx, err := chain.ParseTx(block.Header.Network, raw)
 		require.NoError(m.t, err)
 		result := &block.Results[i]
+		if operation := tx.Operations[0]; operation.Kind == provider.Close.Kind() {
+			require.Empty(m.t, result.Failure)
+			m.takeClosing(arguments[provider.Closing](m, operation))
+			continue
+		}
 		m.payFee(e, tx.Sender, result.Events[0].To)
 		m.followEvents(e, result.Events, false)
 		m.transact(e, tx, result)
+	}
+	if e.id == chain.ProviderID {
+		m.decideEnds(block.Signers)
 	}
 	m.followEvents(e, block.Events(), true)
 	_, err := e.account.Observe(block.Header.Time, allEvents(block))
@@ -118,6 +126,8 @@ func (m *model) transact(e *entry, tx *chain.Tx, result *chain.Result) {
 		}
 	}
 	switch operation.Kind {
+	case provider.VoteEnd.Kind():
+		m.takeEndBallot(arguments[provider.EndBallot](m, operation), result.Failure)
 	case payments.Pay.Kind():
 		p := arguments[payments.Payment](m, operation)
 		pay(p.To, e.line, p.Amount)

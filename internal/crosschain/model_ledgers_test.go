@@ -26,6 +26,7 @@ type entry struct {
 	// from is the export that it takes over, if any.
 	from      *export
 	successor *entry
+	ending
 
 	// The rest is set once it has launched.
 	ledger   *ledgertest.Ledger
@@ -105,6 +106,8 @@ func (m *model) propose(tx *chain.Tx, launch provider.NewLedger, result *chain.R
 	case from == nil:
 	case m.state(m.heir(from.of.line)) != provider.StateRetired:
 		want = app.ErrNotAllowed
+	case from.of.end != nil && from.of.end.Height != launch.HandoverHeight:
+		want = provider.ErrLedgerEnded
 	default:
 		if link := ledgertest.Ask(m.network.Provider, transfer.LineQuery, transfer.LineRequest{Ledger: from.of.id}); from.port.Sent < link.Received || from.port.Received < link.Confirmed {
 			want = transfer.ErrStaleSuccession
@@ -146,7 +149,9 @@ func (m *model) endWait(event chain.Event) {
 		require.Same(m.t, m.heir(e.line), x.of, "%v takes over from a ledger that has a successor", e)
 		m.seen[map[bool]string{true: "takeover under the old name", false: "takeover under a new name"}[e.name == x.of.name]]++
 		m.undoAfter(x.of, x.height)
+		require.True(m.t, x.of.end == nil || x.of.end.Height == x.height, "%v does not start from the end of %v", e, x.of)
 		x.of.successor = e
+		m.finishByTakeover(x.of)
 	}
 	m.start(e, l)
 }
@@ -161,6 +166,7 @@ func (m *model) start(e *entry, l *ledgertest.Ledger) {
 		e.purses, e.queued = maps.Clone(e.from.purses), e.from.of.queued
 	}
 	e.account = assetmodel.NewAccount(e.id, e.first)
+	e.closedAt, e.votedFor = map[chain.PublicKey]uint64{}, map[string]uint64{}
 	if launch := l.Genesis.ProviderHeight; e.id != chain.ProviderID {
 		m.consumers[e.id] = &consumer{ledger: l, launch: launch, state: provider.StateRunning, acknowledged: launch, newest: launch, p: launch}
 	}
@@ -175,7 +181,7 @@ func (m *model) relative(e *entry) provider.Relative {
 }
 
 func (m *model) lineage(e *entry) provider.Lineage {
-	want := provider.Lineage{Relative: m.relative(e), Currency: e.line, Namesakes: []provider.Relative{}}
+	want := provider.Lineage{Relative: m.relative(e), Currency: e.line, End: e.end, Namesakes: []provider.Relative{}}
 	if e.from != nil {
 		want.Predecessor = &provider.Handover{Relative: m.relative(e.from.of), Height: e.launch.HandoverHeight}
 	}

@@ -32,6 +32,7 @@ func (m *model) checkProviderShown() {
 	m.checkLatenessShown()
 	m.checkPassagesShown()
 	m.checkTipsShown()
+	m.checkEndingsShown()
 	for _, query := range provider.Application.AllQueries() {
 		require.True(m.t, m.asked[query.Name()], "the model does not cover the query %s", query.Name())
 	}

@@ -30,6 +30,8 @@ type model struct {
 	offences map[chain.Signature]offence
 	// offered is the evidence that the provider's next block has been handed directly.
 	offered []*chain.Evidence
+	// closings are those that it has been sent.
+	closings []provider.Closing
 
 	// ledgers are in order of id, and exports has what each transaction that launches a successor takes over.
 	ledgers []*entry
@@ -118,6 +120,9 @@ func (m *model) providerBlock(block *ledgertest.Block) {
 	check := func(err error) { require.NoError(m.t, err, "provider block %d", head.Height) }
 	m.seen[fmt.Sprint("blocks under rules ", head.Rules)]++
 	m.stake.Begin(head.Time, head.Rules)
+	for _, e := range m.launched() {
+		m.finishByTakeover(e)
+	}
 	for _, delivery := range block.Body.Relayed() {
 		if delivery.Packet != nil {
 			m.takePacket(delivery.Packet)

@@ -37,6 +37,10 @@ var faults = []fault{
 	{"a reader of events goes past the handover", "client/events_reader.go", "if last == 0 && !successor.NoBlocks {", "if true {"},
 	{"a return looks like a deposit", "client/deposit.go", "following[0].Kind == chain.EventReturned, t.Refusal", `false, ""`},
 	{"a deposit hides its sender and its memo", "client/deposit.go", "= t.From, t.Origin, t.Memo, t.Number", "= e.From, t.Origin, e.Memo, t.Number"},
+	{"a ledger ends below its tip", inProvider + "ending/closing.go", "end.Height < r.Inbox.Height || ", ""},
+	{"a paid set closes a ledger", inProvider + "ending/closing.go", "if !isLiable {", "if false {"},
+	{"a third closes a ledger", inProvider + "ending/jury.go", "j.Next.IsQuorum(power)", "j.Next.IsOverThird(power)"},
+	{"a takeover starts before the end", inProvider + "ledgers/line.go", "if end != nil && end.Height != height {", "if false {"},
 	{"a query is not covered", inProvider + "provider.go", "\t\tRewardsQuery, CommissionsQuery,\n",
 		"\t\tRewardsQuery, CommissionsQuery, app.NewQuery(\"new\", func(*app.View, struct{}) (int, error) { return 0, nil }),\n"},
 }

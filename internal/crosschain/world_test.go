@@ -35,8 +35,8 @@ type world struct {
 	dead    map[*ledgertest.Ledger]bool
 	// lastOffender goes on double-signing, so that evidence also comes after its slash.
 	lastOffender string
-	// rewardsRandom chooses the fees, the claims and the commissions.
-	rewardsRandom *rand.Rand
+	// rewardsRandom chooses the fees, the claims and the commissions, and endRandom the closings and the votes on ends.
+	rewardsRandom, endRandom *rand.Rand
 }
 
 type flight struct {
@@ -68,7 +68,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	for i := range 10 {
 		w.validators, config.Stakes = append(w.validators, ledgertest.Validator(i)), append(config.Stakes, pick[uint64](w, 1000, 1000, 1777, 3000))
 	}
-	w.rewardsRandom = rand.New(rand.NewPCG(seed, 1))
+	w.rewardsRandom, w.endRandom = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 3))
 	config.Fee = []uint64{1, 7, 100_003}[w.rewardsRandom.IntN(3)]
 	w.nodes = servertest.NewOf(t, config)
 	w.nodes.Edit(func(n *ledgertest.Network) { w.Network = n })
@@ -121,6 +121,7 @@ func (w *world) run(steps int) {
 		}
 		w.govern()
 		w.launch()
+		w.end()
 		w.earn()
 		if w.oneIn(45) {
 			w.offend()

@@ -16,6 +16,12 @@ type (
 	End = ledgers.End
 	// A Closing is one validator's signature that no block follows one.
 	Closing = ending.Closing
+	// A PastSet gives the set that would sign the next block, once the provider no longer has it.
+	PastSet = ending.PastSet
+	// A Closer is a key whose closing the provider has taken.
+	Closer = ending.Closer
+	// An EndTally is a block with the validators that back it as the last.
+	EndTally = ending.Tally
 	// An EndBallot is one validator's vote to end the ledger at a block.
 	EndBallot = ending.Ballot
 )
@@ -57,10 +63,10 @@ type Ending struct {
 	// Awaited means that the ledger is retired, and that neither a record nor a successor has settled its last block.
 	Awaited bool `json:"awaited"`
 	// Closers are the keys whose closings the provider has taken.
-	Closers []ending.Closer `json:"closers"`
+	Closers []Closer `json:"closers"`
 	// One of the Votes passes when its power is over two thirds of SetPower.
-	Votes    []ending.Tally `json:"votes"`
-	SetPower uint64         `json:"set_power"`
+	Votes    []EndTally `json:"votes"`
+	SetPower uint64     `json:"set_power"`
 }
 
 // EndingQuery gives the closings and the votes on one ledger's end. LineageQuery has the End too, with a smaller proof.

@@ -16,7 +16,7 @@ import (
 
 // retiredWorld has retired quill, whose last set is liable for two more minutes. The provider has read all but its last three blocks.
 func retiredWorld(t *testing.T, options ...option) (*world, *lt.Ledger) {
-	w := newWorld(t, append([]option{consumers("quill"), setting("unbonding_period", "240s")}, options...)...)
+	w := foundWorld(t, append([]option{consumers("quill"), stakes(lt.Equal(4, 1000)...), setting("unbonding_period", "240s")}, options...)...)
 	quill := w.Consumer("quill")
 	w.Run(5 * chain.Second)
 	w.Provider.Offer(&chain.Delivery{Packet: &chain.Packet{CertifiedHeader: quill.Last().CertifiedHeader}})
@@ -144,15 +144,15 @@ func TestOnlyItsCourierSendsAClosingForFree(t *testing.T) {
 func TestValidatorsOfAPaidSetCloseOnlyWithTheStakeAndKeysThatTheyStillHave(t *testing.T) {
 	w, quill := retiredWorld(t)
 	last, rotated := quill.Head().Height, lt.Key("v0's second")
-	w.Do("v0", provider.RotateKey.With(provider.NewRotation(w.Provider.Genesis.Network, "v0", lt.Address("v0"), rotated)))
-	w.Do("alice", provider.Delegate.With(provider.StakeChange{Validator: "v3", Amount: 9000}))
+	w.Do("v0", w.rotate("v0", rotated))
+	w.Do("alice", provider.Delegate.With(provider.StakeChange{Validator: "v3", Amount: 3000}))
 	w.Run(5 * chain.Minute)
 	require.Greater(t, w.overview().Horizon, quill.Head().NextProviderHeight)
 
 	require.False(t, w.closes(quill.Closing(lt.SigningKey("v0"), last)), "no stake is behind the old key")
 	require.True(t, w.closes(quill.Closing(rotated, last)))
 	w.closeAt(quill, last, "v1", "v2")
-	require.Nil(t, quill.End(), "a quorum of the old set holds under a third of the stake")
+	require.Nil(t, quill.End(), "the closers within one quorum of the old set hold under a third of the stake")
 	w.closeAt(quill, last, "v3")
 	require.Equal(t, w.endAt(quill, last, provider.EndedByClosings), quill.End())
 }

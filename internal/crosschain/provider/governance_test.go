@@ -105,6 +105,7 @@ func TestSlotsAreBoundedAndARetiredLedgersSlotIsReusedLast(t *testing.T) {
 	w := newWorld(t, stakes(1000), setting("maturity_period", "1s"), setting("trust_period", "3s"))
 	w.Pass(retire(w.Consumer("tessel")))
 	w.RunUntil(chain.Minute, func() bool { return w.ledger("tessel").State == provider.StateRetired })
+	w.Close("tessel")
 	for slot := 4; slot < chain.MaxLedgers; slot++ {
 		require.EqualValues(t, slot, w.Launch(fmt.Sprintf("ledger-%d", slot)).Genesis.Slot)
 	}

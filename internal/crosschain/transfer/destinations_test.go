@@ -82,6 +82,7 @@ func (c flood) failsBystander(t *testing.T) bool {
 			previous := n.Consumers[len(n.Consumers)-1]
 			previous.Stopped = true
 			(&world{Network: n}).retire(previous)
+			n.Close(previous.Genesis.Name)
 		}
 		spared = n.Launch(fmt.Sprint("later", i)).ID()
 	}

@@ -20,6 +20,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/lab/assetmodel"
 	"harbor/internal/lab/history"
@@ -143,7 +144,7 @@ func (a *auditor) subjects(ctx context.Context, options Options) ([]*subject, er
 }
 
 func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, error) {
-	// These are asked for after the end was fixed, so they cover every launch and penalty before it.
+	// These are asked for after the end was fixed, so they cover every launch, end and penalty before it.
 	ledgers, err := a.net.Ledgers(ctx)
 	if err != nil {
 		return nil, err
@@ -154,7 +155,11 @@ func (a *auditor) checkProvider(ctx context.Context, s *subject) (*timeline, err
 	}
 	var launches []launch
 	for _, ledger := range ledgers[1:] {
-		launches = append(launches, launch{ledger.Record.ID, ledger.Name(), ledger.Record.LaunchHeight})
+		lineage, err := client.Query(ctx, a.net.Provider(), provider.LineageQuery, provider.LedgerRequest{ID: ledger.Record.ID})
+		if err != nil {
+			return nil, err
+		}
+		launches = append(launches, launch{ledger.Record.ID, ledger.Name(), ledger.Record.LaunchHeight, &lineage.Value})
 	}
 	r, err := a.open(ctx, s)
 	if err != nil {

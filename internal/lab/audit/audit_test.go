@@ -101,6 +101,9 @@ var blockForgeries = []forgery{
 }
 
 var crossChainForgeries = []forgery{
+	{"a ledger's end is moved", Ends, "nobody named a block", func(_ *testing.T, r *recording, _, _ *recorded) {
+		r.lineages["brightwater"].End.Height--
+	}},
 	{"an update is skipped", UpdateOrder, "skips entries", func(t *testing.T, _ *recording, _, quill *recorded) {
 		packet := quill.earliest(t, hasUpdates).packets()[0]
 		packet.After, packet.Entries = packet.After.Append(packet.Entries[0]), packet.Entries[1:]

@@ -30,6 +30,8 @@ type launch struct {
 	id     chain.LedgerID
 	name   string
 	height uint64
+	// lineage is what the provider says of it now.
+	lineage *provider.Lineage
 }
 
 // commonCheckers watch what every ledger promises. Quorums come early, because the rest rely on
@@ -60,7 +62,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	}
 	t := &timeline{moments: []moment{{r.genesis.Hash(), r.genesis.Time, r.genesis.Updates, listed, settings, 0}}, consumers: map[chain.LedgerID]*consumer{}, book: stake}
 	for _, l := range launches {
-		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}}
+		t.consumers[l.id] = &consumer{name: l.name, launched: l.height, acknowledged: l.height, headers: map[uint64]chain.Hash{}, lineage: l.lineage}
 	}
 	votes := newAssembly(settings)
 	present := &attendance{counter: counter{invariant: Innocence}, timeline: t}
@@ -73,7 +75,7 @@ func providerCheckers(r *record, launches []launch, claims []provider.Penalty) (
 	return append(checkers,
 		present, brought, &innocence{counter{invariant: Innocence}, brought, present, claims},
 		&staking{counter{invariant: Stake}, stake, votes}, slashes, &election{counter{invariant: Stake}, stake, votes, t},
-		&release{counter{invariant: Release}, stake, t, votes, slashes, []chain.Duration{0}, 0},
+		newEnds(t), &release{counter{invariant: Release}, stake, t, votes, slashes, []chain.Duration{0}, 0},
 		newEarnings(stake, t, r.first),
 		&pool{counter{invariant: Supply}, stake, money, provider.StakePool, r.late, 0},
 	), t, nil
@@ -92,7 +94,7 @@ func consumerCheckers(r *record, t *timeline) ([]checker, error) {
 	checkers, _ := commonCheckers(r, t)
 	return append(checkers,
 		newUpdates(g, t), newLease(g, t), newMaturity(g, t), &unbrought{counter: counter{invariant: OnePenalty}, timeline: t, record: r},
-		&attendance{counter: counter{invariant: Innocence}, timeline: t, reports: self.downtimes},
+		&attendance{counter: counter{invariant: Innocence}, timeline: t, reports: self.downtimes}, &lastBlock{counter{invariant: Ends}, g, self},
 	), nil
 }
 

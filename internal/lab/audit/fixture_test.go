@@ -20,10 +20,11 @@ import (
 
 // A recording is a network's whole past in the form that the checkers read, ready to be doctored.
 type recording struct {
-	net     *ledgertest.Network
-	firsts  map[string]*statement
-	ledgers map[string]*recorded
-	claims  []provider.Penalty
+	net      *ledgertest.Network
+	firsts   map[string]*statement
+	ledgers  map[string]*recorded
+	claims   []provider.Penalty
+	lineages map[string]*provider.Lineage
 	// certified stands for validators who signed the doctored blocks, by leaving certificates unchecked.
 	certified bool
 	// subjects are those of the last audit, the provider first.
@@ -53,9 +54,10 @@ func found(t require.TestingT, config ledgertest.Config) *recording {
 
 // take reads the network's blocks afresh, so that doctoring them leaves the network as it was.
 func (r *recording) take(t require.TestingT) {
-	r.ledgers, r.certified = map[string]*recorded{}, false
+	r.ledgers, r.lineages, r.certified = map[string]*recorded{}, map[string]*provider.Lineage{}, false
 	r.claims = ledgertest.Ask(r.net.Provider, provider.PenaltiesQuery, provider.PenaltiesRequest{}).Penalties
 	for _, l := range append(slices.Clone(r.net.Consumers), r.net.Provider) {
+		r.lineages[l.Genesis.Name] = new(ledgertest.Ask(r.net.Provider, provider.LineageQuery, provider.LedgerRequest{ID: l.ID()}))
 		first := *r.firsts[l.Genesis.Name]
 		first.balances, first.credits = maps.Clone(first.balances), maps.Clone(first.credits)
 		one := &recorded{record: record{genesis: l.Genesis, first: &first, late: stateOf(t, l), history: new(history.Batch), sightings: map[uint64][]sighting{}}}
@@ -100,7 +102,7 @@ func (r *recording) audit() (map[Invariant]uint64, error) {
 	}
 	var launches []launch
 	for _, c := range r.net.Consumers {
-		launches = append(launches, launch{c.ID(), c.Genesis.Name, c.Genesis.ProviderHeight})
+		launches = append(launches, launch{c.ID(), c.Genesis.Name, c.Genesis.ProviderHeight, r.lineages[c.Genesis.Name]})
 	}
 	own := r.ledgers[chain.ProviderName]
 	checkers, t, err := providerCheckers(&own.record, launches, r.claims)
@@ -124,7 +126,7 @@ func (r *recording) audit() (map[Invariant]uint64, error) {
 var delegate, undelegate, redelegate = ledgertest.Delegate, ledgertest.Undelegate, ledgertest.Redelegate
 
 // eventful plays a history that gives every checker something to do: v6 double-signs on two stakes and
-// its holders flee, v5 goes absent, quill's lease runs out, and brightwater dies and is retired.
+// its holders flee, v5 goes absent, quill's lease runs out, and brightwater dies, is retired and is closed.
 func eventful(t *testing.T) *recording {
 	settings := ledgertest.Settings()
 	settings.UnbondingPeriod, settings.MaturityPeriod, settings.TrustPeriod = 20*chain.Second, 8*chain.Second, 10*chain.Second
@@ -159,6 +161,7 @@ func eventful(t *testing.T) *recording {
 	pay()
 	n.Pass(provider.Motion{Settings: []provider.SettingChange{{Name: "max_validators", Value: "4"}}})
 	n.Run(50 * chain.Second)
+	n.Close("brightwater")
 	return r
 }
 

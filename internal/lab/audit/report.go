@@ -26,6 +26,7 @@ const (
 	Rewards      Invariant = "fees go to the stakers, to the unit"
 	Supply       Invariant = "supply is conserved"
 	Transfers    Invariant = "a transfer ends at most once, and each asset is conserved"
+	Ends         Invariant = "a ledger ends once, where its validators decided"
 )
 
 // units says what each invariant's count counts, and fixes the order of a report.
@@ -45,6 +46,7 @@ var units = []Count{
 	{Invariant: Rewards, Unit: "sharings and claims"},
 	{Invariant: Supply, Unit: "movements of funds"},
 	{Invariant: Transfers, Unit: "movements of assets"},
+	{Invariant: Ends, Unit: "ends recorded"},
 }
 
 // A Violation is a broken promise. Any other error of the audit means that it could not finish.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"harbor/chain"
+	"harbor/internal/crosschain/provider"
 )
 
 // A moment is the provider after one of its blocks, as the audit has worked it out.
@@ -41,6 +42,9 @@ type consumer struct {
 	// headers are those of its packets, and downtimes the reports in them, for its own audit to confirm.
 	headers   map[uint64]chain.Hash
 	downtimes []outage
+	// lineage has the provider's own record of its end, and closings are those that the provider took.
+	lineage  *provider.Lineage
+	closings []provider.Closing
 }
 
 func (t *timeline) newest() *moment { return &t.moments[len(t.moments)-1] }
