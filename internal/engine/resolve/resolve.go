@@ -8,6 +8,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/catchup"
+	"harbor/internal/engine/flow"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
@@ -27,6 +28,7 @@ type Resolver struct {
 	Sync   *catchup.Sync
 	Server *catchup.Server
 	Rider  *carry.Rider
+	Window *flow.Window
 	Link   *thinlink.Link
 	Dialer *peerset.Dialer
 }

@@ -115,7 +115,7 @@ func TestPlantedSlowdownsAreCaught(t *testing.T) { plantFor(t, "^TestFastPath", 
 var usurpations = []bug{
 	{"the last leader says who is absent", "internal/ledger/head.go", "h.Rota == nil", "true"},
 	{"the line follows the stake", "internal/ledger/head.go", "h.Rota.Schedule(height, ahead, h.NextSigners)", "schedule.ByAttendance(h.Domain.Ledger, height, h.NextSigners, nil)"},
-	{"the next leader waits to be sent the last block", "internal/engine/resolve/candidate.go", "n.commit.Kind == 0 ||", "true ||"},
+	{"the next leader waits to be sent the last block", "internal/engine/voter/count.go", "h.LeadsNext() &&", "false &&"},
 }
 
 func TestPlantedUsurpationsAreCaught(t *testing.T) {
