@@ -325,3 +325,29 @@ func TestANodeOnAVeryFarLinkServesAfterStampsThatWereOnceAhead(t *testing.T) {
 	})
 	require.Greater(t, served, 30)
 }
+
+func TestCallersOfOneNodeSetFewValidatorsCallingTheRollInAStall(t *testing.T) {
+	t.Parallel()
+	const alive = 12
+	c := newCluster(t, 20)
+	follower := c.startFollower(c.members...)
+	calling := map[int]bool{}
+	c.loses = func(l letter, m *wire.Message) bool {
+		if m.WantWhereabouts != nil {
+			calling[l.from] = true
+		}
+		return l.from >= alive && l.from != follower.index
+	}
+	for _, m := range []*member{c.members[0], follower} {
+		c.pass(20 * time.Second)
+		for i := range 100 {
+			if i == 90 {
+				clear(calling)
+			}
+			m.inquire()
+			c.pass(200 * time.Millisecond)
+		}
+		require.NotEmpty(t, calling)
+		require.LessOrEqual(t, len(calling), 5)
+	}
+}

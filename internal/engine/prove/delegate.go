@@ -1,6 +1,7 @@
 package prove
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -17,52 +18,66 @@ import (
 const (
 	// delegateGap is the wait before a node asks for callers who have come since it last did.
 	delegateGap = 500 * time.Millisecond
-	// A validator holds so many nonces of one peer, each for so long.
-	adoptedAtOnce, adoptedFor = 4, 3 * time.Duration(chain.MaxBlockInterval) * time.Millisecond
+	// adoptedAtOnce is how many nonces of one peer a validator holds.
+	adoptedAtOnce = 4
 )
 
-// delegate asks one validator after another. A node does so only for its own callers, or two could keep each other asking.
-func (pr *Prover) delegate(h *height.Height, alarm *pace.Alarm) {
-	oldest := slices.IndexFunc(pr.waiting, func(r *Request) bool { return r.peer == nil })
-	ownWayTakes := askAgainAfter
-	if !pr.hasCeased(h) {
-		ownWayTakes += h.Parent.Settings.BlockInterval.Std()
+// A delegation is the validator that a node asks. Each that is asked may call the roll, so the node keeps to one.
+type delegation struct {
+	to   *peerset.Peer
+	last *batch
+	// endsAt is when another is tried, or 0 if this one has answered since it was last asked.
+	endsAt time.Duration
+	turn   int
+}
+
+// proofTakes is how long a validator's own way to a proof may take, before another validator is asked.
+func (pr *Prover) proofTakes(h *height.Height) time.Duration {
+	if pr.hasCeased(h) {
+		return askAgainAfter
 	}
-	if oldest < 0 || pr.Peers.Self() >= 0 && !alarm.Reached(pr.waiting[oldest].since+ownWayTakes) {
+	return askAgainAfter + h.Parent.Settings.BlockInterval.Std()
+}
+
+// delegate asks a validator. A node does so only for its own callers, or two could keep each other asking.
+func (pr *Prover) delegate(h *height.Height, alarm *pace.Alarm) {
+	d, oldest := &pr.delegation, slices.IndexFunc(pr.waiting, func(r *Request) bool { return r.peer == nil })
+	if oldest < 0 || h.Self >= 0 && !alarm.Reached(pr.waiting[oldest].since+pr.proofTakes(h)) {
 		return
 	}
-	if last := pr.delegated; last != nil {
-		gap := askAgainAfter
-		if pr.hasNewCallers(last) {
-			gap = delegateGap
-		}
-		if !alarm.Reached(last.at + gap) {
+	if d.last != nil && !alarm.Reached(d.last.at+delegateGap) {
+		return
+	}
+	if d.to == nil || pr.Peers.ByID(d.to.ID) != d.to || d.endsAt != 0 && alarm.Reached(d.endsAt) {
+		if d.to, d.endsAt = pr.nextDelegate(h), 0; d.to == nil {
 			return
 		}
-	}
-	// The turn of peerset.Next is shared with other questions, and could come to the same faulty validator each time.
-	validators := slices.DeleteFunc(slices.Clone(pr.Peers.All()), func(p *peerset.Peer) bool { return p.Seat < 0 })
-	if len(validators) == 0 {
+	} else if !pr.hasNewCallers(d.last) && !alarm.Reached(d.last.at+askAgainAfter) {
 		return
 	}
-	if validators = slices.DeleteFunc(validators, isOlder); len(validators) == 0 {
-		if pr.Peers.Self() < 0 {
+	d.last, d.endsAt = pr.seal(alarm.Now), cmp.Or(d.endsAt, alarm.Now+pr.proofTakes(h))
+	d.last.delegate = d.to
+	pr.Out.Send(outbox.Control, peerset.To(d.to), &wire.Message{WantStanding: &wire.WantStanding{Nonce: d.last.nonce}})
+	alarm.Set(alarm.Now + delegateGap)
+}
+
+// nextDelegate returns nil if no linked validator could be asked. It has a turn of its own, since that of
+// peerset.Next is shared with other questions, and could come to the same faulty validator each time.
+func (pr *Prover) nextDelegate(h *height.Height) *peerset.Peer {
+	validators := slices.DeleteFunc(slices.Clone(pr.Peers.All()), func(p *peerset.Peer) bool { return p.Seat < 0 })
+	able := slices.DeleteFunc(validators, isOlder)
+	if len(able) == 0 {
+		if len(validators) > 0 && h.Self < 0 {
 			refuse(pr.waiting, ErrOlderPeers)
 		}
-		return
+		return nil
 	}
-	b := pr.seal(alarm.Now)
-	// The one that last brought a proof is asked first, so that a frozen validator delays few callers.
-	if b.delegate, pr.helpful = pr.helpful, nil; !slices.Contains(validators, b.delegate) {
-		pr.turn++
-		b.delegate = validators[(pr.turn+int(pr.Salt[0]))%len(validators)]
-	}
-	pr.delegated = b
-	pr.Out.Send(outbox.Control, peerset.To(b.delegate), &wire.Message{WantStanding: &wire.WantStanding{Nonce: b.nonce}})
+	pr.delegation.turn++
+	return able[(pr.delegation.turn+int(pr.Salt[0]))%len(able)]
 }
 
 // adopt makes a peer one of this validator's callers.
-func (pr *Prover) adopt(p *peerset.Peer, nonce chain.Hash) {
+func (pr *Prover) adopt(h *height.Height, p *peerset.Peer, nonce chain.Hash) {
 	if pr.Peers.Self() < 0 || !pr.Affords(p, peerset.CostOfAnswer) {
 		return
 	}
@@ -74,7 +89,7 @@ func (pr *Prover) adopt(p *peerset.Peer, nonce chain.Hash) {
 			return
 		}
 		pr.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Standing: reply})
-	}}, adoptedFor, adoptedAtOnce)
+	}}, 2*pr.proofTakes(h), adoptedAtOnce)
 }
 
 func (pr *Prover) takeStanding(p *peerset.Peer, m *wire.Standing) {
@@ -110,7 +125,7 @@ func (pr *Prover) judgeDelegated(b *batch, h *height.Height) {
 	proof := light.Proof{Block: *block, Trail: m.Trail, Whereabouts: m.Whereabouts}
 	question := light.Question{Ledger: h.Parent.Domain.Ledger, Nonce: b.nonce, Checkpoint: light.Checkpoint{Network: h.Parent.Domain.Network, Set: signers}}
 	if _, err := light.Decide(question, &proof, signers, next); err == nil {
-		pr.helpful = from
+		pr.delegation.to, pr.delegation.endsAt = from, 0
 		pr.prove(b, proof)
 	}
 }

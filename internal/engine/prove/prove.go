@@ -61,11 +61,9 @@ type Prover struct {
 
 	forwarded forwarding
 	offers    map[chain.PublicKey]offer
-	// roll and delegated are the newest batches that went those ways.
-	roll, delegated *batch
-	// helpful is the validator to delegate to next. Without one, turn picks it.
-	helpful *peerset.Peer
-	turn    int
+	// roll is the newest batch for which the roll was called.
+	roll       *batch
+	delegation delegation
 }
 
 // A Request is a caller that waits for a proof.
@@ -124,7 +122,7 @@ func (pr *Prover) Receive(h *height.Height, p *peerset.Peer, m *wire.Message) (t
 	case m.Whereabouts != nil:
 		pr.takeWhereabouts(p, m.Whereabouts.Nonce, answer{Whereabouts: m.Whereabouts.Signed})
 	case m.WantStanding != nil:
-		pr.adopt(p, m.WantStanding.Nonce)
+		pr.adopt(h, p, m.WantStanding.Nonce)
 	case m.Standing != nil:
 		pr.takeStanding(p, m.Standing)
 	default:

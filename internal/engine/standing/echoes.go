@@ -54,8 +54,9 @@ type owedEcho struct {
 func (w *Watcher) OnEcho(h *height.Height, p *peerset.Peer, echo *wire.Echo) {
 	switch {
 	case echo.Height != 0:
-		p.OnEcho(echo.Number)
-		w.proof.trip = w.Uptime() - p.FreshAsOf
+		if p.OnEcho(echo.Number); p.Seat >= 0 {
+			w.proof.trip = w.Uptime() - p.FreshAsOf
+		}
 		w.NoteHeight(h, p, echo.Height)
 	case !w.Affords(p, peerset.CostOfMessage):
 	case len(p.Keys) > 0:
