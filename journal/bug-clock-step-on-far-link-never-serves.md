@@ -1,5 +1,7 @@
 # After its clock was set forward, a node on a very slow link stopped serving
 
+**Closed.** A read now waits for its echo: see [the proof of standing](proof-of-standing.md#the-nodes-own-promise).
+
 **Found by.** An independent tester (a model), whose area was breaking the fixes for slow clocks.
 
 **How it showed.** A node served over links with a round trip of 5 s. Its clock was set forward by 10 s. It followed every block, and said "still catching up" for as long as the links stayed slow.

@@ -1,5 +1,96 @@
 # The proof of a ledger's standing
 
+## The problem
+
+Eleven known bugs of 0.3.0 had one cause. A client guessed whether a block was the newest from its own clock and from which nodes stayed silent.
+A review reproduced two of them with honest nodes and a correct clock: `events` gave 0 of 20 deposits and no error. A lagging node and a halted ledger give a client
+the same evidence, so each new timeout only chose which of the two it got wrong.
+
+Now the client draws a nonce, and `light.Decide` judges the answer with no clock. [Consensus](../docs/consensus.md#proving-a-ledgers-standing) has the design.
+
+## How a block commits to a nonce
+
+Clients of 0.3.0 must go on reading headers, results and bodies. Only the last option was built; the others were ruled out by reading those clients.
+
+| Where the hash goes | Verdict |
+| --- | --- |
+| A field of the header | Older clients would compute another block hash |
+| An event in the block's own result | The simplest proof, but every reader of events would be shown one for each block |
+| The unused id of that result | Readers take a non-zero id for a transaction's |
+| A key of the state | Chosen. Nobody sees it who does not ask |
+
+Replay needs the hashes in the body too. A new field there would stop older Go clients, which decode bodies for memos. So the list has the form of a packet from a ledger
+that cannot exist. That costs some 330 bytes of zeros, in blocks that have callers. The ledger rebuilds the mark, so a leader can store nothing in those fields.
+
+The block lists each entry node's hash, and not only their fold. That is at most 4.8 KB among 150, half of the attendance. In return the leader sends nothing back, and an entry node that only fetched the block can still answer.
+
+**A trail, not a proof of state.** Package `light` lies below the state, and TypeScript would have needed the same code again. But the client need not know *where* its nonce is.
+Any chain of SHA-256 from the nonce to the header shows that the header is the younger. So a step is just the bytes before and after, and the check is three lines.
+Folds then compose, which made followers nearly free: a follower is one more caller of a validator.
+
+## What a quorum signs
+
+The `Answer` of 0.3.0 has a position and says nothing of a lock. At height *h* it shows that its signer had committed nothing above *h*. So with block *h*+1 it proves Running, and **one** upgraded validator is enough.
+Stopped needs "no lock", which is a second digest. Both go in one type, whose one question is whether the signer precedes a height.
+
+Running is strict: the block became final after the nonce. A first idea was to call a ledger running if a third of the answers trailed the block. Lagging validators of a halted ledger would have passed for that.
+
+**On a network that is wholly on 0.3.0, nothing can be proven.** Its API signs nothing of the caller's except a paid transaction, and its validators ignore a `Call` from a stranger.
+`Decide` stays Unknown there, and `GetStanding` fails as `unimplemented`. A client may then go by the height of a proven query, which those nodes refuse unless they are current.
+It must mark that as unproven, and never base a refusal on it.
+
+## The node's own promise
+
+In 0.3.0 every node sent eight echoes a second from 2 s after a block was due, whether or not anybody read from it. Now a reader that finds the evidence run out has the node ask, and waits.
+
+| Option | Verdict |
+| --- | --- |
+| Replace echoes by the signed roll call, as first planned | Not built. A stalled ledger is readable while a third is up, and under a lock that keeps the set, where no quorum can prove anything. It would also cost 149 signatures where 50 unsigned echoes do, and peers of 0.3.0 need echoes returned anyway |
+| Keep `Echo`, and send it only for a reader | Chosen |
+| Renew early, so that a constant reader never waits | Not built. The lead would have to grow with the round trip, so a congested network would be asked more often |
+
+An unread halted ledger now sends no echo. With a constant reader, a node of a stalled ledger of 40 sends 14 at once every 5 s, where the limit was 8 each second.
+The burst is larger, and among 150 equal validators the mean is about 10 a second, by arithmetic. The 5 s no longer grow with the set; among 150 they were 11 s.
+
+Forwarding, and a leader's taking of offers, used to need that evidence. They now need only that the node is in touch. Otherwise a leader that nobody reads would make an empty block after each stall.
+
+**This ends [the node on a very far link that never served](bug-clock-step-on-far-link-never-serves.md).** That entry argued that no rule could serve such a node without letting another give stale answers.
+It assumed that a read is answered at once. A read that waits for an echo sent after it came is fresh however long the echo takes. With a delay of 8 s, and stamps that were once 10 s ahead, every read is served once the node has timed an echo.
+
+## What failed
+
+- **Delegating to a new validator for each batch.** In a stall, the callers of one node had all 20 validators calling the roll, since each held the request for 30 s. A node now keeps to one validator, which holds a request for twice the time that it should take. At most five then call.
+- **Having a follower's echo wait until the validator would be current for 3 s more.** Touch never reaches 3 s ahead, so the follower waited 0.7 s for nothing. Only the evidence must last that long.
+- **The first trail up the state was wrong.** A view without rules reads them, so the proof had two entries.
+
+## Checks
+
+- The simulator asks a random node every 430 ms during a storm. It holds each proof to the blocks that the adversaries *could* have certified when the nonce was drawn.
+  Seeds 91000 to 91149 had 3,548 faults, 3,740 proofs of Running, 2,208 of Stopped, 262 calls without a proof, and no violation.
+- A devnet of four was upgraded from 0.3.0 one validator at a time, under 200 tx/s, with a follower of each release. It was halted once with two upgraded and once with all.
+  Every plain read that was sent to a running node was answered. The client of 0.3.0 read memos from blocks with nonces, and the audit passed.
+
+| Phase of that run, with blocks of 1 s on a busy machine | Proof | Longest wait |
+| --- | --- | --- |
+| One or two upgraded | Roll call | 1.8 s |
+| Halted, two upgraded | `unimplemented` | |
+| All upgraded | Block | 0.8 s |
+| Halted, all upgraded | Roll call | 0.02 s; 0.5 s at the follower |
+| Offered 150,000 tx/s on four cores | Block | 2.1 s |
+
+Nothing was measured among 150 real nodes.
+
+## What went and what came
+
+| | Went | Came |
+| --- | --- | --- |
+| Messages | None | `Nonce`, `WantWhereabouts`, `Whereabouts`, `WantStanding`, `Standing` |
+| Timers that run without a caller | The 2 s before echoes, their pace of a second, and the allowance for large sets | None |
+| Durations that apply while a caller waits | | Five that pace asking for a proof, and five that bound a reader's wait |
+| Lines in the engine | About 90 | About 850 |
+
+The node grows so that both clients can lose their guesses. None of the new durations decides what is proven.
+
 ## Cursors that name no ledger
 
 [The earlier entry](bug-provider-cursor-skips-deposits.md) showed that no node can both serve a consumer's cursor without an id and refuse a provider's.

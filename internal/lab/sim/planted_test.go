@@ -43,6 +43,10 @@ var bugs = []bug{
 		"\tcase err == nil:\n\t\tb.state = Valid\n\t\treturn true, &chain.Block{Header: b.proposal.Header, Body: result.Block.Body}, nil\n\tcase b.isOwn:\n"},
 	{"replay guard forgotten at a restart", "internal/ledger/machine.go", "recent: loadRecent(view)", "recent: recentTxs{}"},
 
+	// A proven standing hides no block.
+	{"a lock passed over in a proof of standing", "chain/standing.go", "w.Height == height && w.Unlocked", "w.Height == height"},
+	{"callers' nonces left out of the fold", "internal/engine/prove/batch.go", "nonces[i] = r.nonce", "nonces[i] = chain.Hash{r.nonce[0]}"},
+
 	// Updates in order, and the lease.
 	{"reader jumps a gap", "light/packet.go", "\tsize := 0\n", "\tif packet.After.Length > read.Length {\n\t\tread = packet.After\n\t}\n\tsize := 0\n"},
 	{"gap in the log passed over", "internal/crosschain/consumer/packet.go", "\tif err != nil {\n\t\treturn err\n\t}\n\tfor i := range updates",
