@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -42,9 +41,11 @@ func (c waryClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.HTTPClient.Do(request)
 	switch {
 	case err != nil:
+	case isProxysRefusal(request, response):
+		return nil, proxyErrorOf(response)
 	case response.StatusCode != http.StatusOK:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
-	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+"):
+	case isStream(request):
 		response.Body = &waryStream{Closer: response.Body, reader: bufio.NewReaderSize(response.Body, PrefixBytes)}
 	}
 	return response, err

@@ -51,7 +51,7 @@ func Dial(client *http.Client, nodeURL string) harborv1.LedgerServiceClient {
 func ParseURL(text string) (*url.URL, error) {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
-		return nil, fmt.Errorf("%.100q is not a node's URL, such as http://127.0.0.1:7200", text)
+		return nil, fmt.Errorf("%.100q is not a node's URL, such as http://127.0.0.1:7200", ShowURL(text))
 	}
 	return parsed, nil
 }

@@ -25,11 +25,11 @@ func (p *program) applicationOf(ctx context.Context, ledger *client.Ledger, desc
 	if isProvider(ledger) {
 		return provider.Application, nil
 	}
-	genesis, err := ledger.Genesis(ctx)
-	if err != nil || !slices.Contains(p.applicationNames(), genesis.Terms.Application) {
+	name, err := ledger.Application(ctx)
+	if err != nil || !slices.Contains(p.applicationNames(), name) {
 		return nil, err
 	}
-	application, err := p.application(genesis.Terms.Application)
+	application, err := p.application(name)
 	if err != nil || !slices.Contains(builtInApplications(), application) {
 		return application, err
 	}

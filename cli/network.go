@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
@@ -206,6 +209,11 @@ func (p *program) freshProfile(ctx context.Context) (*client.Profile, error) {
 	fitTrust(&profile)
 	profile.Providers, profile.LookedAt, profile.LookedHeight = urls, 0, lookedHeight
 	profile.Origin, profile.RestoredAt = "", 0
+	// The file is for others, so it leaves out the URLs that have a password.
+	profile.URLs = maps.Clone(profile.URLs)
+	for name, own := range profile.URLs {
+		profile.URLs[name] = slices.DeleteFunc(slices.Clone(own), func(url string) bool { return api.ShowURL(url) != url })
+	}
 	return &profile, nil
 }
 

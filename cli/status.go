@@ -18,6 +18,7 @@ import (
 	"harbor/client"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/console"
+	"harbor/internal/sleep"
 )
 
 const (
@@ -79,9 +80,13 @@ func (p *program) surveyNode(ctx context.Context) ([]*ledgerStatus, error) {
 	}
 	brief, cancel := context.WithTimeout(ctx, statusWithin)
 	defer cancel()
-	claimed, err := api.Dial(api.NewHTTPClient(), p.Node).GetStatus(brief, &harborv1.GetStatusRequest{})
+	node := api.Dial(api.NewHTTPClient(), p.Node)
+	claimed, err := node.GetStatus(brief, &harborv1.GetStatusRequest{})
+	for errors.As(err, new(*api.ProxyError)) && sleep.For(brief, statusWithin/8) {
+		claimed, err = node.GetStatus(brief, &harborv1.GetStatusRequest{})
+	}
 	if err != nil {
-		return nil, fmt.Errorf("the node at %s did not answer (%w); check that it runs, or leave out --node", p.Node, err)
+		return nil, fmt.Errorf("the node at %s did not answer (%w); check that it runs, or leave out --node", api.ShowURL(p.Node), err)
 	}
 	ledger, err := p.ledger(ctx, byID(chain.LedgerID(claimed.LedgerId)))
 	if err != nil {

@@ -36,7 +36,7 @@ func (c *Client) assetOf(ctx context.Context, nameOrID string) (_ chain.Asset, i
 		if issuer, err = c.ledgerNamed(ctx, request.Name); err != nil {
 			return 0, nil, err
 		}
-		if request.ID = issuer.domain.Ledger; issuer.doubt != nil {
+		if request.ID = issuer.domain.Ledger; issuer.inDoubt != nil {
 			inDoubt = issuer
 		}
 	}
@@ -51,7 +51,7 @@ func (c *Client) assetOf(ctx context.Context, nameOrID string) (_ chain.Asset, i
 			return 0, nil, err
 		}
 	}
-	asset, err := issuer.withoutDoubt().everywhere().Currency(ctx)
+	asset, err := issuer.everywhere().currency(ctx)
 	if err != nil {
 		return 0, nil, err
 	}

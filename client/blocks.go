@@ -2,177 +2,54 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"time"
 
-	"harbor/api"
-	"harbor/api/harborv1"
 	"harbor/chain"
-	"harbor/codec"
+	"harbor/client/internal/verify"
 )
 
-// staleAfter is the age at which a block makes the client wonder whether its node is cut off.
-const staleAfter = 5 * time.Second
+// A Header is a verified chain.CertifiedHeader, with the Signers of its certificate. It is shared, and must not be changed.
+type Header = verify.Header
 
-// isRecent refuses a block from the future too, which only shows that this machine's clock is slow.
-func (c *Client) isRecent(t chain.Time) bool { return c.now().Sub(t.Std()).Abs() < staleAfter }
+// A Block is a verified header with the parts that were asked for: its Body, and its encoded Results.
+type Block = verify.Block
 
-// Header returns the header at a height, or with 0 the newest.
+// A BlockRange asks for a page of at most Count blocks From a height, or with 0 a full page. Body and Results
+// choose the parts, and Wait is how long to wait for the first block.
+type BlockRange = verify.BlockRange
+
+// Header returns the header at a height, or with 0 the newest that a node shows. Standing proves which is the newest.
 func (l *Ledger) Header(ctx context.Context, height uint64) (*Header, error) {
-	floor := l.Seen()
-	return askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Header, error) {
-		header, err := l.askHeader(ctx, n, &harborv1.GetHeaderRequest{Height: height})
-		if err == nil && height == 0 && header.Header.Height < floor {
-			return l.askHeader(ctx, n, &harborv1.GetHeaderRequest{Height: floor, WaitMs: uint32(hedgeAfter.Milliseconds())})
-		}
-		return header, err
-	}, func(header *Header) (uint64, bool) {
-		return header.Header.Height, height != 0 || l.client.isRecent(header.Header.Time)
-	})
-}
-
-// surveyWithin is how long a call to all waits for nodes that are frozen or cut off.
-const surveyWithin = 3 * time.Second
-
-// Newest is Header of the newest block, for a caller to whom a ledger's very last one matters. If the
-// ledger has stopped, a single node may hold that, so it asks them all.
-func (l *Ledger) Newest(ctx context.Context) (*Header, error) {
-	if err := l.checkUsable(); err != nil {
+	if err := l.ready(ctx); err != nil {
 		return nil, err
 	}
-	// Each header that verifies raises Seen, which Header does not go below.
-	l.askAll(ctx, func(ctx context.Context, n *node) { _, _ = l.askHeader(ctx, n, &harborv1.GetHeaderRequest{}) })
-	if newest := l.seen.newest.Load(); newest != nil && newest.Header.Height == l.Seen() {
-		return newest, nil
-	}
-	return l.Header(ctx, 0)
-}
-
-func (l *Ledger) askHeader(ctx context.Context, n *node, request *harborv1.GetHeaderRequest) (*Header, error) {
-	certified, err := l.fetchHeader(ctx, n, request)
-	if err != nil {
-		return nil, err
-	}
-	return l.believeParsed(ctx, n, certified)
+	return l.verifier.Header(ctx, height)
 }
 
 // NextSigners returns the set that signs the block after a header.
 func (l *Ledger) NextSigners(ctx context.Context, header *Header) (*chain.Set, error) {
-	return ask(ctx, l, 0, func(ctx context.Context, n *node) (*chain.Set, error) {
-		return l.client.fetchSet(ctx, n, header.Header.NextSigners, header.Header.Height+1)
-	})
-}
-
-// A Block is a verified header with the parts that were asked for.
-type Block struct {
-	chain.CertifiedHeader
-	Signers *chain.Set
-	Body    *chain.Body
-	// Results holds an encoded chain.Result for each transaction, and last the block's own.
-	Results [][]byte
-}
-
-// Result decodes the result at an index, from 0 to the header's TxCount.
-func (b *Block) Result(index int) (chain.Result, error) {
-	return codec.Decode[chain.Result](b.Results[index])
-}
-
-// A BlockRange asks for a page of blocks.
-type BlockRange struct {
-	// From is the first height. Count is the most to return, or 0 for a full page.
-	From  uint64
-	Count int
-	// Body and Results choose the parts. With neither, the page is only headers.
-	Body, Results bool
-	// Wait is how long to wait for From, up to api.MaxWait.
-	Wait time.Duration
+	return l.verifier.NextSigners(ctx, header)
 }
 
 // Blocks returns consecutive blocks. The page may be short, and is empty if the node that answered
 // does not have From yet; the next call then asks another.
 func (l *Ledger) Blocks(ctx context.Context, span BlockRange) ([]*Block, error) {
-	return l.askBlocks(ctx, span, false)
-}
-
-// askBlocks is Blocks. With mustHave an empty page is that node's failure, so the others' answers are still awaited.
-func (l *Ledger) askBlocks(ctx context.Context, span BlockRange, mustHave bool) ([]*Block, error) {
-	checkpoint, _ := l.client.checkpoint()
-	request := &harborv1.GetBlocksRequest{
-		FromHeight: max(span.From, 1), Count: uint32(min(max(span.Count, 0), api.MaxPageBlocks)),
-		WithBody: span.Body, WithResults: span.Results,
-		WaitMs: uint32(min(span.Wait, api.MaxWait).Milliseconds()), KnownSigners: checkpoint.Set.Hash().String(),
-	}
-	blocks, err := askFlowing(ctx, l, span.Wait, func(ctx context.Context, n *node, flow *inflow) ([]*Block, error) {
-		page, err := l.fetchPage(ctx, n, flow, request)
-		if err != nil {
-			return nil, err
-		}
-		if mustHave && len(page) == 0 {
-			return nil, fmt.Errorf("it lacks block %d", request.FromHeight)
-		}
-		return l.verifyPage(ctx, request, page, checkpoint.Set)
-	})
-	if err == nil && len(blocks) == 0 {
-		l.moveOn()
-	}
-	return blocks, err
-}
-
-// verifyPage trusts the last header, and through the chain of hashes all before it, however much
-// their sets differ.
-func (l *Ledger) verifyPage(ctx context.Context, request *harborv1.GetBlocksRequest, page []*harborv1.EncodedBlock, signers *chain.Set) ([]*Block, error) {
-	if len(page) > api.MaxPageBlocks || request.Count != 0 && len(page) > int(request.Count) {
-		return nil, errors.New("it sent more blocks than were asked for")
-	}
-	blocks := make([]*Block, len(page))
-	for i, message := range page {
-		block, err := l.parseBlock(request, message, signers)
-		if err != nil {
-			return nil, err
-		}
-		if block.Header.Height != request.FromHeight+uint64(i) || i > 0 && block.Header.Parent != blocks[i-1].Header.Hash() {
-			return nil, errors.New("it sent blocks that do not follow one another")
-		}
-		blocks[i], signers = block, block.Signers
-	}
-	for i, block := range slices.Backward(blocks) {
-		if i == len(blocks)-1 {
-			header, err := l.Verify(ctx, &block.CertifiedHeader, block.Signers)
-			if err != nil {
-				return nil, err
-			}
-			block.CertifiedHeader, block.Signers = header.CertifiedHeader, header.Signers
-		} else if err := block.Verify(l.domain, block.Signers); err != nil {
-			return nil, fmt.Errorf("it sent a false certificate for block %d: %w", block.Header.Height, err)
-		}
-	}
-	return blocks, nil
-}
-
-// parseBlock checks a block's parts against its own header.
-func (l *Ledger) parseBlock(request *harborv1.GetBlocksRequest, message *harborv1.EncodedBlock, signers *chain.Set) (*Block, error) {
-	certified, err := l.parseHeader(message.Block)
-	if err != nil {
+	if err := l.ready(ctx); err != nil {
 		return nil, err
 	}
-	block, header := &Block{CertifiedHeader: *certified, Signers: signers}, &certified.Header
-	if len(message.Signers) > 0 {
-		if block.Signers, err = api.ParseSet(message.Signers); err != nil {
-			return nil, fmt.Errorf("it sent a malformed validator set: %w", err)
-		}
+	return l.verifier.Blocks(ctx, span)
+}
+
+// Verify proves that a header is final on this ledger. Each header is verified once, so the result
+// may hold another certificate than the one given.
+func (l *Ledger) Verify(ctx context.Context, certified *chain.CertifiedHeader, signers *chain.Set) (*Header, error) {
+	return l.verifier.Verify(ctx, certified, signers)
+}
+
+// Genesis returns what the ledger started from. The network's id proves the provider's. The first
+// header proves a consumer's, so the call waits for that.
+func (l *Ledger) Genesis(ctx context.Context) (*chain.Genesis, error) {
+	if err := l.ready(ctx); err != nil {
+		return nil, err
 	}
-	if request.WithBody {
-		if block.Body, err = chain.DecodeBody(message.Body); err != nil || chain.HashBody(message.Body) != header.Body {
-			return nil, fmt.Errorf("it sent a false body for block %d", header.Height)
-		}
-	}
-	if request.WithResults {
-		block.Results = message.Results
-		if !header.CommitsTo(block.Results) {
-			return nil, fmt.Errorf("it sent false results for block %d", header.Height)
-		}
-	}
-	return block, nil
+	return l.verifier.Genesis(ctx)
 }

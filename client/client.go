@@ -8,28 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"harbor/api"
 	"harbor/app"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
+	"harbor/client/internal/standing"
+	"harbor/client/internal/verify"
 )
 
 // DefaultPatience is the default of Options.Patience.
 const DefaultPatience = 10 * time.Second
 
-// How many validator sets, verified headers and proven hashes a client keeps.
-const (
-	cachedSets    = 64
-	cachedHeaders = 512
-	cachedLinks   = 16_384
-)
-
 // Options adjust a Client. The zero value is a good one.
 type Options struct {
 	// Node is the URL of the only node to ask. The provider's nodes are then needed only to prove
-	// what that node cannot: a validator set that has moved far, a name without its first block, a
-	// retirement, an asset, or the date of a checkpoint that no recent transaction gives. Describe asks the validators.
+	// what that node cannot: a validator set that has moved far, the name and fate of a ledger that has
+	// stopped, an asset, or the date of a checkpoint that no recent transaction gives. Describe asks the validators.
+	// Client.Ledger also tries the provider for a name, since the node takes a block or two to prove that.
 	Node string
 	// Save is given the profile whenever its checkpoint, URLs, ledgers or heights have moved on. Calls
 	// do not overlap, and each ends before the answer that caused it is returned. A slow provider's
@@ -40,32 +35,27 @@ type Options struct {
 	// Applications are those whose queries this program runs. Query then proves that a ledger has not moved past
 	// their versions. For any other query of an upgraded ledger, it can only check that the node's answer agrees.
 	Applications []*app.Application
+	// Unproven, if set, is told each time that the word of a ledger's nodes stands in for a proof of its newest
+	// block. That happens only with nodes of release 0.3.0, before version 5 of the rules. Calls may overlap.
+	Unproven func(ledger string)
 }
 
 // A Client reaches the ledgers of one network. It is safe for concurrent use.
 type Client struct {
-	network chain.Hash
-	options Options
-	now     func() time.Time
-	http    *http.Client
-	sets    *lru.Cache[chain.Hash, *chain.Set]
-	headers *lru.Cache[chain.Hash, *Header]
-	links   *lru.Cache[place, chain.Hash]
+	network  chain.Hash
+	options  Options
+	http     *http.Client
+	verifier *verify.Network
+	registry *standing.Registry
 	// provider is what the user gets. anyProvider ignores Options.Node, for the client's own proofs.
 	provider, anyProvider *Ledger
-	// successorWithin is how long the provider gets to prove a successor of a ledger that seems to run.
-	successorWithin time.Duration
-
 	// moved holds the profile's URLs, once they have changed.
-	moved atomic.Pointer[Profile]
+	moved atomic.Pointer[nodes.Placement]
+	// currencies holds each ledger's own chain.Asset by its id. That never changes, so it is proven once.
+	currencies sync.Map
 
 	mu      sync.Mutex
 	profile Profile
-	seen    map[chain.LedgerID]*seen
-	// renewedAt is when the provider was last asked for a header only to date the checkpoint.
-	renewedAt time.Time
-	// endRenewal is nil unless that request is under way.
-	endRenewal func()
 	lookout
 }
 
@@ -75,14 +65,8 @@ func New(profile Profile, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
-	c := &Client{network: profile.Network, options: options, now: time.Now, http: newHTTPClient(), profile: profile.clone()}
-	c.seen = map[chain.LedgerID]*seen{}
-	c.successorWithin = refreshWithin
+	c := &Client{network: profile.Network, options: options, http: nodes.NewHTTPClient(), profile: profile.clone()}
 	c.resumeLooks()
-	// Only a size below one is an error.
-	c.sets, _ = lru.New[chain.Hash, *chain.Set](cachedSets)
-	c.headers, _ = lru.New[chain.Hash, *Header](cachedHeaders)
-	c.links, _ = lru.New[place, chain.Hash](cachedLinks)
 
 	urls := profile.urlsOf(chain.ProviderName, 0)
 	if options.Node != "" {
@@ -93,24 +77,27 @@ func New(profile Profile, options Options) (*Client, error) {
 			urls = append(slices.Clone(urls), options.Node)
 		}
 	}
-	c.anyProvider = c.newLedger(chain.ProviderName, Known{}, urls).following()
+	pool := c.nodesOf(chain.ProviderName, Known{}).Following(&c.moved, urls...)
+	c.verifier = verify.NewNetwork(verify.Config{Memory: memory{c}, Applications: options.Applications, Unproven: options.Unproven, Now: time.Now}, pool)
+	c.registry = standing.NewRegistry(c.verifier)
+	c.anyProvider = c.newLedger(pool)
 	if c.provider = c.anyProvider; options.Node != "" {
 		c.provider = c.anyProvider.At(options.Node)
 	}
 	return c, nil
 }
 
-// Close ends the connections that are not in use, and any renewal of the checkpoint or look for moves. A look that was
+// Close ends the connections that are not in use, and all that the client does in the background. A look for moves that was
 // due when the client was made gets a moment to finish, or a program that runs only briefly would never follow a move.
 func (c *Client) Close() {
 	c.mu.Lock()
-	ends := []func(){c.endRenewal, c.endLook}
+	endLook := c.endLook
 	c.mu.Unlock()
-	for _, end := range ends {
-		if end != nil {
-			end()
-		}
+	if endLook != nil {
+		endLook()
 	}
+	c.registry.Close()
+	c.verifier.Close()
 	c.http.CloseIdleConnections()
 }
 

@@ -6,27 +6,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
-	"harbor/light"
 )
-
-// isClosedAt reports whether a retired ledger's validators prove that no block can ever follow a header.
-func (l *Ledger) isClosedAt(ctx context.Context, header *Header) bool {
-	set, err := l.NextSigners(ctx, header)
-	if err != nil {
-		return false
-	}
-	hasClosed := l.closers(ctx, header.Header.Hash())
-	checkpoint, err := l.client.checkpoint()
-	if err != nil || !isClosedByQuorum(set, hasClosed) || l.everywhere().IsFollowed(ctx, &header.Header) {
-		return false
-	}
-	// A key that no stake stands behind can say anything at no cost, so a validator counts once its present key has signed too.
-	presentSeat := func(v chain.Validator) (int, bool) {
-		seat, stays := checkpoint.Set.ByName(v.Name)
-		return seat, stays && hasClosed(v.Key) && hasClosed(checkpoint.Set.Members()[seat].Key)
-	}
-	return light.CoversAmong(checkpoint.Set, set, presentSeat) || l.client.VerifyLiable(ctx, header.Header.NextProviderHeight, set) == nil
-}
 
 // ClosedUnverified reports whether a quorum of set has signed that no block follows last, both as from SignersAfter.
 // The closings that the caller has kept count with the nodes'. They are only the signers' word, who may have been paid.

@@ -8,52 +8,60 @@ import (
 	"harbor/api"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/node/server/servertest"
 )
-
-// statusAmong returns what a new client makes of a transaction, if more nodes close quill at its last block with those keys.
-func (w *retiredWorld) statusAmong(profile client.Profile, asked *servertest.Port, tx *chain.Tx, closers ...string) string {
-	for _, closer := range closers {
-		port := w.Serve("quill")
-		port.Behave(servertest.Conduct{Closes: closer})
-		profile.URLs["quill"] = append(profile.URLs["quill"], port.URL)
-	}
-	found, err := w.connect(profile, client.Options{}).Open("quill", 1, 1).At(asked.URL).Transaction(w.t.Context(), tx.ID, 0)
-	require.NoError(w.t, err)
-	return found.Status
-}
 
 func TestARetiredLedgersLastTransactionsGetAFinalStatusWithoutASuccessor(t *testing.T) {
 	w := newRetiredWorld(t)
-	require.Equal(t, api.StatusExpired, w.statusAmong(w.profile(), w.good, w.lost, "v0", "v1", "v3"))
-	require.Equal(t, api.StatusSucceeded, w.statusAmong(w.profile(), w.good, w.saved, "v0", "v1", "v3"))
-	require.Equal(t, api.StatusUnknown, w.statusAmong(w.profile(), w.bad, w.saved, "v0", "v1", "v3"), "they closed it at a later block")
-	require.Equal(t, api.StatusUnknown, w.statusAmong(w.profile(), w.good, w.lost, "v0", "v1", "v1", "carol"), "half of the power is no quorum")
+	closeWithout := func(absent ...string) {
+		w.Edit(func(n *ledgertest.Network) {
+			n.Consumer("quill").Absent = absent
+			n.Close("quill")
+		})
+	}
+	closeWithout("v2", "v3")
+	require.Equal(t, api.StatusUnknown, w.lookUp(w.good, w.lost).Status, "half of the power is no quorum")
+	closeWithout("v0", "v1", "v2")
+	require.Equal(t, api.StatusExpired, w.lookUp(w.good, w.lost).Status)
+	require.Equal(t, api.StatusSucceeded, w.lookUp(w.good, w.saved).Status)
+	require.Equal(t, api.StatusUnknown, w.lookUp(w.bad, w.saved).Status, "they closed it at a later block")
 }
 
-// statusOncePaid is that of a transaction that no block holds, after all who close the ledger have left and been paid.
-func statusOncePaid(t *testing.T) string {
+// statusOncePaid is that of a transaction that no block holds, after the retired ledger's validators have left and been paid.
+func statusOncePaid(t *testing.T, haveClosed bool) string {
 	s := newSuccession(t, chain.NewestRules)
 	s.paidOn("quill", 25)
 	s.retireQuill()
-	w := &retiredWorld{world: s.world}
 	var last chain.Time
 	s.Edit(func(n *ledgertest.Network) {
-		last = n.Consumer("quill").Head().Time
+		if last = n.Consumer("quill").Head().Time; haveClosed {
+			n.Close("quill")
+		}
 		foundersLeave(n)
 		n.Run(3 * chain.Minute)
 	})
 	s.Run()
-	return w.statusAmong(s.freshProfile(), s.good, w.expiringAt(last+1), "v0", "v1", "v2", "v3")
+	lost := (&retiredWorld{world: s.world}).expiringAt(last + 1)
+	found, err := s.connect(s.freshProfile(), client.Options{}).Open("quill", 1, 1).Transaction(t.Context(), lost.ID, 0)
+	require.NoError(t, err)
+	return found.Status
 }
 
-func TestValidatorsWhoHaveBeenPaidCannotCloseALedger(t *testing.T) {
-	require.Equal(t, api.StatusUnknown, statusOncePaid(t))
+func TestWithoutARecordOfItsEndALedgersLastTransactionsStayUnknown(t *testing.T) {
+	require.Equal(t, api.StatusUnknown, statusOncePaid(t, false))
 }
 
 func TestAFinalStatusOutlastsTheValidatorsWhoClosedTheLedger(t *testing.T) {
-	status := statusOncePaid(t)
-	knownbug.Expect(t, "known-11-unknown-for-ever", func(t require.TestingT) { require.Equal(t, api.StatusExpired, status) })
+	require.Equal(t, api.StatusExpired, statusOncePaid(t, true))
+}
+
+func TestAVoteThatGivesUpABlockUndoesItBeforeAnySuccessorLaunches(t *testing.T) {
+	w := newRetiredWorld(t)
+	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", w.last-1) })
+	require.Equal(t, client.StatusUndone, w.lookUp(w.good, w.saved).Status)
+	count, err := depositsAfter(t, w.through(w.good), 0)
+	require.NoError(t, err)
+	require.Zero(t, count)
+	_, err = depositsAfter(t, w.through(w.good), w.last+1)
+	require.ErrorContains(t, err, "was undone")
 }

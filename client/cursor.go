@@ -14,7 +14,7 @@ import (
 type Cursor struct {
 	Height uint64
 	Index  uint32
-	// Ledger is the consumer that the place is on. With 0, the place is on the provider, or is any ledger's start.
+	// Ledger is the consumer that the place is on. A cursor with neither this nor OnProvider serves only as a ledger's start.
 	Ledger chain.LedgerID
 	// OnProvider tells the provider's id, which is 0, from none. Its text form is "@0".
 	OnProvider bool
@@ -27,6 +27,11 @@ func cursorOn(ledger chain.LedgerID, height uint64, index uint32) Cursor {
 func (c Cursor) hasID() bool { return c.Ledger != 0 || c.OnProvider }
 
 func (c Cursor) isStart() bool { return c.Height <= 1 && c.Index == 0 }
+
+// isPast reports whether the cursor is after some event of a block above a height, or after all of one.
+func (c Cursor) isPast(height uint64) bool {
+	return c.Height > height+1 || c.Height > height && c.Index > 0
+}
 
 func (c Cursor) String() string {
 	if !c.hasID() {

@@ -22,13 +22,15 @@ func TestTheProvidersCursorServesOnlyThere(t *testing.T) {
 	// Earlier releases wrote it without an id.
 	for _, stored := range []string{"2:0", "1:1"} {
 		_, _, err = readEvents(t, c.Open("quill", 1, 1), after(stored))
-		require.ErrorContains(t, err, "has no ledger's id, so it may be the provider's")
+		require.ErrorContains(t, err, "has no ledger's id")
+		_, _, err = readEvents(t, c.Provider(), after(stored))
+		require.ErrorContains(t, err, "go on from "+stored+"@0")
 	}
 	for _, stored := range []string{"0:0", "1:0", "1:1@1"} {
 		_, _, err = readEvents(t, c.Open("quill", 1, 1), after(stored))
 		require.NoError(t, err)
 	}
-	for _, stored := range []string{end.String(), "1:0", "2:0", "1:1"} {
+	for _, stored := range []string{end.String(), "1:0", "2:0@0", "1:1@0"} {
 		_, _, err = readEvents(t, c.Provider(), after(stored))
 		require.NoError(t, err)
 	}

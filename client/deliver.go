@@ -5,6 +5,7 @@ import (
 
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/codec"
 )
 
@@ -12,12 +13,12 @@ import (
 // node's word that the ledger has applied it already. A query shows what it did.
 func (l *Ledger) Deliver(ctx context.Context, delivery *chain.Delivery) (redundant bool, err error) {
 	request := &harborv1.DeliverRequest{Delivery: codec.Encode(delivery)}
-	return ask(ctx, l, 0, func(ctx context.Context, n *node) (bool, error) {
+	return ask(ctx, l, func(ctx context.Context, n *nodes.Node) (bool, error) {
 		// A node of another ledger would give a refusal that misleads.
-		if _, err := l.askStatus(ctx, n); err != nil {
+		if _, err := l.pool.Status(ctx, n); err != nil {
 			return false, err
 		}
-		response, err := n.service().Deliver(ctx, request)
+		response, err := n.Service().Deliver(ctx, request)
 		return response.GetRedundant(), err
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/app/schema"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 )
 
 // mostEndorsements bounds the signatures that are checked of one node, which has two keys around a rotation.
@@ -24,12 +25,14 @@ func (l *Ledger) Describe(ctx context.Context) (*schema.Application, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.client.options.Patience)
 	defer cancel()
-	nodes := l.everywhere().nodes()
+	urls := l.everywhere().Nodes()
 	answers := make(chan *harborv1.GetApplicationResponse)
-	for _, n := range nodes {
+	for _, url := range urls {
 		go func() {
 			// A node that fails only adds no signature.
-			response, _ := n.service().GetApplication(ctx, &harborv1.GetApplicationRequest{})
+			response, _ := nodes.Ask(ctx, l.pool.At(url), 0, func(ctx context.Context, n *nodes.Node) (*harborv1.GetApplicationResponse, error) {
+				return n.Service().GetApplication(ctx, &harborv1.GetApplicationRequest{})
+			})
 			select {
 			case answers <- response:
 			case <-ctx.Done():
@@ -38,7 +41,7 @@ func (l *Ledger) Describe(ctx context.Context) (*schema.Application, error) {
 	}
 	tally := endorsements{domain: l.domain, set: header.Signers, seats: map[chain.Hash][]int{}}
 	var most uint64
-	for waiting := len(nodes); waiting > 0 && ctx.Err() == nil; waiting-- {
+	for waiting := len(urls); waiting > 0 && ctx.Err() == nil; waiting-- {
 		select {
 		case response := <-answers:
 			if most = max(most, tally.add(response)); tally.set.IsOverThird(most) {
@@ -53,12 +56,12 @@ func (l *Ledger) Describe(ctx context.Context) (*schema.Application, error) {
 
 // DescribeUnverified takes a node's word for the description. Nothing should be signed on it.
 func (l *Ledger) DescribeUnverified(ctx context.Context) (*schema.Application, error) {
-	return ask(ctx, l, 0, func(ctx context.Context, n *node) (*schema.Application, error) {
+	return ask(ctx, l, func(ctx context.Context, n *nodes.Node) (*schema.Application, error) {
 		// Nothing else would show that the port has passed to another ledger.
-		if _, err := l.askStatus(ctx, n); err != nil {
+		if _, err := l.pool.Status(ctx, n); err != nil {
 			return nil, err
 		}
-		response, err := n.service().GetApplication(ctx, &harborv1.GetApplicationRequest{})
+		response, err := n.Service().GetApplication(ctx, &harborv1.GetApplicationRequest{})
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,9 @@
 //	receipt, err := quill.Send(ctx, tx)
 //	balance, err := client.Query(ctx, quill, app.Balance, app.BalanceRequest{Account: payment.To})
 //
+// An answer that must be complete, such as the end of [Ledger.Events], rests on the ledger's [Standing], which
+// its validators prove against a nonce. If they do not, the call fails with [ErrUnknownStanding]: silence is never a "no".
+//
 // Sending the same transaction again is always safe. Signing a new one for the same purpose is safe
 // after [ErrExpired] or [ErrAfterFailed], or after a receipt that shows a failure.
 package client

@@ -38,7 +38,7 @@ func TestEventsDoNotEndAtTheTipOfALedgerThatWentOn(t *testing.T) {
 		return reached, failure
 	}
 	tip, err := read(atTip.URL)
-	require.NoError(t, err)
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
 	require.LessOrEqual(t, tip, unread.Height)
 	reached, err := read(atTip.URL, s.good.URL)
 	require.Error(t, err, "a deposit is missing from the pages")

@@ -43,7 +43,8 @@ type EventFilter struct {
 	Account chain.Address
 	// Follow goes on with new blocks, through any outage, until the context ends.
 	Follow bool
-	// OneLedger ends with a retired ledger's last block, and leaves out its successors.
+	// OneLedger ends with a retired ledger's last block, and leaves out its successors. It needs no provider,
+	// and also gives the blocks that a takeover has undone.
 	OneLedger bool
 	// Waiting, if set, is told why a follower cannot go on, at each try.
 	Waiting func(cause error)
@@ -108,7 +109,7 @@ func (l *Ledger) pagesOf(ctx context.Context, blocks []*Block, filter *EventFilt
 func (l *Ledger) addBodies(ctx context.Context, blocks []*Block, needed []bool) error {
 	for first := slices.Index(needed, true); first >= 0; first = slices.Index(needed, true) {
 		count := slices.Index(append(slices.Clip(needed[first:]), false), false)
-		fetched, err := l.finalBlocks(ctx, BlockRange{From: blocks[first].Header.Height, Count: count, Body: true})
+		fetched, err := l.verifier.FinalBlocks(ctx, BlockRange{From: blocks[first].Header.Height, Count: count, Body: true})
 		if err != nil {
 			return err
 		}
@@ -124,7 +125,7 @@ func (l *Ledger) complete(ctx context.Context, block *Block, matches []match) (e
 	if len(matches) == 0 {
 		return nil, nil
 	}
-	currency, err := l.Currency(ctx)
+	currency, err := l.currency(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("the currency of %v cannot be proven: %w", l, err)
 	}

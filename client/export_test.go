@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// SetClock replaces the clock by which a ledger is judged to run. Call it before any other method.
-func (c *Client) SetClock(now func() time.Time) { c.now = now }
-
-// HearProviderOut lengthens the moment in which a successor must be proven, which a busy machine may miss.
-func (c *Client) HearProviderOut() { c.successorWithin = time.Minute }
+// SetClock replaces the clock by which blocks seem recent and proofs age. Call it before any other method.
+func (c *Client) SetClock(now func() time.Time) { c.verifier.Now = now }
 
 // Prefer makes the next call start at a node, in place of a random one.
-func (l *Ledger) Prefer(index int) { l.preferred.Store(int64(index)) }
+func (l *Ledger) Prefer(index int) { l.pool.Prefer(index) }
+
+// AsIfByName makes a new handle one that was opened by its name.
+func (l *Ledger) AsIfByName() *Ledger { return l.named() }
 
 // HoldUp stops the sender, as a busy machine would, for as long as meanwhile runs.
 func (s *Sender) HoldUp(meanwhile func()) {

@@ -13,6 +13,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 )
@@ -23,8 +24,8 @@ const maxFileBytes = snapshot.MaxFileBytes
 // PutFirstState hands a first state's file to the provider's nodes, after the launch that names its
 // root is saved. It goes to two if it can, from which the others fetch it.
 func (l *Ledger) PutFirstState(ctx context.Context, root chain.Hash, file io.ReaderAt, size int64) error {
-	return l.eachNode(ctx, 2, func(ctx context.Context, n *node, moved func(int)) error {
-		stream, err := n.service().PutFirstState(ctx)
+	return l.pool.InTurn(ctx, 2, func(ctx context.Context, n *nodes.Node, moved func(int)) error {
+		stream, err := n.Service().PutFirstState(ctx)
 		if err != nil {
 			return err
 		}
@@ -52,8 +53,8 @@ func (l *Ledger) GetFirstState(ctx context.Context, root chain.Hash, path string
 
 // GetFirstStateWithin is GetFirstState for a file of at most limit bytes, such as the size that its launch gives.
 func (l *Ledger) GetFirstStateWithin(ctx context.Context, root chain.Hash, path string, limit int64) error {
-	return l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
-		stream, err := n.service().GetFirstState(ctx, &harborv1.GetFirstStateRequest{Root: root.String()})
+	return l.pool.InTurn(ctx, 1, func(ctx context.Context, n *nodes.Node, moved func(int)) error {
+		stream, err := n.Service().GetFirstState(ctx, &harborv1.GetFirstStateRequest{Root: root.String()})
 		if err != nil {
 			return err
 		}
@@ -70,15 +71,15 @@ func (l *Ledger) Export(ctx context.Context, path string) (header *Header, err e
 	floor := header.Header.Height
 	// Two nodes may finish at once, with the states of different blocks.
 	var keeping sync.Mutex
-	err = l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
-		stream, err := n.service().Export(ctx, &harborv1.ExportRequest{MinHeight: floor})
+	err = l.pool.InTurn(ctx, 1, func(ctx context.Context, n *nodes.Node, moved func(int)) error {
+		stream, err := n.Service().Export(ctx, &harborv1.ExportRequest{MinHeight: floor})
 		if err != nil {
 			return err
 		}
 		if !stream.Receive() {
 			return cmp.Or(stream.Err(), errors.New("it sent no state"))
 		}
-		offered, err := l.believe(ctx, n, stream.Msg().Block)
+		offered, err := l.verifier.Believe(ctx, n, stream.Msg().Block)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ type world struct {
 	*servertest.Network
 	t                   testing.TB
 	provider, bad, good *servertest.Port
+	// skipped is how much time the ledgers have gone through in skip.
+	skipped atomic.Int64
 }
 
 func newWorld(t *testing.T, age time.Duration) *world {
@@ -52,6 +55,7 @@ func (w *world) connect(profile client.Profile, options client.Options) *client.
 	c, err := client.New(profile, options)
 	require.NoError(w.t, err)
 	w.t.Cleanup(c.Close)
+	c.SetClock(w.now)
 	return c
 }
 
@@ -85,4 +89,15 @@ func (w *world) mustPay(l *client.Ledger, amount uint64) *client.Receipt {
 	require.NoError(w.t, err)
 	require.True(w.t, receipt.Succeeded())
 	return receipt
+}
+
+func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.skipped.Load())) }
+
+// skip is Edit while the clients are suspended: their clocks go on by as much as the ledgers' time does.
+func (w *world) skip(change func(*ledgertest.Network)) {
+	w.Edit(func(n *ledgertest.Network) {
+		before := n.Now
+		change(n)
+		w.skipped.Add(int64(n.Now.Since(before).Std()))
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 )
 
 const (
@@ -106,7 +107,7 @@ func (s *Sender) judgeLanes(now time.Time) {
 		switch {
 		case !owed || lane.fault != nil || now.UnixNano() < lane.excusedUntil.Load():
 		case now.After(by):
-			s.bench(lane, errSilent, from, now)
+			s.bench(lane, nodes.ErrSilent, from, now)
 		case by.Sub(now) < leastSlack/2 && len(lane.flights) > 0:
 			// A replacement is found ahead, so that the move costs no further round trip.
 			if !s.hasProvenAlive(from, now) {
@@ -125,7 +126,7 @@ func (s *Sender) hear(lane *lane, progress *harborv1.Progress, now time.Time) {
 	lane.heard, lane.height, lane.diedAt, lane.greeted = now, progress.Height, time.Time{}, true
 	lane.heldUp = 0
 	var fault error
-	switch newest := s.ledger.seen.newest.Load(); {
+	switch newest := s.ledger.verifier.LastSeen(); {
 	case progress.CatchingUp || slices.ContainsFunc(progress.Refusals, func(r *harborv1.Refusal) bool { return r.Code == api.RefusedCatchingUp }):
 		fault = errCatchingUp
 	case progress.Stranded && s.hasOtherThan(lane):

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/app"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 )
 
 // OpeningBalance is the kind of a history's first entry, whose amount is what the account held as the ledger started.
@@ -27,6 +29,7 @@ type Entry struct {
 // The opening balance and each entry are proven, and no page is yielded unless it is complete. Only all of a block's
 // results prove that, so it reads as much as Events does. It ends with *Undone in place of the first entry that a takeover
 // has undone, or after it if the takeover came later, and with ErrUnchecked after the last entry if that cannot be told.
+// Unless it ends in an error, it has all that was saved before the call began.
 func (l *Ledger) History(ctx context.Context, account chain.Address) iter.Seq2[[]Entry, error] {
 	return l.history(ctx, account, false)
 }
@@ -48,15 +51,25 @@ func (l *Ledger) history(ctx context.Context, account chain.Address, trustsIndex
 var errLeftOut = errors.New("the node has left something out; if it is yours, delete its index folder and start it again")
 
 func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsIndex bool, take func([]Entry) bool) error {
+	if err := l.ready(ctx); err != nil {
+		return err
+	}
+	inquiry := l.tracker.Inquire()
+	end, endUnknown := inquiry.Standing(ctx)
+	fate, fateUnknown := inquiry.Fate(ctx)
+	if err := l.checkNameBy(&fate); err != nil {
+		return err
+	}
 	closing, err := Query(ctx, l, app.Balance, app.BalanceRequest{Account: account})
 	if err != nil {
 		return err
 	}
 	var balance, listed uint64
-	var doubt error
 	for from := uint64(1); from <= closing.Height; {
 		request := &harborv1.GetHistoryRequest{Account: account.String(), FromHeight: from, ToHeight: closing.Height}
-		page, err := ask(ctx, l, 0, func(ctx context.Context, n *node) (historyPage, error) { return l.askHistory(ctx, n, account, request) })
+		page, err := nodes.Ask(ctx, l.pool, 0, func(ctx context.Context, n *nodes.Node) (historyPage, error) {
+			return l.askHistory(ctx, n, account, request)
+		})
 		if err == nil && !trustsIndex {
 			err = l.checkComplete(ctx, account, from, page)
 		}
@@ -64,10 +77,10 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 			return err
 		}
 		// This comes between reading and yielding, since a slow caller may have let a takeover pass.
-		if doubt == nil {
-			doubt = l.CheckKept(ctx, closing.Height)
+		if fateUnknown == nil {
+			fate, fateUnknown = l.tracker.Recheck(ctx)
 		}
-		undone, isUndone := errors.AsType[*Undone](doubt)
+		undone, isUndone := errors.AsType[*Undone](l.keptBy(&fate, fateUnknown, closing.Height))
 		for i := range page.entries {
 			if height := page.entries[i].Height; isUndone && undone.Successor.Lacks(height) {
 				if undone.Height = height; !take(page.entries[:i]) {
@@ -85,11 +98,14 @@ func (l *Ledger) readHistory(ctx context.Context, account chain.Address, trustsI
 	if balance != closing.Value {
 		return fmt.Errorf("the history adds up to %d, but the account holds %d at block %d, so %w", int64(balance), closing.Value, closing.Height, errLeftOut)
 	}
-	if errors.Is(doubt, ErrUnchecked) {
-		return doubt
-	}
 	// The caller may have been slow over the last page too.
-	return l.CheckKept(ctx, listed)
+	if fateUnknown == nil {
+		fate, fateUnknown = l.tracker.Recheck(ctx)
+	}
+	if closing.Height < end.Height {
+		endUnknown = fmt.Errorf("the node has blocks only up to %d, and %v went on to block %d; let it catch up", closing.Height, l, end.Height)
+	}
+	return cmp.Or(l.keptBy(&fate, fateUnknown, listed), endUnknown)
 }
 
 // checkComplete finds each of the account's events in a page, in order, by reading all results of the blocks that it covers.
@@ -100,7 +116,7 @@ func (l *Ledger) checkComplete(ctx context.Context, account chain.Address, from 
 		entries = entries[1:]
 	}
 	for from <= page.last {
-		blocks, err := l.finalBlocks(ctx, BlockRange{From: from, Count: int(min(page.last-from+1, api.MaxPageBlocks)), Results: true})
+		blocks, err := l.verifier.FinalBlocks(ctx, BlockRange{From: from, Count: int(min(page.last-from+1, api.MaxPageBlocks)), Results: true})
 		if err != nil {
 			return fmt.Errorf("the history cannot be shown to be complete from block %d on: %w", from, err)
 		}
@@ -144,8 +160,8 @@ type historyPage struct {
 	last    uint64
 }
 
-func (l *Ledger) askHistory(ctx context.Context, n *node, account chain.Address, request *harborv1.GetHistoryRequest) (page historyPage, _ error) {
-	response, err := n.service().GetHistory(ctx, request)
+func (l *Ledger) askHistory(ctx context.Context, n *nodes.Node, account chain.Address, request *harborv1.GetHistoryRequest) (page historyPage, _ error) {
+	response, err := n.Service().GetHistory(ctx, request)
 	if err != nil {
 		return page, err
 	}
@@ -161,7 +177,7 @@ func (l *Ledger) askHistory(ctx context.Context, n *node, account chain.Address,
 	}
 	previous := request.FromHeight - 1
 	for _, block := range response.Blocks {
-		header, err := l.believe(ctx, n, block.GetResults().GetBlock())
+		header, err := l.verifier.Believe(ctx, n, block.GetResults().GetBlock())
 		if err != nil {
 			return page, err
 		}
@@ -185,9 +201,8 @@ func (l *Ledger) believeOpening(ctx context.Context, account chain.Address, proo
 	if err != nil {
 		return Entry{}, err
 	}
-	held, err := runOverProof(&chain.Header{Domain: l.domain, State: genesis.FirstState}, &harborv1.QueryResponse{Proof: proof}, app.Balance, nil,
-		func(view *app.View) (uint64, error) { return view.Balance(account), nil })
-	opening := chain.Event{Kind: OpeningBalance, To: account, Amount: held.Value}
+	held, err := l.verifier.OpeningBalance(genesis, account, proof)
+	opening := chain.Event{Kind: OpeningBalance, To: account, Amount: held}
 	return Entry{Event: Event{Ledger: l.domain.Ledger, Time: genesis.Time, Event: opening}}, err
 }
 

@@ -145,7 +145,7 @@ func TestAHistoryFailsIfATakeoverUndoesAnEntryThatItsCallerHolds(t *testing.T) {
 	var err error
 	for entries, failure := range quill.History(t.Context(), bob) {
 		if err = failure; len(entries) > 0 && entries[len(entries)-1].Amount == 100 {
-			w.Edit(func(*ledgertest.Network) { takeOver() })
+			w.skip(func(*ledgertest.Network) { takeOver() })
 		}
 	}
 	require.ErrorAs(t, err, new(*client.Undone))

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 )
@@ -23,9 +24,11 @@ func amongLiars(t *testing.T, lag time.Duration) (verify func(withHonest bool) e
 		foundersLeave(n)
 		n.Run(90 * chain.Second)
 	})
-	// The liars show a true header of 25 s ago, when the founders were still liable.
+	// The liars show a true header and a true proof of standing of 25 s ago, when the founders were still liable.
 	profile := w.freshProfile()
 	before := w.headerAt(profile.Checkpoint.ProviderHeight)
+	proof, err := w.provider.ProveStanding(t.Context(), chain.Hash{}, time.Minute)
+	require.NoError(t, err)
 	w.Edit(func(n *ledgertest.Network) {
 		n.Run(20 * chain.Second)
 		require.Greater(t, n.Provider.Head().MaturedThrough, uint64(10))
@@ -34,11 +37,17 @@ func amongLiars(t *testing.T, lag time.Duration) (verify func(withHonest bool) e
 	profile.Providers = nil
 	for range 5 {
 		liar := w.Serve(chain.ProviderName)
-		lieIn(func(r *harborv1.GetHeaderResponse) {
-			if r.Block.Header.Height > before.Header.Height {
-				r.Block = before
+		liar.Lie(func(answer proto.Message) {
+			switch r := answer.(type) {
+			case *harborv1.GetHeaderResponse:
+				if r.Block.Header.Height > before.Header.Height {
+					r.Block = before
+				}
+			case *harborv1.GetStandingResponse:
+				proto.Reset(r)
+				proto.Merge(r, api.StandingProof(proof))
 			}
-		})(liar)
+		})
 		profile.Providers = append(profile.Providers, liar.URL)
 	}
 	return func(withHonest bool) error {
@@ -55,9 +64,7 @@ func amongLiars(t *testing.T, lag time.Duration) (verify func(withHonest bool) e
 
 func TestOneHonestNodeShowsThatASetHasJustBeenPaid(t *testing.T) {
 	t.Parallel()
-	verify := amongLiars(t, 0)
-	require.NoError(t, verify(false), "a provider that has just stopped looks the same")
-	require.ErrorContains(t, verify(true), "no longer liable")
+	require.ErrorContains(t, amongLiars(t, 0)(true), "no longer liable")
 }
 
 func TestOneHonestNodeShowsASlowClockThatASetHasJustBeenPaid(t *testing.T) {
@@ -68,5 +75,5 @@ func TestOneHonestNodeShowsASlowClockThatASetHasJustBeenPaid(t *testing.T) {
 func TestLiarsAloneCannotShowAPaidSetAsLiable(t *testing.T) {
 	t.Parallel()
 	err := amongLiars(t, 0)(false)
-	knownbug.Expect(t, "paid-set-shown-liable", func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
 }

@@ -12,7 +12,6 @@ import (
 
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/sleep"
 )
@@ -110,7 +109,7 @@ func TestInAHurryARememberedNameOpensWhileTheProviderIsFrozen(t *testing.T) {
 			_, err = quill.Header(ctx, 0)
 		}
 	})
-	knownbug.Expect(t, "short-deadline-spent-on-frozen-provider", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestInAHurryAReceiptVerifiesWhileTheProviderIsFrozen(t *testing.T) {
@@ -119,7 +118,7 @@ func TestInAHurryAReceiptVerifiesWhileTheProviderIsFrozen(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, found.Receipt)
 	w.withProviderFrozen(t, time.Hour, func(t *testing.T, c *client.Client) { err = c.VerifyReceiptAnew(withinASecond(t), found.Receipt) })
-	knownbug.Expect(t, "short-deadline-spent-on-frozen-provider", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestInAHurryASlowProviderDoesNotGiveANameBackToARetiredLedger(t *testing.T) {

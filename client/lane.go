@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"net"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/internal/sleep"
 )
 
@@ -35,7 +35,7 @@ var errRedial = errors.New("its connection is silent")
 type lane struct {
 	// index is its place among the lanes.
 	index atomic.Int64
-	node  *node
+	node  *nodes.Node
 	wake  sleep.Bell
 	health
 	// excusedUntil, in Unix nanoseconds, covers the time in which the client itself is not listening.
@@ -117,11 +117,11 @@ func (s *Sender) stream(ctx context.Context, lane *lane, alone bool) error {
 	n := lane.node
 	if alone {
 		var err error
-		if n, err = dialAlone(ctx, n.url); err != nil {
+		if n, err = nodes.DialAlone(ctx, n.URL); err != nil {
 			return err
 		}
 	}
-	stream, err := n.service().Pipeline(ctx)
+	stream, err := n.Service().Pipeline(ctx)
 	if err != nil {
 		return err
 	}
@@ -146,25 +146,6 @@ func (s *Sender) stream(ctx context.Context, lane *lane, alone bool) error {
 	return err
 }
 
-// dialAlone returns a node with a new connection of its own, which closes with ctx.
-func dialAlone(ctx context.Context, nodeURL string) (*node, error) {
-	parsed, err := api.ParseURL(nodeURL)
-	if err != nil {
-		return nil, err
-	}
-	client := api.NewHTTPClient()
-	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))
-	connection, err := client.Transport.(*http.Transport).NewClientConn(ctx, parsed.Scheme, address)
-	if err != nil {
-		return nil, err
-	}
-	// Nothing is left to do about a failure to close.
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	client.Transport = connection
-	service := api.Dial(client, nodeURL)
-	return &node{url: nodeURL, service: func() harborv1.LedgerServiceClient { return service }}, nil
-}
-
 func (s *Sender) closed(lane *lane, err error) {
 	s.mu.Lock()
 	defer s.unlock()
@@ -182,8 +163,12 @@ func (s *Sender) closed(lane *lane, err error) {
 	case s.ctx.Err() != nil:
 	case errors.Is(err, errRedial):
 		lane.shunsShared = true
-		s.bench(lane, errSilent, now, now)
+		s.bench(lane, nodes.ErrSilent, now, now)
 		s.enqueue(lane, nil, now)
+	// The node behind a proxy is not known to be dead, so its flights wait.
+	case inUse && nodes.IsFromProxy(err):
+		s.searchAt = now
+		s.bench(lane, err, now, now)
 	// A node closes a stream that has been idle for long, and that is no fault.
 	case inUse:
 		lane.diedAt, s.searchAt = now, now
@@ -240,11 +225,11 @@ func (s *Sender) nextRequest(lane *lane) (message *harborv1.WatchRequest, more b
 }
 
 // read handles one message, which came from n. An error means that the node lied, and ends its stream.
-func (s *Sender) read(ctx context.Context, lane *lane, n *node, progress *harborv1.Progress) error {
+func (s *Sender) read(ctx context.Context, lane *lane, n *nodes.Node, progress *harborv1.Progress) error {
 	now := time.Now()
 	var receipts []*Receipt
 	for _, group := range progress.Receipts {
-		header, err := s.ledger.believe(ctx, n, group.Block)
+		header, err := s.ledger.verifier.Believe(ctx, n, group.Block)
 		if err != nil {
 			return err
 		}
@@ -253,7 +238,8 @@ func (s *Sender) read(ctx context.Context, lane *lane, n *node, progress *harbor
 			return err
 		}
 		receipts = append(receipts, believed...)
-		s.ledger.preferred.Store(lane.index.Load())
+		s.ledger.pool.Prefer(int(lane.index.Load()))
+		s.ledger.witness(believed[len(believed)-1])
 	}
 	s.mu.Lock()
 	defer s.unlock()

@@ -8,6 +8,7 @@ import (
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/sleep"
 )
@@ -46,7 +47,7 @@ func (c *Client) resumeLooks() {
 	}
 	since := time.Since(p.LookedAt.Std())
 	if c.lookedAt = c.lookedAt.Add(-since); since >= lookEvery {
-		c.grace = refreshWithin
+		c.grace = nodes.Brief
 	}
 }
 
@@ -104,54 +105,25 @@ func (c *Client) lookForMoves() {
 			before := p.Providers
 			c.lookedSet, p.LookedAt, p.LookedHeight = set, chain.TimeOf(c.lookedAt), published.Height
 			if p.Follow(published.Value); !slices.Equal(before, p.Providers) {
-				c.moved.Store(&Profile{Providers: p.Providers, URLs: p.URLs})
+				moved := &Profile{Providers: p.Providers, URLs: p.URLs}
+				c.moved.Store(new(nodes.Placement(moved.urlsOf)))
 			}
 			return true
 		})
 	}()
 }
 
-// A roster is a ledger's nodes at one time. It never changes.
-type roster struct {
-	nodes []*node
-	// follows means that the nodes are the profile's, as of a move. Otherwise they are those that the caller named.
-	follows bool
-	asOf    *Profile
-}
-
-// following makes a new ledger take the profile's URLs after each move.
-func (l *Ledger) following() *Ledger {
-	l.roster.Store(&roster{nodes: l.roster.Load().nodes, follows: true})
-	return l
-}
-
-// nodes returns the ledger's nodes. A caller that indexes them asks only once.
-func (l *Ledger) nodes() []*node { return l.currentRoster().nodes }
-
-func (l *Ledger) currentRoster() *roster {
-	old, moved := l.roster.Load(), l.client.moved.Load()
-	if !old.follows || old.asOf == moved {
-		return old
-	}
-	next := &roster{nodes: old.nodes, follows: true, asOf: moved}
-	if urls := moved.urlsOf(l.name, l.slot); len(urls) > 0 {
-		next.nodes = l.client.nodesAt(urls)
-	}
-	l.roster.CompareAndSwap(old, next)
-	return l.roster.Load()
-}
-
 // followMoves gives the sender a lane for each of the ledger's nodes, in their order. A lane whose node is no longer
 // listed stays behind those until its stream ends, since it may still bring receipts.
 func (s *Sender) followMoves() {
-	current := s.ledger.currentRoster()
-	if current == s.roster && !slices.ContainsFunc(s.lanes[len(current.nodes):], (*lane).isIdle) {
+	current := s.ledger.pool.Roster()
+	if current == s.roster && !slices.ContainsFunc(s.lanes[len(current.Nodes):], (*lane).isIdle) {
 		return
 	}
 	var lanes []*lane
 	rest := s.lanes
-	for _, n := range current.nodes {
-		if i := slices.IndexFunc(rest, func(l *lane) bool { return l.node.url == n.url }); i >= 0 {
+	for _, n := range current.Nodes {
+		if i := slices.IndexFunc(rest, func(l *lane) bool { return l.node.URL == n.URL }); i >= 0 {
 			lanes = append(lanes, rest[i])
 			rest = slices.Delete(rest, i, i+1)
 		} else {
@@ -164,7 +136,7 @@ func (s *Sender) followMoves() {
 	}
 	for _, f := range s.flights {
 		if i := int(f.entry.index.Load()); i >= len(s.lanes) || s.lanes[i] != f.entry {
-			f.entry = s.lanes[i%len(current.nodes)]
+			f.entry = s.lanes[i%len(current.Nodes)]
 		}
 	}
 }

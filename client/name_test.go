@@ -12,7 +12,6 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/ledger/ledgertest"
 )
 
@@ -25,20 +24,8 @@ func TestAPaymentOnALaterLedgerOfTheNameIsNotCalledExpiredAtTheEarlierOnesNode(t
 		n.Run(3 * chain.Minute)
 	})
 	c := w.connect(w.user(w.provider).Profile(), client.Options{Node: w.good.URL})
-	last, err := w.connect(c.Profile(), client.Options{Node: w.good.URL}).Open("quill", 1, 1).Header(t.Context(), 0)
-	require.NoError(t, err)
-	// The ledger is opened while it runs, and the name passes afterwards.
-	var hasPassed atomic.Bool
-	c.SetClock(func() time.Time {
-		if hasPassed.Load() {
-			return time.Now()
-		}
-		return last.Header.Time.Std()
-	})
-	quill, err := c.Ledger(t.Context(), "quill")
-	require.NoError(t, err)
-	hasPassed.Store(true)
-	_, err = quill.Transaction(t.Context(), paid.ID, 0)
+	// The ledger was opened while it ran, and the name has passed since.
+	_, err := c.Open("quill", 1, 1).AsIfByName().Transaction(t.Context(), paid.ID, 0)
 	require.ErrorContains(t, err, "ledger 2 has had that name too")
 }
 
@@ -162,5 +149,5 @@ func TestANodeThatCatchesUpWithARetiredLedgerDoesNotKeepItsName(t *testing.T) {
 	require.NoError(t, err)
 	w.provider.Kill()
 	_, err = w.connect(unaware, client.Options{Node: w.good.URL, Patience: time.Minute}).Ledger(t.Context(), "quill")
-	knownbug.Expect(t, "own-follower-name-reads-retired", func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
 }

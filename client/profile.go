@@ -59,6 +59,8 @@ type Known struct {
 	Time   chain.Time `json:"time,omitzero"`
 	// Currency is the ledger's own asset, or zero if the profile has not learned it.
 	Currency chain.Asset `json:"currency,omitempty"`
+	// Application is the name of the ledger's application, or empty if the profile has not learned it.
+	Application string `json:"application,omitempty"`
 }
 
 // Former is what a profile remembers of a ledger whose name has passed on.
@@ -84,10 +86,8 @@ func (p *Profile) Check() error {
 }
 
 // TooOld reports whether the checkpoint has outlived TrustFor.
-func (p *Profile) TooOld() bool { return p.isOlderThan(p.TrustFor) }
-
-func (p *Profile) isOlderThan(age chain.Duration) bool {
-	return p.TrustFor != 0 && chain.TimeOf(time.Now()).Since(p.Checkpoint.Time) > age
+func (p *Profile) TooOld() bool {
+	return p.TrustFor != 0 && chain.TimeOf(time.Now()).Since(p.Checkpoint.Time) > p.TrustFor
 }
 
 // Merge adds what another client has learned of the same network, so that programs that share a
@@ -162,15 +162,15 @@ func (p *Profile) learn(name string, news Known) bool {
 	case had && news.ID > old.ID:
 		p.learnFormer(old.ID, Former{name, old.Slot})
 	}
-	var currency chain.Asset
-	if news.ID == old.ID {
-		currency = cmp.Or(old.Currency, news.Currency)
-	}
-	if had && cmp.Or(cmp.Compare(news.ID, old.ID), cmp.Compare(news.Time, old.Time), cmp.Compare(news.Height, old.Height)) <= 0 {
-		news = old
-	}
-	if news.Currency = cmp.Or(currency, news.Currency); had && news == old {
-		return false
+	if had && news.ID == old.ID {
+		merged := old
+		if cmp.Or(cmp.Compare(news.Time, old.Time), cmp.Compare(news.Height, old.Height)) > 0 {
+			merged = news
+		}
+		merged.Currency, merged.Application = cmp.Or(old.Currency, news.Currency), cmp.Or(old.Application, news.Application)
+		if news = merged; news == old {
+			return false
+		}
 	}
 	if p.Ledgers == nil {
 		p.Ledgers = map[string]Known{}

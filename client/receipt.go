@@ -12,6 +12,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/standing"
 	"harbor/codec"
 	"harbor/light"
 )
@@ -180,39 +181,41 @@ func (c *Client) VerifyReceipt(ctx context.Context, r *Receipt) error {
 		return fmt.Errorf("the receipt is from ledger %s, not %.40q", ledger.name, r.Ledger)
 	}
 	// This passes by the cache, because the receipt's own certificate must be good.
-	header := &Header{chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, r.Signers}
-	if err := c.newLedger("", Known{ID: r.Header.Ledger}, ledger.everywhere().Nodes()).verifyReceiptHeader(ctx, header); err != nil {
+	header := &Header{CertifiedHeader: chain.CertifiedHeader{Header: *r.Header, Certificate: *r.Certificate}, Signers: r.Signers}
+	if err := c.newLedger(c.nodesOf("", Known{ID: r.Header.Ledger}).At(ledger.everywhere().Nodes()...)).verifyReceiptHeader(ctx, header); err != nil {
 		return fmt.Errorf("the receipt's block does not verify: %w", err)
 	}
 	return nil
 }
 
-// VerifyReceiptAnew is VerifyReceipt from the provider's newest block, if a node gives that. An old checkpoint may
+// VerifyReceiptAnew is VerifyReceipt from the network's newest blocks, if a node proves those. An old checkpoint may
 // accept signers that a later one will not: a forgery would pass, and the profile would lack a true block's proof.
 // It returns *Undone for the true receipt of a success that a takeover has undone, and ErrUnchecked if that cannot be told, as offline.
 func (c *Client) VerifyReceiptAnew(ctx context.Context, r *Receipt) error {
-	// Nodes that are out of reach fail at once. Without a header, the checkpoint that there is decides.
-	_, silence := c.anyProvider.Header(ctx, 0)
-	if err := c.VerifyReceipt(ctx, r); err != nil || !r.Succeeded() {
-		return err
+	if r.checkComplete() != nil || r.Header.Network != c.network {
+		return c.VerifyReceipt(ctx, r)
 	}
 	ledger, err := c.LedgerByID(ctx, r.Header.Ledger)
 	if err != nil {
 		return err
 	}
-	if !IsOutage(silence) {
-		return ledger.CheckKept(ctx, r.Height)
+	// Either witness moves the checkpoint. If neither answers, the checkpoint that there is decides.
+	var fate standing.Fate
+	var unknown error
+	if r.Header.Ledger == chain.ProviderID {
+		_, _ = c.verifier.Provider.KeptNewest(ctx)
+	} else {
+		fate, unknown = ledger.tracker.Fate(ctx)
 	}
-	// The provider is not waited for twice.
-	if ledger.mayBeTakenOver(ctx) {
-		return ErrUnchecked
+	if err := c.VerifyReceipt(ctx, r); err != nil || !r.Succeeded() {
+		return err
 	}
-	return nil
+	return ledger.keptBy(&fate, unknown, r.Height)
 }
 
-// verifyReceiptHeader is verifyFar, which for a set that has been replaced needs nodes only once.
+// verifyReceiptHeader needs nodes only once for a set that has been replaced.
 func (l *Ledger) verifyReceiptHeader(ctx context.Context, header *Header) error {
-	err := l.advanceFar(ctx, header)
+	err := l.verifier.Advance(ctx, header)
 	if !errors.Is(err, light.ErrOldSet) {
 		return err
 	}
@@ -220,7 +223,7 @@ func (l *Ledger) verifyReceiptHeader(ctx context.Context, header *Header) error 
 	if slices.Contains(l.client.Profile().ProvenBlocks, hash) {
 		return nil
 	}
-	if err = l.verifyFar(ctx, header); IsOutage(err) {
+	if err = l.verifier.VerifyOld(ctx, header); IsOutage(err) {
 		return fmt.Errorf("%w; for a machine without a network, verify the receipt online, and then export that home's network file", err)
 	} else if err != nil {
 		return err

@@ -4,17 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"harbor/api"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/internal/crosschain/provider"
 )
 
 // Retired is why a transaction's fate stays open: its ledger has ended, so no block will come to
-// outlive the expiry. The retirement is proven. Which block was the last is not, since no quorum
-// has closed the ledger and no successor has taken over: a node may lack or hide the one that holds the transaction.
+// outlive the expiry. The retirement is proven. But the provider has yet to record the ledger's last
+// block, or no node gave the blocks up to it, and one of those may hold the transaction.
 type Retired struct {
 	Ledger string
 	// At is a time that no block with transactions is later than.
@@ -29,7 +28,7 @@ func (r *Retired) Error() string {
 	if r.Unread != nil {
 		return fmt.Sprintf("%s, and its blocks cannot be searched for the transaction: %v", r.ended(), r.Unread)
 	}
-	return fmt.Sprintf("%s; the transaction is in no block up to %d, the last that its nodes gave, but too few validators have signed that none followed",
+	return fmt.Sprintf("%s; the transaction is in no block up to %d, the last that its nodes gave, but the provider has not recorded that block as its last",
 		r.ended(), r.Searched)
 }
 
@@ -43,65 +42,55 @@ func (r *Retired) ended() string {
 type retirement struct {
 	Retired
 	asOf chain.Time
-	// successor is nil unless one is proven.
-	successor *provider.Handover
-	// reached is the height of the newest block that the provider has read.
-	reached uint64
-	// closed means that no block can follow the newest that was searched.
-	closed bool
+	// last is the last block that counts, if hasEnded.
+	last     uint64
+	hasEnded bool
 }
 
-// retirement returns nil unless the provider soon proves one. A consumer is usable without the
-// provider, so silence is no error.
+// retirement returns nil unless the provider proves one. That decides nothing: it leaves a transaction open.
 func (l *Ledger) retirement(ctx context.Context) *retirement {
-	if l.domain.Ledger == chain.ProviderID || l.isLive() {
+	if l.domain.Ledger == chain.ProviderID {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	answer, _ := l.client.registry.Record(ctx, provider.LedgerRequest{ID: l.domain.Ledger})
+	if answer.Value.State != provider.StateRetired {
+		return nil
+	}
+	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time}
+}
+
+// quickRetirement is retirement for a caller that will ask again, or has another way to go on. It puts the question
+// off while blocks seem to come, so that a frozen provider holds up no payment.
+func (l *Ledger) quickRetirement(ctx context.Context) *retirement {
+	if seen := l.verifier.LastSeen(); seen != nil && l.client.verifier.SeemsRecent(seen.Header.Time) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodes.Brief)
 	defer cancel()
-	answer, err := Query(ctx, l.client.anyProvider, provider.LedgerQuery, provider.LedgerRequest{ID: l.domain.Ledger})
-	if err != nil || answer.Value.State != provider.StateRetired {
-		return nil
-	}
-	return &retirement{Retired: Retired{Ledger: l.name, At: answer.Value.Deadline.Time}, asOf: answer.Time, reached: answer.Value.ReportedHeight}
+	return l.retirement(ctx)
 }
-
-// isLive reports whether a recent block has been seen, and no successor.
-func (l *Ledger) isLive() bool {
-	newest := l.seen.newest.Load()
-	return newest != nil && l.client.isRecent(newest.Header.Time) && !l.seen.takenOver.Load()
-}
-
-func (c *Client) ageOf(h *Header) time.Duration { return c.now().Sub(h.Header.Time.Std()) }
 
 // rulesOut reports whether no block that counts can hold a transaction that was not found. Either it became valid
-// only after every lease had ended, or the search reached the block at which the ledger was closed or taken over. It must have
+// only after every lease had ended, or the search reached the last block that the provider has recorded. It must have
 // expired as well: an id does not name its ledger, and the right one could still save it.
 func (r *retirement) rulesOut(id chain.TxID) bool {
-	s := r.successor
-	searchedAll := r.closed || s != nil && (s.NoBlocks || s.Height > 0 && r.Searched >= s.Height)
-	return (searchedAll || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
+	return (r.hasEnded && r.Searched >= r.last || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
 }
 
-// settleRetired is settle on a ledger that has ended. unread is why there is no newest header, if there is none.
+// settleRetired is settle on a retired ledger. unread is why its blocks cannot be searched, if that is known.
 func (l *Ledger) settleRetired(ctx context.Context, r *retirement, ids []chain.TxID, newest *Header, unread error) (map[chain.TxID]*Receipt, error) {
 	// Without the provider's answer the ids only stay open.
-	if lineage, err := l.Lineage(ctx); err == nil {
-		r.successor = lineage.Successor
+	if fate, err := l.tracker.Glimpse(ctx); err == nil {
+		r.last, r.hasEnded = fate.Value.Last()
+	}
+	if unread == nil && newest.Header.Height < r.last {
+		newest, unread = l.verifier.Highest(ctx)
 	}
 	var found map[chain.TxID]*Receipt
 	if unread == nil {
 		found, unread = l.search(ctx, ids, newest)
 	}
-	settled, err := r.decide(ids, newest, found, unread)
-	awaitsClosing := func(id chain.TxID) bool {
-		_, isSettled := settled[id]
-		return !isSettled && id.Expiry() < r.asOf
-	}
-	if r.closed = unread == nil && r.Searched >= r.reached && slices.ContainsFunc(ids, awaitsClosing) && l.isClosedAt(ctx, newest); r.closed {
-		return r.decide(ids, newest, found, nil)
-	}
-	return settled, err
+	return r.decide(ids, newest, found, unread)
 }
 
 // decide settles ids by what a search up to newest found, or without it if it failed with unread. Its
@@ -128,7 +117,7 @@ func (l *Ledger) blameRetirement(ctx context.Context, err error) error {
 	if _, named := errors.AsType[*Retired](err); named || !unserved && (!refused || refusal.Code != api.RefusedHalted && refusal.Code != api.RefusedCatchingUp) {
 		return err
 	}
-	r := l.retirement(ctx)
+	r := l.quickRetirement(ctx)
 	switch undecided, open := errors.AsType[*Undecided](err); {
 	case r == nil:
 	case refused && refusal.Code == api.RefusedHalted:

@@ -301,7 +301,5 @@ func (s *Sender) troubleOf(f *flight) error {
 	if refusal, ok := errors.AsType[*Refusal](f.entry.fault); ok {
 		return refusal
 	}
-	failure := &NodeError{Ledger: s.ledger.name, Asked: len(s.lanes)}
-	failure.note(f.entry.node, f.entry.fault)
-	return failure
+	return s.ledger.pool.Unserved(len(s.lanes), f.entry.node, f.entry.fault)
 }

@@ -54,6 +54,9 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	if err := sender.Send(tx, AnyNode, func(receipt *Receipt, err error) { done <- outcome{receipt, err} }); err != nil {
 		return nil, err
 	}
+	if !isJustSigned(tx) {
+		l.tracker.Prepare()
+	}
 	select {
 	case o := <-done:
 		if err := l.checkSuccess(ctx, o.receipt); errors.Is(err, ErrUnchecked) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/internal/sleep"
 )
 
@@ -57,7 +58,7 @@ type Sender struct {
 
 	mu sync.Mutex
 	// lanes begins with one for each node of the roster.
-	roster  *roster
+	roster  *nodes.Roster
 	lanes   []*lane
 	flights map[chain.TxID]*flight
 	// sent counts the calls of Send, to keep their order.
@@ -120,7 +121,7 @@ func (s *Sender) SendAll(all []Sending) {
 
 func (s *Sender) start(one Sending, now time.Time) error {
 	if one.Entry < 0 {
-		one.Entry = int(s.ledger.preferred.Load())
+		one.Entry = s.ledger.pool.Preferred()
 	}
 	switch {
 	case s.ctx.Err() != nil:
@@ -242,7 +243,7 @@ func isOverdue(id chain.TxID, now time.Time) bool { return now.After(id.Expiry()
 
 // settle proves what became of transactions that are past their expiry by the local clock, or by a node's word.
 func (s *Sender) settle(ids []chain.TxID) {
-	settled, err := s.ledger.settle(s.ctx, ids)
+	settled, err := s.ledger.settle(s.ctx, ids, s.ledger.quickRetirement)
 	_, ended := errors.AsType[*Retired](err)
 	now := time.Now()
 	s.mu.Lock()

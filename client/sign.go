@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harbor/chain"
+	"harbor/client/internal/verify"
 )
 
 // DefaultLifetime is how long a transaction stays valid unless its draft says otherwise.
@@ -40,11 +43,32 @@ func Sign(domain chain.Domain, key chain.PrivateKey, draft Draft) (*chain.Tx, er
 	case len(draft.Operations) > chain.MaxOperations:
 		return nil, fmt.Errorf("a transaction has at most %d operations, not %d", chain.MaxOperations, len(draft.Operations))
 	}
-	return chain.SignTx(domain.Network, key, chain.TxBody{
+	tx, err := chain.SignTx(domain.Network, key, chain.TxBody{
 		Ledger: domain.Ledger,
 		Guard:  chain.Guard{Expiry: cmp.Or(draft.Expiry, chain.TimeOf(time.Now().Add(lifetime))), Salt: rand.Uint32()},
 		MaxFee: draft.MaxFee, After: draft.After, Memo: draft.Memo, Operations: draft.Operations,
 	})
+	if err == nil {
+		signedAt.Add(tx.ID, time.Now())
+	}
+	return tx, err
+}
+
+// signedAt holds when this process signed its latest transactions. Nobody knew their ids before, so each is a nonce,
+// and its receipt proves that the ledger has run since. Forgetting one only costs a question.
+var signedAt, _ = lru.New[chain.TxID, time.Time](1 << 14)
+
+// witness takes a receipt as proof that the ledger runs, if this process signed the transaction.
+func (l *Ledger) witness(receipt *Receipt) {
+	if at, isOwn := signedAt.Peek(receipt.ID); isOwn {
+		l.tracker.Witness(at)
+	}
+}
+
+// isJustSigned reports whether a transaction's receipt will be such a proof, if it comes in good time.
+func isJustSigned(tx *chain.Tx) bool {
+	at, isOwn := signedAt.Peek(tx.ID)
+	return isOwn && verify.Elapsed(at, time.Now()) < verify.KeptFor/2
 }
 
 // Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's prices, which

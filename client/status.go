@@ -7,11 +7,12 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 )
 
 // A Status is what one node says of itself and its ledger. None of it is proven.
 type Status struct {
-	// URL is the node that answered.
+	// URL is the node that answered, with any password hidden.
 	URL string
 	// State is one of api.StateRunning and the others.
 	State    string
@@ -35,11 +36,12 @@ type Status struct {
 }
 
 // MaxFee returns a Draft.MaxFee that covers the fee and the price of the state that the operations
-// are likely to add: twice their own bytes, and a KiB for each.
+// are likely to add: 4 KiB for each, and 32 times their own bytes. One address of 20 bytes may open an
+// account and get an item with its index. Only what is really added is charged.
 func (s *Status) MaxFee(operations []chain.Operation) uint64 {
 	var growth uint64
 	for _, operation := range operations {
-		growth += chain.PricedBytes + 2*uint64(len(operation.Body))
+		growth += 4*chain.PricedBytes + 32*uint64(len(operation.Body))
 	}
 	return min(min(s.Terms.Fee, chain.MaxAmount)+growth/chain.PricedBytes*min(s.StatePrice, chain.MaxStatePrice), chain.MaxAmount)
 }
@@ -47,18 +49,18 @@ func (s *Status) MaxFee(operations []chain.Operation) uint64 {
 // Status asks a node how the ledger is. If that node sees trouble it asks a few others, since the
 // trouble may be the node's own.
 func (l *Ledger) Status(ctx context.Context) (*Status, error) {
-	return askFresh(ctx, l, 0, l.askStatus, func(s *Status) (uint64, bool) {
-		return s.Height, s.Node.GetCaughtUp() && l.client.isRecent(s.Time)
+	if err := l.ready(ctx); err != nil {
+		return nil, err
+	}
+	return nodes.AskFresh(ctx, l.pool, 0, l.askStatus, func(s *Status) (uint64, bool) {
+		return s.Height, s.Node.GetCaughtUp() && l.client.verifier.SeemsRecent(s.Time)
 	})
 }
 
-func (l *Ledger) askStatus(ctx context.Context, n *node) (*Status, error) {
-	m, err := n.service().GetStatus(ctx, &harborv1.GetStatusRequest{})
+func (l *Ledger) askStatus(ctx context.Context, n *nodes.Node) (*Status, error) {
+	m, err := l.pool.Status(ctx, n)
 	if err != nil {
 		return nil, err
-	}
-	if m.Network != l.domain.Network.String() || chain.LedgerID(m.LedgerId) != l.domain.Ledger {
-		return nil, errOtherLedger
 	}
 	terms, termsErr := api.ParseTerms(m.Terms)
 	settings, settingsErr := api.ParseSettings(m.Settings)
@@ -66,7 +68,7 @@ func (l *Ledger) askStatus(ctx context.Context, n *node) (*Status, error) {
 		return nil, errors.New("it sent a malformed status")
 	}
 	return &Status{
-		URL: n.url, State: m.State, Height: m.Height, Time: chain.Time(m.TimeMs), Terms: terms, Settings: settings,
+		URL: api.ShowURL(n.URL), State: m.State, Height: m.Height, Time: chain.Time(m.TimeMs), Terms: terms, Settings: settings,
 		LeaseEnd: chain.Time(m.LeaseEndMs), RetireAt: chain.Time(m.RetireAtMs), ProviderHeight: m.ProviderHeight,
 		MaturedThrough: m.MaturedThrough, Updates: m.Updates, Node: m.Node, Rules: max(m.Rules, chain.FirstRules),
 		StateBytes: m.StateBytes, StateLimit: m.StateLimitBytes, StatePrice: m.StatePrice,

@@ -10,6 +10,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 )
 
 // A Transaction is where one transaction stands.
@@ -32,6 +33,9 @@ type Transaction struct {
 // Transaction finds out where a transaction stands, waiting up to wait for that to become final. An id does not name its
 // ledger. So if this one was asked for by a name that another may have had in the transaction's time, an error takes the place of expired.
 func (l *Ledger) Transaction(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
+	if err := l.ready(ctx); err != nil {
+		return nil, err
+	}
 	found, err := l.findFate(ctx, id, wait)
 	if err == nil && found.Status == api.StatusExpired {
 		err = l.checkNoNamesakeHolds(ctx, id)
@@ -56,7 +60,7 @@ func (l *Ledger) findFate(ctx context.Context, id chain.TxID, wait time.Duration
 	until := time.Now().Add(min(wait, api.MaxWait))
 	found, err := l.lookUp(ctx, id, 0)
 	if err != nil || found.Status == api.StatusPending || found.Status == api.StatusUnknown {
-		if l.retirement(ctx) != nil {
+		if l.quickRetirement(ctx) != nil {
 			return l.proveFate(ctx, id)
 		}
 		if left := time.Until(until); left > 0 {
@@ -93,23 +97,28 @@ func (l *Ledger) Glance(ctx context.Context, id chain.TxID) (*Transaction, error
 }
 
 func (l *Ledger) glance(ctx context.Context, id chain.TxID) (*Transaction, error) {
-	return askFresh(ctx, l, 0, func(ctx context.Context, n *node) (*Transaction, error) {
+	if err := l.ready(ctx); err != nil {
+		return nil, err
+	}
+	return nodes.AskFresh(ctx, l.pool, 0, func(ctx context.Context, n *nodes.Node) (*Transaction, error) {
 		found, err := l.askTransaction(ctx, n, id, 0)
 		if err == nil && found.Receipt == nil {
 			// The answer does not say whose it is, and a retired ledger's ports go to another.
-			_, err = l.askStatus(ctx, n)
+			_, err = l.pool.Status(ctx, n)
 		}
 		return found, err
 	}, rankTransaction)
 }
 
 func (l *Ledger) lookUp(ctx context.Context, id chain.TxID, wait time.Duration) (*Transaction, error) {
-	lookUp := func(ctx context.Context, n *node) (*Transaction, error) { return l.askTransaction(ctx, n, id, wait) }
-	return askFresh(ctx, l, wait, lookUp, rankTransaction)
+	lookUp := func(ctx context.Context, n *nodes.Node) (*Transaction, error) {
+		return l.askTransaction(ctx, n, id, wait)
+	}
+	return nodes.AskFresh(ctx, l.pool, wait, lookUp, rankTransaction)
 }
 
-func (l *Ledger) askTransaction(ctx context.Context, n *node, id chain.TxID, wait time.Duration) (*Transaction, error) {
-	response, err := n.service().GetTransaction(ctx, &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())})
+func (l *Ledger) askTransaction(ctx context.Context, n *nodes.Node, id chain.TxID, wait time.Duration) (*Transaction, error) {
+	response, err := n.Service().GetTransaction(ctx, &harborv1.GetTransactionRequest{Id: id.String(), WaitMs: uint32(wait.Milliseconds())})
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +132,7 @@ func rankTransaction(t *Transaction) (uint64, bool) {
 
 // proveFate reads the blocks, since no node's word that a transaction is absent counts.
 func (l *Ledger) proveFate(ctx context.Context, id chain.TxID) (*Transaction, error) {
-	settled, err := l.settle(ctx, []chain.TxID{id})
+	settled, err := l.settle(ctx, []chain.TxID{id}, l.retirement)
 	receipt, final := settled[id]
 	retired, ended := errors.AsType[*Retired](err)
 	switch {
@@ -139,12 +148,12 @@ func (l *Ledger) proveFate(ctx context.Context, id chain.TxID) (*Transaction, er
 	return &Transaction{Status: api.StatusUnknown, Retired: retired}, nil
 }
 
-func (l *Ledger) believeTransaction(ctx context.Context, n *node, id chain.TxID, response *harborv1.GetTransactionResponse) (*Transaction, error) {
+func (l *Ledger) believeTransaction(ctx context.Context, n *nodes.Node, id chain.TxID, response *harborv1.GetTransactionResponse) (*Transaction, error) {
 	switch response.Status {
 	case api.StatusPending, api.StatusUnknown, api.StatusExpired:
 		return &Transaction{Status: response.Status}, nil
 	}
-	header, err := l.believe(ctx, n, response.Block)
+	header, err := l.verifier.Believe(ctx, n, response.Block)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +176,7 @@ func (l *Ledger) believeTransaction(ctx context.Context, n *node, id chain.TxID,
 
 // savedTransaction reads a transaction from its block, when the nodes that were asked denied it.
 func (l *Ledger) savedTransaction(ctx context.Context, receipt *Receipt) (*Transaction, error) {
-	blocks, err := l.finalBlocks(ctx, BlockRange{From: receipt.Height, Count: 1, Body: true})
+	blocks, err := l.verifier.FinalBlocks(ctx, BlockRange{From: receipt.Height, Count: 1, Body: true})
 	if err != nil {
 		return nil, err
 	}

@@ -93,11 +93,17 @@ func TestRememberedConsumerWorksWhileTheProviderIsDown(t *testing.T) {
 func TestPinnedClientNeedsNoOtherNode(t *testing.T) {
 	w := runningWorld(t)
 	c := w.connect(w.profile(), client.Options{Node: w.good.URL})
-	quill, err := c.Ledger(t.Context(), "quill")
+	quill, err := c.Ledger(t.Context(), "1")
 	require.NoError(t, err)
 	require.NoError(t, c.VerifyReceipt(t.Context(), w.mustPay(quill, 25)))
 	require.Equal(t, uint64(25), w.paid(quill))
 	require.Zero(t, w.provider.Calls.Load()+w.bad.Calls.Load())
+
+	// The provider is asked about a name, since it answers without waiting for a block.
+	w.provider.Freeze()
+	_, err = w.connect(w.profile(), client.Options{Node: w.good.URL, Patience: time.Hour}).Ledger(t.Context(), "quill")
+	require.NoError(t, err)
+	require.Zero(t, w.bad.Calls.Load())
 
 	_, err = c.Ledger(t.Context(), "tessel")
 	require.ErrorContains(t, err, `serves ledger "quill", not tessel`)

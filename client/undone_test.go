@@ -9,7 +9,6 @@ import (
 
 	"harbor/api"
 	"harbor/client"
-	"harbor/internal/knownbug"
 )
 
 func TestFrozenProviderNodesDoNotMakeAnUndonePaymentASuccess(t *testing.T) {
@@ -67,7 +66,6 @@ func (w *renamed) userAt(lead, patience time.Duration) *client.Client {
 	last, err := w.user(w.provider).Open("quill", 1, 1).At(w.good.URL).Header(w.t.Context(), 0)
 	require.NoError(w.t, err)
 	c.SetClock(func() time.Time { return last.Header.Time.Std().Add(lead) })
-	c.HearProviderOut()
 	return c
 }
 
@@ -118,24 +116,20 @@ func (w *renamed) seemingToRun() (quill *client.Ledger, last uint64) {
 }
 
 func TestAShortDeadlineIsNotSpentOnTheProvider(t *testing.T) {
-	w := newRenamed(t)
-	quill, _ := w.seemingToRun()
-	before := w.provider.Calls.Load()
-	require.NoError(t, quill.CheckKept(hurried{t.Context()}, 1))
-	require.Equal(t, before, w.provider.Calls.Load())
+	w, _ := worldWithADeposit(t)
+	w.withProviderFrozen(t, time.Hour, func(t *testing.T, c *client.Client) {
+		require.NoError(t, c.Open("quill", 1, 1).CheckKept(withinASecond(t), 1))
+	})
 }
 
 func TestInAHurryAClockThatShowsTheTimeOfTheLastBlockDoesNotKeepAnUndoneBlock(t *testing.T) {
 	quill, last := newRenamed(t).seemingToRun()
-	inAHurry := quill.CheckKept(hurried{t.Context()}, last)
-	require.ErrorAs(t, quill.CheckKept(t.Context(), last), new(*client.Undone), "the question is left to the next caller")
-	require.ErrorAs(t, quill.CheckKept(hurried{t.Context()}, last), new(*client.Undone), "its answer holds for all")
-	knownbug.Expect(t, "slow-clock-undone-says-succeeded", func(t require.TestingT) { require.Error(t, inAHurry) })
+	require.ErrorAs(t, quill.CheckKept(hurried{t.Context()}, last), new(*client.Undone))
 }
 
 func TestWithoutTheProviderAClockThatShowsTheTimeOfTheLastBlockLeavesASuccessUnchecked(t *testing.T) {
 	w := newRenamed(t)
 	w.provider.Kill()
 	status := w.undoneAt(0, 2*time.Second)
-	knownbug.Expect(t, "slow-clock-undone-says-succeeded", func(t require.TestingT) { require.Equal(t, client.StatusUnchecked, status) })
+	require.Equal(t, client.StatusUnchecked, status)
 }

@@ -10,7 +10,6 @@ import (
 
 	"harbor/api/harborv1"
 	"harbor/client"
-	"harbor/internal/knownbug"
 	"harbor/internal/node/server/servertest"
 )
 
@@ -59,7 +58,7 @@ func TestAHistoryByAWrongClockDoesNotAskAFailingProviderAtEachPage(t *testing.T)
 		}
 	}
 	require.Greater(t, pages, 1)
-	knownbug.Expect(t, "history-asks-at-each-page", func(t require.TestingT) { require.Less(t, waits, pages) })
+	require.Less(t, waits, pages)
 }
 
 func TestEventsOfOneLedgerThatGrowsNeedNoProviderByAFastClock(t *testing.T) {
@@ -72,7 +71,7 @@ func TestEventsOfOneLedgerThatGrowsNeedNoProviderByAFastClock(t *testing.T) {
 	if err != nil {
 		require.ErrorContains(t, err, "only the provider can say whether it still runs")
 	}
-	knownbug.Expect(t, "plain-events-need-provider", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestEventsByAWrongClockEndThoughABlockComesDuringEachSurvey(t *testing.T) {
@@ -90,7 +89,5 @@ func TestEventsByAWrongClockEndThoughABlockComesDuringEachSurvey(t *testing.T) {
 	})
 	_, _, err := readEvents(t, quill, client.EventFilter{Account: bob, OneLedger: true})
 	require.NoError(t, err)
-	knownbug.Expect(t, "events-run-on-at-slow-blocks", func(t require.TestingT) {
-		require.False(t, hasStopped(), "the reader ended only when the ledger did")
-	})
+	require.False(t, hasStopped(), "the reader ended only when the ledger did")
 }

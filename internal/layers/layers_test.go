@@ -89,3 +89,14 @@ func TestTheProductImportsNothingOfTheLaboratoryOrOfTests(t *testing.T) {
 		}
 	}
 }
+
+func TestEachLayerOfTheClientImportsOnlyThoseBeforeIt(t *testing.T) {
+	order, all := []string{"client/internal/nodes", "client/internal/verify", "client/internal/standing", "client"}, imports(t)
+	for i, name := range order {
+		require.NotEmpty(t, all[name])
+		for _, later := range order[i+1:] {
+			require.NotContains(t, all[name], later)
+		}
+	}
+	require.NotContains(t, all[order[0]], "internal/crosschain/provider", "the transport knows no ledger by name")
+}

@@ -134,13 +134,8 @@ func (role) End(b *ledger.Block) ledger.Outcome {
 }
 
 func (p *progress) outcome(s app.State, nextSigners *chain.Set) ledger.Outcome {
-	// Provider time counts and never arrival time, so old packets fed slowly keep nothing alive.
-	leaseEnd := p.P.Time.Add(p.Settings.TrustPeriod)
-	if p.Retiring {
-		leaseEnd = min(leaseEnd, p.RetireAt)
-	}
 	return ledger.Outcome{NextSigners: nextSigners, NextProviderHeight: p.P.Height, StateTerms: stateTermsCell.Get(s), Standing: ledger.Standing{
-		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: leaseEnd,
+		MaturedThrough: p.MaturedThrough, Log: p.Outbox, LeaseEnd: p.leaseEnd(),
 		Retiring: p.Retiring, RetireAt: p.RetireAt, Settings: p.Settings, Terms: p.Terms,
 	}}
 }

@@ -11,3 +11,18 @@ import (
 func TermsOf(state app.Reader, rules uint32) chain.Terms {
 	return progressCell.Get(app.NewUnmeteredView(state, ledger.ConsumerNamespace, app.Moment{Rules: rules})).Terms
 }
+
+// LeaseEndOf returns the end of the lease in a consumer's state. It reads what TermsOf does.
+func LeaseEndOf(state app.Reader, rules uint32) chain.Time {
+	p := progressCell.Get(app.NewUnmeteredView(state, ledger.ConsumerNamespace, app.Moment{Rules: rules}))
+	return p.leaseEnd()
+}
+
+// leaseEnd counts provider time and never arrival time, so old packets fed slowly keep nothing alive.
+func (p *progress) leaseEnd() chain.Time {
+	end := p.P.Time.Add(p.Settings.TrustPeriod)
+	if p.Retiring {
+		return min(end, p.RetireAt)
+	}
+	return end
+}

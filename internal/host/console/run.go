@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"harbor/api"
 	"harbor/internal/genesis/network"
 	"harbor/internal/host/home"
 )
@@ -74,9 +76,13 @@ func (c *Console) Run(ctx context.Context, root *cobra.Command, arguments []stri
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = fmt.Errorf("interrupted: %w", err)
 	}
-	fmt.Fprintf(c.Err, "%s: %s\n", root.Name(), Text(strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; ")))
+	// An error about a mistyped command may quote any argument.
+	message := urlWithUser.ReplaceAllStringFunc(strings.TrimSpace(err.Error()), api.ShowURL)
+	fmt.Fprintf(c.Err, "%s: %s\n", root.Name(), Text(strings.ReplaceAll(message, "\n", "; ")))
 	return 1
 }
+
+var urlWithUser = regexp.MustCompile(`https?://\S+@`)
 
 // expandPaths reads a leading ~ in each flag whose help calls its value a file or a folder.
 func expandPaths(flags *pflag.FlagSet) (err error) {

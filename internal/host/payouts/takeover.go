@@ -81,7 +81,10 @@ func (b *Batch) checkKept(ctx context.Context, ledger *client.Ledger) error {
 		}
 		return err
 	}
-	return errors.Join(fmt.Errorf("%w, with --ledger %d", undone, undone.Successor.ID), b.noteUndone(id, &undone.Successor))
+	if undone.Successor.ID != 0 {
+		err = fmt.Errorf("%w, with --ledger %d", undone, undone.Successor.ID)
+	}
+	return errors.Join(err, b.noteUndone(id, &undone.Successor))
 }
 
 // settleTakeovers checks each other ledger on which a payment may have been made.

@@ -34,7 +34,13 @@ func undoneBatch(t *testing.T) (b *Batch, h home.Home, c *client.Client, quill, 
 		quill := n.Consumer("quill")
 		quill.Cut = true
 		launch := n.NewSuccessor("heir", quill)
-		require.NoError(t, b.prepare(b.Payments, signerOf(order, n.Now.Add(chain.MaxTxLifetime))))
+		// An earlier process signed these. Had client.Sign just done so, their receipts would prove that quill runs.
+		require.NoError(t, b.prepare(b.Payments, func(p *Payment) (*chain.Tx, error) {
+			tx, err := signerOf(order, n.Now.Add(chain.MaxTxLifetime))(p)
+			require.NoError(t, err)
+			tx.Guard.Salt++
+			return chain.SignTx(order.Network, ledgertest.Key("alice"), tx.TxBody)
+		}))
 		paid := b.Payments[0]
 		quill.Pool(paid.open)
 		quill.Pool(b.Payments[1].open)

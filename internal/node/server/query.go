@@ -47,7 +47,8 @@ func (s *service) Query(ctx context.Context, request *harborv1.QueryRequest) (*h
 		moment := head.Moment()
 		// Reading the rules and the terms puts them in the proof, where the client finds them.
 		moment.Rules = app.RulesOf(reader)
-		if isConsumersOwn {
+		// The lease comes with the terms, and a client that wants it asks for the supply.
+		if isConsumersOwn || query == app.AnyQuery(app.Supply) && head.Domain.Ledger != chain.ProviderID {
 			consumer.TermsOf(reader, moment.Rules)
 		}
 		if err := s.answer(query, request, reader, moment, response); err != nil {

@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/internal/sleep"
+	"harbor/internal/storage/snapshot"
 )
 
 // A holder is a node that sends a file at just the rate that is asked, for hours if the file is false.
@@ -24,20 +25,20 @@ type holder struct {
 // delayBy returns how long a file of 8 MiB takes to come, in simulated time.
 func delayBy(t *testing.T, holders ...holder) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
-		conduct, listed := map[*node]holder{}, new(roster)
-		l.roster.Store(listed)
+		p := &Pool{Config: Config{Patience: patience}}
+		conduct, listed := map[*Node]holder{}, new(Roster)
+		p.roster.Store(listed)
 		for i, h := range holders {
 			service := new(lateNode)
-			listed.nodes = append(listed.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
-			conduct[listed.nodes[i]] = h
+			listed.Nodes = append(listed.Nodes, &Node{Service: func() harborv1.LedgerServiceClient { return service }})
+			conduct[listed.Nodes[i]] = h
 		}
 		began := time.Now()
-		require.NoError(t, l.eachNode(t.Context(), 1, func(ctx context.Context, n *node, moved func(int)) error {
+		require.NoError(t, p.InTurn(t.Context(), 1, func(ctx context.Context, n *Node, moved func(int)) error {
 			if time.Since(began) < conduct[n].lacksFor {
 				return errors.New("it has no such file")
 			}
-			for sent := int64(0); sent < maxFileBytes; sent += api.FilePartBytes {
+			for sent := int64(0); sent < snapshot.MaxFileBytes; sent += api.FilePartBytes {
 				if sent >= 8<<20 && !conduct[n].isFalse {
 					return nil
 				}

@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -22,7 +22,7 @@ type pacedWeb struct {
 }
 
 func newPacedWeb(t *testing.T) *pacedWeb {
-	w := &pacedWeb{client: newHTTPClient(), ends: make(chan net.Conn)}
+	w := &pacedWeb{client: NewHTTPClient(), ends: make(chan net.Conn)}
 	transport := w.client.Transport.(countingTransport)
 	transport.DialContext = withCounting(func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
@@ -76,10 +76,10 @@ func (c pacedConn) Read(into []byte) (int, error) {
 
 func TestAFrameThatIsStillArrivingIsNotSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, l := newPacedWeb(t), &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
-		l.roster.Store(&roster{nodes: []*node{{url: "http://a.invalid"}, {url: "http://b.invalid"}}})
-		_, err := askFlowing(t.Context(), l, 0, func(ctx context.Context, n *node, flow *inflow) (int64, error) {
-			return w.get(flow.counting(ctx), n.url)
+		w, p := newPacedWeb(t), &Pool{Config: Config{Patience: patience}}
+		p.roster.Store(&Roster{Nodes: []*Node{{URL: "http://a.invalid"}, {URL: "http://b.invalid"}}})
+		_, err := askFlowing(t.Context(), p, 0, func(ctx context.Context, n *Node, flow *inflow) (int64, error) {
+			return w.get(flow.counting(ctx), n.URL)
 		})
 		require.NoError(t, err)
 		require.EqualValues(t, 1, w.served.Load())
@@ -92,11 +92,11 @@ func TestASlowPageThatIsGivenUpEndsItsConnectionUnlessThatIsShared(t *testing.T)
 		w := newPacedWeb(t)
 		giveUpPage := func() {
 			flow := new(inflow)
-			ctx, cancel := flow.within(t.Context(), DefaultPatience)
+			ctx, cancel := flow.within(t.Context(), patience)
 			time.AfterFunc(3*time.Second, cancel)
 			_, err := w.get(flow.counting(ctx), url)
 			require.ErrorIs(t, err, context.Canceled)
-			time.Sleep(retryAfter)
+			time.Sleep(RetryAfter)
 		}
 		giveUpPage()
 		other := make(chan error, 1)
@@ -104,7 +104,7 @@ func TestASlowPageThatIsGivenUpEndsItsConnectionUnlessThatIsShared(t *testing.T)
 			_, err := w.get(t.Context(), url)
 			other <- err
 		}()
-		time.Sleep(hedgeAfter)
+		time.Sleep(HedgeAfter)
 		require.EqualValues(t, 2, w.dialed.Load())
 		giveUpPage()
 		require.NoError(t, <-other)

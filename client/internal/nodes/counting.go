@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -25,7 +25,8 @@ func (f *inflow) counting(ctx context.Context) context.Context {
 	return context.WithValue(ctx, inflowKey{}, f)
 }
 
-func newHTTPClient() *http.Client {
+// NewHTTPClient returns the client for a Config, which can tell a long answer from silence.
+func NewHTTPClient() *http.Client {
 	client := api.NewHTTPClient()
 	transport := client.Transport.(*http.Transport)
 	transport.DialContext = withCounting(transport.DialContext)
@@ -124,7 +125,7 @@ func (b *countingBody) Close() error {
 		return nil
 	}
 	b.conn.bodies.Delete(b)
-	isAbandoned := b.flow != nil && b.ctx.Err() != nil && time.Since(b.began) > hedgeAfter
+	isAbandoned := b.flow != nil && b.ctx.Err() != nil && time.Since(b.began) > HedgeAfter
 	if b.conn.calls.Add(-1) == 0 && isAbandoned {
 		_ = b.conn.Close()
 	}

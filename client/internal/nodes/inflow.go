@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -39,16 +39,16 @@ type inflow struct {
 	alone bool
 }
 
-// askFlowing is ask for an answer that may take long to arrive, whose bytes the call counts in flow. If several nodes
+// askFlowing is Ask for an answer that may take long to arrive, whose bytes the call counts in flow. If several nodes
 // sent and none finished, they may have starved each other. Then it asks once more, and leaves the link to one at a time.
-func askFlowing[T any](ctx context.Context, l *Ledger, wait time.Duration, do func(context.Context, *node, *inflow) (T, error)) (T, error) {
+func askFlowing[T any](ctx context.Context, p *Pool, wait time.Duration, do func(context.Context, *Node, *inflow) (T, error)) (T, error) {
 	try := func(flow *inflow) (T, error) {
-		return askLong(ctx, l, wait, flow, func(ctx context.Context, n *node) (T, error) {
-			ctx, cancel := context.WithTimeoutCause(ctx, longestTry, errSilent)
+		return askLong(ctx, p, Timing{Wait: wait}, flow, func(ctx context.Context, n *Node) (T, error) {
+			ctx, cancel := context.WithTimeoutCause(ctx, longestTry, ErrSilent)
 			defer cancel()
 			answer, err := do(ctx, n, flow)
-			if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-				err = errSilent
+			if err != nil && errors.Is(context.Cause(ctx), ErrSilent) {
+				err = ErrSilent
 			}
 			return answer, err
 		})
@@ -56,11 +56,11 @@ func askFlowing[T any](ctx context.Context, l *Ledger, wait time.Duration, do fu
 	flow := new(inflow)
 	answer, err := try(flow)
 	// The pause lets the calls that were given up drop their connections.
-	if !IsOutage(err) || !flow.wasShared() || !sleep.For(ctx, retryAfter) {
+	if !IsUnserved(err) || !flow.wasShared() || !sleep.For(ctx, RetryAfter) {
 		return answer, err
 	}
 	// The first may be what is slow, so the turn goes round from one such failure to the next.
-	l.moveOn()
+	p.MoveOn()
 	return try(&inflow{alone: true})
 }
 
@@ -75,7 +75,7 @@ func (f *inflow) secondChances() <-chan time.Time {
 	if f == nil {
 		return nil
 	}
-	return time.Tick(max(f.patience/2, hedgeAfter))
+	return time.Tick(max(f.patience/2, HedgeAfter))
 }
 
 // within is context.WithTimeout, with the time that bytes earn. It comes before the first request.
@@ -100,7 +100,7 @@ func (f *inflow) count(bytes int) {
 	}
 	now, earned := time.Now(), time.Duration(bytes)*time.Second/leastRate
 	// No burst earns more than a fresh start would have.
-	f.silentAt = now.Add(min(max(f.silentAt.Sub(now), 0)+earned, hedgeAfter))
+	f.silentAt = now.Add(min(max(f.silentAt.Sub(now), 0)+earned, HedgeAfter))
 	left := min(f.giveUpAt.Sub(now)+earned, f.patience)
 	f.giveUpAt = now.Add(left)
 	f.giveUp.Reset(left)

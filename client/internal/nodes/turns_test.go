@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -48,18 +48,18 @@ type sending struct {
 // fetchFrom returns the index of the node from which a file came within some time.
 func fetchFrom(t *testing.T, size int, within, lookup time.Duration, nodes ...sending) (from int) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
-		index, listed := map[*node]int{}, new(roster)
-		l.roster.Store(listed)
+		p := &Pool{Config: Config{Patience: patience}}
+		index, listed := map[*Node]int{}, new(Roster)
+		p.roster.Store(listed)
 		for i := range nodes {
 			service := &lateNode{lookup: lookup}
-			listed.nodes = append(listed.nodes, &node{service: func() harborv1.LedgerServiceClient { return service }})
-			index[listed.nodes[i]] = i
+			listed.Nodes = append(listed.Nodes, &Node{Service: func() harborv1.LedgerServiceClient { return service }})
+			index[listed.Nodes[i]] = i
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
 		var first sync.Once
-		require.NoError(t, l.eachNode(ctx, 1, func(ctx context.Context, n *node, moved func(int)) error {
+		require.NoError(t, p.InTurn(ctx, 1, func(ctx context.Context, n *Node, moved func(int)) error {
 			sends := nodes[index[n]]
 			for sent := 0; sent < size; sent += sends.part {
 				if !sleep.For(ctx, sends.every) {
@@ -95,15 +95,15 @@ func TestATransferWaitsOutASlowLookupOfEveryName(t *testing.T) {
 // fetchFromBusy fetches a file from nodes of which only the last is up, and has no turn to give for some time.
 func fetchFromBusy(t *testing.T, busyFor time.Duration) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		l, listed := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}, new(roster)
-		l.roster.Store(listed)
+		p, listed := &Pool{Config: Config{Patience: patience}}, new(Roster)
+		p.roster.Store(listed)
 		for range 4 {
-			listed.nodes = append(listed.nodes, &node{service: func() harborv1.LedgerServiceClient { return new(lateNode) }})
+			listed.Nodes = append(listed.Nodes, &Node{Service: func() harborv1.LedgerServiceClient { return new(lateNode) }})
 		}
 		began := time.Now()
-		err = l.eachNode(t.Context(), 1, func(_ context.Context, n *node, _ func(int)) error {
+		err = p.InTurn(t.Context(), 1, func(_ context.Context, n *Node, _ func(int)) error {
 			switch {
-			case n != listed.nodes[3]:
+			case n != listed.Nodes[3]:
 				return connect.NewError(connect.CodeUnavailable, errors.New("connection refused"))
 			case time.Since(began) < busyFor:
 				return connect.NewWireError(connect.CodeResourceExhausted, errors.New("busy"))
@@ -115,6 +115,6 @@ func fetchFromBusy(t *testing.T, busyFor time.Duration) (err error) {
 }
 
 func TestADownloadWaitsItsTurnAtABusyNodeForAsLongAsAnyCall(t *testing.T) {
-	require.NoError(t, fetchFromBusy(t, DefaultPatience-time.Second))
-	require.ErrorContains(t, fetchFromBusy(t, DefaultPatience+time.Second), "busy")
+	require.NoError(t, fetchFromBusy(t, patience-time.Second))
+	require.ErrorContains(t, fetchFromBusy(t, patience+time.Second), "busy")
 }

@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -13,6 +13,8 @@ import (
 	"harbor/internal/knownbug"
 	"harbor/internal/sleep"
 )
+
+const patience = 10 * time.Second
 
 // A stream is a node that sends some bytes every 100 ms, a number of times, and then ends its answer or freezes.
 type stream struct {
@@ -30,25 +32,25 @@ func TestOnlyBytesAtAFairRateEarnTime(t *testing.T) {
 		fails  bool
 	}{
 		"a node that is sending gets no rival":   {[]stream{{37_000, 40, false}, quick}, 1, 5 * time.Second, false},
-		"one that freezes halfway gets one soon": {[]stream{{1 << 20, 2, true}, quick}, 2, 3 * hedgeAfter, false},
-		"so does one that drips":                 {[]stream{{10, forEver, false}, quick}, 2, 2 * hedgeAfter, false},
-		"one that never ends gets one later":     {[]stream{{4000, forEver, false}, quick}, 2, DefaultPatience, false},
-		"a drip does not outlast the patience":   {[]stream{{10, forEver, false}}, 1, DefaultPatience + time.Second, true},
-		"nor does a flood hold the call":         {[]stream{{1 << 20, forEver, false}}, 1, 2 * DefaultPatience, true},
+		"one that freezes halfway gets one soon": {[]stream{{1 << 20, 2, true}, quick}, 2, 3 * HedgeAfter, false},
+		"so does one that drips":                 {[]stream{{10, forEver, false}, quick}, 2, 2 * HedgeAfter, false},
+		"one that never ends gets one later":     {[]stream{{4000, forEver, false}, quick}, 2, patience, false},
+		"a drip does not outlast the patience":   {[]stream{{10, forEver, false}}, 1, patience + time.Second, true},
+		"nor does a flood hold the call":         {[]stream{{1 << 20, forEver, false}}, 1, 2 * patience, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				l, streams := &Ledger{client: new(Client)}, map[*node]stream{}
-				l.roster.Store(new(roster))
+				p, streams := &Pool{Config: Config{Patience: patience}}, map[*Node]stream{}
+				p.roster.Store(new(Roster))
 				for _, s := range c.nodes {
-					n := new(node)
-					streams[n], l.roster.Load().nodes = s, append(l.roster.Load().nodes, n)
+					n := new(Node)
+					streams[n], p.roster.Load().Nodes = s, append(p.roster.Load().Nodes, n)
 				}
 				var asked atomic.Int64
 				flow, began := new(inflow), time.Now()
-				ctx, cancel := flow.within(t.Context(), DefaultPatience)
+				ctx, cancel := flow.within(t.Context(), patience)
 				defer cancel()
-				_, outcome := askAround(ctx, l, 0, 1, flow, func(ctx context.Context, n *node) (int, error) {
+				_, outcome := askAround(ctx, p, Timing{}, flow, func(ctx context.Context, n *Node) (int, error) {
 					asked.Add(1)
 					for i := 0; i < streams[n].times && sleep.For(ctx, 100*time.Millisecond); i++ {
 						flow.count(streams[n].bytes)
@@ -57,7 +59,7 @@ func TestOnlyBytesAtAFairRateEarnTime(t *testing.T) {
 						<-ctx.Done()
 					}
 					return 0, ctx.Err()
-				}, new(NodeError))
+				}, new(Error))
 				require.Equal(t, c.fails, outcome != answered)
 				require.Equal(t, c.asked, asked.Load())
 				require.Less(t, time.Since(began), c.within, "the clock is simulated")
@@ -69,10 +71,10 @@ func TestOnlyBytesAtAFairRateEarnTime(t *testing.T) {
 // readOverThinLink asks four nodes for an answer over a link that carries 50 KB a second. A node breaks it off after 50 s.
 func readOverThinLink(t *testing.T, bytes int) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}
-		l.roster.Store(&roster{nodes: []*node{{}, {}, {}, {}}})
+		p := &Pool{Config: Config{Patience: patience}}
+		p.roster.Store(&Roster{Nodes: []*Node{{}, {}, {}, {}}})
 		var senders atomic.Int64
-		_, err = askFlowing(t.Context(), l, 0, func(ctx context.Context, _ *node, flow *inflow) (size int, _ error) {
+		_, err = askFlowing(t.Context(), p, 0, func(ctx context.Context, _ *Node, flow *inflow) (size int, _ error) {
 			senders.Add(1)
 			defer senders.Add(-1)
 			ctx, cancel := context.WithTimeout(ctx, 50*time.Second)
@@ -105,9 +107,9 @@ func TestJunkDoesNotHideNodesThatAreBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				l, liar, began := &Ledger{client: &Client{options: Options{Patience: DefaultPatience}}}, new(node), time.Now()
-				l.roster.Store(&roster{nodes: []*node{{}, liar, {}, {}}})
-				_, err := askFlowing(t.Context(), l, 0, func(ctx context.Context, n *node, flow *inflow) (int, error) {
+				p, liar, began := &Pool{Config: Config{Patience: patience}}, new(Node), time.Now()
+				p.roster.Store(&Roster{Nodes: []*Node{{}, liar, {}, {}}})
+				_, err := askFlowing(t.Context(), p, 0, func(ctx context.Context, n *Node, flow *inflow) (int, error) {
 					for n == liar && sleep.For(ctx, 100*time.Millisecond) {
 						flow.count(2000)
 					}

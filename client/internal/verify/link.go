@@ -1,4 +1,4 @@
-package client
+package verify
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"harbor/api/harborv1"
 	"harbor/chain"
+	"harbor/client/internal/nodes"
 	"harbor/internal/ledger"
 	"harbor/internal/storage/state"
 	"harbor/light"
@@ -20,28 +21,15 @@ type place struct {
 	height uint64
 }
 
-// verifyLink proves that a header is an ancestor of one that liable validators signed. doubt is why
-// its own signatures do not count.
-func (l *Ledger) verifyLink(ctx context.Context, header *Header, doubt error) error {
-	hash, err := l.linkedHash(ctx, header.Header.Height)
-	switch {
-	case err != nil:
-		return fmt.Errorf("%w; and nothing links it to a newer header: %w", doubt, err)
-	case hash != header.Header.Hash():
-		return errForged
-	}
-	return nil
-}
-
 // linkedHash returns the hash that the ledger has at a height. It walks down from the next milestone.
 func (l *Ledger) linkedHash(ctx context.Context, height uint64) (_ chain.Hash, err error) {
 	link, known := l.knownLink(height)
 	if !known {
-		link, err = ask(ctx, l, 0, func(ctx context.Context, n *node) (light.Link, error) { return l.askMilestone(ctx, n, height) })
+		link, err = nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (light.Link, error) { return l.askMilestone(ctx, n, height) })
 	}
 	for err == nil && link.Height > height {
 		top := link
-		link, err = ask(ctx, l, 0, func(ctx context.Context, n *node) (light.Link, error) { return l.descend(ctx, n, top, height) })
+		link, err = nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (light.Link, error) { return l.descend(ctx, n, top, height) })
 	}
 	return link.Hash, err
 }
@@ -50,15 +38,15 @@ func (l *Ledger) linkedHash(ctx context.Context, height uint64) (_ chain.Hash, e
 // blocks fetches each header once.
 func (l *Ledger) knownLink(height uint64) (light.Link, bool) {
 	for _, at := range []uint64{height, (height/light.MilestoneEvery + 1) * light.MilestoneEvery} {
-		if hash, known := l.client.links.Get(place{l.domain.Ledger, at}); known && at >= height {
+		if hash, known := l.network.links.Get(place{l.Pool.Domain.Ledger, at}); known && at >= height {
 			return light.Link{Height: at, Hash: hash}, true
 		}
 	}
 	return light.Link{}, false
 }
 
-func (l *Ledger) askMilestone(ctx context.Context, n *node, height uint64) (light.Link, error) {
-	response, err := n.service().GetMilestone(ctx, &harborv1.GetMilestoneRequest{Height: height})
+func (l *Ledger) askMilestone(ctx context.Context, n *nodes.Node, height uint64) (light.Link, error) {
+	response, err := n.Service().GetMilestone(ctx, &harborv1.GetMilestoneRequest{Height: height})
 	if err != nil {
 		return light.Link{}, err
 	}
@@ -86,27 +74,27 @@ func (l *Ledger) askMilestone(ctx context.Context, n *node, height uint64) (ligh
 	return link, partial.Err()
 }
 
-// believeAnchor is believe for a header that must stand without a link.
-func (l *Ledger) believeAnchor(ctx context.Context, n *node, message *harborv1.CertifiedHeader) (*chain.Header, error) {
+// believeAnchor is Believe for a header that must stand without a link.
+func (l *Ledger) believeAnchor(ctx context.Context, n *nodes.Node, message *harborv1.CertifiedHeader) (*chain.Header, error) {
 	certified, err := l.parseHeader(message)
 	if err != nil {
 		return nil, err
 	}
-	signers, err := l.client.fetchSet(ctx, n, certified.Header.Signers, certified.Header.Height)
+	signers, err := l.network.fetchSet(ctx, n, certified.Header.Signers, certified.Header.Height)
 	if err != nil {
 		return nil, err
 	}
 	header := &Header{*certified, signers}
-	if err = l.advanceFar(ctx, header); errors.Is(err, light.ErrOldSet) {
+	if err = l.Advance(ctx, header); errors.Is(err, light.ErrOldSet) {
 		err = l.verifyOldSet(ctx, header)
 	}
 	return &header.Header, err
 }
 
 // descend follows one page of parent hashes from top toward a height, and returns where it got to.
-func (l *Ledger) descend(ctx context.Context, n *node, top light.Link, height uint64) (light.Link, error) {
+func (l *Ledger) descend(ctx context.Context, n *nodes.Node, top light.Link, height uint64) (light.Link, error) {
 	request := &harborv1.GetAncestorsRequest{Height: top.Height, Count: uint32(min(top.Height-height, light.MaxAncestors))}
-	response, err := n.service().GetAncestors(ctx, request)
+	response, err := n.Service().GetAncestors(ctx, request)
 	if err != nil {
 		return top, err
 	}
@@ -116,7 +104,7 @@ func (l *Ledger) descend(ctx context.Context, n *node, top light.Link, height ui
 	}
 	for i := range headers {
 		if top = light.Parent(&headers[i]); top.Height-height < light.MilestoneEvery || top.Height%light.MilestoneEvery == 0 {
-			l.client.links.Add(place{l.domain.Ledger, top.Height}, top.Hash)
+			l.network.links.Add(place{l.Pool.Domain.Ledger, top.Height}, top.Hash)
 		}
 	}
 	return top, nil

@@ -1,4 +1,4 @@
-package client
+package nodes
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"harbor/api"
 	"harbor/internal/sleep"
+	"harbor/internal/storage/snapshot"
 )
 
 const (
@@ -25,12 +26,12 @@ const (
 
 var errSlow = errors.New("it moved the file too slowly")
 
-// A transfer moves a file to or from one node, and calls moved with the size of each part. Several may run at once.
-type transfer func(ctx context.Context, n *node, moved func(bytes int)) error
+// A Transfer moves a file to or from one node, and calls moved with the size of each part. Several may run at once.
+type Transfer func(ctx context.Context, n *Node, moved func(bytes int)) error
 
 // A turn is how a transfer went on one node.
 type turn struct {
-	node  *node
+	node  *Node
 	moved int64
 	err   error
 }
@@ -45,11 +46,11 @@ func lanesAfter(spent time.Duration) int {
 	return lanes
 }
 
-// eachNode tries a transfer on one node after another, until it has worked on so many or none are left. If one is
+// InTurn tries a transfer on one node after another, until it has worked on so many or none are left. If one is
 // enough and it takes long, others run beside it. Files are too large to do that from the start, so a status call
 // first passes over the frozen.
-func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
-	if err := l.checkUsable(); err != nil {
+func (p *Pool) InTurn(ctx context.Context, enough int, do Transfer) error {
+	if err := p.Check(); err != nil {
 		return err
 	}
 	racing, stop := context.WithCancel(ctx)
@@ -62,22 +63,22 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 	}()
 	began, ticker := time.Now(), time.NewTicker(partWithin)
 	defer ticker.Stop()
-	nodes := l.nodes()
-	first := int(l.preferred.Load()) % len(nodes)
-	queue, silent := slices.Concat(nodes[first:], nodes[:first]), map[*node]bool{}
+	nodes := p.All()
+	first := int(p.preferred.Load()) % len(nodes)
+	queue, silent := slices.Concat(nodes[first:], nodes[:first]), map[*Node]bool{}
 	// lacking are those that moved nothing. They may get the file while another holds up the end.
-	var lacking []*node
+	var lacking []*Node
 	// A node sends only a few files at once. If one was busy, those are asked again for as long as any call would.
 	var busy bool
 	var lastTry time.Time
-	failure, worked, lanes, rate := &NodeError{Ledger: l.name}, 0, 1, int64(firstRate)
+	failure, worked, lanes, rate := &Error{Ledger: p.Ledger}, 0, 1, int64(firstRate)
 	for worked < enough && ctx.Err() == nil && (len(queue) > 0 || running.Load() > 0) {
 		if len(queue) > 0 && running.Load() < int64(lanes) {
 			n, whole := queue[0], rate
 			queue, failure.Asked = queue[1:], min(failure.Asked+1, len(nodes))
 			running.Add(1)
 			go func() {
-				moved, err := l.tryTransfer(racing, n, func() int64 { return whole / running.Load() }, do)
+				moved, err := p.tryTransfer(racing, n, func() int64 { return whole / running.Load() }, do)
 				ended <- turn{n, moved, err}
 			}()
 			continue
@@ -94,20 +95,20 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 			case t.err == nil:
 				worked++
 				continue
-			case errors.Is(t.err, errSilent) && !silent[t.node] && len(nodes) > 1:
+			case errors.Is(t.err, ErrSilent) && !silent[t.node] && len(nodes) > 1:
 				// Its name may have been slow to look up. The dial goes on while a few others have their turn.
-				silent[t.node], queue = true, slices.Insert(queue, min(opinions, len(queue)), t.node)
+				silent[t.node], queue = true, slices.Insert(queue, min(Opinions, len(queue)), t.node)
 			case errors.Is(t.err, errSlow) && t.moved >= api.FilePartBytes && rate > lastRate:
 				rate, queue = rate/2, append(queue, t.node)
-			case t.moved == 0 && !errors.Is(t.err, errSlow) && !errors.Is(t.err, errSilent):
+			case t.moved == 0 && !errors.Is(t.err, errSlow) && !errors.Is(t.err, ErrSilent):
 				lacking, busy = append(lacking, t.node), busy || isPassing(t.err)
 			}
 			failure.note(t.node, t.err)
-			if enough == 1 && busy && len(queue) == 0 && running.Load() == 0 {
+			if worked == 0 && busy && len(queue) == 0 && running.Load() == 0 {
 				if lastTry.IsZero() {
-					lastTry = time.Now().Add(l.client.options.Patience)
+					lastTry = time.Now().Add(p.Patience)
 				}
-				if time.Now().Before(lastTry) && sleep.For(ctx, retryAfter) {
+				if time.Now().Before(lastTry) && sleep.For(ctx, RetryAfter) {
 					queue, lacking, busy = lacking, nil, false
 				}
 			}
@@ -123,15 +124,15 @@ func (l *Ledger) eachNode(ctx context.Context, enough int, do transfer) error {
 }
 
 // tryTransfer gives one node its turn, in which each byte earns time at its share of the rate.
-func (l *Ledger) tryTransfer(ctx context.Context, n *node, rate func() int64, do transfer) (moved int64, _ error) {
+func (p *Pool) tryTransfer(ctx context.Context, n *Node, rate func() int64, do Transfer) (moved int64, _ error) {
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(max(l.client.options.Patience/time.Duration(len(l.nodes())), 3*hedgeAfter), func() { cancel(errSilent) })
-	status, err := l.askStatus(attempt, n)
+	silence := time.AfterFunc(max(p.Patience/time.Duration(len(p.All())), 3*HedgeAfter), func() { cancel(ErrSilent) })
+	status, err := p.Status(attempt, n)
 	if silence.Stop(); err != nil {
 		return 0, causeOf(attempt, err)
 	}
-	deadline := time.Now().Add(partWithin + time.Duration(min(status.StateBytes, maxFileBytes)>>20)*slowestMiB)
+	deadline := time.Now().Add(partWithin + time.Duration(min(status.StateBytes, snapshot.MaxFileBytes)>>20)*slowestMiB)
 	watchdog := time.AfterFunc(time.Until(deadline), func() { cancel(errSlow) })
 	defer watchdog.Stop()
 	err = do(attempt, n, func(bytes int) {

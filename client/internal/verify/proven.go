@@ -1,4 +1,4 @@
-package client
+package verify
 
 import (
 	"encoding/json"
@@ -12,8 +12,7 @@ import (
 	"harbor/internal/storage/state"
 )
 
-// ErrOutdated means that a ledger runs another version of its application than this program has. The program's
-// own query would read only part of the state, and could give a false answer over a true proof.
+// ErrOutdated means that a ledger runs another version of its application than this program has.
 var ErrOutdated = errors.New("this program's application is out of date")
 
 // An outcome is what a query gave over a proof. Its failure is proven, as its answer is.

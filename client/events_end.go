@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"harbor/client/internal/nodes"
+	"harbor/client/internal/standing"
+)
+
+// findEnd makes sure that a reader who does not follow has either a final block to read, or its end.
+func (r *eventReader) findEnd(ctx context.Context) error {
+	if r.fate == nil {
+		if err := r.checkFate(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
+	case r.isEnd:
+		return nil
+	case r.fate.Successor != nil:
+		return r.findUnnamedHandover(ctx)
+	case r.filter.Follow:
+		return nil
+	case r.last == 0:
+		// This only gives the reader something to do while the proof is on its way.
+		_, _ = nodes.Briefly(ctx, func(ctx context.Context) (*Header, error) { return r.ledger.verifier.Header(ctx, 0) })
+		r.last = r.ledger.Seen()
+	}
+	if r.filter.After.Height <= r.last {
+		return nil
+	}
+	return r.awaitEnd(ctx)
+}
+
+// awaitEnd takes the reader's end from the inquiry that began when it came.
+func (r *eventReader) awaitEnd(ctx context.Context) error {
+	if !r.filter.OneLedger {
+		if err := r.take(r.inquiry.Fate(ctx)); err != nil {
+			return err
+		}
+	}
+	if r.isEnd || r.fate.Successor != nil {
+		return r.findEnd(ctx)
+	}
+	end, err := r.inquiry.Reach(ctx)
+	switch isPast := r.filter.After.isPast(max(end.Height, r.ledger.Seen())); {
+	case err != nil:
+		return fmt.Errorf("there may be more events after %v, since %w", r.filter.After, err)
+	case isPast && end.Unproven:
+		return fmt.Errorf("%w: no node of %v gave a block after %d, and cursor %v is later", ErrUnknownStanding, r.ledger, end.Height, r.filter.After)
+	case isPast:
+		// Saying nothing would let an exchange with another network's cursor miss every deposit.
+		return fmt.Errorf("cursor %v is past the newest block of %s, %d; check that it is this ledger's", r.filter.After, r.ledger.name, end.Height)
+	}
+	r.last, r.isEnd = end.Height, true
+	return nil
+}
+
+// findUnnamedHandover finds the last block before a takeover under version 2 of the rules, which names none. No
+// cursor leads back from a successor, so nothing but a proof will do.
+func (r *eventReader) findUnnamedHandover(ctx context.Context) error {
+	end, err := r.ledger.tracker.Inquire().Standing(ctx)
+	if err == nil && end.Unproven {
+		err = fmt.Errorf("%w, since its nodes are of release 0.3.0", ErrUnknownStanding)
+	}
+	if err != nil {
+		return r.unreadable(err)
+	}
+	return r.endAt(end.Height)
+}
+
+// checkFate learns whether the ledger has been taken over. Silence is an error: a takeover may have undone the
+// ledger's last blocks, and more events may be on its successor.
+func (r *eventReader) checkFate(ctx context.Context) error {
+	switch {
+	case r.filter.OneLedger:
+		r.fate = new(standing.Fate)
+		return nil
+	case r.fate == nil:
+		return r.take(r.ledger.tracker.Fate(ctx))
+	}
+	return r.take(r.ledger.tracker.Recheck(ctx))
+}
+
+// take goes by a fate from now on, unless the reader has a later one.
+func (r *eventReader) take(fate standing.Fate, unknown error) error {
+	if unknown != nil {
+		return unknown
+	}
+	if r.fate != nil && !fate.IsLaterThan(r.fate) {
+		return nil
+	}
+	r.fate = &fate
+	if last, hasEnded := fate.Last(); hasEnded {
+		return r.endAt(last)
+	}
+	// An end as of the reader's start is no place to cross to a successor.
+	r.isEnd = r.isEnd && fate.Successor == nil
+	return nil
+}
+
+// endAt takes the last block that counts.
+func (r *eventReader) endAt(last uint64) error {
+	if r.last, r.isEnd = last, true; !r.filter.After.isPast(last) {
+		return nil
+	}
+	if s := r.fate.Successor; s != nil {
+		return fmt.Errorf("cursor %v is past block %d, from which ledger %d took over %v, so what followed was undone; settle that, and go on from 0:0@%[3]d",
+			r.filter.After, last, s.ID, r.ledger)
+	}
+	return fmt.Errorf("cursor %v is past block %d, at which %v has ended, so what followed was undone; settle that, and go on from %v",
+		r.filter.After, last, r.ledger, cursorOn(r.ledger.domain.Ledger, last+1, 0))
+}

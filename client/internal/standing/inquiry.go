@@ -1,0 +1,150 @@
+package standing
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"harbor/client/internal/verify"
+	"harbor/light"
+)
+
+// An Inquiry asks a ledger and the provider at once, with nonces that are drawn after it began. It does not end
+// with any caller's context, so that a caller who always gives up early is served by what the last one started.
+type Inquiry struct {
+	tracker *Tracker
+	began   time.Time
+	newest  result[*verify.Newest]
+	fate    result[Fate]
+}
+
+// A result is set once.
+type result[T any] struct {
+	done  chan struct{}
+	once  sync.Once
+	value T
+	err   error
+}
+
+func (r *result[T]) set(value T, err error) {
+	r.once.Do(func() {
+		r.value, r.err = value, err
+		close(r.done)
+	})
+}
+
+func (r *result[T]) await(ctx context.Context) (none T, _ error) {
+	select {
+	case <-r.done:
+		return r.value, r.err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
+
+func (r *result[T]) isOpen() bool {
+	select {
+	case <-r.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// Fate waits for the first witness that proves the ledger's fate.
+func (i *Inquiry) Fate(ctx context.Context) (Fate, error) { return i.fate.await(ctx) }
+
+// Standing waits for the ledger's standing. Without the provider, a ledger that has ended may show as stopped.
+func (i *Inquiry) Standing(ctx context.Context) (Standing, error) {
+	fate, _ := i.Fate(ctx)
+	if last, hasEnded := fate.Last(); hasEnded {
+		end := &light.End{Height: last}
+		if fate.End != nil {
+			end.Hash = fate.End.Hash
+		}
+		if fate.Successor != nil {
+			end.Successor = fate.Successor.ID
+		}
+		ended, err := light.Decide(light.Question{End: end}, nil, nil, nil)
+		return Standing{Standing: ended}, err
+	}
+	return i.ownStanding(ctx)
+}
+
+// Reach is Standing for a caller to whom takeovers do not matter. It waits for the provider only if the ledger proves nothing.
+func (i *Inquiry) Reach(ctx context.Context) (Standing, error) {
+	if own, err := i.ownStanding(ctx); err == nil {
+		return own, nil
+	}
+	return i.Standing(ctx)
+}
+
+func (i *Inquiry) ownStanding(ctx context.Context) (Standing, error) {
+	newest, err := i.newest.await(ctx)
+	if err != nil {
+		return Standing{}, err
+	}
+	header := &newest.Header.Header
+	return Standing{light.Standing{State: newest.State, Height: header.Height, Hash: header.Hash()}, newest.State == light.Unknown}, nil
+}
+
+// run lets each witness end the other's turn, once that could add nothing.
+func (i *Inquiry) run(ctx context.Context) {
+	ctx, isSettled := context.WithCancel(ctx)
+	defer isSettled()
+	var silence error
+	var asking sync.WaitGroup
+	if !i.tracker.ledger.IsProvider() {
+		asking.Go(func() { silence = i.askProvider(ctx, isSettled) })
+	}
+	i.askLedger(ctx, isSettled)
+	asking.Wait()
+	if i.fate.isOpen() {
+		cause := fmt.Errorf("%v has not proven that it runs, and only the provider can say whether it has been taken over: %w", i.tracker.ledger, silence)
+		i.fate.set(Fate{}, &unknown{cause, i.newest.err == nil})
+	}
+}
+
+func (i *Inquiry) askLedger(ctx context.Context, isSettled func()) {
+	l := i.tracker.ledger
+	newest, err := l.ProveNewest(ctx)
+	if err != nil {
+		i.newest.set(nil, &unknown{cause: fmt.Errorf("nothing proves which block of %v is the newest: %w", l, err)})
+		return
+	}
+	if i.newest.set(newest, nil); l.IsProvider() || newest.State != light.Running {
+		return
+	}
+	// A late packet can make even a retired ledger add a block, but not one within a lease.
+	isLeased := newest.Header.Header.TxCount > 0
+	if !isLeased {
+		// Without an answer it is left to the provider.
+		isLeased, _ = l.IsWithinLease(ctx)
+	}
+	if isLeased {
+		i.fate.set(i.tracker.known.learn(Fate{}, newest.At), nil)
+		isSettled()
+	}
+}
+
+func (i *Inquiry) askProvider(ctx context.Context, isSettled func()) error {
+	t, at := i.tracker, i.began
+	// A successor is for ever, so only its absence needs a date.
+	fate, err := t.Glimpse(ctx)
+	if err == nil && fate.Value.Successor == nil {
+		var newest *verify.Newest
+		if newest, err = t.registry.network.Provider.ProveNewest(ctx); err == nil {
+			at = newest.At
+			fate, err = t.Glimpse(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	i.fate.set(t.known.learn(fate.Value, at), nil)
+	if _, hasEnded := fate.Value.Last(); hasEnded {
+		isSettled()
+	}
+	return nil
+}

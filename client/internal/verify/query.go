@@ -1,0 +1,105 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"harbor/api/harborv1"
+	"harbor/app"
+	"harbor/chain"
+	"harbor/client/internal/nodes"
+	"harbor/internal/crosschain/consumer"
+	"harbor/internal/storage/state"
+)
+
+// An Answer is a query's value, and the block whose state gave it.
+type Answer[T any] struct {
+	Value  T
+	Height uint64
+	Time   chain.Time
+}
+
+// Query runs a query on the newest state. A node sends a proof of what the query reads, and the
+// query runs here, over that proof. So its own errors, such as app.ErrNotFound, are proven too.
+func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[Request, Value], request Request) (Answer[Value], error) {
+	text, err := json.Marshal(request)
+	if err != nil {
+		return Answer[Value]{}, err
+	}
+	return prove(ctx, l, query, text, func(view *app.View) (Value, error) { return query.Answer(view, request) })
+}
+
+// QueryJSON is Query for a caller that finds the query by name, with app.Application.Query.
+func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []byte) (Answer[json.RawMessage], error) {
+	return prove(ctx, l, query, request, func(view *app.View) (json.RawMessage, error) {
+		return query.AnswerJSON(view, request)
+	})
+}
+
+func prove[Value any](ctx context.Context, l *Ledger, query app.AnyQuery, request []byte, run func(*app.View) (Value, error)) (Answer[Value], error) {
+	floor := l.Seen()
+	best, err := nodes.AskFresh(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (o outcome[Value], _ error) {
+		header, response, err := l.askProof(ctx, n, query, request, floor)
+		if err != nil {
+			return o, err
+		}
+		return runOverProof(&header.Header, response, query, l.network.Applications, run)
+	}, func(o outcome[Value]) (uint64, bool) { return o.Height, l.network.SeemsRecent(o.Time) })
+	if err != nil {
+		return Answer[Value]{}, err
+	}
+	return best.Answer, best.failure
+}
+
+// askProof returns a node's answer to a query, and the verified header, not below floor, under which its proof must hold.
+func (l *Ledger) askProof(ctx context.Context, n *nodes.Node, query app.AnyQuery, request []byte, floor uint64) (*Header, *harborv1.QueryResponse, error) {
+	message := &harborv1.QueryRequest{Name: query.Name(), RequestJson: string(request), MinHeight: floor, Prove: true}
+	header := l.LastSeen()
+	if header != nil {
+		message.KnownHeight = header.Header.Height
+	}
+	response, err := n.Service().Query(ctx, message)
+	if err == nil && (response.Block != nil || header == nil) {
+		header, err = l.Believe(ctx, n, response.Block)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if header.Header.Height < floor {
+		return nil, nil, fmt.Errorf("it answered from height %d, and %d has been seen", header.Header.Height, floor)
+	}
+	return header, response, nil
+}
+
+// askBasics returns the part of a node's newest state that has the version of the rules and, on a consumer, the lease.
+func (l *Ledger) askBasics(ctx context.Context, n *nodes.Node) (*Header, *state.Partial, error) {
+	header, response, err := l.askProof(ctx, n, app.Supply, []byte("{}"), l.Seen())
+	if err != nil {
+		return nil, nil, err
+	}
+	partial, err := state.OpenProof(header.Header.State, response.Proof)
+	if err != nil {
+		return nil, nil, fmt.Errorf("it sent a false proof: %w", err)
+	}
+	return header, partial, nil
+}
+
+// IsWithinLease reports whether a consumer's lease had not ended at a block that is as new as any seen.
+func (l *Ledger) IsWithinLease(ctx context.Context) (bool, error) {
+	return nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (bool, error) {
+		header, partial, err := l.askBasics(ctx, n)
+		if err != nil {
+			return false, err
+		}
+		leaseEnd := consumer.LeaseEndOf(partial, app.RulesOf(partial))
+		return header.Header.Time <= leaseEnd, partial.Err()
+	})
+}
+
+// OpeningBalance returns what a proof shows an account to have held in the ledger's first state.
+func (l *Ledger) OpeningBalance(genesis *chain.Genesis, account chain.Address, proof []byte) (uint64, error) {
+	held, err := runOverProof(&chain.Header{Domain: l.Pool.Domain, State: genesis.FirstState}, &harborv1.QueryResponse{Proof: proof}, app.Balance, nil,
+		func(view *app.View) (uint64, error) { return view.Balance(account), nil })
+	return held.Value, err
+}

@@ -1,0 +1,183 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"harbor/api/harborv1"
+	"harbor/chain"
+	"harbor/client"
+	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/node/server/servertest"
+	"harbor/light"
+)
+
+// A lagged is a ledger on which bob was paid 20 times after one of its two nodes got stuck.
+type lagged struct {
+	*world
+	name           string
+	stuck, current *servertest.Port
+	last           uint64
+}
+
+func newLagged(t *testing.T, name string, rules uint32) *lagged {
+	t.Parallel()
+	config := ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-22 * time.Second)), Consumers: []string{"quill"}, Rules: rules}
+	w := &lagged{world: serveWorld(t, servertest.NewOf(t, config)), name: name}
+	w.stuck, w.current = w.Serve(name), w.Serve(name)
+	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	w.stuck.Behave(servertest.Conduct{Lagging: true, CatchingUp: true})
+	w.Edit(func(n *ledgertest.Network) {
+		ledger := n.Provider
+		if name != chain.ProviderName {
+			ledger = n.Consumer(name)
+		}
+		for range 20 {
+			ledger.Send("alice", pay(bob, 1)...)
+			n.Step()
+		}
+		w.last = ledger.Head().Height
+	})
+	return w
+}
+
+// at returns the ledger of a new client, which starts with the first URL.
+func (w *lagged) at(options client.Options, urls ...string) *client.Ledger {
+	c := w.connect(w.profile(), options)
+	l := c.Provider()
+	if w.name != chain.ProviderName {
+		l = c.Open(w.name, 1, 1)
+	}
+	l = l.At(urls...)
+	l.Prefer(0)
+	return l
+}
+
+func depositsAfter(t *testing.T, l *client.Ledger, height uint64) (int, error) {
+	id := l.Domain().Ledger
+	deposits, _, err := readEvents(t, l, client.EventFilter{Account: bob, After: client.Cursor{Height: height, Ledger: id, OnProvider: id == 0}})
+	return len(deposits), err
+}
+
+func TestAReaderMissesNothingBesideAStuckNode(t *testing.T) {
+	for situation, urlsOf := range map[string]func(*lagged) []string{
+		"the other is slow": func(w *lagged) []string {
+			w.current.Lie(func(proto.Message) { time.Sleep(4 * time.Second) })
+			return []string{w.stuck.URL, w.current.URL}
+		},
+		"behind one balancer": func(w *lagged) []string {
+			// Each kind of call goes to the stuck node twice before it gets to the other.
+			var calls sync.Map
+			return []string{serveProxy(w.t, func(_ http.ResponseWriter, r *http.Request) string {
+				if count, _ := calls.LoadOrStore(r.URL.Path, new(atomic.Int64)); count.(*atomic.Int64).Add(1)%3 > 0 {
+					return w.stuck.URL
+				}
+				return w.current.URL
+			})}
+		},
+	} {
+		for _, name := range []string{"quill", chain.ProviderName} {
+			for _, left := range []int{20, 3} {
+				t.Run(fmt.Sprintf("%s/%s/%d", situation, name, left), func(t *testing.T) {
+					w := newLagged(t, name, chain.NewestRules)
+					count, err := depositsAfter(t, w.at(client.Options{Patience: time.Minute}, urlsOf(w)...), w.last+1-uint64(left))
+					require.NoError(t, err)
+					require.Equal(t, left, count)
+				})
+			}
+		}
+	}
+}
+
+func TestOnlyAProofEndsAReaderOrRefusesItsCursor(t *testing.T) {
+	w := newLagged(t, "quill", chain.NewestRules)
+	for _, height := range []uint64{0, w.last} {
+		_, err := depositsAfter(t, w.at(client.Options{Patience: time.Second}, w.stuck.URL), height)
+		require.ErrorIs(t, err, client.ErrUnknownStanding)
+		require.True(t, client.IsOutage(err))
+	}
+	_, err := depositsAfter(t, w.at(client.Options{}, w.current.URL), w.last+2)
+	require.ErrorContains(t, err, "is past the newest block")
+	require.False(t, client.IsOutage(err))
+}
+
+func TestAReplayedProofOfStandingIsRefused(t *testing.T) {
+	w := runningWorld(t)
+	var first atomic.Pointer[harborv1.GetStandingResponse]
+	lieIn(func(r *harborv1.GetStandingResponse) {
+		first.CompareAndSwap(nil, proto.CloneOf(r))
+		proto.Reset(r)
+		proto.Merge(r, first.Load())
+	})(w.bad)
+	quill := w.quill().At(w.bad.URL)
+	standing, err := quill.Standing(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, light.Running, standing.State)
+	_, err = quill.Standing(t.Context())
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+}
+
+func TestATakenOverLedgerHasEndedAndWithoutTheProviderIsOnlyStopped(t *testing.T) {
+	w := newRenamed(t)
+	ended, err := w.user(w.provider).Open("quill", 1, 1).Standing(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, light.Ended, ended.State)
+	require.EqualValues(t, 2, ended.Successor)
+	w.provider.Kill()
+	stopped, err := w.user(w.provider).Open("quill", 1, 1).Standing(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, light.Stopped, stopped.State)
+	require.Greater(t, stopped.Height, ended.Height)
+}
+
+func TestAPaymentAndAPlainReadAskForNoStanding(t *testing.T) {
+	w := runningWorld(t)
+	var asked atomic.Int64
+	for _, port := range []*servertest.Port{w.provider, w.bad, w.good} {
+		lieIn(func(*harborv1.GetStandingResponse) { asked.Add(1) })(port)
+	}
+	quill := w.quill()
+	opening := w.provider.Calls.Load()
+	w.mustPay(quill, 5)
+	require.EqualValues(t, 5, w.paid(quill))
+	require.Zero(t, asked.Load())
+	require.Equal(t, opening, w.provider.Calls.Load())
+}
+
+func TestTheWordOfOlderNodesEndsAReaderButRefusesNoCursor(t *testing.T) {
+	w := newLagged(t, "quill", chain.StrictRules)
+	w.stuck.Behave(servertest.Conduct{Lagging: true, CatchingUp: true, Old: true})
+	w.current.Behave(servertest.Conduct{Old: true})
+	w.provider.Behave(servertest.Conduct{Old: true})
+	var isTold atomic.Bool
+	quill := w.at(client.Options{Unproven: func(string) { isTold.Store(true) }}, w.stuck.URL, w.current.URL)
+	count, err := depositsAfter(t, quill, 0)
+	require.NoError(t, err)
+	require.Equal(t, 20, count)
+	require.True(t, isTold.Load())
+	_, err = depositsAfter(t, quill.At(w.current.URL), w.last+2)
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+}
+
+func TestANodeCannotPassForAnOlderOneUnderTheNewRules(t *testing.T) {
+	w := newLagged(t, "quill", chain.NewestRules)
+	w.stuck.Behave(servertest.Conduct{Lagging: true, Old: true})
+	_, err := depositsAfter(t, w.at(client.Options{}, w.stuck.URL), 0)
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+}
+
+func TestAReaderDoesNotCrossATakeoverWithoutAHeightOnALaggingNodesWord(t *testing.T) {
+	w := newTakeover(t, chain.AssetRules, func(*ledgertest.Ledger) {})
+	w.bad.Behave(servertest.Conduct{Lagging: true, Old: true})
+	w.good.Kill()
+	amounts, _, err := w.read(t, client.Cursor{})
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+	require.NotContains(t, amounts, uint64(3))
+}
