@@ -27,7 +27,7 @@ func (p *program) consumerCommand() *cobra.Command {
 		},
 		&cobra.Command{
 			Use:     "show NAME",
-			Short:   "Show a consumer's state, terms, approvals, predecessor and successor",
+			Short:   "Show a consumer's state, terms, approvals, end, predecessor and successor",
 			Example: "  harbor consumer show quill",
 			Args:    console.Arguments("NAME"),
 			RunE:    func(command *cobra.Command, args []string) error { return p.showConsumer(command.Context(), args[0]) },
@@ -40,7 +40,7 @@ func (p *program) consumerCommand() *cobra.Command {
 			Example: "  harbor consumer retire quill --from v0",
 			Args:    console.Arguments("NAME"),
 		}, p.proposeRetirement),
-		p.exportCommand(),
+		p.endCommand(), p.exportCommand(),
 	)
 }
 
@@ -103,6 +103,8 @@ type consumerReport struct {
 	Predecessor *provider.Handover  `json:"predecessor,omitempty"`
 	Successor   *provider.Handover  `json:"successor,omitempty"`
 	Namesakes   []provider.Relative `json:"namesakes,omitempty"`
+	// Ending is set for a retired ledger, from version 5 of the rules.
+	Ending *provider.Ending `json:"ending,omitempty"`
 	// StateBytes and StateLimit are as the consumer's nodes give them.
 	StateBytes     uint64     `json:"state_bytes,omitempty"`
 	StateLimit     uint64     `json:"state_limit_bytes,omitempty"`
@@ -126,6 +128,13 @@ func (p *program) showConsumer(ctx context.Context, name string) error {
 	}
 	record, report := detail.Ledger, consumerReport{
 		LedgerDetail: detail, Currency: lineage.Currency, Predecessor: lineage.Predecessor, Successor: lineage.Successor, Namesakes: lineage.Namesakes,
+	}
+	if record.State == provider.StateRetired && detail.ProviderRules >= chain.ProvenRules {
+		ending, err := askProvider(ctx, p, provider.EndingQuery, provider.LedgerRequest{ID: record.ID})
+		if err != nil {
+			return err
+		}
+		report.Ending = &ending
 	}
 	// With --node only the provider's node may be asked.
 	if record.State != provider.StateLaunching && p.Node == "" {
@@ -177,6 +186,9 @@ func (r *consumerReport) describe(w io.Writer, recordedState string) {
 	}
 	if r.Deadline != nil {
 		console.Row(w, deadlineTitles[recordedState], describeMoment(r.Deadline.Time, now))
+	}
+	if r.Ending != nil {
+		describeEnding(w, r.ID, r.Ending)
 	}
 	if advice := r.Advice(now); advice != "" {
 		console.Row(w, "Late", advice)

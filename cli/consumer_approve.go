@@ -27,8 +27,8 @@ Another launch can outbid a waiting one and take its name, but never its id. If 
 ever passed from one launch to another, the approval needs the --id of the one that you inspected, or that id
 in place of the name.
 
-For a takeover, this exports the retired ledger and refuses any first state but the one at which a quorum
-of its validators has closed it. Run it on the validator's host, where what its own node holds counts too.`,
+For a takeover, this exports the retired ledger and refuses any first state but that of the block which
+the provider has recorded as its last. Run it on the validator's host, where what its own node holds counts too.`,
 		Example: "  harbor consumer approve mint --from v0\n  harbor consumer approve mint --id 7 --from v0",
 		Args:    console.Arguments("NAME"),
 	}

@@ -3,10 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"harbor/app"
 	"harbor/chain"
@@ -16,8 +16,6 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/ledger"
-	"harbor/internal/sleep"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/internal/storage/state"
@@ -82,17 +80,26 @@ func (s *lastState) succession() chain.Succession {
 	return app.SuccessionOf(version)
 }
 
-// findLastState exports the newer of a validator's own copy, if there is one, and what the ledger's nodes can
-// prove. record is the provider's, or zero if that cannot be read.
-func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, own *supervisor.LastState) (*lastState, error) {
-	if madeNoBlock(ctx, ledger, record, own) {
+// isAt reports whether the state is the one at a recorded end.
+func (s *lastState) isAt(end *provider.End) bool {
+	return end != nil && s.Height == end.Height && (end.State == chain.Hash{} || end.State == s.header.State)
+}
+
+// findLastState exports the state at the ledger's end, if that is recorded and some validator has it. Otherwise it exports the newer
+// of a validator's own copy and what the ledger's nodes can prove. record is the provider's, or zero if that cannot be read.
+func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, end *provider.End, own *supervisor.LastState) (*lastState, error) {
+	switch {
+	case end != nil && end.Height == 0, end == nil && madeNoBlock(ctx, ledger, record, own):
 		return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
-			holders, err := p.ledger(ctx, chain.ProviderName)
-			if err != nil {
-				return nil, err
-			}
-			return &chain.Header{State: record.FirstState, Time: record.LaunchTime}, holders.GetFirstState(ctx, record.FirstState, path)
+			return &chain.Header{State: record.FirstState, Time: record.LaunchTime}, p.fetchByRoot(ctx, record.FirstState, path)
 		})
+	case end != nil && own != nil && own.Header.Height == end.Height:
+		return successorOf(ledger, own.Path, &own.Header)
+	case end != nil && end.State != chain.Hash{}:
+		// Validators may not have published it yet, while the ledger's nodes still run.
+		if last, err := p.publishedState(ctx, ledger, end); err == nil {
+			return last, nil
+		}
 	}
 	newest, err := ledger.Newest(ctx)
 	switch {
@@ -110,6 +117,28 @@ func (p *program) findLastState(ctx context.Context, ledger *client.Ledger, reco
 	})
 }
 
+func (p *program) publishedState(ctx context.Context, ledger *client.Ledger, end *provider.End) (*lastState, error) {
+	return throughScratchFile(ledger, func(path string) (*chain.Header, error) {
+		if err := p.fetchByRoot(ctx, end.State, path); err != nil {
+			return nil, err
+		}
+		fetched, err := supervisor.OpenLastState(path, ledger.Domain())
+		if err == nil && fetched.Header.Hash() != end.Hash {
+			err = errors.New("the state comes with the header of another block")
+		}
+		return &fetched.Header, err
+	})
+}
+
+// fetchByRoot gets a state from any of the provider's nodes.
+func (p *program) fetchByRoot(ctx context.Context, root chain.Hash, path string) error {
+	holders, err := p.ledger(ctx, chain.ProviderName)
+	if err != nil {
+		return err
+	}
+	return holders.GetFirstState(ctx, root, path)
+}
+
 // madeNoBlock needs a node that says so, since the silence of all would not, and none that says otherwise.
 func madeNoBlock(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, own *supervisor.LastState) bool {
 	if record.State != provider.StateRetired || record.ReportedHeight > 0 || own != nil && own.Header.Height > 0 {
@@ -123,67 +152,18 @@ func madeNoBlock(ctx context.Context, ledger *client.Ledger, record *provider.Le
 
 func claimedHeight(s *client.Status) uint64 { return max(s.Height, s.Node.GetNetworkHeight()) }
 
-// leastEnd returns a height that a retired ledger is known to have reached, by the provider's record, by a
-// validator's own node if config is set, and by any certified block after the newest header at hand, which may be nil.
-func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, h home.Home, config *supervisor.Config, held *chain.Header) uint64 {
+// leastEnd returns a height that a retired ledger has reached, by the provider's record or by the mere word of a node.
+// That of a validator's own node counts too, if config is set.
+func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, h home.Home, config *supervisor.Config) uint64 {
 	end := record.ReportedHeight
 	if config != nil {
 		end = max(end, ownNodesClaim(ctx, ledger, h, config))
 	}
-	if held != nil && held.Height >= end {
-		if end = held.Height; ledger.IsFollowed(ctx, held) {
-			end++
-		}
+	answers, _ := ledger.Survey(ctx)
+	for _, status := range answers {
+		end = max(end, claimedHeight(status))
 	}
 	return end
-}
-
-// isClosed reports whether a quorum has signed that no block follows held, by what the ledger's nodes give within
-// patience, and what a validator's own node has kept if config is set. Nothing else shows that a block is the last:
-// any node may be behind, and any validator may have signed a next block that it never saw certified, or has lost.
-func isClosed(ctx context.Context, ledger *client.Ledger, h home.Home, config *supervisor.Config, own *supervisor.LastState, held *chain.Header, patience time.Duration) bool {
-	set, last, err := signersAfter(ctx, ledger, h, own, held)
-	if err != nil {
-		return false
-	}
-	for end := time.Now().Add(patience); ; {
-		var kept []chain.Closing
-		if config != nil {
-			kept = config.KeptClosings(h, ledger.Domain().Ledger)
-		}
-		if ledger.ClosedUnverified(ctx, set, last, kept) {
-			return true
-		}
-		if !time.Now().Before(end) || !sleep.For(ctx, closingsRetry) {
-			return false
-		}
-	}
-}
-
-// closingsRetry is how often nodes exchange closings.
-const closingsRetry = time.Second
-
-// signersAfter asks the ledger's nodes only if the validator's own copy is of another block, since they may all be gone.
-func signersAfter(ctx context.Context, from *client.Ledger, h home.Home, own *supervisor.LastState, held *chain.Header) (*chain.Set, chain.Hash, error) {
-	switch {
-	case own == nil || own.Header.Height != held.Height:
-		return from.SignersAfter(ctx, held)
-	case held.Height == 0:
-		genesis, err := h.Genesis(from.Domain().Ledger)
-		if err != nil {
-			return nil, chain.Hash{}, err
-		}
-		set, err := chain.NewSet(genesis.Validators)
-		return set, genesis.Hash(), err
-	}
-	whole, err := disk.Read(own.Path, snapshot.Load)
-	if err != nil {
-		return nil, chain.Hash{}, err
-	}
-	version := whole.Pin()
-	defer version.Release()
-	set, err := ledger.NextSignersIn(version)
-	return set, own.Header.Hash(), err
 }
 
 // ownNodesClaim is 0 if the validator's node of the ledger does not answer.

@@ -35,8 +35,7 @@ func withScratchFile(use func(path string) error) error {
 type export struct {
 	File       string     `json:"file"`
 	FirstState chain.Hash `json:"first_state"`
-	// Final means that the ledger is retired, that no later block of it is known, and that a quorum of its
-	// validators has closed it at this one. The file's height is what binds a successor.
+	// Final means that the provider has recorded this block as the ledger's last. The file's height is what binds a successor.
 	Final bool `json:"final"`
 	reading
 	// network is known only of a file that has been read.
@@ -76,11 +75,15 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		if err != nil {
 			config = nil
 		}
+		var end *provider.End
 		if retired {
+			if end, err = p.awaitEnd(ctx, record.ID, closedBy(&record)); err != nil {
+				return err
+			}
 			// Other nodes may have what the validator's own cannot give.
 			own, _ = ownLastState(ctx, p.Home, config, record.ID)
 		}
-		last, err := p.findLastState(ctx, ledger, &record, own)
+		last, err := p.findLastState(ctx, ledger, &record, end, own)
 		if err != nil {
 			return err
 		}
@@ -88,9 +91,8 @@ its holdings of other currencies and its transfers in flight. One node with the 
 		defer successor.Release()
 		e.File = cmp.Or(*out, ledger.Name()+".state")
 		var reached uint64
-		if retired {
-			reached = leastEnd(ctx, ledger, &record, p.Home, config, last.header)
-			e.Final = e.Height >= reached && isClosed(ctx, ledger, p.Home, config, own, last.header, 0)
+		if e.Final = last.isAt(end); retired && end == nil {
+			reached = leastEnd(ctx, ledger, &record, p.Home, config)
 		}
 		if err := writeExport(e.File, successor, exportNote{Domain: ledger.Domain(), Height: e.Height}); err != nil {
 			return err
@@ -100,10 +102,12 @@ its holdings of other currencies and its transfers in flight. One node with the 
 			switch {
 			case !retired:
 				fmt.Fprintf(w, "%s is not known to be retired, so later blocks may change what it holds.\n", e.Ledger)
+			case end != nil && !e.Final:
+				fmt.Fprintf(w, "%s ended at block %d, so no successor can start from this state. Export it again once a validator that has that block is running.\n", e.Ledger, end.Height)
 			case e.Height < reached:
-				fmt.Fprintf(w, "%s reached block %d or more, so validators will refuse this state. Export it again on the host of a validator that has its last block.\n", e.Ledger, reached)
+				fmt.Fprintf(w, "%s is reported to have reached block %d, so validators will refuse this state. Export it again on the host of a validator that has its last block.\n", e.Ledger, reached)
 			case !e.Final:
-				fmt.Fprintf(w, "Too few validators of %s have signed that no block followed. Until more have, they can approve a successor only with --force, so compare heights with them.\n", e.Ledger)
+				fmt.Fprintf(w, "Too few validators of %s have signed that no block followed. They can approve a successor once more have, or once they have voted with `harbor consumer end`.\n", e.Ledger)
 			}
 		})
 	}

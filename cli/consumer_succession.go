@@ -56,8 +56,12 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 	if err := file.tieTo(ledger.Domain(), &retired.Ledger); err != nil {
 		return false, fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
 	}
+	end, err := p.awaitEnd(ctx, line.Heir, closedBy(&retired.Ledger))
+	if err != nil {
+		return false, err
+	}
 	isStale := false
-	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, nil); {
+	switch last, err := p.findLastState(ctx, ledger, &retired.Ledger, end, nil); {
 	case err != nil:
 		p.Progress("The file cannot be compared with the last state of %s: %v.", line.Name, err)
 	case last.Height < file.Height:
@@ -65,6 +69,10 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 		file.Height = last.Height
 	default:
 		isStale = true
+	}
+	if end != nil && file.Height != end.Height {
+		return false, fmt.Errorf("%s ended at block %d, and this file is from block %d, so a successor would undo saved transactions or bring back undone ones; "+
+			"export it again, or pass --copy for a ledger with a currency of its own", line.Name, end.Height, file.Height)
 	}
 	if isStale || file.Height < retired.ReportedHeight {
 		p.Progress("%s went on after this file was exported, so validators will refuse it. Export the ledger again, and launch with a higher --deposit.", line.Name)

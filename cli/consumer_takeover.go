@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -76,38 +77,35 @@ func errUnaccounted(launch *provider.LedgerDetail) error {
 }
 
 // stateToCompare returns what a successor must start from, which the provider cannot check, since it never sees
-// who owns what. That is the state at which a quorum has closed the ledger, and never older than a block that it is
-// known to have, unless the operator both names a file and forces it.
+// who owns what. That is the state at the ledger's recorded end, unless the operator both names a file and forces it.
 func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, s scrutiny) (*lastState, error) {
 	ledger, err := p.ledger(ctx, byID(retired.ID))
 	if err != nil {
 		return nil, err
 	}
-	h, config := p.hostOf(s.validator)
-	own, err := ownLastState(ctx, h, config, retired.ID)
-	switch {
-	case s.ownExport != "" && s.force:
+	if s.ownExport != "" && s.force {
 		return loadExport(s.ownExport, ledger.Domain(), retired)
-	case err != nil:
-		return nil, fmt.Errorf("%w; start it, or give those blocks up with --force and an export that you made yourself as --state", err)
-	}
-	// Nothing ties a file to the block that it names, so only the nodes' state counts here.
-	last, err := p.findLastState(ctx, ledger, retired, own)
-	if err != nil {
-		return nil, fmt.Errorf("the first state cannot be compared with the last of %s (%w); start a node of it, or pass --force and an export that you made yourself as --state", retired.Name, err)
-	}
-	held := last.header
-	if own != nil && own.Header.Height > held.Height {
-		held = &own.Header
-	}
-	if known := leastEnd(ctx, ledger, retired, h, config, held); last.Height < known {
-		return nil, fmt.Errorf("the state to compare with is that of block %d, but %s reached block %d, so a successor would undo saved transactions; "+
-			"start a node that has that block, or give it up with --force and an export that you made yourself as --state", last.Height, retired.Name, known)
 	}
 	// Validators close a ledger within seconds of its retirement, and a successor may be launched sooner.
-	if held.Height != last.Height || !isClosed(ctx, ledger, h, config, own, held, client.DefaultPatience) {
-		return nil, fmt.Errorf("too few validators of %s have signed that block %d was its last, so a successor could undo saved transactions; "+
-			"have all of them start their nodes of it, or give up any later block with --force and an export that you made yourself as --state", retired.Name, last.Height)
+	end, err := p.awaitEnd(ctx, retired.ID, time.Now().Add(client.DefaultPatience))
+	if err != nil {
+		return nil, err
+	}
+	h, config := p.hostOf(s.validator)
+	if end == nil {
+		return nil, fmt.Errorf("%s is reported to have reached block %d, and too few of its validators have signed which was its last, so a successor could undo saved transactions; "+
+			"have all of them start their nodes of it, or give up any later block with `harbor consumer end %d`",
+			retired.Name, leastEnd(ctx, ledger, retired, h, config), retired.ID)
+	}
+	// Others may have what the validator's own node cannot give. Nothing ties a file to the block that it names, so none counts here.
+	own, _ := ownLastState(ctx, h, config, retired.ID)
+	last, err := p.findLastState(ctx, ledger, retired, end, own)
+	if err == nil && !last.isAt(end) {
+		err = fmt.Errorf("only that of block %d is at hand", last.Height)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the first state cannot be compared with that of %s at its last block, %d (%w), so a successor could undo saved transactions; "+
+			"start a node that has that block, or pass --force and an export that you made yourself as --state", retired.Name, end.Height, err)
 	}
 	return last, nil
 }

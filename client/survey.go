@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"harbor/chain"
 	"harbor/client/internal/nodes"
 )
 
@@ -30,10 +29,4 @@ func (l *Ledger) Newest(ctx context.Context) (*Header, error) {
 		return nil, err
 	}
 	return l.verifier.Highest(ctx)
-}
-
-// IsFollowed reports whether a node shows a later block that the header's next signers have certified, whether or
-// not they are still liable. False proves nothing.
-func (l *Ledger) IsFollowed(ctx context.Context, header *chain.Header) bool {
-	return l.verifier.IsFollowed(ctx, header)
 }

@@ -19,7 +19,7 @@ await() {
   done
 }
 has_snapshot() { ls "$kept"/data/*-"$1"/state-*; }
-has_closed() { ls "$kept"/data/*-"$1"/closings; }
+has_closed() { grep '"by": *"closings"' "$kept"/retired/*.json; }
 is_slashed() { harbor validator show "$1" --json | grep '"settled": *true'; }
 is_paid() { harbor stake show bob --json | grep '"withdrawals": *\[\]'; }
 

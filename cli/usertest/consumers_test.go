@@ -158,15 +158,12 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	require.Subset(t, sh.json("consumer export tessel --out", path), object{"final": true, "first_state": early["first_state"]})
 
 	sh.refuse("consumer export", "consumer launch tessel --app items --from alice --state", sh.file("alice,1"))
-	launch := func(deposit, file string) (progress string) {
-		_, progress, err := sh.try("consumer launch tessel --app items --from alice --wait 0 --deposit", deposit, "--state", file)
-		require.NoError(t, err, progress)
-		return progress
-	}
-	const warning = "went on after this file was exported"
-	require.Contains(t, launch("0", stale), warning)
-	require.NotContains(t, launch("1", path), warning)
-	sh.vote("consumer approve 4 --takes-over 2")
+	const launch = "consumer launch tessel --app items --from alice --wait 0 --state"
+	sh.refuse("would undo saved transactions", launch, stale)
+	_, progress, err := sh.try(launch, path)
+	require.NoError(t, err, progress)
+	require.NotContains(t, progress, "went on after this file was exported")
+	sh.vote("consumer approve 3 --takes-over 2")
 	sh.await("the successor runs", func() bool { return sh.status("tessel")["id"] == 4.0 && sh.status("tessel")["state"] == "running" })
 	require.EqualValues(t, 1_000_000_025, sh.balance("bob", "tessel"))
 	sh.run("item give --ledger tessel --from bob --item 7 --to carol")

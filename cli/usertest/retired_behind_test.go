@@ -51,6 +51,8 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	sh := startDevnet(t, "--consumers 1 --set block_interval=300ms --set maturity_period=1s --set trust_period=12s --set unbonding_period=14s")
 	sh.run("transfer send --ledger provider --to-ledger quill --from alice --to carol --amount 5 --wait")
 	paid := uint64(sh.payPastV3())
+	// Only v0 and v1 close it, so no record of its end proves the last blocks either.
+	require.NoError(t, devnet.Control(sh.home, "v2").Hold(t.Context(), "quill"))
 	sh.retire("quill")
 	sh.replaceSigners()
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
@@ -62,10 +64,7 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	require.False(t, sh.report("v3").CaughtUp)
 	require.True(t, sh.report("v0").CaughtUp)
 	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
-	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v3")
-
-	level := shell{t, devnet.ValidatorHome(sh.home, "v0")}
-	require.Equal(t, true, level.json("consumer export quill --out", filepath.Join(t.TempDir(), "last"))["final"])
+	sh.refuse("could undo saved transactions", "consumer approve heir --takes-over quill --from v3")
 
 	sh.await("v3 has noted that it is behind", func() bool {
 		_, err := os.Stat(behind.home.Path(supervisor.DefaultData, "1-quill", "closings"))
@@ -77,4 +76,11 @@ func TestANodeThatLacksARetiredLedgersLastBlocksPassesNothingOffAsFinal(t *testi
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
 	sh.await("v3 is back", func() bool { return sh.report("v3").Height > 0 })
 	require.False(t, sh.report("v3").CaughtUp, "alone after a restart, it still knows that it is behind")
+
+	// The last set has been paid, so its members close with their new keys. The record then proves the blocks to v3.
+	sh.control(supervisor.Control.Release, "quill")
+	end := uint64(sh.awaitEnd("quill")["height"].(float64))
+	require.GreaterOrEqual(t, end, paid)
+	sh.await("v3 has the last block", func() bool { return sh.report("v3").Height == end })
+	require.Equal(t, true, behind.json("consumer export quill --out", stale)["final"])
 }

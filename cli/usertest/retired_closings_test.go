@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -14,7 +15,6 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/node"
 )
 
 // lastPayment retires quill, and returns the id of a payment that no block holds and none has outlived.
@@ -36,13 +36,21 @@ func (sh shell) awaitFinal(id string) {
 	})
 }
 
-// awaitClosings returns once each validator has a quorum's closings of quill on its disk.
-func (sh shell) awaitClosings(validators ...string) {
-	for _, validator := range validators {
-		sh.await(validator+" has kept a quorum's closings", func() bool {
-			return len(node.KeptClosings(devnet.ValidatorHome(sh.home, validator).Path(supervisor.DefaultData, "1-quill"))) >= 3
-		})
+// awaitEnd returns the provider's record of a retired ledger's end.
+func (sh shell) awaitEnd(ledger string) (end object) {
+	sh.await(ledger+" has ended", func() bool {
+		end, _ = sh.json("query --ledger provider lineage", `{"name":"`+ledger+`"}`)["answer"].(map[string]any)["end"].(map[string]any)
+		return end != nil
+	})
+	return end
+}
+
+// retireUnclosed retires quill while the nodes of v2 and v3 are down, so that too few can close it.
+func (sh shell) retireUnclosed() {
+	for _, validator := range []string{"v2", "v3"} {
+		require.NoError(sh, devnet.Control(sh.home, validator).Hold(sh.Context(), "quill"))
 	}
+	sh.retire("quill")
 }
 
 // seeingOnly returns a user who reaches no node of quill but one validator's.
@@ -63,11 +71,36 @@ func TestOneNodeProvesThatARetiredLedgerIsClosedAlsoAloneAfterARestart(t *testin
 	id, user := sh.lastPayment(), sh.seeingOnly("v0")
 	user.awaitFinal(id)
 
-	sh.awaitClosings("v0")
 	sh.control(supervisor.Control.Hold, "quill")
 	require.NoError(t, devnet.Control(sh.home, "v0").Release(t.Context(), "quill"))
 	user.awaitFinal(id)
 	sh.refuse("refused (halted)", "pay --ledger quill --from alice --to bob --amount 1")
+}
+
+func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
+	t.Parallel()
+	sh := startDevnet(t, "--consumers 1"+briefPeriods)
+	sh.run("pay --ledger quill --from alice --to bob --amount 777")
+	owed := sh.balance("bob", "quill")
+	sh.retireUnclosed()
+	id := sh.json("pay --ledger quill --from alice --to bob --amount 2 --sign-only --expires-in 2s")["id"].(string)
+	sh.await("two have closed it", func() bool { return strings.Contains(sh.run("consumer show quill"), "v0, v1, at block") })
+	sh.refuse("vote with --height", "consumer end quill --from v0")
+	last := sh.report("v0").Height
+	sh.refuse("vote with --height", fmt.Sprint("consumer end quill --from v0 --height ", last-1))
+
+	sh.vote(fmt.Sprint("consumer end quill --force --height ", last))
+	require.Subset(t, sh.awaitEnd("quill"), object{"height": float64(last), "by": "vote"})
+	require.Contains(t, sh.run("consumer show quill"), fmt.Sprintf("at block %d, by a vote", last))
+	sh.awaitFinal(id)
+
+	state := filepath.Join(t.TempDir(), "state")
+	sh.control(supervisor.Control.Hold, "quill")
+	require.Equal(t, true, sh.json("consumer export quill --out", state)["final"], "the provider's nodes serve the last state")
+	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", state)
+	sh.vote("consumer approve heir --takes-over quill")
+	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
+	require.Equal(t, owed, sh.balance("bob", "heir"))
 }
 
 func TestARetiredLedgerStaysClosedAfterItsValidatorsHaveDestroyedTheirKeys(t *testing.T) {

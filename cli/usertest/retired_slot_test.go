@@ -15,7 +15,6 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/knownbug"
 )
 
 // fillSlots takes all but one of the free slots, with ledgers whose first state nobody has, so that no node starts for them.
@@ -83,8 +82,8 @@ func TestALedgerIsClosedThoughALaunchTakesItsSlotAsItRetires(t *testing.T) {
 		}
 	}
 	signal(syscall.SIGSTOP)
-	sh.await("second is launched", func() bool {
-		return object(sh.json("query ledgers --ledger provider")["answer"].(map[string]any)).named("ledgers", "second")["state"] == "running"
+	sh.await("quill is retired", func() bool {
+		return object(sh.json("query ledgers --ledger provider")["answer"].(map[string]any)).named("ledgers", "quill")["state"] == "retired"
 	})
 	time.Sleep(time.Second)
 	signal(syscall.SIGCONT)
@@ -131,6 +130,5 @@ func TestAValidatorThatComesBackAfterTheOldNodesAreGoneLearnsThatTheLedgerIsClos
 
 	require.NoError(t, stays.Hold(t.Context(), "quill"))
 	require.NoError(t, returns.Release(t.Context(), "quill"))
-	isFinal := isFinalAt("v1")
-	knownbug.Expect(t, "slot-taken-before-closing", func(t require.TestingT) { require.True(t, isFinal) })
+	require.True(t, isFinalAt("v1"))
 }

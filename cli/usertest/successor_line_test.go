@@ -12,7 +12,7 @@ func TestASecondTakeOverRefusesTheFirstLedgersExport(t *testing.T) {
 	const launch, force = "consumer launch quill --app payments --from alice --wait 0 --state ", "consumer approve quill --takes-over quill --force --state "
 	sh.run("consumer export quill --out", first)
 	sh.run("pay --ledger quill --from alice --to bob --amount 5")
-	sh.retire("quill")
+	sh.retireUnclosed()
 	sh.run(launch + first)
 	sh.vote(force + first)
 	sh.awaitRunning("quill")
@@ -20,7 +20,7 @@ func TestASecondTakeOverRefusesTheFirstLedgersExport(t *testing.T) {
 	sh.run("consumer export quill --out", second)
 	sh.run("pay --ledger quill --from alice --to bob --amount 7")
 	sh.await("the provider has read a block of it", func() bool { return sh.json("consumer show quill")["reported_height"] != 0.0 })
-	sh.retire("quill")
+	sh.retireUnclosed()
 
 	const cause = "not an export of quill (id 2)"
 	sh.refuse(cause, launch+first)

@@ -55,22 +55,21 @@ func TestASuccessorLacksNothingThatAnApproversOwnNodeHeld(t *testing.T) {
 	owed := sh.balance("bob", "quill")
 	sh.retire("quill")
 	sh.awaitLastStates("v0", "v1", "v2", "v3")
-	sh.awaitClosings("v0", "v1", "v2", "v3")
+	sh.awaitEnd("quill")
 	sh.control(supervisor.Control.Hold, "quill")
 
 	const launch, approve = "consumer launch heir --app payments --from alice --wait 0 ", "consumer approve --takes-over quill "
-	sh.run(launch+"--state", stale)
-	sh.refuse("would undo saved transactions", approve+"2 --from v0")
-	sh.refuse("would undo saved transactions", approve+"2 --from v0 --state", stale)
+	sh.refuse("would undo saved transactions", launch+"--state", stale)
 
 	operator := shell{t, devnet.ValidatorHome(sh.home, "v0")}
 	require.Equal(t, true, operator.json("consumer export quill --out", last)["final"], "the closings outlast the nodes")
 	forged := sh.relabel(stale, last)
 	sh.run(launch+"--deposit 1 --state", forged)
-	sh.refuse("would undo saved transactions", approve+"3 --from v0 --state", forged)
+	sh.refuse("would undo saved transactions", approve+"2 --from v0")
+	sh.refuse("would undo saved transactions", approve+"2 --from v0 --state", forged)
 
 	sh.run(launch+"--deposit 3 --state", last)
-	sh.vote(approve + "4")
+	sh.vote(approve + "3")
 	sh.awaitRunning("heir")
 	require.Equal(t, owed, sh.balance("bob", "heir"))
 }

@@ -96,7 +96,7 @@ func TestAnExchangeMissesNothingAcrossATakeover(t *testing.T) {
 	sh.refuse("takes over nothing", "consumer approve 3 --takes-over quill --from v0")
 
 	const launch, approve = "consumer launch quill --from alice --wait 0 ", "consumer approve --takes-over quill --from v0 "
-	sh.run(launch+"--app payments --deposit 1 --state", stale)
+	sh.run(launch+"--app payments --deposit 1 --state", sh.relabel(stale, fresh))
 	sh.refuse("would undo saved transactions", approve+"4 --force")
 	sh.run(launch+"--app items --deposit 3 --state", fresh)
 	require.Regexp(t, `Takes over +quill \(id 1\)(.|\n)*another application`, sh.run("consumer show quill"))
@@ -146,11 +146,13 @@ func TestValidatorsMayAgreeOnAnEarlierStateAndEveryAnswerSaysWhatWasUndone(t *te
 	receipt := sh.run("--json tx send", signed)
 	stop()
 	cursor := sh.deposits("--ledger quill --account bob")[0]["cursor"].(string)
-	sh.retire("quill")
+	sh.retireUnclosed()
 
-	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", agreed)
-	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v0")
-	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over quill --from v0 --state", agreed)
+	_, progress, err := sh.try("consumer launch heir --app payments --from alice --wait 0 --state", agreed)
+	require.NoError(t, err, progress)
+	require.Contains(t, progress, "went on after this file was exported")
+	sh.refuse("could undo saved transactions", "consumer approve heir --takes-over quill --from v0")
+	sh.refuse("could undo saved transactions", "consumer approve heir --takes-over quill --from v0 --state", agreed)
 	sh.vote("consumer approve heir --takes-over quill --force --state " + agreed)
 	sh.await("the successor runs", func() bool { return sh.status("heir")["state"] == "running" })
 	sh.refuse("never left", "transfer show --ledger quill", undone)
@@ -188,8 +190,8 @@ func TestTwoCurrenciesOfOneNameAreToldApart(t *testing.T) {
 	require.Contains(t, failure.String(), "its name has passed to ledger 3")
 
 	// It never dealt with another ledger, and is taken over all the same.
-	sh.run("consumer launch heir --app payments --from alice --wait 0 --state", stale)
-	sh.refuse("would undo saved transactions", "consumer approve heir --takes-over free --from v0")
+	sh.awaitEnd("free")
+	sh.refuse("would undo saved transactions", "consumer launch heir --app payments --from alice --wait 0 --state", stale)
 }
 
 func TestOneNodeIsEnoughToExportADeadLedger(t *testing.T) {

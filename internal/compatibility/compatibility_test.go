@@ -283,7 +283,7 @@ func TestAKeptRetiredLedgerIsStillClosedAtItsLastState(t *testing.T) {
 		require.Equal(t, retired, genesis.Name)
 		last, err := supervisor.ReadLastState(h, genesis.Domain)
 		require.NoError(t, err)
-		closings := node.KeptClosings(validator.Node(h, genesis).Dir)
+		closings := node.GatheredClosings(validator.Node(h, genesis).Dir, last.Header.Hash())
 		require.NotEmpty(t, closings)
 		for _, closing := range closings {
 			require.True(t, closing.Key.Verify(chain.ClosingDigest(genesis.Domain, last.Header.Hash()), closing.Signature))

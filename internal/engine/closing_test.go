@@ -1,9 +1,7 @@
 package engine_test
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +11,7 @@ import (
 
 func closingsOf(m *member) []chain.Closing {
 	m.CloseLedger()
-	return m.Ending().Closings
+	return m.Closings()
 }
 
 func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testing.T) {
@@ -53,126 +51,17 @@ func TestOnlyAValidatorThatCannotHaveCommittedALaterBlockClosesALedger(t *testin
 	}
 }
 
-func TestAForgedClosingIsRefused(t *testing.T) {
-	c := newCluster(t, 4)
-	m := c.members[0]
-	forged := []chain.Closing{{Key: keyOf(1).Public(), Signature: keyOf(2).Sign(chain.ClosingDigest(c.genesis.Domain, m.Head().Hash))}}
-	require.Error(t, m.hear(2, &wire.Message{Closings: &wire.Closings{Last: m.Head().Hash, Closings: forged}}))
-	require.Empty(t, m.Ending().Closings)
-}
-
-func TestANewKeySignsNoClosingThatOnlyPeersHaveShown(t *testing.T) {
+func TestAKeyWithoutASeatSignsNoClosing(t *testing.T) {
 	c := newCluster(t, 4)
 	c.retired = true
 	heir := c.start(chain.NewPrivateKey())
 	c.link(heir, c.members[0])
 	c.until(func() bool { return heir.Head().Hash == c.members[0].Head().Hash })
-	require.NoError(t, heir.hear(0, &wire.Message{Closings: &wire.Closings{Last: heir.Head().Hash, Closings: closingsOf(c.members[0])}}))
-	require.Equal(t, closingsOf(c.members[0]), closingsOf(heir))
+	require.Empty(t, closingsOf(heir))
 }
 
-func TestAValidatorSendsItsClosingUnasked(t *testing.T) {
-	c := newCluster(t, 4)
-	c.until(func() bool {
-		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
-	})
-	c.retired = true
-	own := closingsOf(c.members[0])
-	require.Len(t, own, 1)
-	c.until(func() bool { return slices.Equal(own, c.members[3].Ending().Closings) })
-}
-
-func TestAValidatorAnswersANewClosingWithItsOwn(t *testing.T) {
-	c := newCluster(t, 4)
-	c.until(func() bool {
-		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
-	})
-	c.retired = true
-	var lost int
-	c.loses = func(_ letter, m *wire.Message) bool {
-		isLost := m.Closings != nil && lost < 3
-		if isLost {
-			lost++
-		}
-		return isLost
-	}
-	early := closingsOf(c.members[0])[0]
-	c.until(func() bool { return lost == 3 })
-	require.NotContains(t, closingsOf(c.members[3]), early)
-	c.until(func() bool { return slices.Contains(c.members[3].Ending().Closings, early) })
-}
-
-func TestAnAnsweringClosingThatABrokenLinkLosesIsSentAgain(t *testing.T) {
-	c := newCluster(t, 4)
-	c.until(func() bool {
-		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
-	})
-	c.retired = true
-	leaver, stayer := c.members[0], c.members[3]
-	c.isolate(leaver)
-	left := closingsOf(leaver)[0]
-	c.link(leaver, stayer)
-	c.pass(2 * time.Second)
-	stays := closingsOf(stayer)[0]
-	c.until(func() bool { return slices.Contains(leaver.Ending().Closings, stays) })
-	require.True(t, c.isOnItsWay(func(from int, m *wire.Message) bool { return from == leaver.index && m.Closings != nil }))
-	require.Empty(t, leaver.Holders())
-	c.unlink(leaver, stayer)
-	c.link(leaver, stayer)
-	for range 5 {
-		leaver.CloseLedger()
-		leaver.SeekClosings()
-		c.pass(time.Second)
-	}
-	require.Contains(t, stayer.Ending().Closings, left)
-	require.Equal(t, []string{c.genesis.Validators[3].Name}, leaver.Holders())
-}
-
-func TestAClosingThatComesThroughAnotherValidatorDoesNotShowWhatItsSignerHolds(t *testing.T) {
-	c := newCluster(t, 4)
-	c.until(func() bool {
-		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
-	})
-	c.retired = true
-	leaver, other, stayer := c.members[0], c.members[1], c.members[3]
-	c.isolate(leaver)
-	stays := closingsOf(stayer)[0]
-	c.until(func() bool { return slices.Contains(other.Ending().Closings, stays) })
-	c.link(leaver, other)
-	c.pass(2 * time.Second)
-	require.NoError(t, leaver.hear(1, &wire.Message{Closings: &wire.Closings{Last: leaver.Head().Hash, Closings: other.Ending().Closings}}))
-	require.NotEmpty(t, leaver.Holders())
-	left := closingsOf(leaver)[1]
-	require.Empty(t, leaver.Holders(), "nobody has its own yet")
-	leaver.SeekClosings()
-	c.pass(time.Second)
-	require.Contains(t, leaver.Ending().Closings, stays)
-	require.NotContains(t, stayer.Ending().Closings, left)
-	require.Equal(t, []string{c.genesis.Validators[1].Name}, leaver.Holders())
-}
-
-func TestAHolderMustShowAClosingThatCameLaterToo(t *testing.T) {
-	c := newCluster(t, 4)
-	c.until(func() bool {
-		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.Head().Hash != c.members[0].Head().Hash })
-	})
-	c.retired = true
-	last, stayer, leaver := c.members[0], c.members[1], c.members[2]
-	c.isolate(last)
-	c.isolate(leaver)
-	c.link(last, stayer)
-	c.pass(2 * time.Second)
-	last.CloseLedger()
-	last.SeekClosings()
-	c.pass(time.Second)
-	holders := []string{c.genesis.Validators[1].Name}
-	require.Equal(t, holders, last.Holders())
-
-	left := closingsOf(leaver)
-	require.NoError(t, last.hear(1, &wire.Message{Closings: &wire.Closings{Last: last.Head().Hash, Closings: left}}))
-	require.Empty(t, last.Holders())
-	last.SeekClosings()
-	c.pass(time.Second)
-	require.Equal(t, holders, last.Holders())
-	require.Contains(t, stayer.Ending().Closings, left[0])
+func TestTheClosingsThatAPeerOfTheLastReleaseGossipsAreNoForgery(t *testing.T) {
+	m := newCluster(t, 4).members[0]
+	require.NoError(t, m.hear(1, &wire.Message{WantClosings: &wire.WantClosings{Last: m.Head().Hash}}))
+	require.NoError(t, m.hear(1, &wire.Message{Closings: &wire.Closings{Last: m.Head().Hash}}))
 }

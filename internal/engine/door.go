@@ -30,8 +30,8 @@ type Door struct {
 		StaysCaughtUp(time.Duration) bool
 		NetworkHeight() uint64
 	}
-	// closedAt returns the block at which a quorum has closed a retired ledger, or nil.
-	closedAt func() *chain.Hash
+	// hasEnded is Config.EndedBy.
+	hasEnded func(height uint64) bool
 }
 
 // A timetable says when blocks are expected, from the one being decided.
@@ -128,16 +128,14 @@ func (d *Door) untilRoom() time.Duration {
 	return soonest
 }
 
-// IsClosedByQuorum reports whether the node holds a quorum's closings of its retired ledger.
-func (d *Door) IsClosedByQuorum() bool { return d.closedAt() != nil }
-
 func (d *Door) isOpen(head *ledger.Head) bool { return d.closed(head) == nil }
 
 func (d *Door) closed(head *ledger.Head) *Refusal {
-	last := d.closedAt()
 	switch now := max(d.clock.Now(), head.Time+1); {
 	// Nobody may be left to tell a retired ledger's node that it is current.
-	case !d.CaughtUp() && (last == nil || *last != head.Hash):
+	case d.hasEnded != nil && d.hasEnded(head.Height):
+		return refuse(RefusedHalted, "%s is halted for good: it was retired, and the provider has recorded its last block", d.genesis.Name)
+	case !d.CaughtUp():
 		return refuse(RefusedCatchingUp, "this node is at block %d and has not caught up; try another, or again shortly", head.Height)
 	case head.Retiring && now > head.RetireAt:
 		return refuse(RefusedHalted, "%s is halted for good: it was retired at %v", d.genesis.Name, head.RetireAt)

@@ -137,9 +137,9 @@ func TestAValidatorWithANewDiskClosesAnEndedLedgerAfterAnotherHasFailedOver(t *t
 	c.pass(10 * time.Second)
 	stayer := c.members[2]
 	stayer.CloseLedger()
-	require.True(t, stayer.Ending().Own)
+	require.NotEmpty(t, stayer.Closings())
 	m.CloseLedger()
 	knownbug.Expect(t, "move-after-failover-never-closes", func(t require.TestingT) {
-		require.True(t, m.Ending().Own, "the ended set lacks the new key, so the loss stands")
+		require.NotEmpty(t, m.Closings(), "the ended set lacks the new key, so the loss stands")
 	})
 }

@@ -40,7 +40,7 @@ type parts struct {
 
 	seat       *seat.Seat
 	recovery   *recovery.Recovery
-	closing    *closing.Gatherer
+	closing    *closing.Closer
 	standing   *standing.Watcher
 	prover     *prove.Prover
 	deliveries *deliveries.Desk
@@ -83,11 +83,14 @@ func (e *Engine) assemble() {
 		e.seat.Restart.LoseData()
 	}
 	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Keys: c.Keys, Nonce: c.Nonce, Loss: c.Loss}
-	e.closing = &closing.Gatherer{Env: env, Seat: e.seat, Blocks: e.blocks, Checkpoint: c.Checkpoint}
+	e.closing = &closing.Closer{Seat: e.seat, Blocks: e.blocks}
 	e.standing = standing.NewWatcher(standing.Config{
 		Env: env, Seat: e.seat, Recovery: e.recovery, Sync: e.sync, Blocks: e.blocks, Snapshots: e.snapshots, Dialer: e.dialer,
-		Heirs: e.closing.Heirs, OnCaughtUp: c.OnCaughtUp,
+		OnCaughtUp: c.OnCaughtUp,
 	})
+	if c.Checkpoint != nil {
+		e.LearnHeirs(c.Checkpoint.Set)
+	}
 	e.prover = &prove.Prover{Env: env, Seat: e.seat, Blocks: e.blocks, Keys: c.Keys, Salt: c.Nonce, Pin: e.PinHead, Watcher: e.standing}
 
 	e.deliveries = &deliveries.Desk{Env: env, Seat: e.seat, Tallies: e.tallies, Pipeline: e.pipeline, Blocks: e.blocks, OnTurn: c.OnTurn}
@@ -95,7 +98,7 @@ func (e *Engine) assemble() {
 		Env: env, Seat: e.seat, Rider: rider, Window: e.window, Deliveries: &e.deliveries.Held,
 		OpenSieve: e.openSieve, InTouch: e.standing.InTouch, TakesClients: e.isOpen, OnStranded: c.OnCaughtUp,
 	})
-	e.verifier, e.clients, e.currency, e.closedAt = e.intake.Verifier, e.intake.Clients, e.standing, e.closing.ClosedAt
+	e.verifier, e.clients, e.currency, e.hasEnded = e.intake.Verifier, e.intake.Clients, e.standing, c.EndedBy
 	e.tallies.Verify = e.verifier.Votes
 
 	e.attendance = &attendance.Register{Env: env, Seat: e.seat, Tallies: e.tallies}

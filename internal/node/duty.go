@@ -46,7 +46,7 @@ func (s service) judge(status *server.Status) {
 	}
 }
 
-// MayCloseDespite reports whether a node whose status names some problem, or none, can close its ledger and hand that on.
+// MayCloseDespite reports whether a node whose status names some problem, or none, can close its ledger.
 // Each of these warnings is shown only when no problem of the engine is.
 func MayCloseDespite(problem string) bool {
 	return problem == "" || strings.HasPrefix(problem, clockcheck.WrongClock) || strings.HasPrefix(problem, engine.TooLate) ||

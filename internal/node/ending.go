@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,16 +14,19 @@ import (
 // endingFile, in the node's folder, holds a keptEnding.
 const endingFile = "closings"
 
-// A keptEnding is what a node has learnt of its ledger's end. The keys and the peers that told it may since have gone.
+// A keptEnding is what a node has learnt of its ledger's end. The peers that told it may since have gone.
 type keptEnding struct {
-	Ending engine.Ending
+	// Only release 0.3 wrote Last, Own, Closings and Holders.
+	Last     chain.Hash
+	Own      bool
+	Closings []chain.Closing `max:"1024"`
 	// Claimed is a height that over a third of the power has claimed. It is at most one past the node's own, since
 	// the word of a set counts only for its own height.
 	Claimed uint64
 	Holders []string `max:"256" codec:"added"`
 }
 
-// readEnding takes a file that is missing or damaged for an empty one. Peers have the same closings.
+// readEnding takes a file that is missing or damaged for an empty one.
 func readEnding(dir string) keptEnding {
 	summed, _ := os.ReadFile(filepath.Join(dir, endingFile))
 	data, _ := disk.Checked(summed, 0)
@@ -35,48 +37,39 @@ func readEnding(dir string) keptEnding {
 	return kept
 }
 
-// KeptClosings returns those that the node of a folder has gathered.
-func KeptClosings(dir string) []chain.Closing { return readEnding(dir).Ending.Closings }
+// GatheredClosings returns those that a node of release 0.3 kept in a folder, if they are of that block.
+// Their signers may have left since, or destroyed their keys.
+func GatheredClosings(dir string, last chain.Hash) []chain.Closing {
+	if kept := readEnding(dir); kept.Last == last {
+		return kept.Closings
+	}
+	return nil
+}
 
-// ClosingHolders returns the validators that have shown the node of a folder that they hold its closings.
-func ClosingHolders(dir string) []string { return readEnding(dir).Holders }
-
-// IsClosedByQuorum reports whether the node has gathered a quorum's closings, which it keeps when it stops.
-func (n *Node) IsClosedByQuorum() bool { return n.engine.IsClosedByQuorum() }
-
-// recallEnding returns the duty that closes a retired ledger, gathers the others' closings, and keeps them on the disk.
+// recallEnding returns the duty that keeps on the disk whether a retired ledger's node is known to lack a block.
+// After a restart its peers may be gone, and it must not then take its own newest block for the last.
 func (n *Node) recallEnding() (duty func()) {
 	kept := readEnding(n.config.Dir)
 	n.claimedBefore.Store(kept.Claimed)
-	n.with(func(e *engine.Engine) { e.RecallEnding(kept.Ending, kept.Holders) })
-	var written []byte
+	written := kept.Claimed
 	return func() {
-		// Also before it hears of the retirement, since a leaver may by then have counted on what this node holds.
-		n.closeLedger()
+		if r := n.retirement.Load(); r == nil || r.Ended {
+			return
+		}
 		n.learnHeirs()
-		n.with(func(e *engine.Engine) {
-			e.SeekClosings()
-			// The engine gives none until it has replayed its log up to the block that was closed.
-			if held := e.Ending(); len(held.Closings) > 0 {
-				kept.Ending, kept.Holders = held, e.Holders()
-			}
-		})
-		if own := n.newest.Load().Height; n.isRetired() && own >= n.engine.Blocks().Last() && n.engine.NetworkHeight() > own {
+		if own := n.newest.Load().Height; own >= n.engine.Blocks().Last() && n.engine.NetworkHeight() > own {
 			kept.Claimed = max(kept.Claimed, own+1)
 		}
-		isWorthKeeping := len(kept.Ending.Closings) > 0 || kept.Claimed > 0
 		// A write that fails, as on a full disk, is tried again.
-		if data := codec.Encode(&kept); isWorthKeeping && !bytes.Equal(data, written) && n.writeEnding(data) == nil {
-			written = data
+		if kept.Claimed != written && n.writeEnding(codec.Encode(&kept)) == nil {
+			written = kept.Claimed
 		}
 	}
 }
 
-// learnHeirs tells a ledger that has ended of later rotations, which no update will bring it.
+// learnHeirs tells a retired ledger of later rotations, which no update will bring it.
 func (n *Node) learnHeirs() {
-	var isNeeded bool
-	n.with(func(e *engine.Engine) { isNeeded = e.MayHaveEnded() })
-	if !isNeeded || n.config.Renewed == nil || n.config.Checkpoint == nil {
+	if n.config.Renewed == nil || n.config.Checkpoint == nil {
 		return
 	}
 	// It reads a file, which is not done under the engine's lock.

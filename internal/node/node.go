@@ -161,11 +161,7 @@ func Start(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	keepEnding := n.recallEnding()
-	n.ending.Go(func() {
-		n.everySecond(keepEnding)
-		// The key that has just closed the ledger may be gone at the next start.
-		keepEnding()
-	})
+	n.ending.Go(func() { n.everySecond(keepEnding) })
 	if config.Validator != "" {
 		go n.everySecond((&keyAlarm{node: n}).look)
 	}
@@ -192,7 +188,7 @@ func (n *Node) startEngine() (err error) {
 		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss, Nonce: drawNonce(),
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
-		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired,
+		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
 		Segments: blockstore.Options{Unprune: n.config.Index},
 	})
 	if err != nil {

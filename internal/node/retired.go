@@ -11,10 +11,11 @@ import (
 // closedFile, in the node's folder, says that the node may have promised to sign nothing more.
 const closedFile = "closed"
 
-// A Retirement is the provider's word that the node's ledger has ended. A ledger that was halted never hears it.
+// A Retirement is the provider's word that the node's ledger is retired. A ledger that was halted never hears it.
 type Retirement struct {
-	// Reached is the height of the newest block that the provider has read.
+	// Reached is the height of the newest block that the provider has read. Ended means that it has recorded that block as the last.
 	Reached uint64
+	Ended   bool
 	// noted means that closedFile is on the disk.
 	noted atomic.Bool
 }
@@ -50,11 +51,17 @@ func (n *Node) mayClose() bool {
 
 func (n *Node) isRetired() bool { return n.retirement.Load() != nil }
 
+func (n *Node) hasEndedBy(height uint64) bool {
+	r := n.retirement.Load()
+	return r != nil && r.Ended && r.Reached <= height
+}
+
 // isReadable reports whether the node may answer from its state. A retired ledger may never have a quorum
-// again to say that a node has caught up, so there it must only lack no block that is known to exist.
+// again to say that a node has caught up, so there it must only lack no block that is known to exist and to count.
 func (n *Node) isReadable() bool {
 	if r := n.retirement.Load(); r != nil {
-		return n.newest.Load().Height >= max(r.Reached, n.engine.Blocks().Last(), n.engine.NetworkHeight(), n.claimedBefore.Load())
+		own := n.newest.Load().Height
+		return own >= max(r.Reached, n.engine.Blocks().Last()) && (r.Ended || own >= max(n.engine.NetworkHeight(), n.claimedBefore.Load()))
 	}
 	return n.engine.CaughtUp()
 }

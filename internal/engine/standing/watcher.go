@@ -45,8 +45,8 @@ type Config struct {
 	Blocks    *blockstore.Store
 	Snapshots *catchup.Snapshots
 	Dialer    *peerset.Dialer
-	// Heirs returns the provider's newest validators that the node knows of, or nil.
-	Heirs func() *chain.Set
+	// Heirs are the provider's newest validators that the node knows of, or nil.
+	Heirs *chain.Set
 	// OnCaughtUp is called when CaughtUp has changed.
 	OnCaughtUp func()
 }
@@ -140,7 +140,7 @@ func (w *Watcher) Weigh(h *height.Height) {
 	}
 	// A retired ledger's node answers without a quorum, so it must notice peers that are ahead under newer keys.
 	if view.Doubts && w.Seat.Retired() {
-		view.Heirs = w.Heirs()
+		view.Heirs = w.Heirs
 	}
 	if w.claims.NetworkHeight > h.Number+1 {
 		w.Sync.NetworkHolds(w.claims.NetworkHeight - 2)

@@ -57,10 +57,8 @@ type Node struct {
 	Advice string `json:"advice,omitempty"`
 	// KeyOverdue means that the ledger has taken up the published key, and the node still lacks the one that it needs.
 	KeyOverdue bool `json:"key_overdue,omitempty"`
-	// OwesClosing means that the ledger makes no more blocks, and needs this node to sign which was its last.
+	// OwesClosing means that the ledger makes no more blocks, and needs this node until the provider has recorded which was its last.
 	OwesClosing bool `json:"owes_closing,omitempty"`
-	// ClosingUnheard means that the validator has left, and may take the only copy of its closing with it.
-	ClosingUnheard bool `json:"closing_unheard,omitempty"`
 	// AwaitsLaunch means that the validator has left, and that this node of the provider is needed to start that of a new ledger.
 	AwaitsLaunch bool `json:"awaits_launch,omitempty"`
 	// LostData means that the node began without the data that it once had, and has yet to get over that.

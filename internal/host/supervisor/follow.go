@@ -21,10 +21,12 @@ const lookRetry = 2 * time.Second
 
 // follow keeps the supervisor in step with the provider until ctx ends.
 func (s *supervisor) follow(ctx context.Context) {
-	var launchers sync.WaitGroup
-	defer launchers.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	// Each ledger that does not run here yet has a goroutine, so a large first state delays no other.
 	underWay := map[chain.LedgerID]sleep.Bell{}
+	// So does each retired one that has ever run here, until its last block is settled.
+	closing := map[chain.LedgerID]bool{}
 	for pause := s.lookEvery(); ; {
 		select {
 		case <-s.changed:
@@ -32,18 +34,24 @@ func (s *supervisor) follow(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		missing, err := s.look(ctx)
+		missing, retired, err := s.look(ctx)
 		if s.noteLook(ctx, err); err != nil {
 			s.Log.Debug("the provider cannot be read", "cause", err)
 			pause = lookRetry
 			continue
 		}
 		pause = s.lookEvery()
+		for _, id := range retired {
+			if genesis, err := s.Home.Genesis(id); err == nil && !closing[id] {
+				closing[id] = true
+				tasks.Go(func() { s.bringClosings(ctx, genesis) })
+			}
+		}
 		for _, id := range missing {
 			if underWay[id] == nil {
 				l := &launcher{supervisor: s, id: id, wake: sleep.NewBell()}
 				underWay[id] = l.wake
-				launchers.Go(func() { l.run(ctx) })
+				tasks.Go(func() { l.run(ctx) })
 			}
 		}
 		for id, wake := range underWay {
@@ -102,45 +110,50 @@ func (s *supervisor) connect() (*client.Client, error) {
 	return client.New(client.Profile{Network: profile.Network, Checkpoint: checkpoint, Providers: []string{own}, Origin: profile.Origin}, client.Options{})
 }
 
-// look reads the provider, and returns the live ledgers that have no node here.
-func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err error) {
+// look reads the provider, and returns the live ledgers that have no node here, and the retired ones.
+func (s *supervisor) look(ctx context.Context) (missing, retired []chain.LedgerID, err error) {
 	s.askCheckpoint(ctx)
 	c, err := s.connect()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer c.Close()
 	if !s.mended {
 		if err := s.mendGeneses(ctx, c); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		s.mended = true
 	}
 	// In this order, a validator that has left knows of every ledger that was launched with it.
 	self, err := s.self(ctx, c)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	listedAt := time.Now()
 	ledgers, err := staking.Ledgers(ctx, c.Provider())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	trust, err := client.Query(ctx, c.Provider(), provider.TrustQuery, struct{}{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.trustFor.Store(uint64(trust.Value.Most))
 	untidy := s.keepRecord(ctx, c, self, ledgers)
 	var live []chain.LedgerID
 	for _, listed := range ledgers {
-		retired := listed.State == provider.StateRetired
-		if !retired && listed.State != provider.StateLaunching {
+		isRetired := listed.State == provider.StateRetired
+		if !isRetired && listed.State != provider.StateLaunching {
 			live = append(live, listed.ID)
 		}
-		if l := s.ledger(listed.ID); l != nil && retired {
-			s.retire(l, &listed)
-		} else if l == nil && !retired {
+		if isRetired {
+			retired = append(retired, listed.ID)
+		}
+		if l := s.ledger(listed.ID); l != nil && isRetired {
+			if err := s.readRetirement(ctx, c, l, &listed); err != nil {
+				return nil, nil, err
+			}
+		} else if l == nil && !isRetired {
 			missing = append(missing, listed.ID)
 		}
 	}
@@ -154,9 +167,6 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	s.mu.Unlock()
 
 	untidy = errors.Join(untidy, s.shareAddresses(ctx, c), s.tidyStates(ledgers, listedAt))
-	if isGone {
-		untidy = errors.Join(untidy, s.noteSuccessors(ctx, c))
-	}
 	if time.Since(s.tidied) >= s.lookEvery() {
 		s.tidied = time.Now()
 		untidy = errors.Join(untidy, s.refreshProfile(ctx, c))
@@ -164,7 +174,7 @@ func (s *supervisor) look(ctx context.Context) (missing []chain.LedgerID, err er
 	if untidy != nil && ctx.Err() == nil {
 		s.Log.Warn("the home could not be kept up to date", "cause", untidy)
 	}
-	return missing, nil
+	return missing, retired, nil
 }
 
 // self returns the provider's record of this validator, which is empty until it has registered.

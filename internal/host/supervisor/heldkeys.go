@@ -65,7 +65,7 @@ func (s *supervisor) forgetSpentKeys(ctx context.Context, ledgers []*ledger) {
 	_ = each(ledgers, func(_ int, l *ledger) error {
 		state, isRetired := l.state(), l.retired.Load() != nil
 		switch report := state.process.ask(ctx); {
-		case (isRetired || report != nil && report.Ended) && !report.owesClosing(state, isRetired, s.hasClosed(l)):
+		case (isRetired || report != nil && report.Ended) && !report.owesClosing(state, isRetired, l.isSettled()):
 			l.keys = nil
 		case report != nil && (report.WrongKey || unread == nil && !hasKey(l.keys, published.Key)):
 			// One of them may be published at any time, by a rotation or by the validator's registration.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"runtime/pprof"
 	"slices"
-	"strconv"
 	"time"
 
 	"harbor/chain"
@@ -23,7 +22,6 @@ const (
 	traceTopic      = "trace"
 	checkpointTopic = "checkpoint"
 	historyTopic    = "history"
-	closedTopic     = "closed"
 
 	longestProfile = 10 * time.Minute
 	// answerWithin is how long a node has to answer, beyond the time that a profile takes.
@@ -164,8 +162,6 @@ func answerOf(running *node.Node, q question) *answer {
 		if dispute := running.CheckHistory(q.Height, q.Set); dispute != nil {
 			data.WriteString(dispute.Error())
 		}
-	case q.Topic == closedTopic:
-		data.WriteString(strconv.FormatBool(running.IsClosedByQuorum()))
 	case q.Topic == CPUProfile:
 		if err = pprof.StartCPUProfile(&data); err == nil {
 			time.Sleep(min(q.For, longestProfile))

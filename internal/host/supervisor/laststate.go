@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,7 +16,7 @@ import (
 	"harbor/client"
 	"harbor/codec"
 	"harbor/internal/host/home"
-	"harbor/internal/node"
+	"harbor/internal/node/waitingroom"
 	"harbor/internal/storage/disk"
 	"harbor/internal/storage/snapshot"
 	"harbor/light"
@@ -38,7 +39,12 @@ func retiredPath(h home.Home, id chain.LedgerID, extension string) string {
 
 // ReadLastState returns the copy that a home has, however old that is.
 func ReadLastState(h home.Home, domain chain.Domain) (LastState, error) {
-	kept := LastState{Path: retiredPath(h, domain.Ledger, snapshotExtension)}
+	return OpenLastState(retiredPath(h, domain.Ledger, snapshotExtension), domain)
+}
+
+// OpenLastState reads the header of a copy. That of another validator's proves nothing by itself.
+func OpenLastState(path string, domain chain.Domain) (LastState, error) {
+	kept := LastState{Path: path}
 	return disk.Read(kept.Path, func(file io.ReaderAt, size int64) (LastState, error) {
 		if size == 0 {
 			return kept, nil
@@ -55,13 +61,18 @@ func ReadLastState(h home.Home, domain chain.Domain) (LastState, error) {
 	})
 }
 
-// KeptClosings returns those that the validator's node of a retired ledger has gathered, whether or not it runs.
-func (c *Config) KeptClosings(h home.Home, id chain.LedgerID) []chain.Closing {
-	genesis, err := h.Genesis(id)
-	if err != nil {
+// Publish has the validator's node of the provider serve the copy by its root. Others can then get it after the
+// ledger's own nodes have gone, and check it against the provider's record. It is a second name for the same file, so it
+// takes no room, and it outlasts a copy of a later block that a vote has given up.
+func (s *LastState) Publish(h home.Home) error {
+	err := os.MkdirAll(h.States(), 0o700)
+	if err == nil {
+		err = os.Link(s.Path, h.StatePath(s.Header.State)+waitingroom.LastStateExtension)
+	}
+	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
-	return node.KeptClosings(c.Node(h, genesis).Dir)
+	return errors.Join(err, disk.SyncDir(h.States()))
 }
 
 var errNotReady = errors.New("the node is not ready")

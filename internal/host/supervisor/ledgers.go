@@ -23,10 +23,6 @@ import (
 // A ledger is one that this validator runs.
 type ledger struct {
 	runner
-	// retiredAt is when this supervisor first read the retirement from the provider. One that it recalls may be as fresh.
-	retiredAt atomic.Pointer[time.Time]
-	// takenOver means that the ledger is known to have a successor. Only a validator that has left asks.
-	takenOver   atomic.Bool
 	relayPaused atomic.Bool
 	// spared is what the node runs on, if the last restart did not come to this one.
 	spared atomic.Pointer[setup]
@@ -128,7 +124,7 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
 	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked}
 	if record := l.retired.Load(); record != nil {
-		first.Retired, first.Reached = true, record.ReportedHeight
+		record.tell(&first)
 	}
 	// The file may have been replaced between its check and its start.
 	return p, p.start(command, first, func() error { return s.askRules(program, config, genesis) })

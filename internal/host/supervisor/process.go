@@ -24,6 +24,8 @@ type order struct {
 	// Retired is the provider's word on the ledger, and Reached the height up to which it has then read it.
 	Retired bool   `json:"retired,omitempty"`
 	Reached uint64 `json:"reached,omitempty"`
+	// Ended means that the provider has recorded that block as the last.
+	Ended bool `json:"ended,omitempty"`
 	// Addresses is where the provider has each validator, by name.
 	Addresses map[string]string `json:"addresses,omitempty"`
 	// Unread means that the supervisor cannot read this node, which is the provider's.
@@ -131,10 +133,10 @@ func (p *process) block(keys []chain.PublicKey) (serial uint64) {
 	return p.want.Serial
 }
 
-func (p *process) retire(reached uint64) {
+func (p *process) retire(record *retirement) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.want.Retired, p.want.Reached = true, reached
+	record.tell(&p.want)
 	p.unsent.Ring()
 }
 

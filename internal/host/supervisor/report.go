@@ -91,10 +91,10 @@ func (r *Report) past(leftBy uint64) bool {
 // owesClosing reports whether a ledger that makes no more blocks still needs this node, and the key of its seat, to
 // close it. That comes only with the retirement. From then on a node that keeps crashing or has a problem that keeps it from closing
 // is not waited for, since it may stay so for ever, and neither is one whose program may know no closings.
-// A held one can be released. isDone means that the node has done what the caller needs of it.
-func (r *Report) owesClosing(state runnerState, isRetired, isDone bool) bool {
+// A held one can be released. isSettled means that the provider has settled the ledger's last block.
+func (r *Report) owesClosing(state runnerState, isRetired, isSettled bool) bool {
 	if r == nil {
-		return isRetired && !state.failing() && !isDone
+		return isRetired && !state.failing() && !isSettled
 	}
 	if !r.InSet || r.Rules < chain.StrictRules {
 		return false
@@ -102,7 +102,7 @@ func (r *Report) owesClosing(state runnerState, isRetired, isDone bool) bool {
 	if !isRetired {
 		return r.Ended
 	}
-	return node.MayCloseDespite(r.Problem) && !isDone
+	return node.MayCloseDespite(r.Problem) && !isSettled
 }
 
 // handedOver reports whether a ledger can do without such a validator. The old set signs the block that
@@ -151,9 +151,7 @@ func (p *process) ask(ctx context.Context) *Report {
 func (n *Node) Condition() string {
 	switch r := n.Report; {
 	case n.Held && n.OwesClosing:
-		return "held, and yet to close the ledger"
-	case n.Held && n.ClosingUnheard:
-		return "held, and yet to hand on its closing"
+		return "held, but needed to close the ledger"
 	case n.Held:
 		return "held"
 	case n.PID == 0 && n.Retired:
@@ -171,9 +169,7 @@ func (n *Node) Condition() string {
 	case n.OwesClosing && !n.Retired:
 		return "ended, and needed to close the ledger once it is retired"
 	case n.OwesClosing:
-		return "retired, and yet to close the ledger"
-	case n.ClosingUnheard:
-		return "retired, and waiting to hand its closing to a validator that stays"
+		return "retired, and needed until the provider has recorded its last block"
 	case n.Retired && n.LostData && r.InSet:
 		return "retired; it has signed no closing since the loss of its data"
 	case n.Retired || r.Ended:

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harbor/chain"
-	"harbor/client/staking"
 )
 
 const (
@@ -28,7 +27,7 @@ type runner struct {
 	log     *slog.Logger
 	spawn   func(blocked []chain.PublicKey) (*process, error)
 	// retired is the provider's record of the ledger, once that says so.
-	retired atomic.Pointer[staking.Ledger]
+	retired atomic.Pointer[retirement]
 
 	// acting is held throughout a start or a stop, so that two processes never share the folder.
 	acting sync.Mutex
@@ -125,7 +124,7 @@ func (r *runner) tellRetired() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if record := r.retired.Load(); record != nil && r.process != nil {
-		r.process.retire(record.ReportedHeight)
+		r.process.retire(record)
 	}
 }
 

@@ -121,7 +121,7 @@ func summarize(running server.Node, validator string) (string, error) {
 		text = append(text, member.Address...)
 	}
 	for id, record := range ledgers.From(view, 0) {
-		text = fmt.Appendln(text, id, record.State, record.Terms.Version, len(record.Bid.Approvals))
+		text = fmt.Appendln(text, id, record.State, record.Terms.Version, len(record.Bid.Approvals), record.AwaitsEnd(view))
 	}
 	return string(text), nil
 }

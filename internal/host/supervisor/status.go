@@ -51,9 +51,6 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			status.Launches[i].Attendance = s.drifts.judge(launch.ID, ledgers[0].genesis, nil, record)
 		}
 	}
-	if ask && leftBy > 0 && slices.ContainsFunc(ledgers, s.hasClosed) {
-		s.askCheckpoint(ctx) // It tells who stays.
-	}
 	lacksNode := slices.ContainsFunc(live, func(id chain.LedgerID) bool {
 		return !slices.ContainsFunc(ledgers, func(l *ledger) bool { return l.genesis.Ledger == id })
 	})
@@ -65,11 +62,10 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 		if ask {
 			node.Report = state.process.ask(ctx)
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
-			node.OwesClosing = node.Report.owesClosing(state, node.Retired, s.hasClosed(l))
-			node.ClosingUnheard = leftBy > 0 && !node.OwesClosing && node.Report.owesClosing(state, node.Retired, l.takenOver.Load()) && !s.isClosingHeard(ctx, l, leftBy)
+			node.OwesClosing = node.Report.owesClosing(state, node.Retired, l.isSettled())
 			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
 			node.LostData = s.hasLostData(l)
-			isNeeded := node.OwesClosing || node.ClosingUnheard || node.AwaitsLaunch
+			isNeeded := node.OwesClosing || node.AwaitsLaunch
 			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}
 		if ask && !node.Retired {

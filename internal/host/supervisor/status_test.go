@@ -3,7 +3,6 @@ package supervisor
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"harbor/chain"
 	"harbor/client"
 	"harbor/client/staking"
-	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
 	"harbor/internal/engine/clockcheck"
@@ -23,56 +21,23 @@ import (
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node"
 	"harbor/internal/node/server/servertest"
-	"harbor/internal/storage/disk"
-	"harbor/light"
 )
 
-// keepClosings writes what a node leaves in its folder once it has closed its ledger.
-func keepClosings(t *testing.T, dir string, closings []chain.Closing, holders ...string) {
-	kept := codec.Encode(&struct {
-		Ending  engine.Ending
-		Claimed uint64
-		Holders []string `max:"256" codec:"added"`
-	}{Ending: engine.Ending{Closings: closings}, Holders: holders})
-	require.NoError(t, home.WriteFile(filepath.Join(dir, "closings"), append(kept, disk.Checksum(kept, 0)...)))
-	require.NoError(t, home.WriteFile(filepath.Join(dir, "closed"), nil))
-}
-
 func TestALeaverWaitsForARetiredNodeThatMayYetAnswerAndClose(t *testing.T) {
-	leaver, stayer := chain.NewPrivateKey().Public(), chain.NewPrivateKey().Public()
-	staying, err := chain.NewSet([]chain.Validator{{Name: "north", Key: stayer, Power: 1}})
-	require.NoError(t, err)
-	own, both := []chain.Closing{{Key: leaver}}, []chain.Closing{{Key: leaver}, {Key: stayer}}
-	heard := []string{"north"}
 	for name, c := range map[string]struct {
 		runnerState
-		closings []chain.Closing
-		holders  []string
-		// isOpen means that the node has not tried to close.
-		isOpen, isSafe bool
+		isSettled, isSafe bool
 	}{
-		"it is restarting":           {},
-		"it has closed":              {closings: both, holders: heard, isSafe: true},
-		"no stayer has heard it":     {closings: own},
-		"only a stayer has closed":   {closings: both[1:], holders: heard, isOpen: true},
-		"only a leaver has heard it": {closings: both, holders: []string{"west"}},
-		"it may not close":           {closings: []chain.Closing{}},
-		"it is held":                 {runnerState: runnerState{held: true}},
-		"it has closed, and is held": {runnerState: runnerState{held: true}, closings: both, holders: heard, isSafe: true},
-		"it never starts":            {runnerState: runnerState{looping: true}, isSafe: true},
+		"it is restarting":                     {},
+		"the ledger has ended":                 {isSettled: true, isSafe: true},
+		"it is held":                           {runnerState: runnerState{held: true}},
+		"it is held, and the ledger has ended": {runnerState: runnerState{held: true}, isSettled: true, isSafe: true},
+		"it never starts":                      {runnerState: runnerState{looping: true}, isSafe: true},
 	} {
 		l := new(ledger)
 		l.genesis, l.runnerState = &chain.Genesis{Name: "quill", Domain: chain.Domain{Ledger: 1}}, c.runnerState
-		l.retired.Store(new(staking.Ledger))
-		s := leaverOf(t, l)
-		s.verified.Store(&light.Checkpoint{ProviderHeight: 1, Set: staying})
-		if c.closings != nil {
-			keepClosings(t, s.nodeOf(l).Dir, c.closings, c.holders...)
-		}
-		if c.isOpen {
-			require.NoError(t, os.Remove(filepath.Join(s.nodeOf(l).Dir, "closed")))
-		}
-		require.Equal(t, c.isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, name)
+		l.retired.Store(&retirement{Settled: c.isSettled})
+		require.Equal(t, c.isSafe, leaverOf(t, l).status(t.Context(), true).Nodes[0].SafeToStop, name)
 	}
 }
 
@@ -121,11 +86,9 @@ func TestAWarningDoesNotExcuseALeaverFromItsClosing(t *testing.T) {
 	} {
 		l := endedLedger(t, 1, "west")
 		l.process.api.(reporting).status.Node.Problem = problem
-		l.retired.Store(new(staking.Ledger))
+		l.retired.Store(new(retirement))
 		s := leaverOf(t, l)
-		require.Equal(t, isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, "before it closes: %s", problem)
-		keepClosings(t, s.nodeOf(l).Dir, nil)
-		require.Equal(t, isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, "while nobody holds its closing: %s", problem)
+		require.Equal(t, isSafe, s.status(t.Context(), true).Nodes[0].SafeToStop, problem)
 	}
 }
 
@@ -137,31 +100,46 @@ func TestALeaverWaitsForALaunchedLedgerThatHasNoNodeYet(t *testing.T) {
 	require.False(t, s.status(t.Context(), true).Nodes[0].SafeToStop)
 }
 
-func TestALeaverHandsOnNoClosingOfALedgerThatHasASuccessor(t *testing.T) {
-	settings := ledgertest.Settings()
-	settings.MaturityPeriod = chain.Second
-	n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Settings: settings, Consumers: []string{"quill"}})
-	checkpoint := n.Checkpoint()
-	c, err := client.New(client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint, Providers: []string{n.Serve("provider").URL}}, client.Options{})
-	require.NoError(t, err)
-	defer c.Close()
-	l := endedLedger(t, 1, "west")
-	l.retired.Store(new(staking.Ledger))
-	s := leaverOf(t, l)
-	keepClosings(t, s.nodeOf(l).Dir, nil)
-	isSafeAfter := func(change func(*ledgertest.Network)) bool {
-		n.Edit(change)
-		n.Step()
-		require.NoError(t, s.noteSuccessors(t.Context(), c))
-		return s.status(t.Context(), true).Nodes[0].SafeToStop
+// Once the provider has the record, no validator needs another's closings. So it does not matter who stays, or with which key.
+func TestALeaverWaitsUntilTheProviderHasSettledTheLastBlock(t *testing.T) {
+	takeOver := func(n *ledgertest.Network) { n.LaunchAs(n.NewSuccessor("heir", n.Consumer("quill"))) }
+	for name, way := range map[string]struct {
+		rules  uint32
+		settle func(*ledgertest.Network)
+	}{
+		"closings":                       {chain.NewestRules, func(n *ledgertest.Network) { n.Close("quill") }},
+		"a vote":                         {chain.NewestRules, func(n *ledgertest.Network) { n.VoteEnd("quill", n.Consumer("quill").Head().Height) }},
+		"a takeover":                     {chain.NewestRules, takeOver},
+		"a takeover under earlier rules": {chain.StrictRules, takeOver},
+	} {
+		settings := ledgertest.Settings()
+		settings.MaturityPeriod = chain.Second
+		n := servertest.NewOf(t, ledgertest.Config{Start: chain.TimeOf(time.Now().Add(-time.Hour)), Settings: settings, Consumers: []string{"quill"}, Rules: way.rules})
+		checkpoint := n.Checkpoint()
+		c, err := client.New(client.Profile{Network: checkpoint.Network, Checkpoint: checkpoint, Providers: []string{n.Serve("provider").URL}}, client.Options{})
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		l := endedLedger(t, 1, "v3")
+		s := leaverOf(t, l)
+		isSafeAfter := func(change func(*ledgertest.Network)) bool {
+			n.Edit(change)
+			n.Step()
+			require.NoError(t, s.readRetirement(t.Context(), c, l, &staking.Ledger{ID: 1}))
+			return s.status(t.Context(), true).Nodes[0].SafeToStop
+		}
+		require.False(t, isSafeAfter(func(n *ledgertest.Network) {
+			n.Pass(provider.Motion{Retire: new(chain.LedgerID(1))})
+			n.RunUntil(chain.Hour, func() bool {
+				return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
+			})
+		}), name)
+		require.False(t, isSafeAfter(func(n *ledgertest.Network) {
+			quill, key := n.Consumer("quill"), provider.ProveKey(ledgertest.Key("new"), checkpoint.Network, "v0", ledgertest.Address("v0"))
+			n.SendClosing(quill.Closing(ledgertest.SigningKey("v3"), quill.Head().Height))
+			n.Do("v0", provider.RotateKey.With(provider.KeyRotation{Validator: "v0", SigningKey: key}))
+		}), "%s: its own closing is taken, and one who stays has rotated its key", name)
+		require.True(t, isSafeAfter(way.settle), name)
 	}
-	require.False(t, isSafeAfter(func(n *ledgertest.Network) {
-		n.Pass(provider.Motion{Retire: new(chain.LedgerID(1))})
-		n.RunUntil(chain.Hour, func() bool {
-			return ledgertest.Ask(n.Provider, provider.LedgerQuery, provider.LedgerRequest{ID: 1}).State == provider.StateRetired
-		})
-	}))
-	require.True(t, isSafeAfter(func(n *ledgertest.Network) { n.LaunchAs(n.NewSuccessor("heir", n.Consumer("quill"))) }))
 }
 
 func TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger(t *testing.T) {
@@ -175,7 +153,6 @@ func TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger(t *testing.T) {
 	require.Contains(t, condition(), loss)
 
 	s.leftBy = 0
-	l.retired.Store(new(staking.Ledger))
-	keepClosings(t, s.nodeOf(l).Dir, nil)
-	require.Contains(t, condition(), loss, "it has tried to close")
+	l.retired.Store(new(retirement))
+	require.Contains(t, condition(), loss, "after the retirement")
 }

@@ -154,6 +154,9 @@ func (s *service) GetFirstState(_ context.Context, request *harborv1.GetFirstSta
 	}
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		file, err = os.Open(path + waitingroom.LastStateExtension)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return refuse(connect.CodeNotFound, "this node does not hold the first state %v; ask another", root)
 	}
 	if err != nil {

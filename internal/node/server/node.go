@@ -22,7 +22,7 @@ type Status struct {
 	Window attendance.Window
 	// WrongKey means that the node lacks the signing key that the ledger has under its validator's name.
 	WrongKey bool
-	// Closings are the validators' signatures that a retired ledger ends at Height.
+	// Closings are this validator's signatures that a retired ledger ends at Height.
 	Closings []chain.Closing
 }
 

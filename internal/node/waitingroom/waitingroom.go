@@ -36,6 +36,10 @@ const (
 	abandonedAfter = 3 * time.Minute
 )
 
+// LastStateExtension follows the root in the name of a retired ledger's last state. The provider's nodes serve
+// such a file like a first state, and it needs no place.
+const LastStateExtension = ".last"
+
 // A Place is a first state's claim on the disk.
 type Place struct {
 	// Bytes is the largest file that may be brought in.

@@ -47,6 +47,7 @@ type Message struct {
 	Idle   *Idle   `codec:"added"`
 	Spare  *Spare  `codec:"added"`
 
+	// Only release 0.3 sends these two.
 	WantClosings *WantClosings `codec:"added"`
 	Closings     *Closings     `codec:"added"`
 
@@ -55,18 +56,6 @@ type Message struct {
 	Whereabouts     *Whereabouts     `codec:"added"`
 	WantStanding    *WantStanding    `codec:"added"`
 	Standing        *Standing        `codec:"added"`
-}
-
-// WantClosings asks for the closings that some keys have made of a retired ledger's last block.
-type WantClosings struct {
-	Last chain.Hash
-	Keys []chain.PublicKey `max:"512"`
-}
-
-// Closings answers WantClosings, if the sender has any of them.
-type Closings struct {
-	Last     chain.Hash
-	Closings []chain.Closing `max:"512"`
 }
 
 // Spare asks for no parts of new blocks for two seconds. The sender is so far behind that it fetches those blocks.

@@ -1,11 +1,27 @@
 package wire
 
-import "bytes"
+import (
+	"bytes"
+
+	"harbor/chain"
+)
 
 // This file is all that a link to release 0.3 needs. It goes when that release no longer has to be a peer.
 
 // kindsOfProtocol4 counts the fields of Message that release 0.3 has. They keep their places and their bytes.
 const kindsOfProtocol4 = 27
+
+// WantClosings asks for some keys' closings of a retired ledger's last block. The provider now counts those, so nodes ignore it.
+type WantClosings struct {
+	Last chain.Hash
+	Keys []chain.PublicKey `max:"512"`
+}
+
+// Closings answers WantClosings, and is ignored too.
+type Closings struct {
+	Last     chain.Hash
+	Closings []chain.Closing `max:"512"`
+}
 
 // ForProtocol4 returns what a peer of release 0.3 is sent in place of an encoded message, or nil for nothing.
 // Such a peer takes a kind that it does not know for a forgery, and drops the link.
