@@ -164,7 +164,7 @@ func TestARetiredLedgersStateLaunchesItsSuccessor(t *testing.T) {
 	require.NoError(t, err, progress)
 	require.NotContains(t, progress, "went on after this file was exported")
 	sh.vote("consumer approve 3 --takes-over 2")
-	sh.await("the successor runs", func() bool { return sh.status("tessel")["id"] == 4.0 && sh.status("tessel")["state"] == "running" })
+	sh.await("the successor runs", func() bool { return sh.status("tessel")["id"] == 3.0 && sh.status("tessel")["state"] == "running" })
 	require.EqualValues(t, 1_000_000_025, sh.balance("bob", "tessel"))
 	sh.run("item give --ledger tessel --from bob --item 7 --to carol")
 	require.Len(t, sh.json("consumer list").list("consumers"), 3)

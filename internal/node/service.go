@@ -63,7 +63,10 @@ func (s service) Status() (status server.Status) {
 func (s service) Changed() <-chan struct{} { return s.caughtUp.next() }
 
 func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []engine.Admission {
-	s.awaitCurrent(standing.Glance)
+	// Also on a retired ledger: to refuse a transaction as halted, the node must be sure that no block holds it.
+	if !s.hasEndedBy(s.newest.Load().Height) {
+		s.awaitPeers(standing.Glance)
+	}
 	s.verifying.Lock()
 	batch := s.engine.Check(raw, backlog)
 	s.verifying.Unlock()

@@ -40,6 +40,10 @@ func (n *Node) awaitCurrent(need standing.Need) bool {
 	if n.isRetired() {
 		return n.isReadable()
 	}
+	return n.awaitPeers(need)
+}
+
+func (n *Node) awaitPeers(need standing.Need) bool {
 	if n.engine.StaysCaughtUp(standing.ReadMargin) {
 		return true
 	}

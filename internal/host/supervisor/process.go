@@ -45,7 +45,7 @@ func (o *order) retirement() *node.Retirement {
 	if !o.Retired {
 		return nil
 	}
-	return &node.Retirement{Reached: o.Reached}
+	return &node.Retirement{Reached: o.Reached, Ended: o.Ended}
 }
 
 // A notice goes from a node to its supervisor.
