@@ -54,7 +54,7 @@ func (l *Ledger) Send(ctx context.Context, tx *chain.Tx) (*Receipt, error) {
 	if err := sender.Send(tx, AnyNode, func(receipt *Receipt, err error) { done <- outcome{receipt, err} }); err != nil {
 		return nil, err
 	}
-	if !isJustSigned(tx) {
+	if !l.client.isJustSigned(tx) {
 		l.tracker.Prepare()
 	}
 	select {

@@ -66,9 +66,9 @@ func (l *Ledger) witness(receipt *Receipt) {
 }
 
 // isJustSigned reports whether a transaction's receipt will be such a proof, if it comes in good time.
-func isJustSigned(tx *chain.Tx) bool {
+func (c *Client) isJustSigned(tx *chain.Tx) bool {
 	at, isOwn := signedAt.Peek(tx.ID)
-	return isOwn && verify.Elapsed(at, time.Now()) < verify.KeptFor/2
+	return isOwn && verify.Elapsed(at, time.Now()) < c.verifier.KeptFor()/2
 }
 
 // Sign signs a draft for this ledger. Without a MaxFee it asks a node for the ledger's prices, which

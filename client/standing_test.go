@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"harbor/api"
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
@@ -180,4 +183,64 @@ func TestAReaderDoesNotCrossATakeoverWithoutAHeightOnALaggingNodesWord(t *testin
 	amounts, _, err := w.read(t, client.Cursor{})
 	require.ErrorIs(t, err, client.ErrUnknownStanding)
 	require.NotContains(t, amounts, uint64(3))
+}
+
+func TestAKeptProofDoesNotOutlastAShortMaturityPeriod(t *testing.T) {
+	t.Parallel()
+	settings := ledgertest.Settings()
+	settings.MaturityPeriod = 2 * chain.Second
+	w := serveWorld(t, servertest.NewUnder(t, time.Hour, settings))
+	w.Edit(func(n *ledgertest.Network) { n.Step() })
+	w.provider.Kill()
+	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1)
+	require.NoError(t, quill.CheckKept(t.Context(), 1))
+	w.skip(func(n *ledgertest.Network) {
+		n.Consumer("quill").Stopped = true
+		n.Run(settings.MaturityPeriod)
+	})
+	require.ErrorIs(t, quill.CheckKept(t.Context(), 1), client.ErrUnchecked)
+}
+
+// A late packet makes a halted ledger add a block, though the provider may have retired it meanwhile.
+func TestANewBlockPastTheLeaseDoesNotRuleOutATakeover(t *testing.T) {
+	w := hourOldWorld(t)
+	var last *ledgertest.Block
+	w.Edit(func(n *ledgertest.Network) {
+		quill := n.Consumer("quill")
+		n.Step()
+		quill.Cut = true
+		n.Do(ledgertest.Validator(0), ledgertest.Undelegate(ledgertest.Validator(0), 1))
+		n.Provider.Stopped = true
+		n.Run(5 * chain.Minute)
+		halted := quill.Head().Height
+		quill.Cut = false
+		n.Step()
+		require.Equal(t, halted+1, quill.Head().Height)
+		last = quill.Last()
+	})
+	w.provider.Kill()
+	// The validators answer as they would have just before that block.
+	var nonce atomic.Pointer[chain.Hash]
+	lieIn(func(r *harborv1.GetStandingResponse) {
+		proof, at := &light.Proof{Block: last.CertifiedHeader}, chain.Position{Height: last.Header.Height}
+		for _, member := range last.Signers.Members() {
+			signature := ledgertest.KeyOf(member).Sign(chain.WhereaboutsDigest(last.Header.Domain, *nonce.Load(), at, true))
+			proof.Whereabouts = append(proof.Whereabouts, chain.Whereabouts{Key: member.Key, Position: at, Unlocked: true, Signature: signature})
+		}
+		proto.Reset(r)
+		proto.Merge(r, api.StandingProof(proof))
+	})(w.good)
+	quill := w.connect(w.profile(), client.Options{}).Open("quill", 1, 1).At(serveProxy(t, func(_ http.ResponseWriter, r *http.Request) string {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if asked := new(harborv1.GetStandingRequest); r.URL.Path == harborv1.LedgerServiceGetStandingProcedure && proto.Unmarshal(body, asked) == nil {
+			drawn, _ := api.ParseHash(asked.Nonce)
+			nonce.Store(&drawn)
+		}
+		return w.good.URL
+	}))
+	standing, err := quill.Standing(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, light.Running, standing.State)
+	require.ErrorIs(t, quill.CheckKept(t.Context(), 1), client.ErrUnchecked)
 }

@@ -67,6 +67,7 @@ func (l *Ledger) askStatus(ctx context.Context, n *nodes.Node) (*Status, error) 
 	if termsErr != nil || settingsErr != nil || m.Node == nil || chain.CheckName(m.State) != nil {
 		return nil, errors.New("it sent a malformed status")
 	}
+	l.client.verifier.NoteSettings(&settings)
 	return &Status{
 		URL: api.ShowURL(n.URL), State: m.State, Height: m.Height, Time: chain.Time(m.TimeMs), Terms: terms, Settings: settings,
 		LeaseEnd: chain.Time(m.LeaseEndMs), RetireAt: chain.Time(m.RetireAtMs), ProviderHeight: m.ProviderHeight,

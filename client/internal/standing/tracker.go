@@ -119,7 +119,7 @@ func (t *Tracker) inquire() *Inquiry {
 func (t *Tracker) join() *Inquiry {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if i := t.latest; i != nil && i.fate.isOpen() && t.since(i.began) < verify.KeptFor/2 {
+	if i := t.latest; i != nil && i.fate.isOpen() && t.since(i.began) < t.registry.network.KeptFor()/2 {
 		return i
 	}
 	return t.inquire()
@@ -149,12 +149,12 @@ func (t *Tracker) Recheck(ctx context.Context) (Fate, error) {
 
 func (t *Tracker) kept() (_ Fate, isKept bool) {
 	fate, at := t.known.get()
-	return fate, t.ledger.IsProvider() || fate.Successor != nil || t.since(at) < verify.KeptFor
+	return fate, t.ledger.IsProvider() || fate.Successor != nil || t.since(at) < t.registry.network.KeptFor()
 }
 
 // Prepare renews a proof that is half used up, in the background, so that a later call need not wait.
 func (t *Tracker) Prepare() {
-	if fate, at := t.known.get(); !t.ledger.IsProvider() && fate.Successor == nil && t.since(at) >= verify.KeptFor/2 {
+	if fate, at := t.known.get(); !t.ledger.IsProvider() && fate.Successor == nil && t.since(at) >= t.registry.network.KeptFor()/2 {
 		t.join()
 	}
 }

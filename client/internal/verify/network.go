@@ -54,6 +54,7 @@ type Network struct {
 	sets    *lru.Cache[chain.Hash, *chain.Set]
 	headers *lru.Cache[chain.Hash, *Header]
 	links   *lru.Cache[place, chain.Hash]
+	keptFor atomic.Int64
 
 	mu   sync.Mutex
 	seen map[chain.LedgerID]*seen

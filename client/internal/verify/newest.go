@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// KeptFor is how long a proof of standing is relied on by calls that need no nonce of their own.
-	KeptFor = 10 * time.Second
+	// longestKept bounds KeptFor.
+	longestKept = 10 * time.Second
 	// longestProof is how much of the wait for a proof is not counted toward KeptFor.
 	longestProof = 3 * time.Duration(chain.MaxBlockInterval) * time.Millisecond
 	// usualProof is how long a node gets for a proof, beyond what it gets for any answer, before more are asked.
@@ -38,6 +39,17 @@ func Elapsed(from, to time.Time) time.Duration {
 	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
 
+// KeptFor returns how long a proof of standing is relied on by calls that need no nonce of their own. A ledger
+// that runs cannot be retired within a maturity period, which only a test's network makes the shorter of the two.
+func (w *Network) KeptFor() time.Duration {
+	return cmp.Or(time.Duration(w.keptFor.Load()), longestKept)
+}
+
+// NoteSettings takes a node's word for the maturity period. A false one leaves KeptFor within its bound.
+func (w *Network) NoteSettings(settings *chain.Settings) {
+	w.keptFor.Store(int64(min(settings.MaturityPeriod, chain.DurationOf(longestKept)).Std()))
+}
+
 // ProveNewest draws a nonce, and has the ledger's validators prove how far they have got. On a running ledger
 // that takes a block or two.
 func (l *Ledger) ProveNewest(ctx context.Context) (*Newest, error) {
@@ -48,6 +60,7 @@ func (l *Ledger) ProveNewest(ctx context.Context) (*Newest, error) {
 	}
 	// A false interval changes only how long the call waits.
 	settings, _ := api.ParseSettings(status.Settings)
+	l.network.NoteSettings(&settings)
 	interval := min(settings.BlockInterval, chain.MaxBlockInterval).Std()
 
 	var nonce chain.Hash
@@ -78,7 +91,7 @@ func (l *Ledger) ProveNewest(ctx context.Context) (*Newest, error) {
 
 // KeptNewest is ProveNewest, unless that has succeeded within KeptFor.
 func (l *Ledger) KeptNewest(ctx context.Context) (*Newest, error) {
-	if kept := l.seen.proven.Load(); kept != nil && Elapsed(kept.At, l.network.Now()) < KeptFor {
+	if kept := l.seen.proven.Load(); kept != nil && Elapsed(kept.At, l.network.Now()) < l.network.KeptFor() {
 		return kept, nil
 	}
 	return l.ProveNewest(ctx)
