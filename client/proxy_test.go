@@ -58,6 +58,22 @@ func TestAProxysPassingRefusalsAreWaitedOut(t *testing.T) {
 	}
 }
 
+func TestACallThatABalancerGivesToAFrozenNodeIsRepeated(t *testing.T) {
+	w := runningWorld(t)
+	w.mustPay(w.quill(), 5)
+	w.bad.Freeze()
+	var calls sync.Map
+	url := serveProxy(t, func(_ http.ResponseWriter, r *http.Request) string {
+		if _, isRepeat := calls.LoadOrStore(r.URL.Path, true); isRepeat {
+			return w.good.URL
+		}
+		return w.bad.URL
+	})
+	count, err := depositsAfter(t, w.quill().At(url), 0)
+	require.NoError(t, err)
+	require.Equal(t, 1, count)
+}
+
 func TestAPasswordIsSentToTheProxyAndShownToNobody(t *testing.T) {
 	const secret = "plum-teapot"
 	w := runningWorld(t)

@@ -17,6 +17,7 @@ import (
 	"harbor/api/harborv1"
 	"harbor/chain"
 	"harbor/client"
+	"harbor/internal/crosschain/provider"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/node/server/servertest"
 	"harbor/light"
@@ -243,4 +244,26 @@ func TestANewBlockPastTheLeaseDoesNotRuleOutATakeover(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, light.Running, standing.State)
 	require.ErrorIs(t, quill.CheckKept(t.Context(), 1), client.ErrUnchecked)
+}
+
+func TestALiarCannotReplayABlockFromBeforeTheNewRulesAsAnOlderNodesWord(t *testing.T) {
+	w := newLagged(t, "quill", chain.StrictRules)
+	w.stuck.Behave(servertest.Conduct{Lagging: true, Old: true})
+	w.Edit(func(n *ledgertest.Network) {
+		n.Provider.MoveTo, n.Consumer("quill").MoveTo = chain.ProvenRules, chain.ProvenRules
+		n.RunUntil(chain.Hour, func() bool {
+			return ledgertest.Ask(n.Provider, provider.TipQuery, provider.LedgerRequest{ID: 1}).Height > w.last
+		})
+	})
+	_, err := depositsAfter(t, w.at(client.Options{Patience: 2 * time.Second}, w.stuck.URL), 0)
+	require.ErrorIs(t, err, client.ErrUnknownStanding)
+}
+
+func TestOneNodesWordDoesNotOutrunTheProofsOfSlowOnes(t *testing.T) {
+	w := newLagged(t, chain.ProviderName, chain.StrictRules)
+	w.stuck.Behave(servertest.Conduct{Lagging: true, Old: true})
+	lieIn(func(*harborv1.GetStandingResponse) { time.Sleep(4 * time.Second) })(w.current)
+	standing, err := w.at(client.Options{Patience: time.Minute}, w.stuck.URL, w.current.URL, w.current.URL, w.current.URL).Standing(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, w.last, standing.Height)
 }

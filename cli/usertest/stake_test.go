@@ -170,8 +170,9 @@ func TestStatusSucceedsWhateverIsHaltedOrDown(t *testing.T) {
 	sh.control(supervisor.Control.Hold, "provider")
 	becomes("quill", "halted")
 	require.Equal(t, "stalled", sh.status("provider")["state"])
-	sh.refuse("halted", "pay --ledger quill --from alice --to bob --amount 1")
-	require.EqualValues(t, 1_000_000_000, sh.balance("bob", "quill"))
+	sh.refuse("ask for ledger 1", "balance bob --ledger quill")
+	sh.refuse("halted", "pay --ledger 1 --from alice --to bob --amount 1")
+	require.EqualValues(t, 1_000_000_000, sh.balance("bob", "1"))
 
 	sh.control(supervisor.Control.Release, "provider")
 	becomes("quill", "running")

@@ -3,6 +3,7 @@ package nodes
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	Opinions = 3
 	// widestHedge is the most nodes that a caller in a hurry adds at once.
 	widestHedge = 4
+	// mostRepeats bounds how often a call goes again to URLs that have not answered it.
+	mostRepeats = 3
+	repeatAfter = 4 * HedgeAfter
 	// Brief is how long a look-up gets when there is another way to go on.
 	Brief = 2 * HedgeAfter
 )
@@ -95,6 +99,7 @@ const (
 // askAround asks nodes until each has failed once. The next is asked at once when one fails, and also when
 // one is slow, since a frozen process looks no different.
 // An answer that goes on arriving may be junk, so meanwhile those that were out of reach are asked again, in turn.
+// Once all have been asked, a silent one is asked again, since it may be a balancer that chose a frozen node.
 func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow, do Call[T], failure *Error) (none T, _ roundOutcome) {
 	type reply struct {
 		index  int
@@ -104,7 +109,7 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 		again  bool
 	}
 	nodes := p.All()
-	replies := make(chan reply, len(nodes))
+	replies := make(chan reply, len(nodes)+mostRepeats)
 	first, asked, verdicts, outcome := int(p.preferred.Load()), 0, 0, hopeless
 	wanted, width := 1, 1
 	failure.pruned, failure.proxy = 0, nil
@@ -115,14 +120,19 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 		answer, err := do(ctx, nodes[index])
 		replies <- reply{index, answer, err, time.Since(began), again}
 	}
-	var unreached []int
+	var unreached, silent []int
+	repeats, arrived := 0, flow.arrived()
+	var repeat <-chan time.Time
 	secondChances := flow.secondChances()
 	for failed := 0; failed < len(nodes); {
 		for asked < min(wanted, len(nodes)) {
 			go askAt((first+asked)%len(nodes), false)
+			silent = append(silent, (first+asked)%len(nodes))
 			asked++
 			failure.Asked = max(failure.Asked, asked)
-			hedge.Reset(timing.Wait + HedgeAfter)
+			if hedge.Reset(timing.Wait + HedgeAfter); asked == len(nodes) {
+				repeat = time.After(timing.Wait + repeatAfter)
+			}
 		}
 		select {
 		case <-hedge.C:
@@ -137,6 +147,12 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 				width = min(2*width, widestHedge)
 			}
 			wanted += width
+		case <-repeat:
+			if repeats < mostRepeats && flow.arrived() == arrived {
+				go askAt(silent[repeats%len(silent)], true)
+				repeats++
+				repeat = time.After(timing.Wait + repeatAfter)
+			}
 		case <-secondChances:
 			if len(unreached) > 0 {
 				go askAt(unreached[0], true)
@@ -153,6 +169,7 @@ func askAround[T any](ctx context.Context, p *Pool, timing Timing, flow *inflow,
 			if r.again {
 				continue
 			}
+			silent = slices.DeleteFunc(silent, func(index int) bool { return index == r.index })
 			if failed++; ctx.Err() == nil {
 				wanted++
 				failure.note(nodes[r.index], r.err)

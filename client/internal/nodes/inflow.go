@@ -107,10 +107,15 @@ func (f *inflow) count(bytes int) {
 }
 
 // hasBegun reports whether more has arrived than refusals would account for.
-func (f *inflow) hasBegun() bool {
+func (f *inflow) hasBegun() bool { return f.arrived() > leastRate }
+
+func (f *inflow) arrived() (bytes int) {
+	if f == nil {
+		return 0
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.counted > leastRate
+	return f.counted
 }
 
 // delaysHedge returns how much longer to wait before another node is asked. At zero, the caller asks one.

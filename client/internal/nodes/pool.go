@@ -22,6 +22,9 @@ import (
 // ErrOtherLedger is the failure of a node that answers for another ledger, as when a port has passed on.
 var ErrOtherLedger = errors.New("it serves another ledger or network")
 
+// ErrNoURL means that there is no node to ask.
+var ErrNoURL = errors.New("the profile has no URL")
+
 // A Node is one URL at which a ledger may be served.
 type Node struct {
 	URL string
@@ -105,7 +108,7 @@ func (p *Pool) Roster() *Roster {
 // Check fails if there is no node to ask.
 func (p *Pool) Check() error {
 	if len(p.All()) == 0 {
-		return fmt.Errorf("the profile has no URL for ledger %s; add one, or name a node", p.Ledger)
+		return fmt.Errorf("%w for ledger %s; add one, or name a node", ErrNoURL, p.Ledger)
 	}
 	return nil
 }

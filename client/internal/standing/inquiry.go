@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -98,23 +99,22 @@ func (i *Inquiry) run(ctx context.Context) {
 	if !i.tracker.ledger.IsProvider() {
 		asking.Go(func() { silence = i.askProvider(ctx, isSettled) })
 	}
-	i.askLedger(ctx, isSettled)
+	own := cmp.Or(i.askLedger(ctx, isSettled), errStopped)
 	asking.Wait()
 	if i.fate.isOpen() {
-		cause := fmt.Errorf("%v has not proven that it runs, and only the provider can say whether it has been taken over: %w", i.tracker.ledger, silence)
-		i.fate.set(Fate{}, &unknown{cause, i.newest.err == nil})
+		i.fate.set(Fate{}, needsProvider(i.tracker.ledger, "it has been taken over", own, silence))
 	}
 }
 
-func (i *Inquiry) askLedger(ctx context.Context, isSettled func()) {
+func (i *Inquiry) askLedger(ctx context.Context, isSettled func()) error {
 	l := i.tracker.ledger
 	newest, err := l.ProveNewest(ctx)
 	if err != nil {
 		i.newest.set(nil, &unknown{cause: fmt.Errorf("nothing proves which block of %v is the newest: %w", l, err)})
-		return
+		return err
 	}
 	if i.newest.set(newest, nil); l.IsProvider() || newest.State != light.Running {
-		return
+		return nil
 	}
 	// A late packet can make even a retired ledger add a block, but not one within a lease.
 	isLeased := newest.Header.Header.TxCount > 0
@@ -126,6 +126,7 @@ func (i *Inquiry) askLedger(ctx context.Context, isSettled func()) {
 		i.fate.set(i.tracker.known.learn(Fate{}, newest.At), nil)
 		isSettled()
 	}
+	return nil
 }
 
 func (i *Inquiry) askProvider(ctx context.Context, isSettled func()) error {

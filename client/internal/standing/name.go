@@ -55,12 +55,15 @@ func (t *Tracker) NameHolder(ctx context.Context) (*provider.Ledger, error) {
 	defer isSettled()
 	headStart, endHeadStart := context.WithTimeout(asking, nodes.HedgeAfter/2)
 	defer endHeadStart()
-	var hasKept, isStopped bool
+	hasKept, own := false, errStopped
 	var proving sync.WaitGroup
 	proving.Go(func() {
 		if <-headStart.Done(); asking.Err() == nil {
 			fate, err := t.Fate(asking)
-			if hasKept, isStopped = err == nil && !fate.IsRetired(), fate.IsRetired() || IsStopped(err); hasKept {
+			if u, isUnknown := errors.AsType[*unknown](err); isUnknown {
+				own = u.own
+			}
+			if hasKept = err == nil && !fate.IsRetired(); hasKept {
 				isSettled()
 			}
 		}
@@ -76,9 +79,9 @@ func (t *Tracker) NameHolder(ctx context.Context) (*provider.Ledger, error) {
 		return holder, nil
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case !nodes.IsUnserved(err):
+	case !nodes.IsUnserved(err) && !errors.Is(err, nodes.ErrNoURL):
 		return nil, err
 	}
-	return nil, &unknown{fmt.Errorf("%v has not proven that it runs, and only the provider can say whether its name has passed to another ledger: %w; "+
-		"to use it all the same, ask for ledger %d", t.ledger, err, t.ledger.Pool.Domain.Ledger), isStopped}
+	err = fmt.Errorf("%w; to use it all the same, ask for ledger %d", err, t.ledger.Pool.Domain.Ledger)
+	return nil, needsProvider(t.ledger, "its name has passed to another ledger", own, err)
 }

@@ -10,7 +10,9 @@ package standing
 
 import (
 	"errors"
+	"fmt"
 
+	"harbor/client/internal/verify"
 	"harbor/internal/crosschain/provider"
 	"harbor/light"
 )
@@ -68,11 +70,19 @@ func (f *Fate) NameHolder() (_ provider.Relative, hasPassed bool) {
 	return f.Namesakes[0], true
 }
 
+// errStopped means that a ledger's validators did answer, but not with a block within the lease.
+var errStopped = errors.New("it has halted or ended")
+
+// needsProvider returns the error for a question about a ledger that neither witness has answered.
+func needsProvider(ledger *verify.Ledger, question string, own, silence error) error {
+	return &unknown{fmt.Errorf("%v has not proven that it runs (%s), and only the provider can say whether %s: %w", ledger, own.Error(), question, silence), own}
+}
+
 // An unknown is ErrUnknown with its cause.
 type unknown struct {
 	cause error
-	// isStopped means that the ledger's validators did answer, but not with a block within the lease.
-	isStopped bool
+	// own is why the ledger did not vouch for itself.
+	own error
 }
 
 func (u *unknown) Error() string { return u.cause.Error() }
@@ -82,5 +92,5 @@ func (u *unknown) Unwrap() []error { return []error{ErrUnknown, u.cause} }
 // IsStopped reports whether an error is about a ledger that is in reach, but that only the provider could vouch for.
 func IsStopped(err error) bool {
 	u, isUnknown := errors.AsType[*unknown](err)
-	return isUnknown && u.isStopped
+	return isUnknown && errors.Is(u.own, errStopped)
 }

@@ -73,8 +73,8 @@ func (l *Ledger) askProof(ctx context.Context, n *nodes.Node, query app.AnyQuery
 }
 
 // askBasics returns the part of a node's newest state that has the version of the rules and, on a consumer, the lease.
-func (l *Ledger) askBasics(ctx context.Context, n *nodes.Node) (*Header, *state.Partial, error) {
-	header, response, err := l.askProof(ctx, n, app.Supply, []byte("{}"), l.Seen())
+func (l *Ledger) askBasics(ctx context.Context, n *nodes.Node, floor uint64) (*Header, *state.Partial, error) {
+	header, response, err := l.askProof(ctx, n, app.Supply, []byte("{}"), max(floor, l.Seen()))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,7 +88,7 @@ func (l *Ledger) askBasics(ctx context.Context, n *nodes.Node) (*Header, *state.
 // IsWithinLease reports whether a consumer's lease had not ended at a block that is as new as any seen.
 func (l *Ledger) IsWithinLease(ctx context.Context) (bool, error) {
 	return nodes.Ask(ctx, l.Pool, 0, func(ctx context.Context, n *nodes.Node) (bool, error) {
-		header, partial, err := l.askBasics(ctx, n)
+		header, partial, err := l.askBasics(ctx, n, 0)
 		if err != nil {
 			return false, err
 		}
