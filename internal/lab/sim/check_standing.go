@@ -13,10 +13,11 @@ import (
 const glancePeriod = 100 * time.Millisecond
 
 // glance stands for a reader that keeps asking every node for its status. Without one, a node whose blocks are late
-// would not ask its peers whether it is current.
+// would not ask its peers whether it is current. In every other storm only relays ask, of the nodes that want packets.
 func (w *world) glance() {
+	readsAll := w.plan.costs != nil || w.plan.seed%2 == 0
 	for _, n := range w.nodes {
-		if p := n.process; n.isAwake() && !p.engine.StaysCaughtUp(standing.ReadMargin) {
+		if p := n.process; n.isAwake() && (readsAll || p.engine.Turn()) && !p.engine.StaysCaughtUp(standing.ReadMargin) {
 			p.call(func() { p.engine.AwaitCurrent(standing.Glance, func(bool) {}) })
 		}
 	}
