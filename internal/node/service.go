@@ -39,7 +39,7 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 func (s service) PinLast() (*ledger.Head, *state.Version) { return s.engine.PinHead() }
 
 func (s service) Status() (status server.Status) {
-	s.awaitCurrent(standing.Glance)
+	s.awaitReadable(standing.Glance)
 	s.closeLedger()
 	s.with(func(e *engine.Engine) { status.Status, status.Closings = e.Status(), e.Closings() })
 	if s.isRetired() {
@@ -79,6 +79,7 @@ func (s service) Submit(raw [][]byte, backlog bool, settle func(saved bool)) []e
 func (s service) Pending(id chain.TxID) bool { return s.engine.Pending(id) }
 
 func (s service) Deliver(delivery *chain.Delivery) error {
+	s.awaitCurrent(standing.Glance)
 	s.delivering.Lock()
 	defer s.delivering.Unlock()
 	outcome := make(chan error, 1)

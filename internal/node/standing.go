@@ -32,14 +32,19 @@ func (s service) ProveStanding(ctx context.Context, nonce chain.Hash, wait time.
 	}
 }
 
-func (s service) AwaitCurrent() bool { return s.awaitCurrent(standing.Read) }
+func (s service) AwaitCurrent() bool { return s.awaitReadable(standing.Read) }
+
+// awaitReadable asks no peer on a retired ledger, which is read without their word.
+func (n *Node) awaitReadable(need standing.Need) bool {
+	if n.isRetired() {
+		return n.isReadable()
+	}
+	return n.awaitCurrent(need)
+}
 
 // awaitCurrent has the engine ask its peers, if its proof that it is current has run out. The wait goes on if the
 // caller leaves, so that the API's limit on calls also bounds the engine's readers.
 func (n *Node) awaitCurrent(need standing.Need) bool {
-	if n.isRetired() {
-		return n.isReadable()
-	}
 	return n.awaitPeers(need)
 }
 
