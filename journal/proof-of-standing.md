@@ -61,12 +61,15 @@ It assumed that a read is answered at once. A read that waits for an echo sent a
 
 - **Delegating to a new validator for each batch.** In a stall, the callers of one node had all 20 validators calling the roll, since each held the request for 30 s. A node now keeps to one validator, which holds a request for twice the time that it should take. At most five then call.
 - **Having a follower's echo wait until the validator would be current for 3 s more.** Touch never reaches 3 s ahead, so the follower waited 0.7 s for nothing. Only the evidence must last that long.
+- **Asking no peer on a retired ledger.** It is read without their word, but a payment is not refused without it. So nodes said `catching_up` where they had said `halted`.
 - **The first trail up the state was wrong.** A view without rules reads them, so the proof had two entries.
 
 ## Checks
 
 - The simulator asks a random node every 430 ms during a storm. It holds each proof to the blocks that the adversaries *could* have certified when the nonce was drawn.
   Seeds 91000 to 91149 had 3,548 faults, 3,740 proofs of Running, 2,208 of Stopped, 262 calls without a proof, and no violation.
+  Seeds 92000 to 92599, half of them with no constant reader, had 22,579 proofs and none was wrong. Seed 92438 broke another check, which takes any problem that a node reports for a fault: most clocks had been set back, and the node truly said so.
+  Two planted bugs fall to seeds 1 and 3.
 - A devnet of four was upgraded from 0.3.0 one validator at a time, under 200 tx/s, with a follower of each release. It was halted once with two upgraded and once with all.
   Every plain read that was sent to a running node was answered. The client of 0.3.0 read memos from blocks with nonces, and the audit passed.
 
