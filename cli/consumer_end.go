@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	if err != nil {
 		return nil, err
 	}
-	lineage, err := p.lineage(ctx, byID(record.ID))
+	end, err := p.awaitEnd(ctx, record.ID, time.Time{})
 	if err != nil {
 		return nil, err
 	}
@@ -84,14 +85,14 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	if err != nil && !force {
 		return nil, fmt.Errorf("%w; start it, or give those blocks up with --force", err)
 	}
-	last, err := p.findLastState(ctx, ledger, record, lineage.End, own)
+	last, err := p.findLastState(ctx, ledger, record, end, own)
 	if err != nil {
 		return nil, fmt.Errorf("no state of %s is at hand (%w); start a node of it", record.Name, err)
 	}
 	switch claimed := leastEnd(ctx, ledger, record, h, config); {
 	case last.Height < record.ReportedHeight:
 		return nil, fmt.Errorf("this host can get only block %d of %s, and the provider has read block %d; start a node that has that block", last.Height, record.Name, record.ReportedHeight)
-	case last.Height < claimed && !force && lineage.End == nil:
+	case last.Height < claimed && !force && end == nil:
 		return nil, fmt.Errorf("this host can get only block %d of %s, and a node claims block %d; let the nodes fetch it, or give it up with --force", last.Height, record.Name, claimed)
 	case height == nil || *height != last.Height:
 		return nil, fmt.Errorf("the newest block of %s that this host can get is %d; if no validator has a later one, vote with --height %[2]d", record.Name, last.Height)
@@ -103,10 +104,15 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	return last.header, nil
 }
 
+var errNoEndsYet = errors.New("the provider records a ledger's last block only from version 5 of the rules, which it moves to once over two thirds of the power has upgraded")
+
 // awaitEnd returns the provider's record of a retired ledger's end, or nil. Closings take a few blocks to get there, so
 // it asks again until the deadline.
 func (p *program) awaitEnd(ctx context.Context, id chain.LedgerID, deadline time.Time) (*provider.End, error) {
 	const retry = client.DefaultPatience / 40
+	if detail, err := p.ledgerDetail(ctx, byID(id)); err != nil || detail.ProviderRules < chain.ProvenRules {
+		return nil, cmp.Or(err, errNoEndsYet)
+	}
 	for {
 		lineage, err := p.lineage(ctx, byID(id))
 		if err != nil || lineage.End != nil || !time.Now().Before(deadline) || !sleep.For(ctx, retry) {

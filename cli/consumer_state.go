@@ -76,10 +76,9 @@ its holdings of other currencies and its transfers in flight. One node with the 
 			config = nil
 		}
 		var end *provider.End
+		var unknown error
 		if retired {
-			if end, err = p.awaitEnd(ctx, record.ID, closedBy(&record)); err != nil {
-				return err
-			}
+			end, unknown = p.awaitEnd(ctx, record.ID, closedBy(&record))
 			// Other nodes may have what the validator's own cannot give.
 			own, _ = ownLastState(ctx, p.Home, config, record.ID)
 		}
@@ -106,6 +105,8 @@ its holdings of other currencies and its transfers in flight. One node with the 
 				fmt.Fprintf(w, "%s ended at block %d, so no successor can start from this state. Export it again once a validator that has that block is running.\n", e.Ledger, end.Height)
 			case e.Height < reached:
 				fmt.Fprintf(w, "%s is reported to have reached block %d, so validators will refuse this state. Export it again on the host of a validator that has its last block.\n", e.Ledger, reached)
+			case unknown != nil:
+				fmt.Fprintf(w, "Whether that block was its last is not known: %v.\n", unknown)
 			case !e.Final:
 				fmt.Fprintf(w, "Too few validators of %s have signed that no block followed. They can approve a successor once more have, or once they have voted with `harbor consumer end`.\n", e.Ledger)
 			}

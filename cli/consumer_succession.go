@@ -57,7 +57,7 @@ func (f *funding) mayTakeOver(ctx context.Context, claim chain.Succession) (bool
 		return false, fmt.Errorf("%w, or pass --copy for a ledger with a currency of its own", err)
 	}
 	end, err := p.awaitEnd(ctx, line.Heir, closedBy(&retired.Ledger))
-	if err != nil {
+	if err != nil && !errors.Is(err, errNoEndsYet) {
 		return false, err
 	}
 	isStale := false

@@ -89,7 +89,7 @@ func (p *program) stateToCompare(ctx context.Context, retired *provider.Ledger, 
 	// Validators close a ledger within seconds of its retirement, and a successor may be launched sooner.
 	end, err := p.awaitEnd(ctx, retired.ID, time.Now().Add(client.DefaultPatience))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the last block of %s is not known, so a successor could undo saved transactions: %w", retired.Name, err)
 	}
 	h, config := p.hostOf(s.validator)
 	if end == nil {
