@@ -94,6 +94,8 @@ func TestSayingAgainAndAgainThatABlockIsLackingIsNotFree(t *testing.T) {
 	m := c.members[0]
 	m.Linked(idOf(stranger), nil)
 	require.NoError(t, m.hear(stranger, &wire.Message{Status: &wire.Status{Rules: chain.NewestRules, Position: chain.Position{Height: 20}, First: 1, Final: 19}}))
+	// A validator asks on a stranger's word only once its block is overdue.
+	c.loses = func(_ letter, m *wire.Message) bool { return m.Vote != nil }
 	var want *wire.WantBlock
 	c.until(func() bool {
 		return c.isOnItsWay(func(_ int, m *wire.Message) bool {

@@ -22,7 +22,7 @@ func (l *laggard) runUntil(limit time.Duration, each func(), done func() bool) (
 			answer()
 		}
 		each()
-		found, _, err := l.Advance(l.head, false, l.now)
+		found, _, err := l.Advance(l.head, Hold{}, l.now)
 		require.NoError(l.t, err)
 		if found.Header != nil {
 			l.take(found)

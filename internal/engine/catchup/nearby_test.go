@@ -41,7 +41,7 @@ func (l *laggard) hearOf(from peer.ID, height uint64) {
 func TestTheNewestBlockComesFromANearbyPeerThatGetsItALittleLater(t *testing.T) {
 	l, answers := newFollower(t, 11)
 	l.hearOf(farPeer, 12)
-	_, wake, err := l.Advance(l.head, false, l.now)
+	_, wake, err := l.Advance(l.head, Hold{}, l.now)
 	require.NoError(t, err)
 	require.Equal(t, nearWait, wake)
 	l.now += nearWait / 2

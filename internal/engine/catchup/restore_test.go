@@ -52,10 +52,10 @@ func TestASnapshotThatItsSourceHasDroppedIsGivenUpAtOnce(t *testing.T) {
 	h := newHistory(t)
 	l := newLaggard(t, h, 4, honest)
 	l.OnStatus(peer.ID{}, &wire.Status{Snapshots: []uint64{h.top() - 1}}, 1000)
-	_, _, err := l.Advance(l.head, false, l.now)
+	_, _, err := l.Advance(l.head, Hold{}, l.now)
 	require.NoError(t, err)
 	l.OnStatus(peer.ID{}, &wire.Status{First: 1, Final: h.top(), Snapshots: []uint64{h.top()}}, 1000)
-	_, _, err = l.Advance(l.head, false, l.now)
+	_, _, err = l.Advance(l.head, Hold{}, l.now)
 	require.NoError(t, err)
 	require.Equal(t, h.top(), l.restore.height)
 }

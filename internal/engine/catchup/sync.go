@@ -68,6 +68,8 @@ type Sync struct {
 	mayGiveUpAt time.Duration
 	// behindSince is when the node was first seen to trail at its head.
 	behindSince time.Duration
+	// hold is what the last call of Advance was given.
+	hold Hold
 	// wake is when to look again if nothing changes, so that a level node spends nothing here.
 	wake time.Duration
 }
@@ -86,8 +88,6 @@ const (
 	leastWindow = 4
 	mostWindow  = 32
 	windowBytes = 16 << 20
-	// grace lets a block that is being voted on here finish by itself before it is fetched.
-	grace = 250 * time.Millisecond
 	// nearWait lets a nearby peer get the newest block too, since a distant one needs several round
 	// trips to send it.
 	nearWait = 150 * time.Millisecond
@@ -148,10 +148,16 @@ func (s *Sync) Receive(id peer.ID, m *wire.Message, now time.Duration) (asked bo
 	return asked
 }
 
+// A Hold leaves the next block time to come in another way. Meanwhile no new block is asked for.
+type Hold struct {
+	// Until is an uptime, and AfterClaim counts from when a peer first claimed the block. Both must pass.
+	Until, AfterClaim time.Duration
+}
+
 // Advance sends the requests that are due, and returns what it has found, if anything, and when to
-// call again. voting says that the node has a proposal for the next block. An error is the disk's.
-func (s *Sync) Advance(head *ledger.Head, voting bool, now time.Duration) (found Found, wake time.Duration, err error) {
-	if head.Height == s.asker.head && now < s.wake {
+// call again. An error is the disk's.
+func (s *Sync) Advance(head *ledger.Head, hold Hold, now time.Duration) (found Found, wake time.Duration, err error) {
+	if head.Height == s.asker.head && now < s.wake && (hold == s.hold || s.behindSince == never) {
 		return Found{}, s.wake, nil
 	}
 	if head.Height != s.asker.head {
@@ -160,18 +166,19 @@ func (s *Sync) Advance(head *ledger.Head, voting bool, now time.Duration) (found
 			s.anchor = anchor{}
 		}
 	}
+	s.hold = hold
 	s.asker.begin(now)
 	s.search.heights = s.search.heights[:0]
 	found, restoring, err := s.advanceRestore(head, now)
 	if err == nil && found.Header == nil && !restoring {
-		found = s.nextBlock(head, voting, now)
+		found = s.nextBlock(head, now)
 		err = errors.Join(s.backfill(head), s.keepAncestors(), s.keepCertificates(head))
 	}
 	s.wake = s.asker.end()
 	return found, s.wake, err
 }
 
-func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Found {
+func (s *Sync) nextBlock(head *ledger.Head, now time.Duration) Found {
 	highest := s.asker.highest()
 	if highest <= head.Height {
 		return Found{}
@@ -185,16 +192,14 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 			return Found{}
 		}
 	}
-	askAt, farthest := s.behindSince, never
-	if voting {
-		askAt += grace
-	}
+	askAt, farthest := max(s.hold.Until, s.behindSince+s.hold.AfterClaim), never
+	ask, askAhead := s.asker.ask, s.asker.askAhead
 	switch {
-	case highest > head.Height+1:
 	case now < askAt:
+		// What has been asked for already is still welcome.
+		ask, askAhead = s.asker.want, s.asker.want
 		s.asker.wakeBy(askAt)
-		return Found{}
-	case now < askAt+nearWait && !s.asker.hasAsked(bodyAt(highest)):
+	case now < askAt+nearWait && highest == head.Height+1 && !s.asker.hasAsked(bodyAt(highest)):
 		s.asker.wakeBy(askAt + nearWait)
 		farthest = s.asker.nearby()
 	}
@@ -203,12 +208,12 @@ func (s *Sync) nextBlock(head *ledger.Head, voting bool, now time.Duration) Foun
 	for height := head.Height + 1; height <= min(head.Height+window, highest); height++ {
 		suits := func(from *source) bool { return from.roundTrip <= farthest && holdsBlock(height)(from) }
 		if height > head.Height+1 {
-			s.asker.askAhead(bodyAt(height), suits)
+			askAhead(bodyAt(height), suits)
 			continue
 		}
-		got := s.asker.ask(bodyAt(height), suits)
+		got := ask(bodyAt(height), suits)
 		if got == nil {
-			if farthest == never {
+			if now >= askAt && farthest == never {
 				s.seek(bodyAt(height))
 			}
 			continue

@@ -140,7 +140,7 @@ func (l *laggard) run() (finished bool) {
 		for _, answer := range requests {
 			answer()
 		}
-		found, _, err := l.Advance(l.head, false, l.now)
+		found, _, err := l.Advance(l.head, Hold{}, l.now)
 		require.NoError(l.t, err)
 		if found.Header != nil {
 			l.take(found)

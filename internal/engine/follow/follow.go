@@ -70,18 +70,15 @@ func (f *Follower) OnPart(h *height.Height, p *peerset.Peer, word *wire.BlockPar
 	return err
 }
 
-// Advance gathers and checks the parts of another's block, unless that has come whole.
+// Advance checks the parts of another's block, unless that has come whole.
 func (f *Follower) Advance(h *height.Height, alarm *pace.Alarm) {
 	if h.Final() == nil {
 		f.Out.Post(h.Round.Route.AskOthers(alarm)...)
 		f.seek(h, alarm)
 	}
 	block := h.Round.Block
-	if proposal := block.Proposal(); !h.Saving && (proposal == nil || h.Blocks[proposal.Vote.Block] == nil) {
-		certified := proposal != nil && h.Certified(proposal.Vote.Block) != nil
-		stream := block.Stream()
-		stream.Carrier, stream.Waits = f.Rider.Via(), h.IsHistory() || f.Link.AwaitsParts(h, alarm)
-		f.Out.Post(block.Follow(certified, f.Window.CheckedBytes(h.Failed), alarm)...)
+	if !h.Saving && !h.HasProposedBlock() {
+		block.Follow(f.Window.CheckedBytes(h.Failed), h.IsProposalCertified(), alarm)
 	}
 	if !h.Leads() && block.State() == roundblock.Streaming && f.Seat.TakesPart(h) {
 		f.raiseOffer(h, alarm.Now)

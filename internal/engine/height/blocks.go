@@ -57,6 +57,18 @@ func (h *Height) Certified(hash chain.Hash) *chain.Certificate {
 	return nil
 }
 
+// HasProposedBlock reports whether the round has a proposal whose block is valid here.
+func (h *Height) HasProposedBlock() bool {
+	proposal := h.Round.Block.Proposal()
+	return proposal != nil && h.Blocks[proposal.Vote.Block] != nil
+}
+
+// IsProposalCertified reports whether the round has a proposal for whose block a quorum has vouched.
+func (h *Height) IsProposalCertified() bool {
+	proposal := h.Round.Block.Proposal()
+	return proposal != nil && h.Certified(proposal.Vote.Block) != nil
+}
+
 // PutsOff holds back a late round's prepare certificate until its block is here. Its signers may all have dropped that
 // block, and a third that was locked on it could then never vote again. To the rules this is only a late message.
 func (h *Height) PutsOff(certificate *chain.Certificate) bool {

@@ -48,8 +48,9 @@ type Height struct {
 
 	// Teller sent the newest certificate, so its link works and it hears a quorum. It may be nil.
 	Teller *peerset.Peer
-	// Committed is set only at the next height's leader.
-	Committed Committed
+	// Committed is a commit that over a third of the power has sent, so a quorum has prepared its block. It is
+	// set only at the next height's leader, to which every validator sends its commit.
+	Committed chain.Statement
 
 	// Benched means that the first leader is skipped at once.
 	Benched bool
@@ -81,13 +82,6 @@ type Round struct {
 
 	// putOff is a prepare certificate that came without its block, past signer.KeptRounds.
 	putOff *chain.Certificate
-}
-
-// Committed is a commit that over a third of the power has sent, or zero. So a quorum has prepared its block.
-type Committed struct {
-	chain.Statement
-	// AskFrom is when its signers may be asked for the block and the certificate.
-	AskFrom time.Duration
 }
 
 // An Awaited validator is one whose commit of the parent a leader waits for, until an uptime, before it opens its block.

@@ -132,16 +132,20 @@ func (s *Set) TripTo(seat int) time.Duration {
 	return 0
 }
 
-// NextNearby returns a member that is about as near as the nearest, a different one each time, or nil.
+// NextNearby is NextNearest among the members that are alive and trusted.
 func (s *Set) NextNearby(now time.Duration) *Peer {
-	isLive := func(p *Peer) bool { return p.Seat >= 0 && p.quietSince == 0 && p.doubtAt(now) < mostDoubt }
+	return s.NextNearest(func(p *Peer) bool { return p.Seat >= 0 && p.quietSince == 0 && p.doubtAt(now) < mostDoubt })
+}
+
+// NextNearest returns a peer that suits and is about as near as any that does, a different one each time, or nil.
+func (s *Set) NextNearest(suits func(*Peer) bool) *Peer {
 	farthest := pace.LongestTrip
 	for _, p := range s.all {
-		if isLive(p) {
+		if suits(p) {
 			farthest = min(farthest, s.Trip(p)+peer.Nearby)
 		}
 	}
-	return s.Next(func(p *Peer) bool { return isLive(p) && s.Trip(p) <= farthest })
+	return s.Next(func(p *Peer) bool { return suits(p) && s.Trip(p) <= farthest })
 }
 
 // Helpers are the validators to which a leader hands its chores, the nearest first.

@@ -1,23 +1,32 @@
-// Package resolve gets the block of a height when its leader's parts have not brought it, and serves peers that lack theirs.
+// Package resolve gets the block of a height when the leader's parts do not bring it, and serves peers that lack theirs.
+// No other part asks for a block, or for any piece of one.
 //
-// A block is taken only if a certificate names its hash, or over a third of the power has committed it. So a peer that
-// lies or stays silent costs only time.
+// There are four ways to get a block. A Search chooses among them, the cheapest first, and gives each its time before it
+// turns to the next. Asking in several ways at once would bring several copies, and on a full link each makes the next later.
+//
+//  1. From the node's own log, after a restart.
+//  2. By shards, while the block is being streamed: only those that are missing (WantShards, in shards.go).
+//  3. By hash, once votes name a block that the parts will not bring (WantCandidate, in whole.go).
+//  4. By height, when peers say that they are past it. Package catchup does this, within a budget of bytes (WantBlock).
+//
+// Nothing is taken on a peer's word. A shard must fit the leader's signed list, a block that is asked for by hash must
+// have that hash, and one that is asked for by height must come with its commit certificate. Every wait is bounded, and
+// each question goes to another peer than the last. So peers that lie or stay silent cost only time.
 package resolve
 
 import (
+	"time"
+
 	"harbor/chain"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/catchup"
 	"harbor/internal/engine/flow"
 	"harbor/internal/engine/height"
-	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
-	"harbor/internal/engine/spread"
 	"harbor/internal/engine/thinlink"
 	"harbor/internal/p2p/peer"
-	"harbor/internal/p2p/wire"
 	"harbor/internal/storage/blockstore"
 )
 
@@ -36,13 +45,18 @@ type Resolver struct {
 // A Search is the resolver's work at one height.
 type Search struct {
 	*Resolver
-	height     *height.Height
-	fetch      fetch
-	succession succession
+	height *height.Height
+	fetch  fetch
 }
 
 // Open begins the search of a height.
 func (r *Resolver) Open(h *height.Height) *Search { return &Search{Resolver: r, height: h} }
+
+// OnUnlinked forgets a peer's requests, and those that it owes.
+func (r *Resolver) OnUnlinked(id peer.ID) {
+	r.Sync.Unlinked(id)
+	r.Server.Unlinked(id)
+}
 
 // Found is a final block of the height, or a state far ahead of it. Its Header is nil if there is neither.
 type Found struct {
@@ -51,29 +65,67 @@ type Found struct {
 	InLog bool
 }
 
+const (
+	// grace lets a block that is being voted on here finish by itself before it is asked for by height.
+	grace = 250 * time.Millisecond
+	// longestWait is the grace of a block that is on its way by other means. A faulty leader can make it seem so.
+	longestWait = 8 * grace
+)
+
 // Advance asks for what the height lacks, and returns what has been found.
 func (s *Search) Advance(alarm *pace.Alarm) Found {
 	h := s.height
 	if h.Saving {
 		return Found{}
 	}
-	waits := s.Link.AwaitsParts(h, alarm)
-	if !h.IsHistory() && !waits {
-		s.askCommitters(alarm)
-		s.fetchCandidate(alarm)
+	if found := s.fromLog(); found.InLog {
+		return found
 	}
-	if !h.LogRead && h.Number <= s.Blocks.Last() {
-		h.LogRead = true
-		// A block that is absent or damaged comes from peers instead.
-		if record, err := s.Blocks.Record(h.Number); err == nil && record.Header.Parent == h.Parent.Hash {
-			header := &chain.CertifiedHeader{Header: record.Header, Certificate: record.Certificate}
-			return Found{catchup.Found{Header: header, Block: &chain.Block{Header: record.Header, Body: record.Body}}, true}
-		}
+	awaitsParts := s.Link.AwaitsParts(h, alarm)
+	if !h.IsHistory() && !awaitsParts {
+		s.byHash(alarm)
+		s.byShards(alarm)
 	}
-	if waits {
-		return Found{}
+	return s.byHeight(s.hold(awaitsParts), alarm)
+}
+
+// hold says for how long the block is left to the cheaper ways before it is asked for by height.
+func (s *Search) hold(awaitsParts bool) (hold catchup.Hold) {
+	h := s.height
+	switch final := h.Final(); {
+	case awaitsParts, final != nil && h.Holds(final.Block):
+		hold.AfterClaim = longestWait
+	case h.IsHistory():
+	case s.fetch.isPromising():
+		hold.AfterClaim = longestWait
+	case h.Round.Block.IsBegun():
+		hold.AfterClaim = grace
 	}
-	found, at, err := s.Sync.Advance(h.Parent, h.Round.Block.IsBegun(), alarm.Now)
+	// One liar can claim every block before it is made. So a validator fetches none that is not overdue, unless a third
+	// of the power is past it and nothing of it has come.
+	if h.Self >= 0 && (!h.Behind || hold.AfterClaim > 0) {
+		hold.Until = h.OnGrid + s.Pace.LedgersPatience()
+	}
+	return hold
+}
+
+// fromLog leaves a block that is absent or damaged to come from peers.
+func (s *Search) fromLog() (found Found) {
+	h := s.height
+	if h.LogRead || h.Number > s.Blocks.Last() {
+		return found
+	}
+	h.LogRead = true
+	if record, err := s.Blocks.Record(h.Number); err == nil && record.Header.Parent == h.Parent.Hash {
+		found.Header = &chain.CertifiedHeader{Header: record.Header, Certificate: record.Certificate}
+		found.Block, found.InLog = &chain.Block{Header: record.Header, Body: record.Body}, true
+	}
+	return found
+}
+
+// byHeight gives catching up its turn.
+func (s *Search) byHeight(hold catchup.Hold, alarm *pace.Alarm) Found {
+	found, at, err := s.Sync.Advance(s.height.Parent, hold, alarm.Now)
 	if alarm.Set(at); !s.Dialer.WholeSet && s.Sync.WantsOtherPeers(alarm.Now) {
 		s.Dialer.Swap()
 	}
@@ -85,36 +137,4 @@ func (s *Search) Advance(alarm *pace.Alarm) Found {
 		s.Work.VoteSignatures.Add(uint64(len(found.Header.Certificate.Signatures)))
 	}
 	return Found{Found: found}
-}
-
-// OnUnlinked forgets a peer's requests, and those that it owes.
-func (r *Resolver) OnUnlinked(id peer.ID) {
-	r.Sync.Unlinked(id)
-	r.Server.Unlinked(id)
-}
-
-// OnWantCandidate sends a peer the block with some hash, from h or else from the log.
-func (r *Resolver) OnWantCandidate(h *height.Height, p *peerset.Peer, m *wire.Message) {
-	if block := h.Blocks[m.WantCandidate.Hash]; block == nil {
-		r.Server.Take(p.ID, p.Seat >= 0, m)
-	} else if r.Peers.Queued(p) <= catchup.MaxBacklog {
-		r.Serve(p, func() int {
-			asker := peerset.To(p)
-			r.Background(func() { r.Out.Send(outbox.Repair, asker, wire.NewCandidate(&block.Header, block.Body)) }, func() {})
-			return len(block.Body)
-		})
-	}
-}
-
-// OnWantShards sends a peer shards of the round's block, or of its parent.
-func (r *Resolver) OnWantShards(h *height.Height, p *peerset.Peer, want *wire.WantShards) {
-	for _, stream := range []*spread.Stream{h.Round.Block.Stream(), h.ParentStream} {
-		if stream != nil && stream.Position() == want.Position {
-			r.Serve(p, func() int {
-				answer, bytes := stream.Serve(want, p)
-				r.Out.Post(answer...)
-				return bytes
-			})
-		}
-	}
 }

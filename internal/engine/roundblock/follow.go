@@ -32,12 +32,23 @@ func (b *Block) OnPart(word *wire.BlockPart, shard *wire.Shard, from *peerset.Pe
 // mostChecking lets a small part pass a large one, and leaves the other threads to the links.
 const mostChecking = 2
 
-// Follow starts to check the parts of another's block that are whole, and returns the requests for those
-// that are overdue. certified means that a quorum has vouched for the proposed block. Until then, no more than
-// mostBytes of transactions are checked, since a leader can sign any amount that no block could hold.
-func (b *Block) Follow(certified bool, mostBytes int, alarm *pace.Alarm) []outbox.Letter {
+// TakesParts reports whether the block is another's, and more of its parts would be checked. Until a quorum has certified
+// it, that is only so many bytes of transactions, since a leader can sign any amount that no block could hold.
+func (b *Block) TakesParts(mostBytes int, certified bool) bool {
+	return !b.isOwn && !b.run.IsOver() && b.txBytes.Load() <= int64(limit(mostBytes, certified))
+}
+
+func limit(mostBytes int, certified bool) int {
+	if certified {
+		return chain.MaxBodyBytes
+	}
+	return mostBytes
+}
+
+// Follow starts to check the parts that are whole, as far as TakesParts allows.
+func (b *Block) Follow(mostBytes int, certified bool, alarm *pace.Alarm) {
 	if b.isOwn || b.run.IsOver() {
-		return nil
+		return
 	}
 	if b.IsWhole() {
 		b.Stamp(&b.Trace.Whole)
@@ -45,12 +56,10 @@ func (b *Block) Follow(certified bool, mostBytes int, alarm *pace.Alarm) []outbo
 		b.chokesAt = pace.Never
 		b.config.OnChoked()
 	}
-	if certified {
-		mostBytes = chain.MaxBodyBytes
+	if !b.TakesParts(mostBytes, certified) {
+		return
 	}
-	if b.txBytes.Load() > int64(mostBytes) {
-		return nil
-	}
+	mostBytes = limit(mostBytes, certified)
 	for _, part := range b.excess {
 		b.check(part, certified, mostBytes)
 	}
@@ -65,7 +74,6 @@ func (b *Block) Follow(certified bool, mostBytes int, alarm *pace.Alarm) []outbo
 			b.check(decoded{number: number, join: join}, certified, mostBytes)
 		}
 	}
-	return b.stream.Pull(alarm)
 }
 
 // A decoded is a whole part, whose contents are nil until a job has joined its shards.

@@ -140,7 +140,7 @@ func (p *Planner) Trace(h *height.Height, header *chain.Header) (t trace.Block) 
 	if round == h.Round.Round {
 		stream := h.Round.Block.Stream()
 		t = h.Round.Block.Trace
-		t.Parts, t.Pulls = stream.Len(), stream.Pulls
+		t.Parts, t.Pulls = stream.Len(), stream.Pulls()
 	}
 	t.Height, t.Round, t.Leader = header.Height, round, h.Member(h.Schedule.Leader(round)).Name
 	t.Txs, t.Stamp, t.Entered, t.Due, t.Final = int(header.TxCount), header.Time, h.EnteredAt, h.DueAt, p.Now()

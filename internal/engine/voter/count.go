@@ -78,12 +78,9 @@ func (v *Voter) count(h *height.Height, statement chain.Statement, at time.Durat
 	switch {
 	case statement.Kind == chain.KindSkip && statement.Round >= h.Round.Round && h.Round.FirstSkip == 0:
 		h.Round.FirstSkip = at
-	case statement.Kind == chain.KindCommit && statement.Round >= h.Committed.Round && statement != h.Committed.Statement &&
+	case statement.Kind == chain.KindCommit && statement.Round >= h.Committed.Round && statement != h.Committed &&
 		h.LeadsNext() && h.Set.IsOverThird(h.Tally.Power(statement)):
-		// As a rule a validator that holds the block has the certificate a moment later.
-		if h.Committed = (height.Committed{Statement: statement}); h.Holds(statement.Block) {
-			h.Committed.AskFrom = v.Uptime() + v.Pace.Retry()/2
-		}
+		h.Committed = statement
 	}
 	v.collect(h, statement)
 }

@@ -238,7 +238,7 @@ func TestRoundsDoNotRaceWhileNobodyMaySign(t *testing.T) {
 	p.latency = time.Millisecond
 	s := newScript(t, p)
 	// With one node down, the liar's skips complete each certificate, and its answers no quorum for rule R1.
-	s.validators[3].cheat = func(_ *end, m *wire.Message) bool { return m.Status != nil }
+	s.validators[3].cheat = func(_ *end, m *wire.Message) bool { return m.Status != nil || m.Answer != nil }
 	for _, n := range s.nodes {
 		n.kill()
 	}
