@@ -12,7 +12,8 @@ import (
 )
 
 // payees are each paid once early, and once when only an old block names them.
-const payees = 8
+// With few, one validator may by chance lead round 1 of all their heights.
+const payees = 16
 
 // payEach pays the payees in a block each, and returns the leaders of those that came after round 0.
 func (s script) payEach(through *node) (later []string) {
