@@ -16,19 +16,18 @@ func (r *eventReader) findEnd(ctx context.Context) error {
 		}
 	}
 	switch {
-	case r.isEnd:
-		return nil
-	case r.fate.Successor != nil:
-		return r.findUnnamedHandover(ctx)
-	case r.filter.Follow:
+	case r.isEnd, r.filter.Follow && r.fate.Successor == nil:
 		return nil
 	case r.last == 0:
 		// This only gives the reader something to do while the proof is on its way.
 		_, _ = nodes.Briefly(ctx, func(ctx context.Context) (*Header, error) { return r.ledger.verifier.Header(ctx, 0) })
 		r.last = r.ledger.Seen()
 	}
-	if r.filter.After.Height <= r.last {
+	switch {
+	case r.filter.After.Height <= r.last:
 		return nil
+	case r.fate.Successor != nil:
+		return r.findUnnamedHandover(ctx)
 	}
 	return r.awaitEnd(ctx)
 }

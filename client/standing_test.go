@@ -183,7 +183,7 @@ func TestAReaderDoesNotCrossATakeoverWithoutAHeightOnALaggingNodesWord(t *testin
 	w.good.Kill()
 	amounts, _, err := w.read(t, client.Cursor{})
 	require.ErrorIs(t, err, client.ErrUnknownStanding)
-	require.NotContains(t, amounts, uint64(3))
+	require.Equal(t, []uint64{1}, amounts)
 }
 
 func TestAKeptProofDoesNotOutlastAShortMaturityPeriod(t *testing.T) {

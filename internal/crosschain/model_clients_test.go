@@ -3,6 +3,9 @@ package crosschain
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -76,6 +79,8 @@ func (o *outsider) visit(ledgers []*entry, reader *client.Cursor, use func(conte
 	ledgers = append(slices.DeleteFunc(slices.Clone(ledgers), func(e *entry) bool { return e == nil }), o.ledgers[0])
 	var blocks []*ledgertest.Block
 	for i, e := range ledgers {
+		// Those who miss their votes still answer a reader, or it would wait out its patience.
+		defer func(absent []string) { o.setAbsent(e, absent) }(o.setAbsent(e, nil))
 		first := uint64(len(e.ledger.Blocks))
 		switch {
 		case first == 0:
@@ -110,6 +115,18 @@ func (o *outsider) visit(ledgers []*entry, reader *client.Cursor, use func(conte
 	}
 	use(ctx, c)
 	return true
+}
+
+func (o *outsider) setAbsent(e *entry, absent []string) (before []string) {
+	o.nodes.Edit(func(*ledgertest.Network) { before, e.ledger.Absent = e.ledger.Absent, absent })
+	return before
+}
+
+// cannotProveEnd reports whether only validators who have been paid could say which of a ledger's blocks is the last.
+func (o *outsider) cannotProveEnd(e *entry) bool {
+	lineage := ledgertest.Ask(o.network.Provider, provider.LineageQuery, provider.LedgerRequest{ID: e.id})
+	isNamed := lineage.End != nil || lineage.Successor != nil && lineage.Successor.Lacks(math.MaxUint64)
+	return !isNamed && e.ledger.Last().Header.ProviderHeight < o.network.Provider.Head().MaturedThrough
 }
 
 func open(c *client.Client, e *entry) *client.Ledger {
@@ -172,6 +189,16 @@ func (o *outsider) readFrom(ctx context.Context, l *client.Ledger, from client.C
 			require.ErrorContains(o.t, err, "was undone")
 			o.seen["reader past a takeover"]++
 			return client.Cursor{Ledger: next.id}
+		}
+		if e := o.byID(end.Ledger); errors.Is(err, client.ErrUnknownStanding) && o.cannotProveEnd(e) {
+			require.Equal(o.t, e.ledger.Head().Height+1, end.Height, "it gives every block before it fails")
+			o.seen["reader without a proven end"]++
+			if e.successor != nil {
+				// The exchange goes on as the error says.
+				require.ErrorContains(o.t, err, fmt.Sprint("0:0@", e.successor.id))
+				defer func() { end = client.Cursor{Ledger: e.successor.id} }()
+			}
+			break
 		}
 		require.NoError(o.t, err)
 		for _, event := range page.Events {
