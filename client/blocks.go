@@ -22,7 +22,11 @@ func (l *Ledger) Header(ctx context.Context, height uint64) (*Header, error) {
 	if err := l.ready(ctx); err != nil {
 		return nil, err
 	}
-	return l.verifier.Header(ctx, height)
+	return l.header(ctx, height)
+}
+
+func (l *Ledger) header(ctx context.Context, height uint64) (*Header, error) {
+	return despiteUndone(ctx, l, func() (*Header, error) { return l.verifier.Header(ctx, height) })
 }
 
 // NextSigners returns the set that signs the block after a header.

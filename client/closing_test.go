@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +65,25 @@ func TestAVoteThatGivesUpABlockUndoesItBeforeAnySuccessorLaunches(t *testing.T) 
 	require.Zero(t, count)
 	_, err = depositsAfter(t, w.through(w.good), w.last+1)
 	require.ErrorContains(t, err, "was undone")
+}
+
+func TestAProfileThatSawABlockWhichAVoteGaveUpCanStillRead(t *testing.T) {
+	w := newRetiredWorld(t)
+	payer := w.connect(w.profile(), client.Options{})
+	require.EqualValues(t, 9, w.paid(payer.Open("quill", 1, 1).At(w.good.URL)))
+	kept := w.bad.Blocks().Last()
+	w.Edit(func(n *ledgertest.Network) { n.VoteEnd("quill", kept) })
+	w.good.Kill()
+	connect := func() *client.Client { return w.connect(payer.Profile(), client.Options{Patience: 3 * time.Second}) }
+
+	found, err := connect().Open("quill", 1, 1).Transaction(t.Context(), w.saved.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, api.StatusExpired, found.Status)
+	_, end, err := readEvents(t, connect().Open("quill", 1, 1), client.EventFilter{OneLedger: true})
+	require.NoError(t, err)
+	require.Equal(t, kept+1, end.Height)
+	c, stored := connect(), payer.Profile()
+	require.Zero(t, w.paid(c.Open("quill", 1, 1)))
+	stored.Merge(c.Profile())
+	require.Equal(t, kept, w.connect(stored, client.Options{}).Open("quill", 1, 1).Seen())
 }

@@ -21,7 +21,7 @@ func (r *eventReader) findEnd(ctx context.Context) error {
 	case r.last == 0:
 		// This only gives the reader something to do while the proof is on its way.
 		_, _ = nodes.Briefly(ctx, func(ctx context.Context) (*Header, error) { return r.ledger.verifier.Header(ctx, 0) })
-		r.last = r.ledger.Seen()
+		r.last = r.highestGiven()
 	}
 	switch {
 	case r.filter.After.Height <= r.last:
@@ -30,6 +30,14 @@ func (r *eventReader) findEnd(ctx context.Context) error {
 		return r.findUnnamedHandover(ctx)
 	}
 	return r.awaitEnd(ctx)
+}
+
+// highestGiven returns the highest block that a node has given in this run, also if it has been undone.
+func (r *eventReader) highestGiven() uint64 {
+	if header := r.ledger.verifier.LastSeen(); header != nil {
+		return header.Header.Height
+	}
+	return 0
 }
 
 // awaitEnd takes the reader's end from the inquiry that began when it came.
@@ -43,7 +51,7 @@ func (r *eventReader) awaitEnd(ctx context.Context) error {
 		return r.findEnd(ctx)
 	}
 	end, err := r.inquiry.Reach(ctx)
-	switch isPast := r.filter.After.isPast(max(end.Height, r.ledger.Seen())); {
+	switch isPast := r.filter.After.isPast(max(end.Height, r.highestGiven())); {
 	case err != nil:
 		return fmt.Errorf("there may be more events after %v, since %w", r.filter.After, err)
 	case isPast && end.Unproven:

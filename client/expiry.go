@@ -21,7 +21,7 @@ func ValidFrom(id chain.TxID) chain.Time {
 // expired. No node's word counts, or one lie could make a user pay twice. An error is about the ids
 // that the map lacks. For those, askRetirement may show that no block will come.
 func (l *Ledger) settle(ctx context.Context, ids []chain.TxID, askRetirement func(context.Context) *retirement) (found map[chain.TxID]*Receipt, _ error) {
-	newest, unread := l.verifier.Header(ctx, 0)
+	newest, unread := l.header(ctx, 0)
 	if unread == nil {
 		outlived := slices.DeleteFunc(slices.Clone(ids), func(id chain.TxID) bool { return id.Expiry() >= newest.Header.Time })
 		found, unread = l.search(ctx, outlived, newest)

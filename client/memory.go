@@ -32,7 +32,7 @@ func (m memory) Height(id chain.LedgerID) uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, remembered := range m.profile.Ledgers {
-		if remembered.ID == id && remembered.Time != 0 {
+		if remembered.ID == id && (remembered.Time != 0 || remembered.Ended) {
 			return remembered.Height
 		}
 	}

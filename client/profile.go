@@ -57,6 +57,8 @@ type Known struct {
 	// without a time counts for nothing: release 0.1.0 wrote those, and could be given a false one.
 	Height uint64     `json:"height"`
 	Time   chain.Time `json:"time,omitzero"`
+	// Ended means that Height is the ledger's last block that counts, and that a later one which was seen is undone.
+	Ended bool `json:"ended,omitempty"`
 	// Currency is the ledger's own asset, or zero if the profile has not learned it.
 	Currency chain.Asset `json:"currency,omitempty"`
 	// Application is the name of the ledger's application, or empty if the profile has not learned it.
@@ -164,7 +166,7 @@ func (p *Profile) learn(name string, news Known) bool {
 	}
 	if had && news.ID == old.ID {
 		merged := old
-		if cmp.Or(cmp.Compare(news.Time, old.Time), cmp.Compare(news.Height, old.Height)) > 0 {
+		if news.Ended || !old.Ended && cmp.Or(cmp.Compare(news.Time, old.Time), cmp.Compare(news.Height, old.Height)) > 0 {
 			merged = news
 		}
 		merged.Currency, merged.Application = cmp.Or(old.Currency, news.Currency), cmp.Or(old.Application, news.Application)

@@ -26,7 +26,7 @@ func Query[Request, Value any](ctx context.Context, l *Ledger, query *app.Query[
 	if err := l.ready(ctx); err != nil {
 		return Answer[Value]{}, err
 	}
-	return verify.Query(ctx, l.verifier, query, request)
+	return despiteUndone(ctx, l, func() (Answer[Value], error) { return verify.Query(ctx, l.verifier, query, request) })
 }
 
 // QueryPages follows a paged query from a first request to its end. Take is given each page, and
@@ -47,7 +47,7 @@ func (l *Ledger) QueryJSON(ctx context.Context, query app.AnyQuery, request []by
 	if err := l.ready(ctx); err != nil {
 		return Answer[json.RawMessage]{}, err
 	}
-	return l.verifier.QueryJSON(ctx, query, request)
+	return despiteUndone(ctx, l, func() (Answer[json.RawMessage], error) { return l.verifier.QueryJSON(ctx, query, request) })
 }
 
 // QueryUnverified takes a node's word for the answer. It is for a caller that lacks the

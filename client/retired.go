@@ -22,11 +22,16 @@ type Retired struct {
 	Searched uint64
 	// Unread is why the blocks could not be searched, if they were not.
 	Unread error
+	// isLast means that Searched is the last block that counts, so that only the expiry is awaited.
+	isLast bool
 }
 
 func (r *Retired) Error() string {
 	if r.Unread != nil {
 		return fmt.Sprintf("%s, and its blocks cannot be searched for the transaction: %v", r.ended(), r.Unread)
+	}
+	if r.isLast {
+		return r.ended() + "; the transaction is in none of its blocks, and counts as expired once its expiry has passed"
 	}
 	return fmt.Sprintf("%s; the transaction is in no block up to %d, the last that its nodes gave, but the provider has not recorded that block as its last",
 		r.ended(), r.Searched)
@@ -74,7 +79,7 @@ func (l *Ledger) quickRetirement(ctx context.Context) *retirement {
 // only after every lease had ended, or the search reached the last block that the provider has recorded. It must have
 // expired as well: an id does not name its ledger, and the right one could still save it.
 func (r *retirement) rulesOut(id chain.TxID) bool {
-	return (r.hasEnded && r.Searched >= r.last || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
+	return (r.isLast || ValidFrom(id) > r.At) && id.Expiry() < r.asOf
 }
 
 // settleRetired is settle on a retired ledger. unread is why its blocks cannot be searched, if that is known.
@@ -100,6 +105,7 @@ func (r *retirement) decide(ids []chain.TxID, newest *Header, found map[chain.Tx
 	if r.Unread = unread; unread == nil {
 		r.Searched, searchedTo = newest.Header.Height, newest.Header.Time
 	}
+	r.isLast = r.hasEnded && r.Searched >= r.last
 	settled := map[chain.TxID]*Receipt{}
 	for _, id := range ids {
 		if found[id] != nil || id.Expiry() < searchedTo || r.rulesOut(id) {

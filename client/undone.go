@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"harbor/client/internal/nodes"
 	"harbor/client/internal/standing"
 	"harbor/internal/crosschain/provider"
 )
@@ -63,4 +64,20 @@ func (l *Ledger) checkSuccess(ctx context.Context, r *Receipt) error {
 		return nil
 	}
 	return l.CheckKept(ctx, r.Height)
+}
+
+// despiteUndone repeats a read that failed because the profile had seen a block which has been undone. The nodes
+// that are left may never get that block.
+func despiteUndone[T any](ctx context.Context, l *Ledger, read func() (T, error)) (T, error) {
+	floor := l.Seen()
+	answer, err := read()
+	if !nodes.IsUnserved(err) || floor == 0 || l.verifier.IsProvider() {
+		return answer, err
+	}
+	// The provider's record of an end lowers Seen.
+	if _, _ = nodes.Briefly(ctx, l.tracker.Glimpse); l.Seen() >= floor {
+		return answer, err
+	}
+	l.remember(Known{Height: l.Seen(), Ended: true})
+	return read()
 }

@@ -1,5 +1,7 @@
 # With a wrong clock and 3 s blocks, `harbor events` is slow to end
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** An independent tester (a model), checking the last fixes to the clients.
 
 **How it showed.** Blocks came every 3 s, one node was frozen, and the reader's clock was 30 s off. All 18 readers ended with the right events, but after 28 to 54 s. With 2 s blocks they took 10 to 13 s.

@@ -1,5 +1,7 @@
 # With a wrong clock, `history` waits for a frozen provider at every page
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** An independent tester (a model), checking the last fixes to the clients.
 
 **How it showed.** The ledger ran, the provider was frozen, and the reader's clock was 30 s slow or 10 s fast. 330 deposits in 330 blocks took 107 s. The answer was right.

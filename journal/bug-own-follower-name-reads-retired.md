@@ -1,5 +1,7 @@
 # Through a user's own follower, a name still meant the retired ledger
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** An independent tester (a model), in the area of takeovers and recovery.
 
 **How it showed.** A shop followed quill with `node run --index`. Quill was retired and taken over under its name, and an account was paid 100 on the successor.

@@ -1,5 +1,7 @@
 # Lying nodes showed a set as liable for a minute after it was paid
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** It was known, and the manual stated it.
 
 **How it showed.** On a devnet whose founders had just been paid, five proxies gave a true but old header of the provider as the newest. A sixth node in the profile was honest. Six of ten new homes believed the founders' signatures; with the fix, none did.

@@ -1,5 +1,7 @@
 # With a fast clock and no provider, `harbor events` prints everything and then fails
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** An independent tester (a model), checking the last fixes to the clients.
 
 **How it showed.** The ledger ran with one node frozen, the provider was down, and the reader's clock was 30 s fast. Without `--after`, the command printed every event and exited with 1, in 4 of 4 runs:

@@ -1,5 +1,7 @@
 # With a short deadline and a frozen provider, a Go reader of events never passed its first deposit
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** An independent tester (a model), checking the last fixes to the clients.
 
 **How it showed.** The provider's nodes were frozen, and a client polled `Events` on a running ledger with a deadline of 1 s. None of 12 polls ended.

@@ -1,5 +1,7 @@
 # With a slow clock, an undone payment was called succeeded
 
+**Closed.** The client no longer guesses: see [the client on a proven standing](clients-on-standing.md).
+
 **Found by.** An independent tester (a model), whose area was breaking the clients' fixes.
 
 **How it showed.** After a forced takeover, with every node up and a clock 5 minutes slow, `tx show` said `succeeded` and `receipt verify` passed. The payee held nothing on the successor.

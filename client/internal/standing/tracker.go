@@ -166,5 +166,9 @@ func (t *Tracker) Witness(signedAt time.Time) { t.known.learn(Fate{}, signedAt) 
 // Glimpse reads the provider's records without a nonce. What they show has happened, and what they lack may have too.
 func (t *Tracker) Glimpse(ctx context.Context) (verify.Answer[Fate], error) {
 	answer, err := verify.Query(ctx, t.registry.network.Provider, provider.LineageQuery, provider.LedgerRequest{ID: t.ledger.Pool.Domain.Ledger})
-	return verify.Answer[Fate]{Value: Fate{answer.Value}, Height: answer.Height, Time: answer.Time}, err
+	fate := Fate{answer.Value}
+	if last, hasEnded := fate.Last(); hasEnded {
+		t.ledger.EndAt(last)
+	}
+	return verify.Answer[Fate]{Value: fate, Height: answer.Height, Time: answer.Time}, err
 }

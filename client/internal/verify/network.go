@@ -88,6 +88,8 @@ type seen struct {
 	verifying sync.Mutex
 	height    atomic.Uint64
 	newest    atomic.Pointer[Header]
+	// end is the last block that counts, once the provider has named one.
+	end atomic.Pointer[uint64]
 	// proven is the last result of ProveNewest.
 	proven atomic.Pointer[Newest]
 }
@@ -112,8 +114,16 @@ func (l *Ledger) String() string {
 	return fmt.Sprintf("%s (id %d)", l.Pool.Ledger, l.Pool.Domain.Ledger)
 }
 
-// Seen returns the highest height that has been verified. No query is answered from below it.
-func (l *Ledger) Seen() uint64 { return l.seen.height.Load() }
+// Seen returns the highest height that has been verified, and still counts. No query is answered from below it.
+func (l *Ledger) Seen() uint64 {
+	if end := l.seen.end.Load(); end != nil {
+		return min(l.seen.height.Load(), *end)
+	}
+	return l.seen.height.Load()
+}
+
+// EndAt takes the ledger's last block that counts. No node need have a later one.
+func (l *Ledger) EndAt(height uint64) { l.seen.end.Store(&height) }
 
 // LastSeen returns the highest header that this run has verified, or nil.
 func (l *Ledger) LastSeen() *Header { return l.seen.newest.Load() }
