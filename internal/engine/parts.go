@@ -66,7 +66,7 @@ func (e *Engine) assemble() {
 	e.env, e.tallies, e.Door = env, new(voting.Tallies), &Door{genesis: c.Genesis, clock: c.Clock}
 	e.window = &flow.Window{Gauge: flow.Gauge{Uptime: env.Uptime}, Peers: env.Peers, Pace: env.Pace, Cores: c.Cores}
 	e.window.Start()
-	e.dialer = &peerset.Dialer{Peers: env.Peers, Slot: c.Genesis.Slot, Seeds: c.Seeds, WholeSet: len(c.Keys) > 0}
+	e.dialer = &peerset.Dialer{Peers: env.Peers, Slot: c.Genesis.Slot, Seeds: c.Seeds, WholeSet: c.Signer != nil}
 	e.pipeline = execute.New(execute.Config{
 		Blocks: e.blocks, Stepping: e.window.Running(c.Background), Background: c.Background, Uptime: env.Uptime, Work: c.Work, Fail: e.fail,
 	})
@@ -75,14 +75,11 @@ func (e *Engine) assemble() {
 		Disk: c.Disk, Blocks: e.blocks, Snapshots: e.snapshots, Network: c.Network, Out: env.Out, Log: c.Log,
 	})
 
-	e.seat = &seat.Seat{Env: env, Signer: e.signer, Blocks: e.blocks, Retired: c.Retired}
-	for _, key := range c.Keys {
-		e.seat.Keys = append(e.seat.Keys, key.Public())
-	}
-	if e.seat.Restart = consensus.NewRecovery(e.seat.Keys, e.seat.OnDisk()); c.Loss != nil {
+	e.seat = &seat.Seat{Env: env, Pen: e.pen, Keys: e.pen.Keys(), Blocks: e.blocks, Retired: c.Retired}
+	if e.seat.Restart = consensus.NewRecovery(e.seat.Keys, e.seat.OnDisk()); e.pen.Memory().Lost {
 		e.seat.Restart.LoseData()
 	}
-	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Keys: c.Keys, Nonce: c.Nonce, Loss: c.Loss}
+	e.recovery = &recovery.Recovery{Env: env, Seat: e.seat, Nonce: c.Nonce}
 	e.closing = &closing.Closer{Seat: e.seat, Blocks: e.blocks}
 	e.standing = standing.NewWatcher(standing.Config{
 		Env: env, Seat: e.seat, Recovery: e.recovery, Sync: e.sync, Blocks: e.blocks, Snapshots: e.snapshots, Dialer: e.dialer,
@@ -91,7 +88,7 @@ func (e *Engine) assemble() {
 	if c.Checkpoint != nil {
 		e.LearnHeirs(c.Checkpoint.Set)
 	}
-	e.prover = &prove.Prover{Env: env, Seat: e.seat, Blocks: e.blocks, Keys: c.Keys, Salt: c.Nonce, Pin: e.PinHead, Watcher: e.standing}
+	e.prover = &prove.Prover{Env: env, Seat: e.seat, Blocks: e.blocks, Salt: c.Nonce, Pin: e.PinHead, Watcher: e.standing}
 
 	e.deliveries = &deliveries.Desk{Env: env, Seat: e.seat, Tallies: e.tallies, Pipeline: e.pipeline, Blocks: e.blocks, OnTurn: c.OnTurn}
 	e.intake = intake.New(intake.Config{
@@ -121,8 +118,7 @@ func (e *Engine) assemble() {
 		Offers: e.intake.Offers, Checker: e.intake.Checker, Deliveries: &e.deliveries.Held, Prover: e.prover,
 	}
 	e.voter = &voter.Voter{
-		Env: env, Seat: e.seat, Pen: &voting.Pen{Signer: e.signer, Background: c.Background, Fail: e.fail},
-		Tallies: e.tallies, Verifier: e.verifier, Router: e.router, Rider: rider,
+		Env: env, Seat: e.seat, Tallies: e.tallies, Verifier: e.verifier, Router: e.router, Rider: rider,
 		Builder: e.proposer, Standing: e.standing, OpenRound: e.openRound, OnStuck: e.deliveries.SharePackets,
 	}
 	e.follower = &follow.Follower{Env: env, Seat: e.seat, Voter: e.voter, Router: e.router, Rider: rider, Window: e.window, Link: e.link}

@@ -54,6 +54,9 @@ func (e *Engine) Status() Status {
 	if status.Problem == "" && !status.Signing {
 		status.Problem = e.recovery.Problem(h, status.Stalled, status.CaughtUp)
 	}
+	if status.Problem == "" && e.seat.IsSeated(h) {
+		status.Problem = e.pen.Doubt()
+	}
 	if status.Problem == "" && status.Stalled && e.proposer.IsInTheFuture(head) {
 		status.Problem = "the newest block is stamped " + head.Time.String() + ", ahead of most validators' clocks, and the ledger waits until they reach that; " +
 			"if they have been set back by mistake, set them right"

@@ -37,6 +37,7 @@ func (e *Engine) advance() {
 		return
 	}
 	e.tend(e.height, &alarm)
+	e.pen.Advance()
 	// A wake that comes too soon costs less than moving the timer at every message.
 	if alarm.At < e.wake {
 		e.wake = alarm.At
@@ -58,7 +59,6 @@ func (e *Engine) step(h *height.Height, alarm *pace.Alarm) bool {
 
 // tend runs the parts that only start jobs and send messages, once the steps have come to rest.
 func (e *Engine) tend(h *height.Height, alarm *pace.Alarm) {
-	e.voter.Flush()
 	e.link.Spare(h, alarm.Now)
 	e.follower.Advance(h, alarm)
 	e.proposer.CheckForwards(h, alarm)

@@ -48,13 +48,14 @@ func Forget(folder disk.FS) error { return (&recordFile{fs: folder, now: time.No
 // Import takes what a release before 0.4.0 kept with the node. That is believed, but never moves a record back.
 func Import(folder disk.FS, past *Memory) error {
 	return amend(folder, true, func(s *state) {
-		s.enter(past.Position, past.Opening)
+		s.Enter(past.Position, past.Opening)
 		for _, statement := range past.Statements {
 			ofItsKind := func(signed chain.Statement) bool { return signed.Kind == statement.Kind }
 			if statement.Position == s.Position && !slices.ContainsFunc(s.Statements, ofItsKind) {
-				s.Statements = append(s.Statements, statement)
+				s.Add(statement)
 			}
 		}
+		s.Voted = s.Voted || past.HasVoted(s.Position.Height)
 		if lock := past.Lock; lock != nil && lock.Height == s.Position.Height && (s.Lock == nil || lock.Round > s.Lock.Round) {
 			s.Lock = lock
 		}

@@ -33,7 +33,7 @@ type Request struct {
 	Whereabouts *Position
 	// Seal asks one key to sign chain.PartDigest.
 	Seal *Seal
-	// Link asks each key to sign LinkDigest.
+	// Link asks each key to sign chain.LinkDigest.
 	Link *Link
 	// Describe asks each key to sign chain.DescriptionDigest.
 	Describe *Describe
@@ -115,6 +115,8 @@ type Memory struct {
 	Opening *chain.Certificate
 	// Lock is the prepare or commit certificate of the highest round that it has been shown at that height.
 	Lock *chain.Certificate
+	// Voted means that it has proposed, prepared or committed a block at that height, in any round.
+	Voted bool
 	// Early are the votes that it has signed above that height.
 	Early []EarlyVote `max:"64"`
 	// Closed is the newest block at which it has closed the ledger.

@@ -58,7 +58,7 @@ func (c *change) add(s chain.Statement) error {
 		c.Early = append(slices.Clip(c.Early), EarlyVote{Statement: s})
 		return nil
 	}
-	c.Statements = append(slices.Clip(c.Statements), s)
+	c.Add(s)
 	return c.checkLock(s)
 }
 
@@ -93,7 +93,7 @@ func (c *change) reach(at chain.Position) error {
 		if err := c.verify(lock); err != nil {
 			return err
 		}
-		c.enter(chain.Position{Height: at.Height}, nil)
+		c.Enter(chain.Position{Height: at.Height}, nil)
 		c.Lock = lock
 	}
 	switch {
@@ -107,21 +107,33 @@ func (c *change) reach(at chain.Position) error {
 	if err := c.verify(opening); err != nil {
 		return err
 	}
-	c.enter(at, opening)
+	c.Enter(at, opening)
 	return nil
 }
 
-// enter moves to a position, if that is later, and adopts the early votes that were signed there.
-func (m *Memory) enter(at chain.Position, opening *chain.Certificate) {
+// Enter moves to a position, if that is later, and adopts the early votes that were signed there.
+func (m *Memory) Enter(at chain.Position, opening *chain.Certificate) {
 	if !m.Position.Before(at) {
 		return
 	}
 	if at.Height > m.Position.Height {
-		m.Lock = nil
+		m.Lock, m.Voted = nil, m.HasVoted(at.Height)
 	}
 	adopted := m.SignedAt(at)
 	m.Position, m.Opening, m.Statements = at, opening, adopted
 	m.Early = slices.DeleteFunc(slices.Clone(m.Early), func(v EarlyVote) bool { return v.Height <= at.Height })
+}
+
+// Add remembers a statement at Position.
+func (m *Memory) Add(s chain.Statement) {
+	if !slices.Contains(m.Statements, s) {
+		m.Statements, m.Voted = append(slices.Clip(m.Statements), s), m.Voted || s.Kind != chain.KindSkip
+	}
+}
+
+// HasVoted reports whether a vote for a block is remembered at a height that is not below Position.
+func (m *Memory) HasVoted(height uint64) bool {
+	return m.Voted && m.Position.Height == height || slices.ContainsFunc(m.Early, func(v EarlyVote) bool { return v.Height == height })
 }
 
 // SignedAt returns what is remembered of a position, early votes included.

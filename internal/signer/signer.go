@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 
 	"harbor/chain"
-	"harbor/codec"
 	"harbor/light"
 )
 
@@ -129,16 +128,11 @@ func (s *Signer) do(r *Request) (*Reply, error) {
 		}
 		return &Reply{Signatures: []chain.Signature{key.Sign(chain.PartDigest(domain, r.Seal.Word))}}, nil
 	case r.Link != nil:
-		return s.signWithEach(&Reply{}, LinkDigest(domain, r.Link.ID)), nil
+		return s.signWithEach(&Reply{}, chain.LinkDigest(domain, r.Link.ID)), nil
 	case r.Describe != nil:
 		return s.signWithEach(&Reply{}, chain.DescriptionDigest(domain, r.Describe.Text)), nil
 	}
 	return nil, refuse(Malformed, "the request is empty")
-}
-
-// LinkDigest is what a key signs to let the process with an ID speak for it on one ledger.
-func LinkDigest(domain chain.Domain, id [32]byte) chain.Hash {
-	return chain.KeyClaim("peer link", append(codec.Encode(&domain), id[:]...))
 }
 
 func (s *Signer) vote(v *Vote) (*Reply, error) {

@@ -100,7 +100,7 @@ func (c *change) follow() error {
 		return err
 	}
 	c.trust = trust{header.Height + 1, header.NextProviderHeight, next, true}
-	c.enter(chain.Position{Height: header.Height + 1}, &parent.Certificate)
+	c.Enter(chain.Position{Height: header.Height + 1}, &parent.Certificate)
 	return nil
 }
 

@@ -29,15 +29,14 @@ func (c *Closer) Of(last chain.Hash) []chain.Closing {
 	return c.own
 }
 
-// Close signs that a retired ledger ends at the head, if the node is sure to know all that it has signed. The
-// caller must first have made the retirement outlast a restart.
+// Close asks the signer to sign that a retired ledger ends at the head. Of has its answer a moment later, unless it refuses.
 func (c *Closer) Close(h *height.Height) {
 	head := h.Parent
 	if !c.Seat.Retired() || c.Blocks.Last() != head.Height || c.last == head.Hash {
 		return
 	}
 	isSure := !c.Seat.Restart.HasLostData() && c.Seat.Twin() == "" && h.Final() == nil
-	if isSure && c.Seat.Signer.MayClose(head.NextSigners, head.Height) {
-		c.last, c.own = head.Hash, c.Seat.Signer.SignClosing(head.Hash)
+	if closed := c.Seat.Signed().Closed; isSure || closed != nil && closed.Hash == head.Hash {
+		c.Seat.Pen.Close(seat.Grounds(h), func(own []chain.Closing) { c.last, c.own = head.Hash, own })
 	}
 }

@@ -2,7 +2,7 @@ package height
 
 import (
 	"harbor/chain"
-	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/voting/voted"
 )
 
 // SpareBlocks is how many blocks a node keeps at one height without having voted for them.
@@ -72,7 +72,7 @@ func (h *Height) IsProposalCertified() bool {
 // PutsOff holds back a late round's prepare certificate until its block is here. Its signers may all have dropped that
 // block, and a third that was locked on it could then never vote again. To the rules this is only a late message.
 func (h *Height) PutsOff(certificate *chain.Certificate) bool {
-	if certificate.Kind != chain.KindPrepare || certificate.Round < signer.KeptRounds || h.Blocks[certificate.Block] != nil {
+	if certificate.Kind != chain.KindPrepare || certificate.Round < voted.KeptRounds || h.Blocks[certificate.Block] != nil {
 		return false
 	}
 	// One whose block is lost must not displace the one that the leader has shown.

@@ -80,7 +80,7 @@ type Round struct {
 	// send its own. Either may be 0.
 	FirstSkip, GivesUpAt time.Duration
 
-	// putOff is a prepare certificate that came without its block, past signer.KeptRounds.
+	// putOff is a prepare certificate that came without its block, past voted.KeptRounds.
 	putOff *chain.Certificate
 }
 

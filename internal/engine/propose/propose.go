@@ -23,6 +23,7 @@ import (
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/lead"
 	"harbor/internal/engine/mempool"
+	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/part"
 	"harbor/internal/engine/peerset"
@@ -143,8 +144,13 @@ func (p *Proposer) Advance(h *height.Height, alarm *pace.Alarm) bool {
 }
 
 func (p *Proposer) deal(h *height.Height, next *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) {
-	letters, err := h.Round.Block.Deal(next, helpers, haste, now)
-	if p.Router.Deal(h, letters); err != nil {
+	round := h.Round
+	err := round.Block.Deal(next, helpers, haste, now, func(letters []outbox.Letter) {
+		if h.Round == round && !h.Saving {
+			p.Router.Deal(h, letters)
+		}
+	})
+	if err != nil {
 		p.Fail(fmt.Errorf("cutting block %d: %w", h.Number, err))
 	}
 }
@@ -183,13 +189,12 @@ func (p *Proposer) OnVoid(h *height.Height, cause error) {
 	}
 }
 
-// Proposal returns the proposal of the block that was just built, or of the lock's. Its vote is yet to be signed.
+// Proposal returns the proposal of the block that was just built, or of the lock's. It is yet to be signed and sealed.
 func (p *Proposer) Proposal(h *height.Height, statement chain.Statement) *wire.Proposal {
 	proposal := &wire.Proposal{Vote: chain.Vote{Statement: statement}, Header: h.Blocks[statement.Block].Header, Lock: h.Lock()}
 	if proposal.Lock == nil {
 		proposal.Parts, proposal.Spare = uint8(h.Round.Block.Stream().Len()), uint32(h.Round.Lead.Spare(p.Checker.FreshBytes()))
 	}
 	proposal.Collectors = voting.Collectors(p.helpers(h, isAround))
-	proposal.Seal = p.Seat.Seal(h.Set, proposal.Sealed())
 	return proposal
 }

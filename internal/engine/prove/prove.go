@@ -43,7 +43,6 @@ type Prover struct {
 	*part.Env
 	Seat   *seat.Seat
 	Blocks *blockstore.Store
-	Keys   []chain.PrivateKey
 	// Salt is drawn at random for each start.
 	Salt chain.Hash
 	// Pin returns the head and its state.

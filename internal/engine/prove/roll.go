@@ -10,6 +10,7 @@ import (
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/light"
 )
 
@@ -71,18 +72,17 @@ func (pr *Prover) answerRoll(h *height.Height, p *peerset.Peer, nonce chain.Hash
 	}
 }
 
-// sign calls signed, now or later, once for each of the node's keys. A validator that has lost its data, or that
+// sign calls signed later, once for each of the node's keys. A validator that has lost its data, or that
 // has a twin, does not know all that its key has committed, and signs nothing.
 func (pr *Prover) sign(h *height.Height, nonce chain.Hash, signed func(chain.Whereabouts)) {
 	if pr.Seat.Restart.HasLostData() || pr.Seat.Twin() != "" {
 		return
 	}
-	at, lock := pr.Seat.Position(h), pr.Seat.Signed().Lock
-	unlocked := lock == nil || lock.Height < at.Height
-	digest := chain.WhereaboutsDigest(pr.Domain, nonce, at, unlocked)
-	for _, key := range pr.Keys {
-		signed(chain.Whereabouts{Key: key.Public(), Position: at, Unlocked: unlocked, Signature: key.Sign(digest)})
-	}
+	pr.Seat.Pen.Answer(&signer.Request{Whereabouts: &signer.Position{Nonce: nonce, At: pr.Seat.Position(h)}}, func(reply *signer.Reply) {
+		for i, key := range reply.Keys {
+			signed(chain.Whereabouts{Key: key, Position: reply.Standing.Position, Unlocked: !reply.Standing.Locked, Signature: reply.Signatures[i]})
+		}
+	})
 }
 
 // takeWhereabouts takes the answer of a seat only from its holder, so that nobody can spoil another's.

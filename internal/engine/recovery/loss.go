@@ -9,6 +9,8 @@ import (
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
+	"harbor/internal/engine/pen"
+	"harbor/internal/engine/seat"
 	"harbor/internal/p2p/wire"
 )
 
@@ -26,9 +28,8 @@ func (r *Recovery) TellIdle(h *height.Height, p *peerset.Peer) {
 		return
 	}
 	at, signed := r.Seat.Position(h), r.Seat.Signed()
-	hasSigned := signed.Position.Height == at.Height
-	isLocked := hasSigned && signed.Lock != nil
-	hasVoted := hasSigned && len(signed.Blocks) > 0 || signed.Position == at && len(signed.Statements) > 0
+	isLocked := signed.Lock != nil && signed.Lock.Height == at.Height
+	hasVoted := signed.HasVoted(at.Height) || len(signed.SignedAt(at)) > 0
 	// A standby has no votes to forget at this height. It needs to know only that no block is final there.
 	isStandby := at.Height == h.Number && !consensus.Seats(h.Set, p.Keys)
 	if !isLocked && (isStandby || !hasVoted) {
@@ -48,11 +49,7 @@ func (r *Recovery) OnIdle(p *peerset.Peer, idle *wire.Idle) (counts bool) {
 }
 
 // OnFinal takes the height of a flushed block, which ends R4 if the node was cleared to sign at or below it.
-func (r *Recovery) OnFinal(number uint64) {
-	if r.Seat.Restart.Recovers(number) {
-		r.Loss.OnRecovered()
-	}
-}
+func (r *Recovery) OnFinal(number uint64) { r.Seat.Restart.Recovers(number) }
 
 // Settle ends R4 where no vote of the node's own will: without a seat, or without blocks. doubted means that the
 // validators of h may have nothing left to lose. It reports, once, that peers must be told that R4 has ended.
@@ -62,9 +59,12 @@ func (r *Recovery) Settle(h *height.Height, doubted bool) (mustTell bool) {
 		if h.Self < 0 && h.Parent.Time > r.startTime {
 			r.Seat.MaySign(h)
 		}
-		if !h.Behind && r.Seat.Restart.Settles(h.Round.Position, h.Set) {
-			r.Loss.OnRecovered()
+		if !h.Behind {
+			r.Seat.Restart.Settles(h.Round.Position, h.Set)
 		}
+	}
+	if !r.Seat.Restart.HasLostData() {
+		r.Seat.Pen.Recover(func() pen.Grounds { return seat.Grounds(h) })
 	}
 	mustTell = r.toldLoss && !r.Seat.Restart.HasLostData()
 	r.toldLoss = r.toldLoss && !mustTell
@@ -88,23 +88,23 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 			wiped = append(wiped, member.Name)
 		}
 	}
-	problem := "this node has lost its data, and signs only once over two thirds of the other validators' power has answered it"
+	problem := "this validator's record of its votes is lost or is a copy, so it signs only once over two thirds of the other validators' power has answered it"
 	if len(silent) > 0 {
 		problem += " (no answer from " + strings.Join(silent, ", ") + ")"
 	}
-	problem += ", and a third of all power has done so with its data intact"
+	problem += ", and a third of all power has done so with its record intact"
 	if len(wiped) > 0 {
-		problem += " (these have lost their data too: " + strings.Join(wiped, ", ") + ")"
+		problem += " (these have lost theirs too: " + strings.Join(wiped, ", ") + ")"
 	}
-	return problem + "; if that can never be, delete " + r.Loss.Marker + " and restart, at the risk of a fork"
+	return problem + "; if that can never be, stop the validator and run `harbor validator moved`, at the risk of a fork"
 }
 
-// standbyProblem does not speak of the marker, since no ledger waits for a standby.
+// standbyProblem does not speak of that command, since no ledger waits for a standby.
 func (r *Recovery) standbyProblem(h *height.Height, caughtUp bool) string {
 	hasWaited := r.Now().Since(r.startTime).Std() > pace.StalledAfter
 	isLevel := caughtUp && !h.Behind && r.Seat.Position(h) == h.Round.Position
 	if !r.Seat.Restart.AwaitsAnswers() || !hasWaited || !isLevel || r.Seat.Retired() {
 		return ""
 	}
-	return "this standby has lost its data, and has yet to get over that; until it has, it may be unable to sign if it gets a seat"
+	return "this standby's record of its votes is lost or is a copy, and it has yet to get over that; until it has, it may be unable to sign if it gets a seat"
 }

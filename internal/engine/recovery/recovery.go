@@ -21,24 +21,12 @@ import (
 	"harbor/internal/engine/seat"
 )
 
-// A Loss is the knowledge that a validator's disk lacks what it may have signed.
-type Loss struct {
-	// Marker is the file that says so, for the operator.
-	Marker string
-	// OnRecovered is called once the disk holds a block past all that.
-	OnRecovered func()
-}
-
 // A Recovery is one node's way back to signing.
 type Recovery struct {
 	*part.Env
 	Seat *seat.Seat
-	// Keys sign this node's carried answers.
-	Keys []chain.PrivateKey
 	// Nonce is drawn at random for each start.
 	Nonce chain.Hash
-	// Loss is set if the node started under R4.
-	Loss *Loss
 
 	startTime chain.Time
 	// toldLoss means that some peers take this node to have lost its data.

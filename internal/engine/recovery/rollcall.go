@@ -11,6 +11,7 @@ import (
 	"harbor/internal/engine/pace"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 )
 
 // A rollCall is how a validator that has started behind a cut gets the answers that R1 and R2 need. Its peers
@@ -93,11 +94,12 @@ func (r *Recovery) OnCall(h *height.Height, p *peerset.Peer, call *wire.Call) {
 		r.carryCall(p, call)
 	default:
 		// It may be asked for either key around a rotation.
-		for _, key := range r.Keys {
-			answer := &wire.Answer{Nonce: call.Nonce, Position: r.Seat.Position(h), Lost: r.Seat.Restart.HasLostData(), Key: key.Public()}
-			answer.Signature = key.Sign(chain.PositionDigest(r.Domain, answer.Nonce, answer.Position, answer.Lost))
-			r.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Answer: answer})
-		}
+		r.Seat.Pen.Answer(&signer.Request{Position: &signer.Position{Nonce: call.Nonce, At: r.Seat.Position(h)}}, func(reply *signer.Reply) {
+			for i, key := range reply.Keys {
+				answer := &wire.Answer{Nonce: call.Nonce, Position: reply.Standing.Position, Lost: reply.Standing.Lost, Key: key, Signature: reply.Signatures[i]}
+				r.Out.Send(outbox.Control, peerset.To(p), &wire.Message{Answer: answer})
+			}
+		})
 	}
 }
 

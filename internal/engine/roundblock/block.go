@@ -156,7 +156,7 @@ func (b *Block) Stamp(stage *chain.Time) {
 
 // Deal sends this leader's next part, whose transactions it has checked. One that holds nothing is a
 // sign of life.
-func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration) ([]outbox.Letter, error) {
+func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Haste, now time.Duration, send func([]outbox.Letter)) error {
 	var data []byte
 	if contents := (wire.Contents{Opening: part.Opening}); part.Opening != nil || len(part.Txs) > 0 {
 		for _, tx := range part.Txs {
@@ -166,7 +166,7 @@ func (b *Block) Deal(part *verify.Part, helpers peerset.Helpers, haste spread.Ha
 	}
 	b.put(b.stream.Len(), part)
 	b.Stamp(&b.Trace.FirstPart)
-	return b.stream.Deal(data, helpers, haste, now)
+	return b.stream.Deal(data, helpers, haste, now, send)
 }
 
 func (b *Block) put(number int, part *verify.Part) {

@@ -93,7 +93,7 @@ func (p *Planner) OpenRound(h *height.Height, now time.Duration) {
 	blocks := roundblock.Config{
 		Config: spread.Config{
 			Domain: p.Domain, Peers: p.Peers, Pace: p.Pace, BlockBytes: p.Window.OwnBytes, Work: p.Work,
-			Sign: func(word []byte) chain.Signature { return p.Seat.Seal(set, word) },
+			Sign: func(word []byte, then func(chain.Signature)) { p.Seat.Pen.Seal(set, word, then) },
 		},
 		Verifier: p.Verifier, Background: p.Window.Checking(p.Background), Past: p.Past,
 		OnPart: p.Window.Count, OnChoked: p.Window.Choke, Clock: p.Now,

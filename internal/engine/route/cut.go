@@ -132,10 +132,14 @@ func (r *Router) sendOnward(h *height.Height, through peerset.Audience, m *wire.
 	if len(m.Onward) == 0 || tally == nil {
 		return
 	}
-	if m.Window > 0 {
-		m.Seal = new(r.Seat.Seal(tally.Set(), m.Sealed()))
+	if m.Window == 0 {
+		r.Out.Send(outbox.Vote, through, &wire.Message{Vote: m})
+		return
 	}
-	r.Out.Send(outbox.Vote, through, &wire.Message{Vote: m})
+	r.Seat.Pen.Seal(tally.Set(), m.Sealed(), func(seal chain.Signature) {
+		m.Seal = &seal
+		r.Out.Send(outbox.Vote, through, &wire.Message{Vote: m})
+	})
 }
 
 // CarryVote takes a genuine vote that is to be carried, or has been, and whose signer has a key. An error means

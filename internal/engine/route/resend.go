@@ -74,6 +74,11 @@ func (r *Router) sendCertificates(h *height.Height, p *peerset.Peer, round uint3
 	}
 }
 
+// IsSigned reports whether this validator's own proposal has both its signatures back from the signer.
+func IsSigned(proposal *wire.Proposal) bool {
+	return proposal.Seal != chain.Signature{} && proposal.Vote.Signature != chain.Signature{}
+}
+
 // sendVotes sends again what this validator has said in the current round and the peer should have.
 func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
 	memory := r.Seat.Signed()
@@ -84,7 +89,7 @@ func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
 		switch vote, flushed := h.Tally.Vote(statement, h.Self); {
 		case !flushed:
 		case statement.Kind == chain.KindProposal:
-			if proposal := h.Round.Block.Proposal(); proposal != nil {
+			if proposal := h.Round.Block.Proposal(); proposal != nil && IsSigned(proposal) {
 				r.Out.Send(outbox.Vote, peerset.To(p), &wire.Message{Proposal: proposal})
 			}
 		case statement.Kind == chain.KindSkip || h.Round.Route.Collects(p.Seat):

@@ -4,7 +4,7 @@
 // Each answer is stricter than the one before:
 //
 //	IsSeated    its key is in the set, no twin has been seen, and the ledger is not retired
-//	Holds       and its disk shows no later position, as it does while the log is replayed
+//	Holds       and neither log nor signer is at a later position, as while the log is replayed
 //	TakesPart   and the height is not known to be decided already
 //
 // MaySign is apart from those. It applies the restart rules R1 and R2 of package consensus, so that a node which
@@ -15,16 +15,17 @@ package seat
 import (
 	"harbor/chain"
 	"harbor/internal/consensus"
-	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/part"
+	"harbor/internal/engine/pen"
+	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 )
 
 // A Seat is one node's place among the validators. A follower has one too, which is never seated.
 type Seat struct {
 	*part.Env
-	Signer *signer.Signer
+	Pen    *pen.Pen
 	Blocks *blockstore.Store
 	// Keys are none for a follower, and two around a rotation, the newest first.
 	Keys []chain.PublicKey
@@ -40,15 +41,28 @@ type Seat struct {
 func (s *Seat) IsFollower() bool { return len(s.Keys) == 0 }
 
 // In returns this validator's index in a set, or −1.
-func (s *Seat) In(set *chain.Set) int { return s.Signer.Seat(set) }
+func (s *Seat) In(set *chain.Set) int { return s.Pen.Seat(set) }
 
-// Signed returns what the validator has signed at the newest height at which it has.
-func (s *Seat) Signed() signer.Memory { return s.Signer.Memory() }
+// Signed returns what the signer remembers, with all that this node has asked of it.
+func (s *Seat) Signed() *signer.Memory { return s.Pen.Memory() }
 
-// Seal signs a word that is no vote, such as that on a part, with the validator's key in a set.
-func (s *Seat) Seal(set *chain.Set, word []byte) chain.Signature { return s.Signer.SignPart(set, word) }
+// Grounds returns what the node can show the signer of the current round of h.
+func Grounds(h *height.Height) pen.Grounds {
+	grounds := pen.Grounds{Position: h.Round.Position, Set: h.Set, Opening: h.Opening(), Lock: h.Lock()}
+	if h.ParentCommit != nil {
+		grounds.Parent, grounds.ParentSet = &chain.CertifiedHeader{Header: *h.Parent.Header, Certificate: *h.ParentCommit}, h.Parent.Signers
+	}
+	// A commit that is added to a final block may rest on nothing else.
+	if final, lock := h.Final(), grounds.Lock; final != nil && (lock == nil || lock.Round != final.Round) {
+		grounds.Lock = final
+	}
+	if lock := grounds.Lock; lock != nil && h.Blocks[lock.Block] != nil {
+		grounds.Locked = &h.Blocks[lock.Block].Header
+	}
+	return grounds
+}
 
-// OnDisk is at or after every position at which this disk shows a signature.
+// OnDisk is at or after every position at which the signer remembers a commit or a skip.
 func (s *Seat) OnDisk() chain.Position {
 	return later(chain.Position{Height: s.Blocks.Last() + 1}, s.Signed().Position)
 }
@@ -64,7 +78,9 @@ func later(a, b chain.Position) chain.Position {
 }
 
 // IsSeated is false outside the set, once a twin is seen, and on a retired ledger.
-func (s *Seat) IsSeated(h *height.Height) bool { return h.Self >= 0 && s.twin == "" && !s.Retired() }
+func (s *Seat) IsSeated(h *height.Height) bool {
+	return h.Self >= 0 && s.twin == "" && !s.Retired() && s.Signed().Closed == nil
+}
 
 // Holds is false at a position that the disk is past.
 func (s *Seat) Holds(h *height.Height) bool {
@@ -99,12 +115,12 @@ func (s *Seat) HandsOver(h *height.Height) bool {
 // MostKeptBlocks is how many full blocks a validator votes for at one height. It must keep each until the height ends.
 const MostKeptBlocks = 8
 
-// KeepsEnough reports whether the blocks that the signer keeps weigh as much as that many full ones. A count of
+// KeepsEnough reports whether the blocks that the node keeps weigh as much as that many full ones. A count of
 // rounds would not keep them within its journal: a restart forgets it, and a faulty leader ignores it.
 func (s *Seat) KeepsEnough(h *height.Height) bool {
-	memory, bytes := s.Signed(), 0
-	for _, block := range memory.Blocks {
+	bytes := 0
+	for _, block := range s.Pen.Kept(h.Number) {
 		bytes += len(block.Body)
 	}
-	return memory.Position.Height == h.Number && bytes >= MostKeptBlocks*chain.MaxBlockTxBytes
+	return bytes >= MostKeptBlocks*chain.MaxBlockTxBytes
 }

@@ -3,6 +3,7 @@ package spread
 import (
 	"time"
 
+	"harbor/chain"
 	"harbor/internal/engine/outbox"
 	"harbor/internal/engine/peerset"
 	"harbor/internal/p2p/wire"
@@ -75,27 +76,35 @@ func (d *dealer) choose(helpers peerset.Helpers, count int, haste Haste) []int {
 	return seats
 }
 
-// Deal returns the letters that take the leader's next part to everyone. Without data, it is only a sign
-// of life.
-func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration) (letters []outbox.Letter, _ error) {
+// Deal hands send the letters that take the leader's next part to everyone, once that is signed. Without
+// data, it is only a sign of life.
+func (s *Stream) Deal(data []byte, helpers peerset.Helpers, haste Haste, now time.Duration, send func([]outbox.Letter)) error {
 	shape := shapeOf(len(data), s.Peers.Members().Len(), helpers, haste)
 	seats := s.dealer.choose(helpers, shape.total, haste)
 	p, err := cut(&wire.BlockPart{Position: s.position, Number: uint8(len(s.parts))}, data, shape, seats)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	p.word.Signature = s.Sign(p.word.Unsigned())
-	s.put(p, now).taken = true
+	in := s.put(p, now)
+	in.taken, in.checked = true, true
+	s.Sign(p.word.Unsigned(), func(signature chain.Signature) {
+		p.word.Signature, in.signed = signature, true
+		send(s.lettersOf(p, seats, now))
+	})
+	return nil
+}
+
+func (s *Stream) lettersOf(p *part, seats []int, now time.Duration) (letters []outbox.Letter) {
 	if len(seats) == 0 {
-		return []outbox.Letter{outbox.Block.Letter(s.Peers.Readers(-1, now), &wire.Message{Part: p.word}).Beside()}, nil
+		return []outbox.Letter{outbox.Block.Letter(s.Peers.Readers(-1, now), &wire.Message{Part: p.word}).Beside()}
 	}
 	for index, seat := range seats {
 		m := p.shard(index)
 		m.Shard.PassOn = true
 		letter := outbox.Block.Letter(s.Peers.ToSeat(seat), m)
 		// Meanwhile the leader of a large block has forwards to read.
-		letter.InJob = len(data) > wholeTotalBytes
+		letter.InJob = p.size() > wholeTotalBytes
 		letters = append(letters, letter)
 	}
-	return letters, nil
+	return letters
 }

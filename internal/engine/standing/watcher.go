@@ -157,9 +157,9 @@ func (w *Watcher) Weigh(h *height.Height) {
 	}
 }
 
-// isReplaying reports whether the node's own log has got past its state, other than by the block being saved.
+// isReplaying reports whether the node's own log or signer has got past its state, other than by the block being saved.
 func (w *Watcher) isReplaying(h *height.Height) bool {
-	return w.Blocks.Last() > h.Number || w.Blocks.Last() == h.Number && (!h.Saving || h.LogRead)
+	return max(w.Blocks.Last(), w.Seat.Signed().Position.Height) > h.Number || w.Blocks.Last() == h.Number && (!h.Saving || h.LogRead)
 }
 
 // Inquire returns the peers whom the node must ask where they stand, since a certificate is overdue.

@@ -135,7 +135,7 @@ func (v *Voter) Refuse(h *height.Height) { h.Refuse() }
 
 // AddBlock takes a valid block of h.
 func (v *Voter) AddBlock(h *height.Height, block *chain.Block) {
-	hash := h.AddBlock(block, v.Seat.Signed().Blocks)
+	hash := h.AddBlock(block, v.Seat.Pen.Kept(h.Number))
 	if lock := h.PendingLock(); lock != nil && lock.Block == hash {
 		v.accept(h, lock)
 	}

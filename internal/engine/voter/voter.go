@@ -14,7 +14,6 @@ package voter
 
 import (
 	"harbor/chain"
-	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/carry"
 	"harbor/internal/engine/height"
 	"harbor/internal/engine/pace"
@@ -25,6 +24,7 @@ import (
 	"harbor/internal/engine/standing"
 	"harbor/internal/engine/verify"
 	"harbor/internal/engine/voting"
+	"harbor/internal/engine/voting/voted"
 	"harbor/internal/p2p/wire"
 )
 
@@ -33,7 +33,7 @@ type Builder interface {
 	// CanBuild reports whether any new block could be valid, and Builds whether this validator is at work on one.
 	CanBuild(*height.Height) bool
 	Builds(*height.Height) bool
-	// Proposal returns all of the proposal of a statement but its vote's signature.
+	// Proposal returns all of the proposal of a statement but its signatures.
 	Proposal(*height.Height, chain.Statement) *wire.Proposal
 }
 
@@ -48,7 +48,6 @@ type Standing interface {
 type Voter struct {
 	*part.Env
 	Seat     *seat.Seat
-	Pen      *voting.Pen
 	Tallies  *voting.Tallies
 	Verifier *verify.Verifier
 	Router   *route.Router
@@ -64,27 +63,32 @@ type Voter struct {
 	position *height.Height
 }
 
-// Enter makes h the height that is voted on. It gives the rules what the signer flushed there before a restart.
+// Enter makes h the height that is voted on. It gives the rules what the signer remembers of it from before a restart.
 func (v *Voter) Enter(h *height.Height) {
 	v.position = h
 	memory := v.Seat.Signed()
-	if memory.Position.Height == h.Number {
-		for _, certificate := range []*chain.Certificate{memory.Opening, memory.Lock} {
-			if certificate != nil {
-				h.OnCertificate(certificate, v.Uptime())
-			}
-		}
-		for _, block := range memory.Blocks {
-			v.AddBlock(h, block)
+	for _, certificate := range []*chain.Certificate{memory.Opening, memory.Lock} {
+		// A block that is in the log is replayed from there.
+		if certificate != nil && (certificate.Kind != chain.KindCommit || v.Seat.Blocks.Last() < h.Number) {
+			h.OnCertificate(certificate, v.Uptime())
 		}
 	}
-	v.enterRound(h)
-	// The round's votes are signed again, for peers that ask.
-	if memory.Position == h.Round.Position && h.Self >= 0 {
-		for _, statement := range memory.Statements {
+	for _, block := range v.Seat.Pen.Kept(h.Number) {
+		v.AddBlock(h, block)
+	}
+	if v.enterRound(h); h.Self < 0 || memory.Closed != nil {
+		return
+	}
+	// The round's votes are signed again, for peers that ask. But none leaves a node that lacks its block.
+	for _, statement := range memory.SignedAt(h.Round.Position) {
+		if h.OnSigned(statement); !bringsBlock(statement) || h.Blocks[statement.Block] != nil {
 			v.sign(h, statement, func(chain.Vote) {})
 		}
 	}
+}
+
+func bringsBlock(statement chain.Statement) bool {
+	return statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare
 }
 
 func (v *Voter) enterRound(h *height.Height) {
@@ -126,19 +130,17 @@ func (v *Voter) Attend(h *height.Height, may bool) {
 	}
 }
 
-// Flush starts to flush all that has been staged for signing in this turn.
-func (v *Voter) Flush() { v.Pen.Advance() }
-
 // sign hands then a vote of the current round, once that is flushed. The node may have moved on by then.
 func (v *Voter) sign(h *height.Height, statement chain.Statement, then func(chain.Vote)) {
-	grounds := signer.Grounds{Opening: h.Opening(), Lock: h.Lock()}
-	if statement.Kind == chain.KindProposal || statement.Kind == chain.KindPrepare {
-		grounds.Block, grounds.Draft = h.Blocks[statement.Block], h.Round.Block.Draft()
-	} else if lock := grounds.Lock; lock != nil && lock.Round >= signer.KeptRounds {
-		grounds.Block = h.Blocks[lock.Block]
+	var block *chain.Block
+	grounds := seat.Grounds(h)
+	if bringsBlock(statement) {
+		block = h.Blocks[statement.Block]
+	} else if lock := grounds.Lock; lock != nil && lock.Round >= voted.KeptRounds {
+		block = h.Blocks[lock.Block]
 	}
 	h.OnSigned(statement)
-	v.Pen.Sign(h.Set, statement, grounds, func(vote chain.Vote) {
+	v.Seat.Pen.Sign(statement, grounds, block, h.Round.Block.Draft(), func(vote chain.Vote) {
 		h.Tally.AddGenuine(&vote)
 		then(vote)
 		v.collect(v.position, statement)
@@ -148,10 +150,19 @@ func (v *Voter) sign(h *height.Height, statement chain.Statement, then func(chai
 // propose carries out C1, for the block that was just built or for the lock's.
 func (v *Voter) propose(h *height.Height, statement chain.Statement) {
 	round, proposal := h.Round, v.Builder.Proposal(h, statement)
-	v.sign(h, statement, func(vote chain.Vote) {
-		if proposal.Vote = vote; v.position.Round == round {
+	send := func() {
+		if route.IsSigned(proposal) && v.position.Round == round {
 			v.Router.Propose(proposal)
 		}
+	}
+	// Its seal comes after those of its parts, so it cannot overtake them.
+	v.Seat.Pen.Seal(h.Set, proposal.Sealed(), func(seal chain.Signature) {
+		proposal.Seal = seal
+		send()
+	})
+	v.sign(h, statement, func(vote chain.Vote) {
+		proposal.Vote = vote
+		send()
 	})
 	// The leader's own prepare then shares the flush.
 	v.TakeProposal(h, proposal, v.Now())

@@ -1,4 +1,4 @@
-package signer
+package voted
 
 import (
 	"errors"
@@ -10,15 +10,15 @@ import (
 )
 
 // draftName is where the journal is written anew. Until it is renamed, nothing reads it.
-const draftName = fileName + ".new"
+const draftName = FileName + ".new"
 
 // compact keeps a height that goes through rounds from filling the journal, which is otherwise emptied only
 // at a new height. It waits for the file to double, so the copying costs no more than the writing did.
-func (s *Signer) compact() error {
+func (s *Shelf) compact() error {
 	if s.journal.Size() <= 2*max(s.compacted, emptyAbove) {
 		return nil
 	}
-	reader, raws, err := disk.OpenJournal(s.fs, fileName)
+	reader, raws, err := disk.OpenJournal(s.fs, FileName)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (s *Signer) compact() error {
 		}
 		return errors.Join(err, s.removeDraft())
 	}
-	if err := s.fs.Rename(draftName, fileName); err != nil {
+	if err := s.fs.Rename(draftName, FileName); err != nil {
 		return errors.Join(err, draft.Close())
 	}
 	old := s.journal
@@ -46,7 +46,7 @@ func (s *Signer) compact() error {
 	return old.Close()
 }
 
-func (s *Signer) writeDraft(raws [][]byte) (*disk.Journal, error) {
+func (s *Shelf) writeDraft(raws [][]byte) (*disk.Journal, error) {
 	draft, _, err := disk.OpenJournal(s.fs, draftName)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (s *Signer) writeDraft(raws [][]byte) (*disk.Journal, error) {
 	return draft, nil
 }
 
-func (s *Signer) removeDraft() error {
+func (s *Shelf) removeDraft() error {
 	if err := s.fs.Remove(draftName); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -65,9 +65,9 @@ func (s *Signer) removeDraft() error {
 }
 
 // stillNeeded encodes the records of the newest round, and of that height's earlier rounds the newest lock and the
-// blocks that the signer keeps.
+// blocks that are kept.
 func stillNeeded(records []record) (raws [][]byte) {
-	var memory Memory
+	var memory memory
 	lock := -1
 	for i := range records {
 		if memory.add(&records[i]); records[i].Lock != nil {

@@ -1,4 +1,4 @@
-package signer
+package voted
 
 import (
 	"cmp"
@@ -8,11 +8,7 @@ import (
 	"harbor/codec"
 )
 
-func (s *Signer) write(batch []staged) error {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(each staged) bool { return each.repeated })
-	if len(batch) == 0 {
-		return nil
-	}
+func (s *Shelf) write(batch []staged) error {
 	if stored, err := s.writeToLog(batch); stored || err != nil {
 		return err
 	}
@@ -30,7 +26,7 @@ func (s *Signer) write(batch []staged) error {
 }
 
 // writeToLog offers the log a batch that brings one block, and ends at that block's height.
-func (s *Signer) writeToLog(batch []staged) (stored bool, err error) {
+func (s *Shelf) writeToLog(batch []staged) (stored bool, err error) {
 	hasBlock := func(each staged) bool { return each.Block != nil }
 	place := slices.IndexFunc(batch, hasBlock)
 	if place < 0 || slices.ContainsFunc(batch[place+1:], hasBlock) {
@@ -57,10 +53,10 @@ func encodeRecords(batch []staged) [][]byte {
 }
 
 // recall joins the journal's records with those of the log's newest candidate.
-func (s *Signer) recall(journaled [][]byte) error {
+func (s *Shelf) recall(name string, journaled [][]byte) error {
 	records, err := decodeRecords(journaled)
 	if err != nil {
-		return fmt.Errorf("file %q %w", fileName, err)
+		return fmt.Errorf("file %q %w", name, err)
 	}
 	if len(records) > 0 {
 		s.written = records[len(records)-1].Statement.Height
@@ -80,7 +76,7 @@ func (s *Signer) recall(journaled [][]byte) error {
 	return nil
 }
 
-func (s *Signer) readLog() (noted []record, _ error) {
+func (s *Shelf) readLog() (noted []record, _ error) {
 	block, note, err := s.log.Staged()
 	if block == nil {
 		return nil, err

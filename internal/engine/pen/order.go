@@ -1,0 +1,182 @@
+package pen
+
+import (
+	"errors"
+	"slices"
+
+	"harbor/chain"
+	"harbor/internal/engine/voting/voted"
+	"harbor/internal/signer"
+	"harbor/internal/storage/blockstore"
+)
+
+// An order is a request that changes the signer's record. One is under way at a time.
+type order struct {
+	kind    kind
+	grounds Grounds
+	// key and ballots are those of a vote.
+	key     chain.PublicKey
+	ballots []ballot
+	// closed takes a closing.
+	closed func([]chain.Closing)
+}
+
+type kind uint8
+
+const (
+	vote kind = iota
+	recovery
+	closing
+)
+
+type ballot struct {
+	chain.Statement
+	then func(chain.Vote)
+}
+
+// Sign hands then a vote at the position of its grounds. block and draft are what voted.Shelf.Stage takes.
+//
+// then is never called if the signer lacks proof, or if the node moves on before the vote's turn. To the rules that is a lost message.
+func (p *Pen) Sign(statement chain.Statement, grounds Grounds, block *chain.Block, draft *blockstore.Draft, then func(chain.Vote)) {
+	p.config.Shelf.Stage(statement, grounds.Lock, block, draft)
+	p.promise(statement, grounds)
+	if n := len(p.orders); n == 0 || !p.orders[n-1].admits(statement, grounds) {
+		p.dropOvertaken(grounds.Position)
+		p.orders = append(p.orders, &order{kind: vote, key: grounds.Set.Members()[p.Seat(grounds.Set)].Key})
+	}
+	last := p.orders[len(p.orders)-1]
+	last.grounds = grounds
+	if !slices.ContainsFunc(last.ballots, func(b ballot) bool { return b.Statement == statement }) {
+		last.ballots = append(last.ballots, ballot{statement, then})
+	}
+}
+
+func (p *Pen) promise(statement chain.Statement, grounds Grounds) {
+	m := &p.promised
+	m.Enter(statement.Position, grounds.Opening)
+	m.Add(statement)
+	if lock := grounds.Lock; lock != nil && (m.Lock == nil || lock.Round > m.Lock.Round) {
+		m.Lock = lock
+	}
+}
+
+// admits reports whether a later statement can share an order's flush, since its grounds hold for the earlier ones too.
+func (o *order) admits(statement chain.Statement, grounds Grounds) bool {
+	return o.kind == vote && o.grounds.Position == grounds.Position && !slices.ContainsFunc(o.ballots, func(b ballot) bool {
+		isUpheld := o.grounds.Lock == grounds.Lock || b.Kind == chain.KindSkip || b.Kind != chain.KindCommit && b.Block == grounds.Lock.Block
+		return !isUpheld || b.Kind == statement.Kind && b.Statement != statement
+	})
+}
+
+// dropOvertaken keeps a slow signer from falling ever further behind. Of the votes before a position, only the
+// newest commit is still of use, as attendance.
+func (p *Pen) dropOvertaken(at chain.Position) {
+	var attends *order
+	for _, o := range p.orders {
+		if slices.ContainsFunc(o.ballots, func(b ballot) bool { return b.Kind == chain.KindCommit }) {
+			attends = o
+		}
+	}
+	p.orders = slices.DeleteFunc(p.orders, func(o *order) bool { return o.kind == vote && o != attends && o.grounds.Position.Before(at) })
+}
+
+// Recover tells the signer that R4 has ended, unless it knows.
+func (p *Pen) Recover(grounds func() Grounds) {
+	if p.stored.Lost && !p.awaits(recovery) {
+		p.orders = append(p.orders, &order{kind: recovery, grounds: grounds()})
+	}
+}
+
+// Close hands then each key's closing of the ledger at the parent of grounds, unless the signer refuses or is being asked already.
+func (p *Pen) Close(grounds Grounds, then func([]chain.Closing)) {
+	if p.config.Session != nil && !p.awaits(closing) {
+		p.orders = append(p.orders, &order{kind: closing, grounds: grounds, closed: then})
+	}
+}
+
+func (p *Pen) awaits(wanted kind) bool {
+	is := func(o *order) bool { return o != nil && o.kind == wanted }
+	return is(p.running) || slices.ContainsFunc(p.orders, is)
+}
+
+// Advance sends what has been asked for in this turn, unless an earlier request is under way.
+func (p *Pen) Advance() {
+	p.answers.advance()
+	if p.running == nil && len(p.orders) > 0 {
+		p.running, p.orders = p.orders[0], slices.Clone(p.orders[1:])
+		p.run(p.running)
+	}
+	p.seals.advance()
+}
+
+func (p *Pen) run(o *order) {
+	var reply *signer.Reply
+	var flushErr, askErr error
+	prover := &prover{config: &p.config, memory: p.stored, grounds: &o.grounds}
+	ask := func() { reply, askErr = prover.ask(o.request) }
+	jobs := []func(){ask}
+	switch flush, lock := p.config.Shelf.TakeFlush(), o.grounds.Lock; {
+	case flush == nil:
+	case lock == nil || lock.Round < voted.KeptRounds:
+		jobs = append(jobs, func() { flushErr = flush() })
+	default:
+		// No other validator need keep the block of so late a lock, so a crash must not leave the lock without it.
+		jobs[0] = func() {
+			if flushErr = flush(); flushErr == nil {
+				ask()
+			}
+		}
+	}
+	left := len(jobs)
+	for _, work := range jobs {
+		p.config.Background(work, func() {
+			if left--; left > 0 {
+				return
+			}
+			if err := errors.Join(flushErr, askErr); err != nil {
+				p.config.Fail(err)
+				return
+			}
+			p.running, p.stored = nil, prover.memory
+			p.finish(o, reply)
+		})
+	}
+}
+
+func (o *order) request(proof signer.Proof) *signer.Request {
+	switch o.kind {
+	case recovery:
+		return &signer.Request{Recover: &signer.Recover{At: o.grounds.Position, Proof: proof}}
+	case closing:
+		return &signer.Request{Close: &proof}
+	default:
+		request := &signer.Vote{Key: o.key, Proof: proof}
+		for _, each := range o.ballots {
+			request.Statements = append(request.Statements, each.Statement)
+		}
+		return &signer.Request{Vote: request}
+	}
+}
+
+func (p *Pen) finish(o *order, reply *signer.Reply) {
+	switch p.doubt = ""; {
+	case reply.Refusal != nil && reply.Refusal.Cause == signer.Unproven:
+		p.doubt = reply.Refusal.Error()
+	case reply.Refusal != nil:
+		// The node has a wrong idea of what the signer remembers. A restart asks again.
+		if o.kind != closing {
+			p.config.Fail(reply.Refusal)
+		}
+	case o.kind == closing:
+		p.promised.Closed = reply.Memory.Closed
+		closings := make([]chain.Closing, len(reply.Keys))
+		for i, key := range reply.Keys {
+			closings[i] = chain.Closing{Key: key, Signature: reply.Signatures[i]}
+		}
+		o.closed(closings)
+	default:
+		for i, each := range o.ballots {
+			each.then(chain.Vote{Statement: each.Statement, Signer: uint16(p.Seat(o.grounds.Set)), Signature: reply.Signatures[i]})
+		}
+	}
+}
