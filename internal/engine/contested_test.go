@@ -9,9 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/consensus/signer"
 	"harbor/internal/engine"
+	"harbor/internal/engine/voting/voted"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 )
 
@@ -44,13 +45,13 @@ func TestAStallDoesNotGrowWhatANodeMustKeep(t *testing.T) {
 		m.stepped = -time.Hour
 	}
 	preparer := c.members[6]
-	for round := range uint32(2 * signer.KeptRounds) {
+	for round := range uint32(2 * voted.KeptRounds) {
 		c.until(func() bool { return preparer.Status().Round > round })
 	}
 	signed, candidates := preparer.BlocksInMemory()
-	require.LessOrEqual(t, signed, signer.KeptRounds+1)
+	require.LessOrEqual(t, signed, voted.KeptRounds+1)
 	require.LessOrEqual(t, candidates, signed+engine.SpareCandidates)
-	require.LessOrEqual(t, len(preparer.recalled().Blocks), signer.KeptRounds+1)
+	require.LessOrEqual(t, len(preparer.recalled()), voted.KeptRounds+1)
 	for _, m := range c.members[:3] {
 		m.stepped = 0
 	}
@@ -60,7 +61,7 @@ func TestAStallDoesNotGrowWhatANodeMustKeep(t *testing.T) {
 // stallPastKeptRounds stops when a late round's leader has sent its proposal. All prepares have been lost.
 func stallPastKeptRounds(t *testing.T) (*cluster, chain.Statement) {
 	c := newCluster(t, 4)
-	proposals := c.stallInRounds(signer.KeptRounds + 2)
+	proposals := c.stallInRounds(voted.KeptRounds + 2)
 	prepare := proposals[len(proposals)-1].Vote.Statement
 	prepare.Kind = chain.KindPrepare
 	return c, prepare
@@ -138,12 +139,12 @@ func TestAValidatorThatKeepsEightFullBlocksBacksOnlyEmptyOnes(t *testing.T) {
 	}
 }
 
-// A signer forgets a height's blocks only once it signs at the next.
+// A node forgets a height's blocks only once it signs at the next.
 func TestFullBlocksOfAnEndedHeightDoNotCountAtTheNext(t *testing.T) {
 	c := newCluster(t, 4)
 	m := c.anyBut(c.leaderOf(0))
 	for _, height := range []uint64{3, 4} {
-		m.stageFullBlocks(m.Signer(), chain.Position{Height: height, Round: 1}, 8)
+		stageFullBlocks(m.Shelf(), chain.Position{Height: height, Round: 1}, 8)
 		require.Equal(t, height > m.Head().Height, m.KeepsEnough())
 	}
 }
@@ -169,31 +170,32 @@ func (c *cluster) restartAll(meanwhile func()) {
 func (m *member) prepareFullBlocks(rounds uint32) {
 	t := m.cluster.t
 	log := must(blockstore.Open(m.disk, blockstore.Options{}))
-	pen := must(signer.Open(m.disk, log, m.Head().Domain, []chain.PrivateKey{keyOf(m.index)}))
-	m.stageFullBlocks(pen, chain.Position{Height: log.Last() + 1}, rounds)
-	must(pen.TakeFlush()())
-	require.NoError(t, errors.Join(pen.Close(), log.Close()))
+	shelf := must(voted.Open(m.disk, log))
+	stageFullBlocks(shelf, chain.Position{Height: log.Last() + 1}, rounds)
+	require.NoError(t, shelf.TakeFlush()())
+	require.NoError(t, signer.Import(m.disk, &signer.Memory{Position: chain.Position{Height: log.Last() + 1, Round: rounds - 1}}))
+	require.NoError(t, errors.Join(shelf.Close(), log.Close()))
 }
 
-func (m *member) stageFullBlocks(pen *signer.Signer, from chain.Position, rounds uint32) {
+func stageFullBlocks(shelf *voted.Shelf, from chain.Position, rounds uint32) {
 	body := make([]byte, chain.MaxBlockTxBytes)
 	for round := range rounds {
 		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: body}
 		prepare := chain.Statement{Kind: chain.KindPrepare, Position: chain.Position{Height: from.Height, Round: from.Round + round}, Block: block.Header.Hash()}
-		require.NoError(m.cluster.t, pen.Stage(m.cluster.set, prepare, signer.Grounds{Block: block, Lock: pen.Memory().Lock}))
+		shelf.Stage(prepare, nil, block, nil)
 	}
 }
 
 func (m *member) wouldRecall(block chain.Hash) bool {
-	return slices.ContainsFunc(m.recalled().Blocks, func(b *chain.Block) bool { return b.Header.Hash() == block })
+	return slices.ContainsFunc(m.recalled(), func(b *chain.Block) bool { return b.Header.Hash() == block })
 }
 
 // recalled returns what a node would recall at a restart.
-func (m *member) recalled() signer.Memory {
+func (m *member) recalled() []*chain.Block {
 	t, folder := m.cluster.t, m.disk.Clone()
 	log, err := blockstore.Open(folder, blockstore.Options{})
 	require.NoError(t, err)
-	recalled, err := signer.Open(folder, log, m.Head().Domain, nil)
+	recalled, err := voted.Open(folder, log)
 	require.NoError(t, err)
-	return recalled.Memory()
+	return recalled.Blocks(log.Last() + 1)
 }

@@ -157,6 +157,6 @@ func TestAThirdWithItsDataKeepsWipedNodesReadable(t *testing.T) {
 	first, _ := c.startWiped(keyOf(0), c.members[2])
 	second, recovered := c.startWiped(keyOf(1), c.members[2], first)
 	c.pass(15 * time.Second)
-	require.False(t, *recovered)
+	require.False(t, recovered())
 	require.True(t, first.CaughtUp() && second.CaughtUp())
 }

@@ -24,6 +24,7 @@ import (
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 	"harbor/internal/storage/state"
 	"harbor/light"
@@ -47,7 +48,6 @@ type cluster struct {
 	checkpoint *light.Checkpoint
 	liable     light.Liable
 	retired    bool
-	loss       *engine.Loss
 	// older are the members that pass for release 0.3.0.
 	older []int
 	// unread takes away the reader that otherwise asks each member for its status, next at readAt.
@@ -68,8 +68,10 @@ type member struct {
 	cluster *cluster
 	index   int
 	keys    []chain.PublicKey
-	disk    *memdisk.Disk
-	wake    time.Duration
+	// disk holds the signer's record too.
+	disk   *memdisk.Disk
+	signer *signer.Signer
+	wake   time.Duration
 	// stepped is how far its wall clock is from the others'.
 	stepped time.Duration
 	// slept is what steps forward have added to its uptime.
@@ -149,7 +151,13 @@ func (c *cluster) launch(validators int) {
 }
 
 // start adds a member that has no link yet.
-func (c *cluster) start(keys ...chain.PrivateKey) *member { return c.startOn(memdisk.New(), keys...) }
+func (c *cluster) start(keys ...chain.PrivateKey) *member {
+	disk := memdisk.New()
+	if len(keys) > 0 {
+		require.NoError(c.t, signer.Create(disk, keys[0].Public()))
+	}
+	return c.startOn(disk, keys...)
+}
 
 func (c *cluster) startOn(disk *memdisk.Disk, keys ...chain.PrivateKey) *member {
 	m, err := c.openOn(disk, keys...)
@@ -166,12 +174,20 @@ func (c *cluster) openOn(disk *memdisk.Disk, keys ...chain.PrivateKey) (*member,
 	for _, key := range keys {
 		m.keys = append(m.keys, key.Public())
 	}
+	var session signer.Session
+	if checkpoint := c.checkpoint; len(keys) > 0 {
+		m.signer = must(signer.Open(signer.Config{
+			Disk: disk, Genesis: genesis, Keys: keys, Checkpoint: func() *light.Checkpoint { return checkpoint }, Liable: c.liable,
+			Retired: func() bool { return c.retired }, Now: func() time.Time { return m.Now().Std() },
+		}))
+		session = m.signer
+	}
 	var err error
 	m.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: rules,
-		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: keys, SnapshotStep: cmp.Or(c.snapshotStep, 2), Checkpoint: c.checkpoint, Liable: c.liable,
-		Retired: func() bool { return c.retired }, Loss: c.loss,
-		Disk: m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
+		FirstState: func() (*state.Tree, error) { return tree, nil }, Signer: session, SnapshotStep: cmp.Or(c.snapshotStep, 2), Checkpoint: c.checkpoint, Liable: c.liable,
+		Retired: func() bool { return c.retired },
+		Disk:    m.disk, Clock: m, Network: m, Background: m.inBackground, Chore: m.inBackground, Work: &m.work,
 		Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {}, OnCaughtUp: func() {},
 	})
 	return m, err

@@ -20,7 +20,7 @@ func TestAFollowerReadsARetiredLedgerWhoseValidatorsHaveAllHadNewDisks(t *testin
 	for i, old := range validators {
 		c.isolate(old)
 		m, recovered := c.startWiped(keyOf(i), slices.Delete(slices.Clone(validators), i, i+1)...)
-		c.until(func() bool { return *recovered })
+		c.until(recovered)
 		require.Equal(t, last, m.Head().Height)
 		validators[i] = m
 	}
@@ -38,7 +38,7 @@ func TestALossOutlastsAHaltAtAHeightThatHasVotes(t *testing.T) {
 			m, recovered := c.startWiped(keyOf(0), c.members[1:]...)
 			c.pass(10 * time.Second)
 			require.Equal(t, c.members[1].Head().Height, m.Head().Height)
-			require.False(t, *recovered)
+			require.False(t, recovered())
 		})
 	}
 }
@@ -62,12 +62,12 @@ func TestAStandbyGetsOverALossInAHaltUnlessABlockMayBeFinal(t *testing.T) {
 			require.Empty(t, m.Status().Problem)
 			c.pass(10 * time.Second)
 			require.Equal(t, c.members[0].Head().Height, m.Head().Height)
-			require.Equal(t, lost != chain.KindCommit, *recovered)
-			if problem := m.Status().Problem; *recovered {
+			require.Equal(t, lost != chain.KindCommit, recovered())
+			if problem := m.Status().Problem; recovered() {
 				require.Empty(t, problem)
 			} else {
-				require.Contains(t, problem, "has lost its data")
-				require.NotContains(t, problem, "delete")
+				require.Contains(t, problem, "is lost or is a copy")
+				require.NotContains(t, problem, "harbor validator moved")
 			}
 		})
 	}
@@ -76,7 +76,7 @@ func TestAStandbyGetsOverALossInAHaltUnlessABlockMayBeFinal(t *testing.T) {
 func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 	c := haltWithout(t, chain.KindSkip)
 	validators := slices.Clone(c.members)
-	var recovered []*bool
+	var recovered []func() bool
 	for i, old := range validators[:3] {
 		c.isolate(old)
 		m, done := c.startWiped(keyOf(i), slices.Delete(slices.Clone(validators), i, i+1)...)
@@ -86,7 +86,7 @@ func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 	c.loses = nil
 	c.pass(20 * time.Second)
 	knownbug.Expect(t, "new-disks-in-a-halt-with-votes", func(t require.TestingT) {
-		require.True(t, slices.ContainsFunc(recovered, func(done *bool) bool { return *done }), "three of four are under R4, so R5 lets nobody sign")
+		require.True(t, slices.ContainsFunc(recovered, func(done func() bool) bool { return done() }), "three of four are under R4, so R5 lets nobody sign")
 	})
 }
 
@@ -99,9 +99,9 @@ func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) 
 		}
 		m, recovered := c.startWiped(ledgertest.SigningKey("standby"), validators...)
 		c.pass(10 * time.Second)
-		require.False(t, *recovered)
+		require.False(t, recovered())
 		c.loses = nil
-		c.until(func() bool { return *recovered })
+		c.until(recovered)
 		require.Equal(t, halted+1, m.Head().Height, "the locked block is final")
 	}
 }
@@ -126,7 +126,7 @@ func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
 	c, _ := newHaltedCluster(t)
 	_, recovered := moveAfterFailover(t, c)
 	knownbug.Expect(t, "move-after-failover-never-resumes", func(t require.TestingT) {
-		require.True(t, *recovered, "the halted set lacks the new key, so only two of the three other seats answer")
+		require.True(t, recovered(), "the halted set lacks the new key, so only two of the three other seats answer")
 	})
 }
 

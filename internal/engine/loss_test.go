@@ -7,20 +7,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/engine"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/storage/disk/memdisk"
 )
 
-// startWiped adds a member that knows that it has lost its disk, and links it to some.
-func (c *cluster) startWiped(key chain.PrivateKey, peers ...*member) (m *member, recovered *bool) {
-	recovered = new(bool)
-	c.loss = &engine.Loss{OnRecovered: func() { *recovered = true }}
-	m, c.loss = c.start(key), nil
+// startWiped adds a member that has lost its data and its signer's record, and links it to some.
+func (c *cluster) startWiped(key chain.PrivateKey, peers ...*member) (m *member, recovered func() bool) {
+	return c.startAmong(memdisk.New(), key, peers)
+}
+
+// startWithoutData is startWiped for a member whose signer still has its record.
+func (c *cluster) startWithoutData(old *member, peers ...*member) (m *member, recovered func() bool) {
+	disk := old.disk.Clone()
+	for _, name := range must(disk.List()) {
+		if name != "record" {
+			require.NoError(c.t, disk.Remove(name))
+		}
+	}
+	return c.startAmong(disk, keyOf(old.index), peers)
+}
+
+func (c *cluster) startAmong(disk *memdisk.Disk, key chain.PrivateKey, peers []*member) (m *member, recovered func() bool) {
+	m = c.startOn(disk, key)
 	for _, other := range peers {
 		c.link(m, other)
 	}
-	return m, recovered
+	return m, func() bool { return !m.signer.Status().Lost }
 }
 
 func (c *cluster) isolate(m *member) {
@@ -67,7 +80,7 @@ func TestAPeerVouchesAgainOnceItHasRecovered(t *testing.T) {
 	c := newCluster(t, 4)
 	c.isolate(c.members[0])
 	m, recovered := c.startWiped(keyOf(0), c.members[1:]...)
-	c.until(func() bool { return *recovered })
+	c.until(recovered)
 	c.isolate(c.members[2])
 	c.isolate(c.members[3])
 	c.pass(10 * time.Second)
@@ -79,9 +92,9 @@ func TestAValidatorWithoutASeatGetsOverALostDisk(t *testing.T) {
 	c := newCluster(t, 4)
 	_, recovered := c.startWiped(ledgertest.SigningKey("standby"), c.members[:2]...)
 	c.pass(10 * time.Second)
-	require.False(t, *recovered, "half of the power clears no height")
+	require.False(t, recovered(), "half of the power clears no height")
 	c.link(c.members[4], c.members[2])
-	c.until(func() bool { return *recovered })
+	c.until(recovered)
 }
 
 func TestAWipedValidatorSaysForWhomItWaitsWhileBlocksGoOn(t *testing.T) {

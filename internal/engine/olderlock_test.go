@@ -11,28 +11,31 @@ import (
 
 	"harbor/chain"
 	"harbor/codec"
-	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/voting/voted"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk"
 )
 
 // lockOnDisk writes a lock to a stopped member's disk. A program from before 0.3.0 may write it without its block.
-func (m *member) lockOnDisk(grounds signer.Grounds) {
+func (m *member) lockOnDisk(opening, lock *chain.Certificate, block *chain.Block) {
 	t := m.cluster.t
-	log := must(blockstore.Open(m.disk, blockstore.Options{}))
-	pen := must(signer.Open(m.disk, log, m.Head().Domain, []chain.PrivateKey{keyOf(m.index)}))
-	commit := grounds.Lock.Statement
+	commit := lock.Statement
 	commit.Kind = chain.KindCommit
-	require.NoError(t, pen.Stage(m.cluster.set, commit, grounds))
-	must(pen.TakeFlush()())
-	require.NoError(t, errors.Join(pen.Close(), log.Close()))
+	require.NoError(t, signer.Import(m.disk, &signer.Memory{Position: lock.Position, Statements: []chain.Statement{commit}, Opening: opening, Lock: lock}))
+	if block != nil {
+		log := must(blockstore.Open(m.disk, blockstore.Options{}))
+		shelf := must(voted.Open(m.disk, log))
+		shelf.Stage(commit, lock, block, nil)
+		require.NoError(t, errors.Join(shelf.TakeFlush()(), shelf.Close(), log.Close()))
+	}
 }
 
 // ageVotes makes a stopped member's journal one of a program from before 0.3.0, which never repeats a statement.
 func (m *member) ageVotes() {
 	t := m.cluster.t
-	journal, records, err := disk.OpenJournal(m.disk, "votes")
+	journal, records, err := disk.OpenJournal(m.disk, voted.FileName)
 	require.NoError(t, err)
 	front := 1 + len(codec.Encode(&chain.Statement{}))
 	records = slices.CompactFunc(records, func(a, b []byte) bool { return bytes.Equal(a[:front], b[:front]) })
@@ -49,13 +52,13 @@ func TestALateLockOfAnOlderProgramDoesNotLoseItsBlock(t *testing.T) {
 		}
 		c.restartAll(func() {
 			holds := func(m *member) bool { return m.wouldRecall(prepare.Block) }
-			kept := c.members[slices.IndexFunc(c.members, holds)].recalled()
-			grounds := signer.Grounds{Opening: kept.Opening, Lock: c.certify(prepare, 0, 1, 2)}
-			if locksHaveBlock {
-				grounds.Block = kept.Blocks[len(kept.Blocks)-1]
+			holder := c.members[slices.IndexFunc(c.members, holds)]
+			var block *chain.Block
+			if kept := holder.recalled(); locksHaveBlock {
+				block = kept[len(kept)-1]
 			}
 			for _, m := range slices.DeleteFunc(slices.Clone(c.members), holds)[:2] {
-				m.lockOnDisk(grounds)
+				m.lockOnDisk(holder.signer.Status().Opening, c.certify(prepare, 0, 1, 2), block)
 			}
 			for _, m := range c.members {
 				m.ageVotes()

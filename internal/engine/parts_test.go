@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/chain"
-	"harbor/internal/consensus/signer"
 	"harbor/internal/engine/spread"
+	"harbor/internal/engine/voting/voted"
 	"harbor/internal/ledger"
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 )
 
@@ -172,9 +173,9 @@ func TestNoVoteLeavesBeforeItsFlush(t *testing.T) {
 	require.True(t, f.isPrepared())
 	f.listener.disk.Crash(rand.New(rand.NewPCG(1, 2)))
 	log := must(blockstore.Open(f.listener.disk, blockstore.Options{}))
-	memory := must(signer.Open(f.listener.disk, log, f.genesis.Domain, nil)).Memory()
-	require.Equal(t, []chain.Statement{{Kind: chain.KindPrepare, Position: firstRound, Block: block.Header.Hash()}}, memory.Statements)
-	require.Equal(t, []*chain.Block{block}, memory.Blocks)
+	memory := must(signer.Open(signer.Config{Disk: f.listener.disk, Genesis: f.genesis, Keys: []chain.PrivateKey{keyOf(f.listener.index)}})).Status()
+	require.Equal(t, []chain.Statement{{Kind: chain.KindPrepare, Position: firstRound, Block: block.Header.Hash()}}, memory.SignedAt(firstRound))
+	require.Equal(t, []*chain.Block{block}, must(voted.Open(f.listener.disk, log)).Blocks(firstRound.Height))
 }
 
 func TestJobsOfAnEarlierRoundVouchForNoOther(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 const openSegment = "blocks-000000000001-000000000512.open"
 
 func TestAPassingReadErrorOnMostValidatorsCostsOnlyARestart(t *testing.T) {
-	for _, name := range []string{openSegment, "votes"} {
+	for _, name := range []string{openSegment, "voted"} {
 		c := newCluster(t, 4)
 		c.restartAll(func() {
 			for _, m := range c.members[:3] {

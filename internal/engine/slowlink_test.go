@@ -147,5 +147,5 @@ func TestAStandbyThatAlwaysTrailsGetsOverALostDisk(t *testing.T) {
 		c.pass(500 * time.Millisecond)
 	}
 	require.Greater(t, m.Head().Height, uint64(10))
-	require.True(t, *recovered)
+	require.True(t, recovered())
 }

@@ -240,7 +240,7 @@ func TestAValidatorThatHasLostItsDataGivesNoWhereabouts(t *testing.T) {
 	c.until(func() bool { return wiped.Head().Height == c.members[0].Head().Height })
 	require.ErrorIs(t, c.members[0].inquire().await(), prove.ErrNoProof)
 	require.ErrorIs(t, wiped.inquire().await(), prove.ErrNoProof)
-	require.False(t, *recovered)
+	require.False(t, recovered())
 }
 
 func TestOneUpgradedValidatorProvesThatALedgerRuns(t *testing.T) {

@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"harbor/chain"
-	"harbor/internal/consensus/signer"
+	"harbor/internal/engine/voting/voted"
+	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
 	"harbor/internal/storage/disk/memdisk"
 )
@@ -28,7 +29,7 @@ func (n *node) noteBacked(statement chain.Statement) {
 	if statement.Before(b.newest.Position) {
 		return
 	}
-	if b.newest = statement; statement.Round < signer.KeptRounds && !slices.Contains(b.blocks, statement.Block) {
+	if b.newest = statement; statement.Round < voted.KeptRounds && !slices.Contains(b.blocks, statement.Block) {
 		b.blocks = append(b.blocks, statement.Block)
 	}
 }
@@ -48,13 +49,14 @@ func (n *node) checkGrounds() {
 	if block, _, _ := log.Staged(); block != nil && block.Header.Height == b.newest.Height {
 		w.reach("restart with a candidate in the log")
 	}
-	memory := must(signer.Open(folder, log, n.ledger.genesis.Domain, nil)).Memory()
-	if memory.Position.Before(b.newest.Position) || memory.Position == b.newest.Position && !slices.Contains(memory.Statements, b.newest) {
-		w.violate(promiseGrounds, "%v voted for %v at %v, but its disk lacks that vote", n, b.newest.Block, b.newest.Position)
+	memory := must(n.openSigner(n.recordDisk().Clone())).Status().Memory
+	kept := must(voted.Open(folder, log)).Blocks(b.newest.Height)
+	if !b.newest.Before(memory.Position) && !slices.Contains(memory.SignedAt(b.newest.Position), b.newest) {
+		w.violate(promiseGrounds, "%v voted for %v at %v, but its record lacks that vote", n, b.newest.Block, b.newest.Position)
 		return
 	}
-	for _, hash := range b.owed(memory) {
-		if !slices.ContainsFunc(memory.Blocks, func(block *chain.Block) bool {
+	for _, hash := range b.owed(memory, kept) {
+		if !slices.ContainsFunc(kept, func(block *chain.Block) bool {
 			return block.Header.Hash() == hash && chain.HashBody(block.Body) == block.Header.Body
 		}) {
 			w.violate(promiseGrounds, "%v voted for %v by %v, but its disk lacks that block", n, hash, memory.Position)
@@ -62,14 +64,14 @@ func (n *node) checkGrounds() {
 	}
 }
 
-// owed adds to the blocks of the kept rounds that of a later lock, and that of the last statement, which nothing has displaced.
-func (b *backed) owed(memory signer.Memory) []chain.Hash {
+// owed adds to the blocks of the kept rounds that of a later lock, and that of the last vote if nothing has displaced it.
+func (b *backed) owed(memory signer.Memory, kept []*chain.Block) []chain.Hash {
 	owed := slices.Clone(b.blocks)
-	if lock := memory.Lock; lock != nil && lock.Round >= signer.KeptRounds {
+	if lock := memory.Lock; lock != nil && lock.Height == b.newest.Height && lock.Round >= voted.KeptRounds {
 		owed = append(owed, lock.Block)
 	}
-	if last := memory.Statements[len(memory.Statements)-1]; last.Kind == chain.KindProposal || last.Kind == chain.KindPrepare {
-		owed = append(owed, last.Block)
+	if len(kept) <= voted.KeptRounds {
+		owed = append(owed, b.newest.Block)
 	}
 	return owed
 }

@@ -36,6 +36,9 @@ var allFaults = []fault{
 	{"wiped disk", (*world).wipeDisk},
 	{"rolled-back disk", (*world).rollDiskBack},
 	{"disk rolled back after a vote", (*world).ambushVoter},
+	{"home restored from a copy", (*world).restoreHome},
+	{"lost signer", (*world).loseSigner},
+	{"hostile node", (*world).hijackSigner},
 }
 
 // storm runs traffic and faults until they have all ended.

@@ -13,7 +13,7 @@ import (
 func (w *world) failDisk() any {
 	hit := w.victims()
 	for _, n := range hit {
-		disk := n.disk
+		disk := n.anyDisk()
 		if w.chance(0.2) {
 			n.cutPower()
 			w.after(0, n.start)
@@ -29,7 +29,7 @@ func (w *world) failDisk() any {
 func (w *world) failFlush() any {
 	hit := w.victims()
 	for _, n := range hit {
-		disk := n.disk
+		disk := n.anyDisk()
 		disk.FailFlush(w.rng)
 		w.later(func() {
 			disk.FailFlush(nil)
@@ -42,7 +42,7 @@ func (w *world) failFlush() any {
 
 func (w *world) fillDisk() any {
 	n := pick(w.rng, w.nodes...)
-	disk := n.disk
+	disk := n.anyDisk()
 	disk.SetCapacity(disk.Used() + 1 + w.rng.Int64N(4000))
 	w.later(func() { disk.SetCapacity(0) })
 	return n
@@ -112,10 +112,19 @@ func (w *world) ambushVoter() any {
 }
 
 // loseData stops a node and gives it another disk, unless that would put a third of the power at fault.
+func (n *node) loseData(replacement *memdisk.Disk) bool {
+	if !n.becomesFaulty(1) {
+		return false
+	}
+	n.replaceDisk(replacement)
+	return true
+}
+
+// becomesFaulty counts a node as faulty for the next few heights, unless that would put a third of the power at fault.
 //
 // A validator that lost data counts as faulty until it, and each whose recovery overlapped its own,
 // has flushed a final block at the highest height that it had signed in.
-func (n *node) loseData(replacement *memdisk.Disk) bool {
+func (n *node) becomesFaulty(heights uint64) bool {
 	c := n.ledger
 	if !slices.ContainsFunc(c.recovering, func(other *node) bool { return other.saved < other.recoversAt }) {
 		c.recovering = nil
@@ -130,14 +139,12 @@ func (n *node) loseData(replacement *memdisk.Disk) bool {
 		if !n.world.plan.tolerates(faulty) {
 			return false
 		}
-		c.recovering, n.recoversAt = append(c.recovering, n), c.height()+1
+		c.recovering, n.recoversAt = append(c.recovering, n), max(n.recoversAt, c.height()+heights)
 	}
-	n.replaceDisk(replacement)
 	return true
 }
 
 func (n *node) replaceDisk(replacement *memdisk.Disk) {
 	n.cutPower()
 	n.disk, n.saved, n.backed, n.lostData = replacement, 0, backed{}, true
-	n.knowsLoss = n.knowsLoss || len(must(replacement.List())) == 0
 }

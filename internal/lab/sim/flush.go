@@ -22,6 +22,9 @@ func (d watchedDisk) Open(name string) (disk.File, error) {
 	return watchedFile{file, d.user}, nil
 }
 
+// Stamp serves disk.StampOf.
+func (f watchedFile) Stamp() (disk.Stamp, error) { return disk.StampOf(f.File) }
+
 // Sync implements disk.File.
 func (f watchedFile) Sync() error {
 	p := f.user

@@ -11,6 +11,7 @@ import (
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/lab/stakemodel"
 	"harbor/internal/ledger/ledgertest"
+	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 	"harbor/internal/storage/state"
 )
@@ -148,6 +149,12 @@ func (w *world) addNode(host string, v *validator, c *chronicle) *node {
 		world: w, validator: v, ledger: c, name: host + "/" + c.genesis.Name, disk: memdisk.New(),
 		address: fmt.Sprintf("%s:%d", host, basePort+int(c.genesis.Slot)),
 		skew:    w.upTo(2*w.plan.skew) - w.plan.skew, distance: w.upTo(w.plan.latency / 2),
+	}
+	if v != nil {
+		if w.plan.signersApart {
+			n.apart = memdisk.New()
+		}
+		succeed(signer.Create(n.recordDisk(), v.keys[0].Public()))
 	}
 	w.nodes, c.nodes = append(w.nodes, n), append(c.nodes, n)
 	return n

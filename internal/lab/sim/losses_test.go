@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
-	"harbor/internal/knownbug"
+	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -34,30 +35,82 @@ func TestTwoLostDisksOfFourWaitForTheValidatorThatHasTheBlocks(t *testing.T) {
 	for _, n := range wiped {
 		status := n.process.engine.Status()
 		require.False(t, status.Signing || status.CaughtUp)
-		require.Contains(t, status.Problem, "lost its data")
+		require.Contains(t, status.Problem, "is lost or is a copy")
 	}
 	keeper.start()
 	s.recovers()
 	for _, n := range wiped {
-		s.await("it has made up for the loss", func() bool { return !n.knowsLoss })
+		s.await("it has made up for the loss", func() bool { return !n.knowsLoss() })
 	}
+}
+
+// restoreTwo has two of four validators go back to where a third was cut off, while the fourth is down.
+func restoreTwo(t *testing.T, p plan, blocks uint64, restore func(n *node, backup *memdisk.Disk) *memdisk.Disk) {
+	s := newScript(t, p)
+	c := s.provider()
+	keeper, restored, laggard := c.nodes[0], c.nodes[1:3], c.nodes[3]
+	rejoin, backups := s.isolate(laggard), backUp(restored)
+	s.grow(c, blocks)
+	s.await("the keeper has the blocks", func() bool { return keeper.saved >= c.height() })
+	keeper.kill()
+	for _, n := range restored {
+		n.replaceDisk(restore(n, backups[n]))
+		n.start()
+		// A stale read would end the run before the fork that this is about. It is checked below.
+		n.process.answers = true
+	}
+	rejoin()
+	var answered bool
+	for range 300 {
+		s.pass(100 * time.Millisecond)
+		answered = answered || restored[0].process.engine.CaughtUp() || restored[1].process.engine.CaughtUp()
+	}
+	require.False(t, answered && blocks > 1, "a restored node answered from an old state")
+	keeper.start()
+	s.recovers()
 }
 
 func TestTwoRestoredBackupsOfFourWaitForTheValidatorThatHasTheBlocks(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, calmPlan(4, 0))
-	c := s.provider()
-	keeper, restored, laggard := c.nodes[0], c.nodes[1:3], c.nodes[3]
-	rejoin, backups := s.isolate(laggard), backUp(restored)
-	s.grow(c, 5)
-	keeper.kill()
-	for _, n := range restored {
-		n.replaceDisk(backups[n])
-		n.start()
+	for _, blocks := range []uint64{1, 5} {
+		for _, inPlace := range []bool{false, true} {
+			t.Run(fmt.Sprintf("homes %d blocks old, in place %v", blocks, inPlace), func(t *testing.T) {
+				restoreTwo(t, calmPlan(4, 0), blocks, func(n *node, backup *memdisk.Disk) *memdisk.Disk { return n.restored(backup, inPlace) })
+			})
+		}
+		t.Run(fmt.Sprintf("disk images %d blocks old, without the signers", blocks), func(t *testing.T) {
+			p := calmPlan(4, 0)
+			p.signersApart = true
+			restoreTwo(t, p, blocks, func(_ *node, backup *memdisk.Disk) *memdisk.Disk { return backup })
+		})
 	}
-	rejoin()
-	s.runFor(30 * time.Second)
-	knownbug.Expect(t, "two-restored-backups-fork", func(t require.TestingT) { require.Nil(t, s.violation) })
+}
+
+func TestANetworkThatIsCopiedWholeWaitsUntilAThirdConsents(t *testing.T) {
+	t.Parallel()
+	for validators, third := range map[int]int{1: 1, 4: 2} {
+		s := newScript(t, calmPlan(validators, 0))
+		c := s.provider()
+		for _, n := range c.nodes {
+			n.replaceDisk(n.restored(n.disk, false))
+		}
+		for _, n := range c.nodes {
+			n.start()
+		}
+		for _, n := range c.nodes[:third] {
+			s.pass(time.Second)
+			height := c.height()
+			s.pass(5 * time.Second)
+			require.Equal(t, height, c.height())
+			n.kill()
+			require.NoError(t, signer.Consent(n.disk, false))
+			n.start()
+		}
+		s.recovers()
+		for _, n := range c.nodes {
+			s.await("it has got over the copying", func() bool { return !n.knowsLoss() })
+		}
+	}
 }
 
 func TestAWipedFounderDoesNotTakeItselfForAQuorum(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"harbor/internal/ledger"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 )
 
@@ -49,8 +50,9 @@ type node struct {
 	recoversAt uint64
 	// lostData means that its disk was wiped, damaged or rolled back at some time in the run.
 	lostData bool
-	// knowsLoss stands for the marker files: its disk was wiped, and it has not made up for that.
-	knowsLoss bool
+	// apart, if set, is a disk for the signer's record alone. signer is that of the newest process.
+	apart  *memdisk.Disk
+	signer *signer.Signer
 
 	// saved is the highest block for which the present disk could have given a receipt.
 	saved uint64
@@ -130,10 +132,7 @@ func (n *node) start() {
 		OnFinal: p.onFinal, OnTurn: func() {}, OnCaughtUp: func() {}, Work: &p.meter.work,
 	}
 	if v := n.validator; v != nil {
-		config.Keys, config.KeepBlocks = v.keys, v.keepBlocks
-		if n.knowsLoss {
-			config.Loss = &engine.Loss{OnRecovered: func() { n.knowsLoss = false }}
-		}
+		config.KeepBlocks = v.keepBlocks
 		config.OnTurn = func() { w.after(time.Millisecond, func() { w.relayFor(v) }) }
 	}
 	if w.trace != nil {
@@ -143,6 +142,12 @@ func (n *node) start() {
 	n.checkGrounds()
 	n.process, n.stopped = p, nil
 	var err error
+	if n.validator != nil {
+		n.signer = must(n.openSigner(watchedDisk{n.recordDisk(), p}))
+		if config.Signer = n.signer; n.signer.Status().Copied {
+			w.reach("record found to be a copy")
+		}
+	}
 	if p.engine, err = engine.Open(config); err != nil {
 		p.onStop(err)
 		return
@@ -172,7 +177,9 @@ func (n *node) kill() { n.halt(2 * n.world.plan.latency) }
 // cutPower also drops or tears what was not flushed, and leaves the peers to find out.
 func (n *node) cutPower() {
 	n.halt(pick(n.world.rng, n.world.plan.latency, linkPatience))
-	n.disk.Crash(n.world.rng)
+	if n.disk.Crash(n.world.rng); n.apart != nil {
+		n.apart.Crash(n.world.rng)
+	}
 }
 
 func (n *node) halt(noticedWithin time.Duration) {

@@ -9,6 +9,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
+	"harbor/internal/signer"
 )
 
 // handOver returns a provider whose four founders have all lost their seats.
@@ -75,11 +76,11 @@ func TestThreeLostDisksOfFourWaitForAnOperator(t *testing.T) {
 	for _, n := range wiped {
 		status := n.process.engine.Status()
 		require.False(t, status.CaughtUp || status.Signing)
-		require.Contains(t, status.Problem, "lost their data too")
+		require.Contains(t, status.Problem, "lost theirs too")
 	}
 }
 
-func TestDeletingAMarkerEndsTheWaitOfThreeLostDisks(t *testing.T) {
+func TestAnOperatorsWordEndsTheWaitOfThreeLostDisks(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, calmPlan(4, 0))
 	wiped := s.provider().nodes[:3]
@@ -92,7 +93,7 @@ func TestDeletingAMarkerEndsTheWaitOfThreeLostDisks(t *testing.T) {
 	}
 	s.pass(10 * time.Second)
 	wiped[0].kill()
-	wiped[0].knowsLoss = false
+	require.NoError(t, signer.Consent(wiped[0].disk, true))
 	wiped[0].start()
 	s.recovers()
 }

@@ -16,10 +16,12 @@ const ownStake = 1000
 
 // A plan is the shape of a run. What happens within that shape is drawn as the run goes.
 type plan struct {
-	seed       uint64
-	settings   chain.Settings
-	validators []validatorPlan
-	consumers  int
+	// signersApart gives each record a disk of its own, which outlives the node's.
+	signersApart bool
+	seed         uint64
+	settings     chain.Settings
+	validators   []validatorPlan
+	consumers    int
 	// follower adds a node without a key to the last ledger.
 	follower bool
 	// senders are funded beside the usual users.
@@ -99,6 +101,7 @@ func drawPlan(seed uint64) plan {
 	p.drawValidators(rng)
 	p.heavy = seats >= 5 && rng.IntN(3) == 0
 	p.stageFrom = pick(rng, 1, 1, 700, 0)
+	p.signersApart = rng.IntN(2) == 0
 	return p
 }
 

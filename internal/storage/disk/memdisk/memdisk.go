@@ -93,14 +93,13 @@ func (d *Disk) Crash(rng *rand.Rand) {
 	d.changesLeft = never
 }
 
-// Clone returns a copy of the files as they are now, all flushed, on a disk without limits.
+// Clone returns an image of the disk as it is now, all flushed and without limits. Its files keep their stamps.
 func (d *Disk) Clone() *Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	clone := New()
 	for name, c := range d.files {
-		clone.files[name] = d.newContent(c.data.clone())
-		clone.files[name].stamp.Modified = c.stamp.Modified
+		clone.files[name] = &content{data: c.data.clone(), stamp: c.stamp}
 	}
 	return clone
 }

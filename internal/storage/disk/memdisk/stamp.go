@@ -7,7 +7,7 @@ import (
 	"harbor/internal/storage/disk"
 )
 
-// inodes numbers the files of all disks, so that a clone's differ. The high bit gives every number the same
+// inodes numbers the files of all disks, so that a copy's differs. The high bit gives every number the same
 // encoded length, so a run does not depend on how many files the process has made before.
 var inodes atomic.Uint64
 
