@@ -107,7 +107,7 @@ func TestALateLocksBlockIsFlushedByANodeThatDidNotPrepareIt(t *testing.T) {
 	c.alsoLose(func(l letter, message *wire.Message) bool { return l.to == m.index && message.Candidate == nil })
 	require.NoError(t, m.hear(c.anyBut(m).index, &wire.Message{Certificate: c.certify(prepare, c.allBut(m)...)}))
 	c.until(func() bool { return m.isCasting(chain.KindCommit) })
-	require.NotContains(t, m.recalled().Statements, prepare)
+	require.NotContains(t, m.signer.Status().Statements, prepare)
 	require.True(t, m.wouldRecall(prepare.Block))
 }
 

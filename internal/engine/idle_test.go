@@ -107,7 +107,7 @@ func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) 
 }
 
 // moveAfterFailover gives a validator of a halted ledger a new disk, once another has failed over to a new key.
-func moveAfterFailover(t *testing.T, c *cluster) (m *member, recovered *bool) {
+func moveAfterFailover(t *testing.T, c *cluster) (m *member, recovered func() bool) {
 	stayers := slices.Clone(c.members[2:])
 	c.isolate(c.members[0])
 	failedOver := c.start(ledgertest.SigningKey("failover"))
