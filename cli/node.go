@@ -41,7 +41,7 @@ func (p *program) nodeCommand() *cobra.Command {
 		Long: `Run one ledger's node until it is interrupted.
 A follower needs only a home that has joined the network. It dials out, checks every block and
 serves the API. In a validator's home this runs that validator's node as validator.toml says,
-with no relay and no restarts; ` + "`harbor validator run`" + ` does both, for every ledger.`,
+with its signer in the same process, no relay and no restarts. Prefer ` + "`harbor validator run`" + `.`,
 		Example: "  harbor node run --ledger quill --api 127.0.0.1:8080",
 		RunE: func(command *cobra.Command, _ []string) error {
 			log, err := p.logger()
@@ -172,7 +172,8 @@ func (p *program) fetchLedger(ctx context.Context, site supervisor.Site, ledger 
 		switch answer, err := client.Query(ctx, c.Provider(), provider.GenesisQuery, request); {
 		case err == nil:
 			genesis = answer.Value
-			if err := p.Home.SaveGenesis(genesis); err != nil {
+			own, _ := supervisor.LoadConfig(p.Home) // nodeConfig reports any damage.
+			if err := supervisor.KeepLaunched(p.Home, own, genesis); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, app.ErrNotFound):

@@ -37,6 +37,7 @@ func (p *program) validatorControlCommands() []*cobra.Command {
 		p.controlCommand("pause-relay", "Stop this validator's relay", "--ledger quill", supervisor.Control.PauseRelay),
 		p.controlCommand("resume-relay", "Start this validator's relay again", "", supervisor.Control.ResumeRelay),
 		block,
+		p.movedCommand(),
 		p.resumeNetworkCommand(),
 	}
 }

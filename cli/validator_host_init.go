@@ -84,7 +84,7 @@ func (p *program) initValidator(ctx context.Context, name string, flags initFlag
 		}
 	}
 	if _, err := supervisor.SigningKeys(p.Home); errors.Is(err, fs.ErrNotExist) {
-		if err := supervisor.AddSigningKey(p.Home, chain.NewPrivateKey()); err != nil {
+		if err := supervisor.AddFirstSigningKey(p.Home, chain.NewPrivateKey()); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,11 @@ func (p *program) restartCommand() *cobra.Command {
 	var command *cobra.Command
 	command = p.controlCommand("restart", "Restart the nodes on the installed program and validator.toml", "",
 		func(control supervisor.Control, ctx context.Context, ledgers ...string) (err error) {
+			if !cancel && len(ledgers) == 0 {
+				err = control.CheckPrograms(ctx, p.build().Build)
+			}
 			switch {
+			case err != nil:
 			case cancel:
 				_, err = control.RestartAt(ctx, time.Time{})
 			case at == "now":

@@ -11,6 +11,7 @@ import (
 	"harbor/internal/host/console"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/p2p/peer"
+	"harbor/internal/signer/signerconn"
 )
 
 // release is the newest entry of CHANGELOG.md. The Makefile reads it from here.
@@ -28,7 +29,7 @@ type build struct {
 
 func (p *program) build() build {
 	b := build{Go: runtime.Version(), Format: int(chain.FormatVersion)}
-	b.Build = supervisor.Build{Version: release, Rules: chain.NewestRules, Links: peer.Version, Applications: map[string]uint32{}}
+	b.Build = supervisor.Build{Version: release, Rules: chain.NewestRules, Links: peer.Version, Signer: signerconn.Version, Applications: map[string]uint32{}}
 	b.Signatures = "vector"
 	if cause := chain.VectorSignaturesOff(); cause != nil {
 		b.Signatures, b.VectorOff = "library", cause.Error()

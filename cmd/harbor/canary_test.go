@@ -35,7 +35,7 @@ func TestASparedNodeKeepsItsProgramAndIsJudgedByIt(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
 	newer := filepath.Join(s.dir, "newer")
-	build := fmt.Sprintf(`{"rules": %d, "applications": {"payments": 2}}`, chain.NewestRules)
+	build := fmt.Sprintf(`{"rules": %d, "signer": 1, "applications": {"payments": 2}}`, chain.NewestRules)
 	require.NoError(t, os.WriteFile(newer, []byte("#!/bin/sh\n[ \"$1\" = version ] && echo '"+build+"'\n"), 0o700))
 	s.nameProgram(newer)
 	s.run("harbor validator restart --ledger provider")

@@ -84,8 +84,9 @@ func TestARestartChecksABuildersProgramAndFollowsItsLinkOnlyThen(t *testing.T) {
 	repoint(t, link, other)
 	for build, cause := range map[string]string{
 		`{"rules":99}`: "is not installed",
-		`{"rules":1,"applications":{"payments":99}}`:             "of its rules",
-		`{"rules":99,"links":99,"applications":{"payments":99}}`: "cannot talk",
+		`{"rules":1,"applications":{"payments":99}}`:                        "of its rules",
+		`{"rules":99,"applications":{"payments":99}}`:                       "cannot use the supervisor's signer",
+		`{"rules":99,"signer":1,"links":99,"applications":{"payments":99}}`: "cannot talk",
 	} {
 		require.NoError(t, os.WriteFile(other, []byte("#!/bin/sh\necho '"+build+"'\n"), 0o700))
 		s.refused("harbor validator restart", cause)

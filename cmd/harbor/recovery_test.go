@@ -13,6 +13,7 @@ import (
 	"harbor/chain"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/host/devnet"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
@@ -70,17 +71,18 @@ func TestALostKeyIsNotReplacedWhileALedgerWaitsForIt(t *testing.T) {
 	require.FileExists(t, north.home.Path("signing", "2.key"))
 }
 
-func TestANodeStartsAfterALossThoughItsMarkerCannotBeWritten(t *testing.T) {
+func TestANodeStartsAfterALossAndWritesNothingBesideItsKeys(t *testing.T) {
 	s := devnetShell(t)
 	s.run(smallDevnet + " --set block_interval=200ms --detach")
 	s.awaitWork("v1")
 	s.run("harbor devnet down")
 	h := devnet.ValidatorHome(s.home, "v1")
 	require.NoError(t, os.RemoveAll(h.Path("data")))
-	// Unlike a folder's mode, this stops root too.
-	repoint(t, h.Path("signing", "ledger-1.ran"), filepath.Join(s.dir, "absent", "marker"))
 	s.run("harbor devnet up --detach")
 	s.awaitWork("v1")
+	files, err := os.ReadDir(h.Path("signing"))
+	require.NoError(t, err)
+	require.Len(t, files, 1, "the keys may be on a read-only volume")
 }
 
 func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
@@ -92,7 +94,7 @@ func TestAHeldNodeIsNotGivenAProgramThatLacksItsRules(t *testing.T) {
 	})
 	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
 	older, started := filepath.Join(s.dir, "older"), filepath.Join(s.dir, "started")
-	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || touch %q\necho '{\"rules\":3,\"applications\":{\"payments\":9}}'\n", started)
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || touch %q\necho '{\"rules\":3,\"signer\":1,\"applications\":{\"payments\":9}}'\n", started)
 	require.NoError(t, os.WriteFile(older, []byte(script), 0o700))
 
 	s.run("harbor validator hold --ledger quill")
@@ -136,7 +138,7 @@ func TestTheProgramThatWasCheckedIsTheOneThatStarts(t *testing.T) {
 	// nothing before its first order.
 	write := func(path string, rules int) {
 		script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || { read -r order && echo %[1]d >> %[2]q; exit 1; }\n[ ! -e %[3]q ] || mv %[3]q %[4]q\n"+
-			"echo '{\"rules\":%[1]d,\"applications\":{\"payments\":9}}'\n", rules, started, next, installed)
+			"echo '{\"rules\":%[1]d,\"signer\":1,\"applications\":{\"payments\":9}}'\n", rules, started, next, installed)
 		require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
 	}
 	write(installed, 99)
@@ -167,16 +169,17 @@ func countsAsLost(t *testing.T, folderStays bool) {
 	if folderStays {
 		require.NoError(t, os.MkdirAll(h.Path("data", "1-quill"), 0o700))
 	}
-	require.NoError(t, os.Remove(h.Path("signing", "ledger-1.ran")))
+	require.NoError(t, os.Remove(h.GenesisPath(1)))
+	s.sh(fmt.Sprintf("cd %q; mv signed original; mkdir signed; cp -a original/0 signed", h))
 	s.run("harbor devnet up --detach")
 	s.awaitWork("v1")
 	losses := func() int {
-		return strings.Count(readText(devnet.LogPath(s.home, "v1")), "has lost its data, and will not sign")
+		return strings.Count(readText(devnet.LogPath(s.home, "v1")), "signs only once the other validators have answered")
 	}
 	require.Equal(t, 2, losses())
 
 	// One that launches after the recovery has never run here.
-	eventually(t, "the provider's node has recovered", func() bool { _, err := os.Stat(h.Path("data", "0-provider", "whole")); return err == nil })
+	eventually(t, "the provider's node has recovered", func() bool { return !signed.Inspect(h, chain.ProviderID).Lost })
 	s.run("harbor consumer launch arena --app items --from alice --fund alice=1")
 	s.awaitWork("v1")
 	require.Equal(t, 2, losses())
@@ -189,7 +192,7 @@ func TestARetriedRestartStopsAtTheNodeThatItLeftIdle(t *testing.T) {
 	s.awaitWork("v0")
 	later := s.status("v0").Nodes[2].PID
 
-	// Quill's node starts on a folder that it takes for lost, so it runs and never signs.
+	// Quill's node starts without the blocks that it has signed, so it runs and never signs.
 	program, folder := filepath.Join(s.dir, "forgetful"), devnet.ValidatorHome(s.home, "v0").Path("data", "1-quill")
 	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || rm -rf %q\nexec %q \"$@\"\n", folder, filepath.Join(bin, "harbor"))
 	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))

@@ -68,7 +68,7 @@ func TestARestartFollowsARepointedLinkAndAPlannedOneTakesTheSupervisorToo(t *tes
 	require.True(t, ask[supervisor.Status](s, "harbor validator restart").Ready)
 	require.Contains(t, runs(), "release-b")
 
-	script := "#!/bin/sh\necho '{\"version\":\"9.0.0\",\"rules\":99,\"links\":99}'\n"
+	script := "#!/bin/sh\necho '{\"version\":\"9.0.0\",\"rules\":99,\"signer\":1,\"links\":99}'\n"
 	require.NoError(t, os.WriteFile(program("future"), []byte(script), 0o700))
 	repoint(t, link, program("future"))
 	s.refused("harbor validator restart", "restart --at")

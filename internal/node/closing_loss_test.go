@@ -1,7 +1,6 @@
 package node
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,8 +14,10 @@ func TestANodeDoesNotCloseBelowABlockThatTheProviderHasRead(t *testing.T) {
 	require.Eventually(t, func() bool { return len(n.Service().Status().Closings) > 0 }, time.Minute, time.Millisecond)
 }
 
-func TestANodeThatStartsEmptyOnARetiredLedgerCountsAsLost(t *testing.T) {
-	n := startAlone(t, func(c *Config) { c.Marker, c.Retired = filepath.Join(t.TempDir(), "ran"), new(Retirement) })
-	require.Empty(t, n.Service().Status().Closings)
-	require.True(t, LostDataSince(n.config.Dir, n.config.Marker, 1))
+func TestANodeWhoseSignerHasNoRecordDoesNotCloseARetiredLedger(t *testing.T) {
+	n := startAlone(t, func(c *Config) {
+		c.Retired = new(Retirement)
+		c.signWith(t, aloneKey, false)
+	})
+	require.Never(t, func() bool { return len(n.Service().Status().Closings) > 0 }, 300*time.Millisecond, 10*time.Millisecond)
 }

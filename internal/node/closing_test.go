@@ -13,6 +13,7 @@ func TestANodeThatHasClosedItsLedgerSignsNothingAfterARestart(t *testing.T) {
 	var config Config
 	startAlone(t, func(c *Config) { config = *c })
 	config.Dir = t.TempDir()
+	config.signWith(t, aloneKey, true)
 	n, err := Start(config)
 	require.NoError(t, err)
 	require.Empty(t, n.Service().Status().Closings)
@@ -32,6 +33,7 @@ func TestANodeSignsItsClosingAgainAfterARestart(t *testing.T) {
 	var config Config
 	startAlone(t, func(c *Config) { config = *c })
 	config.Dir = t.TempDir()
+	config.signWith(t, aloneKey, true)
 	var closings [2][]chain.Closing
 	for i := range closings {
 		n, err := Start(config)

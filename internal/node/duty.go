@@ -65,7 +65,7 @@ func (s service) judgeAwaited(status *server.Status, name string) {
 
 func (s service) judgeKey(status *server.Status, key chain.PublicKey, advice string) {
 	// A retired ledger keeps its last keys for ever, and needs none.
-	status.WrongKey = !s.isRetired() && !slices.ContainsFunc(s.config.Keys, func(own chain.PrivateKey) bool { return own.Public() == key })
+	status.WrongKey = !s.isRetired() && !slices.Contains(s.config.keys, key)
 	if status.WrongKey && status.Problem == "" {
 		status.Problem = fmt.Sprintf("WRONG SIGNING KEY: %s has %v for %s, and this home does not, so it cannot sign there; "+
 			"restore that key to signing/ and run `harbor validator restart`, %s", s.config.Genesis.Name, key, s.config.Validator, advice)

@@ -48,7 +48,7 @@ func startFaulty(t *testing.T, refund, everyBlock func(*app.Context) error, quer
 }
 
 func (f *faulty) signRefund(salt uint32) []byte {
-	tx, err := chain.SignTx(f.config.Genesis.Network, f.config.Keys[0], chain.TxBody{
+	tx, err := chain.SignTx(f.config.Genesis.Network, aloneKey, chain.TxBody{
 		Ledger: 1, Guard: chain.Guard{Expiry: chain.TimeOf(time.Now().Add(patience)), Salt: salt}, Operations: []chain.Operation{f.refund},
 	})
 	require.NoError(f.t, err)

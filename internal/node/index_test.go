@@ -58,7 +58,7 @@ func standingStill(t *testing.T, blocks uint64) (n *Node, second *blockstore.Rec
 	_, err = firststate.Write(file, l.FirstState())
 	require.NoError(t, errors.Join(err, file.Close(), dir.Close()))
 	return startAlone(t, func(c *Config) {
-		c.Dir, c.FirstState, c.Genesis, c.Application, c.Keys = path, first, l.Genesis, provider.Application, nil
+		c.Dir, c.FirstState, c.Genesis, c.Application, c.OpenSigner = path, first, l.Genesis, provider.Application, nil
 	}), second
 }
 

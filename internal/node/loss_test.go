@@ -1,17 +1,17 @@
 package node
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harbor/internal/signer"
 )
 
-func TestALoneValidatorThatLostItsFolderWaitsUntilItsMarkerIsDeleted(t *testing.T) {
-	marker := filepath.Join(t.TempDir(), "ran")
-	config := startAlone(t, func(c *Config) { c.Marker = marker }).config
+func TestALoneValidatorThatLostItsRecordWaitsUntilItIsToldToForget(t *testing.T) {
+	config := startAlone(t).config
+	record := config.signWith(t, aloneKey, false)
 	run := func(check func(*Node)) {
 		n, err := Start(config)
 		require.NoError(t, err)
@@ -30,8 +30,7 @@ func TestALoneValidatorThatLostItsFolderWaitsUntilItsMarkerIsDeleted(t *testing.
 	run(waits)
 	// By now the folder is not empty.
 	run(waits)
-	require.NoError(t, os.Remove(marker))
+	require.NoError(t, signer.Forget(record))
 	run(makesBlocks)
-	require.FileExists(t, marker)
 	run(makesBlocks)
 }

@@ -26,8 +26,8 @@ func (n *Node) mark(names ...string) error {
 	return nil
 }
 
-// highestMark returns the highest number that follows a prefix among a folder's marks, or 0.
-func highestMark(dir, prefix string) (highest uint64) {
+// HighestMark returns the highest number that follows a prefix among a folder's marks, or 0.
+func HighestMark(dir, prefix string) (highest uint64) {
 	entries, _ := os.ReadDir(dir) // A folder that cannot be read stops its node.
 	for _, entry := range entries {
 		if digits, found := strings.CutPrefix(entry.Name(), prefix); found {
@@ -46,4 +46,4 @@ func (n *Node) markRules(rules uint32) {
 }
 
 // RulesReached returns the newest version of Harbor's rules under which the node of a folder has run a block, or 0.
-func RulesReached(dir string) uint32 { return uint32(highestMark(dir, rulesPrefix)) }
+func RulesReached(dir string) uint32 { return uint32(HighestMark(dir, rulesPrefix)) }

@@ -43,10 +43,9 @@ type Config struct {
 	Application *app.Application
 	// Validator is the name that the node is judged by, whatever its keys. A follower has none.
 	Validator string
-	// Keys are none for a follower, and two around a rotation.
-	Keys []chain.PrivateKey
-	// Marker, if set, is a file that is kept with the keys, by which the node knows that it has lost Dir.
-	Marker string
+	// OpenSigner is nil for a follower. It is called before Dir is opened, and the node closes what it returns.
+	// isRetired is for a signer in the node's own process, which has nobody else to ask.
+	OpenSigner func(isRetired func() bool) (Signer, error)
 	// PeerListen is empty for outbound links only, and APIListen for no API.
 	PeerListen, APIListen string
 	Seeds                 []string
@@ -73,6 +72,9 @@ type Config struct {
 	Cores   func(used float64) float64
 	Blocked []chain.PublicKey
 	Log     *slog.Logger
+
+	// keys are the signer's: two around a rotation.
+	keys []chain.PublicKey
 }
 
 // A Node is one running ledger.
@@ -82,6 +84,7 @@ type Node struct {
 	started  time.Time
 	sleeps   sleeps
 	dir      *disk.Dir
+	signer   Signer
 	mesh     *peer.Mesh
 	metrics  *metrics
 	handlers *handlerWatch
@@ -99,6 +102,8 @@ type Node struct {
 	jobs   jobs
 	// vouchedAt is the time of the newest reason that the node had, at its start, to trust its validators.
 	vouchedAt chain.Time
+	// signedAfter is the height of the newest block that the signer knew to be final, at the node's start.
+	signedAfter uint64
 	// markedRules is the newest version of the rules that this process has marked in the folder.
 	markedRules uint32
 
@@ -142,8 +147,11 @@ func Start(config Config) (_ *Node, err error) {
 	if n.rules, err = RulesFor(config.Genesis, config.Application); err != nil {
 		return nil, err
 	}
-	if n.dir, err = disk.OpenDir(config.Dir); err != nil {
-		return nil, err
+	if err = n.openSigner(); err == nil {
+		n.dir, err = disk.OpenDir(config.Dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.closeSigner())
 	}
 	defer func() {
 		if err != nil {
@@ -180,12 +188,8 @@ func (n *Node) startEngine() (err error) {
 	n.timer = time.AfterFunc(0, func() { n.jobs.follow(func() { n.engine.Tick() }) })
 	// The mesh starts last, so that peers do not count on a node that is still loading its state.
 	network := &lateMesh{}
-	loss, err := n.findLoss()
-	if err != nil {
-		return err
-	}
 	opened, err := engine.Open(engine.Config{
-		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Keys: n.config.Keys, Loss: loss, Nonce: drawNonce(),
+		Genesis: n.config.Genesis, Rules: n.rules, FirstState: n.loadFirstState, Signer: n.signer, Nonce: drawNonce(),
 		Seeds: n.config.Seeds, Checkpoint: n.config.Checkpoint, Liable: n.config.Liable, Tip: n.config.Tip, KeepBlocks: n.config.KeepBlocks, Salt: rand.Uint32(),
 		Disk: n.dir, Clock: clock{n}, Network: network, Background: n.jobs.start, Chore: n.jobs.start, Rest: rest, Cores: n.config.Cores, Log: n.config.Log,
 		OnFinal: n.onFinal, OnTurn: n.turn.raise, OnCaughtUp: n.caughtUp.raise, Work: &n.work, Retired: n.isRetired, EndedBy: n.hasEndedBy,
@@ -198,7 +202,7 @@ func (n *Node) startEngine() (err error) {
 		return errors.Join(err, opened.Close())
 	}
 	n.mesh, err = peer.Start(peer.Config{
-		Domain: n.config.Genesis.Domain, Vouch: peer.VouchWith(n.config.Genesis.Domain, n.config.Keys...), Listen: n.config.PeerListen,
+		Domain: n.config.Genesis.Domain, Vouch: n.vouch, Listen: n.config.PeerListen,
 		MaxMessage: wire.MaxMessageBytes, ForProtocol4: wire.ForProtocol4, Handler: handler{n}, Log: n.config.Log,
 	})
 	if err != nil {
@@ -320,6 +324,8 @@ func (n *Node) Close() error {
 		n.mesh.Close()
 	}
 	n.timer.Stop()
+	// A job may be waiting for a signer that does not answer.
+	errs = append(errs, n.closeSigner())
 	n.jobs.running.Wait()
 	n.with(func(e *engine.Engine) { errs = append(errs, e.Close()) })
 	return errors.Join(append(errs, n.dir.Close())...)

@@ -40,7 +40,7 @@ func HasTriedToClose(dir string) bool {
 // will know of the retirement at every later start.
 func (n *Node) mayClose() bool {
 	r := n.retirement.Load()
-	if r == nil || len(n.config.Keys) == 0 || !n.isReadable() {
+	if r == nil || n.signer == nil || !n.isReadable() {
 		return false
 	}
 	if !r.noted.Load() && os.WriteFile(filepath.Join(n.config.Dir, closedFile), nil, 0o600) == nil && disk.SyncDir(n.config.Dir) == nil {
@@ -61,7 +61,7 @@ func (n *Node) hasEndedBy(height uint64) bool {
 func (n *Node) isReadable() bool {
 	if r := n.retirement.Load(); r != nil {
 		own := n.newest.Load().Height
-		return own >= max(r.Reached, n.engine.Blocks().Last()) && (r.Ended || own >= max(n.engine.NetworkHeight(), n.claimedBefore.Load()))
+		return own >= max(r.Reached, n.engine.Blocks().Last()) && (r.Ended || own >= max(n.signedAfter, n.engine.NetworkHeight(), n.claimedBefore.Load()))
 	}
 	return n.engine.CaughtUp()
 }

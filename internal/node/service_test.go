@@ -13,10 +13,29 @@ import (
 	"harbor/chain"
 	"harbor/internal/engine"
 	"harbor/internal/genesis/firststate"
+	"harbor/internal/signer"
+	"harbor/internal/storage/disk"
 )
 
+// aloneKey is the signing key of startAlone's validator, and that of its one account.
+var aloneKey = chain.NewPrivateKey()
+
+// signWith gives a node a signer in its own process, on a record that outlasts it. Without isNew, that record has been lost.
+func (c *Config) signWith(t *testing.T, key chain.PrivateKey, isNew bool) (record disk.FS) {
+	folder, err := disk.OpenDir(t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, folder.Close()) })
+	if isNew {
+		require.NoError(t, signer.Create(folder, key.Public()))
+	}
+	c.OpenSigner = func(isRetired func() bool) (Signer, error) {
+		return signer.Open(signer.Config{Disk: folder, Genesis: c.Genesis, Keys: []chain.PrivateKey{key}, Retired: isRetired})
+	}
+	return folder
+}
+
 func startAlone(t *testing.T, changes ...func(*Config)) *Node {
-	key, settings := chain.NewPrivateKey(), chain.DefaultSettings()
+	key, settings := aloneKey, chain.DefaultSettings()
 	settings.BlockInterval = 20 * chain.Millisecond
 	file, err := os.Create(filepath.Join(t.TempDir(), "first"))
 	require.NoError(t, err)
@@ -26,13 +45,14 @@ func startAlone(t *testing.T, changes ...func(*Config)) *Node {
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	config := Config{
-		Dir: t.TempDir(), FirstState: file.Name(), Application: payments.Application, Keys: []chain.PrivateKey{key},
+		Dir: t.TempDir(), FirstState: file.Name(), Application: payments.Application,
 		Log: slog.New(slog.DiscardHandler),
 		Genesis: &chain.Genesis{
 			Domain: chain.Domain{Ledger: 1}, Name: "quill", Time: chain.TimeOf(time.Now()), FirstState: root, Settings: settings,
 			Terms: chain.Terms{Application: "payments", Version: 1}, Validators: []chain.Validator{{Name: "v0", Power: 1, Key: key.Public()}},
 		},
 	}
+	config.signWith(t, key, true)
 	for _, change := range changes {
 		change(&config)
 	}

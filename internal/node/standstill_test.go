@@ -23,7 +23,7 @@ func stoodStill(t *testing.T, n *ledgertest.Network, kept *light.Checkpoint) (Co
 	require.NoError(t, err)
 	return Config{
 		Genesis: n.Provider.Genesis, Checkpoint: &first, TrustFor: chain.Hour, Log: slog.New(slog.DiscardHandler),
-		Keys: []chain.PrivateKey{ledgertest.SigningKey("v0")}, Consent: Consent{Keep: func(c light.Checkpoint) error { *kept = c; return nil }},
+		keys: []chain.PublicKey{ledgertest.SigningKey("v0").Public()}, Consent: Consent{Keep: func(c light.Checkpoint) error { *kept = c; return nil }},
 	}, blocks
 }
 

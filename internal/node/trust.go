@@ -169,9 +169,9 @@ func (c *Config) standstill(blocks *blockstore.Store) (_ standstill, found bool)
 
 // holdsSeat reports whether a quorum may need this node: it has a key of its newest block's set, or of the checkpoint's.
 func (c *Config) holdsSeat(signers *chain.Set) bool {
-	return slices.ContainsFunc(c.Keys, func(key chain.PrivateKey) bool {
-		_, wasSeated := signers.ByKey(key.Public())
-		_, isSeated := c.Checkpoint.Set.ByKey(key.Public())
+	return slices.ContainsFunc(c.keys, func(key chain.PublicKey) bool {
+		_, wasSeated := signers.ByKey(key)
+		_, isSeated := c.Checkpoint.Set.ByKey(key)
 		return wasSeated || isSeated
 	})
 }

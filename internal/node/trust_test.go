@@ -32,7 +32,7 @@ func TestANodeDoesNotStartFromWhatIsTooOldOrContradictsItsCheckpoint(t *testing.
 	require.NoError(t, err)
 	follower := Config{Genesis: n.Provider.Genesis, Checkpoint: &checkpoint, TrustFor: chain.Hour, Log: slog.New(slog.DiscardHandler)}
 	validator := follower
-	validator.Keys = []chain.PrivateKey{ledgertest.SigningKey("v0")}
+	validator.keys = []chain.PublicKey{ledgertest.SigningKey("v0").Public()}
 
 	refusal := func(c Config, blocks *blockstore.Store, now chain.Time) error {
 		_, err := c.checkTrust(blocks, now)
@@ -51,7 +51,7 @@ func TestANodeDoesNotStartFromWhatIsTooOldOrContradictsItsCheckpoint(t *testing.
 	require.NoError(t, refusal(validator, held, later), "a network must be able to resume after any outage")
 	require.Error(t, refusal(validator, held, later.Add(chain.Day)), "a consent does not cover the next absence")
 	standby := follower
-	standby.Keys = []chain.PrivateKey{ledgertest.SigningKey("unseated")}
+	standby.keys = []chain.PublicKey{ledgertest.SigningKey("unseated").Public()}
 	require.ErrorContains(t, refusal(standby, held, n.Now.Add(chain.Day)), "get a newer file")
 
 	checkpoint.ProviderHeight, checkpoint.Set = 1, first.Signers
@@ -65,7 +65,7 @@ func TestAFollowerThatIsCutOffStopsWhenItsTrustEnds(t *testing.T) {
 	config := startAlone(t).config
 	checkpoint, err := light.CheckpointOf(config.Genesis)
 	require.NoError(t, err)
-	config.Dir, config.Keys, config.Checkpoint, config.TrustFor = t.TempDir(), nil, &checkpoint, chain.Second
+	config.Dir, config.OpenSigner, config.Checkpoint, config.TrustFor = t.TempDir(), nil, &checkpoint, chain.Second
 	checkpoint.Time = chain.TimeOf(time.Now().Add(2 * time.Second))
 	follower, err := Start(config)
 	// On a very slow machine the trust has ended before the start.
@@ -81,17 +81,15 @@ func TestAFollowerThatIsCutOffStopsWhenItsTrustEnds(t *testing.T) {
 }
 
 func TestAValidatorThatOutlivesItsTrustStopsBeforeItsNextEvent(t *testing.T) {
-	for name, key := range map[string]func(Config) chain.PrivateKey{
-		"in the set": func(c Config) chain.PrivateKey { return c.Keys[0] },
-		"on standby": func(Config) chain.PrivateKey { return chain.NewPrivateKey() },
-	} {
+	for name, key := range map[string]chain.PrivateKey{"in the set": aloneKey, "on standby": chain.NewPrivateKey()} {
 		t.Run(name, func(t *testing.T) {
 			n := startAlone(t, func(c *Config) {
 				// The other half of the power never comes, so no block is made.
 				c.Genesis.Validators = append(c.Genesis.Validators, chain.Validator{Name: "v1", Power: 1, Key: chain.NewPrivateKey().Public()})
 				checkpoint, err := light.CheckpointOf(c.Genesis)
 				require.NoError(t, err)
-				c.Keys, c.Checkpoint, c.TrustFor = []chain.PrivateKey{key(*c)}, &checkpoint, chain.Hour
+				c.signWith(t, key, true)
+				c.Checkpoint, c.TrustFor = &checkpoint, chain.Hour
 			})
 			n.with(func(e *engine.Engine) {
 				require.NoError(t, e.Err())

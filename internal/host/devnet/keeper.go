@@ -79,6 +79,9 @@ func (k *keeper) run(ctx context.Context, options Options, ready chan<- struct{}
 	var ports Reservation
 	defer ports.Release()
 	plan, err := k.plan(ctx, options, &ports)
+	if err == nil {
+		err = plan.confirmMove(k.home)
+	}
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ type Node struct {
 	OwesClosing bool `json:"owes_closing,omitempty"`
 	// AwaitsLaunch means that the validator has left, and that this node of the provider is needed to start that of a new ledger.
 	AwaitsLaunch bool `json:"awaits_launch,omitempty"`
-	// LostData means that the node began without the data that it once had, and has yet to get over that.
+	// LostData means that the record of what was signed on the ledger is lost or a copy, and the node has yet to get over that.
 	LostData bool `json:"lost_data,omitempty"`
 	// SafeToStop means that the validator has left, and this ledger can never again count on it.
 	SafeToStop bool `json:"safe_to_stop"`
@@ -87,6 +87,8 @@ type Status struct {
 	PID     int       `json:"pid"`
 	Started time.Time `json:"started,omitzero"`
 	Version string    `json:"version,omitempty"`
+	// Signer is that of the supervisor's Build.
+	Signer int `json:"signer,omitempty"`
 	// Outdated means that the nodes have been restarted on another build than the supervisor's.
 	Outdated bool     `json:"outdated,omitempty"`
 	Restart  *Restart `json:"restart,omitempty"`

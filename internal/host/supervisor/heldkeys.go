@@ -14,8 +14,8 @@ import (
 	"harbor/internal/host/home"
 )
 
-// A node reads its signing keys once, so it may hold the last copy of one whose file has gone. Ending that
-// process would stop for good any ledger that needs the validator's vote. So the supervisor remembers the keys that
+// A node's signer reads the keys once, so it may hold the last copy of one whose file has gone. Ending that
+// node would stop for good any ledger that needs the validator's vote. So the supervisor remembers the keys that
 // each node started with, for as long as its ledger may need them, and writes back a file that is missing or damaged.
 
 // KeepKeys has the supervisor write back each signing key that is missing from the home and still needed.
@@ -43,7 +43,7 @@ func (s *supervisor) keepKeys(ctx context.Context, spent ...chain.PublicKey) err
 			failure = cmp.Or(failure, s.writeBack(key))
 		}
 		if lacking := s.unstored(l); len(lacking) > 0 && l.state().process != nil {
-			failure = cmp.Or(failure, fmt.Errorf("the node of %s holds the signing key %v, which it may need and would not find at a restart; "+
+			failure = cmp.Or(failure, fmt.Errorf("the signer of %s holds the signing key %v, which it may need and would not find at a restart; "+
 				"move aside any other key at %s or above it, and the supervisor writes that one back. "+
 				"To give the key up, run `harbor validator hold` and then `harbor validator release`",
 				l.genesis.Name, lacking[0].key.Public(), signingKeyPath(s.Home, lacking[0].number)))
@@ -129,7 +129,7 @@ func (s *supervisor) writeBack(held signingKey) error {
 		return err
 	}
 	if err := home.WriteKey(path, held.key); err != nil {
-		return fmt.Errorf("only the running nodes hold a signing key, and it cannot be written back: %w", err)
+		return fmt.Errorf("only the running supervisor holds a signing key, and it cannot be written back: %w", err)
 	}
 	s.Log.Warn("a signing key that may still be needed was missing or damaged, and has been written back; keep a backup of it", "file", path)
 	return nil

@@ -42,6 +42,8 @@ type Build struct {
 	// Links is the version of the links between nodes. Programs before 0.2.0 do not say.
 	Links        int               `json:"links,omitempty"`
 	Applications map[string]uint32 `json:"applications"`
+	// Signer is the version of the connection between a node and its signer. Programs before 0.4.0 have none.
+	Signer int `json:"signer,omitempty"`
 }
 
 // A program is the file that a supervisor starts its nodes from.
@@ -114,6 +116,9 @@ func (s *supervisor) checkProgram(ctx context.Context, installed *installation, 
 	}
 	if err == nil {
 		err = next.Check(next.path, Need{Application: l.genesis.Terms.Application, Version: report.Version, Rules: report.Rules})
+	}
+	if err == nil {
+		err = next.checkSignerOf(installed.Build)
 	}
 	if err != nil {
 		return fmt.Errorf("the node of %s would not start again: %w", l.genesis.Name, err)

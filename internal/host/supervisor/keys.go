@@ -12,6 +12,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
 )
 
 // Signing keys are numbered files, and each rotation adds one.
@@ -89,7 +90,10 @@ func AddSigningKey(h home.Home, key chain.PrivateKey) error {
 	return home.WriteKey(signingKeyPath(h, slices.Max(append(numbers, 0))+1), key)
 }
 
-// markerPath is where a node's Marker is kept: with the keys, so that it is backed up and moved with them.
-func markerPath(h home.Home, id chain.LedgerID) string {
-	return h.Path("signing", fmt.Sprintf("ledger-%d.ran", id))
+// AddFirstSigningKey stores a key that has just been made, in a home that has no other, and begins the provider's record.
+func AddFirstSigningKey(h home.Home, key chain.PrivateKey) error {
+	if err := AddSigningKey(h, key); err != nil {
+		return err
+	}
+	return signed.Begin(h, chain.ProviderID, key.Public())
 }

@@ -1,10 +1,12 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +19,6 @@ import (
 	"harbor/internal/crosschain/relay"
 	"harbor/internal/host/child"
 	"harbor/internal/node"
-	"harbor/internal/storage/disk"
 )
 
 // A ledger is one that this validator runs.
@@ -122,39 +123,38 @@ func (s *supervisor) spawn(l *ledger, blocked []chain.PublicKey) (*process, erro
 		}
 	}
 	command := child.Command{Program: program.path, Args: args, Env: withoutSecrets(validatorTuning()), TimerSlack: TimerSlack(usualNodes), Output: s.Output}
-	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked}
+	first := order{Config: config, Ledger: genesis.Ledger, Blocked: blocked, Signs: true}
 	if record := l.retired.Load(); record != nil {
 		record.tell(&first)
 	}
+	opened, err := s.site().openSigner(genesis, config, func() bool { return l.retired.Load() != nil })
+	if err != nil {
+		return nil, err
+	}
+	command.Serve = func(conn net.Conn) { l.serveSigner(conn, opened) }
 	// The file may have been replaced between its check and its start.
-	return p, p.start(command, first, func() error { return s.askRules(program, config, genesis) })
+	if err = p.start(command, first, func() error { return s.askRules(program, config, genesis) }); p.Process == nil {
+		err = errors.Join(err, opened.Close())
+	}
+	return p, err
 }
 
-// askRules refuses a program that lacks the rules which a ledger is on. Only its path is pinned, so it is asked afresh.
+// askRules refuses a program that lacks the rules which a ledger is on, or the signer. Only its path is pinned, so it is asked afresh.
 func (s *supervisor) askRules(from program, config *Config, genesis *chain.Genesis) (err error) {
 	reached := node.RulesReached(config.Node(s.Home, genesis).Dir)
-	if reached <= chain.FirstRules {
+	if reached <= chain.FirstRules && from.checkSigner() == nil {
 		return nil
 	}
 	if from.Build, err = askBuild(context.Background(), s.Home, from.path); err != nil {
 		return err
 	}
-	return from.checkRules(genesis.Name, reached)
+	return cmp.Or(from.checkRules(genesis.Name, reached), from.checkSigner())
 }
 
 // prepareStart refuses a start that would do harm, and writes what the node must find.
 func (s *supervisor) prepareStart(from program, config *Config, genesis *chain.Genesis) error {
 	if err := s.askRules(from, config, genesis); err != nil {
 		return err
-	}
-	dir := config.Node(s.Home, genesis).Dir
-	// A backup from before a ledger's launch has no marker for it, though its node may have signed since.
-	if !disk.WasOpened(dir) && genesis.Ledger != chain.ProviderID {
-		providers := config.Node(s.Home, s.ledger(chain.ProviderID).genesis).Dir
-		if node.LostDataSince(providers, markerPath(s.Home, chain.ProviderID), genesis.ProviderHeight) {
-			// Keys may be on a read-only volume. The node then says that it cannot notice a loss.
-			_ = node.WriteMarker(markerPath(s.Home, genesis.Ledger))
-		}
 	}
 	return s.rewriteGenesis(genesis)
 }

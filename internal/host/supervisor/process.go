@@ -39,6 +39,8 @@ type order struct {
 	// Only the first order has a Config, and says which ledger to run.
 	Config *Config        `json:"config,omitempty"`
 	Ledger chain.LedgerID `json:"ledger,omitempty"`
+	// Signs, in the first order, means that the supervisor serves a signer. One of 0.3 does not, while it rolls its nodes to this release.
+	Signs bool `json:"signs,omitempty"`
 }
 
 func (o *order) retirement() *node.Retirement {

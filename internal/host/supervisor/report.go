@@ -147,6 +147,8 @@ func (p *process) ask(ctx context.Context) *Report {
 	}
 }
 
+const recordInDoubt = "; its record of what it has signed is lost or a copy, so it needs answers from the other validators"
+
 // Condition says in a few words how a node from Status is doing.
 func (n *Node) Condition() string {
 	switch r := n.Report; {
@@ -176,6 +178,8 @@ func (n *Node) Condition() string {
 		return "retired"
 	case !r.CaughtUp && r.Peers == 0:
 		return "catching up, but no peer answers"
+	case !r.CaughtUp && n.LostData:
+		return "catching up" + recordInDoubt
 	case !r.CaughtUp:
 		return "catching up"
 	case r.Halted:
@@ -184,6 +188,8 @@ func (n *Node) Condition() string {
 		return "stalled"
 	case !r.InSet:
 		return "following"
+	case !r.Signing && n.LostData:
+		return "waiting to sign" + recordInDoubt
 	case !r.Signing:
 		return "waiting to sign"
 	case r.drifting():

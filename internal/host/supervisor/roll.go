@@ -54,8 +54,12 @@ func (s *supervisor) readInstallation(ctx context.Context) (*Config, *installati
 	return config, installed, nil
 }
 
-// checkLinks refuses an installation on which a ledger's node could not talk to the peers that it has now.
+// checkLinks refuses an installation on which a ledger's node could not talk to the peers that it has now, or to this supervisor.
 func (s *supervisor) checkLinks(installed *installation, config *Config) error {
+	if installed.checkSigner() != nil {
+		return fmt.Errorf("the nodes of %s (%s) cannot use the running supervisor's signer; nothing was restarted: "+
+			"run `harbor validator restart --at now`, which replaces the supervisor too", installed.path, installed.Version)
+	}
 	for _, l := range s.all() {
 		// A program that is missing has no version to compare.
 		running, _ := s.programFor(s.program.Load(), s.config.Load(), l.genesis)

@@ -42,6 +42,9 @@ func (s Site) serve(parent *child.Link) error {
 	if err != nil {
 		return err
 	}
+	if first.Signs {
+		config.OpenSigner = connectToSigner
+	}
 	cores := newCoreShare()
 	config.Blocked, config.Cores, config.Retired = first.Blocked, cores.grant, first.retirement()
 	running, err := s.Start(config)

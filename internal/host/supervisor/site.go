@@ -60,16 +60,13 @@ func (s Site) checkpoint() (*light.Checkpoint, chain.Duration) {
 	return &profile.Checkpoint, profile.TrustFor
 }
 
-// Validator returns the configuration of a validator's node.
+// Validator returns the configuration of a validator's node, whose signer is in the same process.
 func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error) {
 	config, err := s.Follower(genesis, own.Seeds)
 	if err != nil {
 		return config, err
 	}
-	if err := markEarlierRuns(s.Home, own); err != nil {
-		config.Log.Warn("data that was lost before the upgrade may go unnoticed", "cause", err)
-	}
-	config.Validator, config.Marker = own.Name, markerPath(s.Home, genesis.Ledger)
+	config.Validator = own.Name
 	config.Dir, config.KeepBlocks = own.Node(s.Home, genesis).Dir, own.KeepBlocks
 	config.PeerListen, config.APIListen = own.peerListen().At(genesis.Slot), own.apiListen().At(genesis.Slot)
 	consent, err := readConsent(s.Home)
@@ -78,8 +75,8 @@ func (s Site) Validator(genesis *chain.Genesis, own *Config) (node.Config, error
 	}
 	config.Consent = consent.Consent
 	consent.renew(config.Checkpoint)
-	config.Keys, err = SigningKeys(s.Home)
-	return config, err
+	config.OpenSigner = func(isRetired func() bool) (node.Signer, error) { return s.openSigner(genesis, own, isRetired) }
+	return config, nil
 }
 
 // Start starts a node of this program.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor/chain"
+	"harbor/internal/host/signed"
 )
 
 // adviseAfter is how long a node that has just started is given to find its peers.
@@ -32,7 +33,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 	config := s.config.Load()
 	s.mu.Lock()
 	ledgers, live, leftBy := slices.Clone(s.ledgers), s.live, s.leftBy
-	status := &Status{Validator: config.Name, PID: os.Getpid(), Launches: []Launch{}}
+	status := &Status{Validator: config.Name, PID: os.Getpid(), Signer: s.Build.Signer, Launches: []Launch{}}
 	status.Started, status.Version, status.Restart = s.started, s.Build.Version, s.restart.Load()
 	nodes := s.program.Load()
 	status.Outdated = nodes.Version != s.Build.Version || nodes.Commit != s.Build.Commit
@@ -64,7 +65,7 @@ func (s *supervisor) status(ctx context.Context, ask bool) *Status {
 			node.KeyOverdue = l.genesis.Ledger != chain.ProviderID && s.isKeyOverdue(ctx, state.process, node.Report)
 			node.OwesClosing = node.Report.owesClosing(state, node.Retired, l.isSettled())
 			node.AwaitsLaunch = leftBy > 0 && l.genesis.Ledger == chain.ProviderID && lacksNode
-			node.LostData = s.hasLostData(l)
+			node.LostData = signed.Inspect(s.Home, node.LedgerID).Lost
 			isNeeded := node.OwesClosing || node.AwaitsLaunch
 			node.SafeToStop = leftBy > 0 && !isNeeded && (node.Retired || state.process.handedOver(ctx, node.Report, leftBy))
 		}

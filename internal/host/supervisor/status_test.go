@@ -18,8 +18,8 @@ import (
 	"harbor/internal/engine/clockcheck"
 	"harbor/internal/host/child"
 	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
 	"harbor/internal/ledger/ledgertest"
-	"harbor/internal/node"
 	"harbor/internal/node/server/servertest"
 )
 
@@ -147,9 +147,9 @@ func TestTheStatusNamesALossThatKeepsANodeFromClosingItsLedger(t *testing.T) {
 	s := leaverOf(t, l)
 	condition := func() string { return s.status(t.Context(), true).Nodes[0].Condition() }
 	const loss = "the loss of its data"
+	require.NoError(t, signed.Begin(s.Home, 1, chain.PublicKey{1}))
 	require.NotContains(t, condition(), loss)
-	require.NoError(t, os.Mkdir(s.Home.Path("signing"), 0o700))
-	require.NoError(t, node.WriteMarker(markerPath(s.Home, 1)))
+	require.NoError(t, os.RemoveAll(signed.Folder(s.Home, 1)))
 	require.Contains(t, condition(), loss)
 
 	s.leftBy = 0

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbor/chain"
+	"harbor/internal/crosschain/provider"
+	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
+	"harbor/internal/host/supervisor"
+)
+
+func (p *program) movedCommand() *cobra.Command {
+	var forget []string
+	command := &cobra.Command{
+		Use:   "moved [NAME]",
+		Short: "Say that this home was copied from a stopped validator, and is now the only one",
+		Long: `A home that finds itself copied may be an old backup, so it signs only once the other validators
+have answered it. If too few of them can, this command ends the wait. Run it only if you stopped
+the validator before you copied its home, and the original has not run since and never will.
+After restoring a backup, wait instead: signing from an old record can fork a ledger.
+
+--forget is the last resort for a ledger that cannot go on otherwise, because its record is lost
+or its newest blocks are gone everywhere. The validator then signs there as if it never had.`,
+		Example: "  harbor validator moved",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			h, err := p.host(optional(args))
+			if err != nil {
+				return err
+			}
+			ledgers, err := h.copiedLedgers()
+			change, outcome := signed.ConfirmMove, "This home's records now count as the newest for %s."
+			if len(forget) > 0 {
+				ledgers, err = h.namedLedgers(forget)
+				change, outcome = signed.Forget, "This validator has forgotten what it signed on %s."
+			}
+			if err != nil {
+				return err
+			}
+			names := []string{}
+			for _, genesis := range ledgers {
+				if err := h.changeRecord(command.Context(), genesis.Ledger, change); err != nil {
+					return err
+				}
+				names = append(names, genesis.Name)
+			}
+			result := map[string]any{"ledgers": names}
+			if len(names) == 0 {
+				return p.Printf(result, "No record in this home is a copy, so nothing has changed. If you left the folder signed/ behind, stop the validator and copy it too.")
+			}
+			return p.Printf(result, outcome, strings.Join(names, ", "))
+		},
+	}
+	command.Flags().StringArrayVar(&forget, "forget", nil, "forget what was signed on the ledger with this `name` or id, at the risk of a fork and a slash (repeatable)")
+	return command
+}
+
+func (h *host) copiedLedgers() ([]*chain.Genesis, error) {
+	known, err := h.Ledgers()
+	return slices.DeleteFunc(known, func(genesis *chain.Genesis) bool { return !signed.Inspect(h.Home, genesis.Ledger).Copied }), err
+}
+
+// namedLedgers takes a name for the newest ledger that has had it.
+func (h *host) namedLedgers(names []string) (chosen []*chain.Genesis, _ error) {
+	known, err := h.Ledgers()
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(known)
+	for _, name := range names {
+		request, err := provider.ParseLedger(name)
+		i := slices.IndexFunc(known, func(genesis *chain.Genesis) bool { return request.Matches(genesis.Name, genesis.Ledger) })
+		if err != nil || i < 0 {
+			return nil, fmt.Errorf("this validator runs no ledger %.40q; `harbor validator status` lists them", name)
+		}
+		chosen = append(chosen, known[i])
+	}
+	return chosen, nil
+}
+
+// changeRecord holds a node that is running meanwhile, since its signer has the record to itself.
+func (h *host) changeRecord(ctx context.Context, id chain.LedgerID, change func(home.Home, chain.LedgerID) error) error {
+	nodes, err := h.control().Nodes(ctx)
+	if err != nil && !errors.Is(err, supervisor.ErrNotRunning) {
+		return err
+	}
+	if !slices.ContainsFunc(nodes, func(node supervisor.Node) bool { return node.LedgerID == id && !node.Held }) {
+		return change(h.Home, id)
+	}
+	ledger := fmt.Sprint(uint64(id))
+	if err = h.control().Hold(ctx, ledger); err == nil {
+		err = change(h.Home, id)
+	}
+	return errors.Join(err, h.control().Release(context.WithoutCancel(ctx), ledger))
+}

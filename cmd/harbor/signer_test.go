@@ -1,0 +1,131 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/internal/host/devnet"
+	"harbor/internal/host/supervisor"
+)
+
+// sh runs a line of the system's shell in the user's folder.
+func (s *shell) sh(line string) {
+	command := exec.Command("sh", "-ec", line)
+	command.Dir = s.dir
+	output, err := command.CombinedOutput()
+	require.NoError(s.t, err, "%s", output)
+}
+
+// awaitDoubt returns once the provider's node has given up waiting for answers that would vouch for its record.
+func (s *shell) awaitDoubt() (node supervisor.Node) {
+	eventually(s.t, "the node says why it does not sign", func() bool {
+		var status supervisor.Status
+		output, _ := s.try("harbor validator status --json")
+		if json.Unmarshal([]byte(output), &status) != nil {
+			return false
+		}
+		node = status.Nodes[0]
+		return node.Report != nil && strings.Contains(node.Report.Problem, "harbor validator moved")
+	})
+	require.True(s.t, node.LostData)
+	require.False(s.t, node.Report.Signing)
+	return node
+}
+
+func TestANodeSignsFromAHomeThatHasNeitherKeysNorRecords(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 1 --set block_interval=200ms --detach")
+	s.sh(fmt.Sprintf("mkdir bare; for name in profile.json genesis states data; do ln -s %q/$name bare; done", devnet.ValidatorHome(s.home, "v0")))
+	program := filepath.Join(s.dir, "keyless")
+	script := fmt.Sprintf("#!/bin/sh\nexec %q \"$@\" --home %q\n", filepath.Join(bin, "harbor"), filepath.Join(s.dir, "bare"))
+	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
+	s.nameProgram(program)
+	s.run("harbor validator restart --ledger quill")
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+}
+
+func TestAMovedHomeThatNobodyCanVouchForWaitsForItsOperator(t *testing.T) {
+	const pay = "harbor pay --ledger provider --from north --to north --amount 1"
+	north := found(t, "north")[0]
+	running := north.start("harbor validator run")
+	north.awaitWork("")
+	require.NoError(t, running.stop(syscall.SIGTERM))
+
+	north.sh("mv home original; cp -a original home")
+	running = north.start("harbor validator run")
+	north.awaitDoubt()
+	require.Contains(t, running.output(), "is a copy")
+	require.Contains(t, north.run("harbor validator moved"), "provider")
+	north.awaitWork("")
+	north.run(pay)
+	require.NoError(t, running.stop(syscall.SIGTERM))
+
+	north.sh("rm -r home/signed")
+	require.Contains(t, north.run("harbor validator moved"), "nothing has changed")
+	north.start("harbor validator run")
+	north.awaitDoubt()
+	north.refused("harbor validator moved --forget quill", "runs no ledger")
+	north.run("harbor validator moved --forget provider")
+	north.awaitWork("")
+	north.run(pay)
+}
+
+func TestTwoHomesThatAreRestoredInPlaceDoNotOutvoteASavedBlock(t *testing.T) {
+	hosts := found(t, "north", "south", "east", "west")
+	north, south, east, west := hosts[0], hosts[1], hosts[2], hosts[3]
+	running := map[*shell]*background{}
+	start := func(hosts ...*shell) {
+		for _, host := range hosts {
+			running[host] = host.start("harbor validator run")
+		}
+	}
+	stop := func(hosts ...*shell) {
+		for _, host := range hosts {
+			require.NoError(t, running[host].stop(syscall.SIGTERM))
+		}
+	}
+	start(hosts...)
+	for _, host := range hosts {
+		host.awaitWork("")
+	}
+	stop(west, south, east)
+	south.sh("cp -a home backup")
+	east.sh("tar -cf backup.tar home")
+
+	start(south, east)
+	south.awaitWork("")
+	saved := ask[struct {
+		ID     string
+		Height uint64
+	}](north, "harbor pay --ledger provider --from north --to north --amount 1")
+	stop(north, south, east)
+	south.sh("cp -a backup/. home")
+	east.sh("tar -xf backup.tar")
+
+	// These three are a quorum, and none of them has the payment's block.
+	start(south, east, west)
+	require.Less(t, south.awaitDoubt().Report.Height, saved.Height)
+	require.Less(t, east.awaitDoubt().Report.Height, saved.Height)
+	start(north)
+	for _, host := range hosts {
+		eventually(t, "it signs again", func() bool { _, err := host.try("harbor validator status --wait 1s"); return err == nil })
+	}
+	require.Contains(t, west.run("harbor tx show --ledger provider --node "+west.status("").Nodes[0].API+" "+saved.ID), "succeeded")
+}
+
+func TestADevnetThatWasCopiedWholeStarts(t *testing.T) {
+	s := devnetShell(t)
+	s.run(smallDevnet + " --validators 2 --set block_interval=200ms --detach")
+	s.run("harbor devnet down")
+	s.sh("mv home original; cp -a original home")
+	s.run("harbor devnet up --detach")
+	s.run("harbor pay --ledger quill --from alice --to bob --amount 1")
+}

@@ -1,0 +1,148 @@
+package compatibility
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harbor/chain"
+	"harbor/internal/engine/voting/voted"
+	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
+	"harbor/internal/host/supervisor"
+	"harbor/internal/signer"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
+)
+
+// A keptNode is one ledger of a kept home.
+type keptNode struct {
+	t            *testing.T
+	home         home.Home
+	genesis      *chain.Genesis
+	data, marker string
+}
+
+func eachKeptNode(t *testing.T, test func(*testing.T, keptNode)) {
+	eachRelease(t, func(t *testing.T, h home.Home) {
+		validator, err := supervisor.LoadConfig(h)
+		require.NoError(t, err)
+		geneses, err := h.Ledgers()
+		require.NoError(t, err)
+		for _, genesis := range geneses {
+			t.Run(genesis.Name, func(t *testing.T) {
+				test(t, keptNode{t, h, genesis, validator.Node(h, genesis).Dir, h.Path("signing", fmt.Sprintf("ledger-%d.ran", genesis.Ledger))})
+			})
+		}
+	})
+}
+
+func (n keptNode) path(name string) string { return filepath.Join(n.data, name) }
+
+func (n keptNode) write(path string, content []byte) {
+	require.NoError(n.t, os.WriteFile(path, content, 0o600))
+}
+
+// start returns what the ledger's signer remembers as its node starts.
+func (n keptNode) start() signer.Status {
+	keys, err := supervisor.SigningKeys(n.home)
+	require.NoError(n.t, err)
+	opened, err := signed.Open(n.home, n.data, signer.Config{Genesis: n.genesis, Keys: keys})
+	require.NoError(n.t, err)
+	require.NoError(n.t, opened.Close())
+	return signed.Inspect(n.home, n.genesis.Ledger)
+}
+
+func (n keptNode) lastBlock() chain.Header {
+	dir, err := disk.OpenDir(n.data)
+	require.NoError(n.t, err)
+	blocks, err := blockstore.Open(dir, blockstore.Options{})
+	require.NoError(n.t, err)
+	last, err := blocks.Header(blocks.Last())
+	require.NoError(n.t, err)
+	require.NoError(n.t, blocks.Close())
+	require.NoError(n.t, dir.Close())
+	return last.Header
+}
+
+func TestAKeptHomeBringsItsVotesLockAndClosingToTheSigner(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		last, imported := n.lastBlock(), n.start()
+		require.False(t, imported.Lost)
+		require.GreaterOrEqual(t, imported.Position.Height, last.Height)
+		require.NotEmpty(t, imported.Statements)
+		if imported.Position.Height == last.Height {
+			require.Equal(t, last.Hash(), imported.Lock.Block)
+		}
+		if n.genesis.Name == retired {
+			require.Equal(t, last.Hash(), imported.Closed.Hash)
+		} else {
+			require.Nil(t, imported.Closed)
+		}
+		require.Equal(t, imported, n.start())
+
+		// A crash came before the last step.
+		require.NoError(t, os.Rename(n.path(voted.FileName), n.path("votes")))
+		require.Equal(t, imported, n.start())
+
+		// Release 0.3.0 takes this for a loss.
+		require.FileExists(t, n.marker)
+		require.NoFileExists(t, n.path("whole"))
+	})
+}
+
+func TestALossThatAnOlderReleaseHadNotGotOverStaysOne(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		n.write(n.marker, nil)
+		require.NoError(t, os.RemoveAll(n.path("whole")))
+		require.True(t, n.start().Lost)
+		require.True(t, n.start().Lost)
+	})
+}
+
+func TestAFolderThatWasLostBeforeTheUpgradeIsNoticed(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		require.NoError(t, os.RemoveAll(n.data))
+		require.True(t, n.start().Lost)
+	})
+}
+
+func TestVotesSinceARollbackAreTakenOverToo(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		n.rollBackAt(2)
+		n.write(n.marker, nil)
+		n.write(n.path("whole"), nil)
+		merged := n.start()
+		require.False(t, merged.Lost)
+		require.GreaterOrEqual(t, merged.Position.Height, n.lastBlock().Height)
+
+		require.NoError(t, os.RemoveAll(n.data))
+		require.True(t, n.start().Lost, "the older release may have signed from that folder")
+	})
+}
+
+func TestOnceNoRollbackIsPossibleTheMarkerGoesAndTheFolderCannotMoveTheSigner(t *testing.T) {
+	eachKeptNode(t, func(t *testing.T, n keptNode) {
+		votes, err := os.ReadFile(n.path("votes"))
+		require.NoError(t, err)
+		n.rollBackAt(2)
+		n.write(n.path(fmt.Sprint("rules-", chain.ProvenRules)), nil)
+		before := n.start()
+		require.NoFileExists(t, n.marker)
+		require.NoError(t, os.RemoveAll(n.data))
+		require.Equal(t, before, n.start())
+		n.write(n.path("votes"), votes)
+		require.Equal(t, chain.Position{Height: 2}, n.start().Position)
+	})
+}
+
+// rollBackAt leaves the record of a signer that was last used at a height.
+func (n keptNode) rollBackAt(height uint64) {
+	folder, err := disk.OpenDir(signed.Folder(n.home, n.genesis.Ledger))
+	require.NoError(n.t, err)
+	require.NoError(n.t, signer.Import(folder, &signer.Memory{Position: chain.Position{Height: height}}))
+	require.NoError(n.t, folder.Close())
+}

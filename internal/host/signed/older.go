@@ -1,0 +1,151 @@
+package signed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"harbor/chain"
+	"harbor/codec"
+	"harbor/internal/engine/voting/voted"
+	"harbor/internal/host/home"
+	"harbor/internal/node"
+	"harbor/internal/signer"
+	"harbor/internal/storage/blockstore"
+	"harbor/internal/storage/disk"
+	"harbor/light"
+)
+
+// Releases before 0.4.0 kept these in a node's folder. They wrote the empty wholeFile first and then a marker beside the
+// keys, so a marker alone told them that the folder had been lost.
+const (
+	wholeFile    = "whole"
+	closingsFile = "closings"
+	// recoveredPrefix is followed by the height at which the node got over a loss.
+	recoveredPrefix = "recovered-at-"
+)
+
+func markerPath(h home.Home, id chain.LedgerID) string {
+	return h.Path("signing", fmt.Sprintf("ledger-%d.ran", id))
+}
+
+// An olderRelease is one before 0.4.0, which may have run a ledger's node last, and may do so again until the
+// ledger is on chain.ProvenRules.
+type olderRelease struct {
+	home    home.Home
+	genesis *chain.Genesis
+	data    string
+	record  disk.FS
+}
+
+// handOver brings all that such a release has signed into the record. It then leaves the marker without its partner. So after
+// a rollback that release knows that it lacks what is signed from now on, and waits under rule R4.
+func (o olderRelease) handOver() (err error) {
+	if o.genesis.Rules >= chain.ProvenRules {
+		return nil
+	}
+	marker := markerPath(o.home, o.genesis.Ledger)
+	if exists(marker) && !disk.WasOpened(o.data) && !o.has(voted.OldFileName) {
+		// Whatever it has signed since a rollback has gone with the folder.
+		if err := signer.Import(o.record, &signer.Memory{Lost: true}); err != nil {
+			return err
+		}
+	}
+	data, err := disk.OpenDir(o.data)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, data.Close()) }()
+	if node.RulesReached(o.data) >= chain.ProvenRules {
+		removeMarker(o.home, o.genesis.Ledger)
+		return nil
+	}
+	isFirst := Inspect(o.home, o.genesis.Ledger).Position.Height <= 1
+	if !o.has(voted.OldFileName) {
+		if isFirst {
+			writeMarker(marker)
+		}
+		return removeIfPresent(data, wholeFile)
+	}
+	if err := o.importVotes(data, isFirst); err != nil {
+		return fmt.Errorf("taking over the votes in %s: %w", o.data, err)
+	}
+	if isFirst {
+		writeMarker(marker)
+	}
+	if err := removeIfPresent(data, wholeFile); err != nil {
+		return err
+	}
+	// This comes last, so a crash before it repeats the import. The node still needs the blocks in the file.
+	return data.Rename(voted.OldFileName, voted.FileName)
+}
+
+func (o olderRelease) importVotes(data disk.FS, isFirst bool) error {
+	past, err := voted.Past(data)
+	if err != nil {
+		return err
+	}
+	if past.Closed, err = o.closedAt(data); err != nil {
+		return err
+	}
+	kept, isMarked := Inspect(o.home, o.genesis.Ledger), exists(markerPath(o.home, o.genesis.Ledger))
+	switch isRepeat := !kept.Lost && kept.Position.Round == past.Position.Round && kept.Position.Height == max(past.Position.Height, 1); {
+	case isRepeat:
+	case isMarked:
+		past.Lost = !o.has(wholeFile)
+	case !isFirst:
+		// Only the node's own folder says that such a release has run, and a node must not be able to move its signer.
+		past = &signer.Memory{Lost: true}
+	default:
+		// A follower's folder has an empty journal too, and knows nothing of keys that were put beside it later.
+		past.Lost = len(past.Statements) == 0 && !o.has(wholeFile) && kept.Lost
+	}
+	return signer.Import(o.record, past)
+}
+
+// closedAt returns the block at which this very folder has closed its ledger, or nil.
+func (o olderRelease) closedAt(data disk.FS) (*light.Link, error) {
+	type ending struct {
+		Last     chain.Hash
+		Own      bool
+		Closings []chain.Endorsement `max:"1024"`
+		Claimed  uint64
+		Holders  []string `max:"256" codec:"added"`
+	}
+	// Without the file the signer closes the ledger again, on the votes that it has taken over.
+	summed, _ := os.ReadFile(filepath.Join(o.data, closingsFile))
+	raw, _ := disk.Checked(summed, 0)
+	if kept, unreadable := codec.Decode[ending](raw); unreadable == nil && kept.Own {
+		blocks, err := blockstore.Open(data, blockstore.Options{})
+		if err != nil {
+			return nil, err
+		}
+		return &light.Link{Height: blocks.Last(), Hash: kept.Last}, blocks.Close()
+	}
+	return nil, nil
+}
+
+func (o olderRelease) has(name string) bool { return exists(filepath.Join(o.data, name)) }
+
+// writeMarker may fail. That release could notice no loss either, where the keys were on a read-only volume.
+func writeMarker(path string) {
+	if !exists(path) && os.WriteFile(path, nil, 0o600) == nil {
+		_ = disk.SyncDir(filepath.Dir(path))
+	}
+}
+
+// removeMarker may fail too. A marker that stays only makes a wiped node wait.
+func removeMarker(h home.Home, id chain.LedgerID) { _ = os.Remove(markerPath(h, id)) }
+
+func removeIfPresent(folder disk.FS, name string) error {
+	if err := folder.Remove(name); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

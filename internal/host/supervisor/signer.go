@@ -1,0 +1,115 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"harbor/chain"
+	"harbor/internal/host/child"
+	"harbor/internal/host/home"
+	"harbor/internal/host/signed"
+	"harbor/internal/node"
+	"harbor/internal/signer"
+	"harbor/internal/signer/signerconn"
+	"harbor/light"
+)
+
+// openSigner opens a ledger's signer in this process. It trusts the home and the provider, and never the ledger's node.
+func (s Site) openSigner(genesis *chain.Genesis, own *Config, isRetired func() bool) (*signed.Signer, error) {
+	keys, err := SigningKeys(s.Home)
+	if err != nil {
+		return nil, err
+	}
+	log := s.Log.With("ledger", genesis.Name)
+	opened, err := signed.Open(s.Home, own.Node(s.Home, genesis).Dir, signer.Config{
+		Genesis: genesis, Keys: keys, Retired: isRetired, Checkpoint: s.consentedCheckpoint, Liable: newLiability(s.Home, log).isLiable,
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch status, folder := opened.Status(), signed.Folder(s.Home, genesis.Ledger); {
+	case status.Copied:
+		log.Warn("the record of what this validator has signed is a copy, so it signs only once the other validators have answered; "+
+			"if you moved this home while it was stopped, `harbor validator moved` ends the wait", "folder", folder)
+	case status.Lost:
+		log.Warn("the record of what this validator has signed is lost or incomplete, so it signs only once the other validators have answered", "folder", folder)
+	}
+	return opened, nil
+}
+
+func (s Site) consentedCheckpoint() *light.Checkpoint {
+	checkpoint, _ := s.checkpoint()
+	if consent, _ := readConsent(s.Home); checkpoint != nil { // Nodes log any damage.
+		consent.renew(checkpoint)
+	}
+	return checkpoint
+}
+
+// serveSigner answers one run of a ledger's node, and then frees the record for the next.
+func (l *ledger) serveSigner(conn net.Conn, opened *signed.Signer) {
+	if err := errors.Join(signerconn.Serve(conn, opened), opened.Close()); err != nil {
+		l.log.Error("the signer has stopped, and starts again with its node", "cause", err)
+	}
+}
+
+// connectToSigner is the node's end of serveSigner.
+func connectToSigner(func() bool) (node.Signer, error) {
+	conn, err := child.Service()
+	if err != nil {
+		return nil, fmt.Errorf("the signer cannot be reached: %w", err)
+	}
+	return signerconn.NewClient(conn), nil
+}
+
+// KeepLaunched saves the genesis of a consumer. If that is news to a validator, it first begins the ledger's record.
+// own is nil in a follower's home.
+func KeepLaunched(h home.Home, own *Config, genesis *chain.Genesis) error {
+	providers := &chain.Genesis{Name: chain.ProviderName}
+	if own != nil && signed.IsNewLaunch(h, own.Node(h, providers).Dir, genesis) {
+		keys, err := SigningKeys(h)
+		if err == nil {
+			err = signed.Begin(h, genesis.Ledger, keys[0].Public())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return h.SaveGenesis(genesis)
+}
+
+// checkSigner refuses a program whose nodes could not use this supervisor's signer. One from before 0.4.0 would read the keys, and
+// sign behind its back.
+func (p program) checkSigner() error { return p.checkSignerOf(Build{Signer: signerconn.Version}) }
+
+// checkSignerOf passes any program under a supervisor that has no signer, since each node then has its own.
+func (p program) checkSignerOf(supervisor Build) error {
+	if supervisor.Signer != 0 && p.Signer != supervisor.Signer {
+		return fmt.Errorf("%s was built with another release of Harbor (%s), so its nodes cannot use the supervisor's signer; "+
+			"install one that is built with the supervisor's release", p.path, p.Version)
+	}
+	return nil
+}
+
+// CheckPrograms returns what would keep a builder's program that runs now from running under a supervisor of some build. A
+// supervisor of 0.3 cannot tell, and would hand over to one that refuses to start that program.
+func (c Control) CheckPrograms(ctx context.Context, next Build) error {
+	config, err := LoadConfig(c.Home)
+	if err != nil {
+		return err
+	}
+	status, err := c.call(ctx, "nodes", controlRequest{})
+	if err != nil || status.Signer != 0 {
+		return err
+	}
+	named := pinPrograms(ctx, c.Home, config)
+	for _, node := range status.Nodes {
+		if genesis, unread := c.Home.Genesis(node.LedgerID); unread == nil && !node.Retired {
+			if p, isNamed := named[genesis.Terms.Application]; isNamed && p.checkSignerOf(next) != nil {
+				return fmt.Errorf("nothing was restarted, since the node of %s would not start again: %w", node.Ledger, p.checkSignerOf(next))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,1 @@
+# Hosting the signer in the supervisor
