@@ -22,6 +22,7 @@ import (
 	"harbor/internal/ledger/ledgertest"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/p2p/wire"
+	"harbor/internal/signer"
 	"harbor/internal/storage/disk/memdisk"
 	"harbor/internal/storage/state"
 )
@@ -73,10 +74,12 @@ func newLeader(t *testing.T) *leader {
 			{Name: "v0", Power: 1_000_000, Key: own.Public(), Operator: ledgertest.Address("v0")}, {Name: "v1", Power: 1, Key: other},
 		},
 	}
-	l := &leader{t: t}
+	l, record := &leader{t: t}, memdisk.New()
+	require.NoError(t, signer.Create(record, own.Public()))
+	session := must(signer.Open(signer.Config{Disk: record, Genesis: genesis, Keys: []chain.PrivateKey{own}}))
 	l.Engine, err = engine.Open(engine.Config{
 		Genesis: genesis, Rules: ledger.Rules{Role: consumer.NewRole(), Application: application},
-		FirstState: func() (*state.Tree, error) { return tree, nil }, Keys: []chain.PrivateKey{own},
+		FirstState: func() (*state.Tree, error) { return tree, nil }, Signer: session,
 		Disk: memdisk.New(), Clock: l, Network: l, Log: slog.New(slog.DiscardHandler), OnFinal: func(engine.Final) {}, OnTurn: func() {},
 		OnCaughtUp: func() {}, Background: l.later, Chore: l.later,
 	})

@@ -96,7 +96,7 @@ func (r *Recovery) Problem(h *height.Height, stalled, caughtUp bool) string {
 	if len(wiped) > 0 {
 		problem += " (these have lost theirs too: " + strings.Join(wiped, ", ") + ")"
 	}
-	return problem + "; if that can never be, stop the validator and run `harbor validator moved`, at the risk of a fork"
+	return problem + "; if that can never be, see `harbor validator moved --help`"
 }
 
 // standbyProblem does not speak of that command, since no ledger waits for a standby.
