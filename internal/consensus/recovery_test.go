@@ -39,13 +39,13 @@ func TestAnEmptyDiskAndOneLaggardAreNoQuorum(t *testing.T) {
 	require.True(t, r.MaySign(at(9, 5), set, set))
 }
 
-func TestOnlyANodeWithItsDataHoldsItsSkipsForAQuorumsAnswers(t *testing.T) {
+func TestANodeWithoutItsRecordDoesNotCountItselfAmongTheAnswers(t *testing.T) {
 	set := testSet(t, equalPowers(4)...)
 	require.False(t, answered(at(9, 0), at(9, 0), at(9, 0)).Unanswered(set))
-	r := answered(at(9, 0), at(9, 0))
-	require.True(t, r.Unanswered(set))
+	require.True(t, answered(at(9, 0), at(9, 0)).Unanswered(set))
+	r := answered(at(9, 0), at(9, 0), at(9, 0))
 	r.LoseData()
-	require.False(t, r.Unanswered(set))
+	require.True(t, r.Unanswered(set))
 }
 
 func TestOnlyThePeersLowestAnswerCounts(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/engine/standing"
-	"harbor/internal/knownbug"
 	"harbor/internal/p2p/wire"
 )
 
@@ -300,5 +299,5 @@ func TestANeededValidatorThatIsWipedBehindACutSkipsFewRounds(t *testing.T) {
 		m, _ := c.startWiped(keyOf(old.index))
 		return m
 	})
-	knownbug.Expect(t, "restart-on-one-link-races-rounds", func(t require.TestingT) { require.LessOrEqual(t, latest, uint32(4)) })
+	require.LessOrEqual(t, latest, uint32(4))
 }

@@ -11,6 +11,7 @@ import (
 
 func closingsOf(m *member) []chain.Closing {
 	m.CloseLedger()
+	m.settle()
 	return m.Closings()
 }
 

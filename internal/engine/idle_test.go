@@ -137,8 +137,10 @@ func TestAValidatorWithANewDiskClosesAnEndedLedgerAfterAnotherHasFailedOver(t *t
 	c.pass(10 * time.Second)
 	stayer := c.members[2]
 	stayer.CloseLedger()
+	stayer.settle()
 	require.NotEmpty(t, stayer.Closings())
 	m.CloseLedger()
+	m.settle()
 	knownbug.Expect(t, "move-after-failover-never-closes", func(t require.TestingT) {
 		require.NotEmpty(t, m.Closings(), "the ended set lacks the new key, so the loss stands")
 	})

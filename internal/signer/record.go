@@ -133,7 +133,39 @@ func (f *recordFile) store(s *state) error {
 			return nil
 		}
 	}
-	return f.renew(s, false)
+	held := f.last
+	err := f.renew(s, false)
+	if disk.IsFull(err) && held.Version != 0 && f.reuse(held, s) == nil {
+		return nil
+	}
+	if err != nil {
+		f.last = held
+	}
+	return err
+}
+
+// reuse stores a state in the old file, whose newest record is held, since a new one that does not fit must not stop a
+// vote. The next write tries for a new file again.
+func (f *recordFile) reuse(held record, s *state) (err error) {
+	if f.file, err = f.fs.Open(recordName); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.close()) }()
+	// The process that wrote it may have been killed before its flush, and the record before is about to go.
+	f.last = held
+	stamp, err := disk.StampOf(f.file)
+	if err = errors.Join(err, f.removeDraft(), f.flushLast()); err != nil {
+		return err
+	}
+	f.last.Origin, f.last.Domain, f.last.BlankFor = origin{File: stamp.Identity}, f.domain, f.blankFor
+	return f.overwrite(s)
+}
+
+func (f *recordFile) removeDraft() error {
+	if err := f.fs.Remove(draftName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // rest stores a state in a file that is never written again.
@@ -169,7 +201,7 @@ func (f *recordFile) renew(s *state, atRest bool) error {
 func (f *recordFile) replace(s *state, from origin) (err error) {
 	// Nothing rests on the old file's handle.
 	_ = f.close()
-	if err := f.fs.Remove(draftName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := f.removeDraft(); err != nil {
 		return err
 	}
 	if f.file, err = f.fs.Open(draftName); err != nil {

@@ -148,6 +148,8 @@ func (o *order) request(proof signer.Proof) *signer.Request {
 	case recovery:
 		return &signer.Request{Recover: &signer.Recover{At: o.grounds.Position, Proof: proof}}
 	case closing:
+		// The parent names the last block, so it is never left out.
+		proof.Parent = o.grounds.Parent
 		return &signer.Request{Close: &proof}
 	default:
 		request := &signer.Vote{Key: o.key, Proof: proof}

@@ -28,7 +28,9 @@ func (v *Voter) awaitsRoll(h *height.Height) bool {
 			linked += member.Power
 		}
 	}
-	return !h.Set.IsQuorum(linked) && v.Seat.Restart.Unanswered(h.Set)
+	// In a halt the answers that R4 asks for may never come, and R7 needs this node's skips.
+	mustSkip := v.Seat.Restart.HasLostData() && v.IsHalted(h.Parent)
+	return !h.Set.IsQuorum(linked) && v.Seat.Restart.Unanswered(h.Set) && !mustSkip
 }
 
 // othersSkip counts the validators that are gone with those that skip, since no quorum can then form. A leader

@@ -28,6 +28,10 @@ func (f watchedFile) Stamp() (disk.Stamp, error) { return disk.StampOf(f.File) }
 // Sync implements disk.File.
 func (f watchedFile) Sync() error {
 	p := f.user
+	// A signer is opened before its node starts.
+	if p.process != p {
+		return f.File.Sync()
+	}
 	// A job runs whole, so no client can look in between. One could on a real node.
 	if before := p.shownBeforeJob; before != nil && p.shown() > *before {
 		p.world.violate(promiseReceipts, "%v showed block %d to its clients, and only then flushed", p, p.shown())

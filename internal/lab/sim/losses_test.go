@@ -106,7 +106,7 @@ func TestANetworkThatIsCopiedWholeWaitsUntilAThirdConsents(t *testing.T) {
 			require.NoError(t, signer.Consent(n.disk, false))
 			n.start()
 		}
-		s.recovers()
+		s.grow(c, 5)
 		for _, n := range c.nodes {
 			s.await("it has got over the copying", func() bool { return !n.knowsLoss() })
 		}

@@ -140,14 +140,14 @@ func (n *node) start() {
 	}
 	w.note("%v starts", n)
 	n.checkGrounds()
-	n.process, n.stopped = p, nil
-	var err error
 	if n.validator != nil {
 		n.signer = must(n.openSigner(watchedDisk{n.recordDisk(), p}))
 		if config.Signer = n.signer; n.signer.Status().Copied {
 			w.reach("record found to be a copy")
 		}
 	}
+	n.process, n.stopped = p, nil
+	var err error
 	if p.engine, err = engine.Open(config); err != nil {
 		p.onStop(err)
 		return

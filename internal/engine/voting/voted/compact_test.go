@@ -13,86 +13,79 @@ import (
 	"harbor/internal/storage/disk/memdisk"
 )
 
-// A stall is a height with one prepared block, whose later rounds are all skipped.
+// A stall is a height whose every round has another block prepared. One past the kept rounds is the lock's.
 type stall struct {
-	fs     *memdisk.Disk
-	signer *Signer
-	set    *chain.Set
-	lock   *chain.Certificate
-	block  *chain.Block
-	round  uint32
+	fs    *memdisk.Disk
+	shelf *Shelf
+	round uint32
 }
+
+const lockedAt = 2 * KeptRounds
 
 func newStall(t *testing.T) *stall {
-	s := &stall{fs: memdisk.New(), block: &chain.Block{Body: []byte("body")}, lock: &chain.Certificate{Statement: statement(chain.KindPrepare, 1, 0, 'X')}}
-	s.signer, s.set = open(t, s.fs)
-	_, err := sign(s.signer, s.set, s.lock.Statement, Grounds{Block: s.block})
-	require.NoError(t, err)
-	return s
+	fs := memdisk.New()
+	return &stall{fs: fs, shelf: reopen(t, fs)}
 }
 
-func (s *stall) skip() error {
-	opening := &chain.Certificate{Statement: statement(chain.KindSkip, 1, s.round, 0), Signatures: make([]chain.Signature, chain.MaxValidators)}
-	_, err := sign(s.signer, s.set, statement(chain.KindSkip, 1, s.round+1, 0), Grounds{Opening: opening, Lock: s.lock})
+func prepared(round uint32) record {
+	block := &chain.Block{Header: chain.Header{TxCount: round}, Body: make([]byte, 10<<10)}
+	prepare := statement(chain.KindPrepare, 1, round, 0)
+	prepare.Block = block.Header.Hash()
+	return record{Version: formatVersion, Statement: prepare, Block: block}
+}
+
+func (s *stall) prepare() error {
+	next := prepared(s.round)
+	if s.round > lockedAt {
+		next.Lock = &chain.Certificate{Statement: prepared(lockedAt).Statement}
+	}
+	s.shelf.Stage(next.Statement, next.Lock, next.Block, nil)
+	err := s.shelf.TakeFlush()()
 	if err == nil {
 		s.round++
 	}
 	return err
 }
 
-func (s *stall) requireRecalled(t *testing.T, fs *memdisk.Disk) {
-	reopened, _ := open(t, fs)
-	memory := reopened.Memory()
-	require.GreaterOrEqual(t, memory.Position.Round, s.round)
-	require.Equal(t, memory.Position.Round, memory.Opening.Round+1)
-	require.Equal(t, s.lock.Statement, memory.Lock.Statement)
-	require.Len(t, memory.Blocks, 1)
-	require.Equal(t, s.block.Body, memory.Blocks[0].Body)
+func (s *stall) fill(t *testing.T, size int64) {
+	for s.shelf.journal.Size() <= size {
+		require.NoError(t, s.prepare())
+	}
 }
 
-func TestSkippedRoundsDoNotFillTheJournal(t *testing.T) {
-	s := newStall(t)
-	for range 1500 {
-		require.NoError(t, s.skip())
-	}
-	require.Less(t, s.signer.journal.Size(), int64(3*emptyAbove))
-	s.requireRecalled(t, s.fs)
+func (s *stall) requireRecalled(t *testing.T, fs *memdisk.Disk) {
+	blocks := reopen(t, fs).Blocks(1)
+	require.Len(t, blocks, KeptRounds+2)
+	require.EqualValues(t, KeptRounds-1, blocks[KeptRounds-1].Header.TxCount)
+	require.EqualValues(t, lockedAt, blocks[KeptRounds].Header.TxCount)
+	require.GreaterOrEqual(t, blocks[KeptRounds+1].Header.TxCount, s.round-1)
 }
 
 func TestACrashWhileTheJournalIsWrittenAnewLosesNothing(t *testing.T) {
 	full := newStall(t)
-	for full.signer.journal.Size() <= 2*emptyAbove {
-		require.NoError(t, full.skip())
-	}
+	full.fill(t, 2*emptyAbove)
 	for operation, done := 0, false; !done; operation++ {
 		s := *full
 		s.fs = full.fs.Clone()
-		s.signer, _ = open(t, s.fs)
+		s.shelf = reopen(t, s.fs)
 		s.fs.FailAfter(operation)
-		done = s.skip() == nil
+		done = s.prepare() == nil
 		s.fs.FailAfter(-1)
 		s.fs.Crash(rand.New(rand.NewPCG(uint64(operation), 0)))
 		s.requireRecalled(t, s.fs)
 	}
 }
 
-func TestASignerGoesOnWithoutRoomToWriteItsJournalAnew(t *testing.T) {
+func TestAShelfGoesOnWithoutRoomToWriteItsJournalAnew(t *testing.T) {
 	s := newStall(t)
-	for s.signer.journal.Size() <= 2*emptyAbove {
-		require.NoError(t, s.skip())
-	}
-	s.signer, _ = open(t, s.fs)
-	// A lock alone is small, so the draft needs room for the block too.
-	large := &chain.Block{Header: chain.Header{TxCount: 1}, Body: make([]byte, 1<<20)}
-	first := record{Version: formatVersion, Statement: s.signer.Memory().Statements[0], Block: large}
-	require.NoError(t, s.signer.journal.Append(codec.Encode(&first)))
+	s.fill(t, 2*emptyAbove)
+	s.shelf = reopen(t, s.fs)
 	s.fs.SetCapacity(s.fs.Used() + 1<<19)
-	require.NoError(t, s.skip())
+	require.NoError(t, s.prepare())
 	names, err := s.fs.List()
 	require.NoError(t, err)
 	require.NotContains(t, names, draftName)
-	reopened, _ := open(t, s.fs)
-	require.Equal(t, s.round, reopened.Memory().Position.Round)
+	s.requireRecalled(t, s.fs)
 }
 
 // withoutInodes is a disk on which files may grow, but no draft can be made.
@@ -105,66 +98,42 @@ func (fs withoutInodes) Open(name string) (disk.File, error) {
 	return fs.FS.Open(name)
 }
 
-func TestASignerGoesOnWithoutRoomForAnotherFile(t *testing.T) {
+func TestAShelfGoesOnWithoutRoomForAnotherFile(t *testing.T) {
 	s := newStall(t)
-	s.signer.fs = withoutInodes{s.fs}
-	for s.signer.journal.Size() <= 3*emptyAbove {
-		require.NoError(t, s.skip())
-	}
+	s.shelf.fs = withoutInodes{s.fs}
+	s.fill(t, 3*emptyAbove)
 	s.requireRecalled(t, s.fs)
 }
 
 func TestPreparedBlocksDoNotFillTheJournal(t *testing.T) {
-	fs := memdisk.New()
-	signer, set := open(t, fs)
-	const rounds, lockedAt = 1500, 2 * KeptRounds
-	var lock *chain.Certificate
-	for round := range uint32(rounds) {
-		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: make([]byte, 10<<10)}
-		prepare := statement(chain.KindPrepare, 1, round, 0)
-		prepare.Block = block.Header.Hash()
-		_, err := sign(signer, set, prepare, Grounds{Block: block, Lock: lock})
-		require.NoError(t, err)
-		if round == lockedAt {
-			lock = &chain.Certificate{Statement: prepare}
-		}
+	s := newStall(t)
+	for range 1500 {
+		require.NoError(t, s.prepare())
 	}
-	require.Less(t, signer.journal.Size(), int64(3*emptyAbove))
-	reopened, _ := open(t, fs)
-	blocks := reopened.Memory().Blocks
-	require.Equal(t, signer.Memory().Blocks, blocks)
-	require.Len(t, blocks, KeptRounds+2)
-	for place, round := range map[int]uint32{KeptRounds - 1: KeptRounds - 1, KeptRounds: lockedAt, KeptRounds + 1: rounds - 1} {
-		require.Equal(t, round, blocks[place].Header.TxCount)
-	}
+	require.Less(t, s.shelf.journal.Size(), int64(3*emptyAbove))
+	require.Equal(t, s.shelf.Blocks(1), reopen(t, s.fs).Blocks(1))
+	s.requireRecalled(t, s.fs)
 }
 
 func TestTheBlocksOfAnOlderProgramStayThroughRestartsAndNoOthersJoinThem(t *testing.T) {
 	const older, restartEvery, rounds = KeptRounds + 10, 300, 1500
-	prepared := func(round uint32) record {
-		block := &chain.Block{Header: chain.Header{TxCount: round}, Body: make([]byte, 10<<10)}
-		prepare := statement(chain.KindPrepare, 1, round, 0)
-		prepare.Block = block.Header.Hash()
-		return record{Version: formatVersion, Statement: prepare, Block: block}
-	}
 	fs := memdisk.New()
-	signer, set := open(t, fs)
+	shelf := reopen(t, fs)
 	for round := range uint32(older) {
-		require.NoError(t, signer.journal.Append(codec.Encode(new(prepared(round)))))
+		require.NoError(t, shelf.journal.Append(codec.Encode(new(prepared(round)))))
 	}
 	for round := uint32(older); round < rounds; round++ {
 		if (round-older)%restartEvery == 0 {
-			signer, _ = open(t, fs)
+			shelf = reopen(t, fs)
 		}
 		next := prepared(round)
-		_, err := sign(signer, set, next.Statement, Grounds{Block: next.Block})
-		require.NoError(t, err)
+		shelf.Stage(next.Statement, nil, next.Block, nil)
+		require.NoError(t, shelf.TakeFlush()())
 	}
-	require.Less(t, signer.journal.Size(), int64(3*emptyAbove))
-	reopened, _ := open(t, fs)
-	for _, memory := range []Memory{signer.Memory(), reopened.Memory()} {
-		require.Equal(t, older+1, len(memory.Blocks))
-		require.EqualValues(t, older-1, memory.Blocks[older-1].Header.TxCount)
-		require.Equal(t, []chain.Statement{prepared(rounds - 1).Statement}, memory.Statements)
+	require.Less(t, shelf.journal.Size(), int64(3*emptyAbove))
+	for _, blocks := range [][]*chain.Block{shelf.Blocks(1), reopen(t, fs).Blocks(1)} {
+		require.Equal(t, older+1, len(blocks))
+		require.EqualValues(t, older-1, blocks[older-1].Header.TxCount)
+		require.EqualValues(t, rounds-1, blocks[older].Header.TxCount)
 	}
 }
