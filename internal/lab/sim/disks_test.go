@@ -90,7 +90,7 @@ func TestATornOrDamagedFileIsRepairedFromPeers(t *testing.T) {
 	s := newScript(t, calmPlan(4, 0))
 	s.grow(s.provider(), 10)
 	victim := s.nodes[0]
-	for _, prefix := range []string{"votes", "blocks", "state"} {
+	for _, prefix := range []string{"record", "blocks", "state"} {
 		for trial := range 10 {
 			victim.kill()
 			spoiled := victim.disk.Clone()
