@@ -21,6 +21,7 @@ import (
 	"harbor/codec"
 	"harbor/internal/crosschain/provider"
 	"harbor/internal/engine"
+	"harbor/internal/engine/voting/voted"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
 	"harbor/internal/lab/assetmodel"
