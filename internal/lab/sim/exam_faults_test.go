@@ -67,6 +67,11 @@ func TestAMachinesFaultsSlowWhatUsesThem(t *testing.T) {
 		{"slow-disk v0 300", flush, 10 * time.Millisecond},
 	} {
 		w := dealt("at 0s for 9s " + c.fault)
+		// Votes would share the machine with the job that is timed.
+		for _, n := range w.nodes[1:] {
+			n.kill()
+		}
+		w.runFor(3 * time.Second)
 		p, start := w.nodes[0].process, w.now
 		var took time.Duration
 		p.inBackground(func() {
