@@ -1,0 +1,228 @@
+/*
+ * The signer's rules S1 to S6, numbered as in internal/signer, under nodes that may be hostile. consensus.pml takes
+ * a validator's steps to be lawful. Here a node may ask for anything, and only the signer's record says no.
+ * README.md says what is abstracted. check.sh sets these:
+ *
+ *   HEIGHTS, ROUNDS  how many of each are voted on
+ *   CONTESTED        the height that has two blocks; the others have one
+ *   SIGNERS          validators 0 to SIGNERS-1 have honest signers, of power one each
+ *   BYZANTINE        the power of the rest, who have signed every possible message
+ *   HOSTILE          how many of those signers, from the last, serve a hostile node
+ *   RESTORED         how many of them, from the first, may have their record replaced by an old copy, once
+ *   RETIRED          1 if the ledger may be closed
+ *   FLAW             a mistake to plant, or NONE
+ */
+
+#if HEIGHTS * ROUNDS > 8 || SIGNERS > 4
+#error "the masks and macros below are too small for these bounds"
+#endif
+
+#define NONE            0
+#define EARLY_FORGOTTEN 1 /* S1: entering a height does not adopt its early vote */
+#define EARLY_MOVES     2 /* S2: an early vote moves the position */
+#define EARLY_UNLOCKS   3 /* S2: an early vote drops the lock */
+#define UNPROVEN_ROUND  4 /* S2: a round opens without a skip certificate */
+#define NO_LOCK         5 /* S3: the record has only a position and votes */
+#define ANY_LOCK        6 /* S3: a certificate of a lower round replaces the lock */
+#define CLOSES_LOCKED   7 /* S5: it closes below its lock */
+#define VOTES_CLOSED    8 /* S5: it votes after closing */
+#define COPY_UNNOTICED  9 /* S6: a copy passes for the newest record */
+#define OPEN_LOCKS      10 /* no mistake but a limit: restores lose locks on a block that no other validator has saved */
+
+/* A position is one number. Height 0 stands for the past: it is final, and everyone starts in it. */
+#define AT(h, r)  ((h) * ROUNDS + (r))
+#define HEIGHT(p) ((p) / ROUNDS)
+#define ROUND(p)  ((p) % ROUNDS)
+#define FIRST     AT(1, 0)
+#define END       AT(HEIGHTS + 1, 0)
+
+#define BIT(n)           (1 << (n))
+#define HAS(mask, n)     (((mask) >> (n)) & 1)
+#define COUNT(g)         (HAS(g, 0) + HAS(g, 1) + HAS(g, 2) + HAS(g, 3))
+#define TOTAL            (SIGNERS + BYZANTINE)
+#define IS_QUORUM(power) (3 * (BYZANTINE + (power)) > 2 * TOTAL)
+
+/* The network is how many honest signers have ever signed what. A certificate exists as soon as its votes do. */
+#define PREPARE 0
+#define COMMIT  1
+#define VOTES(kind, p, block)     votes[(((p) - FIRST) * 2 + (kind)) * 2 + (block)]
+#define CERTIFIED(kind, p, block) IS_QUORUM(VOTES(kind, p, block))
+#define SKIPPED(p)                IS_QUORUM(COUNT(skips[(p) - FIRST]))
+byte votes[HEIGHTS * ROUNDS * 4];
+byte skips[HEIGHTS * ROUNDS];  /* who has skipped, as a mask */
+byte final[HEIGHTS + 1];       /* the blocks that have a commit certificate, as a mask */
+#define DECIDED(h) ((h) == 0 || final[h])
+
+/* The record. Each step flushes it before its signature leaves, so a power cut changes nothing here. */
+byte position[SIGNERS];
+byte lock_at[SIGNERS]; /* the position of the lock, or 0 for none */
+bit lock_on[SIGNERS];
+byte voted[SIGNERS];   /* the kinds signed at the position, as a mask */
+bit early[SIGNERS];    /* it has prepared in round 0 of the next height */
+byte closed;           /* who has closed the ledger below the last height, as a mask */
+byte copied;           /* whose record is a copy, as a mask */
+
+byte barred[SIGNERS]; /* the positions, from FIRST, that its honest node denies itself by R1, R2, R4 and R5 */
+byte watched;         /* one vote, picked at will, that the first or the last signer must never contradict */
+
+hidden byte p, v, early_enough, intact, cleared, heirs_agree, conflict, forked, silenced, reopened;
+
+#define me                   _pid
+#define here                 position[me]
+#define IS_HOSTILE           (me >= SIGNERS - HOSTILE)
+#define IS_WATCHED           (me == (RESTORED > 0 -> 0 : SIGNERS - 1))
+#define VOTE(kind, p, block) (((p) * 2 + (kind)) * 2 + (block))
+#define EXISTS(p, block)     ((p) >= FIRST && (p) < END && ((block) == 0 || HEIGHT(p) == CONTESTED))
+#define IS_OPEN              (!HAS(closed, me) || FLAW == VOTES_CLOSED)
+#define MAY_VOTE(p, block)   (EXISTS(p, block) && IS_OPEN && !HAS(barred[me], (p) - FIRST))
+#define NEXT                 AT(HEIGHT(here) + 1, 0)
+
+inline check() {
+	forked = (final[CONTESTED] == 3);
+	assert(!forked); /* PROPERTY: no height has two final blocks */
+	reopened = IS_QUORUM(COUNT(closed)) && final[HEIGHTS];
+	assert(!reopened); /* PROPERTY: no block follows one at which a quorum has closed */
+	/* A quorum of hostile nodes can certify any block, and so reach any height. */
+	silenced = !IS_QUORUM(HOSTILE) && here >= FIRST && (!DECIDED(HEIGHT(here) - 1) || ROUND(here) > 0 && !SKIPPED(here - 1));
+	assert(!silenced) /* PROPERTY: no signer is past the position that the ledger has reached */
+}
+
+inline sign(kind, at, block) {
+	d_step {
+		conflict = IS_WATCHED && watched == VOTE(kind, at, 1 - block);
+		assert(!conflict); /* PROPERTY: no honest signer signs two conflicting messages */
+		VOTES(kind, at, block) = VOTES(kind, at, block) + !CERTIFIED(kind, at, block);
+		final[HEIGHT(at)] = final[HEIGHT(at)] | (CERTIFIED(COMMIT, at, block) << block);
+		check()
+	}
+	if
+	:: IS_WATCHED && watched == 0 && HEIGHT(at) == CONTESTED && FLAW != COPY_UNNOTICED -> watched = VOTE(kind, at, block)
+	:: true
+	fi
+}
+
+inline unlock() {
+	lock_at[me] = 0;
+	lock_on[me] = 0
+}
+
+inline enter_next_height() {
+	here = NEXT;
+	voted[me] = (FLAW == EARLY_FORGOTTEN -> 0 : early[me] << PREPARE);
+	early[me] = 0;
+	unlock();
+	check()
+}
+
+/* S3. It is shown a lock only when its node needs that, which gives the node most freedom. */
+#define SHOWS(r, block) \
+	((r) < ROUNDS && (AT(HEIGHT(here), r) > lock_at[me] || FLAW == ANY_LOCK) && CERTIFIED(PREPARE, AT(HEIGHT(here), r), block))
+#define LOCK_ALLOWS(block) \
+	(lock_at[me] == 0 || lock_on[me] == block || SHOWS(0, block) || SHOWS(1, block) || SHOWS(2, block) || FLAW == NO_LOCK)
+
+inline prepare(block) {
+	atomic {
+		MAY_VOTE(here, block) && !HAS(voted[me], PREPARE) && LOCK_ALLOWS(block) ->
+		voted[me] = voted[me] | BIT(PREPARE);
+		sign(PREPARE, here, block)
+	}
+}
+
+/* S2. The signer asks for no proof. Only an honest node waits for the height before. */
+inline prepare_early(block) {
+	atomic {
+		MAY_VOTE(NEXT, block) && !early[me] && (IS_HOSTILE || DECIDED(HEIGHT(here))) ->
+		early[me] = 1;
+		sign(PREPARE, NEXT, block);
+		if
+		:: FLAW == EARLY_MOVES -> d_step { enter_next_height() }
+		:: FLAW == EARLY_UNLOCKS -> unlock()
+		:: else
+		fi
+	}
+}
+
+inline commit(block) {
+	atomic {
+		MAY_VOTE(here, block) && !HAS(voted[me], COMMIT) && CERTIFIED(PREPARE, here, block) ->
+		voted[me] = voted[me] | BIT(COMMIT);
+		lock_at[me] = here;
+		lock_on[me] = block;
+		sign(COMMIT, here, block)
+	}
+}
+
+/* Any certificate of a height counts as proof that the one before is over. Later rounds need skips, and so such a proof. */
+#define HAS_LOCK(p) (CERTIFIED(PREPARE, p, 0) || CERTIFIED(PREPARE, p, 1))
+
+/*
+ * R4 and R5. Every node may have been wiped, so each answers with no more than its signer's position, which leaves
+ * out early votes. Whoever may be restored may have been so before it answers.
+ */
+inline ask(limit) {
+	early_enough = 0;
+	intact = 0;
+	for (v : 0 .. SIGNERS - 1) {
+		early_enough = early_enough + (v != me && (v < RESTORED || position[v] < (limit)));
+		intact = intact + (!HAS(copied, v) && position[v] < (limit))
+	}
+	cleared = (FLAW == COPY_UNNOTICED -> IS_QUORUM(early_enough + 1) :
+		3 * (BYZANTINE + early_enough) > 2 * (TOTAL - 1) && 3 * (BYZANTINE + intact) >= TOTAL)
+}
+
+/* A third may be restored at once only if another validator has saved what they committed. That is for one height. */
+#define MAY_HAVE_COMMITTED (lock_at[me] > 0 || here == END)
+#define IS_SAVED           (position[SIGNERS - 1] == END)
+
+active [SIGNERS] proctype signer() {
+end:
+	do
+	:: prepare(0)
+	:: prepare(1)
+	:: prepare_early(0)
+	:: prepare_early(1)
+	:: commit(0)
+	:: commit(1)
+	:: d_step { EXISTS(here, 0) && IS_OPEN && ROUND(here) < ROUNDS - 1 -> skips[here - FIRST] = skips[here - FIRST] | BIT(me);
+		skips[here - FIRST] = (SKIPPED(here) -> BIT(SIGNERS) - 1 : skips[here - FIRST]) /* who else skips no longer matters */
+	}
+
+	/* S2 */
+	:: d_step { NEXT < END + (RESTORED > 1) && (DECIDED(HEIGHT(here)) || NEXT < END && HAS_LOCK(NEXT)) -> enter_next_height() }
+	:: d_step {
+		EXISTS(here, 0) && ROUND(here) < ROUNDS - 1 && (SKIPPED(here) || FLAW == UNPROVEN_ROUND && IS_HOSTILE) ->
+		here++;
+		voted[me] = 0;
+		check()
+	}
+
+	/* S5 */
+	:: d_step {
+		RETIRED && HEIGHT(here) == HEIGHTS && !HAS(copied, me) && (lock_at[me] == 0 || FLAW == CLOSES_LOCKED) ->
+		closed = closed | BIT(me);
+		check()
+	}
+
+	/* S6. A blank record stands for every older one, and for one that is lost. Then come R1 and R2. */
+	:: d_step {
+		me < RESTORED && !HAS(copied, me) && (RESTORED == 1 || FLAW == OPEN_LOCKS || !MAY_HAVE_COMMITTED || IS_SAVED) ->
+		copied = copied | BIT(me);
+		here = 0;
+		voted[me] = 0;
+		early[me] = 0;
+		unlock();
+		for (p : FIRST .. END - 1) {
+			ask(AT(HEIGHT(p) + 1, 0));
+			heirs_agree = cleared;
+			ask(AT(HEIGHT(p) - 1, 0));
+			if
+			:: cleared && heirs_agree
+			:: else ->
+				ask(p - 1);
+				barred[me] = barred[me] | ((ROUND(p) == 0 || !cleared) << (p - FIRST))
+			fi
+		}
+		skip
+	}
+	od
+}
