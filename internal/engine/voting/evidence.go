@@ -1,3 +1,4 @@
+// Package voting sends votes to their collectors, counts them, and keeps the evidence of those that conflict.
 package voting
 
 import (
