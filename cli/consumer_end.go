@@ -37,7 +37,7 @@ Run it on the validator's host, which then keeps that block's state for a succes
 	}
 	o := p.operating(command)
 	height := numberFlag(command, "height", "the last block, which must be the newest that this host can get")
-	force := command.Flags().Bool("force", false, "go on though a node claims a later block")
+	force := command.Flags().Bool("force", false, "go on though a later block has been seen, or a node claims one")
 	withdraw := command.Flags().Bool("withdraw", false, "take back the validator's vote, if it has not passed")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		ctx := command.Context()
@@ -87,13 +87,13 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	}
 	last, err := p.findLastState(ctx, ledger, record, end, own)
 	if err != nil {
-		return nil, fmt.Errorf("no state of %s is at hand (%w); start a node of it", record.Name, err)
+		return nil, fmt.Errorf("no state of %s is at hand (%w); start a node of it, or run this on the validator's host", record.Name, err)
 	}
 	switch claimed := leastEnd(ctx, ledger, record, h, config); {
 	case last.Height < record.ReportedHeight:
 		return nil, fmt.Errorf("this host can get only block %d of %s, and the provider has read block %d; start a node that has that block", last.Height, record.Name, record.ReportedHeight)
 	case last.Height < claimed && !force && end == nil:
-		return nil, fmt.Errorf("this host can get only block %d of %s, and a node claims block %d; let the nodes fetch it, or give it up with --force", last.Height, record.Name, claimed)
+		return nil, fmt.Errorf("this host can get only block %d of %s, and block %d has been seen or claimed; let the nodes fetch it, or give it up with --force", last.Height, record.Name, claimed)
 	case height == nil || *height != last.Height:
 		return nil, fmt.Errorf("the newest block of %s that this host can get is %d; if no validator has a later one, vote with --height %[2]d", record.Name, last.Height)
 	case last.Height == 0:

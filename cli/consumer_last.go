@@ -152,10 +152,10 @@ func madeNoBlock(ctx context.Context, ledger *client.Ledger, record *provider.Le
 
 func claimedHeight(s *client.Status) uint64 { return max(s.Height, s.Node.GetNetworkHeight()) }
 
-// leastEnd returns a height that a retired ledger has reached, by the provider's record or by the mere word of a node.
+// leastEnd returns a height that a retired ledger has reached, by the provider's record, by what this home has seen, or by the mere word of a node.
 // That of a validator's own node counts too, if config is set.
 func leastEnd(ctx context.Context, ledger *client.Ledger, record *provider.Ledger, h home.Home, config *supervisor.Config) uint64 {
-	end := record.ReportedHeight
+	end := max(record.ReportedHeight, ledger.Seen())
 	if config != nil {
 		end = max(end, ownNodesClaim(ctx, ledger, h, config))
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,6 +77,14 @@ func (n *Node) learnHeirs() {
 	if newest, _ := n.config.Renewed(); newest != nil && newest.Network == n.config.Checkpoint.Network && newest.ProviderHeight > n.config.Checkpoint.ProviderHeight {
 		n.with(func(e *engine.Engine) { e.LearnHeirs(newest.Set) })
 	}
+}
+
+// checkNotPastEnd fails if the node's state holds blocks that a vote or a takeover has given up.
+func (n *Node) checkNotPastEnd() error {
+	if r, own := n.retirement.Load(), n.newest.Load().Height; r != nil && r.Ended && own > r.Reached {
+		return fmt.Errorf("the ledger ended at block %d, and this node's state is that of block %d, which was undone; ask another node, or the ledger's successor", r.Reached, own)
+	}
+	return nil
 }
 
 func (n *Node) closeLedger() {

@@ -29,6 +29,9 @@ func (s service) Pin() (head *ledger.Head, version *state.Version, err error) {
 	if err := s.handlers.stuck(); err != nil {
 		return nil, nil, err
 	}
+	if err := s.checkNotPastEnd(); err != nil {
+		return nil, nil, err
+	}
 	if !s.isReadable() {
 		return nil, nil, engine.ErrCatchingUp
 	}
