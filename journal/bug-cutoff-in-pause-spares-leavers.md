@@ -1,5 +1,7 @@
 # After a long pause, a holder who left late in an outage paid nothing
 
+**What was still open is a limit:** [no rule can charge an outage from before version 4 rightly](onsets-before-version-4.md).
+
 **Found by.** An independent tester (a model), who tried the newest fixes to penalties. It was never released.
 
 **How it showed.** v3 was down, lost its seat for longer than `unbonding_period`, and regained it. Alice undelegated at 60% of the window. Bob, who stayed, lost 10,000 of 100,000, and she lost nothing. The audit passed.

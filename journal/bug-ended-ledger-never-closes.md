@@ -1,5 +1,7 @@
 # Validators were told that a ledger had done with them days before they could close it
 
+Since this was written, [the provider records a ledger's end](the-provider-records-the-end.md). Leavers and old keys wait for that, and nodes exchange no closings.
+
 **Found by.** An independent tester (a model), while testing the fixes for retired ledgers.
 
 **How it showed.** After a retiring ledger's last block, two of four validators left and stopped once they were told that it was safe. Or they rotated their keys twice. The ledger was never closed, so its last payments stayed `unknown`, and only a forced takeover passed.

@@ -1,5 +1,7 @@
 # A payment to a ledger that halted and was retired got no outcome
 
+**Closed:** [the provider records a ledger's end](the-provider-records-the-end.md). With a third of the validators gone, a vote decides. The rest of this entry describes 0.3.0.
+
 **Open where the ledger's last validators are gone or paid, and it has no successor.**
 
 **Found by.** An independent tester (a model), in the area `known`. It was known from earlier reading.

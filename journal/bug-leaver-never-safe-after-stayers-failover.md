@@ -1,5 +1,7 @@
 # A leaver waited for a validator that had failed over, though a quorum had closed the ledger
 
+**Closed:** [the provider records a ledger's end](the-provider-records-the-end.md), and a leaver waits for that, whoever stays.
+
 **Found by.** An independent tester (a model), while testing the fixes for retired ledgers. It was a regression of [the wait for a holder](bug-leaver-safe-with-unheard-closing.md), and was never released.
 
 **How it showed.** One of four hosts was dead at a retirement, and failed over afterwards. The export was `final`. The other three then left in turn, and the third was never called safe to stop.

@@ -1,5 +1,7 @@
 # A launch that took a retiring ledger's slot stopped its nodes before they had closed it
 
+**Closed:** [the provider records a ledger's end](the-provider-records-the-end.md). The slot waits for that, and the provider's nodes serve the last state.
+
 **Found by.** An independent tester (a model), in the area of the operator's tools, by reading. It was then shown on real processes.
 
 **How it showed.** All 32 slots were in use, and an approved launch waited. It began in the block that retired quill. On two of four validators' hosts `export` never said `final`, so they could approve a successor only by force.

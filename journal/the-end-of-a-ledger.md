@@ -1,5 +1,7 @@
 # The end of a ledger: a tip on the provider, and a copy in each home
 
+Since this was written, [the provider records a ledger's end](the-provider-records-the-end.md), which settles most of what is listed here as left.
+
 Fourteen bugs had one root. Everything that proved something about a consumer needed a newer block, a live quorum or a liable set, and a retired ledger loses all three
 in time. Two things now outlast them.
 
