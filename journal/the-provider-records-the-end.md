@@ -85,7 +85,7 @@ Each supervisor gives its copy a second name, by that root, and the provider's n
 | On disk | The closings and the holders that a node wrote. The file is still read, and still says whether the node is behind | A hard link to the last state |
 | Status | `closing_unheard` | None |
 | Operations and queries | | `close`, `vote-end` and `ending` |
-| Lines in the engine's `closing` | 289 | 67 |
+| Lines in the engine's `closing` | 295 | 60 |
 | Lines in engine, node, supervisor and commands | 678 | 643, of which 155 are the new command `consumer end` |
 | Lines in the provider, and in the audit | | About 680, and 270 |
 

@@ -291,7 +291,7 @@ type NodeStatus struct {
 	// The validators that seem to be down: the last 5 s of blocks left them out, or the ledger has stopped and they do
 	// not answer this node. A node without a signing key cannot tell the second.
 	Absent []string `protobuf:"bytes,14,rep,name=absent,proto3" json:"absent,omitempty"`
-	// On a retired ledger: all the closings that this node has gathered of its newest block, at most 514.
+	// On a retired ledger: this validator's closings of the node's newest block. The provider's query `lineage` gives the outcome.
 	Closings      []*Closing `protobuf:"bytes,15,rep,name=closings,proto3" json:"closings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -255,7 +255,7 @@ export type NodeStatus = Message<"harbor.v1.NodeStatus"> & {
   absent: string[];
 
   /**
-   * On a retired ledger: all the closings that this node has gathered of its newest block, at most 514.
+   * On a retired ledger: this validator's closings of the node's newest block. The provider's query `lineage` gives the outcome.
    *
    * @generated from field: repeated harbor.v1.Closing closings = 15;
    */
