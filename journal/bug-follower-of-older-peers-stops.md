@@ -1,5 +1,7 @@
 # A follower of 0.2.0 validators stopped serving for good
 
+The code that this is about is gone: [programs of 0.1 and 0.2 are no longer served](old-programs-dropped.md).
+
 **Found by.** An independent tester (a model), whose area was breaking the fixes for slow clocks.
 
 **How it showed.** An upgraded follower linked to eight of 25 validators, all on 0.2.0. Its monotonic clock gained 8 s on the ledger's time, or one block was stamped 8 s ahead. It followed every block, on quick links and with a right clock, and said "still catching up" from then on.

@@ -1,5 +1,7 @@
 # Peers with an older program vouched for a node behind a slow link
 
+The code that this is about is gone: [programs of 0.1 and 0.2 are no longer served](old-programs-dropped.md).
+
 It was left over from [an earlier fix](bug-slow-link-serves-stale.md), whose bug an independent tester (a model) had found in the core.
 
 **How it showed.** Three of four validators ran 0.2.0, and the round trip of the upgraded one grew by a second each second. On the real programs, 110 of its 297 answers lacked a payment

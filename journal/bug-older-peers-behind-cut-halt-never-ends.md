@@ -1,5 +1,7 @@
 # Among older peers behind a cut, an upgraded node was unreadable in a halt
 
+The code that this is about is gone: [programs of 0.1 and 0.2 are no longer served](old-programs-dropped.md).
+
 Found by an independent tester (a model), who was testing the core. [The fix for older peers that replay](bug-older-replay-hides-handover.md) had just caused it.
 
 **How it showed.** Six validators on 0.2.0 reached only a seventh, which had upgraded. When the ledger halted, the seventh answered nothing and took no packet until the cut healed.

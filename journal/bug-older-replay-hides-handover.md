@@ -1,5 +1,7 @@
 # A 0.2.0 validator that restarted under a lock on a handover vouched for a newer node
 
+The code that this is about is gone: [programs of 0.1 and 0.2 are no longer served](old-programs-dropped.md).
+
 It was left over from [an earlier fix](bug-replay-greeting-hides-handover.md), whose bug an independent tester (a model) had found in the core.
 
 **How it showed.** A 0.2.0 validator with 45% of the power committed a block that changed the set, and was cut off with an upgraded neighbour. Then it was restarted.

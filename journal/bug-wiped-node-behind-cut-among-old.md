@@ -1,5 +1,7 @@
 # A wiped validator waited for an older program that it could not reach
 
+The code that this is about is gone: [programs of 0.1 and 0.2 are no longer served](old-programs-dropped.md).
+
 Found by an independent tester (a model), who was testing the fixes for starting and returning. A regression, from [rule R4](lost-disks.md).
 
 **How it showed.** Two of four validators had upgraded. One of those lost its disk, and had no link to one that had not. It followed blocks, but neither signed nor answered.
