@@ -50,7 +50,7 @@ await has_snapshot tessel
 
 # The journals of those 600 blocks would double the archive. A node may start from any disk.
 harbor devnet down
-rm "$kept"/data/*-provider/votes "$kept"/data/*-tessel/votes
+rm "$kept"/data/*-provider/voted "$kept"/data/*-tessel/voted
 harbor devnet up --detach
 
 harbor item buy --ledger tessel --from carol --item 7 --price 100
@@ -76,5 +76,5 @@ harbor transfer send --ledger tessel --to-ledger provider --from alice --to caro
 harbor stake undelegate --from bob --validator v0 --amount 300
 harbor devnet down
 
-(cd "$kept" && tar -chf - profile.json validator.toml keys signing genesis states retired data) | gzip -9 >"$archive"
+(cd "$kept" && tar -chf - profile.json validator.toml keys signing signed genesis states retired data) | gzip -9 >"$archive"
 echo "Wrote $archive."

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbor/internal/host/devnet"
+	"harbor/internal/host/signed"
 	"harbor/internal/host/supervisor"
 )
 
@@ -20,6 +21,7 @@ func TestNodesThatHaveLostTheirDataConfirmNoExportAndApproveNoSuccessor(t *testi
 	sh.control(supervisor.Control.Hold, "quill")
 	for _, wiped := range []string{"v0", "v1"} {
 		require.NoError(t, os.RemoveAll(devnet.ValidatorHome(sh.home, wiped).Path(supervisor.DefaultData, "1-quill")))
+		require.NoError(t, os.RemoveAll(signed.Folder(devnet.ValidatorHome(sh.home, wiped), 1)))
 	}
 	for _, validator := range []string{"v0", "v1", "v3"} {
 		require.NoError(t, devnet.Control(sh.home, validator).Release(t.Context(), "quill"))

@@ -26,7 +26,7 @@ func (l lab) faultCommand() *cobra.Command {
 		l.faultVerb("restart", "Start nodes afresh, killing those that run", "--validator v2", (*fault.Devnet).Restart),
 		l.faultVerb("pause", "Freeze nodes", "--validator v2 --ledger quill", (*fault.Devnet).Pause),
 		l.faultVerb("resume", "Let frozen nodes go on", "--validator v2", (*fault.Devnet).Resume),
-		l.faultVerb("wipe", "Kill nodes and leave only their keys and configuration", "--validator v2 --ledger quill", (*fault.Devnet).Wipe),
+		l.diskVerb("wipe", "Kill nodes and leave only their keys and configuration", "--validator v2 --ledger quill", (*fault.Devnet).Wipe),
 		l.rollbackCommand(), l.partitionCommand(),
 		l.faultVerb("heal", "End a partition", "", (*fault.Devnet).Heal),
 		l.faultVerb("relay-stop", "Cut the path of packets and evidence, both ways", "--ledger tessel", (*fault.Devnet).StopRelays),
@@ -83,9 +83,21 @@ func (l lab) inject(command *cobra.Command, do func(*fault.Devnet) ([]supervisor
 	return l.Printf(result, "%s: done (nodes: %d)", command.Name(), len(nodes))
 }
 
+func (l lab) diskVerb(name, short, example string, action fault.Action) *cobra.Command {
+	var dataOnly bool
+	command := l.faultVerb(name, short, example, func(d *fault.Devnet, ctx context.Context, s fault.Selection) ([]supervisor.Node, error) {
+		if dataOnly {
+			d = d.SparingSigners()
+		}
+		return action(d, ctx, s)
+	})
+	command.Flags().BoolVar(&dataOnly, "data-only", false, "leave the signers' records as they are")
+	return command
+}
+
 func (l lab) rollbackCommand() *cobra.Command {
 	var age time.Duration
-	command := l.faultVerb("rollback", "Kill nodes and put back an earlier copy of their disks", "--validator v2 --age 5s",
+	command := l.diskVerb("rollback", "Kill nodes and put back an earlier copy of their disks", "--validator v2 --age 5s",
 		func(d *fault.Devnet, ctx context.Context, s fault.Selection) ([]supervisor.Node, error) {
 			return d.Rollback(ctx, s, age)
 		})

@@ -36,9 +36,9 @@ func TestARestartStopsAtANodeThatComesBackUnableToSign(t *testing.T) {
 	require.NoError(t, os.WriteFile(wrong, []byte(readText(key)), 0o600))
 	flipKey(t, wrong)
 
-	// The key changes as quill's node starts, which is after the supervisor's last look at it.
+	// The key changes as the program is asked for its version again. That is after the restart's checks, and just before quill's signer reads it.
 	program := filepath.Join(s.dir, "key-swapper")
-	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] || cp %q %q\nexec %q \"$@\"\n", wrong, key, filepath.Join(bin, "harbor"))
+	script := fmt.Sprintf("#!/bin/sh\n[ ! -e \"$0.asked\" ] || cp %q %q\ntouch \"$0.asked\"\nexec %q \"$@\"\n", wrong, key, filepath.Join(bin, "harbor"))
 	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
 	s.nameProgram(program)
 	later := s.status("v0").Nodes[2].PID

@@ -84,6 +84,7 @@ func TestFoundersWhoHaveBeenPaidMisleadNobodyWithTheirBackups(t *testing.T) {
 	require.NoError(t, exec.Command("cp", "-a", user.home.States(), newcomer.home.States()).Run())
 
 	for i := range 4 {
+		accomplice.run(fmt.Sprint("harbor validator moved v", i))
 		accomplice.start("harbor validator run --home " + accomplice.home.Path("devnet", fmt.Sprint("v", i)))
 	}
 	require.NoError(t, accomplice.home.EditProfile(func(p *client.Profile) { p.Providers, p.Published = p.Providers[:4], nil }))

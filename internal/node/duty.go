@@ -23,7 +23,7 @@ func (s service) judge(status *server.Status) {
 	// The clock comes last, since the other problems end signing whatever it says.
 	defer func() {
 		clock := s.judgeClock()
-		status.Problem, status.Signing = cmp.Or(status.Problem, clock.Problem(), status.TooLate), status.Signing && !clock.BreaksVoting()
+		status.Problem, status.Signing = cmp.Or(status.Problem, s.lackOfSignedBlocks(status), clock.Problem(), status.TooLate), status.Signing && !clock.BreaksVoting()
 	}()
 	name := s.config.Validator
 	if name == "" {

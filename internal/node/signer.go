@@ -1,9 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"io"
+	"time"
 
 	"harbor/chain"
+	"harbor/internal/node/server"
 	"harbor/internal/p2p/peer"
 	"harbor/internal/signer"
 )
@@ -61,4 +64,14 @@ func (n *Node) askEachKey(request *signer.Request) (endorsements []chain.Endorse
 		endorsements = append(endorsements, chain.Endorsement{Key: reply.Keys[i], Signature: reply.Signatures[i]})
 	}
 	return endorsements, nil
+}
+
+// lackOfSignedBlocks names the problem of a node that is behind its own signer, and has nobody to catch up from.
+func (n *Node) lackOfSignedBlocks(status *server.Status) string {
+	const timeToFindPeers = 15 * time.Second
+	if max(status.NetworkHeight, n.engine.Blocks().Last()) >= n.signedAfter || n.isRetired() || time.Since(n.started) < timeToFindPeers {
+		return ""
+	}
+	return fmt.Sprintf("this node has lost its data: its signer has seen block %d, and too few peers that have it answer; check that it has the right data folder, "+
+		"and that the other validators are up; if that block is gone for good, see `harbor validator moved --help`", n.signedAfter)
 }

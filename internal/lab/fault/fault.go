@@ -3,11 +3,9 @@
 package fault
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,19 +18,19 @@ import (
 	"harbor/internal/host/devnet"
 	"harbor/internal/host/home"
 	"harbor/internal/host/supervisor"
-	"harbor/internal/sleep"
 )
 
 // A Devnet is the part of a network whose validators run on this host.
 type Devnet struct {
-	home home.Home
-	plan *devnet.Plan
+	home          home.Home
+	plan          *devnet.Plan
+	sparesSigners bool
 }
 
 // Open finds a home's devnet.
 func Open(h home.Home) (*Devnet, error) {
 	plan, err := devnet.Load(h)
-	return &Devnet{h, plan}, err
+	return &Devnet{home: h, plan: plan}, err
 }
 
 // A Selection names nodes. An empty list means all.
@@ -154,39 +152,6 @@ func (d *Devnet) signal(ctx context.Context, s Selection, signal syscall.Signal)
 		if failure := syscall.Kill(node.PID, signal); failure != nil && !errors.Is(failure, syscall.ESRCH) {
 			err = errors.Join(err, fmt.Errorf("%s of %s cannot be signalled: %w", node.Ledger, node.Validator, failure))
 		}
-	}
-	return nodes, err
-}
-
-// Wipe kills nodes and empties their folders, which hold no key or configuration.
-func (d *Devnet) Wipe(ctx context.Context, s Selection) ([]supervisor.Node, error) {
-	nodes, err := d.Kill(ctx, s)
-	for _, node := range nodes {
-		err = errors.Join(err, os.RemoveAll(node.Dir), os.MkdirAll(node.Dir, 0o700))
-	}
-	return nodes, err
-}
-
-// Rollback copies nodes' folders, lets them run on for age, kills them and puts the copies back. So
-// they come back with a disk that looks sound and has forgotten what they signed.
-func (d *Devnet) Rollback(ctx context.Context, s Selection, age time.Duration) (nodes []supervisor.Node, err error) {
-	const suffix = ".earlier"
-	frozen, err := d.Pause(ctx, s)
-	for _, node := range frozen {
-		defer func() { err = errors.Join(err, os.RemoveAll(node.Dir+suffix)) }()
-		err = errors.Join(err, os.RemoveAll(node.Dir+suffix), os.CopyFS(node.Dir+suffix, os.DirFS(node.Dir)))
-	}
-	if _, thaw := d.Resume(context.WithoutCancel(ctx), s); err != nil || thaw != nil {
-		return nil, cmp.Or(err, thaw)
-	}
-	if !sleep.For(ctx, age) {
-		return nil, ctx.Err()
-	}
-	if nodes, err = d.Kill(ctx, s); err != nil {
-		return nil, err
-	}
-	for _, node := range frozen {
-		err = errors.Join(err, os.RemoveAll(node.Dir), os.Rename(node.Dir+suffix, node.Dir))
 	}
 	return nodes, err
 }
