@@ -8,6 +8,7 @@ import (
 	"harbor/internal/engine/voting/voted"
 	"harbor/internal/signer"
 	"harbor/internal/storage/blockstore"
+	"harbor/light"
 )
 
 // An order is a request that changes the signer's record. One is under way at a time.
@@ -25,6 +26,7 @@ type kind uint8
 
 const (
 	vote kind = iota
+	following
 	recovery
 	closing
 )
@@ -78,6 +80,17 @@ func (p *Pen) dropOvertaken(at chain.Position) {
 		}
 	}
 	p.orders = slices.DeleteFunc(p.orders, func(o *order) bool { return o.kind == vote && o != attends && o.grounds.Position.Before(at) })
+}
+
+// Follow shows a signer that is not voting the set of a height, if the last one that it was shown cannot vouch for that.
+// By the time that it has a seat, the headers in between may have been pruned.
+func (p *Pen) Follow(height uint64, set *chain.Set, grounds func() Grounds) {
+	if p.config.Session == nil || height <= max(p.stored.Position.Height+1, p.followedAt) || p.awaits(following) {
+		return
+	}
+	if p.followedAt = height; set.Hash() != p.stored.Trusted.Hash && (p.shown == nil || !light.Covers(p.shown, set)) {
+		p.orders = append(p.orders, &order{kind: following, grounds: grounds()})
+	}
 }
 
 // Recover tells the signer that R4 has ended, unless it knows.
@@ -145,6 +158,9 @@ func (p *Pen) run(o *order) {
 
 func (o *order) request(proof signer.Proof) *signer.Request {
 	switch o.kind {
+	case following:
+		proof.Parent = o.grounds.Parent
+		return &signer.Request{Follow: &proof}
 	case recovery:
 		return &signer.Request{Recover: &signer.Recover{At: o.grounds.Position, Proof: proof}}
 	case closing:
@@ -161,7 +177,11 @@ func (o *order) request(proof signer.Proof) *signer.Request {
 }
 
 func (p *Pen) finish(o *order, reply *signer.Reply) {
+	if p.stored.Trusted.Hash == o.grounds.Set.Hash() {
+		p.shown = o.grounds.Set
+	}
 	switch p.doubt = ""; {
+	case o.kind == following:
 	case reply.Refusal != nil && reply.Refusal.Cause == signer.Unproven:
 		p.doubt = reply.Refusal.Error()
 	case reply.Refusal != nil:

@@ -37,6 +37,9 @@ type Pen struct {
 	stored *signer.Memory
 	// doubt is the signer's last refusal for want of proof, until it next meets a request.
 	doubt string
+	// shown is a set that the signer has come to trust, and followedAt the newest height that Follow has looked at.
+	shown      *chain.Set
+	followedAt uint64
 
 	// orders wait their turn, and running is the one under way.
 	orders  []*order

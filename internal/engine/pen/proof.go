@@ -44,7 +44,7 @@ func (p *prover) ask(request func(signer.Proof) *signer.Request) (*signer.Reply,
 		return reply, err
 	}
 	// The signer may trust the checkpoint's set where it no longer trusts its own.
-	for _, from := range []uint64{p.checkpointHeight(), p.config.Blocks.First()} {
+	for _, from := range []uint64{p.checkpointHeight(), 0} {
 		if err := p.lead(from); err != nil {
 			return nil, err
 		}
@@ -70,9 +70,13 @@ func (p *prover) lead(from uint64) error {
 	last := p.grounds.Parent.Header.Height - 1
 	for step, tries := last, 0; tries < light.MaxFetches; tries++ {
 		low := max(from, p.memory.Trusted.Height)
-		proof := p.stepAt(step)
-		if step < low || proof == nil {
+		if step < low {
 			break
+		}
+		proof := p.stepAt(step)
+		if proof == nil {
+			from, step = step+1, last
+			continue
 		}
 		switch reply, err := p.do(&signer.Request{Follow: proof}); {
 		case err != nil || reply.Refusal != nil && step == low:

@@ -52,7 +52,8 @@ func (r *Recovery) OnIdle(p *peerset.Peer, idle *wire.Idle) (counts bool) {
 func (r *Recovery) OnFinal(number uint64) { r.Seat.Restart.Recovers(number) }
 
 // Settle ends R4 where no vote of the node's own will: without a seat, or without blocks. doubted means that the
-// validators of h may have nothing left to lose. It reports, once, that peers must be told that R4 has ended.
+// validators of h may have nothing left to lose. It keeps the signer up to date with both that and the set.
+// It reports, once, that peers must be told that R4 has ended.
 func (r *Recovery) Settle(h *height.Height, doubted bool) (mustTell bool) {
 	if r.Seat.Restart.HasLostData() && r.Seat.Position(h) == h.Round.Position && !doubted {
 		// The set of an old block may have wiped its disks too, and would clear anything.
@@ -63,8 +64,12 @@ func (r *Recovery) Settle(h *height.Height, doubted bool) (mustTell bool) {
 			r.Seat.Restart.Settles(h.Round.Position, h.Set)
 		}
 	}
+	grounds := func() pen.Grounds { return seat.Grounds(h) }
+	if !doubted {
+		r.Seat.Pen.Follow(h.Number, h.Set, grounds)
+	}
 	if !r.Seat.Restart.HasLostData() {
-		r.Seat.Pen.Recover(func() pen.Grounds { return seat.Grounds(h) })
+		r.Seat.Pen.Recover(grounds)
 	}
 	mustTell = r.toldLoss && !r.Seat.Restart.HasLostData()
 	r.toldLoss = r.toldLoss && !mustTell
