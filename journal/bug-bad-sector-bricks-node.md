@@ -1,5 +1,7 @@
 # One bad sector in an old segment stopped a node for good
 
+**Narrowed** by [the signer](signer.md#the-known-bugs). Votes are now stored twice, and moving the data folder away costs no wait under R4. A bad sector in that folder still needs the operator.
+
 Found by an independent tester (a model), in the area of storage, on a real ext4 over a device whose sectors fail.
 
 **How it showed.** A client read a block that lay on a bad sector of a sealed segment. The node fetched the block, and exited with `input/output error` as it wrote it. Every later start failed.

@@ -1,5 +1,7 @@
 # A move without `data/` never closes an ended ledger, once another validator has failed over
 
+**Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too.
+
 **Found by.** An independent tester (a model), while testing the operator's tools.
 
 **How it showed.** Between a ledger's end and its retirement, one of four validators failed over. Another then moved without `data/`, as the manual allowed. Only two could close the ledger, so it needed a forced takeover. The mover's status said only `retired`.

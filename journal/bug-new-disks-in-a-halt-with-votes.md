@@ -1,5 +1,7 @@
 # New disks during a halt that left votes stop the ledger
 
+**Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too.
+
 Known since [rule R7](bug-moved-validators-never-resume-consumer.md) was written, and still open.
 
 **How it shows.** A consumer halts with votes at its open height. Three of four validators get new disks, one after another. None gets over its loss, since that takes a block or an idle quorum.

@@ -1,5 +1,7 @@
 # A needed validator that restarted with one link stalled its ledger for up to 43 s
 
+**Closed.** A node under R4 now holds its skips too, except in a halt. See [the signer](signer.md#the-known-bugs).
+
 An independent tester (a model) found it as a lead, in the core. It is what [the roll call](bug-known-03-restart-behind-a-cut.md) left over.
 
 **How it showed.** Of 24 validators, five were down, so every quorum needed a sixth. That one restarted with a link to a single peer. The next four blocks took 8 to 43 s.

@@ -1,5 +1,7 @@
 # Two restored backups among four validators can fork a ledger
 
+**Closed** by [the signer](signer.md), whose record [knows when it is a copy](signer-knows-a-copy.md). A whole disk that is rolled back remains a limit.
+
 This is what remains of [two lost disks](bug-gap-two-lost-disks-fork.md), and it is open. The tester (a model) who showed that bug named this case too.
 
 **How it shows.** One validator is behind, one is down, and two start from backups that are as old as the first. The three agree on where the ledger stands, and certify new blocks in place of saved ones.

@@ -73,6 +73,25 @@ func TestAStandbyGetsOverALossInAHaltUnlessABlockMayBeFinal(t *testing.T) {
 	}
 }
 
+func TestValidatorsLoseTheirDataInTurnDuringAHaltThatLeftVotes(t *testing.T) {
+	for _, lost := range []chain.Kind{chain.KindSkip, chain.KindCommit} {
+		c := haltWithout(t, lost)
+		validators, halted := slices.Clone(c.members), c.members[0].Head().Height
+		for i, old := range validators[:3] {
+			c.isolate(old)
+			validators[i], _ = c.startWithoutData(old, slices.Delete(slices.Clone(validators), i, i+1)...)
+			c.pass(10 * time.Second)
+		}
+		c.loses = nil
+		c.until(func() bool {
+			return !slices.ContainsFunc(validators, func(m *member) bool { return !m.Status().Signing })
+		})
+		if lost == chain.KindCommit {
+			c.until(func() bool { return validators[0].Head().Height > halted })
+		}
+	}
+}
+
 func TestValidatorsGetNewDisksInTurnDuringAHaltThatLeftVotes(t *testing.T) {
 	c := haltWithout(t, chain.KindSkip)
 	validators := slices.Clone(c.members)
@@ -107,7 +126,7 @@ func TestAStandbyGetsOverALossInAHaltThatLeftLocksOnceVotesArrive(t *testing.T) 
 }
 
 // moveAfterFailover gives a validator of a halted ledger a new disk, once another has failed over to a new key.
-func moveAfterFailover(t *testing.T, c *cluster) (m *member, recovered func() bool) {
+func moveAfterFailover(t *testing.T, c *cluster, keepsRecord bool) (m *member, recovered func() bool) {
 	stayers := slices.Clone(c.members[2:])
 	c.isolate(c.members[0])
 	failedOver := c.start(ledgertest.SigningKey("failover"))
@@ -116,15 +135,27 @@ func moveAfterFailover(t *testing.T, c *cluster) (m *member, recovered func() bo
 	}
 	c.pass(10 * time.Second)
 	c.isolate(c.members[1])
-	m, recovered = c.startWiped(keyOf(1), append(stayers, failedOver)...)
+	if keepsRecord {
+		m, recovered = c.startWithoutData(c.members[1], append(stayers, failedOver)...)
+	} else {
+		m, recovered = c.startWiped(keyOf(1), append(stayers, failedOver)...)
+	}
 	c.pass(20 * time.Second)
 	require.Equal(t, stayers[0].Head().Height, m.Head().Height)
 	return m, recovered
 }
 
+func TestAValidatorThatMovesWithOnlyItsRecordSignsAndClosesAfterAnotherHasFailedOver(t *testing.T) {
+	c, _ := newHaltedCluster(t)
+	m, _ := moveAfterFailover(t, c, true)
+	require.True(t, m.Status().Signing)
+	c.retired = true
+	require.NotEmpty(t, closingsOf(m))
+}
+
 func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
 	c, _ := newHaltedCluster(t)
-	_, recovered := moveAfterFailover(t, c)
+	_, recovered := moveAfterFailover(t, c, false)
 	knownbug.Expect(t, "move-after-failover-never-resumes", func(t require.TestingT) {
 		require.True(t, recovered(), "the halted set lacks the new key, so only two of the three other seats answer")
 	})
@@ -132,7 +163,7 @@ func TestAValidatorGetsANewDiskInAHaltAfterAnotherHasFailedOver(t *testing.T) {
 
 func TestAValidatorWithANewDiskClosesAnEndedLedgerAfterAnotherHasFailedOver(t *testing.T) {
 	c, _ := newHaltedCluster(t)
-	m, _ := moveAfterFailover(t, c)
+	m, _ := moveAfterFailover(t, c, false)
 	c.retired = true
 	c.pass(10 * time.Second)
 	stayer := c.members[2]

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"time"
 
 	"harbor/app"
@@ -109,7 +110,10 @@ func (p *process) onFinal(final engine.Final) {
 	}
 	w, c, head := p.world, p.ledger, final.Head
 	p.saved = max(p.saved, head.Height)
-	if problem := p.engine.Status().Problem; problem != "" && p.isHonest() && !p.mayStop {
+	problem := p.engine.Status().Problem
+	// A node whose clock a fault has set back is right to say so.
+	isTrue := strings.Contains(problem, "ahead of most validators' clocks") && p.step < 0 && head.Time.Since(p.Now()) >= head.Settings.ClockAllowance
+	if problem != "" && !isTrue && p.isHonest() && !p.mayStop {
 		w.violate(promiseNoStop, "%v says: %s", p, problem)
 	}
 	if head.Height > p.head+1 {
