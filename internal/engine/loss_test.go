@@ -17,6 +17,17 @@ func (c *cluster) startWiped(key chain.PrivateKey, peers ...*member) (m *member,
 	return c.startAmong(memdisk.New(), key, peers)
 }
 
+// startWithoutData is startWiped for a member whose signer still has its record.
+func (c *cluster) startWithoutData(old *member, peers ...*member) (m *member, recovered func() bool) {
+	disk := old.disk.Clone()
+	for _, name := range must(disk.List()) {
+		if name != "record" {
+			require.NoError(c.t, disk.Remove(name))
+		}
+	}
+	return c.startAmong(disk, keyOf(old.index), peers)
+}
+
 func (c *cluster) startAmong(disk *memdisk.Disk, key chain.PrivateKey, peers []*member) (m *member, recovered func() bool) {
 	m = c.startOn(disk, key)
 	for _, other := range peers {

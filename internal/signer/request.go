@@ -21,7 +21,8 @@ type Request struct {
 	Recall *Recall
 	// Vote asks for one signature for each statement, and Reply.Memory.
 	Vote *Vote
-	// Follow moves the signer past the proof's Parent, as a step toward a set that is too far from the one it trusts.
+	// Follow moves the signer past the proof's Parent, or without one to its Lock. It is a step toward a set that is
+	// too far from the one that the signer trusts.
 	Follow *Proof
 	// Recover says that rule R4 has ended.
 	Recover *Recover

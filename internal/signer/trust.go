@@ -85,8 +85,11 @@ func (c *change) followTo(height uint64) error {
 // follow moves past the proof's Parent. It keeps the certificate, lest the only node that has it lose it or hold it back.
 func (c *change) follow() error {
 	parent := c.proof.Parent
+	if lock := c.proof.Lock; parent == nil && lock != nil && lock.Height > c.Position.Height {
+		return c.reach(chain.Position{Height: lock.Height})
+	}
 	if parent == nil || parent.Certificate.Kind != chain.KindCommit {
-		return refuse(Malformed, "the parent has no commit certificate")
+		return refuse(Malformed, "there is neither a final block to follow nor a later lock")
 	}
 	header := &parent.Header
 	if header.Height < c.trust.height-1 {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -278,5 +279,6 @@ func (s *Sync) gather() (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	return Found{Header: &r.record.CertifiedHeader, State: tree}, nil
+	steps := slices.SortedFunc(maps.Values(r.fetched), func(a, b *blockstore.Record) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	return Found{Header: &r.record.CertifiedHeader, State: tree, Steps: append(steps, r.record)}, nil
 }

@@ -80,6 +80,8 @@ type Found struct {
 	Header *chain.CertifiedHeader
 	Block  *chain.Block
 	State  *state.Tree
+	// Steps come with a State. They are the headers by which trust reached Header, and that one, in order.
+	Steps []*blockstore.Record
 }
 
 const (

@@ -18,6 +18,8 @@ type order struct {
 	// key and ballots are those of a vote.
 	key     chain.PublicKey
 	ballots []ballot
+	// steps are the headers by which a node has reached a snapshot.
+	steps []*blockstore.Record
 	// closed takes a closing.
 	closed func([]chain.Closing)
 }
@@ -93,6 +95,13 @@ func (p *Pen) Follow(height uint64, set *chain.Set, grounds func() Grounds) {
 	}
 }
 
+// Leap leads the signer from grounds along the steps by which the node has come to trust a snapshot. The log lacks those.
+func (p *Pen) Leap(grounds Grounds, steps []*blockstore.Record) {
+	if p.config.Session != nil {
+		p.orders = append(p.orders, &order{kind: following, grounds: grounds, steps: steps})
+	}
+}
+
 // Recover tells the signer that R4 has ended, unless it knows.
 func (p *Pen) Recover(grounds func() Grounds) {
 	if p.stored.Lost && !p.awaits(recovery) {
@@ -126,7 +135,11 @@ func (p *Pen) run(o *order) {
 	var reply *signer.Reply
 	var flushErr, askErr error
 	prover := &prover{config: &p.config, memory: p.stored, grounds: &o.grounds}
-	ask := func() { reply, askErr = prover.ask(o.request) }
+	ask := func() {
+		if reply, askErr = prover.ask(o.request); askErr == nil {
+			askErr = prover.retrace(o.steps)
+		}
+	}
 	jobs := []func(){ask}
 	switch flush, lock := p.config.Shelf.TakeFlush(), o.grounds.Lock; {
 	case flush == nil:

@@ -5,6 +5,7 @@ import (
 
 	"harbor/chain"
 	"harbor/internal/signer"
+	"harbor/internal/storage/blockstore"
 	"harbor/light"
 )
 
@@ -85,6 +86,20 @@ func (p *prover) lead(from uint64) error {
 			step = low + (step-low)/2
 		default:
 			step = last
+		}
+	}
+	return nil
+}
+
+// retrace shows the signer each step's signers. Where a step names those of the next, that ties the two however much they differ.
+func (p *prover) retrace(steps []*blockstore.Record) error {
+	for i, step := range steps {
+		proof := &signer.Proof{Lock: &step.Certificate, Locked: &step.Header, Sets: [][]byte{step.Signers.Encode()}}
+		if i+1 < len(steps) && step.Header.NextSigners == steps[i+1].Signers.Hash() {
+			proof = &signer.Proof{Parent: &step.CertifiedHeader, Sets: append(proof.Sets, steps[i+1].Signers.Encode())}
+		}
+		if _, err := p.do(&signer.Request{Follow: proof}); err != nil {
+			return err
 		}
 	}
 	return nil

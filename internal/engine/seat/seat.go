@@ -62,6 +62,9 @@ func Grounds(h *height.Height) pen.Grounds {
 	return grounds
 }
 
+// Leap takes the signer along as the node jumps from h to a snapshot.
+func (s *Seat) Leap(h *height.Height, steps []*blockstore.Record) { s.Pen.Leap(Grounds(h), steps) }
+
 // OnDisk is at or after every position at which the signer remembers a commit or a skip.
 func (s *Seat) OnDisk() chain.Position {
 	return later(chain.Position{Height: s.Blocks.Last() + 1}, s.Signed().Position)

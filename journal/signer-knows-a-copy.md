@@ -1,0 +1,35 @@
+# How a signer's record knows that it is a copy
+
+By default [the signer's](signer.md) record lies in the validator's home, so a backup of the home holds it. Two such homes of four, once restored, forked a ledger on real processes within ten seconds.
+Nothing in a file's bytes can tell a restore from a restart. Only the file system can.
+
+Only the last option was built. The others were weighed by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| One file that names itself, by inode and time of creation | `cp -a` over it keeps both |
+| A new such file for each write | Each vote would also create a file and flush its folder |
+| One file, renamed at each write | A backup of a running home fails or misses it, since the name that it listed is gone |
+| Compare the file's time of change with the record's | No program can set that time. But `chown` changes it too, and Kubernetes may do that at each start |
+| **A new file at each start and stop, and the time of change in between** | A vote costs one flush and one `statx`. After a clean stop only the file's identity counts |
+
+## The window
+
+A power cut can keep a write's time and lose its bytes. The file then holds an older record and a later time, just as after a plain `cp`. A lone validator would wait for its operator after such a cut.
+So a record allows the signer's own writes for 5 s, and a later write goes to a new file. With blocks a second apart that never happens. A ledger with 10 s between blocks makes a file for each.
+
+Within the window, `cp -a` and `rsync -a` still show, since they set the time of modification back, and a write sets both times alike.
+What is left is a plain `cp` in place, after a kill, within 5 s of the backup's last vote.
+
+## Which way it errs
+
+A record that is wrongly taken for a copy costs a wait under R4, which is a few blocks unless most validators are in it. That happens after a crash followed by `chown`,
+and at each mount of a file system that numbers its inodes anew. A rolled-back disk image keeps every stamp, and is not noticed. Only a signer on another disk survives that.
+
+A network that is copied whole has no intact third, so R5 stops it. I considered letting copies vouch for each other when all agree on one height. But backups that were all taken at one moment agree too,
+and going on from them would replace saved blocks. So that takes the operators' word, from a third of the power.
+
+## Tests
+
+`TestCopiesOnARealDisk` uses `cp`, `chmod` and `mv` on the real file system. `TestAPowerCutAtAnyMomentLosesNoVoteAndLooksLikeNoRestore` cuts the power 900 times on a disk that keeps times and loses bytes.
+Only ext4 was tried. The code for macOS is compiled and has not been run.
