@@ -80,6 +80,16 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 	if err != nil {
 		return nil, err
 	}
+	if force {
+		unbound, err := p.connectWithoutFloor(record.ID)
+		if err != nil {
+			return nil, err
+		}
+		defer unbound.Close()
+		if ledger, err = unbound.LedgerByID(ctx, record.ID); err != nil {
+			return nil, err
+		}
+	}
 	h, config := p.hostOf(validator)
 	own, err := ownLastState(ctx, h, config, record.ID)
 	if err != nil && !force {
@@ -102,6 +112,16 @@ func (p *program) blockToEndAt(ctx context.Context, record *provider.Ledger, val
 		return last.header, own.Publish(h)
 	}
 	return last.header, nil
+}
+
+// connectWithoutFloor returns a client that takes a ledger's state from before the blocks that the home has seen. It saves nothing.
+func (p *program) connectWithoutFloor(id chain.LedgerID) (*client.Client, error) {
+	profile, err := p.Home.Profile()
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(profile.Ledgers, func(_ string, known client.Known) bool { return known.ID == id })
+	return client.New(*profile, client.Options{Node: p.Node})
 }
 
 var errNoEndsYet = errors.New("the provider records a ledger's last block only from version 5 of the rules, which it moves to once over two thirds of the power has upgraded")

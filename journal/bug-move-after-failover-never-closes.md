@@ -1,6 +1,7 @@
 # A move without `data/` never closes an ended ledger, once another validator has failed over
 
 **Narrowed** by [the signer](signer.md#the-known-bugs). Losing `data/` no longer causes it. It remains for a validator that loses its signer's record too.
+That is a limit: [such a validator must not close](the-provider-records-the-end.md#what-cannot-be-mended), and a vote now ends the ledger without it.
 
 **Found by.** An independent tester (a model), while testing the operator's tools.
 

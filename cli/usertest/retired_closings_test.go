@@ -106,29 +106,31 @@ func TestAVoteEndsALedgerThatHasLostHalfItsValidators(t *testing.T) {
 func TestABlockThatAVoteGaveUpStaysUndoneWhenItsHoldersReturn(t *testing.T) {
 	t.Parallel()
 	sh := startDevnet(t, "--consumers 1"+briefPeriods)
-	user := sh.joinedHome()
+	user, voter, bob := sh.joinedHome(), sh.joinedHome(), sh.json("keys show bob")["address"].(string)
 	paid := uint64(sh.payPastV3())
+	sh.await("the voter has seen the block that it gives up", func() bool { return voter.balance(bob, "quill") == sh.balance(bob, "quill") })
 	sh.control(supervisor.Control.Hold, "quill")
 	require.NoError(t, devnet.Control(sh.home, "v3").Release(t.Context(), "quill"))
 	sh.retire("quill")
 	last := sh.report("v3").Height
 	require.Less(t, last, paid)
-	for _, name := range []string{"v0", "v1", "v2", "bob"} {
-		user.run("keys import", name, sh.home.Path("keys", name+".key"))
+	for _, name := range []string{"v0", "v1", "v2"} {
+		voter.run("keys import", name, sh.home.Path("keys", name+".key"))
 	}
-	user.vote(fmt.Sprint("consumer end quill --height ", last))
+	voter.refuse("no state of quill is at hand", fmt.Sprint("consumer end quill --from v0 --height ", last))
+	voter.vote(fmt.Sprint("consumer end quill --force --height ", last))
 	for i := range 4 {
 		sh.await("every supervisor has read the record", func() bool {
 			record, _ := os.ReadFile(devnet.ValidatorHome(sh.home, devnet.Name(i)).Path("retired", "1.json"))
 			return strings.Contains(string(record), `"end"`)
 		})
 	}
-	kept := user.balance("bob", "quill")
+	kept := user.balance(bob, "quill")
 
 	sh.control(supervisor.Control.Release, "quill")
 	sh.await("v3 has heard of the later blocks", func() bool { return sh.report("v3").NetworkHeight > last && sh.report("v0").Height >= paid })
-	sh.seeingOnly("v0").refuse("was undone", "balance --ledger quill", sh.json("keys show bob")["address"].(string))
-	require.Equal(t, kept, user.balance("bob", "quill"))
+	sh.seeingOnly("v0").refuse("was undone", "balance --ledger quill", bob)
+	require.Equal(t, kept, user.balance(bob, "quill"))
 	require.Equal(t, last, sh.report("v3").Height)
 }
 
