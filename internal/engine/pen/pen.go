@@ -71,6 +71,11 @@ func (p *Pen) Memory() *signer.Memory { return &p.promised }
 // Kept returns the blocks that this node has voted for at a height, and must keep until it ends.
 func (p *Pen) Kept(height uint64) []*chain.Block { return p.config.Shelf.Blocks(height) }
 
+// Keeps reports whether a vote's block is among those.
+func (p *Pen) Keeps(vote chain.Statement) bool {
+	return slices.ContainsFunc(p.Kept(vote.Height), func(block *chain.Block) bool { return block.Header.Hash() == vote.Block })
+}
+
 // Doubt says why the signer does not believe this node, or is empty.
 func (p *Pen) Doubt() string { return p.doubt }
 

@@ -18,6 +18,7 @@ var key = chain.KeyFromSeed([32]byte{1})
 // A desk is a lone validator's pen, whose jobs wait to be run.
 type desk struct {
 	*Pen
+	signer       *signer.Signer
 	data, record *memdisk.Disk
 	set          *chain.Set
 	jobs         []func()
@@ -37,8 +38,9 @@ func newDesk(t *testing.T) *desk {
 	config.Shelf, err = voted.Open(d.data, config.Blocks)
 	require.NoError(t, err)
 	require.NoError(t, signer.Create(d.record, key.Public()))
-	config.Session, err = signer.Open(signer.Config{Disk: d.record, Genesis: &chain.Genesis{Validators: d.set.Members()}, Keys: []chain.PrivateKey{key}})
+	d.signer, err = signer.Open(signer.Config{Disk: d.record, Genesis: &chain.Genesis{Validators: d.set.Members()}, Keys: []chain.PrivateKey{key}})
 	require.NoError(t, err)
+	config.Session = d.signer
 	d.Pen, err = Open(config)
 	require.NoError(t, err)
 	return d

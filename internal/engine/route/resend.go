@@ -88,6 +88,8 @@ func (r *Router) sendVotes(h *height.Height, p *peerset.Peer) {
 	for _, statement := range memory.Statements {
 		switch vote, flushed := h.Tally.Vote(statement, h.Self); {
 		case !flushed:
+		case statement.Kind == chain.KindPrepare && !r.Seat.Pen.Keeps(statement):
+			// A certificate has brought back a vote whose block went with the node's old data.
 		case statement.Kind == chain.KindProposal:
 			if proposal := h.Round.Block.Proposal(); proposal != nil && IsSigned(proposal) {
 				r.Out.Send(outbox.Vote, peerset.To(p), &wire.Message{Proposal: proposal})
